@@ -1,0 +1,47 @@
+package signaling
+
+import "fmt"
+
+// ErrorCode is the machine-readable cause of an Error.
+type ErrorCode string
+
+// Codes that a retry cannot fix.
+const (
+	// CodeInvalidRequest is a malformed message or one beyond a limit.
+	CodeInvalidRequest ErrorCode = "invalid_request"
+	CodeInvalidToken   ErrorCode = "invalid_token"
+	CodeTokenExpired   ErrorCode = "token_expired"
+	// CodeForbidden is a request that the member's role does not permit.
+	CodeForbidden ErrorCode = "forbidden"
+	// CodeMeetingFull means that the roster has MaxMeetingSize members.
+	CodeMeetingFull ErrorCode = "meeting_full"
+	// CodeSessionReplaced means that the participant joined with a newer session or connection.
+	CodeSessionReplaced ErrorCode = "session_replaced"
+	// CodeSessionEnded means that the session is no longer in the roster. A new session may join.
+	CodeSessionEnded ErrorCode = "session_ended"
+)
+
+// Codes that come with RetryAfterMs.
+const (
+	// CodeOverloaded is a refusal for capacity. The request was not applied.
+	CodeOverloaded ErrorCode = "overloaded"
+	// CodeRateLimited is a refusal of too many requests by one participant. The request was not applied.
+	CodeRateLimited ErrorCode = "rate_limited"
+	// CodeUnavailable means that a required server is down. This attempt was not applied.
+	CodeUnavailable ErrorCode = "unavailable"
+	// CodeOutcomeUnknown means that the commit timed out and may still apply. A retry of
+	// the same request resolves it.
+	CodeOutcomeUnknown ErrorCode = "outcome_unknown"
+)
+
+// Error is an explicit refusal.
+type Error struct {
+	Code    ErrorCode `json:"code"`
+	Message string    `json:"message"`
+	// RetryAfterMs includes jitter. It is zero if a retry cannot succeed.
+	RetryAfterMs uint32 `json:"retry_after_ms,omitempty"`
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("%s: %s", e.Code, e.Message)
+}

@@ -1,0 +1,210 @@
+// Package signaling defines the JSON messages between a client and a gateway.
+// docs/protocol.md describes their order and the media format.
+package signaling
+
+import "time"
+
+const (
+	// Path is the WebSocket endpoint below a gateway's base URL.
+	Path = "/v1/signal"
+	// Subprotocol names the version of this protocol in the WebSocket handshake.
+	Subprotocol = "galemeet.v1"
+
+	// HeartbeatInterval is the longest time between two messages from a gateway.
+	HeartbeatInterval = 400 * time.Millisecond
+	// HeartbeatTimeout is the silence after which a client tries another gateway.
+	HeartbeatTimeout = time.Second
+
+	// MaxClientMessageBytes leaves room for a browser's offer with MaxVideoSlotCount slots.
+	MaxClientMessageBytes = 256 << 10
+	// MaxVideoSlotCount is the most video tiles that one viewer can receive.
+	MaxVideoSlotCount = 32
+	// MaxAudioSlotCount is the number of loudest speakers that a viewer can receive.
+	MaxAudioSlotCount = 3
+	// MaxMeetingSize is the most members of one roster.
+	MaxMeetingSize = 5000
+)
+
+// ClientMessage has exactly one field set besides RequestID. Receivers ignore unknown fields.
+type ClientMessage struct {
+	// RequestID increases within a session. A retry repeats it and is applied at most once.
+	// Join, Leave, Change and Offer are answered; the other messages have no RequestID.
+	RequestID uint64 `json:"request_id,omitempty"`
+
+	Join      *Join      `json:"join,omitempty"`
+	Leave     *Empty     `json:"leave,omitempty"`
+	Change    *Change    `json:"change,omitempty"`
+	Offer     *Offer     `json:"offer,omitempty"`
+	Subscribe *Subscribe `json:"subscribe,omitempty"`
+	// Resync asks for a roster snapshot after a gap between deltas.
+	Resync *Empty `json:"resync,omitempty"`
+	// CloseTransport releases a transport that the client has replaced.
+	CloseTransport *TransportReference `json:"close_transport,omitempty"`
+	// ReportSilence says that a connected transport receives nothing.
+	ReportSilence *TransportReference `json:"report_silence,omitempty"`
+}
+
+// ServerMessage may have several fields set. The empty message is a heartbeat.
+type ServerMessage struct {
+	// RequestID names the request that Joined, Acknowledgement, Answer or Error answers.
+	RequestID uint64 `json:"request_id,omitempty"`
+
+	Assignment      *Assignment      `json:"assignment,omitempty"`
+	Roster          *RosterSnapshot  `json:"roster,omitempty"`
+	Delta           *RosterDelta     `json:"delta,omitempty"`
+	Joined          *Joined          `json:"joined,omitempty"`
+	Acknowledgement *Acknowledgement `json:"acknowledgement,omitempty"`
+	Answer          *Answer          `json:"answer,omitempty"`
+	Rehome          *Rehome          `json:"rehome,omitempty"`
+	Speaker         *Speaker         `json:"speaker,omitempty"`
+	ViewerStatus    *ViewerStatus    `json:"viewer_status,omitempty"`
+	LayerDemand     *LayerDemand     `json:"layer_demand,omitempty"`
+	// Error without a RequestID ends the connection.
+	Error *Error `json:"error,omitempty"`
+}
+
+// Empty is the body of a message without parameters.
+type Empty struct{}
+
+// Join is the first message of every connection. It adds the member, or resumes the
+// session if the roster already has it.
+type Join struct {
+	Token string `json:"token"`
+	// SessionID is random, and constant from the first join attempt until the member leaves.
+	// A new session of the same participant replaces the old one.
+	SessionID string `json:"session_id"`
+	// ConnectionSequence increases with each WebSocket of the session. The gateway
+	// ignores requests from a lower one.
+	ConnectionSequence uint32 `json:"connection_sequence"`
+	// Resume is set once the session was acknowledged. It never adds a member.
+	Resume bool `json:"resume,omitempty"`
+	// RosterVersion is the version that a resuming client holds. It may spare a snapshot.
+	RosterVersion uint64 `json:"roster_version,omitempty"`
+	// Transports lists the transports that a resuming client still uses.
+	Transports []TransportReference `json:"transports,omitempty"`
+	// SlotLayers has the expected top layer of each video slot. It sizes the reservation.
+	SlotLayers []uint32 `json:"slot_layers,omitempty"`
+	// State is the initial state of a new member.
+	State MemberState `json:"state,omitzero"`
+	// Offer is absent for a member without media, and when a resumed transport still works.
+	Offer *Offer `json:"offer,omitempty"`
+	// Subscribe restores the tiles of a resuming client.
+	Subscribe *Subscribe `json:"subscribe,omitempty"`
+}
+
+// Joined acknowledges a Join after its commit. The same message carries Assignment,
+// Roster (or Delta), Speaker if there is one, and Answer if the join had an offer.
+type Joined struct {
+	// RosterVersion is the version that added the member.
+	RosterVersion uint64 `json:"roster_version"`
+	ParticipantID string `json:"participant_id"`
+	MemberIndex   uint32 `json:"member_index"`
+	// Gateway and OwnerGateway are the names of the connected gateway and of the roster's writer.
+	Gateway      string `json:"gateway"`
+	OwnerGateway string `json:"owner_gateway"`
+	// GatewayURLs has base URLs of other gateways, for reconnection.
+	GatewayURLs []string `json:"gateway_urls,omitempty"`
+	// Forwarder is the incarnation that holds the reservation of a member without media.
+	Forwarder uint64 `json:"forwarder,omitempty"`
+}
+
+// Change replaces the fields of the member's state that are set.
+type Change struct {
+	Microphone *bool `json:"microphone,omitempty"`
+	Camera     *bool `json:"camera,omitempty"`
+	Screen     *bool `json:"screen,omitempty"`
+}
+
+// Acknowledgement says that a Leave or Change is durable.
+type Acknowledgement struct {
+	RosterVersion uint64 `json:"roster_version"`
+}
+
+// Assignment lists the forwarders that may deliver the meeting's media. A client
+// accepts nothing from another forwarder once it has this message.
+type Assignment struct {
+	Epoch      uint64      `json:"epoch"`
+	Zone       string      `json:"zone"`
+	Forwarders []Forwarder `json:"forwarders"`
+}
+
+// Forwarder is one forwarder incarnation of an Assignment.
+type Forwarder struct {
+	Incarnation uint64 `json:"incarnation"`
+	Name        string `json:"name"`
+	Zone        string `json:"zone"`
+}
+
+// Offer opens a new transport.
+type Offer struct {
+	// TransportID starts at 1 and increases with each transport of the session, up to 65,535.
+	TransportID uint16 `json:"transport_id"`
+	SDP         string `json:"sdp"`
+	// Subscribe has the tiles that the transport starts with.
+	Subscribe Subscribe `json:"subscribe,omitzero"`
+	// EstimateKbps is the last ViewerStatus.EstimateKbps of the session.
+	EstimateKbps uint32 `json:"estimate_kbps,omitempty"`
+}
+
+// Answer completes an Offer.
+type Answer struct {
+	TransportID uint16 `json:"transport_id"`
+	SDP         string `json:"sdp"`
+	// Forwarder is the incarnation at the other end of the transport.
+	Forwarder uint64 `json:"forwarder"`
+}
+
+// TransportReference names a transport and the forwarder incarnation of its Answer.
+type TransportReference struct {
+	TransportID uint16 `json:"transport_id"`
+	Forwarder   uint64 `json:"forwarder"`
+}
+
+// Rehome tells a client to replace a transport by sending a new Offer.
+type Rehome struct {
+	TransportID uint16 `json:"transport_id"`
+	// Planned means that the old transport still works. The client keeps it until
+	// each tile has a keyframe on the new one, then sends CloseTransport.
+	Planned bool `json:"planned,omitempty"`
+}
+
+// Subscribe replaces the tiles on all transports of the session.
+type Subscribe struct {
+	// Tiles has the highest priority first. Slots and sources are distinct.
+	Tiles []Tile `json:"tiles,omitempty"`
+	// Positions has the last received position of each tile's source, on any transport.
+	Positions []SourcePosition `json:"positions,omitempty"`
+}
+
+// Tile maps a video source to a receive slot.
+type Tile struct {
+	Slot     uint8    `json:"slot"`
+	SourceID SourceID `json:"source_id"`
+	MaxLayer uint8    `json:"max_layer"`
+}
+
+// SourcePosition is a client's progress in one source. The forwarder sends nothing at or before it.
+type SourcePosition struct {
+	SourceID SourceID `json:"source_id"`
+	Position Position `json:"position"`
+}
+
+// Speaker names the dominant speaker and the one before it by member index. Zero is nobody.
+type Speaker struct {
+	Current  uint32 `json:"current"`
+	Previous uint32 `json:"previous,omitempty"`
+}
+
+// ViewerStatus describes the viewer's downlink.
+type ViewerStatus struct {
+	TransportID  uint16 `json:"transport_id"`
+	EstimateKbps uint32 `json:"estimate_kbps"`
+	// Suspended lists the subscribed sources that are paused for lack of bandwidth.
+	Suspended []SourceID `json:"suspended,omitempty"`
+}
+
+// LayerDemand tells a publisher how many layers of a source are watched. It may stop the others.
+type LayerDemand struct {
+	SourceID   SourceID `json:"source_id"`
+	LayerCount uint8    `json:"layer_count"`
+}

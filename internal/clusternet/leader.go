@@ -1,0 +1,118 @@
+package clusternet
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+const (
+	// LeaderHeartbeatInterval is the longest silence of a server stream from the global leader.
+	LeaderHeartbeatInterval = 250 * time.Millisecond
+	// leaderTimeout abandons a paused or partitioned leader. An election takes about as long.
+	leaderTimeout = time.Second
+)
+
+// LeaderConnection is a grpc.ClientConnInterface that follows the global leader.
+//
+// A unary call tries each replica at most once, for at most leaderTimeout, and fails with
+// UNAVAILABLE if none leads. A stream fails if a receive waits for leaderTimeout;
+// the next stream then opens to the next replica.
+type LeaderConnection struct {
+	replicas    []*grpc.ClientConn
+	leaderIndex atomic.Int32
+}
+
+// DialLeader returns a connection to whichever of controllers is the leader.
+func (n *Network) DialLeader(controllers []config.GlobalController) (*LeaderConnection, error) {
+	connection := &LeaderConnection{}
+	for _, controller := range controllers {
+		replica, err := n.Dial(controller.Address, pki.RoleGlobalController)
+		if err != nil {
+			return nil, errors.Join(err, connection.Close())
+		}
+		connection.replicas = append(connection.replicas, replica)
+	}
+	return connection, nil
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	var err error
+	firstIndex := c.leaderIndex.Load()
+	for offset := range int32(len(c.replicas)) {
+		index := (firstIndex + offset) % int32(len(c.replicas))
+		attemptContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+		err = c.replicas[index].Invoke(attemptContext, method, request, response, options...)
+		cancel()
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+			if err == nil {
+				c.leaderIndex.Store(index)
+			}
+			return err
+		}
+		c.skipReplica(index)
+		if ctx.Err() != nil {
+			return err
+		}
+	}
+	return status.Errorf(codes.Unavailable, "no global controller is the leader: %s", status.Convert(err).Message())
+}
+
+// NewStream implements grpc.ClientConnInterface.
+func (c *LeaderConnection) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	index := c.leaderIndex.Load()
+	streamContext, cancel := context.WithCancel(ctx)
+	abandon := func() {
+		if ctx.Err() == nil {
+			c.skipReplica(index)
+		}
+		cancel()
+	}
+	timer := time.AfterFunc(leaderTimeout, abandon)
+	defer timer.Stop()
+	stream, err := c.replicas[index].NewStream(streamContext, description, method, options...)
+	if err != nil {
+		abandon()
+		return nil, err
+	}
+	return &leaderStream{ClientStream: stream, timer: timer, abandon: abandon}, nil
+}
+
+// Close closes the connections to all replicas.
+func (c *LeaderConnection) Close() error {
+	var errs []error
+	for _, replica := range c.replicas {
+		errs = append(errs, replica.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// skipReplica advances past index, unless a concurrent call already did.
+func (c *LeaderConnection) skipReplica(index int32) {
+	c.leaderIndex.CompareAndSwap(index, (index+1)%int32(len(c.replicas)))
+}
+
+type leaderStream struct {
+	grpc.ClientStream
+	timer   *time.Timer
+	abandon func()
+}
+
+func (s *leaderStream) RecvMsg(message any) error {
+	s.timer.Reset(leaderTimeout)
+	err := s.ClientStream.RecvMsg(message)
+	s.timer.Stop()
+	if err != nil {
+		s.abandon()
+	}
+	return err
+}

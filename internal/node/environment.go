@@ -1,0 +1,96 @@
+// Package node provides what every role's process has in common.
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+// Identity names a process.
+type Identity struct {
+	Role pki.Role
+	Name string
+	Zone string
+	// Address is the IP address for traffic between nodes.
+	Address netip.Addr
+}
+
+// Environment is passed to a role's Run function. The context of Run is canceled
+// on SIGTERM; the role then drains and returns nil.
+type Environment struct {
+	Identity
+	Config  *config.Cluster
+	Secrets *pki.Secrets
+	Network *clusternet.Network
+	// GlobalLeader is the connection for clusterpb.NewGlobalControllerClient.
+	GlobalLeader *clusternet.LeaderConnection
+	Logger       *slog.Logger
+	Metrics      *prometheus.Registry
+	// StatusOutput, if set, gets one JSON Status line per call of SetStatus.
+	StatusOutput io.Writer
+
+	isReady atomic.Bool
+}
+
+// Status is what a node tells its supervisor and its readiness endpoint.
+type Status struct {
+	// Ready means that the node serves its role.
+	Ready bool `json:"ready"`
+	// PublicURL is a gateway's base URL.
+	PublicURL string `json:"public_url,omitempty"`
+}
+
+// NewEnvironment loads the secrets of a process. emulation is nil in production.
+func NewEnvironment(identity Identity, cluster *config.Cluster, emulation *clusternet.Emulation, logger *slog.Logger) (*Environment, error) {
+	if identity.Role != pki.RoleOperator {
+		if err := config.ValidateName(identity.Name); err != nil {
+			return nil, err
+		}
+		if cluster.FindZone(identity.Zone) == nil {
+			return nil, fmt.Errorf("zone %q is not in the cluster file", identity.Zone)
+		}
+	}
+	secrets, err := pki.Load(cluster.ResolvePath(cluster.SecretsDirectory), identity.Role)
+	if err != nil {
+		return nil, err
+	}
+	network := clusternet.New(identity.Address, secrets, emulation)
+	globalLeader, err := network.DialLeader(cluster.GlobalControllers)
+	if err != nil {
+		return nil, err
+	}
+	return &Environment{
+		Identity:     identity,
+		Config:       cluster,
+		Secrets:      secrets,
+		Network:      network,
+		GlobalLeader: globalLeader,
+		Logger:       logger.With("node", identity.Name),
+		Metrics:      prometheus.NewRegistry(),
+	}, nil
+}
+
+// SetStatus publishes the node's status. A role calls it when it becomes ready, and on each change.
+func (e *Environment) SetStatus(status Status) {
+	e.isReady.Store(status.Ready)
+	if e.StatusOutput != nil {
+		// A supervisor that has exited also closes standard input, which ends the process.
+		_ = json.NewEncoder(e.StatusOutput).Encode(status)
+	}
+}
+
+// IsReady returns the last Status.Ready.
+func (e *Environment) IsReady() bool { return e.isReady.Load() }
+
+// Close releases the environment's connections.
+func (e *Environment) Close() error { return e.GlobalLeader.Close() }

@@ -1,0 +1,50 @@
+package pki
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// reloadInterval bounds both the file reads per process and the delay of a rotation.
+const reloadInterval = 2 * time.Second
+
+// CertificateReloader serves a certificate from files that may be replaced at run time.
+type CertificateReloader struct {
+	certificateFile, keyFile string
+
+	mutex       sync.Mutex
+	certificate *tls.Certificate
+	loadTime    time.Time
+}
+
+// NewCertificateReloader loads the PEM files certificateFile and keyFile.
+func NewCertificateReloader(certificateFile, keyFile string) (*CertificateReloader, error) {
+	reloader := &CertificateReloader{certificateFile: certificateFile, keyFile: keyFile}
+	return reloader, reloader.load()
+}
+
+// GetCertificate implements tls.Config.GetCertificate. While the files are
+// inconsistent, as between the replacement of one and the other, the last certificate stays.
+func (r *CertificateReloader) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.loadTime) > reloadInterval {
+		if err := r.load(); err != nil {
+			slog.Warn("keeping the previous certificate", "error", err)
+		}
+	}
+	return r.certificate, nil
+}
+
+func (r *CertificateReloader) load() error {
+	r.loadTime = time.Now()
+	certificate, err := tls.LoadX509KeyPair(r.certificateFile, r.keyFile)
+	if err != nil {
+		return fmt.Errorf("load certificate %s with key %s: %w", r.certificateFile, r.keyFile, err)
+	}
+	r.certificate = &certificate
+	return nil
+}
