@@ -1,0 +1,93 @@
+// Package udp sends and receives UDP datagrams in batches.
+//
+// On Linux it calls recvmmsg and sendmmsg directly, with UDP segmentation
+// offload (GSO). Other systems get a portable implementation on net.UDPConn.
+package udp
+
+import (
+	"net/netip"
+	"time"
+)
+
+const (
+	// MaxDatagramBytes is the largest datagram that Receive returns. Larger ones are dropped.
+	MaxDatagramBytes = 1536
+	// MaxSegmentCount is the kernel's smallest limit on datagrams in one segmented Message.
+	MaxSegmentCount = 64
+	// MaxMessageBytes is the largest Payload of a segmented Message.
+	MaxMessageBytes = 65000
+	// BatchSize is the largest number of messages passed to one system call.
+	BatchSize = 64
+)
+
+// Message is one datagram or, when sending with SegmentBytes, several to one destination.
+type Message struct {
+	Payload []byte
+	// Remote is the destination on send and the origin on receive. It is never IPv4-mapped.
+	Remote netip.AddrPort
+	// Local is the destination address of a received datagram if Options.PacketInfo is set.
+	// On send, a valid Local selects the source address.
+	Local netip.Addr
+	// SegmentBytes, if positive, splits Payload on send into datagrams of this
+	// size; the last one may be shorter.
+	SegmentBytes int
+}
+
+// Options configures Listen.
+type Options struct {
+	// Address is the local address. Port 0 selects a free port. The unspecified
+	// IPv6 address also serves IPv4.
+	Address netip.AddrPort
+	// PacketInfo fills Message.Local on receive. It needs Linux.
+	PacketInfo bool
+	// BufferBytes sizes the kernel's receive and send buffers. Zero keeps the system default.
+	BufferBytes int
+	// DisableSegmentation sends every datagram on its own, for kernels and
+	// drivers with defective GSO. It costs about three times the CPU per packet.
+	DisableSegmentation bool
+}
+
+// Socket is a non-blocking UDP socket. Receive and Wait belong to one goroutine
+// and Send to one goroutine, which may be the same. Wake, Statistics and
+// LocalAddress are safe from any goroutine. Call Close after all other calls have returned.
+type Socket interface {
+	// Receive returns up to BatchSize queued datagrams, or none. The caller may
+	// modify them; they are valid until the next call.
+	Receive() ([]Message, error)
+	// Send transmits messages in order and returns how many the kernel accepted.
+	// A refused message (full buffer, no route) is dropped and counted, and does
+	// not affect the others.
+	Send(messages []Message) int
+	// Wait blocks until a datagram is queued, Wake is called or timeout elapses.
+	// It may return early. It occupies no operating system thread.
+	Wait(timeout time.Duration)
+	// Wake makes the current or the next Wait return.
+	Wake()
+	// Statistics returns the socket's cumulative counters.
+	Statistics() Statistics
+	// LocalAddress returns the bound address.
+	LocalAddress() netip.AddrPort
+	// Close releases the socket.
+	Close() error
+}
+
+// Statistics holds the cumulative counters of a Socket.
+type Statistics struct {
+	// ReceiveDropCount counts datagrams that overflowed the receive buffer. The
+	// kernel reports them with the next datagram that is received.
+	ReceiveDropCount uint64
+	// SendDropCount counts messages that the kernel refused.
+	SendDropCount uint64
+}
+
+// appendSegments appends one unsegmented Message for each datagram of message.
+func appendSegments(messages []Message, message Message) []Message {
+	remainder, size := message.Payload, message.SegmentBytes
+	message.SegmentBytes = 0
+	for size > 0 && len(remainder) > size {
+		message.Payload, remainder = remainder[:size], remainder[size:]
+		messages = append(messages, message)
+	}
+	message.Payload = remainder
+	return append(messages, message)
+}
