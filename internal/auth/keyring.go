@@ -1,0 +1,95 @@
+package auth
+
+import (
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// reloadInterval bounds both the file reads per process and the delay of a key rotation.
+	reloadInterval = 2 * time.Second
+	// minKeyBytes is the output size of SHA-256, the minimum of RFC 7518 section 3.2.
+	minKeyBytes = 32
+)
+
+// Keyring signs and verifies tokens with the keys of a file that may be replaced at run
+// time. It is safe for concurrent use.
+type Keyring struct {
+	path string
+
+	mutex    sync.Mutex
+	keys     *keySet
+	loadTime time.Time
+}
+
+type keySet struct {
+	signingKeyID string
+	keysByID     map[string][]byte
+}
+
+// LoadKeyring reads the file at path, normally pki.TokenKeysFile in the secrets directory.
+// It has one "KEY_ID HEX_KEY" line per key. The first key signs, and every key verifies.
+func LoadKeyring(path string) (*Keyring, error) {
+	keys, err := readKeySet(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Keyring{path: path, keys: keys, loadTime: time.Now()}, nil
+}
+
+// getKeys returns the current keys. While the file is invalid, the last valid keys stay.
+func (k *Keyring) getKeys(now time.Time) *keySet {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if now.Sub(k.loadTime).Abs() > reloadInterval {
+		k.loadTime = now
+		if keys, err := readKeySet(k.path); err == nil {
+			k.keys = keys
+		} else {
+			slog.Warn("keeping the previous token keys", "error", err)
+		}
+	}
+	return k.keys
+}
+
+func readKeySet(path string) (*keySet, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read token keys (galemeet init creates them): %w", err)
+	}
+	keys, err := parseKeySet(string(content))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return keys, nil
+}
+
+func parseKeySet(content string) (*keySet, error) {
+	keys := &keySet{keysByID: map[string][]byte{}}
+	for index, line := range strings.Split(content, "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		key, err := hex.DecodeString(fields[len(fields)-1])
+		if len(fields) != 2 || err != nil || len(key) < minKeyBytes {
+			return nil, fmt.Errorf("line %d is not a key ID followed by at least %d hexadecimal digits", index+1, 2*minKeyBytes)
+		}
+		if keys.keysByID[fields[0]] != nil {
+			return nil, fmt.Errorf("line %d repeats key ID %q", index+1, fields[0])
+		}
+		keys.keysByID[fields[0]] = key
+		if keys.signingKeyID == "" {
+			keys.signingKeyID = fields[0]
+		}
+	}
+	if keys.signingKeyID == "" {
+		return nil, fmt.Errorf("no key; expected a line with a key ID and %d hexadecimal digits", 2*minKeyBytes)
+	}
+	return keys, nil
+}
