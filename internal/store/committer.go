@@ -1,0 +1,288 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// maxGroupOperationCount bounds the time for which one group occupies the
+	// store's single apply thread.
+	maxGroupOperationCount = 1024
+	// maxGroupBytes leaves room for one more large transaction below maxRequestBytes.
+	maxGroupBytes = 1 << 20
+	// maxGroupsInFlight lets a group replicate while the previous ones are applied.
+	maxGroupsInFlight = 4
+	// DefaultGroupInterval cuts the store's CPU use to a third under load
+	// (journal/store-group-commit.md). An idle committer does not wait for it.
+	DefaultGroupInterval = 5 * time.Millisecond
+	// DefaultMaxQueueLength is about half a second of work for a saturated store.
+	DefaultMaxQueueLength = 20_000
+)
+
+var (
+	// ErrNotSubmitted means that the transaction was never sent, so it is not applied.
+	ErrNotSubmitted = errors.New("transaction was not submitted")
+	// ErrOutcomeUnknown means that the transaction may be applied, now or later.
+	// Only a later write that invalidates its guards resolves that; a read does not.
+	ErrOutcomeUnknown = errors.New("transaction outcome is unknown")
+)
+
+// Transaction is one atomic, guarded write.
+type Transaction struct {
+	// ConflictKey names the data that the transaction guards and writes, such as a
+	// meeting ID. etcd evaluates all guards of a group before any of its writes, so
+	// transactions with equal conflict keys go into successive groups, in order.
+	ConflictKey string
+	// Guards must all hold for Operations to run.
+	Guards []clientv3.Cmp
+	// Operations must not write one key twice.
+	Operations []clientv3.Op
+	// FailureOperations run instead of Operations if a guard fails. They are
+	// normally reads that identify the guard.
+	FailureOperations []clientv3.Op
+}
+
+func (t *Transaction) countOperations() int {
+	return max(len(t.Guards), len(t.Operations), len(t.FailureOperations))
+}
+
+func (t *Transaction) estimateBytes() int {
+	const overheadBytes = 64
+	byteCount := overheadBytes * (1 + len(t.Guards) + len(t.FailureOperations))
+	for _, operation := range t.Operations {
+		byteCount += overheadBytes + len(operation.KeyBytes()) + len(operation.ValueBytes())
+	}
+	return byteCount
+}
+
+// Result is the known outcome of a transaction.
+type Result struct {
+	// IsApplied is false if a guard failed.
+	IsApplied bool
+	// Version is the new version of every key that the transaction wrote. All
+	// transactions of one group share it.
+	Version uint64
+	// Responses match Operations if IsApplied, else FailureOperations.
+	Responses []*etcdserverpb.ResponseOp
+}
+
+// CommitterOptions configures NewCommitter. Zero values select the defaults.
+type CommitterOptions struct {
+	// GroupInterval is the minimum time between the starts of two groups that are not full.
+	GroupInterval time.Duration
+	// MaxQueueLength is the number of waiting transactions above which Submit refuses.
+	MaxQueueLength int
+}
+
+// Committer commits many independent transactions in one etcd transaction. It is
+// safe for concurrent use.
+type Committer struct {
+	client  *Client
+	options CommitterOptions
+	wakeups chan struct{}
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mutex sync.Mutex
+	queue []*submission
+	// busyKeys holds the conflict keys of all groups in flight.
+	busyKeys           map[string]struct{}
+	inFlightGroupCount int
+	isClosed           bool
+}
+
+type submission struct {
+	Transaction
+	submittedAt  time.Time
+	handleResult func(Result, error)
+}
+
+// NewCommitter starts a committer. Close stops it.
+func NewCommitter(client *Client, options CommitterOptions) *Committer {
+	if options.GroupInterval == 0 {
+		options.GroupInterval = DefaultGroupInterval
+	}
+	if options.MaxQueueLength == 0 {
+		options.MaxQueueLength = DefaultMaxQueueLength
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	committer := &Committer{client: client, options: options, wakeups: make(chan struct{}, 1), cancel: cancel, busyKeys: map[string]struct{}{}}
+	committer.workers.Go(func() { committer.dispatchGroups(ctx) })
+	return committer
+}
+
+// Close fails all unfinished transactions and returns after their callbacks.
+func (c *Committer) Close() {
+	c.mutex.Lock()
+	queue := c.queue
+	c.queue, c.isClosed = nil, true
+	c.mutex.Unlock()
+	c.cancel()
+	c.workers.Wait()
+	failAll(queue, fmt.Errorf("%w: committer is closed", ErrNotSubmitted))
+}
+
+// Submit queues transaction without blocking. If it returns nil, handleResult is
+// called exactly once, on another goroutine, and must not block. Every error,
+// returned or passed to handleResult, wraps ErrNotSubmitted or ErrOutcomeUnknown.
+// A transaction that waits longer than the client's request timeout is not sent.
+func (c *Committer) Submit(transaction Transaction, handleResult func(Result, error)) error {
+	if count, size := transaction.countOperations(), transaction.estimateBytes(); count > MaxTransactionOperationCount || size > maxTransactionBytes {
+		return fmt.Errorf("%w: %d operations of %d bytes exceed the limits of %d operations and %d bytes",
+			ErrNotSubmitted, count, size, MaxTransactionOperationCount, maxTransactionBytes)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return fmt.Errorf("%w: committer is closed", ErrNotSubmitted)
+	}
+	if len(c.queue) >= c.options.MaxQueueLength {
+		return fmt.Errorf("%w: %d transactions are queued", ErrNotSubmitted, len(c.queue))
+	}
+	c.queue = append(c.queue, &submission{transaction, time.Now(), handleResult})
+	c.wakeDispatcher()
+	return nil
+}
+
+// Commit submits transaction and waits for its result. If ctx ends first, the
+// error wraps ErrOutcomeUnknown.
+func (c *Committer) Commit(ctx context.Context, transaction Transaction) (Result, error) {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	outcomes := make(chan outcome, 1)
+	if err := c.Submit(transaction, func(result Result, err error) { outcomes <- outcome{result, err} }); err != nil {
+		return Result{}, err
+	}
+	select {
+	case received := <-outcomes:
+		return received.result, received.err
+	case <-ctx.Done():
+		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
+	}
+}
+
+// GetQueueLength returns the number of transactions that wait for a group.
+func (c *Committer) GetQueueLength() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.queue)
+}
+
+func (c *Committer) wakeDispatcher() {
+	select {
+	case c.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Committer) dispatchGroups(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wakeups:
+		}
+		group, expired, isFull := c.takeGroup()
+		failAll(expired, fmt.Errorf("%w: queued for more than %v", ErrNotSubmitted, c.client.requestTimeout))
+		if len(group) == 0 {
+			continue
+		}
+		c.workers.Go(func() { c.commitGroup(ctx, group) })
+		if isFull {
+			c.wakeDispatcher()
+		} else {
+			sleep(ctx, c.options.GroupInterval)
+		}
+	}
+}
+
+// takeGroup removes the next group and the expired transactions from the queue.
+func (c *Committer) takeGroup() (group, expired []*submission, isFull bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.inFlightGroupCount == maxGroupsInFlight {
+		return nil, nil, false
+	}
+	oldestAllowed := time.Now().Add(-c.client.requestTimeout)
+	operationCount, byteCount := 0, 0
+	remaining := c.queue[:0]
+	for _, queued := range c.queue {
+		if queued.submittedAt.Before(oldestAllowed) {
+			expired = append(expired, queued)
+			continue
+		}
+		if _, isBusy := c.busyKeys[queued.ConflictKey]; isFull || isBusy {
+			remaining = append(remaining, queued)
+			continue
+		}
+		c.busyKeys[queued.ConflictKey] = struct{}{}
+		group = append(group, queued)
+		operationCount += max(1, queued.countOperations())
+		byteCount += queued.estimateBytes()
+		isFull = operationCount >= maxGroupOperationCount || byteCount >= maxGroupBytes
+	}
+	clear(c.queue[len(remaining):])
+	c.queue = remaining
+	if len(group) > 0 {
+		c.inFlightGroupCount++
+	}
+	return group, expired, isFull
+}
+
+func (c *Committer) commitGroup(ctx context.Context, group []*submission) {
+	results, err := c.sendGroup(ctx, group)
+	if err != nil {
+		failAll(group, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err))
+	}
+	for index, result := range results {
+		group[index].handleResult(result, nil)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, member := range group {
+		delete(c.busyKeys, member.ConflictKey)
+	}
+	c.inFlightGroupCount--
+	c.wakeDispatcher()
+}
+
+func (c *Committer) sendGroup(ctx context.Context, group []*submission) ([]Result, error) {
+	operations := make([]clientv3.Op, 0, len(group)+1)
+	operations = append(operations, clientv3.OpGet(GenerationKey))
+	for _, member := range group {
+		operations = append(operations, clientv3.OpTxn(member.Guards, member.Operations, member.FailureOperations))
+	}
+	var response *clientv3.TxnResponse
+	err := c.client.Attempt(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+		response, err = member.Txn(ctx).Then(operations...).Commit()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	generation, err := parseGeneration(response.Responses[0].GetResponseRange().Kvs)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]Result, len(group))
+	for index := range group {
+		nested := response.Responses[index+1].GetResponseTxn()
+		results[index] = Result{IsApplied: nested.Succeeded, Version: NewVersion(generation, response.Header.Revision), Responses: nested.Responses}
+	}
+	return results, nil
+}
+
+func failAll(submissions []*submission, err error) {
+	for _, failed := range submissions {
+		failed.handleResult(Result{}, err)
+	}
+}

@@ -1,0 +1,123 @@
+package store_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/storetest"
+)
+
+func startCommitter(t testing.TB, client *store.Client, options store.CommitterOptions) *store.Committer {
+	committer := store.NewCommitter(client, options)
+	t.Cleanup(committer.Close)
+	return committer
+}
+
+func newPut(key, value string, guards ...clientv3.Cmp) store.Transaction {
+	return store.Transaction{ConflictKey: key, Guards: guards, Operations: []clientv3.Op{clientv3.OpPut(key, value)}}
+}
+
+// commitAll submits the transactions in order and returns their results.
+func commitAll(t testing.TB, committer *store.Committer, transactions []store.Transaction) []store.Result {
+	results, errs := make([]store.Result, len(transactions)), make([]error, len(transactions))
+	var pending sync.WaitGroup
+	pending.Add(len(transactions))
+	for index, transaction := range transactions {
+		require.NoError(t, committer.Submit(transaction, func(result store.Result, err error) {
+			results[index], errs[index] = result, err
+			pending.Done()
+		}))
+	}
+	pending.Wait()
+	for _, err := range errs {
+		require.NoError(t, err)
+	}
+	return results
+}
+
+func TestGroupKeepsGuardsIndependent(t *testing.T) {
+	client := storetest.StartMember(t).GetClient()
+	committer := startCommitter(t, client, store.CommitterOptions{GroupInterval: 200 * time.Millisecond})
+	var transactions []store.Transaction
+	for index := range 3000 {
+		key := fmt.Sprintf("k/%04d", index)
+		expectedVersion := uint64(index%2) * store.NewVersion(store.FirstGeneration, 1)
+		transactions = append(transactions, newPut(key, "v", store.GuardVersion(key, expectedVersion)...))
+	}
+	results := commitAll(t, committer, transactions)
+
+	snapshot, err := client.Read(t.Context(), "k/")
+	require.NoError(t, err)
+	require.Len(t, snapshot.Entries, 1500)
+	versions := map[uint64]bool{}
+	for index, result := range results {
+		require.Equal(t, index%2 == 0, result.IsApplied)
+		if result.IsApplied {
+			require.Equal(t, snapshot.Entries[index/2].Version, result.Version)
+			versions[result.Version] = true
+		}
+	}
+	require.Less(t, len(versions), 500, "transactions must share groups")
+}
+
+func TestConflictingTransactionsObserveEachOther(t *testing.T) {
+	committer := startCommitter(t, storetest.StartMember(t).GetClient(), store.CommitterOptions{})
+	var transactions []store.Transaction
+	for range 10 {
+		transactions = append(transactions, newPut("key", "v", store.GuardVersion("key", 0)...))
+	}
+	for index, result := range commitAll(t, committer, transactions) {
+		require.Equal(t, index == 0, result.IsApplied, "transaction %d", index)
+	}
+}
+
+func TestOwnerGuardRejectsEarlierOwnerAndGeneration(t *testing.T) {
+	client := storetest.StartMember(t).GetClient()
+	committer := startCommitter(t, client, store.CommitterOptions{})
+	isAccepted := func(ownerEpoch uint64) bool {
+		write := newPut(store.GetRosterPrefix("math")+"head", "v", store.GuardOwner("math", ownerEpoch)...)
+		return commitAll(t, committer, []store.Transaction{write})[0].IsApplied
+	}
+	firstEpoch := storetest.SetOwner(t, client, "math", "gateway-1")
+	require.True(t, isAccepted(firstEpoch))
+	secondEpoch := storetest.SetOwner(t, client, "math", "gateway-2")
+	require.False(t, isAccepted(firstEpoch))
+	require.True(t, isAccepted(secondEpoch))
+
+	commitAll(t, committer, []store.Transaction{newPut(store.GenerationKey, store.FormatGeneration(2))})
+	require.False(t, isAccepted(secondEpoch))
+	require.Greater(t, storetest.SetOwner(t, client, "math", "gateway-2"), store.NewVersion(2, 0))
+}
+
+func TestLargestTransactionCommitsBesideFullGroup(t *testing.T) {
+	committer := startCommitter(t, storetest.StartMember(t).GetClient(), store.CommitterOptions{GroupInterval: 200 * time.Millisecond})
+	var transactions []store.Transaction
+	for index := range 1000 {
+		transactions = append(transactions, newPut(fmt.Sprint("small/", index), "v"))
+	}
+	large := store.Transaction{ConflictKey: "large"}
+	for index := range store.MaxTransactionOperationCount {
+		large.Operations = append(large.Operations, clientv3.OpPut(fmt.Sprint("large/", index), "v"))
+	}
+	require.True(t, commitAll(t, committer, append(transactions, large))[1000].IsApplied)
+
+	large.Operations = append(large.Operations, clientv3.OpPut("excess", "v"))
+	_, err := committer.Commit(t.Context(), large)
+	require.ErrorIs(t, err, store.ErrNotSubmitted)
+}
+
+func TestFullQueueRefusesAndCloseFailsQueuedTransactions(t *testing.T) {
+	committer := store.NewCommitter(storetest.StartMember(t).GetClient(), store.CommitterOptions{GroupInterval: time.Hour, MaxQueueLength: 1})
+	commitAll(t, committer, []store.Transaction{newPut("first", "v")})
+	var queuedError error
+	require.NoError(t, committer.Submit(newPut("second", "v"), func(_ store.Result, err error) { queuedError = err }))
+	require.ErrorIs(t, committer.Submit(newPut("third", "v"), nil), store.ErrNotSubmitted)
+	committer.Close()
+	require.ErrorIs(t, queuedError, store.ErrNotSubmitted)
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"google.golang.org/grpc"
+)
+
+// leadershipPollInterval bounds the delay in noticing a lost leadership: etcd
+// notifies of a new leader, but not of having none.
+const leadershipPollInterval = 50 * time.Millisecond
+
+// Member is a running store member.
+type Member struct {
+	etcd   *embed.Etcd
+	client *Client
+	logger *slog.Logger
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+}
+
+// HasData reports whether dataDirectory holds a member's write-ahead log.
+func HasData(dataDirectory string) bool {
+	return wal.Exist(filepath.Join(dataDirectory, "member", "wal"))
+}
+
+// StartMember starts a member and returns once it serves requests, which needs a
+// quorum. It does not check whether the data directory is stale.
+func StartMember(ctx context.Context, options MemberOptions) (*Member, error) {
+	member, err := LaunchMember(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := member.WaitUntilReady(ctx); err != nil {
+		member.Close()
+		return nil, err
+	}
+	return member, nil
+}
+
+// LaunchMember starts a member without waiting for a quorum.
+func LaunchMember(options MemberOptions) (*Member, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Mode == StartModeRestart && !HasData(options.DataDirectory) {
+		return nil, fmt.Errorf("store member %q: data directory %s holds no store, and bootstrap was not requested",
+			options.Name, options.DataDirectory)
+	}
+	config, err := newEtcdConfig(options)
+	if err != nil {
+		return nil, err
+	}
+	var guard stopGuard
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(guard.intercept)}
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
+	}
+	guard.server.Store(etcd.Server)
+	ctx, cancel := context.WithCancel(context.Background())
+	member := &Member{etcd: etcd, logger: options.Logger, cancel: cancel}
+	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, options.RequestTimeout)
+	member.tasks.Go(func() { member.runMaintenance(ctx) })
+	return member, nil
+}
+
+// WaitUntilReady returns once the member is a voter in a serving quorum and the
+// store has a generation.
+func (m *Member) WaitUntilReady(ctx context.Context) error {
+	select {
+	case <-m.etcd.Server.ReadyNotify():
+	case <-m.Done():
+		return errors.New("store member stopped before it joined a quorum")
+	case <-ctx.Done():
+		return fmt.Errorf("wait for a store quorum: %w", ctx.Err())
+	}
+	return m.client.Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+		_, err := etcd.Txn(ctx).If(GuardVersion(GenerationKey, 0)...).
+			Then(clientv3.OpPut(GenerationKey, FormatGeneration(FirstGeneration))).Commit()
+		if errors.Is(err, errNoSpace) {
+			return nil // A full store was initialized long ago, and maintenance needs the member running.
+		}
+		return err
+	})
+}
+
+// Close hands over leadership if the member has it, and stops the member.
+func (m *Member) Close() {
+	m.cancel()
+	m.tasks.Wait()
+	_ = m.client.Close() // An in-process client has no connection whose closing could fail.
+	m.etcd.Close()
+}
+
+// Done is closed when the member stops, by Close or by a fatal error such as its
+// removal from the cluster.
+func (m *Member) Done() <-chan struct{} { return m.etcd.Server.StopNotify() }
+
+// GetClient returns a client that calls this member in process. Close closes it.
+func (m *Member) GetClient() *Client { return m.client }
+
+// GetClientAddress returns the address on which the member accepts clients.
+func (m *Member) GetClientAddress() string { return m.etcd.Clients[0].Addr().String() }
+
+// GetServer returns the etcd server, for membership changes and backups.
+func (m *Member) GetServer() *etcdserver.EtcdServer { return m.etcd.Server }
+
+// IsLeader reports whether the member believes that it leads the Raft group. The
+// belief can be stale, so every write must still be guarded.
+func (m *Member) IsLeader() bool { return m.etcd.Server.Leader() == m.etcd.Server.MemberID() }
+
+// GetLeaderName returns the name of the Raft leader, or "" if none is known.
+func (m *Member) GetLeaderName() string {
+	if leader := m.etcd.Server.Cluster().Member(m.etcd.Server.Leader()); leader != nil {
+		return leader.Name
+	}
+	return ""
+}
+
+// WaitForLeadership returns once IsLeader equals isLeader, or with ctx's error.
+func (m *Member) WaitForLeadership(ctx context.Context, isLeader bool) error {
+	ticker := time.NewTicker(leadershipPollInterval)
+	defer ticker.Stop()
+	for {
+		leaderChanged := m.etcd.Server.LeaderChangedNotify()
+		if m.IsLeader() == isLeader {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-leaderChanged:
+		case <-ticker.C:
+		}
+	}
+}
+
+// SetPeerBlocked drops, or stops dropping, the Raft messages between this member
+// and the named one. It emulates a network partition: etcd opens its own peer
+// connections, which no dial function can intercept.
+func (m *Member) SetPeerBlocked(peerName string, isBlocked bool) {
+	for _, peer := range m.etcd.Server.Cluster().Members() {
+		switch {
+		case peer.Name != peerName:
+		case isBlocked:
+			m.etcd.Server.CutPeer(peer.ID)
+		default:
+			m.etcd.Server.MendPeer(peer.ID)
+		}
+	}
+}

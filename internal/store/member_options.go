@@ -1,0 +1,147 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+)
+
+const (
+	// DefaultElectionTimeout gives a new leader in under a second. A shorter one
+	// risks elections during disk stalls; it must exceed 5 inter-zone round trips.
+	DefaultElectionTimeout = 500 * time.Millisecond
+	// heartbeatsPerElectionTimeout is etcd's recommended ratio.
+	heartbeatsPerElectionTimeout = 10
+	// DefaultQuotaBytes is the largest database that etcd recommends.
+	DefaultQuotaBytes = 8 << 30
+	// historyRetention is how far a watch may fall behind before it needs a snapshot.
+	historyRetention = time.Minute
+
+	// MaxTransactionOperationCount allows one transaction to rewrite the largest roster.
+	MaxTransactionOperationCount = 8192
+	maxTransactionBytes          = 4 << 20
+	// maxRequestBytes fits a full group followed by the largest transaction.
+	maxRequestBytes = 8 << 20
+)
+
+// StartMode says what a member does if its data directory is empty.
+type StartMode int
+
+const (
+	// StartModeRestart refuses an empty data directory.
+	StartModeRestart StartMode = iota
+	// StartModeBootstrap creates a new store together with all peers.
+	StartModeBootstrap
+	// StartModeJoin joins a running store to which this member was added.
+	StartModeJoin
+)
+
+// Peer identifies one member to the others.
+type Peer struct {
+	Name string
+	// Address is the host:port for Raft traffic.
+	Address string
+}
+
+// TLSFiles names the PEM files with which a member authenticates itself, its
+// peers and its clients.
+type TLSFiles struct {
+	CertificateFile string
+	KeyFile         string
+	AuthorityFile   string
+	// ServerName, if set, is the name that peers' certificates must carry in place
+	// of their addresses.
+	ServerName string
+}
+
+// MemberOptions configures StartMember. Zero values select the defaults.
+type MemberOptions struct {
+	Name          string
+	DataDirectory string
+	// ClientAddress is the host:port on which the member accepts clients.
+	ClientAddress string
+	// Peers lists all members, including this one.
+	Peers []Peer
+	// PeerListenAddress overrides this member's address in Peers for listening.
+	PeerListenAddress string
+	// ClusterToken distinguishes stores that were bootstrapped with equal Peers.
+	ClusterToken string
+	// TLS requires certificates from peers and clients. Nil serves in clear text.
+	TLS             *TLSFiles
+	Mode            StartMode
+	ElectionTimeout time.Duration
+	// RequestTimeout applies to the client that Member.GetClient returns.
+	RequestTimeout time.Duration
+	QuotaBytes     int64
+	// Logger receives etcd's errors, and its warnings at debug level.
+	Logger *slog.Logger
+}
+
+// GetURL returns the URL under which etcd knows address.
+func (o *MemberOptions) GetURL(address string) url.URL {
+	if o.TLS == nil {
+		return url.URL{Scheme: "http", Host: address}
+	}
+	return url.URL{Scheme: "https", Host: address}
+}
+
+func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
+	config := embed.NewConfig()
+	config.Name, config.Dir = options.Name, options.DataDirectory
+	if err := setAddresses(config, &options); err != nil {
+		return nil, err
+	}
+	config.InitialClusterToken = cmp.Or(options.ClusterToken, "galemeet")
+	config.ClusterState = embed.ClusterStateFlagExisting
+	if options.Mode == StartModeBootstrap {
+		config.ClusterState = embed.ClusterStateFlagNew
+	}
+	if files := options.TLS; files != nil {
+		config.ClientTLSInfo = transport.TLSInfo{
+			CertFile: files.CertificateFile, KeyFile: files.KeyFile, TrustedCAFile: files.AuthorityFile,
+			ClientCertAuth: true, ServerName: files.ServerName,
+			// The authority vouches for a peer; its source address may differ from its listening address.
+			SkipClientSANVerify: true,
+		}
+		config.PeerTLSInfo = config.ClientTLSInfo
+		config.TlsMinVersion = "TLS1.3"
+	}
+	config.ElectionMs = uint(cmp.Or(options.ElectionTimeout, DefaultElectionTimeout).Milliseconds())
+	config.TickMs = config.ElectionMs / heartbeatsPerElectionTimeout
+	// etcd subtracts a group's transaction count from the limit of each nested transaction.
+	config.MaxTxnOps = MaxTransactionOperationCount + maxGroupOperationCount + 1
+	config.MaxRequestBytes = maxRequestBytes
+	config.QuotaBackendBytes = cmp.Or(options.QuotaBytes, DefaultQuotaBytes)
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
+	config.EnableGRPCGateway = false
+	config.SocketOpts.ReuseAddress = true
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger))
+	return config, nil
+}
+
+func setAddresses(config *embed.Config, options *MemberOptions) error {
+	var ownAddress string
+	var initialCluster []string
+	for _, peer := range options.Peers {
+		peerURL := options.GetURL(peer.Address)
+		initialCluster = append(initialCluster, peer.Name+"="+peerURL.String())
+		if peer.Name == options.Name {
+			ownAddress = peer.Address
+		}
+	}
+	if ownAddress == "" {
+		return fmt.Errorf("store member %q is not among the peers %v", options.Name, options.Peers)
+	}
+	config.InitialCluster = strings.Join(initialCluster, ",")
+	config.AdvertisePeerUrls = []url.URL{options.GetURL(ownAddress)}
+	config.ListenPeerUrls = []url.URL{options.GetURL(cmp.Or(options.PeerListenAddress, ownAddress))}
+	config.AdvertiseClientUrls = []url.URL{options.GetURL(options.ClientAddress)}
+	config.ListenClientUrls = config.AdvertiseClientUrls
+	return nil
+}

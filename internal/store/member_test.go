@@ -1,0 +1,161 @@
+package store_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/storetest"
+)
+
+const testTimeout = time.Minute
+
+func startThreeMembers(t *testing.T) []*store.Member {
+	var peers []store.Peer
+	var listeners []net.Listener
+	for index := range 3 {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		listeners = append(listeners, listener)
+		peers = append(peers, store.Peer{Name: fmt.Sprint("member-", index), Address: listener.Addr().String()})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	members := make([]*store.Member, len(peers))
+	var starts errgroup.Group
+	for index, peer := range peers {
+		options := store.MemberOptions{Name: peer.Name, DataDirectory: t.TempDir(), ClientAddress: "127.0.0.1:0", Peers: peers, Mode: store.StartModeBootstrap}
+		require.NoError(t, listeners[index].Close())
+		starts.Go(func() (err error) {
+			members[index], err = store.StartMember(ctx, options)
+			return err
+		})
+	}
+	require.NoError(t, starts.Wait())
+	for _, member := range members {
+		t.Cleanup(member.Close)
+	}
+	return members
+}
+
+func putUntilAcknowledged(t *testing.T, client *store.Client, key string) {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.NoError(t, client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Txn(ctx).If(store.GuardVersion(key, 0)...).Then(clientv3.OpPut(key, "v")).Commit()
+		return err
+	}))
+}
+
+// followKeys returns a function that lists the keys that Follow has delivered, in order.
+func followKeys(t *testing.T, client *store.Client, prefix string) func() []string {
+	var mutex sync.Mutex
+	var keys []string
+	var follower sync.WaitGroup
+	t.Cleanup(follower.Wait)
+	follower.Go(func() {
+		_ = client.Follow(t.Context(), prefix, func(update store.Update) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, entry := range update.Entries {
+				keys = append(keys, entry.Key)
+			}
+			return nil
+		})
+	})
+	return func() []string {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return slices.Clone(keys)
+	}
+}
+
+func TestClientWritesAndFollowsAcrossLeaderFailure(t *testing.T) {
+	members := startThreeMembers(t)
+	var addresses []string
+	for _, member := range members {
+		addresses = append(addresses, member.GetClientAddress())
+	}
+	client, err := store.NewClient(store.ClientOptions{Addresses: addresses})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	getKeys := followKeys(t, client, "k/")
+
+	var expectedKeys []string
+	for index := range 20 {
+		if index == 10 {
+			var leaderIndex int
+			require.Eventually(t, func() bool {
+				leaderIndex = slices.IndexFunc(members, (*store.Member).IsLeader)
+				return leaderIndex >= 0
+			}, testTimeout, 10*time.Millisecond)
+			members[leaderIndex].GetServer().HardStop()
+		}
+		expectedKeys = append(expectedKeys, fmt.Sprintf("k/%02d", index))
+		putUntilAcknowledged(t, client, expectedKeys[index])
+	}
+	require.Eventually(t, func() bool { return len(getKeys()) >= 20 }, testTimeout, 10*time.Millisecond)
+	require.Equal(t, expectedKeys, getKeys())
+}
+
+func TestEmptyDirectoryNeedsExplicitBootstrap(t *testing.T) {
+	_, err := store.StartMember(t.Context(), store.MemberOptions{
+		Name: "a", DataDirectory: t.TempDir(), ClientAddress: "127.0.0.1:0", Peers: []store.Peer{{Name: "a", Address: "127.0.0.1:0"}},
+	})
+	require.ErrorContains(t, err, "bootstrap was not requested")
+}
+
+func TestReadReturnsEveryPageOfOnePrefix(t *testing.T) {
+	client := storetest.StartMember(t).GetClient()
+	var transactions []store.Transaction
+	for batchIndex := range 11 {
+		transaction := store.Transaction{ConflictKey: fmt.Sprint(batchIndex)}
+		for index := range 1000 {
+			transaction.Operations = append(transaction.Operations, clientv3.OpPut(store.GetRosterPrefix("a")+fmt.Sprint(batchIndex, "/", index), "v"))
+		}
+		transactions = append(transactions, transaction)
+	}
+	commitAll(t, startCommitter(t, client, store.CommitterOptions{}), append(transactions, newPut(store.GetRosterPrefix("a/b"), "v")))
+
+	snapshot, err := client.Read(t.Context(), store.GetRosterPrefix("a"))
+	require.NoError(t, err)
+	require.Len(t, snapshot.Entries, 11_000)
+}
+
+func TestReclaimSpaceRestoresWritesAfterQuotaAlarm(t *testing.T) {
+	member, err := store.StartMember(t.Context(), store.MemberOptions{
+		Name: "a", DataDirectory: t.TempDir(), ClientAddress: "127.0.0.1:0", Peers: []store.Peer{{Name: "a", Address: "127.0.0.1:0"}},
+		Mode: store.StartModeBootstrap, QuotaBytes: 4 << 20, RequestTimeout: storetest.RequestTimeout,
+	})
+	require.NoError(t, err)
+	t.Cleanup(member.Close)
+	committer := startCommitter(t, member.GetClient(), store.CommitterOptions{})
+	write := newPut("key", strings.Repeat("x", 256<<10))
+	require.Eventually(t, func() bool {
+		_, err := committer.Commit(t.Context(), write)
+		return err != nil
+	}, testTimeout, time.Millisecond)
+
+	require.NoError(t, member.GetClient().Attempt(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
+		_, err := etcd.Compact(ctx, member.GetServer().KV().Rev(), clientv3.WithCompactPhysical())
+		return err
+	}))
+	require.Eventually(t, func() bool {
+		member.GetServer().Backend().ForceCommit()
+		if member.ReclaimSpace(t.Context()) != nil {
+			return false
+		}
+		_, err := committer.Commit(t.Context(), write)
+		return err == nil
+	}, testTimeout, 10*time.Millisecond)
+}

@@ -1,0 +1,214 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// readPageKeyCount keeps each page of a large read well within the request timeout.
+	readPageKeyCount = 10_000
+	// watchProgressInterval is how often an idle watch verifies that its member responds.
+	watchProgressInterval = 500 * time.Millisecond
+)
+
+// Entry is the value of a key at one version, or the key's deletion.
+type Entry struct {
+	Key   string
+	Value []byte
+	// Version is the version of the transaction that wrote or deleted the key.
+	Version   uint64
+	IsDeleted bool
+}
+
+// Snapshot is the content of a key range at one version.
+type Snapshot struct {
+	// Entries are sorted by key.
+	Entries []Entry
+	Version uint64
+}
+
+// Read returns all keys that start with prefix, linearizably. It retries until
+// ctx ends.
+func (c *Client) Read(ctx context.Context, prefix string) (Snapshot, error) {
+	for {
+		snapshot, err := c.readPages(ctx, prefix)
+		if !errors.Is(err, rpctypes.ErrCompacted) {
+			return snapshot, err
+		}
+	}
+}
+
+func (c *Client) readPages(ctx context.Context, prefix string) (Snapshot, error) {
+	var snapshot Snapshot
+	startKey, endKey := max(prefix, "\x00"), clientv3.GetPrefixRangeEnd(prefix)
+	for {
+		revision := GetRevision(snapshot.Version)
+		var response *clientv3.TxnResponse
+		var compactionError error
+		err := c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+			response, err = member.Txn(ctx).Then(
+				clientv3.OpGet(GenerationKey),
+				clientv3.OpGet(startKey, clientv3.WithRange(endKey), clientv3.WithRev(revision), clientv3.WithLimit(readPageKeyCount)),
+			).Commit()
+			if errors.Is(err, rpctypes.ErrCompacted) {
+				compactionError = err
+				return nil
+			}
+			if err == nil {
+				_, err = parseGeneration(response.Responses[0].GetResponseRange().Kvs)
+			}
+			return err
+		})
+		if err = errors.Join(err, compactionError); err != nil {
+			return Snapshot{}, fmt.Errorf("read prefix %q: %w", prefix, err)
+		}
+		generation, _ := parseGeneration(response.Responses[0].GetResponseRange().Kvs) // Validated by the attempt.
+		if snapshot.Version == 0 {
+			snapshot.Version = NewVersion(generation, response.Header.Revision)
+		}
+		page := response.Responses[1].GetResponseRange()
+		for _, pair := range page.Kvs {
+			snapshot.Entries = append(snapshot.Entries, newEntry(generation, pair))
+		}
+		if !page.More {
+			return snapshot, nil
+		}
+		startKey = snapshot.Entries[len(snapshot.Entries)-1].Key + "\x00"
+	}
+}
+
+func newEntry(generation uint64, pair *mvccpb.KeyValue) Entry {
+	return Entry{Key: string(pair.Key), Value: pair.Value, Version: NewVersion(generation, pair.ModRevision)}
+}
+
+// Update is one step of Follow.
+type Update struct {
+	// IsSnapshot is true if Entries replaces all earlier content. Otherwise Entries
+	// holds the changes of one or more whole transactions, in commit order.
+	IsSnapshot bool
+	Entries    []Entry
+	// Version is the version that the receiver has reached after applying Entries.
+	Version uint64
+}
+
+// Follow delivers a snapshot of the keys that start with prefix, then every
+// change to them, until ctx ends or handleUpdate returns an error. It resumes on
+// another member without a gap. It delivers a new snapshot only if the history
+// that it needs was compacted or the store was restored.
+func (c *Client) Follow(ctx context.Context, prefix string, handleUpdate func(Update) error) error {
+	for {
+		snapshot, err := c.Read(ctx, prefix)
+		if err != nil {
+			return err
+		}
+		if err := handleUpdate(Update{IsSnapshot: true, Entries: snapshot.Entries, Version: snapshot.Version}); err != nil {
+			return err
+		}
+		watch := prefixWatch{client: c, prefix: prefix, version: snapshot.Version, handleUpdate: handleUpdate}
+		if err := watch.run(ctx); !errors.Is(err, errHistoryUnavailable) {
+			return err
+		}
+	}
+}
+
+var errHistoryUnavailable = errors.New("store history is unavailable")
+
+type prefixWatch struct {
+	client *Client
+	prefix string
+	// version is the last version whose changes were delivered.
+	version      uint64
+	handleUpdate func(Update) error
+}
+
+func (w *prefixWatch) run(ctx context.Context) error {
+	for {
+		index := w.client.currentIndex.Load()
+		if err := w.watchMember(ctx, w.client.members[index]); err != nil {
+			return err
+		}
+		w.client.abandonMember(index)
+		if !sleep(ctx, retryInterval) {
+			return ctx.Err()
+		}
+		generation, err := w.client.ReadGeneration(ctx)
+		if err != nil {
+			return err
+		}
+		if generation != GetGeneration(w.version) {
+			return errHistoryUnavailable
+		}
+	}
+}
+
+// watchMember delivers changes from one member. It returns nil if that member
+// fails, has no leader or stops responding.
+func (w *prefixWatch) watchMember(ctx context.Context, member *clientv3.Client) error {
+	watchContext, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	monitorDone, generation := make(chan struct{}), GetGeneration(w.version)
+	defer func() { cancel(); <-monitorDone }()
+	go func() {
+		defer close(monitorDone)
+		defer cancel()
+		w.monitorMember(watchContext, member, generation)
+	}()
+	return w.deliverChanges(ctx, member.Watch(watchContext, w.prefix, clientv3.WithPrefix(), clientv3.WithRev(GetRevision(w.version)+1)))
+}
+
+// monitorMember returns once member stops answering or serves another generation.
+// The etcd client would otherwise wait for that one member indefinitely.
+func (w *prefixWatch) monitorMember(ctx context.Context, member *clientv3.Client, expectedGeneration uint64) {
+	for sleep(ctx, watchProgressInterval) {
+		requestContext, cancel := context.WithTimeout(ctx, w.client.requestTimeout)
+		response, err := member.Get(requestContext, GenerationKey, clientv3.WithSerializable())
+		cancel()
+		if err != nil {
+			return
+		}
+		if generation, err := parseGeneration(response.Kvs); err != nil || generation != expectedGeneration {
+			return
+		}
+	}
+}
+
+func (w *prefixWatch) deliverChanges(ctx context.Context, responses clientv3.WatchChan) error {
+	generation := GetGeneration(w.version)
+	for response := range responses {
+		if response.CompactRevision != 0 {
+			return errHistoryUnavailable
+		}
+		if len(response.Events) == 0 {
+			continue
+		}
+		entries := make([]Entry, len(response.Events))
+		for index, event := range response.Events {
+			entries[index] = newEntry(generation, event.Kv)
+			entries[index].IsDeleted = event.Type == clientv3.EventTypeDelete
+		}
+		w.version = entries[len(entries)-1].Version
+		if err := w.handleUpdate(Update{Entries: entries, Version: w.version}); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// ReadGeneration returns the cluster generation, linearizably. It retries until
+// ctx ends.
+func (c *Client) ReadGeneration(ctx context.Context) (generation uint64, err error) {
+	err = c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		response, err := member.Get(ctx, GenerationKey)
+		if err == nil {
+			generation, err = parseGeneration(response.Kvs)
+		}
+		return err
+	})
+	return generation, err
+}

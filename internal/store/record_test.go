@@ -1,0 +1,36 @@
+package store_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+func TestRecordRoundTripsAndRejectsUnknownFormat(t *testing.T) {
+	encoded, err := store.EncodeRecord(wrapperspb.String("north"))
+	require.NoError(t, err)
+	var decoded wrapperspb.StringValue
+	require.NoError(t, store.DecodeRecord([]byte(encoded), &decoded))
+	require.Equal(t, "north", decoded.Value)
+	require.ErrorContains(t, store.DecodeRecord([]byte("\x02"+encoded[1:]), &decoded), "format version is 2")
+}
+
+func TestLargestVersionIsExactInJSON(t *testing.T) {
+	version := store.NewVersion(store.MaxGeneration, 1<<40-1)
+	require.Equal(t, uint64(1<<53-1), version)
+	require.Equal(t, uint64(store.MaxGeneration), store.GetGeneration(version))
+	require.Equal(t, int64(1<<40-1), store.GetRevision(version))
+}
+
+func FuzzParseStoredData(f *testing.F) {
+	f.Add(store.GetRosterPrefix("math")+"head", []byte{1, 10, 1, 'a'})
+	f.Fuzz(func(t *testing.T, key string, value []byte) {
+		_ = store.DecodeRecord(value, &wrapperspb.StringValue{})
+		if meetingID, suffix, isRosterKey := store.ParseRosterKey(key); isRosterKey {
+			require.Equal(t, key, store.GetRosterPrefix(meetingID)+suffix)
+		}
+	})
+}
