@@ -1,0 +1,264 @@
+package failover
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+const (
+	// urgentQueryInterval applies while a fence awaits its quorum. It is the
+	// delay of a lost query and of the second confirmation round.
+	urgentQueryInterval = 10 * time.Millisecond
+	// urgentPeriod bounds the urgent queries for a fence whose voters are down.
+	urgentPeriod = time.Second
+	// idleQueryInterval is the heartbeat between the leader and a controller.
+	idleQueryInterval = 250 * time.Millisecond
+	// reportTimeout is the age at which a report's suspicions stop counting and
+	// its controller is considered unreachable.
+	reportTimeout = time.Second
+	// readInterval coalesces the snapshot reads of many registrations.
+	readInterval = 100 * time.Millisecond
+	// refreshInterval finds registrations that an earlier leader committed late.
+	refreshInterval = 5 * time.Second
+	// storeRetryInterval follows a failed store request.
+	storeRetryInterval = 50 * time.Millisecond
+)
+
+type memberState struct {
+	Member
+	// knownSince is when this leader first saw the record.
+	knownSince time.Duration
+	// fence is nil while the member is active and after it has expired.
+	fence     *pendingFence
+	isExpired bool
+}
+
+type controllerState struct {
+	id lease.ControllerID
+	// report is the newest one received. Its BootID is zero before the first.
+	report      lease.Report
+	reportRound uint64
+	reportAt    time.Duration
+	queriedAt   time.Duration
+	// recoveryRead is the number of the first store read that began after the
+	// leader learned of report.BootID.
+	recoveryRead uint64
+}
+
+type zoneState struct {
+	name        string
+	controllers []*controllerState
+	// active is sorted and replaced, never modified: views alias it.
+	active []uint64
+	// pending holds the fenced members that have not expired, in ascending order.
+	pending []*memberState
+	// fence is the zone fence while a member of pending depends on it, else nil.
+	fence        *pendingFence
+	fenceVersion uint64
+	// urgentUntil ends the urgent queries for the zone's newest fence.
+	urgentUntil time.Duration
+	suspicion   suspicionState
+}
+
+// Machine is the failover state of one term of the global leader.
+type Machine struct {
+	zones      []*zoneState
+	zoneVoters []*controllerState
+	startedAt  time.Duration
+	// version is that of the newest snapshot, or zero before the first.
+	version     uint64
+	zoneFences  map[string]uint64
+	members     map[uint64]*memberState
+	unavailable map[uint64]bool
+	round       uint64
+
+	// storeRequest is the request in flight, or nil.
+	storeRequest *StoreRequest
+	storeRetryAt time.Duration
+	nextReadAt   time.Duration
+	lastReadAt   time.Duration
+	// startedRead and completedRead number the linearizable reads from 1.
+	startedRead, completedRead uint64
+}
+
+// NewMachine returns the state of a leader that has just been elected.
+func NewMachine(now time.Duration, config lease.Config) *Machine {
+	machine := &Machine{startedAt: now, nextReadAt: now, members: map[uint64]*memberState{}}
+	for _, name := range config.ListZones() {
+		zone := &zoneState{name: name}
+		for _, id := range lease.ListControllers(name) {
+			zone.controllers = append(zone.controllers, &controllerState{id: id, queriedAt: now - idleQueryInterval})
+		}
+		machine.zones = append(machine.zones, zone)
+		if slices.Contains(config.HomeZones, name) {
+			machine.zoneVoters = append(machine.zoneVoters, zone.controllers...)
+		}
+	}
+	return machine
+}
+
+// NotifyRegistryChange schedules a snapshot read.
+func (m *Machine) NotifyRegistryChange() {
+	m.nextReadAt = min(m.nextReadAt, m.lastReadAt+readInterval)
+}
+
+// FailStoreRequest ends the request in flight without a result. A fence may
+// still have been committed, so a read follows.
+func (m *Machine) FailStoreRequest(now time.Duration) {
+	m.storeRequest, m.storeRetryAt = nil, now+storeRetryInterval
+	m.NotifyRegistryChange()
+}
+
+// CompleteStoreRequest ends the request in flight with its snapshot.
+func (m *Machine) CompleteStoreRequest(now time.Duration, snapshot Snapshot) {
+	if m.storeRequest.Fence == nil {
+		m.completedRead = m.startedRead
+	}
+	m.storeRequest = nil
+	if snapshot.Version <= m.version {
+		return
+	}
+	m.version, m.zoneFences = snapshot.Version, snapshot.ZoneFences
+	members := make(map[uint64]*memberState, len(snapshot.Members))
+	membersByZone := map[string][]*memberState{}
+	for _, record := range snapshot.Members {
+		member := m.members[record.Incarnation]
+		if member == nil {
+			member = &memberState{Member: record, knownSince: now}
+		} else if member.FencedVersion == 0 {
+			member.FencedVersion = record.FencedVersion
+		}
+		members[record.Incarnation] = member
+		membersByZone[record.Zone] = append(membersByZone[record.Zone], member)
+	}
+	m.members = members
+	for _, zone := range m.zones {
+		zone.replaceMembers(now, membersByZone[zone.name])
+		zone.fenceVersion = snapshot.ZoneFences[zone.name]
+		m.trackZoneFence(now, zone)
+	}
+}
+
+func (z *zoneState) replaceMembers(now time.Duration, members []*memberState) {
+	slices.SortFunc(members, compareIncarnations)
+	z.active, z.pending = make([]uint64, 0, len(members)), nil
+	for _, member := range members {
+		switch {
+		case member.FencedVersion == 0:
+			z.active = append(z.active, member.Incarnation)
+		case !member.isExpired:
+			if member.fence == nil {
+				member.fence = newPendingFence(member.FencedVersion, lease.ControllersPerZone)
+				z.urgentUntil = now + urgentPeriod
+			}
+			z.pending = append(z.pending, member)
+		}
+	}
+}
+
+// trackZoneFence collects confirmations of the zone's fence for as long as it
+// covers a member that has not expired.
+func (m *Machine) trackZoneFence(now time.Duration, zone *zoneState) {
+	switch {
+	case !slices.ContainsFunc(zone.pending, zone.coversMember):
+		zone.fence = nil
+	case zone.fence == nil || zone.fence.version != zone.fenceVersion:
+		zone.fence = newPendingFence(zone.fenceVersion, len(m.zoneVoters))
+		zone.urgentUntil = now + urgentPeriod
+	}
+}
+
+// coversMember reports whether the zone's fence was committed after member's.
+func (z *zoneState) coversMember(member *memberState) bool {
+	return member.FencedVersion <= z.fenceVersion
+}
+
+// HandleReport processes a report of controller id. round is that of the newest
+// query of this Machine that the controller had received before it built the report.
+func (m *Machine) HandleReport(now time.Duration, id lease.ControllerID, round uint64, report lease.Report) {
+	zone := m.findZone(id.Zone)
+	controller := zone.controllers[id.Index]
+	if round < controller.reportRound {
+		return
+	}
+	if report.BootID != controller.report.BootID {
+		controller.recoveryRead = m.startedRead + 1
+	}
+	controller.report, controller.reportRound, controller.reportAt = report, round, now
+	if !report.IsRecovered && m.startedRead < controller.recoveryRead {
+		m.NotifyRegistryChange()
+	}
+	confirmFence := func(fence *pendingFence, remainingGrant time.Duration) {
+		fence.addConfirmation(id, confirmation{
+			bootID: report.BootID, firstRound: m.round + 1, lastRound: round,
+			grantExpiry: now + lease.AddDriftMargin(remainingGrant),
+		})
+	}
+	for _, member := range zone.pending {
+		if report.ViewVersion >= member.fence.version {
+			confirmFence(member.fence, report.GetRemainingGrant(member.Incarnation))
+		}
+	}
+	for _, status := range report.Zones {
+		if fenced := m.findZone(status.Zone); fenced != nil && fenced.fence != nil && status.FenceVersion >= fenced.fence.version {
+			confirmFence(fenced.fence, status.FencedGrantRemaining)
+		}
+	}
+}
+
+// AdvanceClock returns the effects that are due. The caller invokes it after
+// every other method, and at least every 10 ms.
+func (m *Machine) AdvanceClock(now time.Duration) Effects {
+	var effects Effects
+	var fence *Fence
+	unavailable := map[uint64]bool{}
+	for _, zone := range m.zones {
+		effects.Expired = append(effects.Expired, m.collectExpired(now, zone)...)
+		if zoneDecision := m.assessZone(now, zone, unavailable); fence == nil {
+			fence = zoneDecision
+		}
+	}
+	if m.unavailable == nil || !maps.Equal(unavailable, m.unavailable) {
+		m.unavailable, effects.Unavailable = unavailable, unavailable
+	}
+	effects.StoreRequest = m.startStoreRequest(now, fence)
+	effects.Queries = m.buildQueries(now)
+	return effects
+}
+
+func (m *Machine) collectExpired(now time.Duration, zone *zoneState) []uint64 {
+	var expired []uint64
+	zone.pending = slices.DeleteFunc(zone.pending, func(member *memberState) bool {
+		if member.fence.isExpired(now) || zone.coversMember(member) && zone.fence.isExpired(now) {
+			member.fence, member.isExpired = nil, true
+			expired = append(expired, member.Incarnation)
+		}
+		return member.isExpired
+	})
+	m.trackZoneFence(now, zone)
+	return expired
+}
+
+func (m *Machine) startStoreRequest(now time.Duration, fence *Fence) *StoreRequest {
+	if m.storeRequest != nil || now < m.storeRetryAt || fence == nil && now < m.nextReadAt {
+		return nil
+	}
+	if fence == nil {
+		m.startedRead++
+		m.lastReadAt, m.nextReadAt = now, now+refreshInterval
+	}
+	m.storeRequest = &StoreRequest{Fence: fence}
+	return m.storeRequest
+}
+
+func (m *Machine) findZone(name string) *zoneState {
+	for _, zone := range m.zones {
+		if zone.name == name {
+			return zone
+		}
+	}
+	return nil
+}

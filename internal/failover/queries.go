@@ -1,0 +1,62 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+// buildQueries returns the queries that are due, all of one new round.
+func (m *Machine) buildQueries(now time.Duration) []Query {
+	awaitsZoneQuorum := slices.ContainsFunc(m.zones, func(zone *zoneState) bool {
+		return now < zone.urgentUntil && zone.fence != nil && !zone.fence.isConfirmed()
+	})
+	var queries []Query
+	for _, zone := range m.zones {
+		isUrgent := awaitsZoneQuorum || now < zone.urgentUntil &&
+			slices.ContainsFunc(zone.pending, func(member *memberState) bool { return !member.fence.isConfirmed() })
+		for _, controller := range zone.controllers {
+			interval := idleQueryInterval
+			if isUrgent || m.canRecover(controller) && controller.hasFreshReport(now) {
+				interval = urgentQueryInterval
+			}
+			if now-controller.queriedAt >= interval {
+				controller.queriedAt = now
+				queries = append(queries, m.buildQuery(zone, controller))
+			}
+		}
+	}
+	if len(queries) > 0 {
+		m.round++
+	}
+	return queries
+}
+
+func (m *Machine) buildQuery(zone *zoneState, controller *controllerState) Query {
+	query := Query{Controller: controller.id, Round: m.round + 1}
+	if m.canRecover(controller) {
+		query.RecoveredBootID = controller.report.BootID
+	}
+	if query.RecoveredBootID != 0 || m.needsView(controller) {
+		query.View = &lease.View{Version: m.version, ActiveIncarnations: zone.active, ZoneFences: m.zoneFences}
+	}
+	return query
+}
+
+// needsView reports whether controller lacks a part of the newest snapshot. Its
+// zone fences can lag its view version after it has recovered from peers.
+func (m *Machine) needsView(controller *controllerState) bool {
+	return controller.report.ViewVersion < m.version || slices.ContainsFunc(controller.report.Zones,
+		func(status lease.ZoneStatus) bool { return status.FenceVersion < m.zoneFences[status.Zone] })
+}
+
+// canRecover reports whether controller has restarted and the newest snapshot
+// includes a linearizable read that began after the restart.
+func (m *Machine) canRecover(controller *controllerState) bool {
+	return controller.report.BootID != 0 && !controller.report.IsRecovered && m.completedRead >= controller.recoveryRead
+}
+
+func (c *controllerState) hasFreshReport(now time.Duration) bool {
+	return c.report.BootID != 0 && now-c.reportAt < reportTimeout
+}

@@ -1,0 +1,214 @@
+package failover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+const (
+	// A mass suspicion is at least minMassCount late nodes that are also more
+	// than 1/massDivisor of their zone. The likely cause is the network.
+	minMassCount = 3
+	massDivisor  = 3
+	// massFenceDelay is how long a mass suspicion may last without a fence.
+	// Moving a zone costs more than a pause of this length.
+	massFenceDelay = 4 * time.Second
+	// massRecoveryPeriod prolongs a mass suspicion, because nodes resume one by one.
+	massRecoveryPeriod = time.Second
+
+	// zoneStartupPeriod protects nodes that register before the other zones
+	// have heard from their controllers.
+	zoneStartupPeriod = 3 * time.Second
+
+	// A node that renews its lease is fenced after sharedComplaintDuration of
+	// complaints by several nodes, or singleComplaintDuration of complaints by one.
+	sharedComplaintDuration = time.Second
+	singleComplaintDuration = 3 * time.Second
+	// complaintFenceInterval separates a zone's fences on complaints, so that an
+	// overload cannot fence one node after another.
+	complaintFenceInterval = 10 * time.Second
+)
+
+type suspicionState struct {
+	// massEndsAt is the end of the current mass suspicion unless it is renewed.
+	massEndsAt time.Duration
+	// fenceDelayEndsAt is massFenceDelay after the mass suspicion began.
+	fenceDelayEndsAt time.Duration
+	// complaintTarget is the last node chosen for a fence on complaints. No
+	// other is chosen before nextComplaintFenceAt.
+	complaintTarget      uint64
+	nextComplaintFenceAt time.Duration
+}
+
+type voteCount struct{ late, overdue int }
+
+// assessZone adds the zone's unavailable members to unavailable, and returns
+// the fence that the zone needs, or nil.
+func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map[uint64]bool) *Fence {
+	late, overdue := m.countSuspicions(now, zone)
+	for _, incarnation := range late {
+		unavailable[incarnation] = true
+	}
+	for _, member := range zone.pending {
+		unavailable[member.Incarnation] = true
+	}
+	if !m.canZoneGrant(now, zone) {
+		for _, incarnation := range zone.active {
+			unavailable[incarnation] = true
+		}
+	}
+	if m.needsZoneFence(now, zone) {
+		return &Fence{Incarnations: zone.active, Zone: zone.name}
+	}
+	if zone.suspicion.delaysFences(now, len(late), len(zone.active)) {
+		return nil
+	}
+	if suspect := m.chooseComplaintTarget(now, zone); suspect != 0 && !slices.Contains(overdue, suspect) {
+		overdue = append(overdue, suspect)
+	}
+	if len(overdue) == 0 {
+		return nil
+	}
+	return &Fence{Incarnations: overdue}
+}
+
+// countSuspicions returns the active members that a majority of the zone's
+// controllers finds late, and the subset that a majority finds overdue.
+func (m *Machine) countSuspicions(now time.Duration, zone *zoneState) (late, overdue []uint64) {
+	votes := map[uint64]voteCount{}
+	for _, controller := range zone.controllers {
+		if !controller.hasFreshReport(now) {
+			continue
+		}
+		for _, suspicion := range controller.report.Suspicions {
+			count := votes[suspicion.Incarnation]
+			count.late++
+			if suspicion.IsOverdue {
+				count.overdue++
+			}
+			votes[suspicion.Incarnation] = count
+		}
+	}
+	quorum := lease.GetFenceQuorum(lease.ControllersPerZone)
+	for incarnation, count := range votes {
+		if count.late >= quorum && zone.isActive(incarnation) {
+			late = append(late, incarnation)
+			if count.overdue >= quorum {
+				overdue = append(overdue, incarnation)
+			}
+		}
+	}
+	slices.Sort(overdue)
+	return late, overdue
+}
+
+// delaysFences updates the mass suspicion and reports whether it delays fences.
+func (s *suspicionState) delaysFences(now time.Duration, lateCount, activeCount int) bool {
+	if lateCount >= minMassCount && lateCount*massDivisor > activeCount {
+		if now >= s.massEndsAt {
+			s.fenceDelayEndsAt = now + massFenceDelay
+		}
+		s.massEndsAt = now + massRecoveryPeriod
+	}
+	return now < s.massEndsAt && now < s.fenceDelayEndsAt
+}
+
+// canZoneGrant reports whether a hold quorum of the zone's controllers is
+// reachable and grants leases. A new leader assumes so until reports are due.
+func (m *Machine) canZoneGrant(now time.Duration, zone *zoneState) bool {
+	grantingCount := 0
+	for _, controller := range zone.controllers {
+		isAwaited := controller.report.BootID == 0 && now-m.startedAt < reportTimeout
+		if isAwaited || controller.hasFreshReport(now) && controller.report.CanGrant {
+			grantingCount++
+		}
+	}
+	return grantingCount >= lease.GetHoldQuorum(lease.ControllersPerZone)
+}
+
+// needsZoneFence reports whether a fence quorum finds the zone overdue while it
+// has members that only a zone fence can expire. A zone fence in progress is
+// never replaced, because that would restart its wait.
+func (m *Machine) needsZoneFence(now time.Duration, zone *zoneState) bool {
+	if zone.fence != nil || len(zone.active)+len(zone.pending) == 0 {
+		return false
+	}
+	overdueCount := 0
+	for _, voter := range m.zoneVoters {
+		if voter.hasFreshReport(now) && slices.ContainsFunc(voter.report.Zones,
+			func(status lease.ZoneStatus) bool { return status.Zone == zone.name && status.IsOverdue }) {
+			overdueCount++
+		}
+	}
+	if overdueCount < lease.GetFenceQuorum(len(m.zoneVoters)) {
+		return false
+	}
+	return len(zone.pending) > 0 || now-m.members[zone.active[0]].knownSince >= zoneStartupPeriod
+}
+
+// chooseComplaintTarget returns the member of zone to fence although it renews
+// its lease, because other nodes cannot reach it, or zero.
+func (m *Machine) chooseComplaintTarget(now time.Duration, zone *zoneState) uint64 {
+	state := &zone.suspicion
+	sharedCounts := map[uint64]int{}
+	for _, complaint := range m.listCredibleComplaints(now) {
+		if !zone.isActive(complaint.Suspect) || complaint.Duration < sharedComplaintDuration {
+			continue
+		}
+		sharedCounts[complaint.Suspect]++
+		if sharedCounts[complaint.Suspect] < 2 && complaint.Duration < singleComplaintDuration {
+			continue
+		}
+		if now >= state.nextComplaintFenceAt {
+			state.complaintTarget, state.nextComplaintFenceAt = complaint.Suspect, now+complaintFenceInterval
+		}
+		if state.complaintTarget == complaint.Suspect {
+			return complaint.Suspect
+		}
+	}
+	return 0
+}
+
+// listCredibleComplaints returns the longest complaint of each reporter that is
+// active and names a single active suspect. A node that cannot reach several
+// others is probably the faulty one.
+func (m *Machine) listCredibleComplaints(now time.Duration) []lease.Complaint {
+	var complaints []lease.Complaint
+	for _, zone := range m.zones {
+		for _, controller := range zone.controllers {
+			if len(controller.report.Complaints) > 0 && controller.hasFreshReport(now) {
+				complaints = append(complaints, controller.report.Complaints...)
+			}
+		}
+	}
+	if len(complaints) == 0 {
+		return nil
+	}
+	complaints = slices.DeleteFunc(complaints, func(complaint lease.Complaint) bool {
+		return !m.isActive(complaint.Reporter) || !m.isActive(complaint.Suspect)
+	})
+	slices.SortFunc(complaints, func(a, b lease.Complaint) int {
+		return cmp.Or(cmp.Compare(a.Reporter, b.Reporter), cmp.Compare(a.Suspect, b.Suspect), cmp.Compare(b.Duration, a.Duration))
+	})
+	complaints = slices.CompactFunc(complaints, func(a, b lease.Complaint) bool { return a.Reporter == b.Reporter && a.Suspect == b.Suspect })
+	suspectCounts := map[uint64]int{}
+	for _, complaint := range complaints {
+		suspectCounts[complaint.Reporter]++
+	}
+	return slices.DeleteFunc(complaints, func(complaint lease.Complaint) bool { return suspectCounts[complaint.Reporter] > 1 })
+}
+
+func (m *Machine) isActive(incarnation uint64) bool {
+	member := m.members[incarnation]
+	return member != nil && member.FencedVersion == 0
+}
+
+func (z *zoneState) isActive(incarnation uint64) bool {
+	_, isActive := slices.BinarySearch(z.active, incarnation)
+	return isActive
+}
+
+func compareIncarnations(a, b *memberState) int { return cmp.Compare(a.Incarnation, b.Incarnation) }

@@ -1,0 +1,71 @@
+// Package failover decides, on the global leader, when a node is fenced and
+// when its meetings can safely be reassigned.
+//
+// [Machine] is the state machine, without I/O. It turns the zone controllers'
+// suspicions into a fence, has the fence committed, collects the voters'
+// confirmations and waits until their last grants have expired. It keeps no
+// durable state of its own: a new leader resumes from the fenced records in the
+// store. [Driver] connects it to the store and the zone controllers.
+package failover
+
+import "github.com/galewood-learning/galemeet/internal/lease"
+
+// Member is the store's record of one incarnation of a forwarder or gateway.
+type Member struct {
+	// Incarnation is the version at which the registration was committed.
+	Incarnation uint64
+	Zone        string
+	// FencedVersion is zero while the member is active. Otherwise it is at least
+	// the version of the fence's commit and at most the snapshot's version.
+	FencedVersion uint64
+}
+
+// Snapshot is the membership at one store revision. A member's record must
+// remain in the store until [Effects.Expired] has named it.
+type Snapshot struct {
+	// Version is generation<<40 | store revision.
+	Version uint64
+	Members []Member
+	// ZoneFences maps a zone to the version at which it was last fenced.
+	ZoneFences map[string]uint64
+}
+
+// Fence is a decision to commit. Committing it twice is harmless.
+type Fence struct {
+	// Incarnations are marked as fenced first.
+	Incarnations []uint64
+	// Zone, unless empty, is fenced after them, or in the same transaction.
+	Zone string
+}
+
+// StoreRequest asks for a snapshot. The caller must answer every request with
+// [Machine.CompleteStoreRequest] or [Machine.FailStoreRequest]; the machine
+// issues no other request until then.
+type StoreRequest struct {
+	// Fence, unless nil, is committed before the snapshot is taken. If it is
+	// nil, the snapshot is a linearizable read.
+	Fence *Fence
+}
+
+// Query asks a zone controller for a report. It may be lost or duplicated.
+type Query struct {
+	Controller lease.ControllerID
+	// Round increases with each batch of queries of one Machine.
+	Round uint64
+	// View is nil if the controller is up to date. It and RecoveredBootID are
+	// the arguments of [lease.Controller.ApplyView].
+	View            *lease.View
+	RecoveredBootID uint64
+}
+
+// Effects is what the caller of [Machine.AdvanceClock] must do.
+type Effects struct {
+	StoreRequest *StoreRequest
+	Queries      []Query
+	// Expired lists, once each, the fenced incarnations that can never hold a
+	// lease again. Assignments may now omit them.
+	Expired []uint64
+	// Unavailable is nil if unchanged. Otherwise it is the complete set of
+	// incarnations that must get no new meetings. The caller must not modify it.
+	Unavailable map[uint64]bool
+}

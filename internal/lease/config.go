@@ -1,0 +1,103 @@
+// Package lease implements the node lease and the zone lease as state machines
+// without I/O, and their authenticated datagram format.
+//
+// A forwarder or gateway holds a node lease from its zone's controllers. A zone
+// controller holds a zone lease from the controllers of all home zones, and
+// grants no node lease that outlasts it. Voters keep no disk state: they learn
+// fences from a [View] of the store.
+//
+// Safety assumes only that the rates of any two clocks differ by at most
+// [MaxClockDrift]. Every method takes the caller's own monotonic time, and no
+// two machines ever compare timestamps.
+package lease
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// ControllersPerZone is the number of node lease voters.
+	ControllersPerZone = 3
+
+	// MaxClockDrift bounds the relative rate difference of two clocks. Quartz
+	// drifts by under 0.0001 and NTP slews by at most 0.0005. Each margin delays
+	// a failover by this share of the remaining lease.
+	MaxClockDrift = 0.01
+
+	// nodeRenewalsPerLease lets a holder lose two consecutive renewals without
+	// a pause. A higher value costs datagrams and wakeups on every node.
+	nodeRenewalsPerLease = 4
+
+	// zoneRenewalsPerLease keeps at least 90% of the zone lease in reserve for
+	// a partition between zones.
+	zoneRenewalsPerLease = 10
+)
+
+// Config holds the lease parameters. All nodes of a cluster use equal values.
+type Config struct {
+	// NodeLeaseDuration is the lower bound of a silent node's failover time.
+	NodeLeaseDuration time.Duration
+	// ZoneLeaseDuration is the lower bound of a lost zone's failover time.
+	ZoneLeaseDuration time.Duration
+	// HomeZones lists the zones whose controllers vote on zone leases.
+	HomeZones []string
+	// OverflowZones lists the zones whose controllers only hold zone leases.
+	OverflowZones []string
+}
+
+// ControllerID identifies a zone controller across restarts.
+type ControllerID struct {
+	Zone string
+	// Index is in [0, ControllersPerZone).
+	Index int
+}
+
+// GetNodeRenewalInterval returns the interval between node lease requests.
+func (c Config) GetNodeRenewalInterval() time.Duration {
+	return c.NodeLeaseDuration / nodeRenewalsPerLease
+}
+
+// ListZones returns the home zones followed by the overflow zones.
+func (c Config) ListZones() []string {
+	return slices.Concat(c.HomeZones, c.OverflowZones)
+}
+
+// ListZoneVoters returns the zone lease voters in the order of their voter index.
+func (c Config) ListZoneVoters() []ControllerID {
+	return ListControllers(c.HomeZones...)
+}
+
+// ListControllers returns the controllers of zones, in order.
+func ListControllers(zones ...string) []ControllerID {
+	controllers := make([]ControllerID, 0, len(zones)*ControllersPerZone)
+	for _, zone := range zones {
+		for index := range ControllersPerZone {
+			controllers = append(controllers, ControllerID{Zone: zone, Index: index})
+		}
+	}
+	return controllers
+}
+
+// GetHoldQuorum returns the number of grants that a holder needs: ceil(n/2).
+func GetHoldQuorum(voterCount int) int { return (voterCount + 1) / 2 }
+
+// GetFenceQuorum returns the number of confirmations that a fence needs:
+// floor(n/2)+1, which intersects every hold quorum.
+func GetFenceQuorum(voterCount int) int { return voterCount/2 + 1 }
+
+// getRecoveryQuorum returns the number of recovered peers that intersects every
+// fence quorum without the recovering voter itself.
+func getRecoveryQuorum(voterCount int) int { return voterCount - GetFenceQuorum(voterCount) + 1 }
+
+// AddDriftMargin returns a local duration that lasts at least as long as
+// duration does on any other clock.
+func AddDriftMargin(duration time.Duration) time.Duration {
+	return duration + time.Duration(float64(duration)*MaxClockDrift)
+}
+
+// subtractDriftMargin returns a duration that, on any other clock, ends no
+// later than duration does on the local one.
+func subtractDriftMargin(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) / (1 + MaxClockDrift))
+}

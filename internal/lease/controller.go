@@ -1,0 +1,167 @@
+package lease
+
+import (
+	"slices"
+	"time"
+)
+
+// Controller is the lease state of one boot of a zone controller: the voter on
+// its zone's node leases, the holder of its zone lease and, in a home zone, a
+// voter on all zone leases.
+//
+// A new Controller assumes that its previous boot granted to everyone just
+// before now, and grants nothing until it has recovered the fences, from
+// [Controller.ApplyView] or from enough peers.
+type Controller struct {
+	id         ControllerID
+	bootID     uint64
+	config     Config
+	nodeVoter  *nodeVoter
+	zoneHolder *Holder
+	// zoneVoter is nil in an overflow zone.
+	zoneVoter         *zoneVoter
+	lastZoneRequestAt time.Duration
+
+	// hasNodeFences and hasZoneFences never return to false.
+	hasNodeFences bool
+	hasZoneFences bool
+	// nodeFencePeers and zoneFencePeers hold the recovered peers whose state
+	// this boot has merged.
+	nodeFencePeers map[ControllerID]bool
+	zoneFencePeers map[ControllerID]bool
+}
+
+// Outcome is the effect of one received message.
+type Outcome struct {
+	// Response goes to the sender, unless its Type is zero.
+	Response Message
+	// IsFreshRequest reports a request that is neither fenced nor a replay, so
+	// that its payload is current.
+	IsFreshRequest bool
+}
+
+// NewController starts a boot of controller id. bootID must be nonzero and
+// differ from that of every other boot in the cluster.
+func NewController(now time.Duration, config Config, id ControllerID, bootID uint64) *Controller {
+	zoneVoters := config.ListZoneVoters()
+	controller := &Controller{
+		id: id, bootID: bootID, config: config,
+		nodeVoter:         newNodeVoter(now, id.Index, config.NodeLeaseDuration),
+		zoneHolder:        newZoneHolder(id.Zone, bootID, len(zoneVoters)),
+		lastZoneRequestAt: now - config.ZoneLeaseDuration,
+		nodeFencePeers:    map[ControllerID]bool{},
+		zoneFencePeers:    map[ControllerID]bool{},
+	}
+	if voterIndex := slices.Index(zoneVoters, id); voterIndex >= 0 {
+		controller.zoneVoter = newZoneVoter(now, voterIndex, config)
+	}
+	return controller
+}
+
+// HandleMessage processes one authenticated datagram.
+func (c *Controller) HandleMessage(now time.Duration, message Message) Outcome {
+	switch {
+	case message.Type == NodeRequest && message.Zone == c.id.Zone:
+		return c.nodeVoter.handleRequest(now, message, c.getNodeGrantDuration(now))
+	case message.Type == ZoneRequest && c.zoneVoter != nil:
+		return c.zoneVoter.handleRequest(now, message, c.hasZoneFences)
+	case message.Type == ZoneGrant:
+		c.zoneHolder.HandleResponse(message)
+	}
+	return Outcome{}
+}
+
+// getNodeGrantDuration returns the length of a node grant issued at now, which
+// ends within the zone lease, or zero if the controller must not grant.
+func (c *Controller) getNodeGrantDuration(now time.Duration) time.Duration {
+	if !c.hasNodeFences || !c.zoneHolder.HoldsLease(now) {
+		return 0
+	}
+	return min(c.config.NodeLeaseDuration, subtractDriftMargin(c.zoneHolder.GetExpiry()-now))
+}
+
+// AdvanceClock must be called several times per node renewal interval. When
+// isDue is true, the caller sends request to every zone lease voter, itself included.
+func (c *Controller) AdvanceClock(now time.Duration) (request Message, isDue bool) {
+	c.nodeVoter.advanceClock(now)
+	interval := c.config.ZoneLeaseDuration / zoneRenewalsPerLease
+	if c.zoneHolder.GetExpiry()-now < c.config.ZoneLeaseDuration-2*interval {
+		// A renewal has failed, so retry as often as a node does.
+		interval = min(interval, c.config.GetNodeRenewalInterval())
+	}
+	if now-c.lastZoneRequestAt < interval {
+		return Message{}, false
+	}
+	c.lastZoneRequestAt = now
+	request = c.zoneHolder.BuildRequest(now)
+	request.SenderIndex, request.ViewVersion = c.id.Index, c.nodeVoter.view.Version
+	return request, true
+}
+
+// ApplyView merges a view from the global leader. recoveredBootID is this
+// boot's ID if the view is no older than a linearizable read that began during
+// this boot; the controller has then recovered. The controller keeps a
+// reference to view.ActiveIncarnations.
+func (c *Controller) ApplyView(now time.Duration, view View, recoveredBootID uint64) {
+	c.nodeVoter.applyView(now, view)
+	if c.zoneVoter != nil {
+		c.zoneVoter.applyFences(view.ZoneFences)
+	}
+	if recoveredBootID == c.bootID {
+		c.hasNodeFences, c.hasZoneFences = true, true
+	}
+}
+
+// IsRecovered reports whether the controller has recovered all of its fences.
+func (c *Controller) IsRecovered() bool {
+	return c.hasNodeFences && (c.hasZoneFences || c.zoneVoter == nil)
+}
+
+// ListRecoveryPeers returns the controllers whose state this boot can recover from.
+func (c *Controller) ListRecoveryPeers() []ControllerID {
+	peers := ListControllers(c.id.Zone)
+	if c.zoneVoter != nil {
+		peers = c.config.ListZoneVoters()
+	}
+	return slices.DeleteFunc(peers, func(peer ControllerID) bool { return peer == c.id })
+}
+
+// GetPeerState returns the state that a restarted peer recovers from.
+func (c *Controller) GetPeerState() PeerState {
+	state := PeerState{View: c.nodeVoter.view, HasNodeFences: c.hasNodeFences}
+	if c.zoneVoter != nil {
+		state.View.ZoneFences, state.HasZoneFences = c.zoneVoter.listFences(), c.hasZoneFences
+	}
+	return state
+}
+
+// ApplyPeerState merges the response of peer, one of ListRecoveryPeers, to a
+// request that this boot sent.
+func (c *Controller) ApplyPeerState(now time.Duration, peer ControllerID, state PeerState) {
+	if state.HasNodeFences && peer.Zone == c.id.Zone {
+		c.nodeVoter.applyView(now, state.View)
+		c.nodeFencePeers[peer] = true
+		c.hasNodeFences = c.hasNodeFences || len(c.nodeFencePeers) >= getRecoveryQuorum(ControllersPerZone)
+	}
+	if state.HasZoneFences && c.zoneVoter != nil {
+		c.zoneVoter.applyFences(state.View.ZoneFences)
+		c.zoneFencePeers[peer] = true
+		c.hasZoneFences = c.hasZoneFences || len(c.zoneFencePeers) >= getRecoveryQuorum(len(c.config.HomeZones)*ControllersPerZone)
+	}
+}
+
+// BuildReport returns the controller's confirmations and suspicions at now.
+func (c *Controller) BuildReport(now time.Duration) Report {
+	c.nodeVoter.detector.advanceClock(now)
+	report := Report{BootID: c.bootID, IsRecovered: c.IsRecovered(), CanGrant: c.getNodeGrantDuration(now) > 0}
+	c.nodeVoter.fillReport(now, &report)
+	if c.zoneVoter != nil {
+		c.zoneVoter.fillReport(now, c.nodeVoter.detector.silenceCountsFrom, &report)
+	}
+	return report
+}
+
+// GetSuspicionTimeout returns the silence after which a node is overdue.
+func (c *Controller) GetSuspicionTimeout() time.Duration {
+	return c.nodeVoter.detector.getTimeout()
+}

@@ -1,0 +1,65 @@
+package lease
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// baseTimeoutShare places the suspicion so that the fence is committed and
+	// confirmed at about the time when the last grant expires. An earlier
+	// suspicion would not shorten a failover; it would only add false fences.
+	baseTimeoutShare = 0.8
+	// lateShare of the timeout makes a node late. It must leave one renewal
+	// interval, so that all nodes of a mass failure are late when the first
+	// becomes overdue.
+	lateShare = 2.0 / 3
+	// gapSafetyFactor multiplies the longest recent gap into a timeout.
+	gapSafetyFactor = 1.5
+	// maxGapLeases bounds, in lease durations, the gaps that raise the timeout.
+	// A longer gap is a fault, not scheduling delay.
+	maxGapLeases = 4
+	// gapHalfLife is the decay of the longest recent gap.
+	gapHalfLife = 5 * time.Second
+)
+
+// failureDetector adapts the suspicion timeout to the scheduling and network
+// delay that a voter observes. It affects only liveness. On a healthy machine
+// the timeout stays at its base; on an overloaded one, the first long gap
+// protects all other nodes from a false fence.
+type failureDetector struct {
+	leaseDuration time.Duration
+	// longestGap is the decayed maximum of the observed gaps, as of lastTickAt.
+	longestGap time.Duration
+	lastTickAt time.Duration
+	// silenceCountsFrom is the end of the voter's own last stall. Requests that
+	// arrived during a stall may still be in the socket's queue.
+	silenceCountsFrom time.Duration
+}
+
+// observeGap records the interval between two requests of a holder that is alive.
+func (d *failureDetector) observeGap(gap time.Duration) {
+	if gap <= maxGapLeases*d.leaseDuration {
+		d.longestGap = max(d.longestGap, gap)
+	}
+}
+
+// advanceClock decays the longest gap and detects a stall of the voter itself.
+func (d *failureDetector) advanceClock(now time.Duration) {
+	elapsed := now - d.lastTickAt
+	d.lastTickAt = now
+	d.longestGap = time.Duration(float64(d.longestGap) * math.Exp2(-float64(elapsed)/float64(gapHalfLife)))
+	if elapsed > d.leaseDuration/2 {
+		d.silenceCountsFrom = now
+		d.observeGap(elapsed)
+	}
+}
+
+func (d *failureDetector) getTimeout() time.Duration {
+	return time.Duration(max(baseTimeoutShare*float64(d.leaseDuration), gapSafetyFactor*float64(d.longestGap)))
+}
+
+// getSilence returns how long a holder has been silent while the voter was running.
+func (d *failureDetector) getSilence(now, heardAt time.Duration) time.Duration {
+	return now - max(heardAt, d.silenceCountsFrom)
+}

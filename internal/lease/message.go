@@ -1,0 +1,164 @@
+package lease
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"math"
+	"time"
+)
+
+// MessageType distinguishes lease datagrams.
+type MessageType uint8
+
+// The lease datagram types.
+const (
+	NodeRequest MessageType = iota + 1
+	NodeGrant
+	NodeFenced
+	ZoneRequest
+	ZoneGrant
+)
+
+// Message is one lease datagram. A response repeats the Zone, Session and
+// SentAt of its request.
+type Message struct {
+	Type MessageType
+	// Zone is the holder's zone.
+	Zone string
+	// Session is the incarnation of a node or the boot ID of a zone controller.
+	Session uint64
+	// SentAt is the holder's clock at the request. It increases within a
+	// session, so it is also the sequence number that rejects replays.
+	SentAt time.Duration
+	// SenderIndex is the voter index in a response, and the holder's controller
+	// index in a ZoneRequest.
+	SenderIndex int
+	// Duration is the length of a grant, counted from SentAt.
+	Duration time.Duration
+	// ViewVersion is, in a ZoneRequest, the version of the holder's [View].
+	ViewVersion uint64
+	// IsHolding reports, in a request, whether the holder's lease was valid.
+	IsHolding bool
+	// Suspects lists, in a NodeRequest, incarnations that the holder cannot reach.
+	Suspects []uint64
+	// Payload is opaque to this package: a load report in a NodeRequest.
+	Payload []byte
+}
+
+const (
+	// MaxSuspectCount bounds Message.Suspects.
+	MaxSuspectCount = 8
+	// MaxPayloadBytes keeps a request within an MTU of 1,500 bytes.
+	MaxPayloadBytes = 1100
+	// MaxDatagramBytes is the size of a receive buffer that fits every message.
+	MaxDatagramBytes = headerBytes + math.MaxUint8 + 8*MaxSuspectCount + MaxPayloadBytes + tagBytes
+
+	formatVersion = 1
+	// headerBytes covers six one-byte fields and four 64-bit fields.
+	headerBytes = 6 + 4*8
+	tagBytes    = 16
+	keyLabel    = "galemeet lease datagram"
+)
+
+// Errors of [Codec.Decode].
+var (
+	ErrMalformed       = errors.New("lease datagram is malformed")
+	ErrUnauthenticated = errors.New("lease datagram has an invalid authentication tag")
+)
+
+// Codec encodes and authenticates messages with HMAC-SHA-256 truncated to 128
+// bits. It is not safe for concurrent use.
+type Codec struct {
+	mac hash.Hash
+	sum [sha256.Size]byte
+}
+
+// NewCodec returns a codec whose key is derived from clusterKey.
+func NewCodec(clusterKey []byte) *Codec {
+	derivation := hmac.New(sha256.New, clusterKey)
+	derivation.Write([]byte(keyLabel))
+	return &Codec{mac: hmac.New(sha256.New, derivation.Sum(nil))}
+}
+
+// Encode overwrites buffer with the datagram of message and returns it.
+func (c *Codec) Encode(buffer []byte, message Message) ([]byte, error) {
+	if len(message.Zone) > math.MaxUint8 || message.SenderIndex < 0 || message.SenderIndex > math.MaxUint8 ||
+		len(message.Suspects) > MaxSuspectCount || len(message.Payload) > MaxPayloadBytes {
+		return nil, fmt.Errorf("lease message exceeds a limit: zone length %d and sender index %d (255 each), suspect count %d (%d), payload length %d (%d)",
+			len(message.Zone), message.SenderIndex, len(message.Suspects), MaxSuspectCount, len(message.Payload), MaxPayloadBytes)
+	}
+	var holdingFlag byte
+	if message.IsHolding {
+		holdingFlag = 1
+	}
+	buffer = append(buffer[:0], formatVersion, byte(message.Type), holdingFlag,
+		byte(message.SenderIndex), byte(len(message.Zone)), byte(len(message.Suspects)))
+	for _, field := range [...]uint64{message.Session, uint64(message.SentAt), uint64(message.Duration), message.ViewVersion} {
+		buffer = binary.BigEndian.AppendUint64(buffer, field)
+	}
+	buffer = append(buffer, message.Zone...)
+	for _, suspect := range message.Suspects {
+		buffer = binary.BigEndian.AppendUint64(buffer, suspect)
+	}
+	buffer = append(buffer, message.Payload...)
+	return append(buffer, c.computeTag(buffer)...), nil
+}
+
+// Decode authenticates and parses datagram. The result's Payload aliases it.
+func (c *Codec) Decode(datagram []byte) (Message, error) {
+	if len(datagram) < headerBytes+tagBytes {
+		return Message{}, ErrMalformed
+	}
+	body, tag := datagram[:len(datagram)-tagBytes], datagram[len(datagram)-tagBytes:]
+	if !hmac.Equal(tag, c.computeTag(body)) {
+		return Message{}, ErrUnauthenticated
+	}
+	return parseBody(body)
+}
+
+func (c *Codec) computeTag(body []byte) []byte {
+	c.mac.Reset()
+	c.mac.Write(body)
+	return c.mac.Sum(c.sum[:0])[:tagBytes]
+}
+
+// parseBody parses an authenticated body of at least headerBytes.
+func parseBody(body []byte) (Message, error) {
+	messageType, zoneLength, suspectCount := MessageType(body[1]), int(body[4]), int(body[5])
+	payloadLength := len(body) - headerBytes - zoneLength - 8*suspectCount
+	if body[0] != formatVersion || messageType < NodeRequest || messageType > ZoneGrant || body[2] > 1 ||
+		suspectCount > MaxSuspectCount || payloadLength < 0 || payloadLength > MaxPayloadBytes {
+		return Message{}, ErrMalformed
+	}
+	message := Message{
+		Type:        messageType,
+		IsHolding:   body[2] == 1,
+		SenderIndex: int(body[3]),
+		Session:     binary.BigEndian.Uint64(body[6:]),
+		SentAt:      time.Duration(binary.BigEndian.Uint64(body[14:])),
+		Duration:    time.Duration(binary.BigEndian.Uint64(body[22:])),
+		ViewVersion: binary.BigEndian.Uint64(body[30:]),
+		Zone:        string(body[headerBytes : headerBytes+zoneLength]),
+	}
+	remainder := body[headerBytes+zoneLength:]
+	for range suspectCount {
+		message.Suspects = append(message.Suspects, binary.BigEndian.Uint64(remainder))
+		remainder = remainder[8:]
+	}
+	if payloadLength > 0 {
+		message.Payload = remainder
+	}
+	return message, nil
+}
+
+// buildResponse returns the response of the voter at voterIndex to request.
+func buildResponse(request Message, responseType MessageType, voterIndex int, duration time.Duration) Message {
+	return Message{
+		Type: responseType, Zone: request.Zone, Session: request.Session, SentAt: request.SentAt,
+		SenderIndex: voterIndex, Duration: duration,
+	}
+}

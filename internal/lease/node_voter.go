@@ -1,0 +1,162 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// firstRequestLeases is the additional time, in lease durations, that a node
+	// has for its first request: its registration response may still be in transit.
+	firstRequestLeases = 5
+	// complaintTimeout ends a complaint that its reporter has not repeated.
+	complaintTimeout = 2 * time.Second
+)
+
+// nodeRecord is a voter's state for one incarnation.
+type nodeRecord struct {
+	// lastSentAt is the SentAt of the newest request, or zero before the first.
+	lastSentAt time.Duration
+	// heardAt is the arrival of the newest request. Before the first request it
+	// is the end of the grace period, which can be in the future.
+	heardAt time.Duration
+	// grantExpiry is no earlier than the end of every grant of this boot.
+	grantExpiry time.Duration
+	// unleasedSince is the start of the current run of requests that this voter
+	// granted but whose holder had no lease, or zero. It detects a node that
+	// can send but not receive.
+	unleasedSince time.Duration
+}
+
+type complaintKey struct{ reporter, suspect uint64 }
+
+type complaintRecord struct{ firstAt, lastAt time.Duration }
+
+// nodeVoter votes on the node leases of one zone and detects their failures.
+type nodeVoter struct {
+	index         int
+	leaseDuration time.Duration
+	// view only advances. Its ZoneFences is unused.
+	view View
+	// bootGrantExpiry is the end of any grant of an earlier boot.
+	bootGrantExpiry time.Duration
+	nodes           map[uint64]*nodeRecord
+	complaints      map[complaintKey]complaintRecord
+	detector        failureDetector
+}
+
+func newNodeVoter(now time.Duration, index int, leaseDuration time.Duration) *nodeVoter {
+	return &nodeVoter{
+		index:           index,
+		leaseDuration:   leaseDuration,
+		bootGrantExpiry: now + AddDriftMargin(leaseDuration),
+		nodes:           map[uint64]*nodeRecord{},
+		complaints:      map[complaintKey]complaintRecord{},
+		detector:        failureDetector{leaseDuration: leaseDuration, lastTickAt: now},
+	}
+}
+
+// handleRequest answers request with a grant of grantDuration, unless that is
+// zero, or with a fence notice.
+func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDuration time.Duration) Outcome {
+	record := v.nodes[request.Session]
+	if record != nil && request.SentAt <= record.lastSentAt {
+		return Outcome{}
+	}
+	if record != nil && record.lastSentAt != 0 {
+		v.detector.observeGap(now - record.heardAt)
+	}
+	if v.view.IsFenced(request.Session) {
+		if record != nil {
+			record.lastSentAt = 0 // Only the first gap after a fence is evidence of delay.
+		}
+		return Outcome{Response: buildResponse(request, NodeFenced, v.index, 0)}
+	}
+	if record == nil {
+		record = &nodeRecord{}
+		v.nodes[request.Session] = record
+	}
+	record.lastSentAt, record.heardAt = request.SentAt, now
+	v.recordComplaints(now, request)
+	if request.IsHolding || grantDuration <= 0 {
+		record.unleasedSince = 0
+	} else if record.unleasedSince == 0 {
+		record.unleasedSince = now
+	}
+	if grantDuration <= 0 {
+		return Outcome{IsFreshRequest: true}
+	}
+	record.grantExpiry = max(record.grantExpiry, now+AddDriftMargin(grantDuration))
+	return Outcome{IsFreshRequest: true, Response: buildResponse(request, NodeGrant, v.index, grantDuration)}
+}
+
+func (v *nodeVoter) recordComplaints(now time.Duration, request Message) {
+	for _, suspect := range request.Suspects {
+		key := complaintKey{reporter: request.Session, suspect: suspect}
+		complaint, exists := v.complaints[key]
+		if !exists {
+			complaint.firstAt = now
+		}
+		complaint.lastAt = now
+		v.complaints[key] = complaint
+	}
+}
+
+// applyView adopts view if it is newer, and starts to monitor its new nodes.
+func (v *nodeVoter) applyView(now time.Duration, view View) {
+	if view.Version <= v.view.Version {
+		return
+	}
+	v.view = View{Version: view.Version, ActiveIncarnations: view.ActiveIncarnations}
+	for _, incarnation := range view.ActiveIncarnations {
+		if v.nodes[incarnation] == nil {
+			v.nodes[incarnation] = &nodeRecord{heardAt: now + firstRequestLeases*v.leaseDuration}
+		}
+	}
+}
+
+// advanceClock deletes the records that no longer affect any decision.
+func (v *nodeVoter) advanceClock(now time.Duration) {
+	v.detector.advanceClock(now)
+	for incarnation, record := range v.nodes {
+		if now-record.heardAt > maxGapLeases*v.leaseDuration && now >= record.grantExpiry && v.view.IsFenced(incarnation) {
+			delete(v.nodes, incarnation)
+		}
+	}
+	for key, complaint := range v.complaints {
+		if now-complaint.lastAt > complaintTimeout {
+			delete(v.complaints, key)
+		}
+	}
+}
+
+func (v *nodeVoter) fillReport(now time.Duration, report *Report) {
+	report.ViewVersion = v.view.Version
+	report.BootGrantRemaining = max(0, v.bootGrantExpiry-now)
+	timeout := v.detector.getTimeout()
+	for incarnation, record := range v.nodes {
+		if v.view.IsFenced(incarnation) {
+			if now < record.grantExpiry {
+				report.FencedGrants = append(report.FencedGrants, FencedGrant{Incarnation: incarnation, Remaining: record.grantExpiry - now})
+			}
+			continue
+		}
+		silence := v.detector.getSilence(now, record.heardAt)
+		if record.unleasedSince != 0 {
+			// A holder that is starting or resuming needs a round trip of its own.
+			silence = max(silence, v.detector.getSilence(now, record.unleasedSince)-v.leaseDuration)
+		}
+		if float64(silence) >= lateShare*float64(timeout) {
+			report.Suspicions = append(report.Suspicions, Suspicion{Incarnation: incarnation, IsOverdue: silence >= timeout})
+		}
+	}
+	for key, complaint := range v.complaints {
+		report.Complaints = append(report.Complaints, Complaint{Reporter: key.reporter, Suspect: key.suspect, Duration: complaint.lastAt - complaint.firstAt})
+	}
+	slices.SortFunc(report.FencedGrants, func(a, b FencedGrant) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	slices.SortFunc(report.Suspicions, func(a, b Suspicion) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	slices.SortFunc(report.Complaints, func(a, b Complaint) int {
+		return cmp.Or(cmp.Compare(a.Reporter, b.Reporter), cmp.Compare(a.Suspect, b.Suspect))
+	})
+}

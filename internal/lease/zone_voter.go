@@ -1,0 +1,119 @@
+package lease
+
+import "time"
+
+const (
+	// zoneTimeoutShare of the zone lease makes a silent zone overdue. The rest
+	// of the lease hides a leader election and the commit of the fence.
+	zoneTimeoutShare = 0.75
+	// maxSessionsPerZone bounds the replay state of one zone's controller boots.
+	maxSessionsPerZone = 64
+)
+
+type zoneSession struct {
+	bootID     uint64
+	lastSentAt time.Duration
+}
+
+// zoneRecord is a voter's state for the controllers of one zone.
+type zoneRecord struct {
+	name string
+	// fenceVersion only increases. Requests with an older view are refused.
+	fenceVersion uint64
+	// grantExpiry is no earlier than the end of every grant of any boot.
+	grantExpiry time.Duration
+	// fencedGrantExpiry is grantExpiry as of the last increase of fenceVersion.
+	fencedGrantExpiry time.Duration
+	heardAt           [ControllersPerZone]time.Duration
+	// sessions is ordered from the oldest boot to the newest.
+	sessions []zoneSession
+}
+
+// zoneVoter votes on the zone leases of all zones.
+type zoneVoter struct {
+	index         int
+	leaseDuration time.Duration
+	zones         []*zoneRecord
+}
+
+func newZoneVoter(now time.Duration, index int, config Config) *zoneVoter {
+	voter := &zoneVoter{index: index, leaseDuration: config.ZoneLeaseDuration}
+	for _, zone := range config.ListZones() {
+		record := &zoneRecord{name: zone, grantExpiry: now + AddDriftMargin(config.ZoneLeaseDuration)}
+		for controllerIndex := range record.heardAt {
+			record.heardAt[controllerIndex] = now
+		}
+		voter.zones = append(voter.zones, record)
+	}
+	return voter
+}
+
+func (v *zoneVoter) handleRequest(now time.Duration, request Message, canGrant bool) Outcome {
+	for _, record := range v.zones {
+		if record.name != request.Zone || request.SenderIndex >= ControllersPerZone || !record.acceptSequence(request) {
+			continue
+		}
+		record.heardAt[request.SenderIndex] = now
+		if !canGrant || request.ViewVersion < record.fenceVersion {
+			return Outcome{IsFreshRequest: true}
+		}
+		record.grantExpiry = max(record.grantExpiry, now+AddDriftMargin(v.leaseDuration))
+		return Outcome{IsFreshRequest: true, Response: buildResponse(request, ZoneGrant, v.index, v.leaseDuration)}
+	}
+	return Outcome{}
+}
+
+// acceptSequence reports whether request is the newest of its session.
+func (r *zoneRecord) acceptSequence(request Message) bool {
+	for index := range r.sessions {
+		if session := &r.sessions[index]; session.bootID == request.Session {
+			isNewest := request.SentAt > session.lastSentAt
+			session.lastSentAt = max(session.lastSentAt, request.SentAt)
+			return isNewest
+		}
+	}
+	if len(r.sessions) == maxSessionsPerZone {
+		r.sessions = r.sessions[1:]
+	}
+	r.sessions = append(r.sessions, zoneSession{bootID: request.Session, lastSentAt: request.SentAt})
+	return true
+}
+
+func (v *zoneVoter) applyFences(fences map[string]uint64) {
+	for _, record := range v.zones {
+		if version := fences[record.name]; version > record.fenceVersion {
+			record.fenceVersion, record.fencedGrantExpiry = version, record.grantExpiry
+		}
+	}
+}
+
+func (v *zoneVoter) listFences() map[string]uint64 {
+	fences := map[string]uint64{}
+	for _, record := range v.zones {
+		if record.fenceVersion != 0 {
+			fences[record.name] = record.fenceVersion
+		}
+	}
+	return fences
+}
+
+// fillReport appends the status of every zone. Silence before countsFrom, the
+// end of the voter's own last stall, is ignored for one renewal interval.
+func (v *zoneVoter) fillReport(now, countsFrom time.Duration, report *Report) {
+	timeout := time.Duration(zoneTimeoutShare * float64(v.leaseDuration))
+	hasDrainedSocket := now-countsFrom > v.leaseDuration/zoneRenewalsPerLease
+	for _, record := range v.zones {
+		renewingCount := 0
+		for _, heardAt := range record.heardAt {
+			if now-heardAt < timeout {
+				renewingCount++
+			}
+		}
+		report.Zones = append(report.Zones, ZoneStatus{
+			Zone:                 record.name,
+			FenceVersion:         record.fenceVersion,
+			FencedGrantRemaining: max(0, record.fencedGrantExpiry-now),
+			IsOverdue:            hasDrainedSocket && renewingCount < GetHoldQuorum(ControllersPerZone),
+		})
+	}
+}
