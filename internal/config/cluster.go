@@ -12,7 +12,10 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// Cluster is the content of galemeet.yaml.
+// FileName is the default name of the cluster file.
+const FileName = "galemeet.yaml"
+
+// Cluster is the content of the cluster file.
 type Cluster struct {
 	// SecretsDirectory holds the keys and certificates. A relative path starts at the cluster file.
 	SecretsDirectory  string             `yaml:"secrets_directory"`

@@ -46,6 +46,8 @@ type Environment struct {
 type Status struct {
 	// Ready means that the node serves its role.
 	Ready bool `json:"ready"`
+	// Leader is set on the global controller that leads.
+	Leader bool `json:"leader,omitempty"`
 	// PublicURL is a gateway's base URL.
 	PublicURL string `json:"public_url,omitempty"`
 }

@@ -1,0 +1,43 @@
+// Command galemeet runs every role of the meeting service, and the operator's tools.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commandConstructors has one entry per subcommand, added by the subcommand's file.
+var commandConstructors []func() *cobra.Command
+
+func registerCommand(constructor func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "galemeet",
+		Short:         "A multi-zone video meeting service",
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor())
+	}
+	return root
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal starts an orderly stop. A second one ends the process.
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "galemeet:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+type runFunc func(ctx context.Context, environment *node.Environment) error
+
+type nodeFlags struct {
+	configPath     *string
+	identity       node.Identity
+	logLevel       slog.Level
+	metricsAddress string
+	supervised     bool
+}
+
+// newNodeCommand returns the command that runs one node of role. The caller adds the role's own flags.
+func newNodeCommand(role pki.Role, summary string, run runFunc) *cobra.Command {
+	options := nodeFlags{identity: node.Identity{Role: role}}
+	command := &cobra.Command{
+		Use:   string(role),
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return runNode(command.Context(), options, run) },
+	}
+	options.configPath = addConfigFlag(command)
+	flags := command.Flags()
+	flags.StringVar(&options.identity.Name, "name", "", "node name, unique in the cluster")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&options.metricsAddress, "metrics-address", "", "host:port for /metrics, /healthz and /readyz (default: none)")
+	flags.BoolVar(&options.supervised, "supervised", false, "run as a child of a local cluster")
+	cobra.CheckErr(flags.MarkHidden("supervised"))
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	if role == pki.RoleForwarder || role == pki.RoleGateway {
+		flags.StringVar(&options.identity.Zone, "zone", "", "zone of this node")
+		flags.TextVar(&options.identity.Address, "address", netip.Addr{}, "IP address at which other nodes reach this one")
+		cobra.CheckErr(command.MarkFlagRequired("zone"))
+		cobra.CheckErr(command.MarkFlagRequired("address"))
+	}
+	return command
+}
+
+func runNode(ctx context.Context, options nodeFlags, run runFunc) error {
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: options.logLevel}))
+	slog.SetDefault(logger)
+	cluster, err := config.Load(*options.configPath)
+	if err != nil {
+		return err
+	}
+	identity, err := completeIdentity(options.identity, cluster)
+	if err != nil {
+		return err
+	}
+	var emulation *clusternet.Emulation
+	if options.supervised {
+		if emulation, err = node.FollowSupervisor(os.Stdin, func() { os.Exit(1) }); err != nil {
+			return err
+		}
+	}
+	environment, err := node.NewEnvironment(identity, cluster, emulation, logger)
+	if err != nil {
+		return err
+	}
+	defer environment.Close()
+	if options.supervised {
+		environment.StatusOutput = os.Stdout
+	}
+	if options.metricsAddress != "" {
+		server, err := environment.ServeMonitoring(options.metricsAddress)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	return run(ctx, environment)
+}
+
+// completeIdentity takes a controller's zone and address from the cluster file.
+func completeIdentity(identity node.Identity, cluster *config.Cluster) (node.Identity, error) {
+	var address string
+	switch identity.Role {
+	case pki.RoleGlobalController:
+		if controller := cluster.FindGlobalController(identity.Name); controller != nil {
+			identity.Zone, address = controller.Zone, controller.Address
+		}
+	case pki.RoleZoneController:
+		if controller, zone := cluster.FindZoneController(identity.Name); controller != nil {
+			identity.Zone, address = zone.Name, controller.Address
+		}
+	default:
+		if !identity.Address.IsValid() || identity.Address.IsUnspecified() {
+			return identity, fmt.Errorf("--address is %q; expected a specific IP address of this machine", identity.Address)
+		}
+		return identity, nil
+	}
+	if address == "" {
+		return identity, fmt.Errorf("the cluster file has no %s with the name %q", identity.Role, identity.Name)
+	}
+	identity.Address = netip.MustParseAddrPort(address).Addr()
+	return identity, nil
+}

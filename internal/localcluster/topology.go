@@ -1,0 +1,138 @@
+package localcluster
+
+import (
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+const (
+	globalControllerCount = 3
+	// metricsPort is the same for all processes, each on its own address.
+	metricsPort = 9900
+)
+
+// planTopology fills Config and Processes. Global controllers are spread over the home zones.
+func (c *Cluster) planTopology() error {
+	zones := c.options.Zones
+	var homeZoneIndexes []int
+	for index, zone := range zones {
+		if zone.ForwarderCount+zone.GatewayCount+config.ZoneControllerCount+globalControllerCount > maxZoneProcessCount {
+			return fmt.Errorf("zone %s has more than %d processes", zone.Name, maxZoneProcessCount)
+		}
+		if !zone.Overflow {
+			homeZoneIndexes = append(homeZoneIndexes, index)
+		}
+	}
+	if len(homeZoneIndexes) == 0 || len(zones) > maxZoneCount {
+		return fmt.Errorf("a local cluster needs a home zone and at most %d zones; got %d home zones of %d",
+			maxZoneCount, len(homeZoneIndexes), len(zones))
+	}
+	c.Config = config.NewCluster()
+	planner := topologyPlanner{Cluster: c, processCounts: make([]int, len(zones))}
+	for index := range globalControllerCount {
+		planner.addGlobalController(index, homeZoneIndexes[index%len(homeZoneIndexes)])
+	}
+	for zoneIndex := range zones {
+		planner.addZoneControllers(zoneIndex)
+		planner.addGateways(zoneIndex)
+		planner.addForwarders(zoneIndex)
+	}
+	// An unpinned forwarder would start one event loop per core of the machine.
+	for _, forwarder := range c.SelectRole(pki.RoleForwarder) {
+		forwarder.unpinnedCoreCount = min(max(runtime.NumCPU()/(2*planner.forwarderCount), 1), 2)
+	}
+	return nil
+}
+
+type topologyPlanner struct {
+	*Cluster
+	processCounts  []int
+	forwarderCount int
+}
+
+func (p *topologyPlanner) addProcess(role pki.Role, name string, zoneIndex int) *Process {
+	zone := &p.options.Zones[zoneIndex]
+	process := &Process{
+		Role:              role,
+		Name:              name,
+		Zone:              zone.Name,
+		Address:           p.addresses.getAddress(zoneIndex, p.processCounts[zoneIndex]),
+		LogPath:           filepath.Join(p.options.Directory, "logs", name+".log"),
+		CPUs:              p.options.ControlCPUs,
+		cluster:           p.Cluster,
+		zone:              zone,
+		zoneIndex:         zoneIndex,
+		binary:            p.options.Binary,
+		unpinnedCoreCount: min(runtime.NumCPU(), 4),
+	}
+	process.arguments = []string{string(role), "--supervised", "--name", name}
+	if process.holdsLease() {
+		process.arguments = append(process.arguments, "--zone", zone.Name, "--address", process.Address.String(), "--control-port", "0")
+	}
+	if runtime.GOOS == "linux" {
+		process.MetricsAddress = netip.AddrPortFrom(process.Address, metricsPort).String()
+		process.arguments = append(process.arguments, "--metrics-address", process.MetricsAddress)
+	}
+	p.processCounts[zoneIndex]++
+	p.Processes = append(p.Processes, process)
+	return process
+}
+
+func (p *topologyPlanner) addGlobalController(index, zoneIndex int) {
+	process := p.addProcess(pki.RoleGlobalController, fmt.Sprintf("global-%d", index+1), zoneIndex)
+	process.DataDirectory = filepath.Join(p.options.Directory, "data", process.Name)
+	process.arguments = append(process.arguments, "--data-directory", process.DataDirectory)
+	p.Config.GlobalControllers = append(p.Config.GlobalControllers, config.GlobalController{
+		Name:               process.Name,
+		Zone:               process.Zone,
+		Address:            p.addresses.allocatePort(process.Address),
+		StoreClientAddress: p.addresses.allocatePort(process.Address),
+		StorePeerAddress:   p.addresses.allocatePort(process.Address),
+	})
+}
+
+func (p *topologyPlanner) addZoneControllers(zoneIndex int) {
+	zone := config.Zone{Name: p.options.Zones[zoneIndex].Name, Role: config.ZoneRoleHome}
+	if p.options.Zones[zoneIndex].Overflow {
+		zone.Role = config.ZoneRoleOverflow
+		zone.Provisioner = p.getProvisioner(zone.Name)
+	}
+	for index := range config.ZoneControllerCount {
+		process := p.addProcess(pki.RoleZoneController, fmt.Sprintf("%s-controller-%d", zone.Name, index+1), zoneIndex)
+		zone.Controllers = append(zone.Controllers, config.ZoneController{Name: process.Name, Address: p.addresses.allocatePort(process.Address)})
+	}
+	p.Config.Zones = append(p.Config.Zones, zone)
+}
+
+func (p *topologyPlanner) addGateways(zoneIndex int) {
+	zone := p.options.Zones[zoneIndex]
+	for index := range zone.GatewayCount {
+		process := p.addProcess(pki.RoleGateway, fmt.Sprintf("%s-gateway-%d", zone.Name, index+1), zoneIndex)
+		listenAddress := p.addresses.allocatePort(process.Address)
+		process.PublicURL = "https://" + listenAddress
+		if p.options.PlainHTTP {
+			process.PublicURL = "http://" + listenAddress
+			process.arguments = append(process.arguments, "--plain-http")
+		}
+		process.arguments = append(process.arguments, "--listen", listenAddress, "--public-url", process.PublicURL)
+	}
+}
+
+func (p *topologyPlanner) addForwarders(zoneIndex int) {
+	zone := p.options.Zones[zoneIndex]
+	for index := range zone.ForwarderCount {
+		process := p.addProcess(pki.RoleForwarder, fmt.Sprintf("%s-forwarder-%d", zone.Name, index+1), zoneIndex)
+		process.arguments = append(process.arguments, "--media-port", "0", "--relay-port", "0")
+		process.isDeferred = index >= zone.ForwarderCount-zone.DeferredForwarderCount
+		process.CPUs = nil
+		if p.options.GetForwarderCPUs != nil {
+			process.CPUs = p.options.GetForwarderCPUs(p.forwarderCount)
+		}
+		p.forwarderCount++
+	}
+}

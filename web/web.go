@@ -1,0 +1,32 @@
+// Package web embeds the browser client and its pages.
+package web
+
+import (
+	"embed"
+	"net/http"
+)
+
+//go:embed *.html *.css client page
+var files embed.FS
+
+// contentSecurityPolicy allows only the embedded scripts. Clients may connect to any gateway.
+const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data:; " +
+	"object-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
+
+// NewHandler serves the meeting page at /, and the ES module for other sites below /client/.
+func NewHandler() http.Handler {
+	fileServer := http.FileServerFS(files)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cache-Control", "no-cache")
+		// The files are public, and a module import from another origin needs CORS.
+		header.Set("Access-Control-Allow-Origin", "*")
+		fileServer.ServeHTTP(writer, request)
+	})
+}
+
+// GetMeetingLink returns the page that joins with token. A fragment is never sent to a server or logged.
+func GetMeetingLink(gatewayURL, token string) string { return gatewayURL + "/#token=" + token }
