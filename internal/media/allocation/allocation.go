@@ -1,0 +1,135 @@
+// Package allocation divides a viewer's bandwidth among audio and video tiles, and measures the
+// layer rates that it needs for that. It has no I/O and does not allocate memory. All rates are
+// IP-level kbps.
+package allocation
+
+import "math"
+
+const (
+	// LayerCount is the number of spatial layers of a video source.
+	LayerCount = 3
+
+	// Suspended is the layer of a tile that gets no video.
+	Suspended = -1
+
+	// NoLimit is a limit in kbps that never applies.
+	NoLimit = math.MaxInt32
+)
+
+// Rates describes what a source sends.
+type Rates struct {
+	// CumulativeKbps is the rate of layers 0 to i together. For a layer above TopLayer it is the
+	// expected rate when that layer resumes.
+	CumulativeKbps [LayerCount]int32
+	// TopLayer is the highest layer that the source currently sends, or Suspended if it is silent.
+	TopLayer int8
+}
+
+// Tile is one video subscription of a viewer.
+type Tile struct {
+	// Rates is the tile's source.
+	Rates Rates
+	// MaxLayer is the highest layer that the viewer requests.
+	MaxLayer int8
+	// Layer is the previous result on input, which supplies the hysteresis, and the new target layer
+	// or Suspended on output. A new tile starts at Suspended; keep the value when a slot changes its
+	// source. A tile whose source is silent gets layer 0 if that would fit, and uses no bandwidth.
+	Layer int8
+}
+
+// Limits bounds the total rate of a viewer, audio included.
+type Limits struct {
+	// KeepKbps is the highest total at which a layer that a tile already has is kept.
+	KeepKbps int
+	// RaiseKbps is the highest total at which a tile gets a layer that it does not have. The
+	// distance to KeepKbps is the hysteresis.
+	RaiseKbps int
+	// EnhancementKeepKbps and EnhancementRaiseKbps are further limits of the same kind that apply
+	// only to layers above the base layer. They carry the server's load shedding and the provider
+	// group's budget, and never suspend a tile.
+	EnhancementKeepKbps  int
+	EnhancementRaiseKbps int
+}
+
+// NewLimits returns the limits of a link, with no further limit on enhancement layers.
+func NewLimits(keepKbps, raiseKbps int) Limits {
+	return Limits{KeepKbps: keepKbps, RaiseKbps: raiseKbps, EnhancementKeepKbps: NoLimit, EnhancementRaiseKbps: NoLimit}
+}
+
+// CapEnhancement returns limits under which enhancement layers never take the total above totalKbps.
+func (l Limits) CapEnhancement(totalKbps int) Limits {
+	l.EnhancementKeepKbps = min(l.EnhancementKeepKbps, totalKbps)
+	l.EnhancementRaiseKbps = min(l.EnhancementRaiseKbps, totalKbps)
+	return l
+}
+
+// Result summarizes an allocation. Every rate includes audio.
+type Result struct {
+	// AllocatedKbps is the rate of the selected layers.
+	AllocatedKbps int
+	// BaseKbps is the part of AllocatedKbps that is audio and base layers.
+	BaseKbps int
+	// DemandKbps is the rate if every tile had the highest requested layer that its source sends.
+	DemandKbps int
+	// NextKbps is the total after the first step that did not fit, or 0 if every step fits.
+	NextKbps int
+	// IsChanged reports whether the Layer of any tile changed.
+	IsChanged bool
+}
+
+// Allocate sets the Layer of each tile. The tiles are in priority order. Audio always fits; then
+// come the base layers, then one enhancement layer per tile and pass. The first step that does not
+// fit ends the allocation, so a tile never takes bandwidth that a step of higher priority lacks.
+func Allocate(tiles []Tile, audioKbps int, limits Limits) Result {
+	result := Result{AllocatedKbps: audioKbps, DemandKbps: audioKbps}
+	keepKbps, raiseKbps := limits.KeepKbps, limits.RaiseKbps
+	for layer := range int8(LayerCount) {
+		for index := range tiles {
+			result.allocateStep(&tiles[index], layer, keepKbps, raiseKbps)
+		}
+		if layer == 0 {
+			result.BaseKbps = result.AllocatedKbps
+			keepKbps = min(keepKbps, limits.EnhancementKeepKbps)
+			raiseKbps = min(raiseKbps, limits.EnhancementRaiseKbps)
+		}
+	}
+	return result
+}
+
+// allocateStep decides whether tile gets layer. All lower layers are already decided.
+func (r *Result) allocateStep(tile *Tile, layer int8, keepKbps, raiseKbps int) {
+	isGranted := false
+	if layer <= min(tile.MaxLayer, max(tile.Rates.TopLayer, 0)) {
+		stepKbps := tile.Rates.getStepKbps(layer)
+		limitKbps := keepKbps
+		if layer > tile.Layer {
+			limitKbps = min(keepKbps, raiseKbps)
+		}
+		r.DemandKbps += stepKbps
+		switch {
+		case r.NextKbps != 0:
+		case r.AllocatedKbps+stepKbps <= limitKbps:
+			r.AllocatedKbps += stepKbps
+			isGranted = true
+		default:
+			r.NextKbps = max(r.AllocatedKbps+stepKbps, 1)
+		}
+	}
+	if isGranted && tile.Layer < layer {
+		tile.Layer, r.IsChanged = layer, true
+	} else if !isGranted && tile.Layer >= layer {
+		tile.Layer, r.IsChanged = layer-1, true
+	}
+}
+
+// getStepKbps returns the rate that layer adds to the layers below it.
+func (r *Rates) getStepKbps(layer int8) int {
+	switch {
+	case layer > r.TopLayer:
+		return 0
+	case layer == 0:
+		return int(r.CumulativeKbps[0])
+	default:
+		return int(max(r.CumulativeKbps[layer]-r.CumulativeKbps[layer-1], 0))
+	}
+}

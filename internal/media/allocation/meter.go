@@ -1,0 +1,117 @@
+package allocation
+
+import "time"
+
+const (
+	// layerTimeout is how long lower layers must continue without a layer before it counts as
+	// missing. An encoder skips a layer for a few pictures after a keyframe; a longer timeout delays
+	// the switch to a lower layer.
+	layerTimeout = 300 * time.Millisecond
+
+	// sourceTimeout is how long a source must send nothing before it counts as silent. It exceeds a
+	// failover and the frame interval of a static screen share, so that those keep their layers.
+	sourceTimeout = 3 * time.Second
+
+	// meterInterval is the length of one rate sample. It holds a keyframe and the smaller frames
+	// that compensate for it.
+	meterInterval = time.Second
+
+	// meterGain is the weight of a new sample. Noise in the rates uses up the allocator's hysteresis.
+	meterGain = 1.0 / 8
+
+	// A sample that differs from the mean by more than meterStepRatio is a change of the encoder's
+	// rate rather than noise, and gets the weight meterStepGain.
+	meterStepRatio = 1.5
+	meterStepGain  = 1.0 / 2
+)
+
+// nominalLayerKbps is the IP rate of each layer of the 150, 500 and 1,200 kbps stream at 30 pictures
+// per second, with 1, 2 and 3 packets per picture. It stands in until a layer is measured.
+var nominalLayerKbps = [LayerCount]float32{170, 388, 757}
+
+// Meter measures the layer rates of one source and detects missing layers. The zero value is ready
+// for use. It is not safe for concurrent use.
+type Meter struct {
+	layers        [LayerCount]layerMeter
+	lastPacket    time.Duration
+	intervalStart time.Duration
+	isStarted     bool
+}
+
+type layerMeter struct {
+	// absence is the time for which other layers have continued since this layer's last packet.
+	absence time.Duration
+	// deviationKbps is the measured rate minus the nominal rate.
+	deviationKbps float32
+	intervalBytes int32
+	// wasAbsent means that the current interval is not a valid sample of this layer.
+	wasAbsent bool
+}
+
+// AddPacket counts a first transmission of layer with the IP size that it has on a viewer's link.
+// It ignores a layer outside [0, LayerCount).
+func (m *Meter) AddPacket(now time.Duration, layer, ipBytes int) {
+	if layer < 0 || layer >= LayerCount {
+		return
+	}
+	gap := max(now-m.lastPacket, 0)
+	if !m.isStarted || gap > sourceTimeout {
+		m.isStarted, gap = true, 0
+		m.startInterval(now)
+	}
+	if now-m.intervalStart >= meterInterval {
+		m.finishInterval(now)
+	}
+	m.lastPacket = now
+	for index := range m.layers {
+		meter := &m.layers[index]
+		// A pause of the whole source is no evidence that one layer is missing.
+		meter.absence += min(gap, layerTimeout/3)
+		meter.wasAbsent = meter.wasAbsent || meter.absence > layerTimeout || gap > layerTimeout
+	}
+	m.layers[layer].absence = 0
+	m.layers[layer].intervalBytes += int32(ipBytes)
+}
+
+// Rates returns the source's rates at time now. Before the first packet, and for layerTimeout after
+// it, every layer counts as present at its nominal rate.
+func (m *Meter) Rates(now time.Duration) Rates {
+	rates := Rates{TopLayer: Suspended}
+	var totalKbps float32
+	for index := range m.layers {
+		totalKbps += nominalLayerKbps[index] + m.layers[index].deviationKbps
+		rates.CumulativeKbps[index] = int32(totalKbps + 0.5)
+		if m.layers[index].absence <= layerTimeout {
+			rates.TopLayer = int8(index)
+		}
+	}
+	if m.isStarted && now-m.lastPacket > sourceTimeout {
+		rates.TopLayer = Suspended
+	}
+	return rates
+}
+
+func (m *Meter) finishInterval(now time.Duration) {
+	milliseconds := float32(now-m.intervalStart) / float32(time.Millisecond)
+	for index := range m.layers {
+		meter := &m.layers[index]
+		if meter.wasAbsent {
+			continue
+		}
+		sampleKbps := float32(meter.intervalBytes) * 8 / milliseconds
+		meanKbps := nominalLayerKbps[index] + meter.deviationKbps
+		gain := float32(meterGain)
+		if sampleKbps > meanKbps*meterStepRatio || sampleKbps*meterStepRatio < meanKbps {
+			gain = meterStepGain
+		}
+		meter.deviationKbps += gain * (sampleKbps - meanKbps)
+	}
+	m.startInterval(now)
+}
+
+func (m *Meter) startInterval(now time.Duration) {
+	m.intervalStart = now
+	for index := range m.layers {
+		m.layers[index].intervalBytes, m.layers[index].wasAbsent = 0, false
+	}
+}

@@ -1,0 +1,98 @@
+package congestion
+
+import "time"
+
+const (
+	// capacitySampleCount and capacityWindow bound the samples of one estimate. A longer window
+	// averages more jitter away and follows small changes later.
+	capacitySampleCount = 16
+	capacityWindow      = 1500 * time.Millisecond
+
+	// changeDeviations is the half-width of the confidence intervals that detect a change.
+	changeDeviations = 2.0
+
+	// boundDeviations is the distance of the lower bound from the estimate.
+	boundDeviations = 1.5
+
+	// modelError is the relative error of a sample that averaging does not remove.
+	modelError = 0.02
+)
+
+type capacitySample struct {
+	transfer
+	// milliseconds is the wrapping time of the feedback.
+	milliseconds uint32
+}
+
+// capacityEstimator averages the serialization time per byte since the last change of capacity. It
+// extends its window from the newest sample backwards for as long as the confidence intervals of all
+// window lengths intersect, so it is fast after a large change and precise in a steady state.
+type capacityEstimator struct {
+	// estimate falls only when two consecutive samples agree, because a single stall of the path or
+	// the receiver looks like a collapse. lowerBound is at most estimate.
+	estimate, lowerBound rate
+	// latest is the result for the newest sample, without that confirmation.
+	latest rate
+	// upperBound is the highest rate that is consistent with the window.
+	upperBound rate
+	// recentSeconds is the serialization time that was measured since the last probe decision.
+	recentSeconds float32
+
+	newestIndex, sampleCount uint8
+	samples                  [capacitySampleCount]capacitySample
+}
+
+func (e *capacityEstimator) reset(initial rate) {
+	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, upperBound: initial}
+}
+
+// addSample updates the estimate. noiseSeconds is the standard deviation of one train's duration.
+func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseSeconds float32) {
+	if sample.byteCount == 0 {
+		return
+	}
+	sample.trainCount = max(sample.trainCount, 1)
+	e.newestIndex = (e.newestIndex + 1) % capacitySampleCount
+	e.sampleCount = min(e.sampleCount+1, capacitySampleCount)
+	e.samples[e.newestIndex] = capacitySample{transfer: sample, milliseconds: uint32(now.Milliseconds())}
+	e.recentSeconds += sample.seconds
+
+	window := e.selectWindow(noiseSeconds)
+	deviation := noiseSeconds * sqrt(window.trainCount)
+	lowerBound := clampRate(rate(window.byteCount / (window.seconds + boundDeviations*deviation)))
+	e.upperBound = clampRate(rate(window.byteCount / max(window.seconds-changeDeviations*deviation, 1e-6)))
+	// A window that is shorter than its noise proves only a lower bound.
+	latest := clampRate(rate(window.byteCount / max(window.seconds, 2*deviation)))
+	if window.seconds < 4*deviation && latest < e.estimate {
+		// Such a window refutes the estimate only as far as its upper bound.
+		latest = min(e.estimate, e.upperBound)
+		lowerBound = max(lowerBound, min(e.lowerBound, latest))
+	}
+	e.estimate, e.latest = max(latest, min(e.latest, e.estimate)), latest
+	e.lowerBound = min(lowerBound, e.estimate)
+}
+
+// selectWindow returns the sum of the newest samples that are consistent with one capacity.
+func (e *capacityEstimator) selectWindow(noiseSeconds float32) transfer {
+	newestTime := e.samples[e.newestIndex].milliseconds
+	var window transfer
+	// lowest and highest bound the seconds per byte.
+	lowest, highest := float32(0), float32(1)
+	for age := range e.sampleCount {
+		sample := &e.samples[(e.newestIndex-age)%capacitySampleCount]
+		if newestTime-sample.milliseconds > uint32(capacityWindow/time.Millisecond) {
+			break
+		}
+		extended := window
+		extended.add(sample.transfer)
+		margin := changeDeviations*noiseSeconds*sqrt(extended.trainCount) + modelError*extended.seconds
+		perByte := 1 / extended.byteCount
+		mean := extended.seconds * perByte
+		if age > 0 && (mean < lowest || mean > highest) {
+			break
+		}
+		lowest, highest = max(lowest, mean-margin*perByte), min(highest, mean+margin*perByte)
+		window = extended
+	}
+	return window
+}

@@ -1,0 +1,162 @@
+// Package congestion estimates the capacity of one transport's path from transport-wide feedback,
+// and paces what the transport sends. It has no I/O and does not allocate after construction.
+// All sizes and rates are at the IP level.
+//
+// A sender serves a transport in four steps:
+//
+//  1. It sends media while SendBudget is positive, and audio regardless of it. Packets that leave
+//     together get the same time in OnPacketSent; their spacing on arrival measures the capacity.
+//  2. It appends TakeProbeBytes bytes of padding or duplicate RTX packets to the same burst.
+//  3. If media remains, it serves the transport again at NextSendTime.
+//  4. After OnFeedback, and at least every UpdateInterval, it allocates layers within Limits and
+//     reports the result with SetRates.
+package congestion
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+)
+
+const (
+	// UpdateInterval is the longest time between two calls of Limits, and between two calls of
+	// TakeProbeBytes, for a transport with subscriptions. Probes must flow when no media does.
+	UpdateInterval = 100 * time.Millisecond
+
+	// DefaultInitialKbps fits a speaker at the top layer with four thumbnails. Most links carry that,
+	// and the first keyframe measures those that do not.
+	DefaultInitialKbps = 2500
+
+	// MinKbps and MaxKbps bound the estimate. The lower bound keeps audio and probes flowing.
+	MinKbps = 50
+	MaxKbps = 50_000
+
+	// keepShare and raiseShare are the shares of the capacity up to which layers are kept and added.
+	// The rest absorbs keyframes, retransmissions and measurement error.
+	keepShare  = 0.96
+	raiseShare = 0.91
+
+	// pauseQueueDelay is the queueing delay above which a tile that awaits a downshift stops.
+	pauseQueueDelay = 120 * time.Millisecond
+
+	// After feedbackTimeout without feedback, the estimate halves every feedbackHalfLife. A shorter
+	// timeout mistakes a burst of lost feedback packets for an outage.
+	feedbackTimeout  = 900 * time.Millisecond
+	feedbackHalfLife = 150 * time.Millisecond
+
+	// initialRoundTripTime applies until the first feedback.
+	initialRoundTripTime = 100 * time.Millisecond
+)
+
+// Config holds the initial state of a Controller.
+type Config struct {
+	// InitialKbps is the estimate until feedback arrives: the previous transport's EstimateKbps after
+	// re-homing. Zero selects DefaultInitialKbps.
+	InitialKbps int
+	// Seed makes the probe timing of this transport differ from that of others.
+	Seed uint64
+}
+
+// Controller is the congestion controller of one transport. It is not safe for concurrent use.
+type Controller struct {
+	pacer    pacer
+	delay    delayTracker
+	capacity capacityEstimator
+	ceiling  lossCeiling
+	prober   prober
+	random   rand.PCG
+
+	// estimate is the lower of the capacity and the loss ceiling.
+	estimate                  rate
+	allocatedRate, demandRate rate
+	roundTripTime             time.Duration
+	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
+	unansweredSince time.Duration
+	isUnanswered    bool
+	counters        Counters
+
+	history sendHistory
+}
+
+// Counters are totals since the start of the transport.
+type Counters struct {
+	// ReceivedPackets and LostPackets count the packets that feedback has reported.
+	ReceivedPackets, LostPackets uint64
+	// ProbeBytes is the sum of the results of TakeProbeBytes.
+	ProbeBytes uint64
+}
+
+// New returns a controller for a transport that starts at time now.
+func New(now time.Duration, config Config) *Controller {
+	c := new(Controller)
+	c.Reset(now, config)
+	return c
+}
+
+// Reset initializes a controller in place, for callers that embed it.
+func (c *Controller) Reset(now time.Duration, config Config) {
+	initial := rateFromKbps(DefaultInitialKbps)
+	if config.InitialKbps > 0 {
+		initial = clampRate(rateFromKbps(config.InitialKbps))
+	}
+	*c = Controller{estimate: initial, roundTripTime: initialRoundTripTime}
+	c.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
+	c.capacity.reset(initial)
+	c.delay.reset()
+	c.pacer.reset(now, initial)
+}
+
+// OnPacketSent records a packet of ipBytes that leaves at time now, and returns the transport-wide
+// sequence number to write into it. Call it for every RTP packet: media, RTX and padding.
+func (c *Controller) OnPacketSent(now time.Duration, ipBytes int) uint16 {
+	if !c.isUnanswered {
+		c.isUnanswered, c.unansweredSince = true, now
+	}
+	c.pacer.consume(now, ipBytes)
+	return c.history.addPacket(now, ipBytes)
+}
+
+// SetRates tells the controller the rate of the selected layers and the rate of everything that the
+// receiver requests. The controller probes only while demandKbps is above allocatedKbps.
+func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
+	c.allocatedRate, c.demandRate = rateFromKbps(allocatedKbps), rateFromKbps(demandKbps)
+}
+
+// EstimateKbps returns the estimated capacity of the path.
+func (c *Controller) EstimateKbps() int { return c.estimate.toKbps() }
+
+// Limits returns the rates within which layers are allocated at time now. They decay while feedback
+// is overdue.
+func (c *Controller) Limits(now time.Duration) allocation.Limits {
+	keep := c.estimate * keepShare
+	raise := min(c.estimate, c.capacity.lowerBound) * raiseShare
+	if overdue := now - c.unansweredSince - feedbackTimeout; c.isUnanswered && overdue > 0 {
+		halvingCount := min(overdue/feedbackHalfLife+1, 16)
+		keep = min(keep, c.demandRate) / rate(int(1)<<halvingCount)
+		raise = 0
+	}
+	return allocation.NewLimits(keep.toKbps(), raise.toKbps())
+}
+
+// QueueDelay returns the time that this transport's own packets wait at the bottleneck, as of the
+// latest feedback. It excludes delay that other traffic causes.
+func (c *Controller) QueueDelay() time.Duration { return c.delay.ownQueueDelay }
+
+// ShouldPause reports whether a tile that awaits the keyframe of a downshift should stop at its next
+// picture boundary instead of continuing on the old layer. backlog is how long that tile's oldest
+// unsent packet has waited at the sender.
+func (c *Controller) ShouldPause(backlog time.Duration) bool {
+	return c.delay.ownQueueDelay+backlog > pauseQueueDelay
+}
+
+// RoundTripTime returns the smoothed round-trip time, including queueing.
+func (c *Controller) RoundTripTime() time.Duration { return c.roundTripTime }
+
+// Counters returns the totals since the start of the transport.
+func (c *Controller) Counters() Counters { return c.counters }
+
+// drawJittered returns a duration that is uniform between 0.75 and 1.25 times mean.
+func (c *Controller) drawJittered(mean time.Duration) time.Duration {
+	return mean*3/4 + time.Duration(c.random.Uint64()%uint64(mean/2))
+}

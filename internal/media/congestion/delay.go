@@ -1,0 +1,186 @@
+package congestion
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// burstGap is the largest distance between the send times of two packets of one burst.
+	burstGap = 500 * time.Microsecond
+
+	// baseDelayWindow is the age at which a minimum of the delay is replaced. It absorbs clock drift
+	// and route changes, and exceeds the time for which a shared queue may stay full.
+	baseDelayWindow = 10 * time.Second
+
+	// maxDelayStep is the change of delay that can only be a step or a wrap of the receiver's clock.
+	maxDelayStep = 10 * time.Second
+
+	// Jitter is the mean absolute difference between the delays of packets that did not queue.
+	initialJitter = 2 * time.Millisecond
+	minJitter     = 400 * time.Microsecond
+	jitterGain    = 32
+
+	// ownQueueShare is the least share of the bottleneck's time that a transport must use for a
+	// standing delay to be its own queue.
+	ownQueueShare = 0.7
+
+	unknownDelay = time.Duration(math.MaxInt64 / 2)
+)
+
+// transfer is a number of bytes and the time that the bottleneck needed for them.
+type transfer struct {
+	byteCount float32
+	seconds   float32
+	// trainCount is the number of separate runs of packets. Each adds the jitter of its two ends.
+	trainCount float32
+}
+
+func (t *transfer) add(other transfer) {
+	t.byteCount += other.byteCount
+	t.seconds += other.seconds
+	t.trainCount += other.trainCount
+}
+
+// delayTracker finds the packets that waited at the bottleneck behind their predecessor. The
+// distance between the arrivals of such a packet and its predecessor is its serialization time.
+//
+// A packet of the same burst as its predecessor always qualifies. The first packet of a burst
+// qualifies if the predecessor was still delayed when it was sent, but only if that delay is this
+// transport's own queue rather than a longer route or the queue of other traffic. The bursts decide
+// that: in an own queue they arrive no faster than the packets between them.
+//
+// Delays are arrival times minus send times, and so include the offset between the two clocks.
+type delayTracker struct {
+	previousSendTime, previousArrival time.Duration
+	hasPrevious                       bool
+	// isInTrain means that the previous packet was counted in bursts.
+	isInTrain bool
+
+	// baseDelay is the minimum delay of the last one to two baseDelayWindow.
+	baseDelay, nextBaseDelay, baseDelayExpiry time.Duration
+	// floorDelay is the delay with an empty own queue. It is at least baseDelay.
+	floorDelay time.Duration
+	// reportMinDelay is the minimum of the current report.
+	reportMinDelay time.Duration
+	// ownQueueDelay and queueDelay are the last report's minimum over floorDelay and baseDelay.
+	ownQueueDelay, queueDelay time.Duration
+
+	jitter, previousIdleDelay time.Duration
+
+	// bursts holds the packets of the current report that followed another of their burst.
+	bursts transfer
+	// delayedBursts and delayedGaps hold the packets within and at the start of bursts that were sent
+	// into a standing delay whose cause is not decided yet.
+	delayedBursts, delayedGaps transfer
+}
+
+func (d *delayTracker) reset() {
+	*d = delayTracker{
+		baseDelay: unknownDelay, nextBaseDelay: unknownDelay, floorDelay: unknownDelay,
+		reportMinDelay: unknownDelay, previousIdleDelay: unknownDelay, jitter: initialJitter,
+	}
+}
+
+// interruptSequence notes that the next packet does not follow the previous one.
+func (d *delayTracker) interruptSequence() { d.hasPrevious, d.isInTrain = false, false }
+
+// getSpacingNoise returns the standard deviation of the duration of one train, in seconds.
+func (d *delayTracker) getSpacingNoise() float32 { return 1.25 * toSeconds(d.jitter) }
+
+// isCauseUndecided reports whether a standing delay needs a burst to decide its cause.
+func (d *delayTracker) isCauseUndecided() bool { return d.delayedGaps.trainCount >= 2 }
+
+func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
+	delay := arrival - sendTime
+	if d.floorDelay != unknownDelay && (delay-d.floorDelay).Abs() > maxDelayStep {
+		d.reset()
+	}
+	if d.hasPrevious && arrival < d.previousArrival {
+		return // Reordered: the predecessor has not delayed this packet.
+	}
+	d.reportMinDelay = min(d.reportMinDelay, delay)
+	d.floorDelay = min(d.floorDelay, delay)
+	if d.hasPrevious {
+		d.classifyPacket(sendTime, arrival, ipBytes, capacity)
+	}
+	d.previousSendTime, d.previousArrival, d.hasPrevious = sendTime, arrival, true
+}
+
+func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
+	spacing := transfer{byteCount: float32(ipBytes), seconds: toSeconds(arrival - d.previousArrival)}
+	// wait is how long the predecessor still occupied the bottleneck after this packet reached it.
+	wait := d.previousArrival - sendTime - d.floorDelay
+	isDelayed := wait > 3*d.jitter
+	if sendTime-d.previousSendTime <= burstGap {
+		if !d.isInTrain {
+			spacing.trainCount = 1
+		}
+		d.isInTrain = true
+		d.bursts.add(spacing)
+		if d.delayedGaps.trainCount > 0 {
+			d.delayedBursts.add(spacing)
+		}
+		return
+	}
+	d.isInTrain = false
+	if isDelayed {
+		spacing.trainCount = 1
+		d.delayedGaps.add(spacing)
+		return
+	}
+	d.delayedBursts, d.delayedGaps = transfer{}, transfer{}
+	idleDelay := arrival - sendTime - capacity.getDurationOf(float32(ipBytes))
+	if d.previousIdleDelay != unknownDelay {
+		difference := min((idleDelay - d.previousIdleDelay).Abs(), 4*d.jitter)
+		d.jitter = max(d.jitter+(difference-d.jitter)/jitterGain, minJitter)
+	}
+	d.previousIdleDelay = idleDelay
+}
+
+// finishReport ends a report with at least one received packet, and returns its capacity sample.
+func (d *delayTracker) finishReport(now time.Duration) transfer {
+	sample := d.bursts
+	d.bursts, d.isInTrain = transfer{}, false
+	if d.reportMinDelay == unknownDelay {
+		return sample
+	}
+	d.updateBaseDelay(now)
+	if d.delayedGaps.trainCount > 0 {
+		d.decideDelayCause(&sample)
+	}
+	d.ownQueueDelay = d.reportMinDelay - d.floorDelay
+	d.queueDelay = d.reportMinDelay - d.baseDelay
+	d.reportMinDelay = unknownDelay
+	return sample
+}
+
+// decideDelayCause adds the gaps between bursts to sample if they were spent in an own queue, or
+// raises floorDelay if they were not. It does nothing while the bursts are too small to decide.
+func (d *delayTracker) decideDelayCause(sample *transfer) {
+	all := d.delayedBursts
+	all.add(d.delayedGaps)
+	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * all.seconds
+	if saturatedSeconds < 4*d.getSpacingNoise()*sqrt(max(d.delayedBursts.trainCount, 1)) {
+		return
+	}
+	if d.delayedBursts.seconds >= ownQueueShare*saturatedSeconds {
+		// The gaps join the bursts into one train.
+		sample.add(d.delayedGaps)
+		sample.trainCount = 1
+	} else {
+		d.floorDelay = d.reportMinDelay
+	}
+	d.delayedBursts, d.delayedGaps = transfer{}, transfer{}
+}
+
+func (d *delayTracker) updateBaseDelay(now time.Duration) {
+	if now >= d.baseDelayExpiry {
+		d.baseDelay, d.nextBaseDelay, d.baseDelayExpiry = d.nextBaseDelay, unknownDelay, now+baseDelayWindow
+	}
+	d.baseDelay = min(d.baseDelay, d.reportMinDelay)
+	d.nextBaseDelay = min(d.nextBaseDelay, d.reportMinDelay)
+	d.floorDelay = max(d.floorDelay, d.baseDelay)
+}
+
+func sqrt(value float32) float32 { return float32(math.Sqrt(float64(value))) }

@@ -1,0 +1,91 @@
+package congestion
+
+import (
+	"errors"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
+)
+
+// ErrUnsentPacket means that feedback reports a sequence number that was not sent yet.
+var ErrUnsentPacket = errors.New("congestion: feedback reports a packet that was not sent")
+
+// report summarizes the packets that one feedback packet reports for the first time.
+type report struct {
+	receivedCount, lostCount int32
+	receivedBytes, lostBytes int32
+	// firstSendTime and lastSendTime span the reported packets.
+	firstSendTime, lastSendTime time.Duration
+}
+
+// OnFeedback processes the transport-wide feedback packet at the start of packet, which is
+// decrypted RTCP (see twcc.IsFeedback). After an error the controller is unchanged.
+func (c *Controller) OnFeedback(now time.Duration, packet []byte) error {
+	var parser twcc.Parser
+	if err := parser.Reset(packet); err != nil {
+		return err
+	}
+	end := parser.NextSequence() + uint16(parser.RemainingCount())
+	if int16(end-c.history.next) > 0 || parser.RemainingCount() > 1<<14 {
+		return ErrUnsentPacket
+	}
+	if !c.history.isInFlight(end - 1) {
+		return nil // Reordered or duplicated feedback.
+	}
+	c.isUnanswered = false
+	c.updateEstimate(now, c.readStatuses(now, &parser))
+	return nil
+}
+
+// readStatuses removes the reported packets from the history and passes them to the delay tracker.
+func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report {
+	if first := parser.NextSequence(); c.history.isInFlight(first) && first != c.history.oldest {
+		// The feedback for the packets before first was lost, so their fate is unknown.
+		for c.history.oldest != first {
+			c.history.removeOldest(now)
+		}
+		c.delay.interruptSequence()
+	}
+	var r report
+	for status, ok := parser.Next(); ok; status, ok = parser.Next() {
+		if status.Sequence != c.history.oldest {
+			continue // Reported before.
+		}
+		sendTime, ipBytes := c.history.removeOldest(now)
+		if r.receivedCount+r.lostCount == 0 {
+			r.firstSendTime = sendTime
+		}
+		r.lastSendTime = sendTime
+		if !status.IsReceived {
+			r.lostCount++
+			r.lostBytes += ipBytes
+			continue
+		}
+		r.receivedCount++
+		r.receivedBytes += ipBytes
+		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate)
+	}
+	return r
+}
+
+func (c *Controller) updateEstimate(now time.Duration, r report) {
+	c.counters.ReceivedPackets += uint64(r.receivedCount)
+	c.counters.LostPackets += uint64(r.lostCount)
+	if r.receivedCount > 0 {
+		// A sample includes the time that the receiver held the feedback, so decreases count more.
+		sample := now - r.lastSendTime
+		if sample < c.roundTripTime {
+			c.roundTripTime += (sample - c.roundTripTime) / 2
+		} else {
+			c.roundTripTime += (sample - c.roundTripTime) / 16
+		}
+
+		c.capacity.addSample(now, c.delay.finishReport(now), c.delay.getSpacingNoise())
+	}
+	c.updateCeiling(now, r)
+	c.estimate = c.capacity.estimate
+	if c.ceiling.isActive() {
+		c.estimate = min(c.estimate, c.ceiling.limit)
+	}
+	c.pacer.setEstimate(c.estimate)
+}

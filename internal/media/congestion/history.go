@@ -1,0 +1,48 @@
+package congestion
+
+import "time"
+
+const (
+	// historyCapacity covers more than a second of a gallery of 25 tiles.
+	historyCapacity = 1024
+
+	// A history entry holds the size in its low historySizeBits bits, and above them the send time in
+	// units of 2^historyTimeShift ns (131 µs), which wraps after 275 s.
+	historySizeBits  = 11
+	historySizeMask  = 1<<historySizeBits - 1
+	historyTimeShift = 17
+	historyTimeMask  = 1<<(32-historySizeBits) - 1
+)
+
+// sendHistory remembers the send time and size of the packets in flight, in 4 bytes each.
+type sendHistory struct {
+	// Sequence numbers in [oldest, next) are in flight. next-oldest is at most historyCapacity.
+	oldest, next uint16
+	// bytesInFlight is the sum of their sizes.
+	bytesInFlight int32
+	entries       [historyCapacity]uint32
+}
+
+func (h *sendHistory) addPacket(now time.Duration, ipBytes int) uint16 {
+	if h.next-h.oldest == historyCapacity {
+		h.removeOldest(now)
+	}
+	size := min(max(ipBytes, 1), historySizeMask)
+	h.entries[h.next%historyCapacity] = uint32(now>>historyTimeShift)<<historySizeBits | uint32(size)
+	h.bytesInFlight += int32(size)
+	h.next++
+	return h.next - 1
+}
+
+func (h *sendHistory) isInFlight(sequence uint16) bool { return sequence-h.oldest < h.next-h.oldest }
+
+// removeOldest returns the oldest packet in flight, of which there must be one.
+func (h *sendHistory) removeOldest(now time.Duration) (sendTime time.Duration, ipBytes int32) {
+	entry := h.entries[h.oldest%historyCapacity]
+	h.oldest++
+	ipBytes = int32(entry & historySizeMask)
+	h.bytesInFlight -= ipBytes
+	nowUnits := now >> historyTimeShift
+	ageUnits := (uint32(nowUnits) - entry>>historySizeBits) & historyTimeMask
+	return (nowUnits - time.Duration(ageUnits)) << historyTimeShift, ipBytes
+}

@@ -1,0 +1,107 @@
+package congestion
+
+import "time"
+
+const (
+	// pacingGain lets a backlog drain while the estimate is slightly low. The excess waits in the
+	// bottleneck's queue, which holds as little as 50 ms.
+	pacingGain = 1.1
+
+	// burstDuration is the largest burst, as a time at the pacing rate. Longer bursts need fewer
+	// system calls and overflow shorter queues.
+	burstDuration = 20 * time.Millisecond
+
+	// minBurstBytes lets two packets leave together, so that their spacing can be measured.
+	minBurstBytes = 1400
+
+	// maxDebtDuration bounds how long traffic that ignores the budget can block media.
+	maxDebtDuration = 200 * time.Millisecond
+
+	// inFlightAllowance is added to the round-trip time in the limit on bytes in flight. It covers the
+	// feedback interval, several lost feedback packets and a keyframe.
+	inFlightAllowance = 500 * time.Millisecond
+
+	// inFlightRetryInterval is the time between bursts at the limit on bytes in flight. The receiver
+	// reports a lost packet only after a later one arrives, so sending never stops entirely.
+	inFlightRetryInterval = 60 * time.Millisecond
+
+	// Retransmissions may use retransmissionShare of the estimate, averaged over retransmissionWindow.
+	retransmissionShare  = 0.25
+	retransmissionWindow = time.Second
+)
+
+// pacer is a token bucket for all packets and another one for retransmissions.
+type pacer struct {
+	pacingRate rate
+	// budgetBytes was the balance at lastSendTime. It is negative after a burst overshoots.
+	budgetBytes  float32
+	lastSendTime time.Duration
+	// retransmissionDebtEnd is when the granted retransmissions are paid for at their rate.
+	retransmissionDebtEnd time.Duration
+}
+
+func (p *pacer) reset(now time.Duration, estimate rate) {
+	*p = pacer{pacingRate: estimate * pacingGain, lastSendTime: now, retransmissionDebtEnd: now}
+	p.budgetBytes = p.getBurstBytes()
+}
+
+func (p *pacer) getBurstBytes() float32 {
+	return max(p.pacingRate.getBytesIn(burstDuration), minBurstBytes)
+}
+
+func (p *pacer) getBudgetBytes(now time.Duration) float32 {
+	return min(p.budgetBytes+p.pacingRate.getBytesIn(max(now-p.lastSendTime, 0)), p.getBurstBytes())
+}
+
+func (p *pacer) consume(now time.Duration, ipBytes int) {
+	if now > p.lastSendTime {
+		p.budgetBytes = max(p.getBudgetBytes(now), -p.pacingRate.getBytesIn(maxDebtDuration))
+		p.lastSendTime = now
+	}
+	p.budgetBytes -= float32(ipBytes)
+}
+
+func (p *pacer) setEstimate(estimate rate) {
+	p.pacingRate = estimate * pacingGain
+	p.budgetBytes = min(p.budgetBytes, p.getBurstBytes())
+}
+
+// SendBudget returns how many bytes may leave at time now. While it is positive, one more packet of
+// any size may be sent. OnPacketSent subtracts from it, so a caller may read it once per burst and
+// subtract the sizes itself.
+func (c *Controller) SendBudget(now time.Duration) int {
+	budgetBytes := c.pacer.getBudgetBytes(now)
+	if c.isInFlightLimitReached() {
+		if now-c.pacer.lastSendTime < inFlightRetryInterval {
+			return 0
+		}
+		budgetBytes = min(budgetBytes, minBurstBytes)
+	}
+	return int(budgetBytes)
+}
+
+// NextSendTime returns when a sender with a backlog should send its next burst. It is after now.
+func (c *Controller) NextSendTime(now time.Duration) time.Duration {
+	// Waiting for less than a full burst leaves room for a late timer.
+	missingBytes := c.pacer.getBurstBytes()*3/4 - c.pacer.getBudgetBytes(now)
+	wait := max(c.pacer.pacingRate.getDurationOf(missingBytes), time.Millisecond)
+	if c.isInFlightLimitReached() {
+		wait = max(wait, burstDuration)
+	}
+	return now + min(wait, UpdateInterval)
+}
+
+// AllowRetransmission reports whether a retransmission of ipBytes fits the retransmission budget,
+// and if so charges it. The packet still needs OnPacketSent.
+func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
+	debtEnd := max(c.pacer.retransmissionDebtEnd, now)
+	if debtEnd-now > retransmissionWindow {
+		return false
+	}
+	c.pacer.retransmissionDebtEnd = debtEnd + (c.estimate * retransmissionShare).getDurationOf(float32(ipBytes))
+	return true
+}
+
+func (c *Controller) isInFlightLimitReached() bool {
+	return float32(c.history.bytesInFlight) > c.estimate.getBytesIn(c.roundTripTime+inFlightAllowance)
+}
