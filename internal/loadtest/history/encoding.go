@@ -1,0 +1,315 @@
+package history
+
+import "github.com/galewood-learning/galemeet/api/signaling"
+
+// record is one entry of a history file.
+type record interface {
+	getKind() recordKind
+	// code shows the record's fields to c, in file order.
+	code(c *codec)
+}
+
+// recordKind is the first byte of an encoded record. A change of any encoding raises formatVersion.
+type recordKind uint8
+
+const (
+	kindAttempt recordKind = iota
+	kindConnection
+	kindEviction
+	kindRosterView
+	kindAssignmentView
+	kindTransportOpened
+	kindTransportClosed
+	kindSubscription
+	kindSuspension
+	kindSentPicture
+	kindReceivedPictures
+	kindDeliveredRun
+	kindWireRun
+	kindLinkSample
+	kindStoredAssignment
+	kindStoredRoster
+	kindNode
+	kindNodeSample
+	kindFault
+	kindEgressSample
+	kindSharedLinkSample
+	kindGeneratorSample
+	kindOverflowEvent
+	kindHarnessError
+	kindCount
+)
+
+var recordConstructors = [kindCount]func() record{
+	kindAttempt:          func() record { return new(Attempt) },
+	kindConnection:       func() record { return new(Connection) },
+	kindEviction:         func() record { return new(Eviction) },
+	kindRosterView:       func() record { return new(RosterView) },
+	kindAssignmentView:   func() record { return new(AssignmentView) },
+	kindTransportOpened:  func() record { return new(TransportOpened) },
+	kindTransportClosed:  func() record { return new(TransportClosed) },
+	kindSubscription:     func() record { return new(Subscription) },
+	kindSuspension:       func() record { return new(Suspension) },
+	kindSentPicture:      func() record { return new(SentPicture) },
+	kindReceivedPictures: func() record { return new(ReceivedPictures) },
+	kindDeliveredRun:     func() record { return new(DeliveredRun) },
+	kindWireRun:          func() record { return new(WireRun) },
+	kindLinkSample:       func() record { return new(LinkSample) },
+	kindStoredAssignment: func() record { return new(StoredAssignment) },
+	kindStoredRoster:     func() record { return new(StoredRoster) },
+	kindNode:             func() record { return new(Node) },
+	kindNodeSample:       func() record { return new(NodeSample) },
+	kindFault:            func() record { return new(Fault) },
+	kindEgressSample:     func() record { return new(EgressSample) },
+	kindSharedLinkSample: func() record { return new(SharedLinkSample) },
+	kindGeneratorSample:  func() record { return new(GeneratorSample) },
+	kindOverflowEvent:    func() record { return new(OverflowEvent) },
+	kindHarnessError:     func() record { return new(HarnessError) },
+}
+
+func (*Attempt) getKind() recordKind          { return kindAttempt }
+func (*Connection) getKind() recordKind       { return kindConnection }
+func (*Eviction) getKind() recordKind         { return kindEviction }
+func (*RosterView) getKind() recordKind       { return kindRosterView }
+func (*AssignmentView) getKind() recordKind   { return kindAssignmentView }
+func (*TransportOpened) getKind() recordKind  { return kindTransportOpened }
+func (*TransportClosed) getKind() recordKind  { return kindTransportClosed }
+func (*Subscription) getKind() recordKind     { return kindSubscription }
+func (*Suspension) getKind() recordKind       { return kindSuspension }
+func (*SentPicture) getKind() recordKind      { return kindSentPicture }
+func (*ReceivedPictures) getKind() recordKind { return kindReceivedPictures }
+func (*DeliveredRun) getKind() recordKind     { return kindDeliveredRun }
+func (*WireRun) getKind() recordKind          { return kindWireRun }
+func (*LinkSample) getKind() recordKind       { return kindLinkSample }
+func (*StoredAssignment) getKind() recordKind { return kindStoredAssignment }
+func (*StoredRoster) getKind() recordKind     { return kindStoredRoster }
+func (*Node) getKind() recordKind             { return kindNode }
+func (*NodeSample) getKind() recordKind       { return kindNodeSample }
+func (*Fault) getKind() recordKind            { return kindFault }
+func (*EgressSample) getKind() recordKind     { return kindEgressSample }
+func (*SharedLinkSample) getKind() recordKind { return kindSharedLinkSample }
+func (*GeneratorSample) getKind() recordKind  { return kindGeneratorSample }
+func (*OverflowEvent) getKind() recordKind    { return kindOverflowEvent }
+func (*HarnessError) getKind() recordKind     { return kindHarnessError }
+
+func (r *Attempt) code(c *codec) {
+	codeInteger(c, &r.Operation)
+	codeInteger(c, &r.RequestID)
+	c.codeTime(&r.Start)
+	c.codeTime(&r.End)
+	codeInteger(c, &r.Outcome)
+	codeString(c, &r.Code)
+	codeInteger(c, &r.RedirectCount)
+	codeInteger(c, &r.RosterVersion)
+	codeInteger(c, &r.MemberIndex)
+	codeMemberState(c, &r.State)
+}
+
+func (r *Connection) code(c *codec) {
+	c.codeTime(&r.At)
+	c.codeFlags(&r.IsOpen)
+	codeString(c, &r.Gateway)
+	codeString(c, &r.OwnerGateway)
+}
+
+func (r *Eviction) code(c *codec) {
+	c.codeTime(&r.At)
+	codeString(c, &r.Code)
+}
+
+func (r *RosterView) code(c *codec) {
+	c.codeTime(&r.At)
+	codeInteger(c, &r.Version)
+	codeInteger(c, &r.Digest)
+	codeInteger(c, &r.MessageBytes)
+}
+
+func (r *AssignmentView) code(c *codec) {
+	c.codeTime(&r.At)
+	codeInteger(c, &r.Epoch)
+	codeList(c, &r.Forwarders, codeForwarder)
+}
+
+func (r *TransportOpened) code(c *codec) {
+	c.codeTime(&r.At)
+	codeInteger(c, &r.TransportID)
+	codeInteger(c, &r.Forwarder)
+	c.codeFlags(&r.IsPlanned)
+}
+
+func (r *TransportClosed) code(c *codec) {
+	c.codeTime(&r.At)
+	codeInteger(c, &r.TransportID)
+}
+
+func (r *Subscription) code(c *codec) {
+	c.codeTime(&r.At)
+	codeList(c, &r.Tiles, codeTile)
+}
+
+func (r *Suspension) code(c *codec) {
+	c.codeTime(&r.At)
+	codeList(c, &r.Sources, codeInteger)
+	codeInteger(c, &r.EstimateKbps)
+}
+
+func (r *SentPicture) code(c *codec) {
+	codeInteger(c, &r.Number)
+	c.codeTime(&r.CapturedAt)
+	c.codeFlags(&r.IsKeyframe)
+	codeInteger(c, &r.LayerCount)
+}
+
+func (r *ReceivedPictures) code(c *codec) {
+	codeInteger(c, &r.Source)
+	codePictures(c, &r.Pictures)
+}
+
+func (r *DeliveredRun) code(c *codec) {
+	codeInteger(c, &r.Source)
+	c.codeFlags(&r.IsAudio)
+	c.codeTime(&r.At)
+	codeSequenceRun(c, &r.SequenceRun)
+}
+
+func (r *WireRun) code(c *codec) {
+	codeInteger(c, &r.Source)
+	c.codeFlags(&r.IsAudio)
+	codeInteger(c, &r.TransportID)
+	c.codeTime(&r.At)
+	codeSequenceRun(c, &r.SequenceRun)
+	c.codeTimeDelta(&r.LatestCapture, r.At)
+	c.codeTimeDelta(&r.LastAcceptedAt, r.At)
+}
+
+func (r *LinkSample) code(c *codec) {
+	c.codeTime(&r.Start)
+	c.codeTime(&r.End)
+	codeLinkCounters(c, &r.Downlink)
+	codeLinkCounters(c, &r.Uplink)
+}
+
+func (r *StoredAssignment) code(c *codec) {
+	c.codeTime(&r.At)
+	codeInteger(c, &r.Epoch)
+	codeString(c, &r.Zone)
+	codeString(c, &r.OwnerGateway)
+	codeList(c, &r.Forwarders, codeForwarder)
+	c.codeFlags(&r.IsSnapshot)
+}
+
+func (r *StoredRoster) code(c *codec) {
+	c.codeTime(&r.At)
+	codeInteger(c, &r.Version)
+	c.codeFlags(&r.IsSnapshot, &r.IsDeleted)
+	codeList(c, &r.Removed, codeString)
+	codeList(c, &r.Updated, codeMember)
+}
+
+func (r *Node) code(c *codec) {
+	c.codeTime(&r.At)
+	codeString(c, &r.Name)
+	codeString(c, &r.Role)
+	codeString(c, &r.Zone)
+}
+
+func (r *NodeSample) code(c *codec) {
+	c.codeTime(&r.Start)
+	c.codeTime(&r.End)
+	codeString(c, &r.Name)
+	c.codeTime(&r.CPUTime)
+	codeInteger(c, &r.ResidentBytes)
+}
+
+func (r *Fault) code(c *codec) {
+	codeInteger(c, &r.Index)
+	c.codeTime(&r.At)
+	codeList(c, &r.Nodes, codeString)
+}
+
+func (r *EgressSample) code(c *codec) {
+	codeInteger(c, &r.Second)
+	codeString(c, &r.Forwarder)
+	codeInteger(c, &r.OfferedBytes)
+	codeInteger(c, &r.DroppedPacketCount)
+}
+
+func (r *SharedLinkSample) code(c *codec) {
+	codeInteger(c, &r.Second)
+	codeInteger(c, &r.Provider)
+	codeInteger(c, &r.OfferedBytes)
+	codeInteger(c, &r.DroppedBytes)
+}
+
+func (r *GeneratorSample) code(c *codec) {
+	c.codeTime(&r.At)
+	codeList(c, &r.SchedulingDelays.counts, codeInteger)
+	codeInteger(c, &r.SocketDropCount)
+}
+
+func (r *OverflowEvent) code(c *codec) {
+	c.codeTime(&r.At)
+	codeString(c, &r.Zone)
+	codeInteger(c, &r.Step)
+}
+
+func (r *HarnessError) code(c *codec) {
+	c.codeTime(&r.At)
+	codeString(c, &r.Message)
+}
+
+// codePictures codes each picture relative to its predecessor, in about 8 bytes.
+func codePictures(c *codec, pictures *[]ReceivedPicture) {
+	codeListLength(c, pictures)
+	var previous ReceivedPicture
+	for index := range *pictures {
+		picture := &(*pictures)[index]
+		c.codeTimeDelta(&picture.CompletedAt, previous.CompletedAt)
+		codeDelta(c, &picture.Number, previous.Number)
+		codeInteger(c, &picture.PayloadBytes)
+		packed := uint64(picture.PacketCount)<<3 | uint64(picture.TopLayer&3)<<1
+		if picture.IsCorrupt {
+			packed |= 1
+		}
+		if packed = c.codeVarint(packed); c.isDecoding {
+			picture.PacketCount, picture.TopLayer, picture.IsCorrupt = uint16(packed>>3), uint8(packed>>1&3), packed&1 == 1
+		}
+		previous = *picture
+	}
+}
+
+func codeSequenceRun(c *codec, run *SequenceRun) {
+	codeInteger(c, &run.FirstSequence)
+	codeDelta(c, &run.LastSequence, run.FirstSequence)
+	codeInteger(c, &run.PacketCount)
+}
+
+func codeLinkCounters(c *codec, counters *LinkCounters) {
+	codeInteger(c, &counters.OfferedPacketCount)
+	codeInteger(c, &counters.LostPacketCount)
+	codeInteger(c, &counters.DroppedPacketCount)
+	c.codeTime(&counters.MaxQueueDelay)
+}
+
+func codeTile(c *codec, tile *Tile) {
+	codeInteger(c, &tile.Source)
+	codeInteger(c, &tile.MaxLayer)
+}
+
+func codeForwarder(c *codec, forwarder *Forwarder) {
+	codeInteger(c, &forwarder.Incarnation)
+	codeString(c, &forwarder.Name)
+	codeString(c, &forwarder.Zone)
+}
+
+func codeMember(c *codec, member *signaling.Member) {
+	codeString(c, &member.ID)
+	codeInteger(c, &member.Index)
+	codeString(c, &member.Name)
+	codeString(c, &member.Role)
+	codeMemberState(c, &member.MemberState)
+}
+
+func codeMemberState(c *codec, state *signaling.MemberState) {
+	c.codeFlags(&state.Microphone, &state.Camera, &state.Screen)
+}

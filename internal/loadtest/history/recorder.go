@@ -1,0 +1,149 @@
+package history
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
+
+const (
+	// pictureBatchSize spreads a record's header over about one second of video.
+	pictureBatchSize = 32
+	// maxRunDuration limits a run, so that a violation can be located in time.
+	maxRunDuration = 2 * time.Second
+)
+
+// StreamRecorder turns one viewer's per-packet observations of one stream into compact records.
+// Its methods do not allocate in the steady state. It is not safe for concurrent use.
+// Call Flush when the session ends, and before discarding the recorder.
+type StreamRecorder struct {
+	writer    *Writer
+	viewer    *scenario.Session
+	delivered DeliveredRun
+	pictures  ReceivedPictures
+	// wires has one entry for each transport on which the stream has arrived.
+	wires []wireState
+}
+
+type wireState struct {
+	run        WireRun
+	hasPackets bool
+	// nextSendIndex is one above the highest Arrival.SendIndex so far.
+	nextSendIndex uint64
+}
+
+// Arrival is one authenticated media packet, as seen before the client's filter.
+type Arrival struct {
+	At          time.Duration
+	TransportID uint16
+	// SendIndex is the transport-wide sequence number, extended to 64 bits. It reveals the
+	// forwarder's order of sending where the emulated link reorders or duplicates packets.
+	SendIndex uint64
+	// Sequence is the sender's own sequence number, which increases across the sender's transports.
+	Sequence   uint64
+	CapturedAt time.Duration
+	// IsRetransmission means that the packet arrived on an RTX stream.
+	IsRetransmission bool
+	// IsAccepted means that the client's filter of stale forwarders passed the packet.
+	IsAccepted bool
+}
+
+// NewStreamRecorder returns a recorder of what viewer receives of stream.
+func (w *Writer) NewStreamRecorder(viewer *scenario.Session, stream Stream) *StreamRecorder {
+	return &StreamRecorder{
+		writer: w, viewer: viewer,
+		delivered: DeliveredRun{Stream: stream},
+		pictures:  ReceivedPictures{Source: stream.Source},
+	}
+}
+
+// isBrokenBy reports whether a packet with this sequence number must start a new run.
+func (r *SequenceRun) isBrokenBy(sequence uint64) bool {
+	return r.PacketCount > 0 && sequence <= r.LastSequence
+}
+
+func (r *SequenceRun) extend(sequence uint64) {
+	if r.PacketCount == 0 {
+		r.FirstSequence = sequence
+	}
+	r.LastSequence = sequence
+	r.PacketCount++
+}
+
+// RecordArrival records a packet that came off the wire, also on a closed transport.
+func (r *StreamRecorder) RecordArrival(arrival Arrival) {
+	wire := r.findWire(arrival.TransportID)
+	isOrdered := !arrival.IsRetransmission && arrival.SendIndex >= wire.nextSendIndex
+	if arrival.At-wire.run.At > maxRunDuration || isOrdered && wire.run.isBrokenBy(arrival.Sequence) {
+		r.flushWire(wire)
+	}
+	if !wire.hasPackets {
+		wire.hasPackets, wire.run.At, wire.run.LatestCapture = true, arrival.At, arrival.CapturedAt
+	}
+	if isOrdered {
+		wire.run.extend(arrival.Sequence)
+		wire.nextSendIndex = arrival.SendIndex + 1
+	}
+	wire.run.LatestCapture = max(wire.run.LatestCapture, arrival.CapturedAt)
+	if arrival.IsAccepted {
+		wire.run.LastAcceptedAt = arrival.At
+	}
+}
+
+func (r *StreamRecorder) findWire(transportID uint16) *wireState {
+	for index := len(r.wires) - 1; index >= 0; index-- {
+		if r.wires[index].run.TransportID == transportID {
+			return &r.wires[index]
+		}
+	}
+	r.wires = append(r.wires, wireState{run: WireRun{Stream: r.delivered.Stream, TransportID: transportID}})
+	return &r.wires[len(r.wires)-1]
+}
+
+// RecordDelivery records a packet that the client's delivery interface yielded.
+func (r *StreamRecorder) RecordDelivery(at time.Duration, sequence uint64) {
+	if at-r.delivered.At > maxRunDuration || r.delivered.isBrokenBy(sequence) {
+		r.flushDelivered()
+	}
+	if r.delivered.PacketCount == 0 {
+		r.delivered.At = at
+	}
+	r.delivered.extend(sequence)
+}
+
+// RecordPicture records a complete picture. The checker decides whether it was rendered.
+func (r *StreamRecorder) RecordPicture(picture ReceivedPicture) {
+	if r.pictures.Pictures = append(r.pictures.Pictures, picture); len(r.pictures.Pictures) == pictureBatchSize {
+		r.flushPictures()
+	}
+}
+
+// Flush writes everything that is buffered. The recorder remains usable.
+func (r *StreamRecorder) Flush() {
+	for index := range r.wires {
+		r.flushWire(&r.wires[index])
+	}
+	r.flushDelivered()
+	r.flushPictures()
+}
+
+func (r *StreamRecorder) flushWire(wire *wireState) {
+	if wire.hasPackets {
+		r.writer.WriteSession(r.viewer, &wire.run)
+		wire.hasPackets, wire.run = false, WireRun{Stream: wire.run.Stream, TransportID: wire.run.TransportID}
+	}
+}
+
+func (r *StreamRecorder) flushDelivered() {
+	if r.delivered.PacketCount > 0 {
+		r.writer.WriteSession(r.viewer, &r.delivered)
+		r.delivered.SequenceRun = SequenceRun{}
+	}
+}
+
+func (r *StreamRecorder) flushPictures() {
+	if len(r.pictures.Pictures) > 0 {
+		r.writer.WriteSession(r.viewer, &r.pictures)
+		r.pictures.Pictures = r.pictures.Pictures[:0]
+	}
+}

@@ -1,0 +1,162 @@
+package scenario
+
+import (
+	"slices"
+	"time"
+)
+
+// Link holds the parameters of one access link. All but the rates apply to both directions.
+type Link struct {
+	// DownlinkKbps and UplinkKbps are IP-level rates; 0 is an outage.
+	DownlinkKbps, UplinkKbps float64
+	// RTT is the base round-trip time, including any added_rtt_ms.
+	RTT                  time.Duration
+	Jitter               time.Duration
+	LossRate             float64
+	MeanLossBurstPackets float64
+	// Queue is the queue limit as a time at the current rate. It applies if QueueBytes is 0.
+	Queue            time.Duration
+	QueueBytes       int
+	ReorderRate      float64
+	DuplicateRate    float64
+	TokenBucketBytes int
+	// Trace replaces DownlinkKbps if it is not nil.
+	Trace *Trace
+	// CrossTrafficFlowCount is the number of loss-based flows that share the downlink.
+	CrossTrafficFlowCount int
+}
+
+// LinkPhase gives a link its parameters from Start until the next phase.
+type LinkPhase struct {
+	Start time.Duration
+	Link
+}
+
+// linkOverride is one period of one link change. It draws its values from its own stream.
+type linkOverride struct {
+	Interval
+	change *LinkChange
+	random stream
+}
+
+// planLink draws the participant's link from its class and applies the link changes. Where
+// changes overlap, the later one in the file wins.
+func (s *Scenario) planLink(participant *Participant) []LinkPhase {
+	base := Link{MeanLossBurstPackets: 1}
+	s.applyLinkFields(&base, &participant.LinkClass.LinkFields, participant.random.derive("link", 0))
+	var overrides []linkOverride
+	for index := range s.LinkChanges {
+		change, random := &s.LinkChanges[index], participant.random.derive("link change", index)
+		if change.Type == ChangeSharedCapacityCurve || !change.Target.matches(participant) || random.drawFraction() >= change.ParticipantShare {
+			continue
+		}
+		for number, interval := range change.drawIntervals(&random, s.Duration) {
+			overrides = append(overrides, linkOverride{interval, change, random.derive("values", number)})
+		}
+	}
+	starts := []time.Duration{0}
+	for _, override := range overrides {
+		starts = append(starts, override.Start, override.End)
+	}
+	slices.Sort(starts)
+	var phases []LinkPhase
+	for _, start := range starts {
+		link := base
+		for _, override := range overrides {
+			if override.Contains(start) {
+				s.applyOverride(&link, override)
+			}
+		}
+		if start < s.Duration && (len(phases) == 0 || link != phases[len(phases)-1].Link) {
+			phases = append(phases, LinkPhase{start, link})
+		}
+	}
+	return phases
+}
+
+// matches reports whether a link change applies. Only a host target applies to a host.
+func (t Target) matches(participant *Participant) bool {
+	switch {
+	case t.Kind == TargetHost || participant.IsHost():
+		return t.Kind == TargetHost && participant.IsHost() && t.Name == participant.Meeting.Group.Name
+	case t.Kind == TargetProvider:
+		return t.Name == participant.Provider.Name
+	case t.Kind == TargetLinkClass:
+		return t.Name == participant.LinkClass.Name
+	default:
+		return true
+	}
+}
+
+// drawIntervals returns the periods in which the change applies to one participant.
+func (c *LinkChange) drawIntervals(random *stream, duration time.Duration) []Interval {
+	start, lastStart, limit := c.Start, min(c.End, duration), duration
+	hold, pause := c.Hold, c.RestoreHold
+	switch c.Type {
+	case ChangeRandomSteps:
+		start = random.drawDuration(DurationRange{c.Start, c.End})
+	case ChangeTCPCrossTraffic:
+		if limit = lastStart; c.Hold != nil {
+			limit = min(limit, start+random.drawDuration(*c.Hold))
+		}
+		hold, pause = c.On, c.Off
+	}
+	if hold == nil {
+		return []Interval{{start, limit}}
+	}
+	var intervals []Interval
+	for start <= lastStart && start < limit {
+		end := min(limit, start+random.drawDuration(*hold))
+		intervals = append(intervals, Interval{start, end})
+		if pause == nil {
+			break
+		}
+		start = end + random.drawDuration(*pause)
+	}
+	return intervals
+}
+
+func (s *Scenario) applyOverride(link *Link, override linkOverride) {
+	s.applyLinkFields(link, &override.change.LinkFields, override.random.derive("fields", 0))
+	if added := override.change.AddedRTT; added != nil {
+		link.RTT += override.random.drawDuration(*added)
+	}
+	if override.change.Type == ChangeTCPCrossTraffic {
+		link.CrossTrafficFlowCount++
+	}
+}
+
+func (s *Scenario) applyLinkFields(link *Link, fields *LinkFields, random stream) {
+	setRate := func(target *float64, bounds *Range) {
+		if bounds != nil {
+			*target = random.drawRate(*bounds)
+		}
+	}
+	setDuration := func(target *time.Duration, bounds *DurationRange) {
+		if bounds != nil {
+			*target = random.drawDuration(*bounds)
+		}
+	}
+	setRate(&link.DownlinkKbps, fields.DownlinkKbps)
+	setRate(&link.UplinkKbps, fields.UplinkKbps)
+	setDuration(&link.RTT, fields.RTT)
+	setDuration(&link.Jitter, fields.Jitter)
+	setRate(&link.LossRate, fields.LossRate)
+	setDuration(&link.Queue, fields.Queue)
+	setRate(&link.ReorderRate, fields.ReorderRate)
+	setRate(&link.DuplicateRate, fields.DuplicateRate)
+	if fields.MeanLossBurstPackets != nil {
+		link.MeanLossBurstPackets = random.drawUniform(*fields.MeanLossBurstPackets)
+	}
+	if fields.QueueBytes != nil {
+		link.QueueBytes = int(random.drawUniform(*fields.QueueBytes))
+	} else if fields.Queue != nil {
+		link.QueueBytes = 0
+	}
+	if fields.TokenBucketBytes != nil {
+		link.TokenBucketBytes = int(random.drawUniform(*fields.TokenBucketBytes))
+	}
+	if fields.TraceFile != "" || fields.DownlinkKbps != nil {
+		link.Trace = s.traces[fields.TraceFile]
+	}
+}

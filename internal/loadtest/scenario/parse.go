@@ -1,0 +1,111 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/galewood-learning/galemeet/scenarios"
+)
+
+// Load reads and validates a scenario file. A relative trace_file is resolved against its directory.
+func Load(path string) (*Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	if text, err = convertToUTF8(text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parse(Source{FileName: path, Text: string(text)}, func(name string) (string, error) {
+		if !filepath.IsAbs(name) {
+			name = filepath.Join(filepath.Dir(path), name)
+		}
+		content, err := os.ReadFile(name)
+		if err == nil {
+			content, err = convertToUTF8(content)
+		}
+		return string(content), err
+	})
+}
+
+// Parse validates a scenario whose text and trace files are in memory.
+func Parse(source Source) (*Scenario, error) {
+	return parse(source, func(name string) (string, error) {
+		content, isPresent := source.TraceFiles[name]
+		if !isPresent {
+			return "", fmt.Errorf("%s: %w", name, os.ErrNotExist)
+		}
+		return content, nil
+	})
+}
+
+func parse(source Source, readTraceFile func(name string) (string, error)) (*Scenario, error) {
+	scenario := &Scenario{Cluster: Cluster{Rebalancing: true}}
+	if _, err := decodeDocument("defaults.yaml", scenarios.Defaults, scenario); err != nil {
+		return nil, err
+	}
+	defaultLayouts := scenario.Layouts
+	d, err := decodeDocument(source.FileName, []byte(source.Text), scenario)
+	if err != nil {
+		return nil, err
+	}
+	d.checkRequired("", fieldTag{}, reflect.ValueOf(scenario).Elem())
+	if d.err != nil {
+		return nil, d.err
+	}
+	for _, layout := range defaultLayouts {
+		if scenario.findLayout(layout.Name) == nil {
+			scenario.Layouts = append(scenario.Layouts, layout)
+		}
+	}
+	scenario.Source = Source{FileName: source.FileName, Text: source.Text, TraceFiles: map[string]string{}}
+	scenario.traces = map[string]*Trace{}
+	(&validator{decoder: d, scenario: scenario, readTraceFile: readTraceFile}).validate()
+	if d.err != nil {
+		return nil, d.err
+	}
+	return scenario, nil
+}
+
+// decodeDocument overrides the fields of scenario that text defines.
+func decodeDocument(fileName string, text []byte, scenario *Scenario) (*decoder, error) {
+	parser := yaml.NewDecoder(bytes.NewReader(text))
+	var document, extraDocument yaml.Node
+	if err := parser.Decode(&document); errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s: the file contains no scenario", fileName)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
+	}
+	if err := parser.Decode(&extraDocument); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
+	} else if err == nil && extraDocument.Content[0].ShortTag() != "!!null" {
+		return nil, &FieldError{FileName: fileName, Line: extraDocument.Line, Cause: "a scenario file holds one YAML document, found a second"}
+	}
+	d := newDecoder(fileName)
+	d.decodeValue(document.Content[0], "", fieldTag{}, reflect.ValueOf(scenario).Elem())
+	return d, d.err
+}
+
+func (s *Scenario) findLayout(name string) *Layout {
+	index := slices.IndexFunc(s.Layouts, func(layout Layout) bool { return layout.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &s.Layouts[index]
+}
+
+// convertToUTF8 removes a byte order mark and decodes the UTF-16 that it may announce.
+func convertToUTF8(text []byte) ([]byte, error) {
+	converted, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	return converted, err
+}

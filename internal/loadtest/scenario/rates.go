@@ -1,0 +1,39 @@
+package scenario
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// rtpOverheadBytes is the downlink RTP header (32) plus the AES-GCM tag (16).
+	rtpOverheadBytes = 32 + 16
+	// PacketOverheadBytes is the size of an IP packet minus its RTP payload: IPv4 (20), UDP (8) and SRTP.
+	PacketOverheadBytes = 20 + 8 + rtpOverheadBytes
+	// AudioPacketsPerSecond is the packet rate of the current speaker's audio.
+	AudioPacketsPerSecond = 50
+)
+
+// GetFrameInterval returns the time between two captured pictures.
+func (m Media) GetFrameInterval() time.Duration {
+	return time.Duration(float64(time.Second) / m.FrameRate)
+}
+
+// GetVideoIPKbps returns the nominal IP-level rate of the layers 0 to topLayer of one stream.
+func (m Media) GetVideoIPKbps(topLayer int) float64 {
+	packetsPerPicture, lowerKbps := 0.0, 0.0
+	for _, kbps := range m.CumulativeLayerKbps[:topLayer+1] {
+		frameBytes := (kbps - lowerKbps) * 1000 / 8 / m.FrameRate
+		packetsPerPicture += math.Ceil(frameBytes / float64(m.MaxPayloadBytes))
+		lowerKbps = kbps
+	}
+	return lowerKbps + packetsPerPicture*m.FrameRate*PacketOverheadBytes*8/1000
+}
+
+// GetAudioIPKbps returns the nominal IP-level rate of the current speaker's audio.
+func (m Media) GetAudioIPKbps() float64 {
+	if m.AudioKbps == 0 {
+		return 0
+	}
+	return m.AudioKbps + AudioPacketsPerSecond*PacketOverheadBytes*8/1000.0
+}

@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+// Tile is one requested video source.
+type Tile struct {
+	// Source is the publisher's session.
+	Source   *Session
+	MaxLayer int
+}
+
+// GetSpeaker returns the scheduled speaker at a time. It sends audio while it is in the meeting.
+func (m *Meeting) GetSpeaker(at time.Duration) *Participant {
+	return m.SpeakerChanges[m.findSpeakerChange(at)].Speaker
+}
+
+func (m *Meeting) findSpeakerChange(at time.Duration) int {
+	return max(0, sort.Search(len(m.SpeakerChanges), func(index int) bool { return m.SpeakerChanges[index].At > at })-1)
+}
+
+// findPreviousSpeaker returns who spoke before the latest turn of speaker, or nil.
+func (m *Meeting) findPreviousSpeaker(speaker *Participant, at time.Duration) *Participant {
+	for index := m.findSpeakerChange(at); index > 0; index-- {
+		if m.SpeakerChanges[index].Speaker == speaker {
+			return m.SpeakerChanges[index-1].Speaker
+		}
+	}
+	return nil
+}
+
+// SelectTiles returns the tiles that the viewer requests at a time, in priority order. The first
+// is the main tile: the speaker, else the previous speaker, else another publisher.
+//
+// speaker is the speaker that the viewer knows of; nil stands for the scheduled one. A publisher
+// is eligible while its camera is scheduled on and isPublishing accepts its session.
+//
+// The result depends on the arguments alone. A client passes what the servers announced, and the
+// checker passes the schedule and the admissions, so a late announcement counts against the servers.
+func (p *Participant) SelectTiles(at time.Duration, speaker *Participant, isPublishing func(*Session) bool) []Tile {
+	meeting := p.Meeting
+	if speaker == nil {
+		speaker = meeting.GetSpeaker(at)
+	}
+	isEligible := func(publisher *Participant) bool {
+		return publisher != nil && publisher != p && publisher.Camera.Contains(at) && isPublishing(publisher.FindSession(at))
+	}
+	main := speaker
+	if !isEligible(main) {
+		main = meeting.findPreviousSpeaker(speaker, at)
+	}
+	if !isEligible(main) {
+		index := slices.IndexFunc(meeting.Publishers, isEligible)
+		if index < 0 {
+			return nil
+		}
+		main = meeting.Publishers[index]
+	}
+	tiles := []Tile{{main.FindSession(at), p.Layout.MainMaxLayer}}
+	first := p.firstThumbnail + countThrough(p.PageChanges, at)*p.Layout.ThumbnailCount
+	for offset := 0; offset < len(meeting.Publishers) && len(tiles) <= p.Layout.ThumbnailCount; offset++ {
+		if publisher := meeting.Publishers[(first+offset)%len(meeting.Publishers)]; publisher != main && isEligible(publisher) {
+			tiles = append(tiles, Tile{Source: publisher.FindSession(at)})
+		}
+	}
+	slices.SortFunc(tiles[1:], func(a, b Tile) int { return a.Source.Participant.MemberIndex - b.Source.Participant.MemberIndex })
+	return tiles
+}
+
+// ListTileChangeTimes returns the ascending times at which the schedule can change the tiles of
+// the meeting's members: camera starts and stops, and speaker changes. Each viewer adds its own
+// PageChanges.
+func (m *Meeting) ListTileChangeTimes() []time.Duration {
+	var times []time.Duration
+	for _, publisher := range m.Publishers {
+		for _, interval := range publisher.Camera {
+			times = append(times, interval.Start, interval.End)
+		}
+	}
+	for _, change := range m.SpeakerChanges[1:] {
+		times = append(times, change.At)
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
+}
