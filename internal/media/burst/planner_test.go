@@ -1,0 +1,55 @@
+package burst
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+var pictureWithThumbnails = []Packet{
+	{Bytes: 128, Lane: 9, Short: true}, {Bytes: 128, Lane: 9, Short: true},
+	{Bytes: 670}, {Bytes: 700, Lane: 1}, {Bytes: 640, Lane: 2},
+	{Bytes: 778}, {Bytes: 777}, {Bytes: 1020}, {Bytes: 1020}, {Bytes: 1019},
+}
+
+func TestPictureWithThumbnailsAndAudioNeedsTwoMessages(t *testing.T) {
+	var planner Planner
+	plan := planner.PlanBurst(pictureWithThumbnails, 500)
+	require.Equal(t, []Run{{6, 778}, {4, 1020}}, plan.Runs)
+	require.Equal(t, []uint8{4, 2, 3, 5, 6, 0, 7, 8, 9, 1}, plan.Order)
+	require.Zero(t, planner.PlanBurst(pictureWithThumbnails, 0).PaddingBytes)
+}
+
+func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
+	var planner Planner
+	rapid.Check(t, func(t *rapid.T) {
+		packets := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Packet {
+			lane := rapid.Uint8Range(0, 5).Draw(t, "lane")
+			return Packet{Bytes: rapid.IntRange(48, 1500).Draw(t, "bytes"), Lane: lane, Short: lane > 3}
+		}), 0, MaxPacketCount).Draw(t, "packets")
+		plan := planner.PlanBurst(packets, rapid.IntRange(0, 1000).Draw(t, "cost"))
+
+		require.Len(t, plan.Order, len(packets))
+		order, nextIndexes := plan.Order, map[uint8]uint8{}
+		for _, run := range plan.Runs {
+			require.LessOrEqual(t, run.PacketCount*run.SegmentBytes, 65000)
+			for position, index := range order[:run.PacketCount] {
+				packet := packets[index]
+				require.GreaterOrEqual(t, index, nextIndexes[packet.Lane])
+				nextIndexes[packet.Lane] = index + 1
+				require.LessOrEqual(t, packet.Bytes, run.SegmentBytes)
+				require.True(t, position == run.PacketCount-1 || run.SegmentBytes-packet.Bytes <= maxPaddingBytes)
+			}
+			order = order[run.PacketCount:]
+		}
+		require.Empty(t, order)
+	})
+}
+
+func BenchmarkPlanBurst(b *testing.B) {
+	var planner Planner
+	for b.Loop() {
+		planner.PlanBurst(pictureWithThumbnails, 500)
+	}
+}

@@ -1,0 +1,73 @@
+// Package keyframe merges the keyframe requests of all viewers of one source into a rate-limited stream.
+package keyframe
+
+import "time"
+
+// Priority says how long a requester can wait for a keyframe.
+type Priority uint8
+
+const (
+	// PriorityNone is no request.
+	PriorityNone Priority = iota
+	// PriorityDeferred is for upshifts and for viewers' own requests.
+	PriorityDeferred
+	// PriorityUrgent is for downshifts and for viewers that receive no picture.
+	PriorityUrgent
+)
+
+const (
+	// UrgentInterval is the shortest time between two requests to a sender, and the retry interval.
+	UrgentInterval = 500 * time.Millisecond
+	// DeferredInterval spaces deferred requests. Every viewer pays for each keyframe,
+	// and in a large meeting some viewer always waits for an upshift.
+	DeferredInterval = 950 * time.Millisecond
+	// senderInterval is the time after a keyframe in which Chromium discards a request.
+	senderInterval = 300 * time.Millisecond
+	// requestLifetime ends a request whose requester has stopped repeating it.
+	requestLifetime = 300 * time.Millisecond
+)
+
+// Coalescer holds the pending request of one source. Requests are level-triggered:
+// a requester repeats its request, at least every 250 ms, while it needs a keyframe.
+// The zero value is ready for use.
+type Coalescer struct {
+	// expiryTimes holds the end of the pending request of each Priority.
+	expiryTimes [PriorityUrgent + 1]time.Duration
+	// earliestSendTimes holds the time from which a request of each Priority may be sent.
+	earliestSendTimes [PriorityUrgent + 1]time.Duration
+}
+
+// RequestKeyframe records that a viewer needs a keyframe.
+func (c *Coalescer) RequestKeyframe(now time.Duration, priority Priority) {
+	c.expiryTimes[priority] = now + requestLifetime
+}
+
+// ObserveKeyframe ends all pending requests.
+func (c *Coalescer) ObserveKeyframe(now time.Duration) {
+	clear(c.expiryTimes[:])
+	requestTime := max(c.earliestSendTimes[PriorityUrgent]-UrgentInterval, now-senderInterval/2)
+	c.earliestSendTimes[PriorityUrgent] = max(c.earliestSendTimes[PriorityUrgent], now+senderInterval)
+	c.earliestSendTimes[PriorityDeferred] = requestTime + DeferredInterval
+}
+
+// GetPendingPriority returns the highest priority among the pending requests.
+func (c *Coalescer) GetPendingPriority(now time.Duration) Priority {
+	for priority := PriorityUrgent; priority > PriorityNone; priority-- {
+		if now < c.expiryTimes[priority] {
+			return priority
+		}
+	}
+	return PriorityNone
+}
+
+// PollRequest reports whether a request must go to the sender now, and records it as sent.
+func (c *Coalescer) PollRequest(now time.Duration) bool {
+	priority := c.GetPendingPriority(now)
+	if priority == PriorityNone || now < c.earliestSendTimes[priority] {
+		return false
+	}
+	// Until the keyframe arrives, every priority retries at the urgent interval.
+	c.earliestSendTimes[PriorityUrgent] = now + UrgentInterval
+	c.earliestSendTimes[PriorityDeferred] = now + UrgentInterval
+	return true
+}

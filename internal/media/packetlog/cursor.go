@@ -1,0 +1,239 @@
+package packetlog
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+)
+
+// NoLayer is the target of a suspended cursor, and the layer of a cursor that forwards nothing.
+const NoLayer = -1
+
+const (
+	// MaxReplayAge is the oldest keyframe that a cursor starts from. It exceeds
+	// keyframe.DeferredInterval, so that a stream of joins needs no urgent requests.
+	MaxReplayAge = 1200 * time.Millisecond
+	// freshKeyframeAge is the oldest keyframe that a cursor starts from at its
+	// target layer. From an older one it replays only the base layer.
+	freshKeyframeAge = 120 * time.Millisecond
+	// maxQueueDelay is the backlog at which a cursor pauses until the next keyframe.
+	maxQueueDelay = 600 * time.Millisecond
+	// maxDownshiftQueueDelay replaces maxQueueDelay while a downshift waits for its
+	// keyframe, so that the old layer does not delay that keyframe and the other tiles.
+	maxDownshiftQueueDelay = 200 * time.Millisecond
+	// stalledPictureTimeout ends the wait for the rest of a picture when a newer transport has a keyframe.
+	stalledPictureTimeout = 100 * time.Millisecond
+)
+
+// Cursor is one receive slot of a viewer. It reads a log in sequence order,
+// selects the packets of its layer, and numbers them as one continuous RTP
+// stream across changes of source. Its layer and its log change only at keyframes.
+// The zero value forwards nothing and has target layer 0.
+type Cursor struct {
+	// log is nil while the cursor waits for a keyframe.
+	log *Log
+	// next is the sequence number of the first entry of log that has not been passed.
+	next int64
+	// startTime is when the cursor started on log. Older packets count as queued since then.
+	startTime time.Duration
+	// position is the newest packet of the current source that the viewer has been sent, on any transport.
+	position rtpheader.Position
+	layer    uint8
+	target   int8
+	// insidePicture is true from the first packet of a picture until its marker.
+	insidePicture bool
+	// viewerNeedsKeyframe is set by the viewer's own request, until a keyframe is sent.
+	viewerNeedsKeyframe bool
+
+	rewriter
+}
+
+// Detach stops forwarding, for a change of source. The next source resumes after position.
+func (c *Cursor) Detach(position rtpheader.Position) {
+	c.log, c.position = nil, position
+}
+
+// SkipThrough makes the cursor start at no packet up to position, which the viewer received on another transport.
+func (c *Cursor) SkipThrough(position rtpheader.Position) { c.position = max(c.position, position) }
+
+// GetPosition returns the newest position that was sent or skipped.
+func (c *Cursor) GetPosition() rtpheader.Position { return c.position }
+
+// GetLog returns the log that is being forwarded, or nil.
+func (c *Cursor) GetLog() *Log { return c.log }
+
+// SetTargetLayer selects the layer for the next keyframe. NoLayer pauses at the next picture boundary.
+func (c *Cursor) SetTargetLayer(layer int) { c.target = int8(layer) }
+
+// GetTargetLayer returns the value of SetTargetLayer.
+func (c *Cursor) GetTargetLayer() int { return int(c.target) }
+
+// GetLayer returns the layer that is being forwarded, or NoLayer.
+func (c *Cursor) GetLayer() int {
+	if c.log == nil {
+		return NoLayer
+	}
+	return int(c.layer)
+}
+
+// NoteViewerRequest records that the viewer has asked for a keyframe.
+func (c *Cursor) NoteViewerRequest() { c.viewerNeedsKeyframe = true }
+
+// GetKeyframePriority returns how urgently the cursor needs a keyframe from the
+// source's newest log, whose sender is sending activeLayerCount layers.
+func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe.Priority {
+	activeLayer := int8(activeLayerCount - 1)
+	switch {
+	case c.target == NoLayer || (c.log == newest && newest.keyframe >= c.next):
+		return keyframe.PriorityNone
+	case c.log != newest || min(int8(c.layer), activeLayer) > c.target:
+		return keyframe.PriorityUrgent
+	case int8(c.layer) < min(c.target, activeLayer) || c.viewerNeedsKeyframe:
+		return keyframe.PriorityDeferred
+	}
+	return keyframe.PriorityNone
+}
+
+// SeekKeyframe moves the cursor to the newest keyframe of log if the cursor is
+// waiting, is on an older transport's log, or has a backlog before that keyframe.
+// A keyframe that is not fresh is used only if its replay fits in
+// replayBudgetBytes. SeekKeyframe returns the size of the replay.
+func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int) int {
+	if c.target == NoLayer || (c.log == log && log.keyframe <= c.next) {
+		return 0
+	}
+	start := log.FindKeyframe()
+	if start == nil || log.GetPosition(start) <= c.position || now-start.ArrivalTime > MaxReplayAge || !c.canSeek(now, log) {
+		return 0
+	}
+	if now-start.ArrivalTime <= freshKeyframeAge {
+		c.startAt(now, log, start, uint8(c.target))
+		return 0
+	}
+	if log.replayBytes > replayBudgetBytes {
+		return 0
+	}
+	c.startAt(now, log, start, 0)
+	return log.replayBytes
+}
+
+func (c *Cursor) canSeek(now time.Duration, log *Log) bool {
+	if c.log == nil {
+		return true
+	}
+	if c.log != log {
+		return !c.insidePicture || now-c.lastArrivalTime > stalledPictureTimeout
+	}
+	pending := log.findEntry(c.next)
+	return pending != nil && !c.insidePicture && c.measureQueueDelay(now, pending) > c.getDelayLimit()/2
+}
+
+// SeekNewest starts an audio cursor at the newest packet of log, unless it has already sent that packet.
+func (c *Cursor) SeekNewest(now time.Duration, log *Log) {
+	if newest := log.findEntry(log.head - 1); c.log != log && newest != nil && log.GetPosition(newest) > c.position {
+		c.startAt(now, log, newest, 0)
+	}
+}
+
+func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8) {
+	c.log, c.next, c.startTime, c.insidePicture = log, int64(start.Sequence), now, false
+	c.layer = min(layer, start.CarriedLayer)
+	c.startMapping(log, start)
+}
+
+func (c *Cursor) measureQueueDelay(now time.Duration, packet *Packet) time.Duration {
+	return now - max(packet.ArrivalTime, c.startTime)
+}
+
+func (c *Cursor) getDelayLimit() time.Duration {
+	if int8(c.layer) > c.target {
+		return maxDownshiftQueueDelay
+	}
+	return maxQueueDelay
+}
+
+// HasBacklog reports whether the log has entries that the cursor has not passed.
+func (c *Cursor) HasBacklog() bool { return c.log != nil && c.next < c.log.head }
+
+// ReadPacket fills output with the next packet to send and moves past it. It
+// returns false if there is none yet, or if the cursor has paused.
+func (c *Cursor) ReadPacket(now time.Duration, output *Output) bool {
+	packet := c.findNextPacket(now)
+	if packet == nil {
+		return false
+	}
+	marker := packet.Marker
+	if !c.log.audio {
+		if !c.insidePicture && !c.beginPicture(now, packet) {
+			c.log = nil
+			return false
+		}
+		var known bool
+		if marker, known = c.computeMarker(now, packet); !known {
+			return false
+		}
+		c.insidePicture = !marker
+	}
+	c.next++
+	c.position = c.log.GetPosition(packet)
+	c.rewritePacket(packet, marker, output)
+	return true
+}
+
+// findNextPacket passes the entries that the cursor does not forward. It pauses the cursor at a loss that was not repaired.
+func (c *Cursor) findNextPacket(now time.Duration) *Packet {
+	for ; c.HasBacklog(); c.next++ {
+		if c.log.audio {
+			c.next = max(c.next, c.log.tail)
+		}
+		packet := c.log.findEntry(c.next)
+		switch {
+		case packet == nil:
+			c.log = nil
+		case packet.Layer > c.layer || (c.log.audio && len(packet.Payload) == 0):
+		case len(packet.Payload) > 0:
+			return packet
+		case packet.missing && now-packet.ArrivalTime < RepairTimeout:
+			return nil
+		default:
+			c.log = nil
+		}
+	}
+	return nil
+}
+
+// beginPicture applies the target layer at a keyframe. It returns false if the cursor must pause instead.
+func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
+	if c.target == NoLayer {
+		return false
+	}
+	if packet.IsKeyframeStart() {
+		c.viewerNeedsKeyframe = false
+		// The keyframe that the cursor started at keeps the layer that SeekKeyframe chose.
+		if c.hasSentInMapping() {
+			c.layer = min(uint8(c.target), packet.CarriedLayer)
+		}
+	}
+	return c.measureQueueDelay(now, packet) <= c.getDelayLimit()
+}
+
+// computeMarker decides whether packet is the last forwarded one of its picture.
+// Chromium omits the marker when it skips a picture's top layer, and a decoder
+// stalls without it. So the end of a lower layer waits until the next entry is known.
+func (c *Cursor) computeMarker(now time.Duration, packet *Packet) (marker, known bool) {
+	if packet.Marker || !packet.EndOfFrame || packet.Layer == c.layer {
+		return packet.Marker || packet.EndOfFrame, true
+	}
+	following := c.log.findEntry(c.next + 1)
+	switch {
+	case following == nil:
+		return false, false
+	case following.Layer > c.layer:
+		return true, true
+	case len(following.Payload) > 0:
+		return following.Timestamp != packet.Timestamp, true
+	}
+	// The picture's next layer may be in the gap. It cannot be sent before the repair anyway.
+	return false, !following.missing || now-following.ArrivalTime >= RepairTimeout
+}

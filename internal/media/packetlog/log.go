@@ -1,0 +1,144 @@
+package packetlog
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+)
+
+const (
+	// retentionTime covers MaxReplayAge and the retransmissions of a replayed keyframe.
+	retentionTime = 2 * time.Second
+	// A log doubles from minCapacity entries until it holds retentionTime, which
+	// takes 512 entries at 1,200 kbps. maxCapacity bounds the memory of one source.
+	minCapacity = 32
+	maxCapacity = 2048
+	// maxGapLength is the longest run of lost packets that is tracked. After a longer one the log restarts.
+	maxGapLength = 512
+	// leadingGapLength is the number of packets that are assumed lost if a log starts inside a keyframe.
+	leadingGapLength = 8
+	noKeyframe       = -1
+)
+
+// Log holds the recent packets that one transport of a publisher sent for one source.
+type Log struct {
+	// entries is a ring, indexed by sequence number, whose length is a power of two.
+	entries []Packet
+	// The log holds the sequence numbers from tail to head-1.
+	tail, head int64
+	// keyframe is the sequence number of the newest keyframe's first packet, or noKeyframe.
+	keyframe int64
+	// replayBytes is the size of the base layer since keyframe.
+	replayBytes int
+
+	sourceID   uint32
+	generation uint16
+	audio      bool
+
+	// repairs lists the missing packets that may still be requested, oldest first.
+	repairs []repair
+}
+
+// NewLog returns an empty log. generation identifies the publisher's transport.
+func NewLog(sourceID uint32, generation uint16, audio bool) *Log {
+	return &Log{sourceID: sourceID, generation: generation, audio: audio, keyframe: noKeyframe}
+}
+
+// IsEmpty reports whether the log has never received a packet.
+func (l *Log) IsEmpty() bool { return l.entries == nil }
+
+// ExtendSequence returns the extended sequence number nearest to the newest packet whose low 16 bits are sequence.
+func (l *Log) ExtendSequence(sequence uint16) uint32 {
+	extended := l.head + int64(int16(sequence-uint16(l.head)))
+	if extended < 0 {
+		return uint32(sequence)
+	}
+	return uint32(extended)
+}
+
+// GetNextSequence returns the sequence number that follows the newest packet.
+func (l *Log) GetNextSequence() uint32 { return uint32(l.head) }
+
+// FindPacket returns the entry with the sequence number, or nil. It is valid until the next InsertPacket.
+func (l *Log) FindPacket(sequence uint32) *Packet { return l.findEntry(int64(sequence)) }
+
+// FindKeyframe returns the first packet of the newest keyframe, or nil.
+func (l *Log) FindKeyframe() *Packet { return l.findEntry(l.keyframe) }
+
+// GetPosition returns the source position of a packet of this log.
+func (l *Log) GetPosition(packet *Packet) rtpheader.Position {
+	return rtpheader.NewPosition(l.generation, packet.Sequence)
+}
+
+func (l *Log) findEntry(sequence int64) *Packet {
+	if sequence < l.tail || sequence >= l.head {
+		return nil
+	}
+	return &l.entries[sequence&int64(len(l.entries)-1)]
+}
+
+// InsertPacket stores a copy of packet and returns it. It returns nil for a
+// duplicate, and for a packet that is older than the log. A packet with no
+// Payload records that its sequence number needs no repair.
+func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
+	sequence := int64(packet.Sequence)
+	if l.entries == nil || sequence-l.head > maxGapLength {
+		l.restartAt(packet)
+	}
+	firstMissing := l.head
+	for l.head <= sequence {
+		l.appendMissingEntry(now)
+	}
+	entry := l.findEntry(sequence)
+	if entry == nil || len(entry.Payload) > 0 || (!entry.missing && len(packet.Payload) == 0) {
+		return nil
+	}
+	payload := append(entry.Payload[:0], packet.Payload...)
+	*entry = *packet
+	entry.Payload, entry.missing = payload, false
+	if l.audio {
+		return entry
+	}
+	if entry.IsKeyframeStart() && sequence > l.keyframe {
+		l.keyframe, l.replayBytes = sequence, 0
+	}
+	if entry.Layer == 0 {
+		l.replayBytes += len(payload)
+	}
+	if firstMissing != sequence {
+		l.updateGaps(now, firstMissing, sequence)
+	}
+	return entry
+}
+
+func (l *Log) restartAt(packet *Packet) {
+	if l.entries == nil {
+		l.entries = make([]Packet, minCapacity)
+	}
+	l.head = int64(packet.Sequence)
+	if packet.Intra && !packet.IsKeyframeStart() {
+		l.head = max(0, l.head-leadingGapLength)
+	}
+	l.tail, l.repairs = l.head, l.repairs[:0]
+}
+
+func (l *Log) appendMissingEntry(now time.Duration) {
+	if l.head-l.tail == int64(len(l.entries)) {
+		if !l.audio && len(l.entries) < maxCapacity && now-l.findEntry(l.tail).ArrivalTime < retentionTime {
+			l.growRing()
+		} else {
+			l.tail++
+		}
+	}
+	l.head++
+	entry := l.findEntry(l.head - 1)
+	*entry = Packet{Payload: entry.Payload[:0], ArrivalTime: now, Sequence: uint32(l.head - 1), missing: true}
+}
+
+func (l *Log) growRing() {
+	entries := make([]Packet, 2*len(l.entries))
+	for sequence := l.tail; sequence < l.head; sequence++ {
+		entries[sequence&int64(len(entries)-1)] = *l.findEntry(sequence)
+	}
+	l.entries = entries
+}

@@ -1,0 +1,92 @@
+package packetlog
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/vp9"
+)
+
+const (
+	// RepairTimeout is how long a cursor waits for a missing packet. A picture
+	// that is repaired later than this misses its viewer's deadline anyway.
+	RepairTimeout = 300 * time.Millisecond
+	// requestInterval spaces the requests for one packet. It is shorter than some
+	// round trips, because a lost repair costs all viewers more than a duplicate costs the sender.
+	requestInterval = 50 * time.Millisecond
+	maxRequestCount = 5
+)
+
+type repair struct {
+	sequence        int64
+	nextRequestTime time.Duration
+}
+
+// updateGaps runs after the packet at sequence was stored out of order. The
+// entries from firstMissing up to sequence are new gaps.
+func (l *Log) updateGaps(now time.Duration, firstMissing, sequence int64) {
+	for missing := firstMissing; missing < sequence; missing++ {
+		l.repairs = append(l.repairs, repair{missing, now})
+	}
+	before, after := l.findMediaPacket(sequence, -1), l.findMediaPacket(sequence, 1)
+	if entry := l.findEntry(sequence); len(entry.Payload) > 0 {
+		l.inferLayers(before, entry)
+		l.inferLayers(entry, after)
+	} else {
+		l.inferLayers(before, after)
+	}
+}
+
+// findMediaPacket returns the nearest packet with a payload in the direction of step, or nil.
+func (l *Log) findMediaPacket(sequence, step int64) *Packet {
+	for {
+		sequence += step
+		if entry := l.findEntry(sequence); entry == nil || len(entry.Payload) > 0 {
+			return entry
+		}
+	}
+}
+
+// inferLayers sets the lowest possible layer of the missing packets between two
+// received ones. A picture's layers are sent in ascending order, so a gap that
+// does not contain the start of a picture holds only the rest of before's picture.
+func (l *Log) inferLayers(before, after *Packet) {
+	if before == nil || after == nil {
+		return
+	}
+	startsNextPicture := after.PictureID == (before.PictureID+1)&vp9.PictureIDMask && after.StartOfFrame && after.Layer == 0
+	if before.Timestamp != after.Timestamp && !startsNextPicture {
+		return
+	}
+	layer := before.Layer
+	if before.Marker {
+		layer = PaddingLayer
+	} else if before.EndOfFrame {
+		layer++
+	}
+	for sequence := before.Sequence + 1; sequence < after.Sequence; sequence++ {
+		if entry := l.FindPacket(sequence); entry.missing {
+			entry.Layer = max(entry.Layer, layer)
+		}
+	}
+}
+
+// AppendRepairRequests appends the sequence numbers to request from the sender
+// now. It omits packets that cannot belong to a layer up to topLayer.
+func (l *Log) AppendRepairRequests(sequences []uint32, now time.Duration, topLayer uint8) []uint32 {
+	remaining := l.repairs[:0]
+	for _, pending := range l.repairs {
+		entry := l.findEntry(pending.sequence)
+		if entry == nil || !entry.missing || entry.Layer > topLayer ||
+			entry.requestCount == maxRequestCount || now-entry.ArrivalTime > RepairTimeout {
+			continue
+		}
+		if now >= pending.nextRequestTime {
+			sequences = append(sequences, entry.Sequence)
+			entry.requestCount++
+			pending.nextRequestTime = now + requestInterval
+		}
+		remaining = append(remaining, pending)
+	}
+	l.repairs = remaining
+	return sequences
+}

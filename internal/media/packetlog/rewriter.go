@@ -1,0 +1,150 @@
+package packetlog
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+)
+
+const (
+	// VideoClockRate and AudioClockRate are the RTP timestamp rates of VP9 and Opus, in Hz.
+	VideoClockRate = 90000
+	AudioClockRate = 48000
+	// minTimestampStep separates the last packet of one source from the first packet of the next.
+	minTimestampStep = 20 * time.Millisecond
+
+	// historyLength is the number of sent packets that can be retransmitted: 1.4 s at 1,200 kbps.
+	historyLength = 256
+	// maxRetransmissionCount bounds the traffic that a viewer can cause per packet.
+	maxRetransmissionCount = 8
+)
+
+// Output is a packet as one viewer receives it. Packet is valid until its log's next InsertPacket.
+type Output struct {
+	Packet   *Packet
+	Position rtpheader.Position
+	// Index is the slot's extended RTP sequence number, which is also the SRTP packet index.
+	Index              uint64
+	SourceID           uint32
+	Timestamp          uint32
+	PictureIDOffset    uint16
+	TemporalBaseOffset uint8
+	Marker             bool
+}
+
+// mapping translates one uninterrupted stretch of a log to a slot's numbering.
+type mapping struct {
+	log                *Log
+	firstIndex         uint64
+	timestampOffset    uint32
+	pictureIDOffset    uint16
+	temporalBaseOffset uint8
+}
+
+// sentPacket locates the log entry behind an index.
+type sentPacket struct {
+	sequence            uint16
+	marker              bool
+	retransmissionCount uint8
+}
+
+// rewriter numbers the packets of one slot without gaps.
+type rewriter struct {
+	nextIndex       uint64
+	lastArrivalTime time.Duration
+	lastTimestamp   uint32
+	lastPictureID   uint16
+	lastTemporal    uint8
+	// history is indexed by index mod historyLength. Audio slots have none.
+	history *[historyLength]sentPacket
+	current mapping
+	// previous serves retransmissions of the packets just before a switch.
+	previous mapping
+}
+
+func (r *rewriter) hasSentInMapping() bool { return r.nextIndex > r.current.firstIndex }
+
+// startMapping chooses offsets so that start continues the slot's timestamps and picture IDs.
+func (r *rewriter) startMapping(log *Log, start *Packet) {
+	next := mapping{
+		log:                log,
+		firstIndex:         r.nextIndex,
+		timestampOffset:    r.current.timestampOffset,
+		pictureIDOffset:    r.lastPictureID + 1 - start.PictureID,
+		temporalBaseOffset: r.lastTemporal + 1 - start.TemporalBaseIndex,
+	}
+	if log != r.current.log && r.nextIndex > 0 {
+		step := max(start.ArrivalTime-r.lastArrivalTime, minTimestampStep)
+		next.timestampOffset = r.lastTimestamp + log.ConvertToTicks(step) - start.Timestamp
+	}
+	if r.history == nil && !log.audio {
+		r.history = new([historyLength]sentPacket)
+	}
+	if r.hasSentInMapping() {
+		r.previous = r.current
+	}
+	r.current = next
+}
+
+// ConvertToTicks converts a duration to the log's RTP timestamp units.
+func (l *Log) ConvertToTicks(duration time.Duration) uint32 {
+	if l.audio {
+		return uint32(duration.Microseconds() * AudioClockRate / 1e6)
+	}
+	return uint32(duration.Microseconds() * VideoClockRate / 1e6)
+}
+
+func (r *rewriter) rewritePacket(packet *Packet, marker bool, output *Output) {
+	r.current.fillOutput(packet, r.nextIndex, marker, output)
+	if r.history != nil {
+		r.history[r.nextIndex%historyLength] = sentPacket{sequence: uint16(packet.Sequence), marker: marker}
+	}
+	r.nextIndex++
+	r.lastArrivalTime, r.lastTimestamp = packet.ArrivalTime, output.Timestamp
+	r.lastPictureID = packet.PictureID + output.PictureIDOffset
+	r.lastTemporal = packet.TemporalBaseIndex + output.TemporalBaseOffset
+}
+
+func (m *mapping) fillOutput(packet *Packet, index uint64, marker bool, output *Output) {
+	*output = Output{
+		Packet:             packet,
+		Position:           m.log.GetPosition(packet),
+		Index:              index,
+		SourceID:           m.log.sourceID,
+		Timestamp:          packet.Timestamp + m.timestampOffset,
+		PictureIDOffset:    m.pictureIDOffset,
+		TemporalBaseOffset: m.temporalBaseOffset,
+		Marker:             marker,
+	}
+}
+
+// GetSentCount returns the number of packets that the slot has sent.
+func (r *rewriter) GetSentCount() uint64 { return r.nextIndex }
+
+// GetTimestampOffset returns the difference between the slot's timestamps and those of its log.
+func (r *rewriter) GetTimestampOffset() uint32 { return r.current.timestampOffset }
+
+// ReadRetransmission fills output with the packet that was sent with the RTP
+// sequence number. It returns false if the packet is no longer stored or has
+// reached its limit of retransmissions.
+func (r *rewriter) ReadRetransmission(sequence uint16, output *Output) bool {
+	age := uint64(uint16(r.nextIndex) - sequence)
+	if r.history == nil || age == 0 || age > min(historyLength, r.nextIndex) {
+		return false
+	}
+	index, source := r.nextIndex-age, &r.current
+	if index < source.firstIndex {
+		source = &r.previous
+	}
+	sent := &r.history[index%historyLength]
+	if source.log == nil || index < source.firstIndex || sent.retransmissionCount == maxRetransmissionCount {
+		return false
+	}
+	packet := source.log.FindPacket(source.log.ExtendSequence(sent.sequence))
+	if packet == nil || len(packet.Payload) == 0 {
+		return false
+	}
+	sent.retransmissionCount++
+	source.fillOutput(packet, index, sent.marker, output)
+	return true
+}
