@@ -647,6 +647,716 @@ func (x *AssignmentUpdate) GetGateways() []*Node {
 	return nil
 }
 
+type DrainIncarnationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainIncarnationRequest) Reset() {
+	*x = DrainIncarnationRequest{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainIncarnationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainIncarnationRequest) ProtoMessage() {}
+
+func (x *DrainIncarnationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainIncarnationRequest.ProtoReflect.Descriptor instead.
+func (*DrainIncarnationRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DrainIncarnationRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type DrainIncarnationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainIncarnationResponse) Reset() {
+	*x = DrainIncarnationResponse{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainIncarnationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainIncarnationResponse) ProtoMessage() {}
+
+func (x *DrainIncarnationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainIncarnationResponse.ProtoReflect.Descriptor instead.
+func (*DrainIncarnationResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{11}
+}
+
+// DrainTarget has exactly one of its fields set.
+type DrainTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeName      string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainTarget) Reset() {
+	*x = DrainTarget{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainTarget) ProtoMessage() {}
+
+func (x *DrainTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainTarget.ProtoReflect.Descriptor instead.
+func (*DrainTarget) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DrainTarget) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *DrainTarget) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+type SetDrainRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *DrainTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// False returns the target to service.
+	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDrainRequest) Reset() {
+	*x = SetDrainRequest{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDrainRequest) ProtoMessage() {}
+
+func (x *SetDrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDrainRequest.ProtoReflect.Descriptor instead.
+func (*SetDrainRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SetDrainRequest) GetTarget() *DrainTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *SetDrainRequest) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+type SetDrainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDrainResponse) Reset() {
+	*x = SetDrainResponse{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDrainResponse) ProtoMessage() {}
+
+func (x *SetDrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDrainResponse.ProtoReflect.Descriptor instead.
+func (*SetDrainResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{14}
+}
+
+type GetStatusRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also list every assignment.
+	IncludeMeetings bool `protobuf:"varint,1,opt,name=include_meetings,json=includeMeetings,proto3" json:"include_meetings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetStatusRequest) Reset() {
+	*x = GetStatusRequest{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStatusRequest) ProtoMessage() {}
+
+func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetStatusRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetStatusRequest) GetIncludeMeetings() bool {
+	if x != nil {
+		return x.IncludeMeetings
+	}
+	return false
+}
+
+type ClusterStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	LeaderEpoch   uint64                 `protobuf:"varint,2,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
+	MeetingCount  uint32                 `protobuf:"varint,3,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
+	MemberCount   uint32                 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Zones         []*ZoneStatus          `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	Nodes         []*NodeStatus          `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Meetings      []*MeetingStatus       `protobuf:"bytes,7,rep,name=meetings,proto3" json:"meetings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterStatus) Reset() {
+	*x = ClusterStatus{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus) ProtoMessage() {}
+
+func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
+func (*ClusterStatus) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ClusterStatus) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetLeaderEpoch() uint64 {
+	if x != nil {
+		return x.LeaderEpoch
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetMeetingCount() uint32 {
+	if x != nil {
+		return x.MeetingCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetZones() []*ZoneStatus {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetMeetings() []*MeetingStatus {
+	if x != nil {
+		return x.Meetings
+	}
+	return nil
+}
+
+type ZoneStatus struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Overflow bool                   `protobuf:"varint,2,opt,name=overflow,proto3" json:"overflow,omitempty"`
+	// "stopped", "starting", "running", "draining" or "stopping".
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// The remaining fields cover the forwarders that take meetings.
+	ForwarderCount uint32 `protobuf:"varint,4,opt,name=forwarder_count,json=forwarderCount,proto3" json:"forwarder_count,omitempty"`
+	CapacityKbps   uint64 `protobuf:"varint,5,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	// Expected cost of the present members.
+	PresentKbps uint64 `protobuf:"varint,6,opt,name=present_kbps,json=presentKbps,proto3" json:"present_kbps,omitempty"`
+	// The same with reserved growth.
+	ReservedKbps  uint64 `protobuf:"varint,7,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneStatus) Reset() {
+	*x = ZoneStatus{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStatus) ProtoMessage() {}
+
+func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
+func (*ZoneStatus) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ZoneStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetOverflow() bool {
+	if x != nil {
+		return x.Overflow
+	}
+	return false
+}
+
+func (x *ZoneStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetForwarderCount() uint32 {
+	if x != nil {
+		return x.ForwarderCount
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetCapacityKbps() uint64 {
+	if x != nil {
+		return x.CapacityKbps
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetPresentKbps() uint64 {
+	if x != nil {
+		return x.PresentKbps
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetReservedKbps() uint64 {
+	if x != nil {
+		return x.ReservedKbps
+	}
+	return 0
+}
+
+type NodeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// "active", "draining" or "unavailable".
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Meetings that a forwarder carries or a gateway owns.
+	MeetingCount uint32 `protobuf:"varint,3,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
+	MemberCount  uint32 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// The remaining fields apply to forwarders.
+	CapacityKbps  uint64 `protobuf:"varint,5,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	PresentKbps   uint64 `protobuf:"varint,6,opt,name=present_kbps,json=presentKbps,proto3" json:"present_kbps,omitempty"`
+	ReservedKbps  uint64 `protobuf:"varint,7,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	MeasuredKbps  uint64 `protobuf:"varint,8,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStatus) Reset() {
+	*x = NodeStatus{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatus) ProtoMessage() {}
+
+func (x *NodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
+func (*NodeStatus) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *NodeStatus) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetMeetingCount() uint32 {
+	if x != nil {
+		return x.MeetingCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCapacityKbps() uint64 {
+	if x != nil {
+		return x.CapacityKbps
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPresentKbps() uint64 {
+	if x != nil {
+		return x.PresentKbps
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReservedKbps() uint64 {
+	if x != nil {
+		return x.ReservedKbps
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMeasuredKbps() uint64 {
+	if x != nil {
+		return x.MeasuredKbps
+	}
+	return 0
+}
+
+type MeetingStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Assignment    *Assignment            `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	MemberCount   uint32                 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeetingStatus) Reset() {
+	*x = MeetingStatus{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeetingStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeetingStatus) ProtoMessage() {}
+
+func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
+func (*MeetingStatus) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MeetingStatus) GetAssignment() *Assignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
+func (x *MeetingStatus) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+// NodeRecord is the stored form of a registration. The incarnation is the
+// generation combined with the record's revision.
+type NodeRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeRecord) Reset() {
+	*x = NodeRecord{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRecord) ProtoMessage() {}
+
+func (x *NodeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
+func (*NodeRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *NodeRecord) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// OverflowRecord is the stored state of an overflow zone that is not stopped.
+type OverflowRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A provision.State.
+	State         string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverflowRecord) Reset() {
+	*x = OverflowRecord{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverflowRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverflowRecord) ProtoMessage() {}
+
+func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
+func (*OverflowRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *OverflowRecord) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 var File_galemeet_cluster_v1_global_controller_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
@@ -703,7 +1413,59 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x10AssignmentUpdate\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\bR\bsnapshot\x12A\n" +
 	"\vassignments\x18\x02 \x03(\v2\x1f.galemeet.cluster.v1.AssignmentR\vassignments\x125\n" +
-	"\bgateways\x18\x03 \x03(\v2\x19.galemeet.cluster.v1.NodeR\bgateways2\xfa\x04\n" +
+	"\bgateways\x18\x03 \x03(\v2\x19.galemeet.cluster.v1.NodeR\bgateways\";\n" +
+	"\x17DrainIncarnationRequest\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x1a\n" +
+	"\x18DrainIncarnationResponse\">\n" +
+	"\vDrainTarget\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"g\n" +
+	"\x0fSetDrainRequest\x128\n" +
+	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +
+	"\x10SetDrainResponse\"=\n" +
+	"\x10GetStatusRequest\x12)\n" +
+	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xc0\x02\n" +
+	"\rClusterStatus\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\x12!\n" +
+	"\fleader_epoch\x18\x02 \x01(\x04R\vleaderEpoch\x12#\n" +
+	"\rmeeting_count\x18\x03 \x01(\rR\fmeetingCount\x12!\n" +
+	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x125\n" +
+	"\x05zones\x18\x05 \x03(\v2\x1f.galemeet.cluster.v1.ZoneStatusR\x05zones\x125\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1f.galemeet.cluster.v1.NodeStatusR\x05nodes\x12>\n" +
+	"\bmeetings\x18\a \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\"\xe8\x01\n" +
+	"\n" +
+	"ZoneStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\boverflow\x18\x02 \x01(\bR\boverflow\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12'\n" +
+	"\x0fforwarder_count\x18\x04 \x01(\rR\x0eforwarderCount\x12#\n" +
+	"\rcapacity_kbps\x18\x05 \x01(\x04R\fcapacityKbps\x12!\n" +
+	"\fpresent_kbps\x18\x06 \x01(\x04R\vpresentKbps\x12#\n" +
+	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\"\xab\x02\n" +
+	"\n" +
+	"NodeStatus\x12-\n" +
+	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12#\n" +
+	"\rmeeting_count\x18\x03 \x01(\rR\fmeetingCount\x12!\n" +
+	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12#\n" +
+	"\rcapacity_kbps\x18\x05 \x01(\x04R\fcapacityKbps\x12!\n" +
+	"\fpresent_kbps\x18\x06 \x01(\x04R\vpresentKbps\x12#\n" +
+	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\x12#\n" +
+	"\rmeasured_kbps\x18\b \x01(\x04R\fmeasuredKbps\"s\n" +
+	"\rMeetingStatus\x12?\n" +
+	"\n" +
+	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
+	"assignment\x12!\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"[\n" +
+	"\n" +
+	"NodeRecord\x12-\n" +
+	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"&\n" +
+	"\x0eOverflowRecord\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state2\x9c\a\n" +
 	"\x10GlobalController\x12c\n" +
 	"\fRegisterNode\x12(.galemeet.cluster.v1.RegisterNodeRequest\x1a).galemeet.cluster.v1.RegisterNodeResponse\x12e\n" +
 	"\x0eResolveMeeting\x12*.galemeet.cluster.v1.ResolveMeetingRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12i\n" +
@@ -711,7 +1473,10 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x0eConfirmStopped\x12*.galemeet.cluster.v1.ConfirmStoppedRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12]\n" +
 	"\n" +
 	"EndMeeting\x12&.galemeet.cluster.v1.EndMeetingRequest\x1a'.galemeet.cluster.v1.EndMeetingResponse\x12i\n" +
-	"\x10WatchAssignments\x12,.galemeet.cluster.v1.WatchAssignmentsRequest\x1a%.galemeet.cluster.v1.AssignmentUpdate0\x01B5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x10WatchAssignments\x12,.galemeet.cluster.v1.WatchAssignmentsRequest\x1a%.galemeet.cluster.v1.AssignmentUpdate0\x01\x12o\n" +
+	"\x10DrainIncarnation\x12,.galemeet.cluster.v1.DrainIncarnationRequest\x1a-.galemeet.cluster.v1.DrainIncarnationResponse\x12W\n" +
+	"\bSetDrain\x12$.galemeet.cluster.v1.SetDrainRequest\x1a%.galemeet.cluster.v1.SetDrainResponse\x12V\n" +
+	"\tGetStatus\x12%.galemeet.cluster.v1.GetStatusRequest\x1a\".galemeet.cluster.v1.ClusterStatusB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_global_controller_proto_rawDescOnce sync.Once
@@ -725,47 +1490,72 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
-	(*RegisterNodeRequest)(nil),     // 0: galemeet.cluster.v1.RegisterNodeRequest
-	(*RegisterNodeResponse)(nil),    // 1: galemeet.cluster.v1.RegisterNodeResponse
-	(*ResolveMeetingRequest)(nil),   // 2: galemeet.cluster.v1.ResolveMeetingRequest
-	(*ExtendAssignmentRequest)(nil), // 3: galemeet.cluster.v1.ExtendAssignmentRequest
-	(*ConfirmStoppedRequest)(nil),   // 4: galemeet.cluster.v1.ConfirmStoppedRequest
-	(*AssignmentResponse)(nil),      // 5: galemeet.cluster.v1.AssignmentResponse
-	(*EndMeetingRequest)(nil),       // 6: galemeet.cluster.v1.EndMeetingRequest
-	(*EndMeetingResponse)(nil),      // 7: galemeet.cluster.v1.EndMeetingResponse
-	(*WatchAssignmentsRequest)(nil), // 8: galemeet.cluster.v1.WatchAssignmentsRequest
-	(*AssignmentUpdate)(nil),        // 9: galemeet.cluster.v1.AssignmentUpdate
-	(*Node)(nil),                    // 10: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),             // 11: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),              // 12: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                 // 13: galemeet.cluster.v1.Refusal
+	(*RegisterNodeRequest)(nil),      // 0: galemeet.cluster.v1.RegisterNodeRequest
+	(*RegisterNodeResponse)(nil),     // 1: galemeet.cluster.v1.RegisterNodeResponse
+	(*ResolveMeetingRequest)(nil),    // 2: galemeet.cluster.v1.ResolveMeetingRequest
+	(*ExtendAssignmentRequest)(nil),  // 3: galemeet.cluster.v1.ExtendAssignmentRequest
+	(*ConfirmStoppedRequest)(nil),    // 4: galemeet.cluster.v1.ConfirmStoppedRequest
+	(*AssignmentResponse)(nil),       // 5: galemeet.cluster.v1.AssignmentResponse
+	(*EndMeetingRequest)(nil),        // 6: galemeet.cluster.v1.EndMeetingRequest
+	(*EndMeetingResponse)(nil),       // 7: galemeet.cluster.v1.EndMeetingResponse
+	(*WatchAssignmentsRequest)(nil),  // 8: galemeet.cluster.v1.WatchAssignmentsRequest
+	(*AssignmentUpdate)(nil),         // 9: galemeet.cluster.v1.AssignmentUpdate
+	(*DrainIncarnationRequest)(nil),  // 10: galemeet.cluster.v1.DrainIncarnationRequest
+	(*DrainIncarnationResponse)(nil), // 11: galemeet.cluster.v1.DrainIncarnationResponse
+	(*DrainTarget)(nil),              // 12: galemeet.cluster.v1.DrainTarget
+	(*SetDrainRequest)(nil),          // 13: galemeet.cluster.v1.SetDrainRequest
+	(*SetDrainResponse)(nil),         // 14: galemeet.cluster.v1.SetDrainResponse
+	(*GetStatusRequest)(nil),         // 15: galemeet.cluster.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 16: galemeet.cluster.v1.ClusterStatus
+	(*ZoneStatus)(nil),               // 17: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),               // 18: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),            // 19: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),               // 20: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),           // 21: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                     // 22: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),              // 23: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),               // 24: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                  // 25: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	10, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
-	11, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	12, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	13, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	12, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	10, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	0,  // 6: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	2,  // 7: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	3,  // 8: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	4,  // 9: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	6,  // 10: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	8,  // 11: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	1,  // 12: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	5,  // 13: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 14: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 15: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	7,  // 16: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	9,  // 17: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	22, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	23, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	24, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	25, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	24, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	22, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	12, // 6: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
+	17, // 7: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	18, // 8: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	19, // 9: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	22, // 10: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	24, // 11: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	22, // 12: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	0,  // 13: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	2,  // 14: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	3,  // 15: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	4,  // 16: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	6,  // 17: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	8,  // 18: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	10, // 19: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	13, // 20: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	15, // 21: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	1,  // 22: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	5,  // 23: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 24: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 25: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	7,  // 26: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	9,  // 27: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	11, // 28: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	14, // 29: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	16, // 30: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -784,7 +1574,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

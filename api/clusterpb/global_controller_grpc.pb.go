@@ -25,6 +25,9 @@ const (
 	GlobalController_ConfirmStopped_FullMethodName   = "/galemeet.cluster.v1.GlobalController/ConfirmStopped"
 	GlobalController_EndMeeting_FullMethodName       = "/galemeet.cluster.v1.GlobalController/EndMeeting"
 	GlobalController_WatchAssignments_FullMethodName = "/galemeet.cluster.v1.GlobalController/WatchAssignments"
+	GlobalController_DrainIncarnation_FullMethodName = "/galemeet.cluster.v1.GlobalController/DrainIncarnation"
+	GlobalController_SetDrain_FullMethodName         = "/galemeet.cluster.v1.GlobalController/SetDrain"
+	GlobalController_GetStatus_FullMethodName        = "/galemeet.cluster.v1.GlobalController/GetStatus"
 )
 
 // GlobalControllerClient is the client API for GlobalController service.
@@ -36,7 +39,7 @@ const (
 // Every server stream sends a message at least each 250 ms.
 type GlobalControllerClient interface {
 	// Gives a process a new incarnation. An earlier incarnation with the same
-	// role and name is fenced.
+	// role and name gets no more meetings, and is fenced when it stops renewing.
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*RegisterNodeResponse, error)
 	// Returns a meeting's assignment, and creates it if there is none.
 	ResolveMeeting(ctx context.Context, in *ResolveMeetingRequest, opts ...grpc.CallOption) (*AssignmentResponse, error)
@@ -49,6 +52,13 @@ type GlobalControllerClient interface {
 	EndMeeting(ctx context.Context, in *EndMeetingRequest, opts ...grpc.CallOption) (*EndMeetingResponse, error)
 	// Streams the assignments that one gateway incarnation owns.
 	WatchAssignments(ctx context.Context, in *WatchAssignmentsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AssignmentUpdate], error)
+	// Moves all meetings off the calling node. The request is not stored: the node
+	// also sets the draining field of its load reports, which reaches a new leader.
+	DrainIncarnation(ctx context.Context, in *DrainIncarnationRequest, opts ...grpc.CallOption) (*DrainIncarnationResponse, error)
+	// Stores or removes an operator's drain of a node or zone.
+	SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error)
+	// Returns the leader's view of the fleet.
+	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
 
 type globalControllerClient struct {
@@ -128,6 +138,36 @@ func (c *globalControllerClient) WatchAssignments(ctx context.Context, in *Watch
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type GlobalController_WatchAssignmentsClient = grpc.ServerStreamingClient[AssignmentUpdate]
 
+func (c *globalControllerClient) DrainIncarnation(ctx context.Context, in *DrainIncarnationRequest, opts ...grpc.CallOption) (*DrainIncarnationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainIncarnationResponse)
+	err := c.cc.Invoke(ctx, GlobalController_DrainIncarnation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *globalControllerClient) SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetDrainResponse)
+	err := c.cc.Invoke(ctx, GlobalController_SetDrain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *globalControllerClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterStatus)
+	err := c.cc.Invoke(ctx, GlobalController_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // GlobalControllerServer is the server API for GlobalController service.
 // All implementations must embed UnimplementedGlobalControllerServer
 // for forward compatibility.
@@ -137,7 +177,7 @@ type GlobalController_WatchAssignmentsClient = grpc.ServerStreamingClient[Assign
 // Every server stream sends a message at least each 250 ms.
 type GlobalControllerServer interface {
 	// Gives a process a new incarnation. An earlier incarnation with the same
-	// role and name is fenced.
+	// role and name gets no more meetings, and is fenced when it stops renewing.
 	RegisterNode(context.Context, *RegisterNodeRequest) (*RegisterNodeResponse, error)
 	// Returns a meeting's assignment, and creates it if there is none.
 	ResolveMeeting(context.Context, *ResolveMeetingRequest) (*AssignmentResponse, error)
@@ -150,6 +190,13 @@ type GlobalControllerServer interface {
 	EndMeeting(context.Context, *EndMeetingRequest) (*EndMeetingResponse, error)
 	// Streams the assignments that one gateway incarnation owns.
 	WatchAssignments(*WatchAssignmentsRequest, grpc.ServerStreamingServer[AssignmentUpdate]) error
+	// Moves all meetings off the calling node. The request is not stored: the node
+	// also sets the draining field of its load reports, which reaches a new leader.
+	DrainIncarnation(context.Context, *DrainIncarnationRequest) (*DrainIncarnationResponse, error)
+	// Stores or removes an operator's drain of a node or zone.
+	SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error)
+	// Returns the leader's view of the fleet.
+	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
 	mustEmbedUnimplementedGlobalControllerServer()
 }
 
@@ -177,6 +224,15 @@ func (UnimplementedGlobalControllerServer) EndMeeting(context.Context, *EndMeeti
 }
 func (UnimplementedGlobalControllerServer) WatchAssignments(*WatchAssignmentsRequest, grpc.ServerStreamingServer[AssignmentUpdate]) error {
 	return status.Error(codes.Unimplemented, "method WatchAssignments not implemented")
+}
+func (UnimplementedGlobalControllerServer) DrainIncarnation(context.Context, *DrainIncarnationRequest) (*DrainIncarnationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainIncarnation not implemented")
+}
+func (UnimplementedGlobalControllerServer) SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetDrain not implemented")
+}
+func (UnimplementedGlobalControllerServer) GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
 }
 func (UnimplementedGlobalControllerServer) mustEmbedUnimplementedGlobalControllerServer() {}
 func (UnimplementedGlobalControllerServer) testEmbeddedByValue()                          {}
@@ -300,6 +356,60 @@ func _GlobalController_WatchAssignments_Handler(srv interface{}, stream grpc.Ser
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type GlobalController_WatchAssignmentsServer = grpc.ServerStreamingServer[AssignmentUpdate]
 
+func _GlobalController_DrainIncarnation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainIncarnationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).DrainIncarnation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_DrainIncarnation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).DrainIncarnation(ctx, req.(*DrainIncarnationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _GlobalController_SetDrain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetDrainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).SetDrain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_SetDrain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).SetDrain(ctx, req.(*SetDrainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _GlobalController_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).GetStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_GetStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).GetStatus(ctx, req.(*GetStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // GlobalController_ServiceDesc is the grpc.ServiceDesc for GlobalController service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -326,6 +436,18 @@ var GlobalController_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "EndMeeting",
 			Handler:    _GlobalController_EndMeeting_Handler,
+		},
+		{
+			MethodName: "DrainIncarnation",
+			Handler:    _GlobalController_DrainIncarnation_Handler,
+		},
+		{
+			MethodName: "SetDrain",
+			Handler:    _GlobalController_SetDrain_Handler,
+		},
+		{
+			MethodName: "GetStatus",
+			Handler:    _GlobalController_GetStatus_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

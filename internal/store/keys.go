@@ -1,6 +1,11 @@
 package store
 
-import "strings"
+import (
+	"strconv"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
 
 // Key prefixes. Everything that a standby global controller mirrors is under
 // ControlPrefix, so that one watch orders it against the leader key.
@@ -13,14 +18,25 @@ const (
 	// OwnerPrefix holds the name of each meeting's owner gateway. The key is
 	// written only when the owner changes, and its version is the owner epoch.
 	OwnerPrefix = ControlPrefix + "owners/"
-	// NodePrefix holds the latest registration of each forwarder and gateway.
-	NodePrefix = ControlPrefix + "nodes/"
-	// FencePrefix holds the fences of incarnations and zones.
-	FencePrefix = ControlPrefix + "fences/"
-	// ZonePrefix holds the state of each overflow or draining zone.
-	ZonePrefix = ControlPrefix + "zones/"
+	// MembershipPrefix covers the registrations and fences, which are read together.
+	MembershipPrefix = ControlPrefix + "membership/"
+	// NodePrefix holds one immutable record per incarnation. The key's revision is
+	// the incarnation's.
+	NodePrefix = MembershipPrefix + "nodes/"
+	// NodeFencePrefix holds one key per fenced incarnation.
+	NodeFencePrefix = MembershipPrefix + "node-fences/"
+	// ZoneFencePrefix holds the latest fence of each zone.
+	ZoneFencePrefix = MembershipPrefix + "zone-fences/"
+	// OverflowPrefix holds the state of each overflow zone that is not stopped.
+	OverflowPrefix = ControlPrefix + "overflow/"
+	// DrainPrefix holds one key per node or zone that an operator drains.
+	DrainPrefix = ControlPrefix + "drains/"
 	// RosterPrefix covers the keys that owner gateways write.
 	RosterPrefix = "r/"
+	// MemberCountPrefix holds each roster's member count as a decimal number. The
+	// owner gateway writes it with the roster. Placement follows it to account for
+	// joins that no load report includes yet.
+	MemberCountPrefix = "m/"
 
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
@@ -38,11 +54,13 @@ func GetAssignmentKey(meetingID string) string { return AssignmentPrefix + meeti
 // GetOwnerKey returns the key that guards a meeting's roster writes.
 func GetOwnerKey(meetingID string) string { return OwnerPrefix + meetingID }
 
-// GetNodeKey returns the key of a node's registration.
-func GetNodeKey(nodeName string) string { return NodePrefix + nodeName }
+// GetMemberCountKey returns the key of a roster's member count.
+func GetMemberCountKey(meetingID string) string { return MemberCountPrefix + meetingID }
 
-// GetZoneKey returns the key of a zone's state.
-func GetZoneKey(zoneName string) string { return ZonePrefix + zoneName }
+// NewMemberCountPut returns the operation that stores a roster's member count.
+func NewMemberCountPut(meetingID string, memberCount int) clientv3.Op {
+	return clientv3.OpPut(GetMemberCountKey(meetingID), strconv.Itoa(memberCount))
+}
 
 // GetRosterPrefix returns the prefix of all roster keys of a meeting. The owner
 // gateway chooses the suffixes. The global leader deletes the whole prefix
