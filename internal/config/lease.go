@@ -2,7 +2,10 @@ package config
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 // Lease has the lease durations. All nodes must use the same values.
@@ -15,7 +18,7 @@ type Lease struct {
 }
 
 func getDefaultLease() Lease {
-	return Lease{NodeDuration: 500 * time.Millisecond, ZoneDuration: 10 * time.Second}
+	return Lease{NodeDuration: 400 * time.Millisecond, ZoneDuration: 10 * time.Second}
 }
 
 func (l Lease) validate() error {
@@ -24,4 +27,22 @@ func (l Lease) validate() error {
 			l.NodeDuration, l.ZoneDuration)
 	}
 	return nil
+}
+
+// GetLeaseConfig returns the parameters of the lease state machines.
+func (c *Cluster) GetLeaseConfig() lease.Config {
+	leaseConfig := lease.Config{NodeLeaseDuration: c.Lease.NodeDuration, ZoneLeaseDuration: c.Lease.ZoneDuration}
+	for _, zone := range c.Zones {
+		if zone.Role == ZoneRoleOverflow {
+			leaseConfig.OverflowZones = append(leaseConfig.OverflowZones, zone.Name)
+		} else {
+			leaseConfig.HomeZones = append(leaseConfig.HomeZones, zone.Name)
+		}
+	}
+	return leaseConfig
+}
+
+// GetControllerAddress returns the address of a zone controller of a validated cluster.
+func (c *Cluster) GetControllerAddress(id lease.ControllerID) netip.AddrPort {
+	return netip.MustParseAddrPort(c.FindZone(id.Zone).Controllers[id.Index].Address)
 }

@@ -262,3 +262,7 @@ func (m *Machine) findZone(name string) *zoneState {
 	}
 	return nil
 }
+
+func (m *Machine) isFenced(incarnation uint64) bool {
+	return incarnation <= m.version && !m.isActive(incarnation)
+}

@@ -31,15 +31,6 @@ type Controller struct {
 	zoneFencePeers map[ControllerID]bool
 }
 
-// Outcome is the effect of one received message.
-type Outcome struct {
-	// Response goes to the sender, unless its Type is zero.
-	Response Message
-	// IsFreshRequest reports a request that is neither fenced nor a replay, so
-	// that its payload is current.
-	IsFreshRequest bool
-}
-
 // NewController starts a boot of controller id. bootID must be nonzero and
 // differ from that of every other boot in the cluster.
 func NewController(now time.Duration, config Config, id ControllerID, bootID uint64) *Controller {
@@ -58,8 +49,9 @@ func NewController(now time.Duration, config Config, id ControllerID, bootID uin
 	return controller
 }
 
-// HandleMessage processes one authenticated datagram.
-func (c *Controller) HandleMessage(now time.Duration, message Message) Outcome {
+// HandleMessage processes one authenticated datagram. If hasResponse is true,
+// the caller sends response to the datagram's source.
+func (c *Controller) HandleMessage(now time.Duration, message Message) (response Message, hasResponse bool) {
 	switch {
 	case message.Type == NodeRequest && message.Zone == c.id.Zone:
 		return c.nodeVoter.handleRequest(now, message, c.getNodeGrantDuration(now))
@@ -68,7 +60,7 @@ func (c *Controller) HandleMessage(now time.Duration, message Message) Outcome {
 	case message.Type == ZoneGrant:
 		c.zoneHolder.HandleResponse(message)
 	}
-	return Outcome{}
+	return Message{}, false
 }
 
 // getNodeGrantDuration returns the length of a node grant issued at now, which

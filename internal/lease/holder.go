@@ -66,5 +66,10 @@ func (h *Holder) GetExpiry() time.Duration { return h.expiry }
 // HoldsLease reports whether a hold quorum of grants is valid at now.
 func (h *Holder) HoldsLease(now time.Duration) bool { return now < h.expiry }
 
+// HasGrantFrom reports whether the grant of the voter at voterIndex is valid at now.
+func (h *Holder) HasGrantFrom(voterIndex int, now time.Duration) bool {
+	return now < h.grantExpiries[voterIndex]
+}
+
 // IsFenced reports whether a voter has announced that this session is fenced.
 func (h *Holder) IsFenced() bool { return h.isFenced }

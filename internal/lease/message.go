@@ -21,6 +21,8 @@ const (
 	NodeFenced
 	ZoneRequest
 	ZoneGrant
+	// LoadFragment carries a part of a node's load report. See [SplitLoadReport].
+	LoadFragment
 )
 
 // Message is one lease datagram. A response repeats the Zone, Session and
@@ -45,14 +47,14 @@ type Message struct {
 	IsHolding bool
 	// Suspects lists, in a NodeRequest, incarnations that the holder cannot reach.
 	Suspects []uint64
-	// Payload is opaque to this package: a load report in a NodeRequest.
+	// Payload is the content of a LoadFragment.
 	Payload []byte
 }
 
 const (
 	// MaxSuspectCount bounds Message.Suspects.
 	MaxSuspectCount = 8
-	// MaxPayloadBytes keeps a request within an MTU of 1,500 bytes.
+	// MaxPayloadBytes keeps a LoadFragment within an MTU of 1,500 bytes.
 	MaxPayloadBytes = 1100
 	// MaxDatagramBytes is the size of a receive buffer that fits every message.
 	MaxDatagramBytes = headerBytes + math.MaxUint8 + 8*MaxSuspectCount + MaxPayloadBytes + tagBytes
@@ -130,7 +132,7 @@ func (c *Codec) computeTag(body []byte) []byte {
 func parseBody(body []byte) (Message, error) {
 	messageType, zoneLength, suspectCount := MessageType(body[1]), int(body[4]), int(body[5])
 	payloadLength := len(body) - headerBytes - zoneLength - 8*suspectCount
-	if body[0] != formatVersion || messageType < NodeRequest || messageType > ZoneGrant || body[2] > 1 ||
+	if body[0] != formatVersion || messageType < NodeRequest || messageType > LoadFragment || body[2] > 1 ||
 		suspectCount > MaxSuspectCount || payloadLength < 0 || payloadLength > MaxPayloadBytes {
 		return Message{}, ErrMalformed
 	}

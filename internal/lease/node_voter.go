@@ -59,10 +59,10 @@ func newNodeVoter(now time.Duration, index int, leaseDuration time.Duration) *no
 
 // handleRequest answers request with a grant of grantDuration, unless that is
 // zero, or with a fence notice.
-func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDuration time.Duration) Outcome {
+func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDuration time.Duration) (Message, bool) {
 	record := v.nodes[request.Session]
 	if record != nil && request.SentAt <= record.lastSentAt {
-		return Outcome{}
+		return Message{}, false
 	}
 	if record != nil && record.lastSentAt != 0 {
 		v.detector.observeGap(now - record.heardAt)
@@ -71,7 +71,7 @@ func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDurat
 		if record != nil {
 			record.lastSentAt = 0 // Only the first gap after a fence is evidence of delay.
 		}
-		return Outcome{Response: buildResponse(request, NodeFenced, v.index, 0)}
+		return buildResponse(request, NodeFenced, v.index, 0), true
 	}
 	if record == nil {
 		record = &nodeRecord{}
@@ -85,10 +85,10 @@ func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDurat
 		record.unleasedSince = now
 	}
 	if grantDuration <= 0 {
-		return Outcome{IsFreshRequest: true}
+		return Message{}, false
 	}
 	record.grantExpiry = max(record.grantExpiry, now+AddDriftMargin(grantDuration))
-	return Outcome{IsFreshRequest: true, Response: buildResponse(request, NodeGrant, v.index, grantDuration)}
+	return buildResponse(request, NodeGrant, v.index, grantDuration), true
 }
 
 func (v *nodeVoter) recordComplaints(now time.Duration, request Message) {

@@ -48,19 +48,19 @@ func newZoneVoter(now time.Duration, index int, config Config) *zoneVoter {
 	return voter
 }
 
-func (v *zoneVoter) handleRequest(now time.Duration, request Message, canGrant bool) Outcome {
+func (v *zoneVoter) handleRequest(now time.Duration, request Message, canGrant bool) (Message, bool) {
 	for _, record := range v.zones {
 		if record.name != request.Zone || request.SenderIndex >= ControllersPerZone || !record.acceptSequence(request) {
 			continue
 		}
 		record.heardAt[request.SenderIndex] = now
 		if !canGrant || request.ViewVersion < record.fenceVersion {
-			return Outcome{IsFreshRequest: true}
+			return Message{}, false
 		}
 		record.grantExpiry = max(record.grantExpiry, now+AddDriftMargin(v.leaseDuration))
-		return Outcome{IsFreshRequest: true, Response: buildResponse(request, ZoneGrant, v.index, v.leaseDuration)}
+		return buildResponse(request, ZoneGrant, v.index, v.leaseDuration), true
 	}
-	return Outcome{}
+	return Message{}, false
 }
 
 // acceptSequence reports whether request is the newest of its session.

@@ -1,0 +1,182 @@
+package failover
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+const (
+	// tickInterval bounds the delay between a lease's expiry and its failover.
+	tickInterval = 5 * time.Millisecond
+	// storeTimeout ends a store request that a lost Raft proposal would block for seconds.
+	storeTimeout = 2 * time.Second
+)
+
+// Registry is the store, as the global leader presents it to the Driver.
+type Registry interface {
+	// ReadSnapshot is a linearizable read at one revision.
+	ReadSnapshot(ctx context.Context) (Snapshot, error)
+	// CommitFence commits fence under the leader's epoch, and returns a snapshot
+	// that includes it.
+	CommitFence(ctx context.Context, fence Fence) (Snapshot, error)
+}
+
+// Callbacks receive the Driver's results on the goroutine of Run. They must not block.
+type Callbacks struct {
+	// OnUnavailable receives Effects.Unavailable.
+	OnUnavailable func(incarnations map[uint64]bool)
+	// OnExpired receives Effects.Expired.
+	OnExpired func(incarnations []uint64)
+	// OnLoad receives the load reports of active nodes, in order for each node.
+	OnLoad func(loads []*clusterpb.NodeLoad)
+}
+
+type storeResult struct {
+	fence    *Fence
+	snapshot Snapshot
+	err      error
+}
+
+type controllerResponse struct {
+	controller lease.ControllerID
+	response   *clusterpb.SuperviseResponse
+}
+
+// Driver runs a Machine for one term of the global leader.
+type Driver struct {
+	environment *node.Environment
+	registry    Registry
+	callbacks   Callbacks
+
+	registryChanged chan struct{}
+	storeResults    chan storeResult
+	responses       chan controllerResponse
+
+	// The other fields belong to the goroutine of Run.
+	machine *Machine
+	links   map[lease.ControllerID]*controllerLink
+	// loadSequences holds the sequence number of each node's last load report.
+	loadSequences map[uint64]int64
+	tasks         sync.WaitGroup
+}
+
+// NewDriver returns a driver for one call of Run.
+func NewDriver(environment *node.Environment, registry Registry, callbacks Callbacks) *Driver {
+	return &Driver{
+		environment: environment, registry: registry, callbacks: callbacks,
+		registryChanged: make(chan struct{}, 1),
+		storeResults:    make(chan storeResult, 1),
+		responses:       make(chan controllerResponse),
+		links:           map[lease.ControllerID]*controllerLink{},
+		loadSequences:   map[uint64]int64{},
+	}
+}
+
+// NotifyRegistryChange must follow every commit that adds, fences or deletes a
+// member outside CommitFence. It does not block.
+func (d *Driver) NotifyRegistryChange() {
+	select {
+	case d.registryChanged <- struct{}{}:
+	default:
+	}
+}
+
+// Run supervises the zone controllers until ctx is canceled, and then returns nil.
+func (d *Driver) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer d.tasks.Wait()
+	defer cancel()
+	config := d.environment.Config.GetLeaseConfig()
+	for _, id := range lease.ListControllers(config.ListZones()...) {
+		address := d.environment.Config.GetControllerAddress(id).String()
+		connection, err := d.environment.Network.Dial(address, pki.RoleZoneController)
+		if err != nil {
+			return fmt.Errorf("dial zone controller %s: %w", address, err)
+		}
+		link := newControllerLink(id, connection, d.responses)
+		d.links[id] = link
+		d.tasks.Go(func() { link.run(ctx) })
+	}
+	d.machine = NewMachine(clock.ReadBootTime(), config)
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		d.applyEffects(ctx, d.machine.AdvanceClock(clock.ReadBootTime()))
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-d.registryChanged:
+			d.machine.NotifyRegistryChange()
+		case result := <-d.storeResults:
+			d.handleStoreResult(result)
+		case received := <-d.responses:
+			d.handleResponse(received.controller, received.response)
+		}
+	}
+}
+
+func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
+	if request := effects.StoreRequest; request != nil {
+		d.tasks.Go(func() { d.storeResults <- d.executeStoreRequest(ctx, request) })
+	}
+	for _, query := range effects.Queries {
+		d.links[query.Controller].sendQuery(query)
+	}
+	if effects.Unavailable != nil {
+		d.callbacks.OnUnavailable(effects.Unavailable)
+	}
+	if len(effects.Expired) > 0 {
+		d.environment.Logger.Info("fenced leases expired", "incarnations", effects.Expired)
+		d.callbacks.OnExpired(effects.Expired)
+	}
+}
+
+func (d *Driver) executeStoreRequest(ctx context.Context, request *StoreRequest) storeResult {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	result := storeResult{fence: request.Fence}
+	if request.Fence == nil {
+		result.snapshot, result.err = d.registry.ReadSnapshot(ctx)
+	} else {
+		d.environment.Logger.Warn("fencing", "incarnations", request.Fence.Incarnations, "whole_zone", request.Fence.Zone)
+		result.snapshot, result.err = d.registry.CommitFence(ctx, *request.Fence)
+	}
+	return result
+}
+
+func (d *Driver) handleStoreResult(result storeResult) {
+	if result.err != nil {
+		d.environment.Logger.Warn("failover store request failed", "is_fence", result.fence != nil, "error", result.err)
+		d.machine.FailStoreRequest(clock.ReadBootTime())
+		return
+	}
+	d.machine.CompleteStoreRequest(clock.ReadBootTime(), result.snapshot)
+	maps.DeleteFunc(d.loadSequences, func(incarnation uint64, _ int64) bool { return d.machine.isFenced(incarnation) })
+}
+
+func (d *Driver) handleResponse(controller lease.ControllerID, response *clusterpb.SuperviseResponse) {
+	if response.GetReport() != nil {
+		d.machine.HandleReport(clock.ReadBootTime(), controller, response.GetRound(), leasewire.DecodeReport(response.GetReport()))
+	}
+	var loads []*clusterpb.NodeLoad
+	for _, load := range response.GetLoads() {
+		if incarnation := load.GetIncarnation(); load.GetSequenceNumber() > d.loadSequences[incarnation] && !d.machine.isFenced(incarnation) {
+			d.loadSequences[incarnation] = load.GetSequenceNumber()
+			loads = append(loads, load)
+		}
+	}
+	if len(loads) > 0 {
+		d.callbacks.OnLoad(loads)
+	}
+}

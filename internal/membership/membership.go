@@ -1,0 +1,224 @@
+// Package membership keeps a forwarder or gateway in the cluster. It registers
+// the node with the global leader, holds its node lease, sends its load reports
+// and complaints to the zone controllers, and registers again after a fence.
+package membership
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/node"
+)
+
+const (
+	// The interval between registration attempts doubles from the first value to
+	// the second, so that a fleet that starts before the store does not flood it.
+	minRegistrationRetryInterval = 50 * time.Millisecond
+	maxRegistrationRetryInterval = time.Second
+	// registrationWarningDelay keeps a normal cluster start out of the log.
+	registrationWarningDelay = 5 * time.Second
+)
+
+// EventKind is a change of a node's membership.
+type EventKind string
+
+// Each incarnation's events are Registered, any alternation of Acquired and
+// Expired, and Fenced. Expired precedes Fenced if the lease was held.
+const (
+	// Registered announces a new incarnation, which holds no lease yet.
+	Registered EventKind = "registered"
+	// Acquired announces the first grant, or the resumption after Expired.
+	Acquired EventKind = "acquired"
+	// Expired follows the lease's expiry by up to one renewal interval.
+	Expired EventKind = "expired"
+	// Fenced ends the incarnation. The node must drop the state of all meetings
+	// before OnEvent returns, because the next lease would validate it again.
+	Fenced EventKind = "fenced"
+)
+
+// Event is the argument of Options.OnEvent.
+type Event struct {
+	Kind        EventKind
+	Incarnation uint64
+}
+
+// Options configures a Membership. The callbacks are optional. They run on the
+// goroutine of Run, so one that blocks delays the lease's renewal.
+type Options struct {
+	// Registration describes the node. Its RequestId is ignored.
+	Registration *clusterpb.RegisterNodeRequest
+	// HasProgress is called before each renewal, which is skipped if it returns false.
+	HasProgress func() bool
+	// CollectLoad is called every LoadReportInterval while the lease is held.
+	CollectLoad func() *clusterpb.LoadReport
+	OnEvent     func(Event)
+}
+
+// Membership is one process's registration and lease. Its methods are safe for
+// concurrent use.
+type Membership struct {
+	environment     *node.Environment
+	options         Options
+	renewalInterval time.Duration
+	voterAddresses  []netip.AddrPort
+	eventCounter    *prometheus.CounterVec
+	droppedCounter  prometheus.Counter
+
+	// expiry is the holder's expiry, or zero without a holder.
+	expiry      atomic.Int64
+	incarnation atomic.Uint64
+	// stateChanged wakes Run when a response acquires the lease or fences it.
+	stateChanged chan struct{}
+	// isLoadReportRequested is set by RequestLoadReport.
+	isLoadReportRequested atomic.Bool
+
+	mutex sync.Mutex
+	// holder is nil while the node is not registered.
+	holder *lease.Holder
+	// suspects is sent with the next renewal.
+	suspects []uint64
+}
+
+// New returns the membership of the process of environment. Run starts it.
+func New(environment *node.Environment, options Options) *Membership {
+	metrics := promauto.With(environment.Metrics)
+	membership := &Membership{
+		environment:     environment,
+		options:         options,
+		renewalInterval: environment.Config.GetLeaseConfig().GetNodeRenewalInterval(),
+		stateChanged:    make(chan struct{}, 1),
+		eventCounter: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "galemeet_lease_events_total", Help: "Registrations, acquisitions, expiries and fences of this node's lease.",
+		}, []string{"kind"}),
+		droppedCounter: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "galemeet_lease_dropped_datagrams_total", Help: "Malformed or unauthenticated lease datagrams.",
+		}),
+	}
+	for _, id := range lease.ListControllers(environment.Zone) {
+		membership.voterAddresses = append(membership.voterAddresses, environment.Config.GetControllerAddress(id))
+	}
+	return membership
+}
+
+// HoldsLease reports whether the node may act. Call it after the contents of a
+// batch are final, immediately before the system call that sends it.
+func (m *Membership) HoldsLease() bool { return m.HoldsLeaseAt(clock.ReadBootTime()) }
+
+// HoldsLeaseAt is HoldsLease for a caller that has just read clock.ReadBootTime.
+func (m *Membership) HoldsLeaseAt(now time.Duration) bool { return int64(now) < m.expiry.Load() }
+
+// GetIncarnation returns the current incarnation, or zero while there is none.
+func (m *Membership) GetIncarnation() uint64 { return m.incarnation.Load() }
+
+// ReportSuspicion tells the global leader that this node cannot reach the node
+// with incarnation. Only a complaint that is repeated for seconds has an effect.
+func (m *Membership) ReportSuspicion(incarnation uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.suspects) < lease.MaxSuspectCount && !slices.Contains(m.suspects, incarnation) {
+		m.suspects = append(m.suspects, incarnation)
+	}
+}
+
+// RequestLoadReport makes the next renewal send a load report.
+func (m *Membership) RequestLoadReport() { m.isLoadReportRequested.Store(true) }
+
+// Run keeps the node registered and leased until ctx is canceled, and then
+// returns nil. It fails if the global leader rejects the registration.
+func (m *Membership) Run(ctx context.Context) error {
+	socket, err := m.environment.Network.ListenDatagrams(0)
+	if err != nil {
+		return fmt.Errorf("open the lease socket: %w", err)
+	}
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	defer socket.Close()
+	receiver.Go(func() { m.receiveResponses(socket) })
+	for {
+		incarnation, err := m.registerNode(ctx)
+		if incarnation == 0 {
+			return err
+		}
+		newSession(m, socket, incarnation).holdLease(ctx)
+	}
+}
+
+// registerNode returns a new incarnation. It returns zero and no error if ctx is canceled.
+func (m *Membership) registerNode(ctx context.Context) (uint64, error) {
+	client := clusterpb.NewGlobalControllerClient(m.environment.GlobalLeader)
+	request := &clusterpb.RegisterNodeRequest{Node: m.options.Registration.GetNode(), RequestId: rand.Text()}
+	retryInterval, warningTime := minRegistrationRetryInterval, time.Now().Add(registrationWarningDelay)
+	for ctx.Err() == nil {
+		response, err := client.RegisterNode(ctx, request)
+		switch code := status.Code(err); {
+		case code == codes.OK:
+			return response.GetIncarnation(), nil
+		case code == codes.InvalidArgument || code == codes.PermissionDenied:
+			return 0, fmt.Errorf("register node %q: %w", m.environment.Name, err)
+		case time.Now().After(warningTime):
+			m.environment.Logger.Warn("registration failed; retrying", "error", err)
+			warningTime = time.Now().Add(registrationWarningDelay)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryInterval/2 + mathrand.N(retryInterval/2)):
+		}
+		retryInterval = min(2*retryInterval, maxRegistrationRetryInterval)
+	}
+	return 0, nil
+}
+
+func (m *Membership) receiveResponses(socket *clusternet.DatagramSocket) {
+	codec, buffer := lease.NewCodec(m.environment.Secrets.ClusterKey), make([]byte, lease.MaxDatagramBytes)
+	for {
+		byteCount, _, err := socket.Receive(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			continue // Windows reports ICMP errors and oversized datagrams here.
+		}
+		response, err := codec.Decode(buffer[:byteCount])
+		if err != nil {
+			m.droppedCounter.Inc()
+			continue
+		}
+		m.handleResponse(response)
+	}
+}
+
+func (m *Membership) handleResponse(response lease.Message) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.holder == nil {
+		return
+	}
+	now := clock.ReadBootTime()
+	wasHolding := m.holder.HoldsLease(now)
+	m.holder.HandleResponse(response)
+	m.expiry.Store(int64(m.holder.GetExpiry()))
+	if m.holder.IsFenced() || !wasHolding && m.holder.HoldsLease(now) {
+		select {
+		case m.stateChanged <- struct{}{}:
+		default:
+		}
+	}
+}
