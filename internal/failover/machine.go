@@ -18,7 +18,7 @@ const (
 	idleQueryInterval = 250 * time.Millisecond
 	// reportTimeout is the age at which a report's suspicions stop counting and
 	// its controller is considered unreachable.
-	reportTimeout = time.Second
+	reportTimeout = 1500 * time.Millisecond
 	// readInterval coalesces the snapshot reads of many registrations.
 	readInterval = 100 * time.Millisecond
 	// refreshInterval finds registrations that an earlier leader committed late.
@@ -41,7 +41,6 @@ type controllerState struct {
 	// report is the newest one received. Its BootID is zero before the first.
 	report      lease.Report
 	reportRound uint64
-	reportAt    time.Duration
 	queriedAt   time.Duration
 	// recoveryRead is the number of the first store read that began after the
 	// leader learned of report.BootID.
@@ -187,7 +186,7 @@ func (m *Machine) HandleReport(now time.Duration, id lease.ControllerID, round u
 	if report.BootID != controller.report.BootID {
 		controller.recoveryRead = m.startedRead + 1
 	}
-	controller.report, controller.reportRound, controller.reportAt = report, round, now
+	controller.report, controller.reportRound = report, round
 	if !report.IsRecovered && m.startedRead < controller.recoveryRead {
 		m.NotifyRegistryChange()
 	}

@@ -13,6 +13,7 @@ func (m *Machine) buildQueries(now time.Duration) []Query {
 		return now < zone.urgentUntil && zone.fence != nil && !zone.fence.isConfirmed()
 	})
 	var queries []Query
+	round := max(m.round+1, uint64(now))
 	for _, zone := range m.zones {
 		isUrgent := awaitsZoneQuorum || now < zone.urgentUntil &&
 			slices.ContainsFunc(zone.pending, func(member *memberState) bool { return !member.fence.isConfirmed() })
@@ -23,18 +24,18 @@ func (m *Machine) buildQueries(now time.Duration) []Query {
 			}
 			if now-controller.queriedAt >= interval {
 				controller.queriedAt = now
-				queries = append(queries, m.buildQuery(zone, controller))
+				queries = append(queries, m.buildQuery(round, zone, controller))
 			}
 		}
 	}
 	if len(queries) > 0 {
-		m.round++
+		m.round = round
 	}
 	return queries
 }
 
-func (m *Machine) buildQuery(zone *zoneState, controller *controllerState) Query {
-	query := Query{Controller: controller.id, Round: m.round + 1}
+func (m *Machine) buildQuery(round uint64, zone *zoneState, controller *controllerState) Query {
+	query := Query{Controller: controller.id, Round: round}
 	if m.canRecover(controller) {
 		query.RecoveredBootID = controller.report.BootID
 	}
@@ -57,6 +58,8 @@ func (m *Machine) canRecover(controller *controllerState) bool {
 	return controller.report.BootID != 0 && !controller.report.IsRecovered && m.completedRead >= controller.recoveryRead
 }
 
+// hasFreshReport dates a report by its round, not by its arrival, because a
+// connection delivers old reports after a partition or a pause.
 func (c *controllerState) hasFreshReport(now time.Duration) bool {
-	return c.report.BootID != 0 && now-c.reportAt < reportTimeout
+	return c.report.BootID != 0 && now-time.Duration(c.reportRound) < reportTimeout
 }

@@ -50,7 +50,7 @@ type StoreRequest struct {
 // Query asks a zone controller for a report. It may be lost or duplicated.
 type Query struct {
 	Controller lease.ControllerID
-	// Round increases with each batch of queries of one Machine.
+	// Round is the leader's clock in nanoseconds, made unique for each batch of queries.
 	Round uint64
 	// View is nil if the controller is up to date. It and RecoveredBootID are
 	// the arguments of [lease.Controller.ApplyView].

@@ -100,3 +100,11 @@ func (r Report) GetRemainingGrant(incarnation uint64) time.Duration {
 	}
 	return r.BootGrantRemaining
 }
+
+// HasOtherVotes reports whether r differs from previous in a vote that the
+// global leader must learn before its next query.
+func (r Report) HasOtherVotes(previous Report) bool {
+	return r.IsRecovered != previous.IsRecovered || r.CanGrant != previous.CanGrant ||
+		!slices.Equal(r.Suspicions, previous.Suspicions) ||
+		!slices.EqualFunc(r.Zones, previous.Zones, func(a, b ZoneStatus) bool { return a.IsOverdue == b.IsOverdue })
+}

@@ -6,10 +6,8 @@ package membership
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -23,8 +21,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 	"github.com/galewood-learning/galemeet/internal/node"
 )
 
@@ -80,7 +78,6 @@ type Membership struct {
 	renewalInterval time.Duration
 	voterAddresses  []netip.AddrPort
 	eventCounter    *prometheus.CounterVec
-	droppedCounter  prometheus.Counter
 
 	// expiry is the holder's expiry, or zero without a holder.
 	expiry      atomic.Int64
@@ -108,9 +105,6 @@ func New(environment *node.Environment, options Options) *Membership {
 		eventCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "galemeet_lease_events_total", Help: "Registrations, acquisitions, expiries and fences of this node's lease.",
 		}, []string{"kind"}),
-		droppedCounter: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "galemeet_lease_dropped_datagrams_total", Help: "Malformed or unauthenticated lease datagrams.",
-		}),
 	}
 	for _, id := range lease.ListControllers(environment.Zone) {
 		membership.voterAddresses = append(membership.voterAddresses, environment.Config.GetControllerAddress(id))
@@ -151,13 +145,14 @@ func (m *Membership) Run(ctx context.Context) error {
 	var receiver sync.WaitGroup
 	defer receiver.Wait()
 	defer socket.Close()
-	receiver.Go(func() { m.receiveResponses(socket) })
+	receiver.Go(func() { leasewire.ReceiveMessages(m.environment, socket, m.handleResponse) })
+	sender := leasewire.NewSender(m.environment, socket)
 	for {
 		incarnation, err := m.registerNode(ctx)
 		if incarnation == 0 {
 			return err
 		}
-		newSession(m, socket, incarnation).holdLease(ctx)
+		(&session{membership: m, sender: sender, incarnation: incarnation}).holdLease(ctx)
 	}
 }
 
@@ -186,26 +181,7 @@ func (m *Membership) registerNode(ctx context.Context) (uint64, error) {
 	return 0, nil
 }
 
-func (m *Membership) receiveResponses(socket *clusternet.DatagramSocket) {
-	codec, buffer := lease.NewCodec(m.environment.Secrets.ClusterKey), make([]byte, lease.MaxDatagramBytes)
-	for {
-		byteCount, _, err := socket.Receive(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			continue // Windows reports ICMP errors and oversized datagrams here.
-		}
-		response, err := codec.Decode(buffer[:byteCount])
-		if err != nil {
-			m.droppedCounter.Inc()
-			continue
-		}
-		m.handleResponse(response)
-	}
-}
-
-func (m *Membership) handleResponse(response lease.Message) {
+func (m *Membership) handleResponse(response lease.Message, _ netip.AddrPort) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.holder == nil {

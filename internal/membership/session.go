@@ -3,14 +3,13 @@ package membership
 import (
 	"context"
 	"log/slog"
-	"net/netip"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 )
 
 // LoadReportInterval is the interval between a node's load reports, rounded up
@@ -20,22 +19,13 @@ const LoadReportInterval = 500 * time.Millisecond
 // session is the state of one incarnation that only the goroutine of Run uses.
 type session struct {
 	membership  *Membership
-	socket      *clusternet.DatagramSocket
-	codec       *lease.Codec
-	buffer      []byte
+	sender      *leasewire.Sender
 	incarnation uint64
 	// isHolding is the state that the last event announced.
 	isHolding        bool
 	nextLoadReportAt time.Duration
 	// loadVoterIndex is the controller that got the last load report.
 	loadVoterIndex int
-}
-
-func newSession(membership *Membership, socket *clusternet.DatagramSocket, incarnation uint64) *session {
-	return &session{
-		membership: membership, socket: socket, incarnation: incarnation,
-		codec: lease.NewCodec(membership.environment.Secrets.ClusterKey),
-	}
 }
 
 // holdLease renews the lease until the incarnation is fenced or ctx is canceled.
@@ -108,7 +98,7 @@ func (s *session) sendRequest() {
 	request := m.holder.BuildRequest(clock.ReadBootTime())
 	request.Suspects, m.suspects = m.suspects, nil
 	m.mutex.Unlock()
-	s.sendMessage(request, m.voterAddresses...)
+	s.sender.SendMessage(request, m.voterAddresses...)
 }
 
 // sendLoadReportIfDue sends a report to one controller. The reports rotate over
@@ -135,7 +125,7 @@ func (s *session) sendLoadReportIfDue() {
 	}
 	s.advanceLoadVoter(now)
 	for _, fragment := range fragments {
-		s.sendMessage(fragment, m.voterAddresses[s.loadVoterIndex])
+		s.sender.SendMessage(fragment, m.voterAddresses[s.loadVoterIndex])
 	}
 }
 
@@ -148,16 +138,5 @@ func (s *session) advanceLoadVoter(now time.Duration) {
 		if m.holder.HasGrantFrom(s.loadVoterIndex, now) {
 			return
 		}
-	}
-}
-
-func (s *session) sendMessage(message lease.Message, destinations ...netip.AddrPort) {
-	var err error
-	if s.buffer, err = s.codec.Encode(s.buffer, message); err != nil {
-		s.membership.environment.Logger.Error("lease datagram was not sent", "error", err)
-		return
-	}
-	for _, destination := range destinations {
-		s.socket.Send(s.buffer, destination)
 	}
 }

@@ -1,4 +1,5 @@
-// Package leasewire converts the lease state machines' types to and from protobuf.
+// Package leasewire connects the lease state machines to the network: it sends and
+// receives their datagrams, and converts their types to and from protobuf.
 package leasewire
 
 import (

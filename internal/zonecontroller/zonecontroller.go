@@ -1,0 +1,139 @@
+// Package zonecontroller runs one of a zone's three controllers. It votes on
+// leases, detects failed nodes, confirms fences and passes load reports on to
+// the global leader. It has no disk and serves no clients.
+package zonecontroller
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+// tickInterval bounds the delay of a suspicion.
+const tickInterval = 10 * time.Millisecond
+
+// Options configures Run. The cluster file holds all settings of this role.
+type Options struct{}
+
+type zoneController struct {
+	clusterpb.UnimplementedZoneControllerServer
+	environment *node.Environment
+	socket      *clusternet.DatagramSocket
+	metrics     *metrics
+
+	// mutex guards the fields below. The clock is read while it is held, so that
+	// the state machine never sees time decrease.
+	mutex       sync.Mutex
+	leases      *lease.Controller
+	loads       *loadQueue
+	supervisors map[*supervisor]bool
+}
+
+// Run serves as the zone controller that environment names, until ctx is canceled.
+func Run(ctx context.Context, environment *node.Environment, _ Options) error {
+	id, err := findControllerID(environment)
+	if err != nil {
+		return err
+	}
+	address := environment.Config.GetControllerAddress(id)
+	// Binding comes before the boot time is read: it proves that the previous boot has ended.
+	socket, err := environment.Network.ListenDatagrams(address.Port())
+	if err != nil {
+		return fmt.Errorf("listen for leases at %s: %w", address, err)
+	}
+	defer socket.Close()
+	listener, err := environment.Network.Listen(address.String())
+	if err != nil {
+		return fmt.Errorf("listen for gRPC at %s: %w", address, err)
+	}
+	controller := &zoneController{
+		environment: environment,
+		socket:      socket,
+		metrics:     newMetrics(environment.Metrics),
+		leases:      lease.NewController(clock.ReadBootTime(), environment.Config.GetLeaseConfig(), id, generateBootID()),
+		loads:       newLoadQueue(),
+		supervisors: map[*supervisor]bool{},
+	}
+	server := environment.Network.NewServer(pki.RoleGlobalController, pki.RoleZoneController)
+	clusterpb.RegisterZoneControllerServer(server, controller)
+
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return controller.recoverFromPeers(groupContext) })
+	group.Go(func() error { controller.receiveDatagrams(); return nil })
+	controller.runClock(groupContext)
+	server.Stop()
+	_ = socket.Close() // It ends receiveDatagrams.
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func findControllerID(environment *node.Environment) (lease.ControllerID, error) {
+	_, zone := environment.Config.FindZoneController(environment.Name)
+	if zone == nil {
+		return lease.ControllerID{}, fmt.Errorf("the cluster file has no zone controller with the name %q", environment.Name)
+	}
+	index := slices.IndexFunc(zone.Controllers, func(entry config.ZoneController) bool { return entry.Name == environment.Name })
+	return lease.ControllerID{Zone: zone.Name, Index: index}, nil
+}
+
+// generateBootID returns a random nonzero number.
+func generateBootID() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never returns an error.
+	return binary.BigEndian.Uint64(random[:]) | 1
+}
+
+// runClock renews the zone lease, and publishes suspicions, loads and the
+// node's status, until ctx is canceled.
+func (c *zoneController) runClock(ctx context.Context) {
+	var zoneVoters []netip.AddrPort
+	for _, id := range c.environment.Config.GetLeaseConfig().ListZoneVoters() {
+		zoneVoters = append(zoneVoters, c.environment.Config.GetControllerAddress(id))
+	}
+	sender := leasewire.NewSender(c.environment, c.socket)
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var previous lease.Report
+	for {
+		c.mutex.Lock()
+		now := clock.ReadBootTime()
+		request, isDue := c.leases.AdvanceClock(now)
+		report := c.leases.BuildReport(now)
+		c.notifySupervisors(report.HasOtherVotes(previous), c.loads.takeDue(now, c.environment.Network.Emulation.GetLoadReportDelay()))
+		c.metrics.observeReport(report, c.leases.GetSuspicionTimeout())
+		c.mutex.Unlock()
+
+		if isDue {
+			sender.SendMessage(request, zoneVoters...)
+		}
+		if report.CanGrant != previous.CanGrant {
+			c.environment.Logger.Info("voting state changed", "can_grant", report.CanGrant, "is_recovered", report.IsRecovered)
+			c.environment.SetStatus(node.Status{Ready: report.CanGrant})
+		}
+		previous = report
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
