@@ -1,13 +1,36 @@
-.PHONY: build test lint generate
+.PHONY: build test test-go test-browser test-tools lint lint-web typecheck generate
+
+PACKAGES ?= ./...
+BINARY := $(CURDIR)/bin/galemeet
 
 build:
-	CGO_ENABLED=0 go build -o bin/galemeet ./cmd/galemeet
+	CGO_ENABLED=0 go build -o $(BINARY) ./cmd/galemeet
 
-test:
-	go test -race ./...
+test: test-go test-browser
+
+test-go: build test-tools
+	GALEMEET_TEST_BINARY=$(BINARY) go test -race -timeout 20m $(PACKAGES)
+
+test-browser: build test-tools web/node_modules
+	cd web && npm test
+
+test-tools:
+	tools/install-test-tools
+
+web/node_modules: web/package-lock.json | test-tools
+	cd web && npm ci --no-audit --no-fund && touch node_modules
 
 lint:
-	go tool -modfile=tools/lint/go.mod golangci-lint run --allow-parallel-runners $(or $(PACKAGES),./...)
+	go tool -modfile=tools/lint/go.mod golangci-lint run --allow-parallel-runners $(PACKAGES)
+
+lint-web: web/node_modules
+	cd web && npm run lint
+
+typecheck: web/node_modules
+	go vet ./...
+	GOOS=darwin go build ./...
+	GOOS=windows go build ./...
+	cd web && npm run typecheck
 
 generate:
 	go tool -modfile=tools/generate/go.mod buf generate

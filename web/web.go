@@ -6,7 +6,7 @@ import (
 	"net/http"
 )
 
-//go:embed *.html *.css client page
+//go:embed *.html *.css *.svg client page
 var files embed.FS
 
 // contentSecurityPolicy allows only the embedded scripts. Clients may connect to any gateway.

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -44,7 +45,7 @@ func Generate(directory string, publicHosts []string) error {
 		RenewCertificates(directory),
 		issueCertificate(directory, PublicCertificateName, publicHosts, x509.ExtKeyUsageServerAuth),
 		writeSecretFile(filepath.Join(directory, clusterKeyFile), []byte(generateHexKey()+"\n")),
-		writeSecretFile(filepath.Join(directory, TokenKeysFile), []byte(GenerateTokenKeyLine())),
+		writeSecretFile(filepath.Join(directory, TokenKeysFile), []byte(generateTokenKeyLine()+generateTokenKeyLine())),
 	)
 }
 
@@ -59,8 +60,24 @@ func RenewCertificates(directory string) error {
 	return nil
 }
 
-// GenerateTokenKeyLine returns a line of TokenKeysFile with a new key.
-func GenerateTokenKeyLine() string {
+// RotateTokenKeys advances TokenKeysFile, whose lines are the signing key, the next key and the
+// previous key. Every gateway already accepts the next key, so the file may be distributed in
+// any order. Tokens of the previous key stop being valid.
+func RotateTokenKeys(directory string) error {
+	path := filepath.Join(directory, TokenKeysFile)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	fields := strings.Fields(string(content))
+	if len(fields) < 4 || len(fields)%2 != 0 {
+		return fmt.Errorf("%s must have at least two lines of the form KEY_ID HEX_KEY", path)
+	}
+	signingLine, nextLine := strings.Join(fields[0:2], " ")+"\n", strings.Join(fields[2:4], " ")+"\n"
+	return writeSecretFile(path, []byte(nextLine+generateTokenKeyLine()+signingLine))
+}
+
+func generateTokenKeyLine() string {
 	return fmt.Sprintf("%s %s\n", rand.Text()[:8], generateHexKey())
 }
 

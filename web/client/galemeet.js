@@ -1,1 +1,5 @@
-export {};
+// The browser client of galemeet. docs/browser-client.md shows how to embed it.
+
+export { MeetingSession } from './session.js';
+export { SignalingError } from './connection.js';
+export { getSourceID } from './sources.js';

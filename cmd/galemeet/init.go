@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+func init() { registerCommand(newInitCommand) }
+
+func newInitCommand() *cobra.Command {
+	var zoneSpecifications, publicHosts []string
+	command := &cobra.Command{
+		Use:     "init DIRECTORY",
+		Short:   "Write a cluster file with its keys and certificates",
+		Example: "  galemeet init /etc/galemeet --zone north=192.0.2.1,192.0.2.2,192.0.2.3 --public-host meet.example.org",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := config.Generate(zoneSpecifications)
+			if err != nil {
+				return err
+			}
+			cluster.Directory = arguments[0]
+			configPath, secretsDirectory := filepath.Join(cluster.Directory, config.FileName), cluster.ResolvePath(cluster.SecretsDirectory)
+			if _, err := os.Stat(configPath); err == nil {
+				return fmt.Errorf("%s exists; init never overwrites a cluster", configPath)
+			}
+			if err := os.MkdirAll(cluster.Directory, 0o755); err != nil {
+				return err
+			}
+			if err := pki.Generate(secretsDirectory, publicHosts); err != nil {
+				return err
+			}
+			if err := cluster.Write(configPath); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s.\nReplace public.crt and public.key there with a certificate that browsers trust.\n",
+				configPath, secretsDirectory)
+			return nil
+		},
+	}
+	command.Flags().StringArrayVar(&zoneSpecifications, "zone", nil, "NAME=IP[,IP,IP]: a home zone and the hosts of its controllers (repeatable)")
+	command.Flags().StringSliceVar(&publicHosts, "public-host", []string{"localhost"}, "names or IP addresses at which clients reach the gateways")
+	cobra.CheckErr(command.MarkFlagRequired("zone"))
+	return command
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+func init() { registerCommand(newRotateCommand) }
+
+func newRotateCommand() *cobra.Command {
+	rotate := &cobra.Command{Use: "rotate", Short: "Replace certificates or token keys; running nodes reload them"}
+	configPath := addConfigFlag(rotate)
+	addSubcommand := func(name, summary string, replaceSecrets func(directory string) error) {
+		rotate.AddCommand(&cobra.Command{
+			Use:   name,
+			Short: summary,
+			Args:  cobra.NoArgs,
+			RunE: func(command *cobra.Command, _ []string) error {
+				cluster, err := config.Load(*configPath)
+				if err != nil {
+					return err
+				}
+				directory := cluster.ResolvePath(cluster.SecretsDirectory)
+				if err := replaceSecrets(directory); err != nil {
+					return err
+				}
+				fmt.Fprintf(command.OutOrStdout(), "Updated %s. Copy the changed files to the nodes.\n", directory)
+				return nil
+			},
+		})
+	}
+	addSubcommand("certificates", "Issue a new certificate and key for every role", pki.RenewCertificates)
+	addSubcommand("token-key", "Sign with the next key, and stop accepting the oldest", pki.RotateTokenKeys)
+	return rotate
+}

@@ -1,0 +1,77 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func writeClusterFile(t testing.TB) (*Cluster, string) {
+	t.Helper()
+	cluster, err := Generate([]string{"north=192.0.2.1,192.0.2.2,192.0.2.3", "south=2001:db8::1"})
+	require.NoError(t, err)
+	cluster.Placement.Rebalancing = false
+	path := filepath.Join(t.TempDir(), FileName)
+	require.NoError(t, cluster.Write(path))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return cluster, string(content)
+}
+
+func TestParseReturnsWrittenCluster(t *testing.T) {
+	expected, content := writeClusterFile(t)
+	for name, variant := range map[string]string{
+		"clean":           content,
+		"byte order mark": "\ufeff" + content,
+		"CRLF":            strings.ReplaceAll(content, "\n", "\r\n"),
+	} {
+		actual, err := Parse([]byte(variant))
+		require.NoError(t, err, name)
+		require.Equal(t, expected, actual, name)
+	}
+}
+
+func TestParseNamesCauseOfError(t *testing.T) {
+	_, content := writeClusterFile(t)
+	for _, testCase := range []struct{ old, replacement, expectedError string }{
+		{"global_controllers:", "global_controller:", "field global_controller not found"},
+		{"role: home", "role: hom", `zones[0].role is "hom"`},
+		{"192.0.2.1:7100", "controller.example:7100", `zones[0].controllers[0].address is "controller.example:7100"`},
+		{"192.0.2.1:7001", "192.0.2.1:7000", "repeats the address 192.0.2.1:7000"},
+		{"zone: south", "zone: east", `global_controllers[1].zone is "east"`},
+		{"name: global-2", "name: ../global", `name "../global" must be`},
+		{"zone_duration: 10s", "zone_duration: 10", "cannot unmarshal !!int `10` into time.Duration"},
+	} {
+		require.Contains(t, content, testCase.old)
+		_, err := Parse([]byte(strings.Replace(content, testCase.old, testCase.replacement, 1)))
+		require.ErrorContains(t, err, testCase.expectedError)
+	}
+}
+
+func TestGenerateSpreadsGlobalControllers(t *testing.T) {
+	oneZone, err := Generate([]string{"a=192.0.2.1,192.0.2.2,192.0.2.3"})
+	require.NoError(t, err)
+	require.Len(t, oneZone.GlobalControllers, 3)
+	require.Equal(t, "192.0.2.3:7006", oneZone.GlobalControllers[2].Address)
+
+	sixZones, err := Generate([]string{"a=192.0.2.1", "b=192.0.2.2", "c=192.0.2.3", "d=192.0.2.4", "e=192.0.2.5", "f=192.0.2.6"})
+	require.NoError(t, err)
+	var zones []string
+	for _, controller := range sixZones.GlobalControllers {
+		zones = append(zones, controller.Zone)
+	}
+	require.Equal(t, []string{"a", "b", "c", "d", "e"}, zones)
+}
+
+func FuzzParse(f *testing.F) {
+	_, content := writeClusterFile(f)
+	f.Add([]byte(content))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if cluster, err := Parse(content); err == nil {
+			require.NotNil(t, cluster.FindZone(cluster.GlobalControllers[0].Zone))
+		}
+	})
+}

@@ -1,0 +1,71 @@
+package config
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+)
+
+// Ports of a generated cluster. Each replica has its own, so that replicas may share a host.
+const (
+	firstGlobalControllerPort = 7000
+	globalControllerPortCount = 3
+	firstZoneControllerPort   = 7100
+)
+
+// Generate returns a cluster of home zones. Each specification is "NAME=IP[,IP...]" and lists
+// the hosts of a zone's controllers. With five or more zones there are five global controllers, else three.
+func Generate(zoneSpecifications []string) (*Cluster, error) {
+	cluster := NewCluster()
+	var hostsByZone [][]netip.Addr
+	for zoneIndex, specification := range zoneSpecifications {
+		name, hosts, err := parseZoneSpecification(specification)
+		if err != nil {
+			return nil, err
+		}
+		zone := Zone{Name: name, Role: ZoneRoleHome}
+		for index := range ZoneControllerCount {
+			zone.Controllers = append(zone.Controllers, ZoneController{
+				Name:    fmt.Sprintf("%s-controller-%d", name, index+1),
+				Address: formatAddress(hosts[index%len(hosts)], firstZoneControllerPort+zoneIndex*ZoneControllerCount+index),
+			})
+		}
+		cluster.Zones = append(cluster.Zones, zone)
+		hostsByZone = append(hostsByZone, hosts)
+	}
+	zoneCount, replicaCount := len(cluster.Zones), 3
+	if zoneCount >= 5 {
+		replicaCount = 5
+	}
+	for index := 0; index < replicaCount && zoneCount > 0; index++ {
+		hosts := hostsByZone[index%zoneCount]
+		host, port := hosts[index/zoneCount%len(hosts)], firstGlobalControllerPort+index*globalControllerPortCount
+		cluster.GlobalControllers = append(cluster.GlobalControllers, GlobalController{
+			Name:               fmt.Sprintf("global-%d", index+1),
+			Zone:               cluster.Zones[index%zoneCount].Name,
+			Address:            formatAddress(host, port),
+			StoreClientAddress: formatAddress(host, port+1),
+			StorePeerAddress:   formatAddress(host, port+2),
+		})
+	}
+	return cluster, cluster.Validate()
+}
+
+func parseZoneSpecification(specification string) (name string, hosts []netip.Addr, err error) {
+	name, hostList, _ := strings.Cut(specification, "=")
+	for text := range strings.SplitSeq(hostList, ",") {
+		host, err := netip.ParseAddr(strings.TrimSpace(text))
+		if err != nil {
+			return "", nil, fmt.Errorf("zone %q: %q is not an IP address; expected NAME=IP[,IP,IP]", specification, text)
+		}
+		hosts = append(hosts, host)
+	}
+	if len(hosts) > ZoneControllerCount {
+		return "", nil, fmt.Errorf("zone %q has %d controller hosts; expected at most %d", specification, len(hosts), ZoneControllerCount)
+	}
+	return strings.TrimSpace(name), hosts, nil
+}
+
+func formatAddress(host netip.Addr, port int) string {
+	return netip.AddrPortFrom(host, uint16(port)).String()
+}

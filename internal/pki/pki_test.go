@@ -1,0 +1,57 @@
+package pki
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func generateSecrets(t *testing.T) string {
+	t.Helper()
+	directory := filepath.Join(t.TempDir(), "secrets")
+	require.NoError(t, Generate(directory, []string{"localhost"}))
+	return directory
+}
+
+func TestGenerateNeverOverwritesSecrets(t *testing.T) {
+	require.ErrorIs(t, Generate(generateSecrets(t), nil), os.ErrExist)
+}
+
+func TestReloadRenewedCertificateButNotMismatchedFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := generateSecrets(t)
+		secrets, err := Load(directory, RoleForwarder)
+		require.NoError(t, err)
+		getSerialNumber := func() string {
+			time.Sleep(2 * reloadInterval)
+			certificate, err := secrets.NewTLSConfig().GetCertificate(nil)
+			require.NoError(t, err)
+			return certificate.Leaf.SerialNumber.String()
+		}
+		original := getSerialNumber()
+		require.NoError(t, os.Rename(filepath.Join(directory, "gateway.key"), secrets.KeyFile))
+		require.Equal(t, original, getSerialNumber())
+		require.NoError(t, RenewCertificates(directory))
+		require.NotEqual(t, original, getSerialNumber())
+	})
+}
+
+func TestRotateTokenKeysSignsWithDistributedKey(t *testing.T) {
+	directory := generateSecrets(t)
+	readLines := func() []string {
+		content, err := os.ReadFile(filepath.Join(directory, TokenKeysFile))
+		require.NoError(t, err)
+		return strings.Split(strings.TrimSpace(string(content)), "\n")
+	}
+	initial := readLines()
+	require.NoError(t, RotateTokenKeys(directory))
+	require.Equal(t, initial[1], readLines()[0])
+	require.Contains(t, readLines(), initial[0])
+	require.NoError(t, RotateTokenKeys(directory))
+	require.NotContains(t, readLines(), initial[0])
+}

@@ -1,0 +1,179 @@
+/** @import { ErrorBody, ServerMessage } from './messages.js' */
+
+const SIGNALING_PATH = '/v1/signal';
+const SUBPROTOCOL = 'galemeet.v1';
+const HEARTBEAT_TIMEOUT_MS = 1000;
+/** Covers the TCP and TLS handshakes and the first message on a slow link. */
+const CONNECT_TIMEOUT_MS = 5000;
+const LIVENESS_INTERVAL_MS = 100;
+const MAX_RECONNECT_DELAY_MS = 3000;
+
+/** An explicit refusal by the service. */
+export class SignalingError extends Error {
+  /** @param {ErrorBody} body */
+  constructor(body) {
+    super(body.message);
+    this.code = body.code;
+    /** Zero if a retry cannot succeed. */
+    this.retryAfterMs = body.retry_after_ms ?? 0;
+  }
+}
+
+/**
+ * @typedef {object} ConnectionListener
+ * @property {(connectionSequence: number) => object} createJoin Returns the join message of a new WebSocket.
+ * @property {(message: ServerMessage) => void} onMessage
+ * @property {(error: SignalingError | null) => void} onInterrupted The connection will be retried.
+ * @property {(error: SignalingError) => void} onFailed The connection will not be retried.
+ */
+
+/**
+ * @typedef {object} PendingRequest
+ * @property {object} body
+ * @property {(message: ServerMessage) => void} resolve
+ * @property {(error: Error) => void} reject
+ */
+
+/** One session's signaling: it fails over between gateways and repeats requests until they are answered. */
+export class GatewayConnection {
+  #gatewayURLs;
+  #listener;
+  #gatewayIndex = 0;
+  /** @type {WebSocket | null} */
+  #socket = null;
+  #isJoined = false;
+  #connectionSequence = 0;
+  #failureCount = 0;
+  /** Counts down with the liveness timer, not with the clock, so that a stalled page does not time out. */
+  #remainingSilenceMs = 0;
+  #livenessTimer = 0;
+  #reconnectTimer = 0;
+  #lastRequestID = 0;
+  /** Zero when the next join is a new request. */
+  #joinRequestID = 0;
+  /** @type {Map<number, PendingRequest>} */
+  #pendingRequests = new Map();
+
+  /**
+   * @param {string[]} gatewayURLs
+   * @param {ConnectionListener} listener
+   */
+  constructor(gatewayURLs, listener) {
+    this.#gatewayURLs = [...gatewayURLs];
+    this.#listener = listener;
+  }
+
+  open() {
+    this.#livenessTimer = setInterval(() => this.#checkLiveness(), LIVENESS_INTERVAL_MS);
+    this.#connect();
+  }
+
+  /** @param {Error} error Rejects the unanswered requests. */
+  close(error) {
+    clearInterval(this.#livenessTimer);
+    clearTimeout(this.#reconnectTimer);
+    this.#closeSocket();
+    for (const request of this.#pendingRequests.values()) request.reject(error);
+    this.#pendingRequests.clear();
+  }
+
+  /**
+   * Sends a message that has no answer. It is dropped while the connection is down.
+   * @param {object} body
+   */
+  send(body) {
+    if (this.#isJoined) this.#socket?.send(JSON.stringify(body));
+  }
+
+  /**
+   * @param {object} body
+   * @returns {Promise<ServerMessage>} Rejected with a SignalingError that a retry cannot fix.
+   */
+  sendRequest(body) {
+    const requestID = ++this.#lastRequestID;
+    return new Promise((resolve, reject) => {
+      this.#pendingRequests.set(requestID, { body, resolve, reject });
+      this.#transmitRequest(requestID);
+    });
+  }
+
+  /** @param {number} requestID */
+  #transmitRequest(requestID) {
+    const request = this.#pendingRequests.get(requestID);
+    if (request) this.send({ request_id: requestID, ...request.body });
+  }
+
+  #connect() {
+    const url = new URL(SIGNALING_PATH, this.#gatewayURLs[this.#gatewayIndex]);
+    url.protocol = url.protocol.replace('http', 'ws');
+    const socket = new WebSocket(url, SUBPROTOCOL);
+    this.#socket = socket;
+    this.#remainingSilenceMs = CONNECT_TIMEOUT_MS;
+    socket.onopen = () => {
+      this.#joinRequestID ||= ++this.#lastRequestID;
+      const join = this.#listener.createJoin(++this.#connectionSequence);
+      socket.send(JSON.stringify({ request_id: this.#joinRequestID, join }));
+    };
+    socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
+    socket.onclose = () => this.#reconnect(null);
+  }
+
+  /** @param {ServerMessage} message */
+  #handleMessage(message) {
+    this.#remainingSilenceMs = HEARTBEAT_TIMEOUT_MS;
+    const requestID = message.request_id ?? 0;
+    if (message.error) {
+      this.#handleError(requestID, new SignalingError(message.error));
+      return;
+    }
+    if (message.joined) {
+      this.#isJoined = true;
+      this.#joinRequestID = 0;
+      this.#failureCount = 0;
+      this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...(message.joined.gateway_urls ?? [])])];
+      for (const pendingID of this.#pendingRequests.keys()) this.#transmitRequest(pendingID);
+    }
+    this.#listener.onMessage(message);
+    this.#pendingRequests.get(requestID)?.resolve(message);
+    this.#pendingRequests.delete(requestID);
+  }
+
+  /**
+   * @param {number} requestID
+   * @param {SignalingError} error
+   */
+  #handleError(requestID, error) {
+    if (requestID === 0 || requestID === this.#joinRequestID) {
+      if (error.retryAfterMs > 0) this.#reconnect(error);
+      else this.#listener.onFailed(error);
+    } else if (error.retryAfterMs > 0) {
+      setTimeout(() => this.#transmitRequest(requestID), error.retryAfterMs);
+    } else {
+      this.#pendingRequests.get(requestID)?.reject(error);
+      this.#pendingRequests.delete(requestID);
+    }
+  }
+
+  #checkLiveness() {
+    this.#remainingSilenceMs -= LIVENESS_INTERVAL_MS;
+    if (this.#socket && this.#remainingSilenceMs < 0) this.#reconnect(null);
+  }
+
+  /** @param {SignalingError | null} error */
+  #reconnect(error) {
+    this.#closeSocket();
+    this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#gatewayURLs.length;
+    const backoffMs = Math.min(50 * 2 ** this.#failureCount++, MAX_RECONNECT_DELAY_MS) * Math.random();
+    this.#reconnectTimer = setTimeout(() => this.#connect(), error?.retryAfterMs ?? backoffMs);
+    this.#listener.onInterrupted(error);
+  }
+
+  #closeSocket() {
+    if (this.#socket) {
+      this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
+      this.#socket.close();
+    }
+    this.#socket = null;
+    this.#isJoined = false;
+  }
+}

@@ -1,0 +1,219 @@
+/** @import { Answer, Assignment, Offer, ServerMessage, Tile } from './messages.js' */
+/** @import { SourceKind, TileRequest } from './sources.js' */
+
+import { assignSlots, getSourceKind } from './sources.js';
+import { Transport } from './transport.js';
+
+/** A slot's change of source has no event, so it is polled. */
+const POLL_INTERVAL_MS = 50;
+/** A planned move ends after this time even if a tile has no picture on the new transport. */
+const MOVE_TIMEOUT_MS = 2500;
+/** Leaves time for UDP to fail and for TCP to connect. */
+const CONNECT_TIMEOUT_MS = 10_000;
+
+/**
+ * @typedef {object} MediaListener
+ * @property {(body: object) => void} send
+ * @property {(offer: Offer) => Promise<unknown>} sendOffer
+ * @property {() => void} onChange
+ * @property {(error: Error) => void} onFailed
+ */
+
+/** A session's media: its tiles and tracks, and the succession of transports that carry them. */
+export class MediaConnection {
+  /** The loudest other members. Its tracks change with the transport. */
+  audioStream = new MediaStream();
+  estimateKbps = 0;
+  /** @type {Set<number>} */
+  suspendedSourceIDs = new Set();
+  /** @type {Tile[]} */
+  tiles = [];
+  /** @type {Transport | null} The newest transport. */
+  transport = null;
+  /** @type {Transport | null} The old transport of a planned move. */
+  #replacedTransport = null;
+  /** @type {Map<number, MediaStreamTrack>} */
+  #videoTracks = new Map();
+  /** @type {Map<SourceKind, MediaStreamTrack | null>} */
+  #localTracks = new Map();
+  /** @type {Assignment | null} */
+  #assignment = null;
+  #lastTransportID = 0;
+  #transportStartTime = 0;
+  #pollTimer;
+  #slotCount;
+  #listener;
+
+  /**
+   * @param {number} slotCount
+   * @param {MediaListener} listener
+   */
+  constructor(slotCount, listener) {
+    this.#slotCount = slotCount;
+    this.#listener = listener;
+    this.#pollTimer = setInterval(() => this.#pollTransports(), POLL_INTERVAL_MS);
+  }
+
+  close() {
+    clearInterval(this.#pollTimer);
+    for (const transport of this.#getTransports()) transport.close();
+    this.transport = this.#replacedTransport = null;
+  }
+
+  /**
+   * @param {SourceKind} kind
+   * @param {MediaStreamTrack | null} track
+   */
+  async setLocalTrack(kind, track) {
+    this.#localTracks.set(kind, track);
+    await Promise.all(this.#getTransports().map((transport) => transport.setTrack(kind, track)));
+  }
+
+  /** @param {TileRequest[]} requests */
+  setTiles(requests) {
+    const tiles = assignSlots(requests, this.tiles, this.#slotCount);
+    if (JSON.stringify(tiles) === JSON.stringify(this.tiles)) return;
+    this.tiles = tiles;
+    this.sendSubscription();
+  }
+
+  sendSubscription() {
+    this.#listener.send({ subscribe: { tiles: this.tiles } });
+  }
+
+  /** @param {number} sourceID */
+  getVideoTrack(sourceID) {
+    return this.#videoTracks.get(sourceID) ?? null;
+  }
+
+  getTransportReferences() {
+    return this.#getTransports()
+      .filter((transport) => transport.forwarder !== 0 && transport.peerConnection.signalingState !== 'closed')
+      .map((transport) => transport.getReference());
+  }
+
+  /** @returns {Promise<Offer>} The offer of a new transport, which becomes the newest. */
+  async createOffer() {
+    const transport = new Transport(++this.#lastTransportID, this.#slotCount);
+    this.transport = transport;
+    this.#transportStartTime = performance.now();
+    transport.peerConnection.onconnectionstatechange = () => this.#handleConnectionState(transport);
+    await Promise.all([...this.#localTracks].map(([kind, track]) => transport.setTrack(kind, track)));
+    const sdp = await transport.createOffer();
+    return { transport_id: transport.id, sdp, subscribe: { tiles: this.tiles }, estimate_kbps: this.estimateKbps };
+  }
+
+  /** @param {ServerMessage} message */
+  handleMessage({ assignment, answer, rehome, viewer_status: status, layer_demand: demand }) {
+    if (assignment && assignment.epoch >= (this.#assignment?.epoch ?? 0)) this.#applyAssignment(assignment);
+    if (answer) this.#applyAnswer(answer);
+    if (rehome && rehome.transport_id === this.transport?.id) this.#replaceTransport(rehome.planned ?? false);
+    if (status && status.transport_id === this.transport?.id) {
+      this.estimateKbps = status.estimate_kbps;
+      this.suspendedSourceIDs = new Set(status.suspended);
+    }
+    if (demand && getSourceKind(demand.source_id) === 'camera') this.transport?.setCameraLayerCount(demand.layer_count);
+  }
+
+  #getTransports() {
+    return [this.transport, this.#replacedTransport].filter((transport) => transport !== null);
+  }
+
+  /** @param {number} forwarder */
+  #isAssigned(forwarder) {
+    return this.#assignment?.forwarders?.some(({ incarnation }) => incarnation === forwarder) ?? false;
+  }
+
+  /**
+   * Client-side fencing: nothing is accepted from a forwarder that the assignment omits.
+   * @param {Assignment} assignment
+   */
+  #applyAssignment(assignment) {
+    this.#assignment = assignment;
+    if (this.#replacedTransport && !this.#isAssigned(this.#replacedTransport.forwarder)) this.#finishMove();
+    if (this.transport?.forwarder && !this.#isAssigned(this.transport.forwarder)) this.#replaceTransport(false);
+  }
+
+  /** @param {Answer} answer */
+  #applyAnswer(answer) {
+    const transport = this.transport;
+    if (transport?.id !== answer.transport_id || transport.forwarder !== 0) return;
+    if (!this.#isAssigned(answer.forwarder)) {
+      this.#replaceTransport(false);
+      return;
+    }
+    this.#transportStartTime = performance.now();
+    transport.applyAnswer(answer).catch((error) => this.#handleFailure(transport, error));
+  }
+
+  /** @param {boolean} isPlanned Keeps the old transport until the new one delivers. */
+  #replaceTransport(isPlanned) {
+    const oldTransport = this.transport;
+    if (!oldTransport) return;
+    if (isPlanned && oldTransport.isConnected()) {
+      this.#finishMove();
+      this.#replacedTransport = oldTransport;
+    } else {
+      this.#releaseTransport(oldTransport);
+    }
+    const offer = this.createOffer();
+    const transport = this.transport;
+    offer.then((body) => this.#listener.sendOffer(body)).catch((error) => this.#handleFailure(transport, error));
+    this.#listener.onChange();
+  }
+
+  /**
+   * @param {Transport | null} transport
+   * @param {Error} error Ignored if transport was replaced meanwhile.
+   */
+  #handleFailure(transport, error) {
+    if (transport === this.transport) this.#listener.onFailed(error);
+  }
+
+  /** @param {Transport} transport */
+  #releaseTransport(transport) {
+    transport.close();
+    if (transport.forwarder) this.#listener.send({ close_transport: transport.getReference() });
+  }
+
+  #finishMove() {
+    if (this.#replacedTransport) this.#releaseTransport(this.#replacedTransport);
+    this.#replacedTransport = null;
+  }
+
+  /** @param {Transport} transport */
+  #handleConnectionState(transport) {
+    if (transport !== this.transport) return;
+    const state = transport.peerConnection.connectionState;
+    if (state === 'connected') this.audioStream = new MediaStream(transport.getAudioTracks());
+    if (state === 'disconnected' || state === 'failed') this.#replaceTransport(false);
+    this.#listener.onChange();
+  }
+
+  #pollTransports() {
+    const transport = this.transport;
+    if (!transport) return;
+    this.#updateVideoTracks();
+    const ageMs = performance.now() - this.#transportStartTime;
+    if (!transport.isConnected()) {
+      if (transport.forwarder && ageMs > CONNECT_TIMEOUT_MS) this.#replaceTransport(false);
+    } else if (this.#replacedTransport) {
+      const hasAllTiles = this.tiles.every((tile) => transport.getVideoTrack(tile.slot, tile.source_id));
+      if (hasAllTiles || ageMs > MOVE_TIMEOUT_MS) this.#finishMove();
+    }
+  }
+
+  /** A source keeps its last track, and so its last picture, until a transport delivers a newer one. */
+  #updateVideoTracks() {
+    /** @type {Map<number, MediaStreamTrack>} */
+    const tracks = new Map();
+    for (const { slot, source_id: sourceID } of this.tiles) {
+      const track = this.transport?.getVideoTrack(slot, sourceID) ?? this.#videoTracks.get(sourceID);
+      if (track) tracks.set(sourceID, track);
+    }
+    const hasChanged =
+      tracks.size !== this.#videoTracks.size || [...tracks].some(([sourceID, track]) => this.#videoTracks.get(sourceID) !== track);
+    this.#videoTracks = tracks;
+    if (hasChanged) this.#listener.onChange();
+  }
+}

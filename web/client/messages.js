@@ -1,0 +1,39 @@
+// Types of the signaling messages. api/signaling is their definition.
+
+/**
+ * @typedef {object} Member
+ * @property {string} id
+ * @property {number} index
+ * @property {string} [name]
+ * @property {'teacher' | 'student' | 'viewer'} role
+ * @property {boolean} [microphone]
+ * @property {boolean} [camera]
+ * @property {boolean} [screen]
+ */
+
+/** @typedef {{version: number, members: Member[] | null}} RosterSnapshot */
+/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[]}} RosterDelta */
+/** @typedef {{slot: number, source_id: number, max_layer: number}} Tile */
+/** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number}} Offer */
+/** @typedef {{transport_id: number, sdp: string, forwarder: number}} Answer */
+/** @typedef {{transport_id: number, forwarder: number}} TransportReference */
+/** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string}[] | null}} Assignment */
+/** @typedef {{code: string, message: string, retry_after_ms?: number}} ErrorBody */
+
+/**
+ * @typedef {object} ServerMessage
+ * @property {number} [request_id]
+ * @property {Assignment} [assignment]
+ * @property {RosterSnapshot} [roster]
+ * @property {RosterDelta} [delta]
+ * @property {{participant_id: string, member_index: number, gateway_urls?: string[]}} [joined]
+ * @property {{roster_version: number}} [acknowledgement]
+ * @property {Answer} [answer]
+ * @property {{transport_id: number, planned?: boolean}} [rehome]
+ * @property {{current: number, previous?: number}} [speaker]
+ * @property {{transport_id: number, estimate_kbps: number, suspended?: number[]}} [viewer_status]
+ * @property {{source_id: number, layer_count: number}} [layer_demand]
+ * @property {ErrorBody} [error]
+ */
+
+export {};

@@ -1,0 +1,28 @@
+/** @import { Member, RosterDelta, RosterSnapshot } from './messages.js' */
+
+/** The client's replica of the roster. Its version never decreases. */
+export class Roster {
+  version = 0;
+  /** @type {Map<string, Member>} */
+  members = new Map();
+
+  /** @param {RosterSnapshot} snapshot */
+  applySnapshot(snapshot) {
+    if (snapshot.version < this.version) return;
+    this.version = snapshot.version;
+    this.members = new Map(snapshot.members?.map((member) => [member.id, member]));
+  }
+
+  /**
+   * @param {RosterDelta} delta
+   * @returns {boolean} False if a delta is missing, so that a snapshot is needed.
+   */
+  applyDelta(delta) {
+    if (delta.version <= this.version) return true;
+    if (delta.from_version !== this.version) return false;
+    for (const id of delta.removed ?? []) this.members.delete(id);
+    for (const member of delta.updated ?? []) this.members.set(member.id, member);
+    this.version = delta.version;
+    return true;
+  }
+}

@@ -1,0 +1,242 @@
+/** @import { Member, Offer, ServerMessage } from './messages.js' */
+/** @import { SourceKind, TileRequest } from './sources.js' */
+
+import { GatewayConnection, SignalingError } from './connection.js';
+import { MediaConnection } from './media.js';
+import { Roster } from './roster.js';
+
+/**
+ * @typedef {object} SessionOptions
+ * @property {string[]} gatewayURLs Base URLs, tried in order.
+ * @property {string} token
+ * @property {number[]} [slotLayers] The expected top layer of each video slot. Its length is the most tiles at once.
+ */
+
+/**
+ * `refused` is retried automatically. `ended` is final.
+ * @typedef {'idle' | 'joining' | 'refused' | 'joined' | 'reconnecting' | 'ended'} SessionState
+ */
+
+const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
+const LEAVE_TIMEOUT_MS = 2000;
+
+/** One participant's stay in a meeting. It dispatches `change` after any property may have changed. */
+export class MeetingSession extends EventTarget {
+  /** @type {SessionState} */
+  state = 'idle';
+  /** @type {Error | null} The cause of the state `refused` or `ended`. Null after leave(). */
+  error = null;
+  /** Member indexes of the dominant speaker and of the one before. Zero is nobody. */
+  speaker = { current: 0, previous: 0 };
+
+  #options;
+  #sessionID = crypto.randomUUID();
+  #participantID = '';
+  #roster = new Roster();
+  #isResyncPending = false;
+  /** @type {GatewayConnection} */
+  #connection;
+  /** @type {MediaConnection} */
+  #media;
+  /** @type {Offer | undefined} */
+  #joinOffer;
+  /** @type {Partial<Record<SourceKind, boolean>>} */
+  #initialState = {};
+  /** @type {Promise<unknown>} The gateway takes one roster request at a time. */
+  #lastRosterRequest = Promise.resolve();
+
+  /** @param {SessionOptions} options */
+  constructor(options) {
+    super();
+    this.#options = { ...options, slotLayers: options.slotLayers ?? DEFAULT_SLOT_LAYERS };
+    this.#connection = new GatewayConnection(options.gatewayURLs, {
+      createJoin: (connectionSequence) => this.#createJoin(connectionSequence),
+      onMessage: (message) => this.#handleMessage(message),
+      onInterrupted: (error) => this.#handleInterruption(error),
+      onFailed: (error) => this.#end(error),
+    });
+    this.#media = new MediaConnection(this.#options.slotLayers.length, {
+      send: (body) => this.#connection.send(body),
+      sendOffer: (offer) => this.#connection.sendRequest({ offer }),
+      onChange: () => this.#dispatchChange(),
+      onFailed: (error) => this.#end(error),
+    });
+  }
+
+  /** @returns {Member[]} In the order of joining. */
+  get members() {
+    return [...this.#roster.members.values()].sort((first, second) => first.index - second.index);
+  }
+
+  /** @returns {Member | undefined} */
+  get self() {
+    return this.#roster.members.get(this.#participantID);
+  }
+
+  /** The other members' audio. The stream is replaced after a change of forwarder. */
+  get audioStream() {
+    return this.#media.audioStream;
+  }
+
+  /** The forwarder's estimate of the downlink, or zero. */
+  get estimateKbps() {
+    return this.#media.estimateKbps;
+  }
+
+  get isMediaConnected() {
+    return this.#media.transport?.isConnected() ?? false;
+  }
+
+  /** Starts joining. Watch `state` for the result. */
+  async join() {
+    if (this.state !== 'idle') throw new Error(`join() needs the state idle, but it is ${this.state}`);
+    this.#setState('joining', null);
+    try {
+      this.#joinOffer = await this.#media.createOffer();
+      if (!this.#hasEnded()) this.#connection.open();
+    } catch (error) {
+      this.#end(/** @type {Error} */ (error));
+    }
+  }
+
+  /** Leaves the meeting. If the request is lost, the roster entry expires. */
+  async leave() {
+    this.#media.close();
+    if (this.#participantID && !this.#hasEnded()) {
+      const timeout = new Promise((resolve) => setTimeout(resolve, LEAVE_TIMEOUT_MS));
+      await Promise.race([this.#sendRosterRequest({ leave: {} }).catch(() => {}), timeout]);
+    }
+    this.#end(null);
+  }
+
+  /**
+   * Publishes a track, or stops with null. It may be called before join().
+   * @param {SourceKind} kind
+   * @param {MediaStreamTrack | null} track
+   * @returns {Promise<void>} Rejected with a SignalingError if the member may not publish it.
+   */
+  async publish(kind, track) {
+    await this.#media.setLocalTrack(kind, track);
+    if (this.state === 'idle') this.#initialState[kind] = track !== null;
+    else await this.#sendRosterRequest({ change: { [kind]: track !== null } });
+  }
+
+  /**
+   * Selects the video to receive.
+   * @param {TileRequest[]} requests
+   */
+  setTiles(requests) {
+    this.#media.setTiles(requests);
+  }
+
+  /**
+   * @param {number} sourceID
+   * @returns {MediaStreamTrack | null} Null until the source's first picture.
+   */
+  getVideoTrack(sourceID) {
+    return this.#media.getVideoTrack(sourceID);
+  }
+
+  /**
+   * @param {number} sourceID
+   * @returns {boolean} True while the source is paused for lack of bandwidth.
+   */
+  isSuspended(sourceID) {
+    return this.#media.suspendedSourceIDs.has(sourceID);
+  }
+
+  /** @returns {Promise<RTCStatsReport | undefined>} The statistics of the newest transport. */
+  async getStats() {
+    return this.#media.transport?.peerConnection.getStats();
+  }
+
+  /** @param {object} body */
+  #sendRosterRequest(body) {
+    const response = this.#lastRosterRequest.then(() => {
+      if (this.#hasEnded()) throw createEndedError();
+      return this.#connection.sendRequest(body);
+    });
+    this.#lastRosterRequest = response.catch(() => {});
+    return response;
+  }
+
+  /** @param {number} connectionSequence */
+  #createJoin(connectionSequence) {
+    const join = {
+      token: this.#options.token,
+      session_id: this.#sessionID,
+      connection_sequence: connectionSequence,
+      slot_layers: this.#options.slotLayers,
+    };
+    if (!this.#participantID) return { ...join, state: this.#initialState, offer: this.#joinOffer };
+    return {
+      ...join,
+      resume: true,
+      roster_version: this.#roster.version,
+      transports: this.#media.getTransportReferences(),
+      subscribe: { tiles: this.#media.tiles },
+    };
+  }
+
+  /** @param {ServerMessage} message */
+  #handleMessage(message) {
+    if (Object.keys(message).length === 0) return;
+    this.#updateRoster(message);
+    if (message.speaker) this.speaker = { current: message.speaker.current, previous: message.speaker.previous ?? 0 };
+    this.#media.handleMessage(message);
+    if (message.joined) {
+      this.#participantID = message.joined.participant_id;
+      // The tiles may have changed since the join was sent.
+      this.#media.sendSubscription();
+      this.#setState('joined', null);
+    } else {
+      this.#dispatchChange();
+    }
+  }
+
+  /** @param {ServerMessage} message */
+  #updateRoster({ roster, delta, joined }) {
+    if (roster) this.#roster.applySnapshot(roster);
+    if (roster || joined) this.#isResyncPending = false;
+    if (delta && !this.#roster.applyDelta(delta) && !this.#isResyncPending) {
+      this.#isResyncPending = true;
+      this.#connection.send({ resync: {} });
+    }
+  }
+
+  /** @param {SignalingError | null} error */
+  #handleInterruption(error) {
+    if (this.#participantID) this.#setState('reconnecting', error);
+    else this.#setState(error ? 'refused' : 'joining', error);
+  }
+
+  #hasEnded() {
+    return this.state === 'ended';
+  }
+
+  /** @param {Error | null} error */
+  #end(error) {
+    if (this.#hasEnded()) return;
+    this.#media.close();
+    this.#connection.close(createEndedError());
+    this.#setState('ended', error);
+  }
+
+  /**
+   * @param {SessionState} state
+   * @param {Error | null} error
+   */
+  #setState(state, error) {
+    this.state = state;
+    this.error = error;
+    this.#dispatchChange();
+  }
+
+  #dispatchChange() {
+    this.dispatchEvent(new Event('change'));
+  }
+}
+
+function createEndedError() {
+  return new SignalingError({ code: 'session_ended', message: 'The session has ended.' });
+}

@@ -1,0 +1,55 @@
+/** @typedef {'microphone' | 'camera' | 'screen'} SourceKind */
+
+/**
+ * A video source to receive. A list of requests has the highest priority first.
+ * @typedef {object} TileRequest
+ * @property {number} sourceID
+ * @property {number} maxLayer 0 is 180p, 1 is 360p and 2 is 720p.
+ */
+
+/**
+ * The order is that of the sending media sections, and gives the low bits of a source ID.
+ * @type {readonly SourceKind[]}
+ */
+export const SOURCE_KINDS = ['microphone', 'camera', 'screen'];
+
+const SOURCE_IDS_PER_MEMBER = 4;
+
+/**
+ * @param {{index: number}} member
+ * @param {SourceKind} kind
+ * @returns {number}
+ */
+export function getSourceID(member, kind) {
+  return member.index * SOURCE_IDS_PER_MEMBER + SOURCE_KINDS.indexOf(kind);
+}
+
+/**
+ * @param {number} sourceID
+ * @returns {SourceKind}
+ */
+export function getSourceKind(sourceID) {
+  return SOURCE_KINDS[sourceID % SOURCE_IDS_PER_MEMBER];
+}
+
+/**
+ * Maps requests to slots. A source keeps its slot, because changing it costs a keyframe.
+ * @param {TileRequest[]} requests Duplicates, and requests beyond slotCount, are dropped.
+ * @param {import('./messages.js').Tile[]} previousTiles
+ * @param {number} slotCount
+ * @returns {import('./messages.js').Tile[]}
+ */
+export function assignSlots(requests, previousTiles, slotCount) {
+  const acceptedRequests = requests
+    .filter((request, index) => requests.findIndex((other) => other.sourceID === request.sourceID) === index)
+    .slice(0, slotCount);
+  const previousSlots = new Map(previousTiles.map((tile) => [tile.source_id, tile.slot]));
+  const keptSlots = new Set(acceptedRequests.map((request) => previousSlots.get(request.sourceID)));
+  const freeSlots = [...Array(slotCount).keys()].filter((slot) => !keptSlots.has(slot));
+  let freeSlotIndex = 0;
+  return acceptedRequests.map((request) => ({
+    slot: previousSlots.get(request.sourceID) ?? freeSlots[freeSlotIndex++],
+    source_id: request.sourceID,
+    max_layer: request.maxLayer,
+  }));
+}

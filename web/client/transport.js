@@ -1,0 +1,130 @@
+/** @import { Answer, TransportReference } from './messages.js' */
+/** @import { SourceKind } from './sources.js' */
+
+import { SOURCE_KINDS } from './sources.js';
+
+const AUDIO_SLOT_COUNT = 3;
+/** Chromium's VP9 encoder drops the upper spatial layers that these rates cannot carry. Indexed by layer count. */
+const CAMERA_MAX_BITRATES = [150_000, 150_000, 500_000, 1_200_000];
+
+/**
+ * A browser that does not know scalabilityMode ignores it and sends one layer.
+ * A screen has one layer, because text is unreadable at a lower resolution.
+ * @type {Record<SourceKind, RTCRtpEncodingParameters & {scalabilityMode?: string}>}
+ */
+const ENCODINGS = {
+  microphone: { maxBitrate: 32_000 },
+  camera: { scalabilityMode: 'L3T1', maxBitrate: CAMERA_MAX_BITRATES[3] },
+  screen: { maxBitrate: 500_000, maxFramerate: 10 },
+};
+
+/** One RTCPeerConnection to one forwarder. It is negotiated once, with fixed slots. */
+export class Transport {
+  /** The forwarder's incarnation, or zero before the answer. */
+  forwarder = 0;
+  peerConnection = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  /** @type {Map<SourceKind, RTCRtpSender>} */
+  #senders = new Map();
+  #audioReceivers;
+  #videoReceivers;
+  #layerUpdate = Promise.resolve();
+
+  /**
+   * @param {number} id
+   * @param {number} videoSlotCount
+   */
+  constructor(id, videoSlotCount) {
+    this.id = id;
+    for (const kind of SOURCE_KINDS) {
+      const mediaKind = kind === 'microphone' ? 'audio' : 'video';
+      this.#senders.set(kind, this.#addTransceiver(mediaKind, { direction: 'sendonly', sendEncodings: [ENCODINGS[kind]] }).sender);
+    }
+    this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
+    this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
+  }
+
+  /**
+   * @param {'audio' | 'video'} mediaKind
+   * @param {number} count
+   */
+  #addReceivers(mediaKind, count) {
+    return Array.from({ length: count }, () => this.#addTransceiver(mediaKind, { direction: 'recvonly' }).receiver);
+  }
+
+  /**
+   * @param {'audio' | 'video'} mediaKind
+   * @param {RTCRtpTransceiverInit} options
+   */
+  #addTransceiver(mediaKind, options) {
+    const transceiver = this.peerConnection.addTransceiver(mediaKind, options);
+    // Offering only the service's codecs keeps an offer with 25 slots small.
+    const codecs = (RTCRtpReceiver.getCapabilities(mediaKind)?.codecs ?? []).filter(
+      (codec) => /\/(opus|vp9|rtx)$/i.test(codec.mimeType) && !/profile-id=[1-3]/.test(codec.sdpFmtpLine ?? ''),
+    );
+    transceiver.setCodecPreferences(codecs);
+    return transceiver;
+  }
+
+  /** @returns {Promise<string>} The offer needs no candidates, because the forwarder is ICE-lite. */
+  async createOffer() {
+    const offer = await this.peerConnection.createOffer();
+    await this.peerConnection.setLocalDescription(offer);
+    return offer.sdp ?? '';
+  }
+
+  /** @param {Answer} answer */
+  async applyAnswer(answer) {
+    this.forwarder = answer.forwarder;
+    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: answer.sdp });
+  }
+
+  /** @returns {TransportReference} */
+  getReference() {
+    return { transport_id: this.id, forwarder: this.forwarder };
+  }
+
+  isConnected() {
+    return this.peerConnection.connectionState === 'connected';
+  }
+
+  /**
+   * @param {SourceKind} kind
+   * @param {MediaStreamTrack | null} track
+   */
+  async setTrack(kind, track) {
+    if (this.peerConnection.signalingState !== 'closed') await this.#senders.get(kind)?.replaceTrack(track);
+  }
+
+  /** @param {number} layerCount The base layer is sent even with zero, so that a new viewer does not wait for it. */
+  setCameraLayerCount(layerCount) {
+    const sender = this.#senders.get('camera');
+    // setParameters rejects parameters that were read before an earlier call completed.
+    this.#layerUpdate = this.#layerUpdate
+      .then(async () => {
+        if (!sender || this.peerConnection.signalingState === 'closed') return;
+        const parameters = sender.getParameters();
+        parameters.encodings[0].maxBitrate = CAMERA_MAX_BITRATES[layerCount];
+        await sender.setParameters(parameters);
+      })
+      .catch(reportError);
+  }
+
+  getAudioTracks() {
+    return this.#audioReceivers.map((receiver) => receiver.track);
+  }
+
+  /**
+   * @param {number} slot
+   * @param {number} sourceID
+   * @returns {MediaStreamTrack | null} Null while the slot's newest frame is not from sourceID.
+   */
+  getVideoTrack(slot, sourceID) {
+    const receiver = this.#videoReceivers[slot];
+    // The list is ordered from the newest frame to the oldest.
+    return receiver.getContributingSources()[0]?.source === sourceID ? receiver.track : null;
+  }
+
+  close() {
+    this.peerConnection.close();
+  }
+}

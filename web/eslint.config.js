@@ -1,0 +1,8 @@
+import javascript from '@eslint/js';
+import globals from 'globals';
+
+export default [
+  javascript.configs.recommended,
+  { languageOptions: { globals: globals.browser } },
+  { files: ['test/**'], languageOptions: { globals: { ...globals.node, session: 'readonly' } } },
+];

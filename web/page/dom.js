@@ -1,0 +1,128 @@
+// Users' text reaches the page only through textContent and attribute values.
+
+/**
+ * @template {Element} T
+ * @param {string} selector
+ * @param {new () => T} type
+ * @param {ParentNode} [root]
+ * @returns {T}
+ */
+export function findElement(selector, type, root = document) {
+  const element = root.querySelector(selector);
+  if (!(element instanceof type)) throw new Error(`${selector} is not a ${type.name}`);
+  return element;
+}
+
+/**
+ * @param {string} selector Selects a template with one root element.
+ * @returns {HTMLElement}
+ */
+export function cloneTemplate(selector) {
+  const fragment = document.importNode(findElement(selector, HTMLTemplateElement).content, true);
+  return findElement('*', HTMLElement, fragment);
+}
+
+/**
+ * Assigns only a changed text, because a screen reader announces every assignment in a live region.
+ * @param {string} selector
+ * @param {string} text
+ * @param {ParentNode} [root]
+ */
+export function setText(selector, text, root) {
+  const element = findElement(selector, Element, root);
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/**
+ * @param {string} selector
+ * @param {boolean} isVisible
+ * @param {ParentNode} [root]
+ */
+export function setVisible(selector, isVisible, root) {
+  findElement(selector, Element, root).toggleAttribute('hidden', !isVisible);
+}
+
+/**
+ * @param {string} selector
+ * @param {boolean} isPressed
+ * @param {ParentNode} [root]
+ */
+export function setPressed(selector, isPressed, root) {
+  findElement(selector, HTMLButtonElement, root).ariaPressed = String(isPressed);
+}
+
+/**
+ * @param {string} selector
+ * @param {() => unknown} handler A rejection is shown as a notice.
+ * @param {ParentNode} [root]
+ */
+export function handleClick(selector, handler, root) {
+  findElement(selector, HTMLButtonElement, root).addEventListener('click', () => runAction(handler));
+}
+
+/** @param {() => unknown} action A failure is shown as a notice. */
+export async function runAction(action) {
+  try {
+    await action();
+  } catch (error) {
+    showNotice(error instanceof Error ? error.message : String(error));
+  }
+}
+
+const NOTICE_DURATION_MS = 6000;
+let noticeTimer = 0;
+
+/** @param {string} text */
+export function showNotice(text) {
+  setText('#notice', text);
+  clearTimeout(noticeTimer);
+  noticeTimer = setTimeout(() => setText('#notice', ''), NOTICE_DURATION_MS);
+}
+
+/**
+ * @param {HTMLMediaElement} element
+ * @param {MediaStreamTrack | null} track
+ */
+export function attachTrack(element, track) {
+  const currentTrack = element.srcObject instanceof MediaStream ? element.srcObject.getTracks()[0] : null;
+  if (currentTrack !== track) element.srcObject = track && new MediaStream([track]);
+}
+
+/**
+ * Keeps one child element per item. Elements are reused by key, so that focus and playback continue.
+ * @template T
+ */
+export class KeyedList {
+  /** @type {Map<string, HTMLElement>} */
+  #elements = new Map();
+  #container;
+  #getKey;
+  #createElement;
+
+  /**
+   * @param {Element} container
+   * @param {(item: T) => string} getKey
+   * @param {(item: T) => HTMLElement} createElement
+   */
+  constructor(container, getKey, createElement) {
+    this.#container = container;
+    this.#getKey = getKey;
+    this.#createElement = createElement;
+  }
+
+  /**
+   * @param {T[]} items
+   * @param {(element: HTMLElement, item: T) => void} updateElement
+   */
+  render(items, updateElement) {
+    const elements = new Map(items.map((item) => [this.#getKey(item), this.#elements.get(this.#getKey(item)) ?? this.#createElement(item)]));
+    for (const [key, element] of this.#elements) if (!elements.has(key)) element.remove();
+    this.#elements = elements;
+    let nextElement = this.#container.firstElementChild;
+    [...elements.values()].forEach((element, index) => {
+      if (element === nextElement) nextElement = element.nextElementSibling;
+      else this.#container.insertBefore(element, nextElement);
+      updateElement(element, items[index]);
+    });
+  }
+}

@@ -1,0 +1,101 @@
+/** @import { MeetingSession } from '../client/session.js' */
+/** @import { LocalDevices } from './devices.js' */
+/** @import { StageTile, View } from './layout.js' */
+
+import { attachTrack, cloneTemplate, findElement, handleClick, KeyedList, setPressed, setText, setVisible } from './dom.js';
+import { computeLayout, LAPTOP_LIMITS, PHONE_LIMITS } from './layout.js';
+import { getDisplayName, renderAvatar } from './names.js';
+
+const phoneQuery = matchMedia('(max-width: 700px), (max-height: 450px)');
+
+export function getScreenLimits() {
+  return phoneQuery.matches ? PHONE_LIMITS : LAPTOP_LIMITS;
+}
+
+/** The video tiles, with the view, paging and pinning. It subscribes to exactly what it shows. */
+export class Stage {
+  /** @type {View} */
+  #view = { mode: 'speaker', pageIndex: 0, pinnedSourceID: 0 };
+  /** Fixed at the join, as the slots are. */
+  #limits = getScreenLimits();
+  #container = findElement('#tiles', HTMLElement);
+  #tiles = new KeyedList(this.#container, (/** @type {StageTile} */ tile) => String(tile.sourceID), (tile) => this.#createTile(tile));
+  #session;
+  #devices;
+
+  /**
+   * @param {MeetingSession} session
+   * @param {LocalDevices} devices
+   */
+  constructor(session, devices) {
+    this.#session = session;
+    this.#devices = devices;
+    handleClick('#gallery', () => this.#updateView({ mode: this.#view.mode === 'gallery' ? 'speaker' : 'gallery', pageIndex: 0, pinnedSourceID: 0 }));
+    handleClick('#previous-page', () => this.#updateView({ pageIndex: Math.max(this.#view.pageIndex - 1, 0) }));
+    handleClick('#next-page', () => this.#updateView({ pageIndex: this.#view.pageIndex + 1 }));
+    new ResizeObserver(() => this.render()).observe(this.#container);
+  }
+
+  render() {
+    const layout = computeLayout(this.#session, this.#view, this.#limits);
+    this.#view.pageIndex = layout.pageIndex;
+    const tiles = layout.main ? [layout.main, ...layout.others] : layout.others;
+    this.#session.setTiles(tiles.filter((tile) => !tile.isSelf && tile.member[tile.kind]));
+    this.#container.dataset.mode = layout.main ? 'speaker' : 'gallery';
+    this.#container.style.setProperty('--column-count', String(layout.main ? Math.max(layout.others.length, 1) : this.#getColumnCount(tiles.length)));
+    this.#tiles.render(tiles, (element, tile) => this.#updateTile(element, tile, tile === layout.main));
+    setPressed('#gallery', this.#view.mode === 'gallery');
+    setVisible('#paging', layout.pageCount > 1);
+    setText('#page-number', `${layout.pageIndex + 1} / ${layout.pageCount}`);
+  }
+
+  /**
+   * @param {number} tileCount
+   * @returns {number} The column count that gives the largest 16:9 tiles.
+   */
+  #getColumnCount(tileCount) {
+    const { clientWidth, clientHeight } = this.#container;
+    const tileWidths = Array.from({ length: tileCount }, (_, index) =>
+      Math.min(clientWidth / (index + 1), ((clientHeight / Math.ceil(tileCount / (index + 1))) * 16) / 9),
+    );
+    return Math.max(tileWidths.indexOf(Math.max(...tileWidths)) + 1, 1);
+  }
+
+  /** @param {Partial<View>} change */
+  #updateView(change) {
+    Object.assign(this.#view, change);
+    this.render();
+  }
+
+  /** @param {StageTile} tile */
+  #createTile({ sourceID }) {
+    const element = cloneTemplate('#tile-template');
+    handleClick('.pin', () => this.#updateView({ pinnedSourceID: this.#view.pinnedSourceID === sourceID ? 0 : sourceID }), element);
+    return element;
+  }
+
+  /**
+   * @param {HTMLElement} element
+   * @param {StageTile} tile
+   * @param {boolean} isMain
+   */
+  #updateTile(element, { member, kind, sourceID, isSelf }, isMain) {
+    const session = this.#session;
+    const isSuspended = Boolean(member[kind]) && session.isSuspended(sourceID);
+    const track = isSelf ? this.#devices.tracks.camera : session.getVideoTrack(sourceID);
+    const label = `${getDisplayName(member)}${isSelf ? ' (you)' : ''}${kind === 'screen' ? ' (screen)' : ''}`;
+    element.dataset.memberId = member.id;
+    element.dataset.kind = kind;
+    element.classList.toggle('main', isMain);
+    element.classList.toggle('self', isSelf);
+    element.classList.toggle('speaking', kind === 'camera' && Boolean(member.microphone) && member.index === session.speaker.current);
+    attachTrack(findElement('video', HTMLVideoElement, element), track);
+    renderAvatar(findElement('.avatar', HTMLElement, element), member);
+    setVisible('.placeholder', !track || isSuspended, element);
+    setVisible('.suspended', isSuspended, element);
+    setVisible('.muted', kind === 'camera' && !member.microphone, element);
+    setText('.name', label, element);
+    setPressed('.pin', this.#view.pinnedSourceID === sourceID, element);
+    findElement('.pin', HTMLElement, element).ariaLabel = `Pin ${label}`;
+  }
+}

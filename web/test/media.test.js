@@ -1,0 +1,40 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { getStatistics, getTileState, joinMeeting, launchChromium, waitForVideo, waitUntil } from './support/browser.js';
+import { startCluster } from './support/cluster.js';
+import { LimitedLink } from './support/limited_link.js';
+
+test('two Chromium pages decode each other, follow a limited link and survive their forwarder', async (context) => {
+  const cluster = await startCluster(context);
+  const browser = await launchChromium(context);
+  const link = new LimitedLink(context);
+  const teacher = await joinMeeting(browser, cluster.createLink({ id: 'teacher', role: 'teacher' }));
+  const student = await joinMeeting(browser, cluster.createLink({ id: 'student' }), (page) => link.attach(page));
+
+  await context.test('both decode the top layer and hear audio', async () => {
+    await waitForVideo(student, 'teacher', { isExpected: ({ height }) => height === 720 });
+    await waitForVideo(teacher, 'student', { isExpected: ({ height }) => height === 720 });
+    for (const page of [teacher, student]) {
+      await waitUntil('audio is decoded', async () => (await getStatistics(page, 'inbound-rtp')).some((entry) => entry.totalAudioEnergy > 0));
+    }
+    const sentVideo = (await getStatistics(teacher, 'outbound-rtp')).find((entry) => entry.framesEncoded > 0);
+    assert.equal(sentVideo.scalabilityMode, 'L3T1');
+  });
+
+  await context.test('a limited link gets the base layer, and a restored link the top layer', async () => {
+    link.downlinkKbps = 300;
+    await waitForVideo(student, 'teacher', { isExpected: ({ height }) => height === 180 });
+    link.downlinkKbps = Infinity;
+    await waitForVideo(student, 'teacher', { isExpected: ({ height }) => height === 720 });
+  });
+
+  await context.test('video resumes on another forwarder after a kill', async () => {
+    const oldTrackIDs = [(await getTileState(student, 'teacher')).trackID, (await getTileState(teacher, 'student')).trackID];
+    const forwarder = cluster.processes.find(({ address }) => address === link.forwarderAddress);
+    process.kill(forwarder.pid, 'SIGKILL');
+    const isExpected = ({ trackID }) => !oldTrackIDs.includes(trackID);
+    await waitForVideo(student, 'teacher', { isExpected });
+    await waitForVideo(teacher, 'student', { isExpected });
+    assert.notEqual(link.forwarderAddress, forwarder.address);
+  });
+});

@@ -1,0 +1,99 @@
+import { existsSync } from 'node:fs';
+import { delimiter, join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import puppeteer from 'puppeteer-core';
+
+const WAIT_TIMEOUT_MS = 90_000;
+
+function findExecutable(variableName, names) {
+  const paths = process.env.PATH.split(delimiter).flatMap((directory) => names.map((name) => join(directory, name)));
+  const path = process.env[variableName] ?? paths.find(existsSync);
+  if (!path) throw new Error(`none of ${names.join(', ')} is on PATH, and ${variableName} is not set`);
+  return path;
+}
+
+export async function launchChromium(context, extraArguments = []) {
+  const browser = await puppeteer.launch({
+    executablePath: findExecutable('CHROMIUM', ['chromium', 'chromium-browser', 'google-chrome']),
+    args: [
+      '--use-fake-device-for-media-stream=fps=30',
+      '--use-fake-ui-for-media-stream',
+      '--allow-loopback-in-peer-connection',
+      '--disable-features=WebRtcHideLocalIpsWithMdns',
+      '--disable-component-update',
+      '--disable-gpu',
+      '--disable-quic',
+      ...(process.getuid?.() === 0 ? ['--no-sandbox'] : []),
+      ...extraArguments,
+    ],
+    defaultViewport: { width: 1280, height: 760 },
+  });
+  context.after(() => browser.close());
+  return browser;
+}
+
+// Opens link in its own window, which stays in the foreground. An uncaught error fails the test.
+export async function openPage(browser, link, preparePage = () => {}) {
+  const page = await (await browser.createBrowserContext()).newPage();
+  page.setDefaultTimeout(WAIT_TIMEOUT_MS);
+  page.on('pageerror', (error) => setImmediate(() => { throw error; }));
+  await preparePage(page);
+  await page.goto(link);
+  return page;
+}
+
+export async function joinMeeting(browser, link, preparePage) {
+  const page = await openPage(browser, link, preparePage);
+  await page.waitForSelector('#join', { visible: true });
+  if (await page.$eval('#preview', (preview) => !preview.hidden)) {
+    await page.waitForSelector('#preview-camera[aria-pressed="true"]');
+    await page.waitForSelector('#preview-microphone[aria-pressed="true"]');
+  }
+  await page.click('#join');
+  return page;
+}
+
+// Returns the first truthy result of getValue.
+export async function waitUntil(description, getValue) {
+  const deadline = Date.now() + WAIT_TIMEOUT_MS;
+  while (Date.now() < deadline) {
+    const value = await getValue();
+    if (value) return value;
+    await sleep(50);
+  }
+  throw new Error(`timed out after ${WAIT_TIMEOUT_MS} ms waiting until ${description}`);
+}
+
+export function getTileState(page, memberID, kind = 'camera') {
+  return page.evaluate((selector) => {
+    const video = document.querySelector(`${selector} video`);
+    const track = video?.srcObject?.getTracks()[0];
+    return { height: video?.videoHeight ?? 0, trackID: track?.id, frameCount: video?.getVideoPlaybackQuality().totalVideoFrames ?? 0 };
+  }, `.tile[data-member-id="${memberID}"][data-kind="${kind}"]`);
+}
+
+// Waits until the tile has decoded 15 further frames while its state satisfies isExpected.
+export async function waitForVideo(page, memberID, { kind, isExpected = () => true } = {}) {
+  let first = null;
+  let state = null;
+  try {
+    return await waitUntil(`the video of ${memberID} plays with ${isExpected}`, async () => {
+      state = await getTileState(page, memberID, kind);
+      if (!isExpected(state) || first?.trackID !== state.trackID) first = null;
+      else if (first && state.frameCount >= first.frameCount + 15) return state;
+      if (isExpected(state)) first ??= state;
+      return null;
+    });
+  } catch (error) {
+    throw new Error(`${error.message}; the last state was ${JSON.stringify(state)}`, { cause: error });
+  }
+}
+
+export function getStatistics(page, type) {
+  return page.evaluate(async (type) => [...((await session.getStats())?.values() ?? [])].filter((entry) => entry.type === type), type);
+}
+
+export async function getForwarderCandidate(page) {
+  const pair = (await getStatistics(page, 'candidate-pair')).find((entry) => entry.nominated && entry.state === 'succeeded');
+  return (await getStatistics(page, 'remote-candidate')).find((entry) => entry.id === pair?.remoteCandidateId);
+}

@@ -1,0 +1,27 @@
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { createInterface } from 'node:readline';
+import { fileURLToPath } from 'node:url';
+
+const BINARY = process.env.GALEMEET_TEST_BINARY ?? fileURLToPath(new URL('../../../bin/galemeet', import.meta.url));
+
+// Runs `galemeet dev` until the test ends. Browsers can saturate a small machine, hence the long lease.
+export async function startCluster(context, extraArguments = []) {
+  const child = spawn(BINARY, ['dev', '--json', '--node-lease', '2s', ...extraArguments], { stdio: ['ignore', 'pipe', 'inherit'] });
+  const exited = once(child, 'exit');
+  const stop = () => {
+    child.kill('SIGINT');
+    return exited;
+  };
+  context.after(stop);
+  const [line] = await Promise.race([
+    once(createInterface({ input: child.stdout }), 'line'),
+    exited.then(([code]) => Promise.reject(new Error(`galemeet dev exited with code ${code}`))),
+  ]);
+  const summary = JSON.parse(line);
+  const runCommand = (...commandArguments) =>
+    execFileSync(BINARY, [...commandArguments, '--config', summary.config], { encoding: 'utf8' }).trim();
+  const createToken = ({ meeting = 'biology', id, role = 'student', name = id, extraFlags = [] }) =>
+    runCommand('token', '--meeting', meeting, '--participant', id, '--role', role, '--name', name, ...extraFlags);
+  return { ...summary, stop, runCommand, createToken, createLink: (claims) => `${summary.gateway_urls[0]}/#token=${createToken(claims)}` };
+}
