@@ -59,7 +59,7 @@ func TestAuthenticateBothEndsByRole(t *testing.T) {
 	require.NoError(t, callServer(newNetwork(pki.RoleGateway), pki.RoleForwarder))
 	require.Error(t, callServer(newNetwork(pki.RoleZoneController), pki.RoleForwarder), "caller of another role")
 	require.Error(t, callServer(createCluster(t)(pki.RoleGateway), pki.RoleForwarder), "caller of another cluster")
-	require.ErrorContains(t, callServer(newNetwork(pki.RoleGateway), pki.RoleGlobalController), `has role "forwarder"`)
+	require.ErrorContains(t, callServer(newNetwork(pki.RoleGateway), pki.RoleGlobalController), "peer certificate has role")
 }
 
 func TestSkipDeadAndSilentReplicas(t *testing.T) {
