@@ -7,11 +7,13 @@ import (
 	"crypto/aes"
 	"encoding/binary"
 	"errors"
+
+	"github.com/galewood-learning/galemeet/internal/transport/aesgcm"
 )
 
 const (
 	// TagBytes is the size that SealRTP adds to a packet.
-	TagBytes = 16
+	TagBytes = aesgcm.TagBytes
 	// RTCPOverheadBytes is the size that SealRTCP adds to a packet.
 	RTCPOverheadBytes = TagBytes + 4
 
@@ -50,7 +52,7 @@ type Context struct {
 type sessionKey struct {
 	salt   [saltBytes]byte
 	nonce  [saltBytes]byte
-	cipher gcmCipher
+	cipher aesgcm.Cipher
 }
 
 // NewContext derives the session keys from master.
@@ -71,7 +73,7 @@ func (k *sessionKey) deriveFrom(master MasterKey, keyLabel byte) {
 	}
 	salt := deriveBlock(keyLabel + 2)
 	copy(k.salt[:], salt[:])
-	k.cipher.setKey(deriveBlock(keyLabel))
+	k.cipher.SetKey(deriveBlock(keyLabel))
 }
 
 // computeNonce returns the nonce for a big-endian ssrc and a 48-bit index.
@@ -88,7 +90,7 @@ func (k *sessionKey) computeNonce(ssrc []byte, index uint64) *[saltBytes]byte {
 // never be used twice for one SSRC.
 func (c *Context) SealRTP(packet []byte, headerBytes int, index uint64) []byte {
 	packet = extendPacket(packet, TagBytes)
-	c.rtp.cipher.sealInPlace(c.rtp.computeNonce(packet[8:], index), packet[headerBytes:], packet[:headerBytes])
+	c.rtp.cipher.Seal(c.rtp.computeNonce(packet[8:], index), packet[headerBytes:], packet[:headerBytes])
 	return packet
 }
 
@@ -97,7 +99,7 @@ func (c *Context) OpenRTP(packet []byte, headerBytes int, index uint64) ([]byte,
 	if headerBytes < rtpHeaderBytes || len(packet) < headerBytes+TagBytes {
 		return nil, ErrMalformed
 	}
-	if !c.rtp.cipher.openInPlace(c.rtp.computeNonce(packet[8:], index), packet[headerBytes:], packet[:headerBytes]) {
+	if !c.rtp.cipher.Open(c.rtp.computeNonce(packet[8:], index), packet[headerBytes:], packet[:headerBytes]) {
 		return nil, ErrAuthentication
 	}
 	return packet[:len(packet)-TagBytes], nil
@@ -110,7 +112,7 @@ func (c *Context) SealRTCP(packet []byte, index uint32) []byte {
 	body, trailer := packet[rtcpHeaderBytes:len(packet)-4], packet[len(packet)-4:]
 	binary.BigEndian.PutUint32(trailer, index|encryptedFlag)
 	nonce := c.rtcp.computeNonce(packet[4:], uint64(index&^encryptedFlag))
-	c.rtcp.cipher.sealInPlace(nonce, body, c.collectAssociatedData(packet))
+	c.rtcp.cipher.Seal(nonce, body, c.collectAssociatedData(packet))
 	return packet
 }
 
@@ -121,7 +123,7 @@ func (c *Context) OpenRTCP(packet []byte) (compound []byte, index uint32, err er
 	}
 	index = binary.BigEndian.Uint32(packet[len(packet)-4:]) &^ encryptedFlag
 	nonce := c.rtcp.computeNonce(packet[4:], uint64(index))
-	if !c.rtcp.cipher.openInPlace(nonce, packet[rtcpHeaderBytes:len(packet)-4], c.collectAssociatedData(packet)) {
+	if !c.rtcp.cipher.Open(nonce, packet[rtcpHeaderBytes:len(packet)-4], c.collectAssociatedData(packet)) {
 		return nil, 0, ErrAuthentication
 	}
 	return packet[:len(packet)-RTCPOverheadBytes], index, nil
