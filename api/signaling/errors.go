@@ -19,6 +19,14 @@ const (
 	CodeSessionReplaced ErrorCode = "session_replaced"
 	// CodeSessionEnded means that the session is no longer in the roster. A new session may join.
 	CodeSessionEnded ErrorCode = "session_ended"
+	// CodeRemoved means that a teacher removed the member, or denied its entry from the lobby.
+	CodeRemoved ErrorCode = "removed"
+	// CodeBanned means that a teacher excluded the participant from the meeting.
+	CodeBanned ErrorCode = "banned"
+	// CodeLocked means that the meeting takes no new participants.
+	CodeLocked ErrorCode = "locked"
+	// CodeMeetingEnded means that a teacher ended the meeting for all.
+	CodeMeetingEnded ErrorCode = "meeting_ended"
 )
 
 // Codes that come with RetryAfterMs.
@@ -30,7 +38,7 @@ const (
 	// CodeUnavailable means that a required server is down. This attempt was not applied.
 	CodeUnavailable ErrorCode = "unavailable"
 	// CodeOutcomeUnknown means that the commit timed out and may still apply. A retry of
-	// the same request resolves it.
+	// the same request resolves it. Without a RequestID, it asks the client to reconnect.
 	CodeOutcomeUnknown ErrorCode = "outcome_unknown"
 )
 

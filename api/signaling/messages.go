@@ -23,17 +23,21 @@ const (
 	MaxAudioSlotCount = 3
 	// MaxMeetingSize is the most members of one roster.
 	MaxMeetingSize = 5000
+	// MaxSessionIDBytes limits Join.SessionID, which the store keeps.
+	MaxSessionIDBytes = 64
 )
 
 // ClientMessage has exactly one field set besides RequestID. Receivers ignore unknown fields.
 type ClientMessage struct {
 	// RequestID increases within a session. A retry repeats it and is applied at most once.
-	// Join, Leave, Change and Offer are answered; the other messages have no RequestID.
+	// Join, Leave, Change, Moderate, Chat and Offer are answered; the other messages have no RequestID.
 	RequestID uint64 `json:"request_id,omitempty"`
 
 	Join      *Join      `json:"join,omitempty"`
 	Leave     *Empty     `json:"leave,omitempty"`
 	Change    *Change    `json:"change,omitempty"`
+	Moderate  *Moderate  `json:"moderate,omitempty"`
+	Chat      *Chat      `json:"chat,omitempty"`
 	Offer     *Offer     `json:"offer,omitempty"`
 	Subscribe *Subscribe `json:"subscribe,omitempty"`
 	// Resync asks for a roster snapshot after a gap between deltas.
@@ -46,7 +50,7 @@ type ClientMessage struct {
 
 // ServerMessage may have several fields set. The empty message is a heartbeat.
 type ServerMessage struct {
-	// RequestID names the request that Joined, Acknowledgement, Answer or Error answers.
+	// RequestID names the request that Joined, Waiting, Acknowledgement, Answer or Error answers.
 	RequestID uint64 `json:"request_id,omitempty"`
 
 	Assignment      *Assignment      `json:"assignment,omitempty"`
@@ -59,6 +63,13 @@ type ServerMessage struct {
 	Speaker         *Speaker         `json:"speaker,omitempty"`
 	ViewerStatus    *ViewerStatus    `json:"viewer_status,omitempty"`
 	LayerDemand     *LayerDemand     `json:"layer_demand,omitempty"`
+	Reservation     *Reservation     `json:"reservation,omitempty"`
+	// Waiting says that the join is in the lobby. Joined or Error follows, after any time.
+	Waiting *Empty `json:"waiting,omitempty"`
+	// Lobby is sent to teachers, with Joined and after each change.
+	Lobby *Lobby `json:"lobby,omitempty"`
+	// Chat has new chat messages in order, the receiver's own included.
+	Chat []ChatMessage `json:"chat,omitempty"`
 	// Error without a RequestID ends the connection.
 	Error *Error `json:"error,omitempty"`
 }
@@ -113,9 +124,11 @@ type Change struct {
 	Microphone *bool `json:"microphone,omitempty"`
 	Camera     *bool `json:"camera,omitempty"`
 	Screen     *bool `json:"screen,omitempty"`
+	// Hand raises or lowers the member's hand. See Member.HandOrder.
+	Hand *bool `json:"hand,omitempty"`
 }
 
-// Acknowledgement says that a Leave or Change is durable.
+// Acknowledgement says that a Leave, Change or Moderate is durable, or that a Chat was relayed.
 type Acknowledgement struct {
 	RosterVersion uint64 `json:"roster_version"`
 }
@@ -166,6 +179,12 @@ type Rehome struct {
 	// Planned means that the old transport still works. The client keeps it until
 	// each tile has a keyframe on the new one, then sends CloseTransport.
 	Planned bool `json:"planned,omitempty"`
+}
+
+// Reservation tells a member without media that its reservation has moved.
+type Reservation struct {
+	// Forwarder is the incarnation that now holds it.
+	Forwarder uint64 `json:"forwarder"`
 }
 
 // Subscribe replaces the tiles on all transports of the session.

@@ -3,7 +3,7 @@ package signaling
 // Role is what a token permits its holder to do in a meeting.
 type Role string
 
-// The roles. A viewer cannot publish.
+// The roles. A viewer cannot publish without PermissionSpeak.
 const (
 	RoleTeacher Role = "teacher"
 	RoleStudent Role = "student"
@@ -19,6 +19,10 @@ type Member struct {
 	Name  string `json:"name,omitempty"`
 	Role  Role   `json:"role"`
 	MemberState
+	// Permission overrides the role and Settings.MuteAll. See CanSpeak.
+	Permission Permission `json:"permission,omitempty"`
+	// HandOrder is zero while the hand is down. Sorting by it gives the order of the raises.
+	HandOrder uint32 `json:"hand_order,omitempty"`
 }
 
 // MemberState is the part of a roster entry that the member changes.
@@ -30,8 +34,9 @@ type MemberState struct {
 
 // RosterSnapshot is the whole roster at one version.
 type RosterSnapshot struct {
-	Version uint64   `json:"version"`
-	Members []Member `json:"members"`
+	Version  uint64   `json:"version"`
+	Members  []Member `json:"members"`
+	Settings Settings `json:"settings,omitzero"`
 }
 
 // RosterDelta turns the roster at FromVersion into the roster at Version. It may span
@@ -39,8 +44,10 @@ type RosterSnapshot struct {
 type RosterDelta struct {
 	FromVersion uint64 `json:"from_version"`
 	Version     uint64 `json:"version"`
-	// Removed has member IDs. It is applied before Updated.
+	// Removed has member IDs. It is applied before Updated, and may name IDs that the receiver never had.
 	Removed []string `json:"removed,omitempty"`
 	// Updated has new and changed members.
 	Updated []Member `json:"updated,omitempty"`
+	// Settings, if present, replaces all settings.
+	Settings *Settings `json:"settings,omitempty"`
 }
