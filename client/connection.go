@@ -1,0 +1,196 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// firstMessageTimeout covers the TCP, TLS and WebSocket handshakes with one lost packet. It
+	// doubles with each failed connection, so that clients do not amplify a gateway's overload.
+	firstMessageTimeout    = 2 * time.Second
+	maxFirstMessageTimeout = 8 * time.Second
+	// The first reconnection is immediate. Later ones wait a random share of a doubling interval.
+	minReconnectionDelay = 50 * time.Millisecond
+	maxReconnectionDelay = 800 * time.Millisecond
+)
+
+var errGatewaySilent = errors.New("client: the gateway sent no message in time")
+
+// connectionState is the session's WebSocket, across reconnections.
+type connectionState struct {
+	// gatewayURLs is replaced and never modified, because it starts as Config.GatewayURLs.
+	gatewayURLs  []string
+	gatewayIndex int
+	// deadline is the silence timeout while isOpen, and otherwise the time of the next connection.
+	deadline time.Duration
+	// joinDeadline is never once a join was acknowledged.
+	joinDeadline time.Duration
+	// lastError is the outcome of the last failed join attempt or connection.
+	lastError error
+	id        ConnectionID
+	// failureCount counts the connections since the last acknowledged join or resume.
+	failureCount int
+	isOpen       bool
+	// isJoined implies isOpen, and that the join or resume of this connection was acknowledged.
+	isJoined bool
+}
+
+// HandleMessage processes a message from the gateway. The engine may keep it, and never modifies it.
+func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, message *signaling.ServerMessage) {
+	if !e.isCurrentConnection(connection) {
+		return
+	}
+	e.connection.deadline = now + signaling.HeartbeatTimeout
+	e.scheduleTimer(e.connection.deadline)
+	if message.Error != nil && message.RequestID == 0 {
+		e.handleConnectionError(now, message.Error)
+		return
+	}
+	wasMember := e.meeting.memberIndex != 0
+	if message.Assignment != nil {
+		e.applyAssignment(now, message.Assignment)
+	}
+	isJoinAnswer := e.handleAnswer(now, message)
+	if message.Roster != nil {
+		e.applySnapshot(now, message.Roster)
+	}
+	if message.Delta != nil {
+		e.applyDelta(now, message.Delta)
+	}
+	if isJoinAnswer {
+		e.emitEvent(now, JoinedEvent{Joined: message.Joined, Resumed: wasMember})
+	}
+	e.applyNotifications(now, message)
+	e.sendWaitingRequests(now)
+}
+
+// HandleConnectionClosed reports that a WebSocket failed to open, or has ended.
+func (e *Engine) HandleConnectionClosed(now time.Duration, connection ConnectionID, cause error) {
+	if e.isCurrentConnection(connection) {
+		e.replaceConnection(now, cause, 0)
+	}
+}
+
+func (e *Engine) isCurrentConnection(connection ConnectionID) bool {
+	return e.connection.isOpen && connection == e.connection.id
+}
+
+func (e *Engine) handleConnectionError(now time.Duration, refusal *signaling.Error) {
+	if refusal.RetryAfterMs == 0 {
+		e.closeSession(now, refusal)
+		return
+	}
+	e.replaceConnection(now, refusal, getRetryDelay(refusal))
+}
+
+func (e *Engine) openConnection(now time.Duration) {
+	c := &e.connection
+	c.id++
+	c.isOpen = true
+	c.deadline = now + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout)
+	e.scheduleTimer(c.deadline)
+	e.host.OpenConnection(c.id, c.gatewayURLs[c.gatewayIndex])
+	e.sendJoin(now)
+}
+
+func (e *Engine) closeConnection() {
+	if e.connection.isOpen {
+		e.connection.isOpen, e.connection.isJoined = false, false
+		e.host.CloseConnection(e.connection.id)
+	}
+}
+
+// replaceConnection closes the connection and schedules one to the next gateway, after at least minDelay.
+func (e *Engine) replaceConnection(now time.Duration, cause error, minDelay time.Duration) {
+	c := &e.connection
+	var delay time.Duration
+	if c.failureCount > 0 {
+		limit := min(minReconnectionDelay<<min(c.failureCount, 8), maxReconnectionDelay)
+		delay = limit/2 + rand.N(limit/2)
+	}
+	c.deadline = now + max(delay, minDelay)
+	if join := e.requests.join; join != nil && !join.isInFlight {
+		c.deadline = max(c.deadline, join.deadline)
+	} else {
+		c.lastError = cause
+	}
+	c.failureCount++
+	c.gatewayIndex = (c.gatewayIndex + 1) % len(c.gatewayURLs)
+	e.closeConnection()
+	e.scheduleTimer(c.deadline)
+	e.interruptRequests(now)
+	e.emitEvent(now, DisconnectedEvent{Cause: cause})
+}
+
+func (e *Engine) runConnectionTimers(now time.Duration) {
+	c := &e.connection
+	if e.pollDeadline(now, c.joinDeadline) {
+		cause := c.lastError
+		if cause == nil {
+			cause = ErrNoAnswer
+		}
+		e.closeSession(now, fmt.Errorf("%w after %v: %w", ErrJoinTimeout, e.config.JoinTimeout, cause))
+	}
+	if c.isOpen && e.pollDeadline(now, c.deadline) {
+		e.replaceConnection(now, errGatewaySilent, 0)
+	}
+	if !c.isOpen && e.pollDeadline(now, c.deadline) {
+		e.openConnection(now)
+	}
+}
+
+// sendJoin sends the join, or the resume of a member, on the open connection.
+func (e *Engine) sendJoin(now time.Duration) {
+	if e.requests.join == nil {
+		e.requests.join = &request{id: e.allocateRequestID()}
+	}
+	join := &signaling.Join{
+		Token:              e.config.Token,
+		SessionID:          e.sessionID,
+		ConnectionSequence: uint32(e.connection.id),
+		SlotLayers:         e.config.SlotLayers,
+		State:              e.config.State,
+	}
+	if e.meeting.memberIndex != 0 {
+		subscribe := e.buildSubscribe()
+		join.Resume, join.RosterVersion, join.Subscribe = true, e.meeting.rosterVersion, &subscribe
+		join.Transports = e.listAnsweredTransports()
+	} else if !e.config.DisableMedia {
+		join.Offer = e.buildOffer()
+	}
+	e.startAttempt(now, e.requests.join, &signaling.ClientMessage{Join: join})
+}
+
+// completeJoin records an acknowledged join or resume.
+func (e *Engine) completeJoin(request *signaling.Join, joined *signaling.Joined) {
+	c := &e.connection
+	c.isJoined, c.failureCount, c.joinDeadline = true, 0, never
+	e.meeting.memberIndex, e.meeting.isResyncPending = joined.MemberIndex, false
+	c.gatewayURLs, c.gatewayIndex = mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], joined.GatewayURLs, e.config.GatewayURLs), 0
+	if request.Resume {
+		e.resendChangedTiles(request.Subscribe.Tiles)
+	}
+}
+
+// mergeGatewayURLs lists current, then announced from a random index, then configured, without
+// duplicates. The random index spreads the clients of a failed gateway.
+func mergeGatewayURLs(current string, announced, configured []string) []string {
+	offset := rand.N(max(len(announced), 1))
+	merged := []string{current}
+	for _, url := range slices.Concat(announced[offset:], announced[:offset], configured) {
+		if !slices.Contains(merged, url) {
+			merged = append(merged, url)
+		}
+	}
+	return merged
+}
+
+func getRetryDelay(refusal *signaling.Error) time.Duration {
+	return time.Duration(refusal.RetryAfterMs) * time.Millisecond
+}

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
+)
+
+const (
+	// keepaliveInterval is Chromium's interval between checks on a working path.
+	keepaliveInterval = 2500 * time.Millisecond
+	// minCheckInterval is Chromium's interval between checks on a path that does not work yet.
+	// The interval grows with the time without a response, up to maxCheckInterval.
+	minCheckInterval = 50 * time.Millisecond
+	maxCheckInterval = 500 * time.Millisecond
+	// mediaSilenceTimeout starts checks when media stops. They also announce a new address after NAT rebinding.
+	mediaSilenceTimeout = 200 * time.Millisecond
+	// silenceReportTimeout, plus a round trip, is how long checks go unanswered before the gateway is told.
+	silenceReportTimeout = 300 * time.Millisecond
+	// pathFailureTimeout is how long checks go unanswered before the transport is replaced.
+	pathFailureTimeout = 5 * time.Second
+	// initialRoundTripTime applies until the first response.
+	initialRoundTripTime = 100 * time.Millisecond
+)
+
+var stunCodecs = sync.Pool{New: func() any { return new(ice.Codec) }}
+
+// connectivityChecker is the controlling ICE agent of a transport.
+type connectivityChecker struct {
+	// lastArrivalTime is the time of the last authenticated datagram.
+	lastArrivalTime time.Duration
+	// lastMediaTime is when an RTP packet was last received or sent.
+	lastMediaTime time.Duration
+	// unansweredSince is the time of the first check after lastArrivalTime, or never.
+	unansweredSince time.Duration
+	// silenceReportTime is when silence was last reported. Each silence is reported once.
+	silenceReportTime time.Duration
+	lastCheckTime     time.Duration
+	roundTripTime     time.Duration
+	hasRoundTripTime  bool
+	// transactionMask hides the send time that each transaction ID carries.
+	transactionMask uint64
+}
+
+func newConnectivityChecker(now time.Duration) connectivityChecker {
+	return connectivityChecker{
+		lastArrivalTime:   now,
+		lastMediaTime:     -1,
+		unansweredSince:   never,
+		silenceReportTime: -1,
+		roundTripTime:     initialRoundTripTime,
+		transactionMask:   rand.Uint64(),
+	}
+}
+
+func (c *connectivityChecker) recordArrival(now time.Duration) {
+	c.lastArrivalTime, c.unansweredSince = now, never
+}
+
+// HandleAddressChange announces a new local address to the forwarders at once.
+func (e *Engine) HandleAddressChange(now time.Duration) {
+	for _, transport := range e.media.transports {
+		if transport.isAnswered() {
+			transport.sendCheck(now)
+			transport.runCheckTimers(now)
+		}
+	}
+}
+
+func (t *transport) sendCheck(now time.Duration) {
+	c := &t.checker
+	c.lastCheckTime, c.unansweredSince = now, min(c.unansweredSince, now)
+	var id ice.TransactionID
+	binary.BigEndian.PutUint64(id[:], uint64(now)^c.transactionMask)
+	binary.BigEndian.PutUint32(id[8:], rand.Uint32())
+	codec, buffer := stunCodecs.Get().(*ice.Codec), datagramBuffers.Get().(*datagramBuffer)
+	request := codec.AppendRequest(buffer[:0], id, t.localCredentials.UsernameFragment, t.description.credentials)
+	for _, candidate := range t.description.candidates {
+		if candidate == t.remote || !t.remote.IsValid() {
+			t.engine.host.SendDatagram(candidate, request)
+		}
+	}
+	stunCodecs.Put(codec)
+	datagramBuffers.Put(buffer)
+}
+
+func (t *transport) handleCheckResponse(now time.Duration, remote netip.AddrPort, datagram []byte) {
+	codec := stunCodecs.Get().(*ice.Codec)
+	id, err := codec.ParseResponse(datagram, t.description.credentials.Password)
+	stunCodecs.Put(codec)
+	c := &t.checker
+	sample := now - time.Duration(binary.BigEndian.Uint64(id[:])^c.transactionMask)
+	if err != nil || sample < 0 || sample > pathFailureTimeout {
+		return
+	}
+	t.remote = remote
+	c.recordArrival(now)
+	if c.hasRoundTripTime {
+		// A sample from a moment of congestion must not delay repairs for long, so decreases apply at once.
+		sample = min(sample, (3*c.roundTripTime+sample)/4)
+	}
+	c.roundTripTime, c.hasRoundTripTime = sample, true
+}
+
+// getNextCheckTime returns when the next connectivity check is due.
+func (c *connectivityChecker) getNextCheckTime() time.Duration {
+	switch {
+	case c.unansweredSince != never:
+		interval := max(minCheckInterval, (c.lastCheckTime-c.unansweredSince)/4)
+		if c.hasRoundTripTime {
+			interval = max(interval, c.roundTripTime*3/2)
+		}
+		return c.lastCheckTime + min(interval, maxCheckInterval)
+	case c.lastMediaTime >= c.lastArrivalTime:
+		return min(c.lastArrivalTime+mediaSilenceTimeout, c.lastCheckTime+keepaliveInterval)
+	default:
+		return c.lastCheckTime + keepaliveInterval
+	}
+}
+
+func (t *transport) runCheckTimers(now time.Duration) {
+	c, e := &t.checker, t.engine
+	if e.pollDeadline(now, c.getNextCheckTime()) {
+		t.sendCheck(now)
+		e.scheduleTimer(c.getNextCheckTime())
+	}
+	if c.unansweredSince == never {
+		return
+	}
+	if e.pollDeadline(now, c.unansweredSince+pathFailureTimeout) {
+		e.failTransport(now, t, errTransportSilent)
+		return
+	}
+	isReported := c.silenceReportTime >= c.unansweredSince
+	if t.state == TransportConnected && !isReported && e.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
+		c.silenceReportTime = now
+		reference := t.getReference()
+		e.sendMessage(&signaling.ClientMessage{ReportSilence: &reference})
+	}
+}

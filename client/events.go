@@ -1,0 +1,110 @@
+package client
+
+import (
+	"errors"
+	"net/netip"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// Errors of a session. An explicit refusal is a *signaling.Error.
+var (
+	// ErrClosed means that the session has ended.
+	ErrClosed = errors.New("client: session is closed")
+	// ErrJoinTimeout means that Config.JoinTimeout elapsed. It wraps the last attempt's error.
+	ErrJoinTimeout = errors.New("client: join timed out")
+	// ErrNoAnswer means that an attempt timed out or lost its connection. It may have been applied.
+	ErrNoAnswer = errors.New("client: no answer from the gateway")
+)
+
+// Event is one of the types in this file whose names end in Event.
+type Event interface{ isEvent() }
+
+// AttemptStartedEvent reports one transmission of a request: a join, resume, change, leave or offer.
+type AttemptStartedEvent struct {
+	Request *signaling.ClientMessage
+	// Attempt counts the request's transmissions from 1.
+	Attempt int
+}
+
+// AttemptEndedEvent follows each AttemptStartedEvent.
+type AttemptEndedEvent struct {
+	Request *signaling.ClientMessage
+	Attempt int
+	// RosterVersion is the version that made an acknowledged roster request durable.
+	RosterVersion uint64
+	// Err is nil, a *signaling.Error, ErrNoAnswer or ErrClosed.
+	Err error
+	// Final means that the request is not sent again.
+	Final bool
+}
+
+// JoinedEvent reports an acknowledged join or resume. The roster is available.
+type JoinedEvent struct {
+	*signaling.Joined
+	Resumed bool
+}
+
+// DisconnectedEvent reports the loss of the WebSocket. The engine reconnects, and media continues.
+type DisconnectedEvent struct{ Cause error }
+
+// RosterEvent reports a snapshot or a delta that was applied to Engine.GetRoster.
+type RosterEvent struct {
+	Version uint64
+	// Delta is nil after a snapshot.
+	Delta *signaling.RosterDelta
+}
+
+// AssignmentEvent reports each received assignment. One with a lower epoch than an earlier one has no effect.
+type AssignmentEvent struct{ *signaling.Assignment }
+
+// SpeakerEvent reports the dominant speaker.
+type SpeakerEvent struct{ signaling.Speaker }
+
+// ViewerStatusEvent reports the downlink estimate and the suspended sources.
+type ViewerStatusEvent struct{ *signaling.ViewerStatus }
+
+// LayerDemandEvent reports how many layers of a published source are watched.
+type LayerDemandEvent struct{ signaling.LayerDemand }
+
+// RehomeEvent reports that the gateway asks for a new transport.
+type RehomeEvent struct{ signaling.Rehome }
+
+// TransportState is the stage of a transport.
+type TransportState uint8
+
+// The transport states, in their order.
+const (
+	// TransportConnecting means that the answer has arrived and the handshake runs.
+	TransportConnecting TransportState = iota + 1
+	// TransportConnected means that SRTP keys are installed.
+	TransportConnected
+	// TransportClosed means that nothing more is accepted from the transport.
+	TransportClosed
+)
+
+// TransportEvent reports a change of a transport's state.
+type TransportEvent struct {
+	signaling.TransportReference
+	State TransportState
+	// Remote is the forwarder's media address.
+	Remote netip.AddrPort
+	// Cause says why a transport was closed.
+	Cause error
+}
+
+// ClosedEvent is the last event of a session. Cause is nil after an acknowledged leave or Engine.Close.
+type ClosedEvent struct{ Cause error }
+
+func (AttemptStartedEvent) isEvent() {}
+func (AttemptEndedEvent) isEvent()   {}
+func (JoinedEvent) isEvent()         {}
+func (DisconnectedEvent) isEvent()   {}
+func (RosterEvent) isEvent()         {}
+func (AssignmentEvent) isEvent()     {}
+func (SpeakerEvent) isEvent()        {}
+func (ViewerStatusEvent) isEvent()   {}
+func (LayerDemandEvent) isEvent()    {}
+func (RehomeEvent) isEvent()         {}
+func (TransportEvent) isEvent()      {}
+func (ClosedEvent) isEvent()         {}

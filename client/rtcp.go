@@ -1,0 +1,96 @@
+package client
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+const rtcpHeaderBytes = 4
+
+// sendRTCP encrypts compound in place, so it should have spare capacity.
+func (t *transport) sendRTCP(compound []byte) {
+	t.nextRTCPIndex++
+	t.engine.host.SendDatagram(t.remote, t.outbound.SealRTCP(compound, t.nextRTCPIndex))
+}
+
+func (t *transport) sendRTCPPacket(packet rtcp.Packet) {
+	// Marshal fails only for more NACK pairs than a reorder buffer can produce.
+	if compound, err := packet.Marshal(); err == nil {
+		t.sendRTCP(compound)
+	}
+}
+
+func (t *transport) sendTransportFeedback() {
+	buffer := datagramBuffers.Get().(*datagramBuffer)
+	for arrivals := t.receiver.arrivals; arrivals.HasPending(); {
+		t.sendRTCP(arrivals.AppendFeedback(buffer[:0], feedbackSSRC, signaling.FirstVideoSlotSSRC))
+	}
+	datagramBuffers.Put(buffer)
+}
+
+func (t *transport) sendNACK(ssrc uint32, sequences []uint16) {
+	t.sendRTCPPacket(&rtcp.TransportLayerNack{SenderSSRC: feedbackSSRC, MediaSSRC: ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(sequences)})
+}
+
+func (t *transport) sendPLI(ssrc uint32) {
+	t.sendRTCPPacket(&rtcp.PictureLossIndication{SenderSSRC: feedbackSSRC, MediaSSRC: ssrc})
+}
+
+func (t *transport) handleRTCP(now time.Duration, datagram []byte) {
+	compound, index, err := t.receiver.inbound.OpenRTCP(datagram)
+	if err != nil || !t.receiver.acceptRTCPIndex(binary.BigEndian.Uint32(compound[rtcpHeaderBytes:]), index) {
+		return
+	}
+	t.checker.recordArrival(now)
+	for t.sender != nil && len(compound) >= rtcpHeaderBytes {
+		packetBytes := rtcpHeaderBytes + 4*int(binary.BigEndian.Uint16(compound[2:]))
+		if packetBytes > len(compound) {
+			return
+		}
+		t.sender.handleRTCPPacket(now, compound[:packetBytes])
+		compound = compound[packetBytes:]
+	}
+}
+
+func (r *receiver) acceptRTCPIndex(ssrc, index uint32) bool {
+	window := r.rtcpWindows[ssrc]
+	if window == nil {
+		if r.rtcpWindows == nil {
+			r.rtcpWindows = make(map[uint32]*srtp.ReplayWindow)
+		}
+		window = new(srtp.ReplayWindow)
+		r.rtcpWindows[ssrc] = window
+	}
+	return window.AcceptIndex(uint64(index))
+}
+
+func (s *sender) handleRTCPPacket(now time.Duration, packet []byte) {
+	if twcc.IsFeedback(packet) {
+		s.handleTransportFeedback(now, packet)
+		return
+	}
+	parsed, err := rtcp.Unmarshal(packet)
+	if err != nil {
+		return
+	}
+	switch feedback := parsed[0].(type) {
+	case *rtcp.PictureLossIndication:
+		if stream := s.findVideoStream(feedback.MediaSSRC); stream != nil {
+			stream.isKeyframeRequested = true
+		}
+	case *rtcp.TransportLayerNack:
+		if stream := s.findVideoStream(feedback.MediaSSRC); stream != nil {
+			for _, pair := range feedback.Nacks {
+				for sequence := range pair.Range {
+					s.retransmitPacket(now, stream, sequence)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package client
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/congestion"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+const (
+	// uplinkOverheadBytes is the IPv4, UDP, RTP and SRTP overhead of a published packet.
+	uplinkOverheadBytes = 28 + rtpheader.UplinkBytes + srtp.TagBytes
+	// activityTimeout is how long a stream counts as being published after its last packet.
+	activityTimeout = 250 * time.Millisecond
+	// senderReportInterval spaces the reports that relate RTP timestamps to one clock, for lip synchronization.
+	senderReportInterval = time.Second
+	// audioFramesPerSecond converts the size of an Opus frame of 20 ms to a rate.
+	audioFramesPerSecond = 50
+
+	videoClockRate = 90000
+	audioClockRate = 48000
+)
+
+// rtpStream is the state of one uplink SSRC.
+type rtpStream struct {
+	ssrc        uint32
+	payloadType uint8
+	// nextIndex starts below 32,768, so that the receiver infers the rollover count.
+	nextIndex               uint64
+	lastSendTime            time.Duration
+	lastTimestamp           uint32
+	packetCount, octetCount uint32
+	// lastTimestampTime is when the frame with lastTimestamp was published.
+	lastTimestampTime time.Duration
+}
+
+func newRTPStream(ssrc uint32, payloadType uint8) rtpStream {
+	return rtpStream{ssrc: ssrc, payloadType: payloadType, nextIndex: 1 + rand.Uint64N(1<<14)}
+}
+
+func (r *rtpStream) isActive(now time.Duration) bool {
+	return r.packetCount > 0 && now-r.lastSendTime < activityTimeout
+}
+
+// sender is the uplink of a connected transport.
+type sender struct {
+	transport *transport
+	audio     rtpStream
+	audioKbps int
+	video     [videoSourceCount]videoStream
+	// tiles holds the layer that each video source may send.
+	tiles [videoSourceCount]allocation.Tile
+	// queuedBytes is the IP size of the unsent packets of all video streams.
+	queuedBytes int
+	// pacingDeadline is never while queuedBytes is zero.
+	pacingDeadline time.Duration
+	// reportDeadline is never while nothing was sent and the histories are empty.
+	reportDeadline time.Duration
+	controller     congestion.Controller
+}
+
+func (t *transport) getSender(now time.Duration) *sender {
+	if t.sender != nil {
+		return t.sender
+	}
+	s := &sender{transport: t, pacingDeadline: never, reportDeadline: never}
+	s.audio = newRTPStream(getUplinkSSRC(signaling.SourceMicrophone), opusPayloadType)
+	for index := range s.video {
+		stream, ssrc := &s.video[index], getUplinkSSRC(signaling.SourceCamera+signaling.SourceKind(index))
+		stream.rtpStream, stream.rtx = newRTPStream(ssrc, vp9PayloadType), newRTPStream(ssrc+1, rtxPayloadType)
+		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(rand.Uint32())
+	}
+	s.controller.Reset(now, congestion.Config{InitialKbps: t.engine.getPublisher().uplinkKbps, Seed: rand.Uint64()})
+	t.sender = s
+	return s
+}
+
+// isActive reports whether the sender has queued packets or has sent video recently.
+func (s *sender) isActive(now time.Duration) bool {
+	return s.queuedBytes > 0 || s.video[0].isActive(now) || s.video[1].isActive(now)
+}
+
+func (s *sender) findVideoStream(ssrc uint32) *videoStream {
+	for index := range s.video {
+		if s.video[index].ssrc == ssrc {
+			return &s.video[index]
+		}
+	}
+	return nil
+}
+
+func (s *sender) publishPicture(now time.Duration, index int, picture *Picture) error {
+	stream := &s.video[index]
+	if s.queuedBytes > maxQueuedBytes {
+		stream.layerCount = 0
+		return ErrPictureDiscarded
+	}
+	stream.expireHistory(now)
+	stream.lastTimestamp, stream.lastTimestampTime = picture.Timestamp, now
+	s.queuedBytes += stream.enqueuePicture(now, picture, s.transport.engine.config.MaxPayloadBytes)
+	s.sendQueuedPackets(now)
+	return nil
+}
+
+func (s *sender) publishAudio(now time.Duration, frame AudioFrame) {
+	s.audioKbps = (len(frame.Data) + uplinkOverheadBytes) * 8 * audioFramesPerSecond / 1000
+	s.audio.lastTimestamp, s.audio.lastTimestampTime = frame.Timestamp, now
+	s.sendRTP(now, &s.audio, rtpheader.Header{Timestamp: frame.Timestamp, AudioLevel: frame.Level}, nil, frame.Data)
+}
+
+// sendQueuedPackets sends one burst, oldest picture first, and schedules the next.
+func (s *sender) sendQueuedPackets(now time.Duration) {
+	var stream *videoStream
+	for s.queuedBytes > 0 && s.controller.SendBudget(now) > 0 {
+		stream = &s.video[0]
+		if camera, screen := stream.peekQueue(), s.video[1].peekQueue(); camera == nil || screen != nil && screen.queueTime < camera.queueTime {
+			stream = &s.video[1]
+		}
+		packet := stream.peekQueue()
+		packet.sendTime = now
+		stream.sentCount++
+		s.queuedBytes -= len(packet.payload) + uplinkOverheadBytes
+		s.sendRTP(now, &stream.rtpStream, rtpheader.Header{Timestamp: packet.timestamp, Marker: packet.marker}, nil, packet.payload)
+	}
+	s.pacingDeadline = never
+	if s.queuedBytes > 0 {
+		s.pacingDeadline = s.controller.NextSendTime(now)
+		s.transport.engine.scheduleTimer(s.pacingDeadline)
+	} else if stream != nil {
+		s.sendProbe(now, stream)
+	}
+}
+
+// sendProbe extends a burst with duplicates of its last packet, which is also the one whose loss is noticed last.
+func (s *sender) sendProbe(now time.Duration, stream *videoStream) {
+	packet := stream.packets[stream.sentCount-1]
+	for probeBytes := s.controller.TakeProbeBytes(now); probeBytes > 0; probeBytes -= len(packet.payload) + uplinkOverheadBytes {
+		s.sendRTX(now, stream, uint16(stream.nextIndex-1), packet)
+	}
+}
+
+func (s *sender) retransmitPacket(now time.Duration, stream *videoStream, sequence uint16) {
+	packet := stream.findSentPacket(sequence)
+	if packet == nil || now < packet.nextRetransmissionTime || !s.controller.AllowRetransmission(now, len(packet.payload)+uplinkOverheadBytes) {
+		return
+	}
+	// As in a browser, a request within a round trip of the last retransmission cannot have seen it.
+	packet.nextRetransmissionTime = now + s.transport.checker.roundTripTime
+	s.sendRTX(now, stream, sequence, packet)
+}
+
+func (s *sender) sendRTX(now time.Duration, stream *videoStream, sequence uint16, packet *outgoingPacket) {
+	var prefix [originalSequenceBytes]byte
+	binary.BigEndian.PutUint16(prefix[:], sequence)
+	s.sendRTP(now, &stream.rtx, rtpheader.Header{Timestamp: packet.timestamp, Marker: packet.marker}, prefix[:], packet.payload)
+}
+
+// sendRTP completes header and sends it with prefix and payload as the stream's next packet.
+func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.Header, prefix, payload []byte) {
+	t := s.transport
+	extensionIDs := t.description.extensionIDs
+	if stream != &s.audio {
+		extensionIDs.AudioLevel = 0
+	}
+	header.SSRC, header.PayloadType, header.SequenceNumber = stream.ssrc, stream.payloadType, uint16(stream.nextIndex)
+	header.TransportSequence = s.controller.OnPacketSent(now, len(prefix)+len(payload)+uplinkOverheadBytes)
+	buffer := datagramBuffers.Get().(*datagramBuffer)
+	packet := append(append(header.AppendUplink(buffer[:0], extensionIDs), prefix...), payload...)
+	t.engine.host.SendDatagram(t.remote, t.outbound.SealRTP(packet, rtpheader.UplinkBytes, stream.nextIndex))
+	datagramBuffers.Put(buffer)
+
+	stream.nextIndex++
+	stream.packetCount++
+	stream.octetCount += uint32(len(payload))
+	stream.lastSendTime = now
+	if t.checker.lastMediaTime < t.checker.lastArrivalTime {
+		t.engine.scheduleTimer(now + mediaSilenceTimeout)
+	}
+	t.checker.lastMediaTime = now
+	if s.reportDeadline == never {
+		s.reportDeadline = now + senderReportInterval/4
+		t.engine.scheduleTimer(s.reportDeadline)
+	}
+}
+
+func (s *sender) handleTransportFeedback(now time.Duration, packet []byte) {
+	if s.controller.OnFeedback(now, packet) == nil {
+		s.transport.engine.media.publisher.uplinkKbps = s.controller.EstimateKbps()
+	}
+}
+
+func (s *sender) runTimers(now time.Duration) {
+	e := s.transport.engine
+	if e.pollDeadline(now, s.pacingDeadline) {
+		s.sendQueuedPackets(now)
+	}
+	if !e.pollDeadline(now, s.reportDeadline) {
+		return
+	}
+	isBusy := s.sendSenderReport(now, &s.audio, audioClockRate)
+	for index := range s.video {
+		stream := &s.video[index]
+		stream.expireHistory(now)
+		isBusy = s.sendSenderReport(now, &stream.rtpStream, videoClockRate) || len(stream.packets) > 0 || isBusy
+	}
+	s.reportDeadline = never
+	if isBusy {
+		s.reportDeadline = now + senderReportInterval
+		e.scheduleTimer(s.reportDeadline)
+	}
+}
+
+// sendSenderReport reports an active stream and returns whether it is one. The engine's
+// clock stands in for NTP time, which RFC 3550 section 6.4.1 permits.
+func (s *sender) sendSenderReport(now time.Duration, stream *rtpStream, clockRate int64) bool {
+	if !stream.isActive(now) {
+		return false
+	}
+	s.transport.sendRTCPPacket(&rtcp.SenderReport{
+		SSRC:        stream.ssrc,
+		NTPTime:     uint64(now/time.Second)<<32 | uint64(now%time.Second)<<32/uint64(time.Second),
+		RTPTime:     stream.lastTimestamp + uint32((now-stream.lastTimestampTime).Microseconds()*clockRate/1e6),
+		PacketCount: stream.packetCount,
+		OctetCount:  stream.octetCount,
+	})
+	return true
+}

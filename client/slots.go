@@ -1,0 +1,104 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// Subscription requests a video source up to a layer.
+type Subscription struct {
+	SourceID signaling.SourceID
+	MaxLayer uint8
+}
+
+// slotMap keeps each subscribed source in its slot, because a slot changes its source only at a keyframe.
+type slotMap struct {
+	// tiles is replaced and never modified, because sent messages share it.
+	tiles []signaling.Tile
+}
+
+// Subscribe replaces the watched video sources, given with the highest priority first.
+// Packets of a removed source are delivered until the forwarder has stopped it.
+func (e *Engine) Subscribe(_ time.Duration, subscriptions []Subscription) error {
+	if e.isClosed {
+		return ErrClosed
+	}
+	if err := validateSubscriptions(subscriptions, len(e.config.SlotLayers)); err != nil {
+		return err
+	}
+	previous := e.slots.tiles
+	e.slots.assignSlots(subscriptions)
+	e.resendChangedTiles(previous)
+	return nil
+}
+
+// GetTiles returns the subscriptions with their slots. The caller must not modify them.
+func (e *Engine) GetTiles() []signaling.Tile { return e.slots.tiles }
+
+func validateSubscriptions(subscriptions []Subscription, slotCount int) error {
+	if len(subscriptions) > slotCount {
+		return fmt.Errorf("client: %d subscriptions exceed the %d slots of Config.SlotLayers", len(subscriptions), slotCount)
+	}
+	for index, subscription := range subscriptions {
+		source := subscription.SourceID
+		switch kind := source.GetKind(); {
+		case kind != signaling.SourceCamera && kind != signaling.SourceScreen:
+			return fmt.Errorf("client: source %d is not a camera or a screen", source)
+		case subscription.MaxLayer >= signaling.LayerCount:
+			return fmt.Errorf("client: MaxLayer of source %d is %d, expected less than %d", source, subscription.MaxLayer, signaling.LayerCount)
+		case slices.ContainsFunc(subscriptions[:index], func(other Subscription) bool { return other.SourceID == source }):
+			return fmt.Errorf("client: source %d is subscribed twice", source)
+		}
+	}
+	return nil
+}
+
+// assignSlots gives each new source the lowest slot that no remaining source has.
+func (m *slotMap) assignSlots(subscriptions []Subscription) {
+	var isUsed [signaling.MaxVideoSlotCount]bool
+	for _, subscription := range subscriptions {
+		if slot, isPresent := m.findSlot(subscription.SourceID); isPresent {
+			isUsed[slot] = true
+		}
+	}
+	tiles := make([]signaling.Tile, len(subscriptions))
+	for index, subscription := range subscriptions {
+		slot, isPresent := m.findSlot(subscription.SourceID)
+		if !isPresent {
+			slot = uint8(slices.Index(isUsed[:], false))
+			isUsed[slot] = true
+		}
+		tiles[index] = signaling.Tile{Slot: slot, SourceID: subscription.SourceID, MaxLayer: subscription.MaxLayer}
+	}
+	m.tiles = tiles
+}
+
+func (m *slotMap) findSlot(source signaling.SourceID) (slot uint8, isPresent bool) {
+	for _, tile := range m.tiles {
+		if tile.SourceID == source {
+			return tile.Slot, true
+		}
+	}
+	return 0, false
+}
+
+// resendChangedTiles subscribes if the tiles differ from those that the gateway was last told.
+func (e *Engine) resendChangedTiles(announced []signaling.Tile) {
+	if !e.config.DisableMedia && !slices.Equal(announced, e.slots.tiles) {
+		subscribe := e.buildSubscribe()
+		e.sendMessage(&signaling.ClientMessage{Subscribe: &subscribe})
+	}
+}
+
+func (e *Engine) buildSubscribe() signaling.Subscribe {
+	subscribe := signaling.Subscribe{Tiles: e.slots.tiles}
+	for _, tile := range e.slots.tiles {
+		if source := e.media.sources[tile.SourceID]; source != nil && source.position != 0 {
+			subscribe.Positions = append(subscribe.Positions, signaling.SourcePosition{SourceID: tile.SourceID, Position: source.position})
+		}
+	}
+	return subscribe
+}

@@ -1,0 +1,203 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/transport/dtls"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+const (
+	// handshakeTimeout leaves time for a forwarder that paces the handshakes of a failover.
+	handshakeTimeout = 10 * time.Second
+	// maxEarlyDatagramCount bounds the SRTP packets that wait for the handshake goroutine's result.
+	maxEarlyDatagramCount = 64
+	// maxDatagramBytes is the largest UDP payload that the engine sends or buffers.
+	maxDatagramBytes = 1500
+	// dtlsAlertContentType is the only DTLS record that does not belong to a repeated flight.
+	dtlsAlertContentType = 21
+)
+
+// loadCertificate returns the DTLS identity that all sessions of the process share.
+var loadCertificate = sync.OnceValues(dtls.GenerateCertificate)
+
+type datagramBuffer [maxDatagramBytes]byte
+
+var datagramBuffers = sync.Pool{New: func() any { return new(datagramBuffer) }}
+
+// transport is one ICE and DTLS-SRTP association with a forwarder.
+type transport struct {
+	engine *Engine
+	// remote is the candidate that answered first. It is invalid until then.
+	remote netip.AddrPort
+	// receiver is set once the transport has connected, and remains after it has closed.
+	receiver  *receiver
+	forwarder uint64
+	id        uint16
+	// state is zero until the answer arrives. stateTime is the time of its last change.
+	state     TransportState
+	stateTime time.Duration
+	checker   connectivityChecker
+
+	// sender is nil until the session publishes on this transport.
+	sender        *sender
+	outbound      *srtp.Context
+	nextRTCPIndex uint32
+
+	localCredentials ice.Credentials
+	description      remoteDescription
+	// handshake is set from the first DTLS datagram until the result arrives.
+	handshake *pendingHandshake
+	// finalFlight is sent again whenever the forwarder repeats its last flight.
+	finalFlight []byte
+}
+
+type pendingHandshake struct {
+	*dtls.Handshake
+	cancel         context.CancelFunc
+	earlyDatagrams [][]byte
+}
+
+// HandleDatagram processes a UDP datagram, which it modifies. It drops what it cannot authenticate.
+func (e *Engine) HandleDatagram(now time.Duration, remote netip.AddrPort, datagram []byte) {
+	if len(datagram) > maxDatagramBytes {
+		return
+	}
+	for _, transport := range slices.Backward(e.media.transports) {
+		if transport.remote == remote || !transport.remote.IsValid() && slices.Contains(transport.description.candidates, remote) {
+			transport.handleDatagram(now, remote, datagram)
+			return
+		}
+	}
+	for _, transport := range slices.Backward(e.media.fenced) {
+		if transport.remote == remote && ice.ClassifyDatagram(datagram) == ice.ProtocolRTP {
+			transport.handleRTP(now, datagram)
+			return
+		}
+	}
+}
+
+func (t *transport) isAnswered() bool {
+	return t.state == TransportConnecting || t.state == TransportConnected
+}
+
+func (t *transport) getReference() signaling.TransportReference {
+	return signaling.TransportReference{TransportID: t.id, Forwarder: t.forwarder}
+}
+
+func (t *transport) startConnecting(now time.Duration, description remoteDescription) {
+	t.description, t.state, t.stateTime = description, TransportConnecting, now
+	t.checker = newConnectivityChecker(now)
+	t.sendCheck(now)
+	t.runTimers(now)
+	t.engine.emitEvent(now, TransportEvent{TransportReference: t.getReference(), State: t.state, Remote: description.candidates[0]})
+}
+
+func (t *transport) handleDatagram(now time.Duration, remote netip.AddrPort, datagram []byte) {
+	switch protocol := ice.ClassifyDatagram(datagram); {
+	case protocol == ice.ProtocolRTP && t.receiver != nil:
+		t.handleRTP(now, datagram)
+	case protocol == ice.ProtocolRTCP && t.receiver != nil:
+		t.handleRTCP(now, datagram)
+	case protocol == ice.ProtocolSTUN:
+		t.handleCheckResponse(now, remote, datagram)
+	case protocol == ice.ProtocolDTLS:
+		t.handleDTLS(remote, datagram)
+	case protocol != ice.ProtocolUnknown && t.handshake != nil && len(t.handshake.earlyDatagrams) < maxEarlyDatagramCount:
+		t.handshake.earlyDatagrams = append(t.handshake.earlyDatagrams, bytes.Clone(datagram))
+	}
+}
+
+func (t *transport) handleDTLS(remote netip.AddrPort, datagram []byte) {
+	if t.state == TransportConnected {
+		if datagram[0] != dtlsAlertContentType {
+			t.engine.host.SendDatagram(t.remote, t.finalFlight)
+		}
+		return
+	}
+	if t.handshake == nil {
+		// The ClientHello can overtake the response to a connectivity check.
+		t.remote = remote
+		t.startHandshake()
+	}
+	t.handshake.DeliverDatagram(datagram)
+}
+
+func (t *transport) startHandshake() {
+	host := t.engine.host
+	certificate, _ := loadCertificate() // NewEngine has checked the error.
+	ctx, cancel := context.WithCancel(context.Background())
+	handshake := dtls.NewHandshake(dtls.Config{
+		Role:              dtls.RoleServer,
+		Certificate:       certificate,
+		RemoteFingerprint: t.description.fingerprint,
+		SendDatagram: func(datagram []byte) {
+			host.PostTask(func(time.Duration) {
+				if t.isAnswered() {
+					host.SendDatagram(t.remote, datagram)
+				}
+			})
+		},
+	})
+	t.handshake = &pendingHandshake{Handshake: handshake, cancel: cancel}
+	go func() {
+		defer cancel()
+		result, err := handshake.Run(ctx)
+		host.PostTask(func(now time.Duration) { t.completeHandshake(now, result, err) })
+	}()
+}
+
+func (t *transport) completeHandshake(now time.Duration, result dtls.Result, err error) {
+	if t.state != TransportConnecting {
+		return
+	}
+	if err != nil {
+		t.engine.releaseTransport(now, t, err)
+		return
+	}
+	earlyDatagrams := t.handshake.earlyDatagrams
+	t.handshake, t.finalFlight = nil, result.FinalFlight
+	t.outbound = srtp.NewContext(result.LocalKey)
+	t.receiver = newReceiver(result.RemoteKey, len(t.engine.config.SlotLayers), t.description.extensionIDs)
+	t.state, t.stateTime = TransportConnected, now
+	t.checker.recordArrival(now)
+	t.engine.scheduleTimer(now)
+	t.engine.emitEvent(now, TransportEvent{TransportReference: t.getReference(), State: t.state, Remote: t.remote})
+	for _, datagram := range earlyDatagrams {
+		t.engine.HandleDatagram(now, t.remote, datagram)
+	}
+}
+
+func (t *transport) runTimers(now time.Duration) {
+	if t.state == TransportConnecting && t.engine.pollDeadline(now, t.stateTime+handshakeTimeout) {
+		t.engine.failTransport(now, t, errHandshakeTimeout)
+	}
+	if t.isAnswered() {
+		t.runCheckTimers(now)
+	}
+	if t.state == TransportConnected {
+		t.runReceiverTimers(now)
+	}
+	if t.sender != nil {
+		t.sender.runTimers(now)
+	}
+}
+
+// releaseResources closes the transport. It keeps only what authenticates later arrivals.
+func (t *transport) releaseResources() {
+	t.state = TransportClosed
+	if t.handshake != nil {
+		t.handshake.cancel()
+	}
+	if t.receiver != nil {
+		t.receiver.discardPackets()
+	}
+	t.handshake, t.sender, t.outbound = nil, nil, nil
+}

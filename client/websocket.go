@@ -1,0 +1,158 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/coder/websocket"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// maxServerMessageBytes holds the snapshot of the largest roster.
+const maxServerMessageBytes = 8 << 20
+
+// heartbeat is shared by all connections, so that an idle session allocates no message.
+var heartbeat = new(signaling.ServerMessage)
+
+var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// WebSocket is a signaling connection for a Host. It keeps one goroutine, and a second
+// while it writes. Its methods never block and are safe from any goroutine.
+type WebSocket struct {
+	cancelDial context.CancelFunc
+
+	mutex sync.Mutex
+	// connection is nil until the handshake completes.
+	connection *websocket.Conn
+	queue      []*signaling.ClientMessage
+	isWriting  bool
+	isClosed   bool
+}
+
+// OpenWebSocket connects to the gateway with a base URL; a nil httpClient selects the default.
+// It calls onMessage for each message, which must not be modified, and onClose exactly once
+// at the end, also after Close. Both run on the connection's goroutine.
+func OpenWebSocket(gatewayURL string, httpClient *http.Client, onMessage func(*signaling.ServerMessage), onClose func(error)) *WebSocket {
+	ctx, cancel := context.WithCancel(context.Background())
+	socket := &WebSocket{cancelDial: cancel}
+	go func() {
+		connection, err := socket.dialGateway(ctx, gatewayURL, httpClient)
+		if err != nil {
+			onClose(err)
+			return
+		}
+		// The handshakes have grown this goroutine's stack. A new one starts small.
+		go func() {
+			err := readMessages(connection, onMessage)
+			_ = connection.CloseNow()
+			onClose(err)
+		}()
+	}()
+	return socket
+}
+
+func (w *WebSocket) dialGateway(ctx context.Context, gatewayURL string, httpClient *http.Client) (*websocket.Conn, error) {
+	defer w.cancelDial()
+	options := &websocket.DialOptions{HTTPClient: httpClient, Subprotocols: []string{signaling.Subprotocol}}
+	connection, _, err := websocket.Dial(ctx, strings.TrimSuffix(gatewayURL, "/")+signaling.Path, options) //nolint:bodyclose // Dial closes the body.
+	if err != nil {
+		return nil, fmt.Errorf("client: connect to gateway: %w", err)
+	}
+	connection.SetReadLimit(maxServerMessageBytes)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isClosed {
+		go closeWebSocket(connection)
+		return nil, ErrClosed
+	}
+	w.connection = connection
+	w.startWriterLocked()
+	return connection, nil
+}
+
+func readMessages(connection *websocket.Conn, onMessage func(*signaling.ServerMessage)) error {
+	for {
+		message, err := readMessage(connection)
+		if err != nil {
+			return fmt.Errorf("client: read from gateway: %w", err)
+		}
+		onMessage(message)
+	}
+}
+
+func readMessage(connection *websocket.Conn) (*signaling.ServerMessage, error) {
+	_, reader, err := connection.Reader(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	buffer := messageBuffers.Get().(*bytes.Buffer)
+	defer messageBuffers.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(reader); err != nil {
+		return nil, err
+	}
+	if string(bytes.TrimSpace(buffer.Bytes())) == "{}" {
+		return heartbeat, nil
+	}
+	message := new(signaling.ServerMessage)
+	return message, json.Unmarshal(buffer.Bytes(), message)
+}
+
+// SendMessage queues a message. A failed write closes the connection.
+func (w *WebSocket) SendMessage(message *signaling.ClientMessage) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isClosed {
+		w.queue = append(w.queue, message)
+		w.startWriterLocked()
+	}
+}
+
+func (w *WebSocket) startWriterLocked() {
+	if w.connection != nil && !w.isWriting && len(w.queue) > 0 {
+		w.isWriting = true
+		go w.writeMessages(w.connection)
+	}
+}
+
+func (w *WebSocket) writeMessages(connection *websocket.Conn) {
+	for {
+		w.mutex.Lock()
+		messages := w.queue
+		w.queue, w.isWriting = nil, len(messages) > 0
+		w.mutex.Unlock()
+		if len(messages) == 0 {
+			return
+		}
+		for _, message := range messages {
+			encoded, err := json.Marshal(message)
+			if err != nil || connection.Write(context.Background(), websocket.MessageText, encoded) != nil {
+				w.Close()
+				return
+			}
+		}
+	}
+}
+
+// Close ends the connection without a closing handshake and discards unsent messages.
+func (w *WebSocket) Close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isClosed {
+		return
+	}
+	w.isClosed, w.queue = true, nil
+	w.cancelDial()
+	if w.connection != nil {
+		go closeWebSocket(w.connection)
+	}
+}
+
+// closeWebSocket can block while TLS writes its closing alert.
+func closeWebSocket(connection *websocket.Conn) { _ = connection.CloseNow() }

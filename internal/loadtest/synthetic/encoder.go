@@ -1,0 +1,217 @@
+package synthetic
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+)
+
+const (
+	// AudioFrameInterval is the duration of one audio frame.
+	AudioFrameInterval = 20 * time.Millisecond
+	// speechLevel is the audio level of a speaker, in -dBov.
+	speechLevel = 20
+
+	// maxQueueDelay is the pacer backlog above which the encoder skips pictures, as a browser's does.
+	maxQueueDelay = 300 * time.Millisecond
+	// restartInterval is the pause after which the encoder starts again with a keyframe.
+	restartInterval = time.Second
+	// unwatchedLayerInterval is the least time after a keyframe until another one only to drop unwatched layers.
+	unwatchedLayerInterval = 2 * time.Second
+	// repaymentDuration is the time over which delta frames make up for a keyframe's excess.
+	repaymentDuration = 500 * time.Millisecond
+	// minDeltaShare is the smallest mean size of a delta frame, as a share of the layer's mean.
+	minDeltaShare = 0.3
+	// uplinkOverheadBytes is the IPv4, UDP, RTP, SRTP and descriptor overhead of a published packet.
+	uplinkOverheadBytes = 28 + 24 + 16 + 5
+
+	pictureWidth, pictureHeight = 1280, 720
+)
+
+// Config is the media section of a scenario.
+type Config struct {
+	// CumulativeLayerKbps has the payload rates of up to signaling.LayerCount layers.
+	CumulativeLayerKbps []float64
+	FrameRate           float64
+	// MaxPayloadBytes must equal client.Config.MaxPayloadBytes.
+	MaxPayloadBytes int
+	// FrameSizeVariation is the coefficient of variation of frame sizes.
+	FrameSizeVariation float64
+	// KeyframeSizeRatio is the size of a keyframe in mean frames.
+	KeyframeSizeRatio float64
+	// PeriodicKeyframeInterval is zero for keyframes on request only.
+	PeriodicKeyframeInterval time.Duration
+	// MinKeyframeInterval delays a requested keyframe.
+	MinKeyframeInterval time.Duration
+	AudioKbps           float64
+	// PauseWhenUnwatched sends no picture while nobody watches. Otherwise the base layer continues.
+	PauseWhenUnwatched bool
+}
+
+// Session is the part of client.Engine that an Encoder uses.
+type Session interface {
+	GetMemberIndex() uint32
+	SetLayerRates(kind signaling.SourceKind, cumulativeKbps [signaling.LayerCount]int32) error
+	GetEncoderTarget(now time.Duration, kind signaling.SourceKind) client.EncoderTarget
+	PublishPicture(now time.Duration, kind signaling.SourceKind, picture *client.Picture) error
+	PublishAudio(now time.Duration, frame client.AudioFrame) error
+}
+
+// PictureInfo is the sender's record of a published picture.
+type PictureInfo struct {
+	CaptureTime time.Duration
+	Number      uint32
+	Keyframe    bool
+	LayerCount  int
+	// LayerBytes has the payload size of each layer, without descriptors.
+	LayerBytes [signaling.LayerCount]int
+}
+
+// Encoder is the camera and microphone of one session.
+type Encoder struct {
+	config Config
+	random *rand.Rand
+	// meanBytes is the mean frame size of each layer, and excessBytes what it has sent above that.
+	meanBytes, excessBytes [signaling.LayerCount]float64
+	layerKbps              [signaling.LayerCount]int32
+	previous               PictureInfo
+	lastKeyframeTime       time.Duration
+	audioFrameCount        uint32
+}
+
+// NewEncoder returns an encoder whose frame sizes follow from seed.
+func NewEncoder(config Config, seed uint64) *Encoder {
+	encoder := &Encoder{config: config, random: rand.New(rand.NewPCG(seed, 0))}
+	var lowerKbps, totalKbps float64
+	for layer := range signaling.LayerCount {
+		if layer < len(config.CumulativeLayerKbps) {
+			meanBytes := (config.CumulativeLayerKbps[layer] - lowerKbps) * 1000 / 8 / config.FrameRate
+			packetCount := client.SplitFrame(int(meanBytes), config.MaxPayloadBytes, false).PacketCount
+			encoder.meanBytes[layer], lowerKbps = meanBytes, config.CumulativeLayerKbps[layer]
+			totalKbps += (meanBytes + float64(packetCount*uplinkOverheadBytes)) * 8 * config.FrameRate / 1000
+		}
+		encoder.layerKbps[layer] = int32(math.Ceil(totalKbps))
+	}
+	return encoder
+}
+
+// PublishPicture captures a picture at time now and publishes it as the session's camera.
+// Call it FrameRate times per second. It returns false if it skips the picture.
+func (e *Encoder) PublishPicture(now time.Duration, session Session) (PictureInfo, bool) {
+	if session.SetLayerRates(signaling.SourceCamera, e.layerKbps) != nil {
+		return PictureInfo{}, false
+	}
+	target := session.GetEncoderTarget(now, signaling.SourceCamera)
+	if !target.Connected || target.QueueDelay > maxQueueDelay || e.config.PauseWhenUnwatched && target.DemandedLayerCount == 0 {
+		return PictureInfo{}, false
+	}
+	info := PictureInfo{CaptureTime: now, Number: e.previous.Number + 1, LayerCount: e.previous.LayerCount}
+	if layerCount := min(target.LayerCount, len(e.config.CumulativeLayerKbps)); e.isKeyframeDue(now, target, layerCount) {
+		info.Keyframe, info.LayerCount = true, layerCount
+	}
+	for layer := range info.LayerCount {
+		info.LayerBytes[layer] = e.drawFrameBytes(layer, info.Keyframe)
+	}
+	scratch := scratchPictures.Get().(*scratchPicture)
+	defer scratchPictures.Put(scratch)
+	if session.PublishPicture(now, signaling.SourceCamera, e.encodePicture(scratch, &info, session.GetMemberIndex())) != nil {
+		return PictureInfo{}, false
+	}
+	e.previous = info
+	if info.Keyframe {
+		e.lastKeyframeTime = now
+	}
+	return info, true
+}
+
+// isKeyframeDue also decides when the number of layers becomes layerCount, which only a keyframe may change.
+func (e *Encoder) isKeyframeDue(now time.Duration, target client.EncoderTarget, layerCount int) bool {
+	age, period := now-e.lastKeyframeTime, e.config.PeriodicKeyframeInterval
+	switch {
+	case target.KeyframeRequired || e.previous.Number == 0 || now-e.previous.CaptureTime >= restartInterval:
+		return true
+	case age < e.config.MinKeyframeInterval:
+		return false
+	case target.KeyframeRequested || period > 0 && age >= period:
+		return true
+	case layerCount < e.previous.LayerCount && layerCount >= target.DemandedLayerCount:
+		return age >= unwatchedLayerInterval
+	}
+	return layerCount != e.previous.LayerCount
+}
+
+// drawFrameBytes returns a log-normal frame size. Delta frames repay the excess of earlier frames.
+func (e *Encoder) drawFrameBytes(layer int, isKeyframe bool) int {
+	meanBytes := e.meanBytes[layer]
+	expectedBytes := meanBytes * e.config.KeyframeSizeRatio
+	if !isKeyframe {
+		repaymentBytes := e.excessBytes[layer] / max(repaymentDuration.Seconds()*e.config.FrameRate, 1)
+		expectedBytes = max(meanBytes-repaymentBytes, meanBytes*minDeltaShare)
+	}
+	variance := math.Log1p(e.config.FrameSizeVariation * e.config.FrameSizeVariation)
+	frameBytes := max(int(expectedBytes*math.Exp(e.random.NormFloat64()*math.Sqrt(variance)-variance/2)+0.5), StampBytes)
+	// An encoder's buffer is finite: it forgets an excess of more than one second.
+	e.excessBytes[layer] = min(e.excessBytes[layer]+float64(frameBytes)-meanBytes, meanBytes*e.config.FrameRate)
+	return frameBytes
+}
+
+// scratchPicture is shared among encoders, because the engine copies what it publishes.
+type scratchPicture struct {
+	picture client.Picture
+	buffers [signaling.LayerCount][]byte
+}
+
+var scratchPictures = sync.Pool{New: func() any { return new(scratchPicture) }}
+
+// resizeBuffer returns size bytes of a buffer. Their content is left from earlier frames.
+func (s *scratchPicture) resizeBuffer(index, size int) []byte {
+	if cap(s.buffers[index]) < size {
+		s.buffers[index] = make([]byte, size, 2*size)
+	}
+	s.buffers[index] = s.buffers[index][:size]
+	return s.buffers[index]
+}
+
+func (e *Encoder) encodePicture(scratch *scratchPicture, info *PictureInfo, memberIndex uint32) *client.Picture {
+	for layer := range info.LayerCount {
+		frame := scratch.resizeBuffer(layer, info.LayerBytes[layer])
+		split := client.SplitFrame(len(frame), e.config.MaxPayloadBytes, info.Keyframe)
+		stamp := Stamp{
+			CaptureTime: info.CaptureTime, Number: info.Number, MemberIndex: memberIndex, PacketCount: uint16(split.PacketCount),
+			Layer: uint8(layer), SentLayerCount: uint8(info.LayerCount), Keyframe: info.Keyframe,
+		}
+		for index := range split.PacketCount {
+			start, end := split.GetRange(index)
+			stamp.PacketIndex = uint16(index)
+			stamp.writeTo(frame[start:end])
+		}
+	}
+	scratch.picture = client.Picture{
+		Frames:    scratch.buffers[:info.LayerCount],
+		Timestamp: uint32(info.CaptureTime.Microseconds() * 9 / 100),
+		Keyframe:  info.Keyframe,
+		Width:     pictureWidth,
+		Height:    pictureHeight,
+	}
+	return &scratch.picture
+}
+
+// PublishAudio publishes one frame of speech. Call it every AudioFrameInterval while the member
+// speaks. It returns false if the scenario has no audio or the session has no microphone.
+func (e *Encoder) PublishAudio(now time.Duration, session Session) bool {
+	if e.config.AudioKbps <= 0 {
+		return false
+	}
+	scratch := scratchPictures.Get().(*scratchPicture)
+	defer scratchPictures.Put(scratch)
+	data := scratch.resizeBuffer(0, max(int(e.config.AudioKbps*1000/8*AudioFrameInterval.Seconds()), StampBytes))
+	e.audioFrameCount++
+	stamp := Stamp{CaptureTime: now, Number: e.audioFrameCount, MemberIndex: session.GetMemberIndex(), PacketCount: 1, SentLayerCount: 1}
+	stamp.writeTo(data)
+	frame := client.AudioFrame{Data: data, Timestamp: uint32(now.Microseconds() * 48 / 1000), Level: speechLevel}
+	return session.PublishAudio(now, frame) == nil
+}
