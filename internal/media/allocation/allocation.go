@@ -14,6 +14,10 @@ const (
 
 	// NoLimit is a limit in kbps that never applies.
 	NoLimit = math.MaxInt32
+
+	// fairShareHysteresis keeps noise in the measured rates from switching the viewers whose Dither
+	// is at the edge of the fair share.
+	fairShareHysteresis = 1.03
 )
 
 // Rates describes what a source sends.
@@ -45,10 +49,15 @@ type Limits struct {
 	// distance to KeepKbps is the hysteresis.
 	RaiseKbps int
 	// EnhancementKeepKbps and EnhancementRaiseKbps are further limits of the same kind that apply
-	// only to layers above the base layer. They carry the server's load shedding and the provider
-	// group's budget, and never suspend a tile.
+	// only to layers above the base layer. They carry the server's load shedding, and never suspend a tile.
 	EnhancementKeepKbps  int
 	EnhancementRaiseKbps int
+	// FairShareKbps, if positive, is the mean total of the viewers behind a shared bottleneck. A step
+	// is granted if the point at the fraction Dither of it is within the share. With Dither uniform in
+	// [0, 1) across viewers, their mean rate is the share even though each has a whole layer. The
+	// share never suspends the first tile.
+	FairShareKbps int
+	Dither        float32
 }
 
 // NewLimits returns the limits of a link, with no further limit on enhancement layers.
@@ -82,33 +91,30 @@ type Result struct {
 // fit ends the allocation, so a tile never takes bandwidth that a step of higher priority lacks.
 func Allocate(tiles []Tile, audioKbps int, limits Limits) Result {
 	result := Result{AllocatedKbps: audioKbps, DemandKbps: audioKbps}
-	keepKbps, raiseKbps := limits.KeepKbps, limits.RaiseKbps
 	for layer := range int8(LayerCount) {
 		for index := range tiles {
-			result.allocateStep(&tiles[index], layer, keepKbps, raiseKbps)
+			result.allocateStep(&tiles[index], layer, &limits, index == 0 && layer == 0)
 		}
 		if layer == 0 {
 			result.BaseKbps = result.AllocatedKbps
-			keepKbps = min(keepKbps, limits.EnhancementKeepKbps)
-			raiseKbps = min(raiseKbps, limits.EnhancementRaiseKbps)
+			limits.KeepKbps = min(limits.KeepKbps, limits.EnhancementKeepKbps)
+			limits.RaiseKbps = min(limits.RaiseKbps, limits.EnhancementRaiseKbps)
 		}
 	}
 	return result
 }
 
 // allocateStep decides whether tile gets layer. All lower layers are already decided.
-func (r *Result) allocateStep(tile *Tile, layer int8, keepKbps, raiseKbps int) {
+func (r *Result) allocateStep(tile *Tile, layer int8, limits *Limits, isFirst bool) {
 	isGranted := false
 	if layer <= min(tile.MaxLayer, max(tile.Rates.TopLayer, 0)) {
 		stepKbps := tile.Rates.getStepKbps(layer)
-		limitKbps := keepKbps
-		if layer > tile.Layer {
-			limitKbps = min(keepKbps, raiseKbps)
-		}
+		isHeld := layer <= tile.Layer
 		r.DemandKbps += stepKbps
 		switch {
 		case r.NextKbps != 0:
-		case r.AllocatedKbps+stepKbps <= limitKbps:
+		case limits.fitsLink(r.AllocatedKbps+stepKbps, isHeld) &&
+			(isFirst || limits.fitsFairShare(r.AllocatedKbps, stepKbps, isHeld)):
 			r.AllocatedKbps += stepKbps
 			isGranted = true
 		default:
@@ -120,6 +126,18 @@ func (r *Result) allocateStep(tile *Tile, layer int8, keepKbps, raiseKbps int) {
 	} else if !isGranted && tile.Layer >= layer {
 		tile.Layer, r.IsChanged = layer-1, true
 	}
+}
+
+func (l *Limits) fitsLink(totalKbps int, isHeld bool) bool {
+	return totalKbps <= l.KeepKbps && (isHeld || totalKbps <= l.RaiseKbps)
+}
+
+func (l *Limits) fitsFairShare(allocatedKbps, stepKbps int, isHeld bool) bool {
+	shareKbps := float32(l.FairShareKbps)
+	if isHeld {
+		shareKbps *= fairShareHysteresis
+	}
+	return l.FairShareKbps <= 0 || float32(allocatedKbps)+l.Dither*float32(stepKbps) <= shareKbps
 }
 
 // getStepKbps returns the rate that layer adds to the layers below it.

@@ -58,6 +58,10 @@ func (l *lossCeiling) isInTrial(now time.Duration) bool {
 
 func (c *Controller) updateCeiling(now time.Duration, r report) {
 	l := &c.ceiling
+	if c.shared.IsCongested {
+		*l = lossCeiling{ignoreUntil: now}
+		return
+	}
 	if l.isActive() && r.lastSendTime >= l.trialStart {
 		c.evaluateTrial(now, r)
 		return

@@ -75,6 +75,7 @@ type Controller struct {
 	unansweredSince time.Duration
 	isUnanswered    bool
 	counters        Counters
+	shared          sharedPath
 
 	history sendHistory
 }
@@ -147,7 +148,7 @@ func (c *Controller) QueueDelay() time.Duration { return c.delay.ownQueueDelay }
 // picture boundary instead of continuing on the old layer. backlog is how long that tile's oldest
 // unsent packet has waited at the sender.
 func (c *Controller) ShouldPause(backlog time.Duration) bool {
-	return c.delay.ownQueueDelay+backlog > pauseQueueDelay
+	return c.shared.IsOverloaded || c.delay.ownQueueDelay+backlog > pauseQueueDelay
 }
 
 // RoundTripTime returns the smoothed round-trip time, including queueing.

@@ -81,6 +81,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		}
 
 		c.capacity.addSample(now, c.delay.finishReport(now), c.delay.getSpacingNoise())
+		c.observeReport(r)
 	}
 	c.updateCeiling(now, r)
 	c.estimate = c.capacity.estimate

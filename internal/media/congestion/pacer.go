@@ -25,7 +25,8 @@ const (
 	// reports a lost packet only after a later one arrives, so sending never stops entirely.
 	inFlightRetryInterval = 60 * time.Millisecond
 
-	// Retransmissions may use retransmissionShare of the estimate, averaged over retransmissionWindow.
+	// Retransmissions may use retransmissionShare of the estimate or of twice the allocated rate,
+	// whichever is lower, averaged over retransmissionWindow.
 	retransmissionShare  = 0.25
 	retransmissionWindow = time.Second
 )
@@ -95,10 +96,10 @@ func (c *Controller) NextSendTime(now time.Duration) time.Duration {
 // and if so charges it. The packet still needs OnPacketSent.
 func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
 	debtEnd := max(c.pacer.retransmissionDebtEnd, now)
-	if debtEnd-now > retransmissionWindow {
+	if debtEnd-now > retransmissionWindow || c.shared.IsOverloaded {
 		return false
 	}
-	c.pacer.retransmissionDebtEnd = debtEnd + (c.estimate * retransmissionShare).getDurationOf(float32(ipBytes))
+	c.pacer.retransmissionDebtEnd = debtEnd + (clampRate(min(c.estimate, 2*c.allocatedRate)) * retransmissionShare).getDurationOf(float32(ipBytes))
 	return true
 }
 

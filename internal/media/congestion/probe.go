@@ -21,8 +21,11 @@ const (
 
 // prober adds bursts when the media's own bursts are too small to measure the capacity.
 type prober struct {
-	lastTime, nextTime time.Duration
-	// lastEstimate is the capacity estimate at lastTime.
+	// nextTime schedules probes for more capacity, and nextCauseTime those for the cause of a delay.
+	nextTime, nextCauseTime time.Duration
+	// paddedUntil is the time up to which continuous padding is sent.
+	paddedUntil time.Duration
+	// lastEstimate is the capacity estimate when nextTime was set.
 	lastEstimate rate
 }
 
@@ -30,13 +33,14 @@ type prober struct {
 // that leaves at time now, regardless of SendBudget. The probe counts as sent. Call it at the end of
 // every burst that leaves no backlog, and every UpdateInterval if there is no media.
 func (c *Controller) TakeProbeBytes(now time.Duration) int {
-	if c.demandRate <= c.allocatedRate && !c.delay.isCauseUndecided() {
-		return 0
-	}
 	var probeBytes int
-	if c.ceiling.isActive() {
-		probeBytes = c.takeTrialBytes(now)
-	} else {
+	switch {
+	case c.shared.PaddingKbps > 0:
+		probeBytes = c.takePaddingBytes(now, rateFromKbps(c.shared.PaddingKbps))
+	case c.ceiling.isInTrial(now):
+		probeBytes = c.takePaddingBytes(now, min(c.ceiling.limit*trialGain, c.demandRate/raiseShare)-c.allocatedRate)
+	default:
+		c.prober.paddedUntil = now
 		probeBytes = c.takeTrainBytes(now)
 	}
 	c.counters.ProbeBytes += uint64(probeBytes)
@@ -45,31 +49,35 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 
 func (c *Controller) takeTrainBytes(now time.Duration) int {
 	p := &c.prober
+	if c.delay.isCauseUndecided() && now >= p.nextCauseTime {
+		// At the media rate this burst would take several times the noise of its measurement.
+		p.nextCauseTime = now + c.roundTripTime + probeInterval/2
+		return clampProbeBytes(float32(c.allocatedRate) * 6 * c.delay.getSpacingNoise())
+	}
 	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain
-	if now < p.nextTime && !isRising {
+	if c.demandRate <= c.allocatedRate || now < p.nextTime && !isRising {
 		return 0
 	}
 	isMeasured := c.capacity.recentSeconds > 2*toSeconds(probeDuration) && !isRising
 	c.capacity.recentSeconds = 0
 	p.nextTime, p.lastEstimate = now+c.drawJittered(probeInterval), c.capacity.estimate
 	isProven := c.capacity.lowerBound*raiseShare >= c.demandRate
-	if !c.delay.isCauseUndecided() && (isMeasured || isProven || c.delay.ownQueueDelay > probeDuration) {
+	if isMeasured || isProven || c.delay.ownQueueDelay > probeDuration {
 		return 0
 	}
-	probeRate := min(c.capacity.estimate, 2*c.demandRate)
-	return int(min(max(probeRate.getBytesIn(probeDuration), minProbeBytes), maxProbeBytes))
+	return clampProbeBytes(min(c.capacity.estimate, 2*c.demandRate).getBytesIn(probeDuration))
 }
 
-// takeTrialBytes pads the media to the rate of the loss ceiling's trial.
-func (c *Controller) takeTrialBytes(now time.Duration) int {
-	if !c.ceiling.isInTrial(now) {
+// takePaddingBytes returns the bytes that have accrued at paddingRate since the last padding.
+func (c *Controller) takePaddingBytes(now time.Duration, paddingRate rate) int {
+	paddingBytes := paddingRate.getBytesIn(now - c.prober.paddedUntil)
+	if paddingBytes < minProbeBytes/2 {
 		return 0
 	}
-	paddingRate := min(c.ceiling.limit*trialGain, c.demandRate/raiseShare) - c.allocatedRate
-	paddingBytes := paddingRate.getBytesIn(now - max(c.prober.lastTime, c.ceiling.trialStart))
-	if paddingBytes < minProbeBytes {
-		return 0
-	}
-	c.prober.lastTime = now
+	c.prober.paddedUntil = now
 	return int(min(paddingBytes, maxProbeBytes))
+}
+
+func clampProbeBytes(byteCount float32) int {
+	return int(min(max(byteCount, minProbeBytes), maxProbeBytes))
 }

@@ -1,0 +1,84 @@
+package providergroup
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/congestion"
+)
+
+const (
+	// meetingDitherWidth is the range of the dither within one meeting. Every layer switch sends a
+	// keyframe to the whole meeting, so a small change of the share should touch few meetings. The
+	// range is not zero, so that a group that consists of one meeting can still be divided.
+	meetingDitherWidth = 0.1
+
+	// toleratedMissCount is how many congestion episodes in a row a member may miss and stay limited.
+	// One episode is short enough to fall into lost feedback.
+	toleratedMissCount = 1
+
+	// paddingLinkShare is the share of its own link up to which a member pads.
+	paddingLinkShare = 0.75
+)
+
+// Member is one viewer's state in its group. The zero value is in no group and changes nothing.
+type Member struct {
+	group  *group
+	dither float32
+	// episode is the group's latest congestion episode that this member has seen too.
+	episode uint32
+	// allocatedKbps and demandKbps are from the member's latest allocation.
+	allocatedKbps, demandKbps int32
+}
+
+// computeDither returns a value that is uniform in [0, 1) and close to that of the meeting's others.
+func computeDither(meetingSeed, viewerSeed uint64) float32 {
+	draw := func(seed uint64) float32 { return rand.New(rand.NewPCG(seed, seed)).Float32() }
+	dither := draw(meetingSeed) + meetingDitherWidth*draw(viewerSeed)
+	if dither >= 1 {
+		dither--
+	}
+	return dither
+}
+
+// Allocate passes the viewer's feedback since the last call to the group, allocates the tiles within
+// limits and the group's fair share, and reports the result and the group's instruction to
+// controller. Call it after each feedback packet and every congestion.UpdateInterval.
+func (m *Member) Allocate(
+	controller *congestion.Controller, now time.Duration, tiles []allocation.Tile, audioKbps int, limits allocation.Limits,
+) allocation.Result {
+	var control congestion.SharedControl
+	if g := m.group; g != nil {
+		if observation, exists := controller.TakeObservation(); exists {
+			g.addObservation(m, observation)
+		}
+		if m.isLimited() {
+			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.dither
+			control = g.getControl()
+			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())
+		}
+	}
+	result := allocation.Allocate(tiles, audioKbps, limits)
+	m.allocatedKbps, m.demandKbps = int32(result.AllocatedKbps), int32(result.DemandKbps)
+	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
+	controller.SetSharedControl(control)
+	return result
+}
+
+// isLimited reports whether the member is behind the bottleneck of a group that limits its members.
+func (m *Member) isLimited() bool {
+	g := m.group
+	missCount := g.episode - m.episode
+	if g.phase == phaseMeasuring && missCount > 0 && g.episode != g.firstEpisode {
+		missCount-- // The current episode is not over.
+	}
+	return g.phase != phaseIdle && missCount <= toleratedMissCount
+}
+
+// getPaddingKbps returns what this member would add on average if the share rose by the group's ramp.
+func (m *Member) getPaddingKbps(now time.Duration, estimateKbps int) int {
+	linkKbps := paddingLinkShare * float32(estimateKbps)
+	usefulKbps := min(float32(m.demandKbps)/targetLoad, linkKbps) - m.group.shareKbps
+	return int(max(min(m.group.getRampKbps(now), usefulKbps, linkKbps-float32(m.allocatedKbps)), 0))
+}

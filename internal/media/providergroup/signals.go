@@ -1,0 +1,43 @@
+package providergroup
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/congestion"
+)
+
+// signals sums the observations of many members. Sums of spans are in seconds, so that each member
+// has the same weight whatever its feedback interval.
+type signals struct {
+	sendSeconds, arrivalSeconds float32
+	receivedBytes, lostBytes    float32
+	// rampKilobits is the group's ramp integrated over sendSeconds.
+	rampKilobits float32
+	// queueSeconds is the queueing delay in seconds integrated over sendSeconds.
+	queueSeconds float32
+}
+
+func (s *signals) addObservation(o congestion.Observation, rampKbps float32) {
+	sendSeconds := float32(o.SendSpan.Seconds())
+	s.sendSeconds += sendSeconds
+	s.arrivalSeconds += float32(o.ArrivalSpan.Seconds())
+	s.receivedBytes += float32(o.ReceivedBytes)
+	s.lostBytes += float32(o.LostBytes)
+	s.rampKilobits += rampKbps * sendSeconds
+	s.queueSeconds += float32(o.QueueDelay.Seconds()) * sendSeconds
+}
+
+func (s *signals) scale(factor float32) {
+	s.sendSeconds *= factor
+	s.arrivalSeconds *= factor
+	s.receivedBytes *= factor
+	s.lostBytes *= factor
+	s.rampKilobits *= factor
+	s.queueSeconds *= factor
+}
+
+func (s *signals) getLossShare() float32 { return s.lostBytes / max(s.receivedBytes+s.lostBytes, 1) }
+
+func (s *signals) getQueueDelay() time.Duration {
+	return time.Duration(s.queueSeconds / max(s.sendSeconds, 1e-6) * float32(time.Second))
+}
