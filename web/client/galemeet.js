@@ -2,4 +2,5 @@
 
 export { MeetingSession } from './session.js';
 export { SignalingError } from './connection.js';
+export { canPublish } from './permissions.js';
 export { getSourceID } from './sources.js';

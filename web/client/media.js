@@ -69,6 +69,11 @@ export class MediaConnection {
     await Promise.all(this.#getTransports().map((transport) => transport.setTrack(kind, track)));
   }
 
+  /** @param {SourceKind} kind */
+  hasLocalTrack(kind) {
+    return Boolean(this.#localTracks.get(kind));
+  }
+
   /** @param {TileRequest[]} requests */
   setTiles(requests) {
     const tiles = assignSlots(requests, this.tiles, this.#slotCount);
@@ -107,7 +112,8 @@ export class MediaConnection {
   handleMessage({ assignment, answer, rehome, viewer_status: status, layer_demand: demand }) {
     if (assignment && assignment.epoch >= (this.#assignment?.epoch ?? 0)) this.#applyAssignment(assignment);
     if (answer) this.#applyAnswer(answer);
-    if (rehome && rehome.transport_id === this.transport?.id) this.#replaceTransport(rehome.planned ?? false);
+    // Transport 0 means any: the gateway knows none of this session.
+    if (rehome && this.transport?.forwarder && [0, this.transport.id].includes(rehome.transport_id)) this.#replaceTransport(rehome.planned ?? false);
     if (status && status.transport_id === this.transport?.id) {
       this.estimateKbps = status.estimate_kbps;
       this.suspendedSourceIDs = new Set(status.suspended);

@@ -9,10 +9,25 @@
  * @property {boolean} [microphone]
  * @property {boolean} [camera]
  * @property {boolean} [screen]
+ * @property {'speak' | 'muted'} [permission]
+ * @property {number} [hand_order] Absent while the hand is down.
  */
 
-/** @typedef {{version: number, members: Member[] | null}} RosterSnapshot */
-/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[]}} RosterDelta */
+/**
+ * @typedef {object} Settings
+ * @property {boolean} [mute_all]
+ * @property {boolean} [locked]
+ * @property {boolean} [lobby]
+ * @property {boolean} [chat_disabled]
+ * @property {string} [teacher_absence]
+ */
+
+/** @typedef {{id: string, name?: string}} LobbyParticipant */
+/** @typedef {{count: number, participants?: LobbyParticipant[]}} Lobby */
+/** @typedef {{participant_id: string, name?: string, text: string, unix_ms: number}} ChatMessage */
+
+/** @typedef {{version: number, members: Member[] | null, settings?: Settings}} RosterSnapshot */
+/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], settings?: Settings}} RosterDelta */
 /** @typedef {{slot: number, source_id: number, max_layer: number}} Tile */
 /** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number}} Offer */
 /** @typedef {{transport_id: number, sdp: string, forwarder: number}} Answer */
@@ -33,6 +48,9 @@
  * @property {{current: number, previous?: number}} [speaker]
  * @property {{transport_id: number, estimate_kbps: number, suspended?: number[]}} [viewer_status]
  * @property {{source_id: number, layer_count: number}} [layer_demand]
+ * @property {object} [waiting]
+ * @property {Lobby} [lobby]
+ * @property {ChatMessage[]} [chat]
  * @property {ErrorBody} [error]
  */
 

@@ -1,15 +1,18 @@
-/** @import { Member, RosterDelta, RosterSnapshot } from './messages.js' */
+/** @import { Member, RosterDelta, RosterSnapshot, Settings } from './messages.js' */
 
 /** The client's replica of the roster. Its version never decreases. */
 export class Roster {
   version = 0;
   /** @type {Map<string, Member>} */
   members = new Map();
+  /** @type {Settings} */
+  settings = {};
 
   /** @param {RosterSnapshot} snapshot */
   applySnapshot(snapshot) {
     if (snapshot.version < this.version) return;
     this.version = snapshot.version;
+    this.settings = snapshot.settings ?? {};
     this.members = new Map(snapshot.members?.map((member) => [member.id, member]));
   }
 
@@ -22,6 +25,7 @@ export class Roster {
     if (delta.from_version !== this.version) return false;
     for (const id of delta.removed ?? []) this.members.delete(id);
     for (const member of delta.updated ?? []) this.members.set(member.id, member);
+    this.settings = delta.settings ?? this.settings;
     this.version = delta.version;
     return true;
   }

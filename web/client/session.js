@@ -1,9 +1,10 @@
-/** @import { Member, Offer, ServerMessage } from './messages.js' */
+/** @import { Lobby, Member, Offer, ServerMessage } from './messages.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
 import { GatewayConnection, SignalingError } from './connection.js';
 import { MediaConnection } from './media.js';
 import { Roster } from './roster.js';
+import { SOURCE_KINDS } from './sources.js';
 
 /**
  * @typedef {object} SessionOptions
@@ -13,14 +14,19 @@ import { Roster } from './roster.js';
  */
 
 /**
- * `refused` is retried automatically. `ended` is final.
- * @typedef {'idle' | 'joining' | 'refused' | 'joined' | 'reconnecting' | 'ended'} SessionState
+ * `refused` is retried automatically. `waiting` is the lobby. `ended` is final.
+ * @typedef {'idle' | 'joining' | 'refused' | 'waiting' | 'joined' | 'reconnecting' | 'ended'} SessionState
  */
 
 const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
 const LEAVE_TIMEOUT_MS = 2000;
 
-/** One participant's stay in a meeting. It dispatches `change` after any property may have changed. */
+/**
+ * One participant's stay in a meeting. Its events are:
+ * - `change`: any property may have changed.
+ * - `chat`: `detail` is a ChatMessage.
+ * - `unpublished`: a teacher or a setting stopped the source whose kind is in `detail`.
+ */
 export class MeetingSession extends EventTarget {
   /** @type {SessionState} */
   state = 'idle';
@@ -28,6 +34,8 @@ export class MeetingSession extends EventTarget {
   error = null;
   /** Member indexes of the dominant speaker and of the one before. Zero is nobody. */
   speaker = { current: 0, previous: 0 };
+  /** @type {Lobby} The waiting participants. Only teachers get them. */
+  lobby = { count: 0 };
 
   #options;
   #sessionID = crypto.randomUUID();
@@ -42,6 +50,8 @@ export class MeetingSession extends EventTarget {
   #joinOffer;
   /** @type {Partial<Record<SourceKind, boolean>>} */
   #initialState = {};
+  /** While it is not zero, the roster may lag behind the local tracks. */
+  #pendingPublishCount = 0;
   /** @type {Promise<unknown>} The gateway takes one roster request at a time. */
   #lastRosterRequest = Promise.resolve();
 
@@ -71,6 +81,11 @@ export class MeetingSession extends EventTarget {
   /** @returns {Member | undefined} */
   get self() {
     return this.#roster.members.get(this.#participantID);
+  }
+
+  /** The meeting's settings, which teachers control. */
+  get settings() {
+    return this.#roster.settings;
   }
 
   /** The other members' audio. The stream is replaced after a change of forwarder. */
@@ -116,9 +131,34 @@ export class MeetingSession extends EventTarget {
    * @returns {Promise<void>} Rejected with a SignalingError if the member may not publish it.
    */
   async publish(kind, track) {
-    await this.#media.setLocalTrack(kind, track);
-    if (this.state === 'idle') this.#initialState[kind] = track !== null;
-    else await this.#sendRosterRequest({ change: { [kind]: track !== null } });
+    this.#pendingPublishCount++;
+    try {
+      await this.#media.setLocalTrack(kind, track);
+      if (this.state === 'idle') this.#initialState[kind] = track !== null;
+      else await this.#sendRosterRequest({ change: { [kind]: track !== null } });
+    } finally {
+      this.#pendingPublishCount--;
+      this.#stopDeniedSources();
+    }
+  }
+
+  /** @param {boolean} isRaised */
+  async setHand(isRaised) {
+    await this.#sendRosterRequest({ change: { hand: isRaised } });
+  }
+
+  /** @param {string} text */
+  async sendChat(text) {
+    await this.#connection.sendRequest({ chat: { text } });
+  }
+
+  /**
+   * Performs a teacher's action. docs/protocol.md lists the actions.
+   * @param {string} action
+   * @param {{participantID?: string, policy?: string}} [parameters]
+   */
+  async moderate(action, { participantID, policy } = {}) {
+    await this.#sendRosterRequest({ moderate: { action, participant_id: participantID, policy } });
   }
 
   /**
@@ -184,13 +224,28 @@ export class MeetingSession extends EventTarget {
     this.#updateRoster(message);
     if (message.speaker) this.speaker = { current: message.speaker.current, previous: message.speaker.previous ?? 0 };
     this.#media.handleMessage(message);
+    this.lobby = message.lobby ?? this.lobby;
+    for (const detail of message.chat ?? []) this.dispatchEvent(new CustomEvent('chat', { detail }));
     if (message.joined) {
       this.#participantID = message.joined.participant_id;
       // The tiles may have changed since the join was sent.
       this.#media.sendSubscription();
       this.#setState('joined', null);
+    } else if (message.waiting) {
+      this.#setState('waiting', null);
     } else {
       this.#dispatchChange();
+    }
+    this.#stopDeniedSources();
+  }
+
+  /** Stops sending each source that the roster has turned off. The forwarder already discards it. */
+  #stopDeniedSources() {
+    const { self } = this;
+    if (!self || this.#pendingPublishCount > 0) return;
+    for (const kind of SOURCE_KINDS.filter((kind) => !self[kind] && this.#media.hasLocalTrack(kind))) {
+      this.#media.setLocalTrack(kind, null).catch(reportError);
+      this.dispatchEvent(new CustomEvent('unpublished', { detail: kind }));
     }
   }
 

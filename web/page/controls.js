@@ -2,10 +2,11 @@
 /** @import { SourceKind } from '../client/sources.js' */
 /** @import { LocalDevices } from './devices.js' */
 
+import { canPublish } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
-import { findElement, handleClick, runAction, setPressed, setVisible } from './dom.js';
+import { findElement, handleClick, runAction, setPressed, setText, setVisible, showNotice } from './dom.js';
 
-const PANEL_NAMES = ['people'];
+const PANEL_NAMES = ['people', 'chat'];
 
 /** The buttons below the stage. */
 export class Controls {
@@ -28,6 +29,12 @@ export class Controls {
     for (const kind of SOURCE_KINDS) handleClick(`#${kind}`, () => this.#setPublishing(kind, !devices.tracks[kind]));
     devices.onTrackEnded = (kind) => runAction(() => this.#setPublishing(kind, false));
     for (const name of PANEL_NAMES) handleClick(`#${name}`, () => this.#showPanel(this.#openPanelName === name ? '' : name));
+    session.addEventListener('unpublished', (event) => {
+      const kind = /** @type {CustomEvent<SourceKind>} */ (event).detail;
+      devices.stop(kind);
+      showNotice(`The teacher turned off your ${kind}.`);
+    });
+    handleClick('#hand', () => session.setHand(!session.self?.hand_order));
     handleClick('#leave', () => session.leave());
     document.addEventListener('keydown', (event) => {
       if (event.key === 'Escape' && !document.querySelector('dialog[open]')) this.#showPanel('');
@@ -35,11 +42,20 @@ export class Controls {
   }
 
   render() {
-    const canPublish = this.#session.self?.role !== 'viewer';
+    const { self, settings, members, lobby } = this.#session;
     for (const kind of SOURCE_KINDS) {
-      setVisible(`#${kind}`, canPublish && (kind !== 'screen' || 'getDisplayMedia' in navigator.mediaDevices));
-      setPressed(`#${kind}`, this.#devices.tracks[kind] !== null);
+      const isOn = this.#devices.tracks[kind] !== null;
+      const isPermitted = self !== undefined && canPublish(self, kind, settings);
+      const isSupported = kind !== 'screen' || 'getDisplayMedia' in navigator.mediaDevices;
+      setVisible(`#${kind}`, isSupported && (isOn || isPermitted || self?.role === 'student'));
+      setPressed(`#${kind}`, isOn);
+      findElement(`#${kind}`, HTMLButtonElement).disabled = !isOn && !isPermitted;
     }
+    setVisible('#hand', self !== undefined && self.role !== 'teacher');
+    setPressed('#hand', Boolean(self?.hand_order));
+    for (const name of ['gallery', ...PANEL_NAMES]) setVisible(`#${name}`, self !== undefined);
+    const requestCount = self?.role === 'teacher' ? lobby.count + members.filter((member) => member.hand_order).length : 0;
+    setText('#people .badge', requestCount > 0 ? String(requestCount) : '');
   }
 
   /**

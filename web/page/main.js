@@ -2,11 +2,13 @@
 
 import { MeetingSession } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
+import { ChatPanel } from './chat.js';
 import { Controls } from './controls.js';
 import { runDeviceCheck } from './device_check.js';
 import { LocalDevices } from './devices.js';
 import { attachTrack, findElement, handleClick, setText, setVisible } from './dom.js';
 import { getSlotLayers } from './layout.js';
+import { TeacherControls } from './moderation.js';
 import { PeoplePanel } from './people.js';
 import { getScreenLimits, Stage } from './stage.js';
 import { describeEnd, renderStatus } from './status.js';
@@ -58,11 +60,19 @@ async function runMeeting(token, devices) {
     // Animation frames stop in a background tab, where audio must still follow the session.
     setTimeout(render);
   };
-  const views = [new Stage(session, devices), new PeoplePanel(session), new Controls(session, devices, requestRender)];
+  const teacherControls = new TeacherControls(session);
+  const views = [
+    new Stage(session, devices),
+    new PeoplePanel(session, (memberID) => teacherControls.openMemberActions(memberID)),
+    new ChatPanel(session),
+    new Controls(session, devices, requestRender),
+    teacherControls,
+  ];
   const render = () => {
     isRenderPending = false;
     if (session.state === 'ended') {
       for (const kind of SOURCE_KINDS) devices.stop(kind);
+      for (const dialog of document.querySelectorAll('dialog')) dialog.close();
       showEnd(describeEnd(session.error), true);
       return;
     }

@@ -2,7 +2,7 @@
 
 const AVATAR_COLOR_COUNT = 8;
 
-/** @param {Member} member */
+/** @param {{id: string, name?: string}} member */
 export function getDisplayName(member) {
   return member.name || member.id;
 }

@@ -1,45 +1,64 @@
 /** @import { Member } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
 
-import { cloneTemplate, findElement, KeyedList, setText, setVisible } from './dom.js';
+import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible } from './dom.js';
 import { getDisplayName, renderAvatar } from './names.js';
 
 /** Bounds the rendering cost in an assembly. The search reaches the other members. */
 const MAX_ROW_COUNT = 100;
 const ROLE_TEXTS = { teacher: 'Teacher', student: '', viewer: 'View only' };
+const PERMISSION_TEXTS = { speak: 'May speak', muted: 'Muted by the teacher' };
 
-/** The roster panel. */
+/** The roster panel. Raised hands come first, in the order of their raising. */
 export class PeoplePanel {
   #panel = findElement('#people-panel', HTMLElement);
   #search = findElement('#people-search', HTMLInputElement);
-  #rows = new KeyedList(findElement('#people-list', HTMLElement), (/** @type {Member} */ member) => member.id, () => cloneTemplate('#person-template'));
+  #rows = new KeyedList(findElement('#people-list', HTMLElement), (/** @type {Member} */ member) => member.id, (member) => this.#createRow(member));
   #session;
+  #openActions;
 
-  /** @param {MeetingSession} session */
-  constructor(session) {
+  /**
+   * @param {MeetingSession} session
+   * @param {(memberID: string) => void} openActions Shows a teacher's actions on a member.
+   */
+  constructor(session, openActions) {
     this.#session = session;
+    this.#openActions = openActions;
     this.#search.addEventListener('input', () => this.render());
   }
 
   render() {
     if (this.#panel.hidden) return;
     const { members } = this.#session;
+    const handQueue = members.filter((member) => member.hand_order).sort((first, second) => Number(first.hand_order) - Number(second.hand_order));
     const query = this.#search.value.trim().toLowerCase();
-    const matches = members.filter((member) => getDisplayName(member).toLowerCase().includes(query));
+    const matches = [...new Set([...handQueue, ...members])].filter((member) => getDisplayName(member).toLowerCase().includes(query));
     setText('#people-title', `People (${members.length})`);
     setText('#people-overflow', matches.length > MAX_ROW_COUNT ? `${matches.length - MAX_ROW_COUNT} more. Search to find them.` : '');
-    this.#rows.render(matches.slice(0, MAX_ROW_COUNT), (row, member) => this.#updateRow(row, member));
+    this.#rows.render(matches.slice(0, MAX_ROW_COUNT), (row, member) => this.#updateRow(row, member, handQueue.indexOf(member) + 1));
+  }
+
+  /** @param {Member} member */
+  #createRow({ id }) {
+    const row = cloneTemplate('#person-template');
+    handleClick('.actions', () => this.#openActions(id), row);
+    return row;
   }
 
   /**
    * @param {HTMLElement} row
    * @param {Member} member
+   * @param {number} handRank From 1, or zero if the hand is down.
    */
-  #updateRow(row, member) {
+  #updateRow(row, member, handRank) {
     row.dataset.memberId = member.id;
     renderAvatar(findElement('.avatar', HTMLElement, row), member);
     setText('.name', `${getDisplayName(member)}${member === this.#session.self ? ' (you)' : ''}`, row);
-    setText('.detail', ROLE_TEXTS[member.role], row);
+    const details = [ROLE_TEXTS[member.role], handRank > 0 && `Hand ${handRank}`, member.permission && PERMISSION_TEXTS[member.permission]];
+    setText('.detail', details.filter(Boolean).join(' · '), row);
+    setVisible('.raised-hand', handRank > 0, row);
+    setVisible('.actions', this.#session.self?.role === 'teacher' && member.role !== 'teacher', row);
+    findElement('.actions', HTMLElement, row).ariaLabel = `Actions for ${getDisplayName(member)}`;
     setVisible('.has-camera', Boolean(member.camera), row);
     setVisible('.has-microphone', Boolean(member.microphone), row);
   }

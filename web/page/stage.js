@@ -94,6 +94,7 @@ export class Stage {
     setVisible('.placeholder', !track || isSuspended, element);
     setVisible('.suspended', isSuspended, element);
     setVisible('.muted', kind === 'camera' && !member.microphone, element);
+    setVisible('.raised-hand', kind === 'camera' && Boolean(member.hand_order), element);
     setText('.name', label, element);
     setPressed('.pin', this.#view.pinnedSourceID === sourceID, element);
     findElement('.pin', HTMLElement, element).ariaLabel = `Pin ${label}`;

@@ -8,6 +8,10 @@ const END_TEXTS = {
   invalid_token: 'This meeting link is not valid. Ask for a new one.',
   token_expired: 'This meeting link has expired. Ask for a new one.',
   session_replaced: 'You joined this meeting from another window or device.',
+  removed: 'A teacher removed you from the meeting.',
+  banned: 'A teacher has excluded you from this meeting.',
+  locked: 'This meeting is locked.',
+  meeting_ended: 'The teacher ended the meeting.',
   session_ended: 'You were disconnected from the meeting.',
 };
 
@@ -24,6 +28,8 @@ export function describeEnd(error) {
 /** @param {MeetingSession} session */
 export function renderStatus(session) {
   setText('#status', describeState(session));
+  // Until the join, there are no tiles, and the state takes their space.
+  findElement('#meeting', HTMLElement).classList.toggle('outside', !session.self);
   const quality = getQuality(session);
   findElement('#quality', HTMLElement).dataset.quality = quality;
   setText('#quality span', `Connection: ${quality}`);
@@ -36,6 +42,8 @@ function describeState(session) {
       return 'Joining…';
     case 'refused':
       return `Cannot join yet: ${session.error?.message}. Retrying automatically…`;
+    case 'waiting':
+      return 'You are in the lobby. You will join when the teacher lets you in.';
     case 'reconnecting':
       return 'Reconnecting…';
     default:

@@ -1,0 +1,14 @@
+/** @import { Member, Settings } from './messages.js' */
+/** @import { SourceKind } from './sources.js' */
+
+/**
+ * Predicts the gateway's decision, so that a page can disable a button.
+ * @param {Member} member
+ * @param {SourceKind} kind
+ * @param {Settings} settings
+ * @returns {boolean}
+ */
+export function canPublish(member, kind, settings) {
+  if (member.role === 'teacher' || member.permission === 'speak') return true;
+  return member.role === 'student' && (kind === 'camera' || (member.permission !== 'muted' && !settings.mute_all));
+}

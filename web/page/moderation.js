@@ -1,0 +1,124 @@
+/** @import { LobbyParticipant, Member } from '../client/messages.js' */
+/** @import { MeetingSession } from '../client/session.js' */
+
+import { canPublish } from '../client/galemeet.js';
+import { cloneTemplate, findElement, handleClick, KeyedList, runAction, setText, setVisible, showNotice } from './dom.js';
+import { getDisplayName } from './names.js';
+
+/** Each setting, with the actions that turn it on and off. */
+const SETTING_ACTIONS = /** @type {const} */ ([
+  ['mute_all', 'mute_all', 'unmute_all'],
+  ['lobby', 'enable_lobby', 'disable_lobby'],
+  ['locked', 'lock', 'unlock'],
+  ['chat_disabled', 'disable_chat', 'enable_chat'],
+]);
+
+/** @typedef {{action: string, label: string, isDestructive?: boolean}} Choice */
+
+/** A teacher's settings, lobby and actions on members. The servers enforce them. */
+export class TeacherControls {
+  #absenceSelect = findElement('#setting-teacher_absence', HTMLSelectElement);
+  #lobbyRows = this.#createList('lobby', { '.admit': 'admit', '.deny': 'remove' });
+  #bannedRows = this.#createList('banned', { '.unban': 'unban' });
+  /** @type {Map<string, LobbyParticipant>} The bans made on this page, so that a mistake can be undone. */
+  #bannedParticipants = new Map();
+  /** While it is not zero, the inputs show the teacher's choice instead of the roster. */
+  #pendingActionCount = 0;
+  #announcedLobbyCount = 0;
+  #session;
+
+  /** @param {MeetingSession} session */
+  constructor(session) {
+    this.#session = session;
+    for (const [name, enableAction, disableAction] of SETTING_ACTIONS) {
+      const checkbox = findElement(`#setting-${name}`, HTMLInputElement);
+      checkbox.addEventListener('change', () => this.#moderate(checkbox.checked ? enableAction : disableAction));
+    }
+    this.#absenceSelect.addEventListener('change', () => this.#moderate('set_teacher_absence', { policy: this.#absenceSelect.value }));
+    handleClick('#admit-all', () => this.#moderate('admit_all'));
+    handleClick('#end-meeting', () => this.#openDialog('End the meeting for everyone?', [{ action: 'end', label: 'End for all', isDestructive: true }]));
+  }
+
+  render() {
+    const { self, settings, lobby } = this.#session;
+    setVisible('#teacher-controls', self?.role === 'teacher');
+    if (this.#pendingActionCount === 0) {
+      for (const [name] of SETTING_ACTIONS) findElement(`#setting-${name}`, HTMLInputElement).checked = settings[name] ?? false;
+      this.#absenceSelect.value = settings.teacher_absence ?? 'continue';
+    }
+    if (lobby.count > this.#announcedLobbyCount) showNotice(`${lobby.count} waiting in the lobby.`);
+    this.#announcedLobbyCount = lobby.count;
+    setVisible('#lobby', lobby.count > 0);
+    setText('#lobby-title', `Lobby (${lobby.count})`);
+    this.#lobbyRows.render(lobby.participants ?? [], updateName);
+    this.#bannedRows.render([...this.#bannedParticipants.values()], updateName);
+  }
+
+  /** @param {string} memberID */
+  openMemberActions(memberID) {
+    const { members, settings } = this.#session;
+    const member = members.find(({ id }) => id === memberID);
+    if (!member) return;
+    const choices = [
+      canPublish(member, 'microphone', settings) ? { action: 'mute', label: 'Mute' } : { action: 'allow_to_speak', label: 'Allow to speak' },
+      ...(member.hand_order ? [{ action: 'lower_hand', label: 'Lower hand' }] : []),
+      ...(member.camera || member.screen ? [{ action: 'stop_video', label: 'Stop video' }] : []),
+      { action: 'remove', label: 'Remove', isDestructive: true },
+      { action: 'ban', label: 'Remove and ban', isDestructive: true },
+    ];
+    this.#openDialog(getDisplayName(member), choices, member);
+  }
+
+  /**
+   * @param {string} title
+   * @param {Choice[]} choices
+   * @param {Member} [participant]
+   */
+  #openDialog(title, choices, participant) {
+    const buttons = choices.map(({ action, label, isDestructive }) => {
+      const button = Object.assign(document.createElement('button'), { value: action, textContent: label, className: isDestructive ? 'danger' : '' });
+      button.addEventListener('click', () => this.#moderate(action, { participant }));
+      return button;
+    });
+    setText('#action-title', title);
+    findElement('#action-buttons', HTMLElement).replaceChildren(...buttons);
+    findElement('#action-dialog', HTMLDialogElement).showModal();
+  }
+
+  /**
+   * @param {string} name Names the list and its template.
+   * @param {Record<string, string>} actionBySelector
+   * @returns {KeyedList<LobbyParticipant>}
+   */
+  #createList(name, actionBySelector) {
+    return new KeyedList(findElement(`#${name}-list`, HTMLElement), (participant) => participant.id, (participant) => {
+      const row = cloneTemplate(`#${name}-template`);
+      for (const [selector, action] of Object.entries(actionBySelector)) handleClick(selector, () => this.#moderate(action, { participant }), row);
+      return row;
+    });
+  }
+
+  /**
+   * @param {string} action
+   * @param {{participant?: LobbyParticipant, policy?: string}} [parameters]
+   */
+  async #moderate(action, { participant, policy } = {}) {
+    this.#pendingActionCount++;
+    await runAction(async () => {
+      await this.#session.moderate(action, { participantID: participant?.id, policy });
+      if (participant && action === 'ban') this.#bannedParticipants.set(participant.id, participant);
+      if (participant && action === 'unban') this.#bannedParticipants.delete(participant.id);
+    });
+    this.#pendingActionCount--;
+    this.render();
+  }
+}
+
+/**
+ * @param {HTMLElement} row
+ * @param {LobbyParticipant} participant
+ */
+function updateName(row, participant) {
+  row.dataset.memberId = participant.id;
+  setText('.name', getDisplayName(participant), row);
+}
