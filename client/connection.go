@@ -114,6 +114,10 @@ func (e *Engine) replaceConnection(now time.Duration, cause error, minDelay time
 		limit := min(minReconnectionDelay<<min(c.failureCount, 8), maxReconnectionDelay)
 		delay = limit/2 + rand.N(limit/2)
 	}
+	if c.isJoined {
+		// A gateway that ends a member's connection asks for an immediate resume.
+		minDelay = 0
+	}
 	c.deadline = now + max(delay, minDelay)
 	if join := e.requests.join; join != nil && !join.isInFlight {
 		c.deadline = max(c.deadline, join.deadline)

@@ -20,7 +20,7 @@ var (
 // Event is one of the types in this file whose names end in Event.
 type Event interface{ isEvent() }
 
-// AttemptStartedEvent reports one transmission of a request: a join, resume, change, leave or offer.
+// AttemptStartedEvent reports one transmission of a request: a join, resume, offer, change, leave, moderation or chat.
 type AttemptStartedEvent struct {
 	Request *signaling.ClientMessage
 	// Attempt counts the request's transmissions from 1.
@@ -44,6 +44,18 @@ type JoinedEvent struct {
 	*signaling.Joined
 	Resumed bool
 }
+
+// WaitingEvent reports that the join waits in the lobby. Config.JoinTimeout no longer applies.
+type WaitingEvent struct{}
+
+// LobbyEvent tells a teacher who waits in the lobby.
+type LobbyEvent struct{ *signaling.Lobby }
+
+// ChatEvent reports a chat message, also the member's own.
+type ChatEvent struct{ signaling.ChatMessage }
+
+// ReservationEvent tells a member without media that its reservation has moved.
+type ReservationEvent struct{ signaling.Reservation }
 
 // DisconnectedEvent reports the loss of the WebSocket. The engine reconnects, and media continues.
 type DisconnectedEvent struct{ Cause error }
@@ -93,12 +105,30 @@ type TransportEvent struct {
 	Cause error
 }
 
+// PictureEvent carries a complete picture whose references were delivered. Only a Client produces it.
+type PictureEvent struct {
+	SourceID signaling.SourceID
+	Picture
+}
+
+// AudioEvent carries an Opus frame. Only a Client produces it.
+type AudioEvent struct {
+	SourceID signaling.SourceID
+	AudioFrame
+}
+
 // ClosedEvent is the last event of a session. Cause is nil after an acknowledged leave or Engine.Close.
 type ClosedEvent struct{ Cause error }
 
 func (AttemptStartedEvent) isEvent() {}
 func (AttemptEndedEvent) isEvent()   {}
 func (JoinedEvent) isEvent()         {}
+func (WaitingEvent) isEvent()        {}
+func (LobbyEvent) isEvent()          {}
+func (ChatEvent) isEvent()           {}
+func (ReservationEvent) isEvent()    {}
+func (PictureEvent) isEvent()        {}
+func (AudioEvent) isEvent()          {}
 func (DisconnectedEvent) isEvent()   {}
 func (RosterEvent) isEvent()         {}
 func (AssignmentEvent) isEvent()     {}

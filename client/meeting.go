@@ -13,6 +13,7 @@ type meetingState struct {
 	// members is sorted by Index. Like assignment's epoch, rosterVersion never decreases.
 	members       []signaling.Member
 	rosterVersion uint64
+	settings      signaling.Settings
 	assignment    *signaling.Assignment
 	speaker       signaling.Speaker
 	// memberIndex is zero until the join is acknowledged.
@@ -25,6 +26,9 @@ type meetingState struct {
 func (e *Engine) GetRoster() (version uint64, members []signaling.Member) {
 	return e.meeting.rosterVersion, e.meeting.members
 }
+
+// GetSettings returns the teacher-controlled settings at the roster's version.
+func (e *Engine) GetSettings() signaling.Settings { return e.meeting.settings }
 
 // GetSpeaker returns the dominant speaker and the one before it.
 func (e *Engine) GetSpeaker() signaling.Speaker { return e.meeting.speaker }
@@ -41,6 +45,7 @@ func (e *Engine) applySnapshot(now time.Duration, snapshot *signaling.RosterSnap
 		return
 	}
 	m.rosterVersion, m.members = snapshot.Version, append(m.members[:0], snapshot.Members...)
+	m.settings = snapshot.Settings
 	slices.SortFunc(m.members, compareMembers)
 	e.emitEvent(now, RosterEvent{Version: snapshot.Version})
 }
@@ -62,6 +67,9 @@ func (e *Engine) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
 	}
 	for _, member := range delta.Updated {
 		m.updateMember(member)
+	}
+	if delta.Settings != nil {
+		m.settings = *delta.Settings
 	}
 	m.rosterVersion = delta.Version
 	e.emitEvent(now, RosterEvent{Version: delta.Version, Delta: delta})
@@ -119,6 +127,15 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if demand := message.LayerDemand; demand != nil {
 		e.applyLayerDemand(*demand)
 		e.emitEvent(now, LayerDemandEvent{*demand})
+	}
+	if message.Reservation != nil {
+		e.emitEvent(now, ReservationEvent{*message.Reservation})
+	}
+	if message.Lobby != nil {
+		e.emitEvent(now, LobbyEvent{message.Lobby})
+	}
+	for _, chat := range message.Chat {
+		e.emitEvent(now, ChatEvent{chat})
 	}
 	if message.Rehome != nil {
 		e.emitEvent(now, RehomeEvent{*message.Rehome})

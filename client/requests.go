@@ -32,7 +32,7 @@ type requestState struct {
 	join   *request
 	// offer opens the newest transport.
 	offer *request
-	// roster is in order of submission. Only its first request is sent.
+	// roster has the acknowledged kinds of request in order of submission. Only its first one is sent.
 	roster []*request
 }
 
@@ -45,6 +45,16 @@ func (e *Engine) Change(now time.Duration, change signaling.Change) uint64 {
 // Leave requests the member's removal and returns the request's ID. The session closes after the answer.
 func (e *Engine) Leave(now time.Duration) uint64 {
 	return e.submitRosterRequest(now, &signaling.ClientMessage{Leave: &signaling.Empty{}})
+}
+
+// Moderate submits a teacher's request and returns its ID.
+func (e *Engine) Moderate(now time.Duration, moderate signaling.Moderate) uint64 {
+	return e.submitRosterRequest(now, &signaling.ClientMessage{Moderate: &moderate})
+}
+
+// SendChat submits a chat message and returns the request's ID.
+func (e *Engine) SendChat(now time.Duration, text string) uint64 {
+	return e.submitRosterRequest(now, &signaling.ClientMessage{Chat: &signaling.Chat{Text: text}})
 }
 
 func (e *Engine) submitRosterRequest(now time.Duration, message *signaling.ClientMessage) uint64 {
@@ -150,6 +160,9 @@ func (e *Engine) handleSuccess(now time.Duration, r *request, message *signaling
 			e.finishRequest(now, r, message.Joined.RosterVersion, nil)
 		}
 		return true
+	case sent.Join != nil && message.Waiting != nil:
+		r.deadline, e.connection.joinDeadline, e.connection.failureCount = never, never, 0
+		e.emitEvent(now, WaitingEvent{})
 	case sent.Offer != nil && message.Answer != nil:
 		e.finishRequest(now, r, 0, nil)
 		e.applyAnswer(now, sent.Offer, message.Answer)

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// eventQueueLength holds about 2 s of 32 tiles. Media may fill half of it.
+	eventQueueLength = 4096
+	// receiveBufferBytes holds simultaneous keyframes of all tiles, if the system permits that size.
+	receiveBufferBytes = 1 << 20
+)
+
+// socketHost is the Host and the Observer of a Client. A mutex takes the role of the event loop.
+type socketHost struct {
+	httpClient *http.Client
+	startTime  time.Time
+	// socket is nil for a session without media.
+	socket     *net.UDPConn
+	goroutines sync.WaitGroup
+	events     chan Event
+	joined     chan struct{}
+	// closeCause is written before closed and events are closed.
+	closed     chan struct{}
+	closeCause error
+
+	// mutex guards the engine and the following fields.
+	mutex      sync.Mutex
+	engine     *Engine
+	timer      *time.Timer
+	webSocket  *WebSocket
+	waiters    map[uint64]chan<- error
+	assemblers map[signaling.SourceID]*PictureAssembler
+}
+
+func newSocketHost(httpClient *http.Client) *socketHost {
+	return &socketHost{
+		httpClient: httpClient,
+		startTime:  time.Now(),
+		events:     make(chan Event, eventQueueLength),
+		joined:     make(chan struct{}),
+		closed:     make(chan struct{}),
+		waiters:    make(map[uint64]chan<- error),
+		assemblers: make(map[signaling.SourceID]*PictureAssembler),
+	}
+}
+
+func (h *socketHost) PostTask(task func(now time.Duration)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	task(time.Since(h.startTime))
+}
+
+func (h *socketHost) OpenConnection(connection ConnectionID, gatewayURL string) {
+	h.goroutines.Add(1)
+	h.webSocket = OpenWebSocket(gatewayURL, h.httpClient,
+		func(message *signaling.ServerMessage) {
+			h.PostTask(func(now time.Duration) { h.engine.HandleMessage(now, connection, message) })
+		},
+		func(cause error) {
+			defer h.goroutines.Done()
+			h.PostTask(func(now time.Duration) { h.engine.HandleConnectionClosed(now, connection, cause) })
+		})
+}
+
+func (h *socketHost) SendMessage(_ ConnectionID, message *signaling.ClientMessage) {
+	h.webSocket.SendMessage(message)
+}
+
+func (h *socketHost) CloseConnection(ConnectionID) { h.webSocket.Close() }
+
+func (h *socketHost) SendDatagram(remote netip.AddrPort, datagram []byte) {
+	// A refused datagram is a lost one, which the protocols repair.
+	_, _ = h.socket.WriteToUDPAddrPort(datagram, remote)
+}
+
+func (h *socketHost) ScheduleTimer(deadline time.Duration) {
+	delay := deadline - time.Since(h.startTime)
+	if h.timer == nil {
+		h.timer = time.AfterFunc(delay, func() { h.PostTask(h.engine.HandleTimer) })
+	} else {
+		h.timer.Reset(delay)
+	}
+}
+
+func (h *socketHost) readDatagrams() {
+	_ = h.socket.SetReadBuffer(receiveBufferBytes)
+	// One byte more than the limit lets the engine recognize a truncated datagram.
+	buffer := make([]byte, maxDatagramBytes+1)
+	for {
+		length, remote, err := h.socket.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil {
+			remote = netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
+			h.PostTask(func(now time.Duration) { h.engine.HandleDatagram(now, remote, buffer[:length]) })
+		}
+	}
+}
+
+func (h *socketHost) ObserveEvent(_ time.Duration, event Event) {
+	h.enqueueEvent(event)
+	switch event := event.(type) {
+	case JoinedEvent:
+		if !event.Resumed {
+			close(h.joined)
+		}
+	case AttemptEndedEvent:
+		// A request that the session's end interrupts gets that end's cause.
+		if waiter := h.waiters[event.Request.RequestID]; waiter != nil && event.Final && !errors.Is(event.Err, ErrClosed) {
+			waiter <- event.Err
+			delete(h.waiters, event.Request.RequestID)
+		}
+	case ClosedEvent:
+		h.releaseResources(event.Cause)
+	}
+}
+
+func (h *socketHost) releaseResources(cause error) {
+	h.closeCause = cause
+	close(h.closed)
+	close(h.events)
+	for _, waiter := range h.waiters {
+		waiter <- h.getCloseError()
+	}
+	h.waiters, h.assemblers = nil, nil
+	if h.timer != nil {
+		h.timer.Stop()
+	}
+	if h.socket != nil {
+		_ = h.socket.Close()
+	}
+}
+
+func (h *socketHost) getCloseError() error {
+	if h.closeCause == nil {
+		return ErrClosed
+	}
+	return h.closeCause
+}
+
+// enqueueEvent never blocks, because the mutex makes it the only sender.
+func (h *socketHost) enqueueEvent(event Event) {
+	if len(h.events) == cap(h.events) {
+		select {
+		case <-h.events:
+		default:
+		}
+	}
+	h.events <- event
+}
+
+func (h *socketHost) ObserveArrival(time.Duration, *Packet) {}
+
+func (h *socketHost) DeliverPacket(now time.Duration, packet *Packet) {
+	isBehind := len(h.events) >= eventQueueLength/2
+	if packet.IsAudio() {
+		if !isBehind {
+			frame := AudioFrame{Data: bytes.Clone(packet.Data), Timestamp: packet.Timestamp, Level: packet.AudioLevel}
+			h.enqueueEvent(AudioEvent{SourceID: packet.SourceID, AudioFrame: frame})
+		}
+		return
+	}
+	assembler := h.assemblers[packet.SourceID]
+	if assembler == nil {
+		assembler = new(PictureAssembler)
+		h.assemblers[packet.SourceID] = assembler
+	}
+	if isBehind {
+		assembler.Reset()
+	} else if picture, isComplete := assembler.AddPacket(packet); isComplete {
+		h.enqueueEvent(PictureEvent{SourceID: packet.SourceID, Picture: picture})
+	} else if assembler.NeedsKeyframe() {
+		h.engine.RequestKeyframe(now, packet.SourceID)
+	}
+}
