@@ -1,0 +1,118 @@
+package negotiation
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// Priorities of the first host candidate of each protocol (RFC 8445, section 5.1.2).
+	// A client selects TCP only if UDP fails.
+	udpPriority, tcpPriority = 2130706431, 1518280447
+	// priorityStep is one unit of the local preference.
+	priorityStep = 1 << 8
+	// sectionBytesEstimate avoids growing the answer's buffer.
+	sectionBytesEstimate = 640
+)
+
+// WriteAnswer returns the SDP answer of the forwarder that sent admitted.
+func (o *Offer) WriteAnswer(admitted *clusterpb.Admitted) string {
+	var answer strings.Builder
+	answer.Grow(sectionBytesEstimate * (1 + len(o.sections)))
+	answer.WriteString("v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=ice-lite\r\na=msid-semantic: WMS *\r\na=group:BUNDLE")
+	for index := range o.sections {
+		answer.WriteString(" " + o.sections[index].mid)
+	}
+	fingerprint := strings.ReplaceAll(fmt.Sprintf("% X", admitted.Fingerprint), " ", ":")
+	fmt.Fprintf(&answer, "\r\na=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:sha-256 %s\r\n", admitted.IceUfrag, admitted.IcePassword, fingerprint)
+	for index := range o.sections {
+		o.sections[index].writeAnswer(&answer)
+		if index == 0 {
+			writeCandidates(&answer, admitted.Candidates)
+		}
+	}
+	return answer.String()
+}
+
+func writeCandidates(answer *strings.Builder, candidates []*clusterpb.Candidate) {
+	for index, candidate := range candidates {
+		address, err := netip.ParseAddrPort(candidate.Address)
+		if err != nil {
+			continue
+		}
+		priority, suffix := udpPriority, ""
+		if candidate.Protocol == "tcp" {
+			priority, suffix = tcpPriority, " tcptype passive"
+		}
+		fmt.Fprintf(answer, "a=candidate:%d 1 %s %d %s %d typ host%s\r\n",
+			index+1, candidate.Protocol, priority-index*priorityStep, address.Addr(), address.Port(), suffix)
+	}
+	answer.WriteString("a=end-of-candidates\r\n")
+}
+
+func (s *section) writeAnswer(answer *strings.Builder) {
+	switch {
+	case !s.isVideo:
+		fmt.Fprintf(answer, "m=audio 9 UDP/TLS/RTP/SAVPF %d\r\n", s.payloadType)
+	case s.rtxPayloadType == 0:
+		fmt.Fprintf(answer, "m=video 9 UDP/TLS/RTP/SAVPF %d\r\n", s.payloadType)
+	default:
+		fmt.Fprintf(answer, "m=video 9 UDP/TLS/RTP/SAVPF %d %d\r\n", s.payloadType, s.rtxPayloadType)
+	}
+	fmt.Fprintf(answer, "c=IN IP4 0.0.0.0\r\na=mid:%s\r\na=setup:active\r\na=rtcp-mux\r\n", s.mid)
+	if s.hasReducedSizeRTCP {
+		answer.WriteString("a=rtcp-rsize\r\n")
+	}
+	writeExtension(answer, s.transportSequenceID, transportSequenceURI)
+	writeExtension(answer, s.sourcePositionID, signaling.SourcePositionExtensionURI)
+	if s.direction == directionSend {
+		writeExtension(answer, s.audioLevelID, audioLevelURI)
+	}
+	s.writeCodecs(answer)
+	if s.direction == directionSend {
+		answer.WriteString("a=recvonly\r\n")
+	} else {
+		s.writeSlot(answer)
+	}
+}
+
+func writeExtension(answer *strings.Builder, id uint32, uri string) {
+	if id != 0 {
+		fmt.Fprintf(answer, "a=extmap:%d %s\r\n", id, uri)
+	}
+}
+
+func (s *section) writeCodecs(answer *strings.Builder) {
+	if s.isVideo {
+		fmt.Fprintf(answer, "a=rtpmap:%[1]d VP9/90000\r\na=fmtp:%[1]d profile-id=0\r\na=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d nack pli\r\n", s.payloadType)
+	} else {
+		fmt.Fprintf(answer, "a=rtpmap:%[1]d opus/48000/2\r\na=fmtp:%[1]d minptime=10;useinbandfec=1\r\n", s.payloadType)
+	}
+	if s.transportSequenceID != 0 {
+		fmt.Fprintf(answer, "a=rtcp-fb:%d transport-cc\r\n", s.payloadType)
+	}
+	if s.rtxPayloadType != 0 {
+		fmt.Fprintf(answer, "a=rtpmap:%[1]d rtx/90000\r\na=fmtp:%[1]d apt=%[2]d\r\n", s.rtxPayloadType, s.payloadType)
+	}
+}
+
+// writeSlot declares the slot's SSRCs. Each slot is a media stream of its own: a browser
+// would synchronize the tracks of one stream, but the slots carry unrelated sources.
+func (s *section) writeSlot(answer *strings.Builder) {
+	name, ssrc := fmt.Sprint("audio", s.slot), signaling.GetAudioSlotSSRC(s.slot)
+	if s.isVideo {
+		name, ssrc = fmt.Sprint("video", s.slot), signaling.GetVideoSlotSSRC(s.slot)
+	}
+	fmt.Fprintf(answer, "a=sendonly\r\na=msid:%[1]s %[1]s\r\n", name)
+	if s.rtxPayloadType != 0 {
+		fmt.Fprintf(answer, "a=ssrc-group:FID %d %d\r\n", ssrc, ssrc+1)
+	}
+	fmt.Fprintf(answer, "a=ssrc:%d cname:%s\r\n", ssrc, name)
+	if s.rtxPayloadType != 0 {
+		fmt.Fprintf(answer, "a=ssrc:%d cname:%s\r\n", ssrc+1, name)
+	}
+}

@@ -1,0 +1,185 @@
+package roster
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// maxBatchRecordCount ends a batch. One more request may write every member's record,
+	// and the sum must fit in one store transaction.
+	maxBatchRecordCount = 1024
+	// maxFormerRecordCount bounds the records of participants who left and are not banned.
+	maxFormerRecordCount = signaling.MaxMeetingSize
+)
+
+// Commit is one atomic write. It must apply only while the writer is the owner and the
+// stored roster has ExpectedVersion.
+type Commit struct {
+	ExpectedVersion uint64
+	// IsRetry is set if an earlier attempt of this same commit has an unknown outcome.
+	// If the writer is still the owner but the version differs, that attempt applied.
+	IsRetry bool
+	// Head is nil if it is unchanged.
+	Head         *Head
+	Participants []*Participant
+	DeletedIDs   []string
+	Events       []Event
+	MemberCount  int
+}
+
+// IsReadOnly reports whether the commit only checks its guards. Its refusals depend on
+// the roster's content, which the writer knows only while it is the owner.
+func (c *Commit) IsReadOnly() bool { return c.Head == nil && len(c.Participants) == 0 }
+
+// CommitStatus is the result of one attempt of a Commit.
+type CommitStatus int
+
+const (
+	// StatusApplied means that this attempt or an earlier one applied.
+	StatusApplied CommitStatus = iota
+	// StatusNotSubmitted means that this attempt never reached the store.
+	StatusNotSubmitted
+	// StatusUnknown means that this attempt may apply, now or later.
+	StatusUnknown
+	// StatusOwnerChanged means that the writer must discard the Roster.
+	StatusOwnerChanged
+)
+
+// Update is the effect of a finished commit.
+type Update struct {
+	Outcomes []Outcome
+	Changes  []RecordChange
+	// Events is Commit.Events, if the commit applied.
+	Events []Event
+}
+
+// RecordChange is one participant's record before and after a commit. Previous may be nil.
+type RecordChange struct {
+	Previous, Current *Participant
+}
+
+type pendingCommit struct {
+	commit Commit
+	// outcomes hold if the commit applies. A zero Version stands for the commit's.
+	outcomes   []Outcome
+	deadline   time.Duration
+	isInFlight bool
+}
+
+// BeginCommit returns the next write, or nil if one is in flight or there is nothing to
+// do. After StatusUnknown it returns the same write again: once that has applied or its
+// version guard has failed, no earlier attempt can apply. The caller paces such retries.
+func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
+	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0) {
+		r.pending = r.buildCommit(wallTime)
+	}
+	if r.pending == nil || r.pending.isInFlight {
+		return nil
+	}
+	r.pending.isInFlight = true
+	attempt := r.pending.commit
+	return &attempt
+}
+
+func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
+	pending := &pendingCommit{}
+	d := newDraft(r, wallTime)
+	for len(r.presence.expiredIDs) > 0 && len(d.edited) < maxBatchRecordCount {
+		d.endSession(d.editRecord(r.presence.expiredIDs[0]), ReasonExpired)
+		r.presence.expiredIDs = r.presence.expiredIDs[1:]
+	}
+	for len(r.queue) > 0 && len(d.edited) < maxBatchRecordCount {
+		queued := r.queue[0]
+		r.queue = r.queue[1:]
+		version, err := d.applyRequest(queued.request)
+		pending.outcomes = append(pending.outcomes, Outcome{Request: queued.request, Version: version, Err: err})
+		pending.deadline = cmp.Or(pending.deadline, queued.deadline)
+	}
+	if len(r.queue) == 0 {
+		r.queue = nil
+	}
+	d.applyAbsencePolicy()
+	pending.commit = Commit{ExpectedVersion: r.version, Participants: d.edited, Events: d.events, MemberCount: d.memberCount}
+	if len(d.edited) > 0 {
+		pending.commit.DeletedIDs = d.pruneRecords()
+	}
+	// A request without a record, such as an operator's, still needs a version of its own.
+	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) {
+		pending.commit.Head = &d.head
+	}
+	return pending
+}
+
+// FinishCommit reports the result of the attempt that BeginCommit returned. version is
+// the stored roster's new version, for StatusApplied and a commit that is not read-only.
+func (r *Roster) FinishCommit(now time.Duration, status CommitStatus, version uint64) Update {
+	pending := r.pending
+	pending.isInFlight = false
+	switch {
+	case status == StatusApplied:
+		r.pending = nil
+		return r.applyCommit(now, pending, version)
+	case status == StatusOwnerChanged:
+		return failOutcomes(pending, errCommitTimeout)
+	case status == StatusNotSubmitted && !pending.commit.IsRetry:
+		r.pending = nil
+		return failOutcomes(pending, errOverloaded)
+	default:
+		pending.commit.IsRetry = true
+		return Update{}
+	}
+}
+
+func failOutcomes(pending *pendingCommit, err *signaling.Error) Update {
+	outcomes := pending.outcomes
+	pending.outcomes = nil
+	for index := range outcomes {
+		outcomes[index].Version, outcomes[index].Err = 0, err
+	}
+	return Update{Outcomes: outcomes}
+}
+
+func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version uint64) Update {
+	commit := &pending.commit
+	update := Update{Outcomes: pending.outcomes, Events: commit.Events}
+	if !commit.IsReadOnly() {
+		r.version = version
+	}
+	if commit.Head != nil {
+		r.head = *commit.Head
+		r.head.Version = version
+	}
+	for _, written := range commit.Participants {
+		// A simulated store may keep the written record, so the versions are set in a copy.
+		participant := cloneRecord(written)
+		participant.SetVersion(version)
+		update.Changes = append(update.Changes, RecordChange{r.putRecord(now, participant), participant})
+	}
+	for _, participantID := range commit.DeletedIDs {
+		r.deleteRecord(participantID)
+	}
+	for index := range update.Outcomes {
+		if outcome := &update.Outcomes[index]; outcome.Err == nil {
+			outcome.Version = cmp.Or(outcome.Version, r.version)
+		}
+	}
+	return update
+}
+
+// pruneRecords selects the oldest records of former members beyond maxFormerRecordCount.
+func (d *draft) pruneRecords() []string {
+	r := d.roster
+	excessCount := min(len(r.records)-r.memberCount-r.banCount-maxFormerRecordCount, maxBatchRecordCount)
+	var deletedIDs []string
+	for element := r.history.Front(); element != nil && len(deletedIDs) < excessCount; element = element.Next() {
+		participant := element.Value.(*Participant)
+		if !participant.IsMember() && !participant.IsBanned && d.editedByID[participant.ID] == nil {
+			deletedIDs = append(deletedIDs, participant.ID)
+			d.head.PrunedVersion = max(d.head.PrunedVersion, participant.Version)
+		}
+	}
+	return deletedIDs
+}

@@ -1,0 +1,265 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// indexBlockSize is the step of Head.IndexLimit, so that most joins do not write the head.
+const indexBlockSize = 64
+
+// draft is the committed roster with the uncommitted changes of one batch.
+type draft struct {
+	roster *Roster
+	unixMs int64
+	head   Head
+	// edited has copies of the changed records, and editedByID indexes it.
+	edited                    []*Participant
+	editedByID                map[string]*Participant
+	events                    []Event
+	memberCount, teacherCount int
+}
+
+func newDraft(r *Roster, wallTime time.Time) *draft {
+	return &draft{
+		roster:       r,
+		unixMs:       wallTime.UnixMilli(),
+		head:         r.head,
+		editedByID:   map[string]*Participant{},
+		memberCount:  r.memberCount,
+		teacherCount: r.teacherCount,
+	}
+}
+
+// findRecord returns the record of participantID for reading, or nil.
+func (d *draft) findRecord(participantID string) *Participant {
+	if participant := d.editedByID[participantID]; participant != nil {
+		return participant
+	}
+	return d.roster.FindParticipant(participantID)
+}
+
+// editRecord returns the record of participantID for writing, and creates it if necessary.
+func (d *draft) editRecord(participantID string) *Participant {
+	if participant := d.editedByID[participantID]; participant != nil {
+		return participant
+	}
+	participant := &Participant{Member: signaling.Member{ID: participantID}}
+	if committed := d.roster.FindParticipant(participantID); committed != nil {
+		participant = cloneRecord(committed)
+	}
+	d.edited = append(d.edited, participant)
+	d.editedByID[participantID] = participant
+	return participant
+}
+
+func cloneRecord(participant *Participant) *Participant {
+	clone := *participant
+	clone.EndedSessions = slices.Clone(participant.EndedSessions)
+	return &clone
+}
+
+// listMembers returns the members' records for reading.
+func (d *draft) listMembers() []*Participant {
+	members := make([]*Participant, 0, d.memberCount)
+	for participant := range d.roster.ListMembers() {
+		if d.editedByID[participant.ID] == nil {
+			members = append(members, participant)
+		}
+	}
+	for _, participant := range d.edited {
+		if participant.IsMember() {
+			members = append(members, participant)
+		}
+	}
+	return members
+}
+
+// applyRequest returns the version that applied request, which is zero for this draft's.
+// If it returns an error, the draft is unchanged.
+func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
+	if request.OperatorID != "" {
+		return 0, d.applyModeration(request, "api/"+request.OperatorID)
+	}
+	participant := d.findRecord(request.ParticipantID)
+	if ended := participant.FindEndedSession(request.SessionID); ended != nil {
+		if (request.Leave || request.Moderate != nil) && request.ID == ended.LastRequestID {
+			return ended.LastRequestVersion, nil
+		}
+		return 0, ended.EndReason.ToError()
+	}
+	if !participant.HasSession(request.SessionID) {
+		if request.Join == nil {
+			return 0, ReasonExpired.ToError()
+		}
+		return 0, d.applyJoin(request)
+	}
+	session := &participant.Session
+	switch {
+	case request.ConnectionSequence < d.getConnectionSequence(participant):
+		return 0, errOlderConnection
+	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil):
+		return session.JoinVersion, nil
+	case request.ID == session.LastRequestID:
+		return session.LastRequestVersion, nil
+	case request.ID < session.LastRequestID:
+		return 0, errOlderRequest
+	}
+	return 0, d.applyMemberRequest(participant, request)
+}
+
+func (d *draft) getConnectionSequence(participant *Participant) uint32 {
+	sequence := participant.Session.ConnectionSequence
+	if d.roster.FindParticipant(participant.ID).HasSession(participant.Session.ID) {
+		sequence = max(sequence, d.roster.presence.sequences[participant.ID])
+	}
+	return sequence
+}
+
+func (d *draft) applyMemberRequest(participant *Participant, request *Request) *signaling.Error {
+	var err *signaling.Error
+	switch {
+	case request.Leave:
+		d.endSession(d.editRecord(participant.ID), ReasonLeft)
+	case request.Change != nil:
+		err = d.applyChange(participant, request.Change)
+	case participant.Role != signaling.RoleTeacher:
+		err = &signaling.Error{Code: signaling.CodeForbidden, Message: "only a teacher may moderate"}
+	default:
+		err = d.applyModeration(request, participant.ID)
+	}
+	if err != nil {
+		return err
+	}
+	edited := d.editRecord(participant.ID)
+	session := &edited.Session
+	if ended := edited.FindEndedSession(request.SessionID); ended != nil {
+		session = ended
+	}
+	session.LastRequestID, session.LastRequestVersion = request.ID, 0
+	session.ConnectionSequence = request.ConnectionSequence
+	return nil
+}
+
+func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
+	participant := d.findRecord(origin.ParticipantID)
+	if ended := participant.FindEndedSession(origin.SessionID); ended != nil {
+		return ended.EndReason.ToError()
+	}
+	if participant != nil && participant.IsBanned {
+		return ReasonBanned.ToError()
+	}
+	if !participant.IsMember() && d.memberCount >= d.roster.options.MaxMemberCount {
+		return errFull
+	}
+	switch {
+	case join.Member.Role == signaling.RoleTeacher:
+		return nil
+	case d.head.IsEnded && join.NeedsTeacher:
+		return ErrWaiting
+	case d.head.IsEnded:
+		return ReasonMeetingEnded.ToError()
+	case participant != nil && participant.IsAdmitted:
+		return nil
+	case d.head.Settings.Locked:
+		return errLocked
+	case d.head.Settings.Lobby || (join.NeedsTeacher && d.teacherCount == 0):
+		return ErrWaiting
+	}
+	return nil
+}
+
+func (d *draft) applyJoin(request *Request) *signaling.Error {
+	join := request.Join
+	if err := d.checkJoin(request.Origin, join); err != nil {
+		return err
+	}
+	participant := d.editRecord(request.ParticipantID)
+	d.endSession(participant, ReasonReplaced)
+	participant.Member = signaling.Member{
+		ID:          request.ParticipantID,
+		Index:       join.Member.Index,
+		Name:        join.Member.Name,
+		Role:        join.Member.Role,
+		MemberState: join.Member.MemberState,
+		Permission:  participant.Permission,
+	}
+	participant.MemberState = restrictState(&participant.Member, d.head.Settings)
+	participant.IsAdmitted = true
+	participant.Session = Session{
+		ID:                 request.SessionID,
+		ConnectionSequence: request.ConnectionSequence,
+		JoinUnixMs:         d.unixMs,
+		LastRequestID:      request.ID,
+		SlotLayers:         join.SlotLayers,
+		HasMedia:           join.HasMedia,
+	}
+	d.memberCount++
+	if participant.isTeacher() {
+		d.teacherCount++
+		d.head.IsEnded = false
+	}
+	if participant.Index > d.head.IndexLimit {
+		d.head.IndexLimit = participant.Index + indexBlockSize
+	}
+	d.logSessionEvent(EventJoined, participant, "")
+	return nil
+}
+
+func (d *draft) applyChange(participant *Participant, change *signaling.Change) *signaling.Error {
+	member := participant.Member
+	assignIfSet(&member.Microphone, change.Microphone)
+	assignIfSet(&member.Camera, change.Camera)
+	assignIfSet(&member.Screen, change.Screen)
+	if restrictState(&member, d.head.Settings) != member.MemberState {
+		return &signaling.Error{Code: signaling.CodeForbidden, Message: "the member's role or a teacher does not permit this source"}
+	}
+	switch {
+	case change.Hand == nil:
+	case !*change.Hand:
+		member.HandOrder = 0
+	case member.HandOrder == 0:
+		d.head.LastHandOrder++
+		member.HandOrder = d.head.LastHandOrder
+	}
+	d.editRecord(participant.ID).Member = member
+	return nil
+}
+
+func assignIfSet(field, value *bool) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+// endSession removes an edited participant from the roster, if it is a member.
+func (d *draft) endSession(participant *Participant, reason EndReason) {
+	if !participant.IsMember() {
+		return
+	}
+	d.logSessionEvent(EventLeft, participant, reason)
+	d.memberCount--
+	if participant.isTeacher() {
+		d.teacherCount--
+	}
+	ended := participant.Session
+	ended.EndReason, ended.SlotLayers = reason, nil
+	sessions := append(participant.EndedSessions, ended)
+	participant.EndedSessions = sessions[max(0, len(sessions)-maxEndedSessionCount):]
+	participant.Session = Session{}
+	participant.Member = signaling.Member{ID: participant.ID, Role: participant.Role, Permission: participant.Permission}
+}
+
+func (d *draft) logSessionEvent(kind EventKind, participant *Participant, reason EndReason) {
+	d.events = append(d.events, Event{
+		Kind:          kind,
+		UnixMs:        d.unixMs,
+		ParticipantID: participant.ID,
+		Name:          participant.Name,
+		Role:          participant.Role,
+		JoinUnixMs:    participant.Session.JoinUnixMs,
+		Detail:        string(reason),
+	})
+}

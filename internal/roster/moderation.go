@@ -1,0 +1,131 @@
+package roster
+
+import (
+	"fmt"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// absenceActorID is the Event.ActorID of actions that Settings.TeacherAbsence causes.
+const absenceActorID = "policy/teacher_absence"
+
+// participantActions edit the record of Moderate.ParticipantID, who need not be a member.
+var participantActions = map[signaling.Action]func(*draft, *Participant){
+	signaling.ActionAdmit:           func(_ *draft, p *Participant) { p.IsAdmitted = true },
+	signaling.ActionMute:            func(_ *draft, p *Participant) { p.Permission = signaling.PermissionMuted },
+	signaling.ActionAllowToSpeak:    func(_ *draft, p *Participant) { p.Permission, p.HandOrder = signaling.PermissionSpeak, 0 },
+	signaling.ActionResetPermission: func(_ *draft, p *Participant) { p.Permission = "" },
+	signaling.ActionStopVideo:       func(_ *draft, p *Participant) { p.Camera, p.Screen = false, false },
+	signaling.ActionLowerHand:       func(_ *draft, p *Participant) { p.HandOrder = 0 },
+	signaling.ActionRemove:          func(d *draft, p *Participant) { d.expel(p, ReasonRemoved) },
+	signaling.ActionBan:             func(d *draft, p *Participant) { d.expel(p, ReasonBanned); p.IsBanned = true },
+	signaling.ActionUnban:           func(_ *draft, p *Participant) { p.IsBanned = false },
+}
+
+var meetingActions = map[signaling.Action]func(*draft, *Request){
+	signaling.ActionAdmitAll:          (*draft).admitAll,
+	signaling.ActionMuteAll:           (*draft).muteAll,
+	signaling.ActionEnd:               (*draft).endMeeting,
+	signaling.ActionUnmuteAll:         func(d *draft, _ *Request) { d.head.Settings.MuteAll = false },
+	signaling.ActionLock:              func(d *draft, _ *Request) { d.head.Settings.Locked = true },
+	signaling.ActionUnlock:            func(d *draft, _ *Request) { d.head.Settings.Locked = false },
+	signaling.ActionEnableLobby:       func(d *draft, _ *Request) { d.head.Settings.Lobby = true },
+	signaling.ActionDisableLobby:      func(d *draft, _ *Request) { d.head.Settings.Lobby = false },
+	signaling.ActionEnableChat:        func(d *draft, _ *Request) { d.head.Settings.ChatDisabled = false },
+	signaling.ActionDisableChat:       func(d *draft, _ *Request) { d.head.Settings.ChatDisabled = true },
+	signaling.ActionSetTeacherAbsence: func(d *draft, r *Request) { d.head.Settings.TeacherAbsence = r.Moderate.Policy },
+}
+
+// ValidateModeration checks what does not depend on the roster's content.
+func ValidateModeration(moderate *signaling.Moderate) error {
+	isParticipantAction := participantActions[moderate.Action] != nil
+	switch {
+	case !isParticipantAction && meetingActions[moderate.Action] == nil:
+		return fmt.Errorf("action %.40q is unknown", moderate.Action)
+	case isParticipantAction && moderate.ParticipantID == "":
+		return fmt.Errorf("action %q requires participant_id", moderate.Action)
+	case !isParticipantAction && moderate.ParticipantID != "":
+		return fmt.Errorf("action %q takes no participant_id", moderate.Action)
+	case moderate.Action != signaling.ActionSetTeacherAbsence:
+		return nil
+	}
+	switch moderate.Policy {
+	case signaling.AbsenceContinue, signaling.AbsenceMute, signaling.AbsenceEnd:
+		return nil
+	}
+	return fmt.Errorf("policy is %.40q; expected continue, mute or end", moderate.Policy)
+}
+
+func (d *draft) applyModeration(request *Request, actorID string) *signaling.Error {
+	moderate := request.Moderate
+	if err := ValidateModeration(moderate); err != nil {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
+	}
+	target := d.findRecord(moderate.ParticipantID)
+	if target != nil && target.Role == signaling.RoleTeacher && request.OperatorID == "" && moderate.Action != signaling.ActionLowerHand {
+		return &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher cannot moderate a teacher"}
+	}
+	if moderate.Action == signaling.ActionBan && d.roster.banCount >= signaling.MaxMeetingSize {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("the meeting has reached its limit of %d bans", signaling.MaxMeetingSize)}
+	}
+	event := Event{Kind: EventModerated, UnixMs: d.unixMs, ParticipantID: moderate.ParticipantID, Detail: string(moderate.Action), ActorID: actorID}
+	if moderate.Action == signaling.ActionSetTeacherAbsence {
+		event.Detail += ":" + string(moderate.Policy)
+	}
+	d.events = append(d.events, event)
+	if applyAction := participantActions[moderate.Action]; applyAction != nil {
+		participant := d.editRecord(moderate.ParticipantID)
+		applyAction(d, participant)
+		participant.MemberState = restrictState(&participant.Member, d.head.Settings)
+	} else {
+		meetingActions[moderate.Action](d, request)
+	}
+	return nil
+}
+
+// expel ends the session of an edited participant, who must then pass the lobby and the lock again.
+func (d *draft) expel(participant *Participant, reason EndReason) {
+	d.endSession(participant, reason)
+	participant.IsAdmitted = false
+}
+
+func (d *draft) admitAll(request *Request) {
+	for _, participantID := range request.LobbyIDs {
+		d.editRecord(participantID).IsAdmitted = true
+	}
+}
+
+// muteAll writes only the records that it changes, which are few in a large meeting.
+func (d *draft) muteAll(*Request) {
+	d.head.Settings.MuteAll = true
+	for _, participant := range d.listMembers() {
+		member := participant.Member
+		if member.Permission == signaling.PermissionSpeak {
+			member.Permission = ""
+		}
+		member.MemberState = restrictState(&member, d.head.Settings)
+		if member != participant.Member {
+			d.editRecord(member.ID).Member = member
+		}
+	}
+}
+
+func (d *draft) endMeeting(*Request) {
+	d.head.IsEnded = true
+	d.head.Settings.Locked, d.head.Settings.MuteAll = false, false
+	for _, participant := range d.listMembers() {
+		d.expel(d.editRecord(participant.ID), ReasonMeetingEnded)
+	}
+}
+
+// applyAbsencePolicy runs after a batch, so that a teacher who replaces their session does not trigger it.
+func (d *draft) applyAbsencePolicy() {
+	if d.roster.teacherCount == 0 || d.teacherCount > 0 || d.memberCount == 0 {
+		return
+	}
+	actions := map[signaling.AbsencePolicy]signaling.Action{signaling.AbsenceMute: signaling.ActionMuteAll, signaling.AbsenceEnd: signaling.ActionEnd}
+	if action := actions[d.head.Settings.TeacherAbsence]; action != "" {
+		// A meeting action without parameters cannot be refused.
+		_ = d.applyModeration(&Request{Moderate: &signaling.Moderate{Action: action}}, absenceActorID)
+	}
+}

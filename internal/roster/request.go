@@ -1,0 +1,89 @@
+package roster
+
+import (
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// Origin names the connection that sent a request.
+type Origin struct {
+	ParticipantID      string
+	SessionID          string
+	ConnectionSequence uint32
+}
+
+// Request is one roster operation. At most one of Join, Leave, Change and Moderate is
+// set. A request with none changes nothing, and succeeds if the session is in the roster.
+type Request struct {
+	Origin
+	// ID increases within a session. A request with the last applied ID gets its original outcome.
+	ID       uint64
+	Join     *Join
+	Leave    bool
+	Change   *signaling.Change
+	Moderate *signaling.Moderate
+	// LobbyIDs has the participants that signaling.ActionAdmitAll admits.
+	LobbyIDs []string
+	// OperatorID, if set, names a caller of the HTTP API, who moderates without a session.
+	OperatorID string
+	// Tag is for the caller, who gets it back in the Outcome.
+	Tag any
+}
+
+// Join adds a member, and replaces an earlier session of the same participant.
+type Join struct {
+	// Member has the name, role and initial state, and an index from Roster.ReserveIndex.
+	Member     signaling.Member
+	SlotLayers []uint32
+	HasMedia   bool
+	// NeedsTeacher keeps the participant in the lobby while the roster has no teacher.
+	NeedsTeacher bool
+}
+
+// Outcome is the answer to a request. Each request gets exactly one.
+type Outcome struct {
+	Request *Request
+	// Version is the commit that applied the request, if Err is nil.
+	Version uint64
+	// Err means that this attempt was not applied, unless its code is
+	// signaling.CodeOutcomeUnknown. The caller adds the retry interval.
+	Err *signaling.Error
+}
+
+// ErrWaiting is the Outcome.Err of a join that must wait in the lobby.
+var ErrWaiting = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the participant waits in the lobby"}
+
+var (
+	errOlderConnection = &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the session has a newer connection"}
+	errOlderRequest    = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "a request with a higher request_id was already applied"}
+	errCommitTimeout   = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the store did not confirm the commit in time"}
+	errUnavailable     = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable"}
+	errOverloaded      = &signaling.Error{Code: signaling.CodeOverloaded, Message: "too many roster requests are waiting for the store"}
+	errLocked          = &signaling.Error{Code: signaling.CodeLocked, Message: "a teacher locked the meeting"}
+	errFull            = &signaling.Error{Code: signaling.CodeMeetingFull, Message: "the meeting has reached its size limit"}
+)
+
+// EventKind is the type of an Event.
+type EventKind string
+
+// The event kinds.
+const (
+	EventJoined    EventKind = "joined"
+	EventLeft      EventKind = "left"
+	EventModerated EventKind = "moderated"
+)
+
+// Event is one entry of the attendance or audit log. It is durable together with its change.
+type Event struct {
+	Kind   EventKind
+	UnixMs int64
+	// ParticipantID is empty for an action on the whole meeting.
+	ParticipantID string
+	Name          string
+	Role          signaling.Role
+	// JoinUnixMs is the start of the session, for EventJoined and EventLeft.
+	JoinUnixMs int64
+	// Detail is the EndReason of EventLeft, or the signaling.Action of EventModerated.
+	Detail string
+	// ActorID is the teacher's participant ID, "api/" and the caller's ID, or "policy/teacher_absence".
+	ActorID string
+}

@@ -1,0 +1,193 @@
+package roster
+
+import (
+	"cmp"
+	"container/list"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// DefaultMemberTimeout outlasts a change of network or a page reload. A longer one
+	// keeps the reservations of members who vanished.
+	DefaultMemberTimeout = 15 * time.Second
+	// DefaultRequestTimeout outlasts an election in the store.
+	DefaultRequestTimeout = 2 * time.Second
+	// maxQueueLength lets every member of the largest meeting have a request waiting.
+	maxQueueLength = signaling.MaxMeetingSize
+)
+
+// Options configures a Roster. Zero values select the defaults.
+type Options struct {
+	// MemberTimeout is how long a member without a connection stays in the roster.
+	MemberTimeout time.Duration
+	// RequestTimeout is how long a request waits for its commit before it gets an error.
+	RequestTimeout time.Duration
+	// MaxMemberCount defaults to signaling.MaxMeetingSize.
+	MaxMemberCount int
+}
+
+// Roster is one writer's view of a meeting's roster. It is not safe for concurrent use.
+type Roster struct {
+	options Options
+	version uint64
+	head    Head
+	// history has every committed *Participant by ascending Version, and records indexes it by ID.
+	history                   list.List
+	records                   map[string]*list.Element
+	memberCount, teacherCount int
+	banCount                  int
+	lastIndex                 uint32
+
+	presence presence
+	queue    []queuedRequest
+	// pending is the commit that is in flight or has an unknown outcome.
+	pending *pendingCommit
+}
+
+type queuedRequest struct {
+	request  *Request
+	deadline time.Duration
+}
+
+// New returns the roster of a writer that read state after it became the owner.
+// All members start without a connection.
+func New(state State, options Options, now time.Duration) *Roster {
+	options.MemberTimeout = cmp.Or(options.MemberTimeout, DefaultMemberTimeout)
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
+	options.MaxMemberCount = cmp.Or(options.MaxMemberCount, signaling.MaxMeetingSize)
+	r := &Roster{
+		options:   options,
+		version:   state.Version,
+		head:      state.Head,
+		records:   make(map[string]*list.Element, len(state.Participants)),
+		lastIndex: state.Head.IndexLimit,
+		presence:  newPresence(),
+	}
+	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
+	for _, participant := range byVersion {
+		r.putRecord(now, participant)
+	}
+	return r
+}
+
+// GetVersion returns the committed version, which is zero before the first commit.
+func (r *Roster) GetVersion() uint64 { return r.version }
+
+// GetSettings returns the committed settings.
+func (r *Roster) GetSettings() signaling.Settings { return r.head.Settings }
+
+// GetMemberCount returns the number of committed members.
+func (r *Roster) GetMemberCount() int { return r.memberCount }
+
+// HasRestrictions reports whether the roster refuses joins that a new meeting would accept.
+func (r *Roster) HasRestrictions() bool {
+	return r.head.IsEnded || r.head.Settings.Locked || r.head.Settings.Lobby || r.banCount > 0
+}
+
+// IsIdle reports whether no request is waiting and no commit can still apply.
+func (r *Roster) IsIdle() bool { return r.pending == nil && len(r.queue) == 0 }
+
+// FindParticipant returns the committed record of participantID, or nil.
+func (r *Roster) FindParticipant(participantID string) *Participant {
+	if element := r.records[participantID]; element != nil {
+		return element.Value.(*Participant)
+	}
+	return nil
+}
+
+// ListMembers iterates over the committed members, by ascending record version.
+func (r *Roster) ListMembers() iter.Seq[*Participant] {
+	return func(yield func(*Participant) bool) {
+		for element := r.history.Front(); element != nil; element = element.Next() {
+			if participant := element.Value.(*Participant); participant.IsMember() && !yield(participant) {
+				return
+			}
+		}
+	}
+}
+
+// ReserveIndex returns a member index that no committed session has had.
+func (r *Roster) ReserveIndex() uint32 {
+	r.lastIndex++
+	return r.lastIndex
+}
+
+// CheckJoin returns the error that a join of a new session would get from the committed
+// state, so that the caller can skip the admission. The commit checks again.
+func (r *Roster) CheckJoin(origin Origin, join *Join) *signaling.Error {
+	view := draft{roster: r, head: r.head, memberCount: r.memberCount, teacherCount: r.teacherCount}
+	return view.checkJoin(origin, join)
+}
+
+// Submit queues request for the next commit. If it returns an error, there is no Outcome.
+func (r *Roster) Submit(now time.Duration, request *Request) *signaling.Error {
+	if len(r.queue) >= maxQueueLength {
+		return errOverloaded
+	}
+	r.queue = append(r.queue, queuedRequest{request, now + r.options.RequestTimeout})
+	return nil
+}
+
+// Cancel withdraws the requests that match isCanceled and are in no commit yet. They get no Outcome.
+func (r *Roster) Cancel(isCanceled func(*Request) bool) {
+	r.queue = slices.DeleteFunc(r.queue, func(queued queuedRequest) bool { return isCanceled(queued.request) })
+}
+
+// Tick answers the requests that have timed out, and schedules the removal of members
+// whose timeout has passed. Time before availableSince does not count toward a member's
+// timeout, because the member could not reconnect then.
+func (r *Roster) Tick(now, availableSince time.Duration) []Outcome {
+	var outcomes []Outcome
+	if r.pending != nil && now >= r.pending.deadline {
+		for _, outcome := range r.pending.outcomes {
+			outcomes = append(outcomes, Outcome{Request: outcome.Request, Err: errCommitTimeout})
+		}
+		r.pending.outcomes = nil
+	}
+	for len(r.queue) > 0 && now >= r.queue[0].deadline {
+		outcomes = append(outcomes, Outcome{Request: r.queue[0].request, Err: errUnavailable})
+		r.queue = r.queue[1:]
+	}
+	r.presence.selectExpired(now-r.options.MemberTimeout, availableSince)
+	return outcomes
+}
+
+// putRecord makes participant the committed record of its ID and returns the previous one, or nil.
+func (r *Roster) putRecord(now time.Duration, participant *Participant) *Participant {
+	previous := r.deleteRecord(participant.ID)
+	r.records[participant.ID] = r.history.PushBack(participant)
+	r.countRecord(participant, 1)
+	if !participant.IsMember() {
+		r.presence.removeMember(participant.ID)
+	} else if !previous.HasSession(participant.Session.ID) {
+		r.presence.addMember(now, participant.ID, participant.Session.ConnectionSequence)
+	}
+	return previous
+}
+
+func (r *Roster) deleteRecord(participantID string) *Participant {
+	element := r.records[participantID]
+	if element == nil {
+		return nil
+	}
+	delete(r.records, participantID)
+	participant := r.history.Remove(element).(*Participant)
+	r.countRecord(participant, -1)
+	return participant
+}
+
+func (r *Roster) countRecord(participant *Participant, increment int) {
+	if participant.IsMember() {
+		r.memberCount += increment
+	}
+	if participant.isTeacher() {
+		r.teacherCount += increment
+	}
+	if participant.IsBanned {
+		r.banCount += increment
+	}
+}

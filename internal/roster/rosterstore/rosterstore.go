@@ -1,0 +1,182 @@
+// Package rosterstore keeps rosters, and their attendance and audit events, in the store.
+//
+// A roster is one record per participant and a head record. Every commit also writes
+// the meeting's member count key, whose store version is therefore the roster version.
+package rosterstore
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// Suffixes of the keys below store.GetRosterPrefix.
+const (
+	headSuffix        = "head"
+	participantPrefix = "p/"
+)
+
+// ErrOwnerChanged means that the caller's owner epoch is no longer the meeting's.
+var ErrOwnerChanged = errors.New("the meeting has another owner epoch")
+
+// Options selects the events that are written with the roster changes.
+type Options struct {
+	// Retention is how long the event log keeps an event. Zero turns the log off.
+	Retention time.Duration
+	// HasOutbox queues every event for a webhook.
+	HasOutbox bool
+}
+
+// Store reads and writes rosters. It is safe for concurrent use.
+type Store struct {
+	client    *store.Client
+	committer *store.Committer
+	options   Options
+}
+
+// New returns a Store whose transactions share the groups of committer.
+func New(client *store.Client, committer *store.Committer, options Options) *Store {
+	return &Store{client: client, committer: committer, options: options}
+}
+
+// Load reads a roster if ownerEpoch is current. No earlier owner's write can apply
+// afterwards. handleResult is called exactly once and must not block.
+func (s *Store) Load(meetingID string, ownerEpoch uint64, handleResult func(roster.State, error)) {
+	s.submit(store.Transaction{
+		ConflictKey: meetingID,
+		Guards:      store.GuardOwner(meetingID, ownerEpoch),
+		Operations: []clientv3.Op{
+			clientv3.OpGet(store.GetMemberCountKey(meetingID)),
+			clientv3.OpGet(store.GetRosterPrefix(meetingID), clientv3.WithPrefix()),
+		},
+	}, func(result store.Result, err error) {
+		switch {
+		case err != nil:
+			handleResult(roster.State{}, err)
+		case !result.IsApplied:
+			handleResult(roster.State{}, ErrOwnerChanged)
+		default:
+			handleResult(decodeState(result))
+		}
+	})
+}
+
+func decodeState(result store.Result) (roster.State, error) {
+	generation := store.GetGeneration(result.Version)
+	state := roster.State{Version: getKeyVersion(generation, result.Responses[0].GetResponseRange().Kvs)}
+	for _, pair := range result.Responses[1].GetResponseRange().Kvs {
+		_, suffix, _ := store.ParseRosterKey(string(pair.Key))
+		version := store.NewVersion(generation, pair.ModRevision)
+		var err error
+		if participantID, isParticipant := strings.CutPrefix(suffix, participantPrefix); isParticipant {
+			var participant *roster.Participant
+			participant, err = decodeParticipant(participantID, pair.Value, version)
+			state.Participants = append(state.Participants, participant)
+		} else if suffix == headSuffix {
+			state.Head, err = decodeHead(pair.Value, version)
+		}
+		if err != nil {
+			return roster.State{}, fmt.Errorf("roster record of version %d: %w", version, err)
+		}
+	}
+	return state, nil
+}
+
+// DecodeEntry returns the participant record in an entry below store.RosterPrefix, for
+// readers that follow the store. participant is nil for a deletion or another kind of key.
+func DecodeEntry(entry store.Entry) (meetingID string, participant *roster.Participant, err error) {
+	meetingID, suffix, _ := store.ParseRosterKey(entry.Key)
+	if participantID, isParticipant := strings.CutPrefix(suffix, participantPrefix); isParticipant && !entry.IsDeleted {
+		participant, err = decodeParticipant(participantID, entry.Value, entry.Version)
+	}
+	return meetingID, participant, err
+}
+
+// Commit makes one attempt of commit. handleResult gets the arguments of
+// roster.Roster.FinishCommit. It is called exactly once and must not block.
+func (s *Store) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64)) {
+	operations, err := s.buildOperations(meetingID, ownerEpoch, commit)
+	if err != nil {
+		handleResult(roster.StatusNotSubmitted, 0)
+		return
+	}
+	versionKey := store.GetMemberCountKey(meetingID)
+	s.submit(store.Transaction{
+		ConflictKey: meetingID,
+		// The owner guards already compare the generation.
+		Guards:            append(store.GuardOwner(meetingID, ownerEpoch), store.GuardVersion(versionKey, commit.ExpectedVersion)[0]),
+		Operations:        operations,
+		FailureOperations: []clientv3.Op{clientv3.OpGet(store.GetOwnerKey(meetingID)), clientv3.OpGet(versionKey)},
+	}, func(result store.Result, err error) {
+		handleResult(interpretResult(ownerEpoch, commit, result, err))
+	})
+}
+
+func interpretResult(ownerEpoch uint64, commit *roster.Commit, result store.Result, err error) (roster.CommitStatus, uint64) {
+	switch {
+	case errors.Is(err, store.ErrNotSubmitted):
+		return roster.StatusNotSubmitted, 0
+	case err != nil:
+		return roster.StatusUnknown, 0
+	case result.IsApplied:
+		return roster.StatusApplied, result.Version
+	}
+	generation := store.GetGeneration(result.Version)
+	if commit.IsRetry && getKeyVersion(generation, result.Responses[0].GetResponseRange().Kvs) == ownerEpoch {
+		// An owner epoch has one writer, and that writer has one unresolved commit.
+		return roster.StatusApplied, getKeyVersion(generation, result.Responses[1].GetResponseRange().Kvs)
+	}
+	return roster.StatusOwnerChanged, 0
+}
+
+// getKeyVersion returns the version in the result of a get, or zero if the key is absent.
+func getKeyVersion(generation uint64, pairs []*mvccpb.KeyValue) uint64 {
+	if len(pairs) == 0 {
+		return 0
+	}
+	return store.NewVersion(generation, pairs[0].ModRevision)
+}
+
+func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *roster.Commit) ([]clientv3.Op, error) {
+	if commit.IsReadOnly() {
+		return nil, nil
+	}
+	prefix := store.GetRosterPrefix(meetingID)
+	batch := putBatch{operations: []clientv3.Op{store.NewMemberCountPut(meetingID, commit.MemberCount)}}
+	if commit.Head != nil {
+		batch.addRecord(prefix+headSuffix, convertHead(commit.Head))
+	}
+	for _, participant := range commit.Participants {
+		batch.addRecord(prefix+participantPrefix+participant.ID, convertParticipant(participant))
+	}
+	for _, participantID := range commit.DeletedIDs {
+		batch.operations = append(batch.operations, clientv3.OpDelete(prefix+participantPrefix+participantID))
+	}
+	s.addEvents(&batch, meetingID, ownerEpoch, commit)
+	return batch.operations, batch.err
+}
+
+// putBatch collects operations and the errors of their encoding.
+type putBatch struct {
+	operations []clientv3.Op
+	err        error
+}
+
+func (b *putBatch) addRecord(key string, record proto.Message) {
+	value, err := store.EncodeRecord(record)
+	b.operations, b.err = append(b.operations, clientv3.OpPut(key, value)), errors.Join(b.err, err)
+}
+
+func (s *Store) submit(transaction store.Transaction, handleResult func(store.Result, error)) {
+	if err := s.committer.Submit(transaction, handleResult); err != nil {
+		handleResult(store.Result{}, err)
+	}
+}

@@ -1,0 +1,154 @@
+// Package roster is the state machine of one meeting's roster, run by its only writer.
+//
+// It does no I/O. The caller submits requests, asks [Roster.BeginCommit] for the next
+// guarded write, performs it, and reports the result to [Roster.FinishCommit]. Only
+// then do the changes become visible and the requests get their outcomes. At most one
+// commit is in flight; the requests that arrive meanwhile share the next one.
+package roster
+
+import (
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// maxEndedSessionCount is how many earlier sessions of a participant are recognized.
+// A delayed request would have to outlast that many rejoins to be mistaken for a new one.
+const maxEndedSessionCount = 4
+
+// State is the durable content of a roster. The zero State is a new meeting.
+type State struct {
+	// Version is the store version of the last commit.
+	Version      uint64
+	Head         Head
+	Participants []*Participant
+}
+
+// Head is the state that belongs to no participant.
+type Head struct {
+	Settings signaling.Settings
+	// IndexLimit is at least every member index that was ever committed.
+	IndexLimit uint32
+	// LastHandOrder is at least every Member.HandOrder.
+	LastHandOrder uint32
+	// IsEnded holds from signaling.ActionEnd until a teacher joins.
+	IsEnded bool
+	// PrunedVersion is the newest version of any deleted record. No delta can start before it.
+	PrunedVersion uint64
+	// Version is the version of the commit that last wrote the head.
+	Version uint64
+}
+
+// Participant is the record of one participant ID. It stays after the participant
+// leaves, so that retries and bans are recognized. A committed record is immutable.
+type Participant struct {
+	signaling.Member
+	// Session has an empty ID while the participant is not a member.
+	Session Session
+	// EndedSessions has the latest sessions that ended, oldest first.
+	EndedSessions []Session
+	// IsAdmitted lets the participant pass the lobby and the lock.
+	IsAdmitted bool
+	IsBanned   bool
+	// Version is the version of the commit that last wrote the record.
+	Version uint64
+}
+
+// Session is one stay of a participant in the roster.
+type Session struct {
+	ID string
+	// ConnectionSequence is that of the last committed request.
+	ConnectionSequence uint32
+	JoinVersion        uint64
+	JoinUnixMs         int64
+	// LastRequestID is the highest applied request ID, and LastRequestVersion is its commit.
+	LastRequestID      uint64
+	LastRequestVersion uint64
+	// SlotLayers and HasMedia let a new owner restore the member's reservation.
+	SlotLayers []uint32
+	HasMedia   bool
+	// EndReason is empty until the session ends.
+	EndReason EndReason
+}
+
+// EndReason says why a session ended.
+type EndReason string
+
+// The end reasons.
+const (
+	ReasonLeft         EndReason = "left"
+	ReasonExpired      EndReason = "expired"
+	ReasonReplaced     EndReason = "replaced"
+	ReasonRemoved      EndReason = "removed"
+	ReasonBanned       EndReason = "banned"
+	ReasonMeetingEnded EndReason = "meeting_ended"
+)
+
+// ToError returns what the client of an ended session is told.
+func (r EndReason) ToError() *signaling.Error {
+	switch r {
+	case ReasonReplaced:
+		return &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the participant joined with a newer session"}
+	case ReasonRemoved:
+		return &signaling.Error{Code: signaling.CodeRemoved, Message: "a teacher removed the participant"}
+	case ReasonBanned:
+		return &signaling.Error{Code: signaling.CodeBanned, Message: "a teacher banned the participant from this meeting"}
+	case ReasonMeetingEnded:
+		return &signaling.Error{Code: signaling.CodeMeetingEnded, Message: "a teacher ended the meeting"}
+	default:
+		return &signaling.Error{Code: signaling.CodeSessionEnded, Message: "the session is not in the roster"}
+	}
+}
+
+// IsMember reports whether the participant is in the roster. p may be nil.
+func (p *Participant) IsMember() bool { return p != nil && p.Session.ID != "" }
+
+// HasSession reports whether the participant is in the roster with sessionID. p may be nil.
+func (p *Participant) HasSession(sessionID string) bool {
+	return p.IsMember() && p.Session.ID == sessionID
+}
+
+// FindEndedSession returns the ended session with sessionID, or nil. p may be nil.
+func (p *Participant) FindEndedSession(sessionID string) *Session {
+	if p == nil {
+		return nil
+	}
+	index := slices.IndexFunc(p.EndedSessions, func(session Session) bool { return session.ID == sessionID })
+	if index < 0 {
+		return nil
+	}
+	return &p.EndedSessions[index]
+}
+
+// SetVersion records the commit that wrote p. Until that version is known, the fields
+// that refer to the commit are zero, also in the store.
+func (p *Participant) SetVersion(version uint64) {
+	p.Version = version
+	if p.IsMember() {
+		p.Session.setVersion(version)
+	}
+	for index := range p.EndedSessions {
+		p.EndedSessions[index].setVersion(version)
+	}
+}
+
+func (s *Session) setVersion(version uint64) {
+	if s.JoinVersion == 0 {
+		s.JoinVersion = version
+	}
+	if s.LastRequestVersion == 0 {
+		s.LastRequestVersion = version
+	}
+}
+
+func (p *Participant) isTeacher() bool { return p.IsMember() && p.Role == signaling.RoleTeacher }
+
+// restrictState turns off the sources that the member may not use.
+func restrictState(member *signaling.Member, settings signaling.Settings) signaling.MemberState {
+	canSpeak := member.CanSpeak(settings)
+	return signaling.MemberState{
+		Microphone: member.Microphone && canSpeak,
+		Camera:     member.Camera && member.CanUseCamera(),
+		Screen:     member.Screen && canSpeak,
+	}
+}

@@ -1,0 +1,47 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// generationShift separates the cluster generation from the revision in a version, as store.NewVersion does.
+const generationShift = 40
+
+// GetSnapshot returns the committed roster.
+func (r *Roster) GetSnapshot() *signaling.RosterSnapshot {
+	snapshot := &signaling.RosterSnapshot{Version: r.version, Members: make([]signaling.Member, 0, r.memberCount), Settings: r.head.Settings}
+	for participant := range r.ListMembers() {
+		snapshot.Members = append(snapshot.Members, participant.Member)
+	}
+	return snapshot
+}
+
+// GetDelta returns the changes since fromVersion, which must be a version that this
+// meeting has had, under any owner. It returns nil if the client needs a snapshot: records
+// were pruned since, or a restore of the store may have lost that version.
+// Its cost is proportional to the number of changed records.
+func (r *Roster) GetDelta(fromVersion uint64) *signaling.RosterDelta {
+	if fromVersion == 0 || fromVersion > r.version || fromVersion < r.head.PrunedVersion || fromVersion>>generationShift != r.version>>generationShift {
+		return nil
+	}
+	delta := &signaling.RosterDelta{FromVersion: fromVersion, Version: r.version}
+	for element := r.history.Back(); element != nil; element = element.Prev() {
+		participant := element.Value.(*Participant)
+		if participant.Version <= fromVersion {
+			break
+		}
+		if participant.IsMember() {
+			delta.Updated = append(delta.Updated, participant.Member)
+		} else if len(participant.EndedSessions) > 0 {
+			delta.Removed = append(delta.Removed, participant.ID)
+		}
+	}
+	slices.Reverse(delta.Updated)
+	if r.head.Version > fromVersion {
+		settings := r.head.Settings
+		delta.Settings = &settings
+	}
+	return delta
+}
