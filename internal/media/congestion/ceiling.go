@@ -1,59 +1,79 @@
 package congestion
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The loss score rises by 1 for a lost packet and falls by a credit for a received one, so it
 	// drifts upwards above a loss rate of about that credit. Loss in a standing queue is more likely
 	// congestion than loss without one.
 	lossCreditWithoutQueue = 0.12
-	lossCreditWithQueue    = 0.06
+	lossCreditWithQueue    = 0.07
 	standingQueueDelay     = 25 * time.Millisecond
 
-	// lossScoreThreshold is crossed about once in 2,000 minutes by 3% loss in bursts of two packets.
+	// lossScoreThreshold is high enough that 3% loss in bursts of two packets practically never
+	// reaches it.
 	lossScoreThreshold = 24
 
-	// minLossDuration is the least time over which the delivery rate is measured.
-	minLossDuration = 250 * time.Millisecond
+	// minLossDuration is the least time over which loss must continue and the delivery rate is measured.
+	minLossDuration = 300 * time.Millisecond
 
-	// explainedLossRatio is how far the capacity may exceed the delivery rate and still explain loss.
-	explainedLossRatio = 1.25
+	// explainedLossShare is the share of the capacity above which the offered rate explains loss.
+	explainedLossShare = 0.8
 
-	// A ceiling is tested after a delay that doubles with each failure.
-	minTrialDelay = time.Second
-	maxTrialDelay = 8 * time.Second
+	// If the capacity appears to rise by reboundGain within reboundWindow of an overload, a token
+	// bucket has refilled: real recoveries are rarely so soon.
+	reboundGain   = 1.3
+	reboundWindow = 3 * time.Second
 
-	// A trial pads the transport to trialGain times the ceiling for trialDuration.
-	trialGain     = 2
-	trialDuration = 400 * time.Millisecond
+	// A ceiling is tested after a delay that grows by trialBackoff with each failure.
+	minTrialDelay = 700 * time.Millisecond
+	maxTrialDelay = 3 * time.Second
+	trialBackoff  = 1.5
 
-	// trialLossShare is the share of lost bytes at which a trial fails.
-	trialLossShare = 0.1
+	// A trial pads the transport to a rate that starts at the ceiling and doubles every
+	// trialDoublingTime, up to trialHeadroom times the demand. It passes after trialHoldTime there.
+	trialDoublingTime = 400 * time.Millisecond
+	trialHeadroom     = 1.3
+	trialHoldTime     = 400 * time.Millisecond
+
+	// trialLossScore is the loss score at which a trial fails.
+	trialLossScore = 5
 )
 
 // lossCeiling limits the estimate where bursts pass at a high rate but sustained traffic does not:
-// at a policer, or at a queue that many flows share.
+// at a token bucket, or at a queue that other flows share. Only sustained padding can lift it.
 type lossCeiling struct {
 	// limit is 0 if there is no ceiling.
 	limit rate
 
 	score float32
-	// runStart and runBytes describe the packets delivered since score was last 0.
-	runStart time.Duration
-	runBytes float32
+	// runStart, runReceivedBytes and runLostBytes describe the packets since score was last 0.
+	runStart                       time.Duration
+	runReceivedBytes, runLostBytes float32
 	// ignoreUntil excludes packets that were sent before the last reaction took effect.
 	ignoreUntil time.Duration
 
-	trialDelay time.Duration
-	// The next or current trial pads the packets sent in [trialStart, trialStart+trialDuration).
-	trialStart                         time.Duration
-	trialReceivedBytes, trialLostBytes float32
+	// overloadCapacity is the capacity of the latest overload, which is recent until reboundEnd.
+	overloadCapacity rate
+	reboundEnd       time.Duration
+
+	// trialStart is the start of the next or current trial.
+	trialStart, trialDelay time.Duration
 }
 
 func (l *lossCeiling) isActive() bool { return l.limit > 0 }
 
-func (l *lossCeiling) isInTrial(now time.Duration) bool {
-	return l.isActive() && now >= l.trialStart && now < l.trialStart+trialDuration
+// getTrialRate returns the total rate of the trial for packets sent at sendTime, or 0 outside a trial.
+func (c *Controller) getTrialRate(sendTime time.Duration) rate {
+	l := &c.ceiling
+	if !l.isActive() || sendTime < l.trialStart {
+		return 0
+	}
+	doublingCount := min(float64(sendTime-l.trialStart)/float64(trialDoublingTime), 10)
+	return min(l.limit*rate(math.Exp2(doublingCount)), c.demandRate*trialHeadroom)
 }
 
 func (c *Controller) updateCeiling(now time.Duration, r report) {
@@ -62,56 +82,75 @@ func (c *Controller) updateCeiling(now time.Duration, r report) {
 		*l = lossCeiling{ignoreUntil: now}
 		return
 	}
-	if l.isActive() && r.lastSendTime >= l.trialStart {
-		c.evaluateTrial(now, r)
-		return
-	}
+	trialRate := c.getTrialRate(r.lastSendTime)
+	c.detectTokenBucket(now, trialRate)
 	if r.firstSendTime < l.ignoreUntil {
 		return
 	}
+	c.updateLossScore(r)
+	duration := r.lastSendTime - l.runStart
+	switch {
+	case trialRate > 0 && l.score >= trialLossScore:
+		// The loss began about one doubling after the rate passed the path's.
+		c.setCeiling(now, max(l.limit, trialRate/2))
+	case trialRate > 0 && c.getTrialRate(r.lastSendTime-trialHoldTime) >= c.demandRate*trialHeadroom:
+		l.limit = 0
+	case l.score >= lossScoreThreshold && duration >= minLossDuration && r.lostCount > 0:
+		l.score, l.ignoreUntil = 0, now
+		if rateFromTransfer(l.runReceivedBytes+l.runLostBytes, duration) < c.capacity.estimate*explainedLossShare {
+			c.setCeiling(now, rateFromTransfer(l.runReceivedBytes, duration))
+		}
+	}
+}
+
+// detectTokenBucket sets the ceiling to a capacity that was measured during an overload, if bursts
+// pass faster again soon afterwards.
+func (c *Controller) detectTokenBucket(now time.Duration, trialRate rate) {
+	l, capacity := &c.ceiling, c.capacity.estimate
+	isRecent := now < l.reboundEnd
+	switch {
+	case capacity*keepShare < max(c.allocatedRate, trialRate):
+		// The overload explains the loss of the packets in flight.
+		l.overloadCapacity, l.reboundEnd = capacity, now+reboundWindow
+		l.score, l.ignoreUntil = 0, now
+		if trialRate > 0 {
+			c.setCeiling(now, capacity)
+		}
+	case isRecent && capacity > l.overloadCapacity*reboundGain:
+		l.reboundEnd = now
+		c.setCeiling(now, l.overloadCapacity)
+	case isRecent && c.delay.ownQueueDelay > standingQueueDelay:
+		l.overloadCapacity = capacity
+		if l.isActive() {
+			l.limit = capacity
+		}
+	case l.isActive() && !isRecent && capacity < l.limit*reboundGain:
+		l.limit = 0 // Bursts measure this path correctly.
+	}
+}
+
+func (c *Controller) updateLossScore(r report) {
+	l := &c.ceiling
 	credit := float32(lossCreditWithoutQueue)
 	if c.delay.queueDelay > standingQueueDelay {
 		credit = lossCreditWithQueue
 	}
 	if l.score == 0 {
-		l.runStart, l.runBytes = r.lastSendTime, 0
+		l.runStart, l.runReceivedBytes, l.runLostBytes = r.lastSendTime, 0, 0
 	} else {
-		l.runBytes += float32(r.receivedBytes)
+		l.runReceivedBytes += float32(r.receivedBytes)
+		l.runLostBytes += float32(r.lostBytes)
 	}
 	l.score = max(l.score+float32(r.lostCount)-credit*float32(r.receivedCount), 0)
-	duration := r.lastSendTime - l.runStart
-	if l.score < lossScoreThreshold || duration < minLossDuration {
-		return
-	}
-	l.score, l.ignoreUntil = 0, now
-	deliveryRate := clampRate(rateFromTransfer(l.runBytes, duration))
-	if c.capacity.estimate > deliveryRate*explainedLossRatio && c.delay.ownQueueDelay < standingQueueDelay {
-		l.limit = deliveryRate
-		c.scheduleTrial(now, 2*l.trialDelay)
-	}
 }
 
-func (c *Controller) evaluateTrial(now time.Duration, r report) {
+// setCeiling sets the limit and schedules its trial with jittered exponential backoff.
+func (c *Controller) setCeiling(now time.Duration, limit rate) {
 	l := &c.ceiling
-	l.trialReceivedBytes += float32(r.receivedBytes)
-	l.trialLostBytes += float32(r.lostBytes)
-	if r.lastSendTime < l.trialStart+trialDuration {
-		return
+	if now-l.trialStart > 4*maxTrialDelay {
+		l.trialDelay = 0
 	}
-	l.ignoreUntil = now
-	if l.trialLostBytes > trialLossShare*(l.trialReceivedBytes+l.trialLostBytes) {
-		c.scheduleTrial(now, 2*l.trialDelay)
-		return
-	}
-	l.limit *= trialGain
-	l.trialStart, l.trialReceivedBytes, l.trialLostBytes = now, 0, 0
-	if l.limit >= c.capacity.estimate || l.limit*raiseShare >= c.demandRate {
-		l.limit = 0
-	}
-}
-
-func (c *Controller) scheduleTrial(now, delay time.Duration) {
-	l := &c.ceiling
-	l.trialDelay = min(max(delay, minTrialDelay), maxTrialDelay)
-	l.trialStart, l.trialReceivedBytes, l.trialLostBytes = now+c.drawJittered(l.trialDelay), 0, 0
+	l.limit, l.score, l.ignoreUntil = clampRate(limit), 0, now
+	l.trialDelay = min(max(time.Duration(float64(l.trialDelay)*trialBackoff), minTrialDelay), maxTrialDelay)
+	l.trialStart = now + c.drawJittered(l.trialDelay)
 }

@@ -161,15 +161,16 @@ func (d *delayTracker) decideDelayCause(sample *transfer) {
 	all := d.delayedBursts
 	all.add(d.delayedGaps)
 	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * all.seconds
-	if saturatedSeconds < 4*d.getSpacingNoise()*sqrt(max(d.delayedBursts.trainCount, 1)) {
-		return
-	}
-	if d.delayedBursts.seconds >= ownQueueShare*saturatedSeconds {
+	margin := d.getSpacingNoise() * sqrt(max(d.delayedBursts.trainCount, 1))
+	switch excess := d.delayedBursts.seconds - ownQueueShare*saturatedSeconds; {
+	case excess > margin && saturatedSeconds > 4*margin:
 		// The gaps join the bursts into one train.
 		sample.add(d.delayedGaps)
 		sample.trainCount = 1
-	} else {
+	case excess < -1.5*margin:
 		d.floorDelay = d.reportMinDelay
+	case all.seconds < toSeconds(capacityWindow):
+		return
 	}
 	d.delayedBursts, d.delayedGaps = transfer{}, transfer{}
 }

@@ -88,5 +88,5 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	if c.ceiling.isActive() {
 		c.estimate = min(c.estimate, c.ceiling.limit)
 	}
-	c.pacer.setEstimate(c.estimate)
+	c.pacer.setEstimate(c.estimate, c.delay.ownQueueDelay)
 }

@@ -7,6 +7,12 @@ const (
 	// bottleneck's queue, which holds as little as 50 ms.
 	pacingGain = 1.1
 
+	// An own queue above toleratedQueueDelay is drained within about drainDuration, at no less than
+	// minPacingGain.
+	toleratedQueueDelay = 50 * time.Millisecond
+	drainDuration       = 400 * time.Millisecond
+	minPacingGain       = 0.7
+
 	// burstDuration is the largest burst, as a time at the pacing rate. Longer bursts need fewer
 	// system calls and overflow shorter queues.
 	burstDuration = 20 * time.Millisecond
@@ -62,8 +68,11 @@ func (p *pacer) consume(now time.Duration, ipBytes int) {
 	p.budgetBytes -= float32(ipBytes)
 }
 
-func (p *pacer) setEstimate(estimate rate) {
-	p.pacingRate = estimate * pacingGain
+// setEstimate slows the pacer while the transport's own queue is long. A backlog is better kept at the
+// sender, which can skip it and lets audio pass it.
+func (p *pacer) setEstimate(estimate rate, ownQueueDelay time.Duration) {
+	drainShare := rate(max(ownQueueDelay-toleratedQueueDelay, 0)) / rate(drainDuration)
+	p.pacingRate = estimate * max(pacingGain-drainShare, minPacingGain)
 	p.budgetBytes = min(p.budgetBytes, p.getBurstBytes())
 }
 

@@ -34,11 +34,11 @@ type prober struct {
 // every burst that leaves no backlog, and every UpdateInterval if there is no media.
 func (c *Controller) TakeProbeBytes(now time.Duration) int {
 	var probeBytes int
-	switch {
+	switch trialRate := c.getTrialRate(now); {
 	case c.shared.PaddingKbps > 0:
 		probeBytes = c.takePaddingBytes(now, rateFromKbps(c.shared.PaddingKbps))
-	case c.ceiling.isInTrial(now):
-		probeBytes = c.takePaddingBytes(now, min(c.ceiling.limit*trialGain, c.demandRate/raiseShare)-c.allocatedRate)
+	case trialRate > c.allocatedRate:
+		probeBytes = c.takePaddingBytes(now, trialRate-c.allocatedRate)
 	default:
 		c.prober.paddedUntil = now
 		probeBytes = c.takeTrainBytes(now)

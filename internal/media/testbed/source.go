@@ -28,7 +28,7 @@ const (
 // The forwarder's keyframe request policy and the publisher's round trip.
 const (
 	urgentKeyframeInterval  = 500 * time.Millisecond
-	relaxedKeyframeInterval = 700 * time.Millisecond
+	relaxedKeyframeInterval = 950 * time.Millisecond
 	keyframeLatency         = 50 * time.Millisecond
 )
 
