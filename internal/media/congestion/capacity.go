@@ -14,6 +14,11 @@ const (
 	// boundDeviations is the distance of the lower bound from the estimate.
 	boundDeviations = 1.5
 
+	// A sample below minSampleBytes and below minSampleDeviations of noise per train adds more noise
+	// than information to a window.
+	minSampleBytes      = 500
+	minSampleDeviations = 3
+
 	// modelError is the relative error of a sample that averaging does not remove.
 	modelError = 0.02
 )
@@ -33,8 +38,9 @@ type capacityEstimator struct {
 	estimate, lowerBound rate
 	// latest is the result for the newest sample, without that confirmation.
 	latest rate
-	// upperBound is the highest rate that is consistent with the window.
-	upperBound rate
+	// provenRate is the lower of the last two values of lowerBound. The bound is tested after every
+	// sample, so a single one is too often wrong.
+	provenRate rate
 	// recentSeconds is the serialization time that was measured since the last probe decision.
 	recentSeconds float32
 
@@ -43,7 +49,7 @@ type capacityEstimator struct {
 }
 
 func (e *capacityEstimator) reset(initial rate) {
-	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, upperBound: initial}
+	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, provenRate: initial}
 }
 
 // addSample updates the estimate. noiseSeconds is the standard deviation of one train's duration.
@@ -52,6 +58,9 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 		return
 	}
 	sample.trainCount = max(sample.trainCount, 1)
+	if sample.byteCount < minSampleBytes && sample.seconds < noiseSeconds*minSampleDeviations*sample.trainCount {
+		return
+	}
 	e.newestIndex = (e.newestIndex + 1) % capacitySampleCount
 	e.sampleCount = min(e.sampleCount+1, capacitySampleCount)
 	e.samples[e.newestIndex] = capacitySample{transfer: sample, milliseconds: uint32(now.Milliseconds())}
@@ -60,16 +69,17 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	window := e.selectWindow(noiseSeconds)
 	deviation := noiseSeconds * sqrt(window.trainCount)
 	lowerBound := clampRate(rate(window.byteCount / (window.seconds + boundDeviations*deviation)))
-	e.upperBound = clampRate(rate(window.byteCount / max(window.seconds-changeDeviations*deviation, 1e-6)))
+	upperBound := clampRate(rate(window.byteCount / max(window.seconds-changeDeviations*deviation, 1e-6)))
 	// A window that is shorter than its noise proves only a lower bound.
 	latest := clampRate(rate(window.byteCount / max(window.seconds, 2*deviation)))
 	if window.seconds < 4*deviation && latest < e.estimate {
 		// Such a window refutes the estimate only as far as its upper bound.
-		latest = min(e.estimate, e.upperBound)
+		latest = min(e.estimate, upperBound)
 		lowerBound = max(lowerBound, min(e.lowerBound, latest))
 	}
 	e.estimate, e.latest = max(latest, min(e.latest, e.estimate)), latest
-	e.lowerBound = min(lowerBound, e.estimate)
+	lowerBound = min(lowerBound, e.estimate)
+	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound)
 }
 
 // selectWindow returns the sum of the newest samples that are consistent with one capacity.

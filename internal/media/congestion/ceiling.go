@@ -109,7 +109,7 @@ func (c *Controller) detectTokenBucket(now time.Duration, trialRate rate) {
 	l, capacity := &c.ceiling, c.capacity.estimate
 	isRecent := now < l.reboundEnd
 	switch {
-	case capacity*keepShare < max(c.allocatedRate, trialRate):
+	case capacity < max(c.allocatedRate, trialRate):
 		// The overload explains the loss of the packets in flight.
 		l.overloadCapacity, l.reboundEnd = capacity, now+reboundWindow
 		l.score, l.ignoreUntil = 0, now

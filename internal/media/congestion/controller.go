@@ -34,8 +34,16 @@ const (
 
 	// keepShare and raiseShare are the shares of the capacity up to which layers are kept and added.
 	// The rest absorbs keyframes, retransmissions and measurement error.
-	keepShare  = 0.96
-	raiseShare = 0.91
+	keepShare  = 0.95
+	raiseShare = 0.885
+
+	// boundShare is the share of the capacity's lower bound up to which layers are added.
+	boundShare = 0.93
+
+	// For recoveryDuration after an overload, layers are kept only up to recoveryShare: the keyframes
+	// of the downshift and the queue need the room.
+	recoveryDuration = time.Second
+	recoveryShare    = 0.89
 
 	// pauseQueueDelay is the queueing delay above which a tile that awaits a downshift stops.
 	pauseQueueDelay = 120 * time.Millisecond
@@ -70,7 +78,9 @@ type Controller struct {
 	// estimate is the lower of the capacity and the loss ceiling.
 	estimate                  rate
 	allocatedRate, demandRate rate
-	roundTripTime             time.Duration
+	// roundTripTime excludes the transport's own queue.
+	roundTripTime time.Duration
+	recoveryEnd   time.Duration
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
 	unansweredSince time.Duration
 	isUnanswered    bool
@@ -131,13 +141,21 @@ func (c *Controller) EstimateKbps() int { return c.estimate.toKbps() }
 // is overdue.
 func (c *Controller) Limits(now time.Duration) allocation.Limits {
 	keep := c.estimate * keepShare
-	raise := min(c.estimate, c.capacity.lowerBound) * raiseShare
+	if now < c.recoveryEnd {
+		// The first measurements are imprecise, and a needless suspension costs another keyframe.
+		keep = min(keep, c.estimate*recoveryShare*c.capacity.estimate/c.capacity.lowerBound)
+	}
+	raise := c.getRaiseRate()
 	if overdue := now - c.unansweredSince - feedbackTimeout; c.isUnanswered && overdue > 0 {
 		halvingCount := min(overdue/feedbackHalfLife+1, 16)
 		keep = min(keep, c.demandRate) / rate(int(1)<<halvingCount)
 		raise = 0
 	}
 	return allocation.NewLimits(keep.toKbps(), raise.toKbps())
+}
+
+func (c *Controller) getRaiseRate() rate {
+	return min(c.estimate*raiseShare, c.capacity.provenRate*boundShare)
 }
 
 // QueueDelay returns the time that this transport's own packets wait at the bottleneck, as of the
@@ -152,7 +170,7 @@ func (c *Controller) ShouldPause(backlog time.Duration) bool {
 }
 
 // RoundTripTime returns the smoothed round-trip time, including queueing.
-func (c *Controller) RoundTripTime() time.Duration { return c.roundTripTime }
+func (c *Controller) RoundTripTime() time.Duration { return c.roundTripTime + c.delay.ownQueueDelay }
 
 // Counters returns the totals since the start of the transport.
 func (c *Controller) Counters() Counters { return c.counters }

@@ -88,6 +88,11 @@ func (d *delayTracker) interruptSequence() { d.hasPrevious, d.isInTrain = false,
 // getSpacingNoise returns the standard deviation of the duration of one train, in seconds.
 func (d *delayTracker) getSpacingNoise() float32 { return 1.25 * toSeconds(d.jitter) }
 
+// getLastOwnDelay returns how long the latest received packet waited in the own queue.
+func (d *delayTracker) getLastOwnDelay() time.Duration {
+	return d.previousArrival - d.previousSendTime - d.floorDelay
+}
+
 // isCauseUndecided reports whether a standing delay needs a burst to decide its cause.
 func (d *delayTracker) isCauseUndecided() bool { return d.delayedGaps.trainCount >= 2 }
 

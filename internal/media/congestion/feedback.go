@@ -73,7 +73,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.counters.LostPackets += uint64(r.lostCount)
 	if r.receivedCount > 0 {
 		// A sample includes the time that the receiver held the feedback, so decreases count more.
-		sample := now - r.lastSendTime
+		sample := max(now-c.delay.previousSendTime-c.delay.getLastOwnDelay(), 0)
 		if sample < c.roundTripTime {
 			c.roundTripTime += (sample - c.roundTripTime) / 2
 		} else {
@@ -88,5 +88,9 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	if c.ceiling.isActive() {
 		c.estimate = min(c.estimate, c.ceiling.limit)
 	}
-	c.pacer.setEstimate(c.estimate, c.delay.ownQueueDelay)
+	if c.estimate*keepShare < c.allocatedRate {
+		c.recoveryEnd = now + recoveryDuration
+	}
+	// Pacing follows an unconfirmed decrease, because a wrong one only delays a few packets.
+	c.pacer.setEstimate(min(c.estimate, c.capacity.latest), c.delay.ownQueueDelay)
 }

@@ -9,8 +9,8 @@ const (
 
 	// An own queue above toleratedQueueDelay is drained within about drainDuration, at no less than
 	// minPacingGain.
-	toleratedQueueDelay = 50 * time.Millisecond
-	drainDuration       = 400 * time.Millisecond
+	toleratedQueueDelay = 10 * time.Millisecond
+	drainDuration       = 300 * time.Millisecond
 	minPacingGain       = 0.7
 
 	// burstDuration is the largest burst, as a time at the pacing rate. Longer bursts need fewer
@@ -24,12 +24,12 @@ const (
 	maxDebtDuration = 200 * time.Millisecond
 
 	// inFlightAllowance is added to the round-trip time in the limit on bytes in flight. It covers the
-	// feedback interval, several lost feedback packets and a keyframe.
-	inFlightAllowance = 500 * time.Millisecond
+	// feedback interval, two lost feedback packets and a short queue.
+	inFlightAllowance = 250 * time.Millisecond
 
 	// inFlightRetryInterval is the time between bursts at the limit on bytes in flight. The receiver
 	// reports a lost packet only after a later one arrives, so sending never stops entirely.
-	inFlightRetryInterval = 60 * time.Millisecond
+	inFlightRetryInterval = 150 * time.Millisecond
 
 	// Retransmissions may use retransmissionShare of the estimate or of twice the allocated rate,
 	// whichever is lower, averaged over retransmissionWindow.

@@ -61,7 +61,7 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	isMeasured := c.capacity.recentSeconds > 2*toSeconds(probeDuration) && !isRising
 	c.capacity.recentSeconds = 0
 	p.nextTime, p.lastEstimate = now+c.drawJittered(probeInterval), c.capacity.estimate
-	isProven := c.capacity.lowerBound*raiseShare >= c.demandRate
+	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate
 	if isMeasured || isProven || c.delay.ownQueueDelay > probeDuration {
 		return 0
 	}

@@ -180,7 +180,7 @@ func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 // isHarmed reports whether the congested members have loss or a delay that video cannot tolerate.
 func (g *group) isHarmed(now time.Duration) bool {
 	excessLossShare := g.congested.getLossShare() - g.usualLossShare
-	if now < g.foreignDelayEnd {
+	if now < g.foreignDelayEnd || !g.congested.isOneQueue() {
 		return excessLossShare > overloadLossShare
 	}
 	return excessLossShare > entryLossShare || g.congested.getQueueDelay() > entryQueueDelay

@@ -6,6 +6,10 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
 )
 
+// maxQueueVariation is the highest coefficient of variation among the delays at one queue. Members
+// who each have a download on their own line differ by more.
+const maxQueueVariation = 0.25
+
 // signals sums the observations of many members. Sums of spans are in seconds, so that each member
 // has the same weight whatever its feedback interval.
 type signals struct {
@@ -13,8 +17,9 @@ type signals struct {
 	receivedBytes, lostBytes    float32
 	// rampKilobits is the group's ramp integrated over sendSeconds.
 	rampKilobits float32
-	// queueSeconds is the queueing delay in seconds integrated over sendSeconds.
-	queueSeconds float32
+	// queueSeconds and queueSquares are the queueing delay in seconds and its square, integrated over
+	// sendSeconds.
+	queueSeconds, queueSquares float32
 }
 
 func (s *signals) addObservation(o congestion.Observation, rampKbps float32) {
@@ -24,7 +29,9 @@ func (s *signals) addObservation(o congestion.Observation, rampKbps float32) {
 	s.receivedBytes += float32(o.ReceivedBytes)
 	s.lostBytes += float32(o.LostBytes)
 	s.rampKilobits += rampKbps * sendSeconds
-	s.queueSeconds += float32(o.QueueDelay.Seconds()) * sendSeconds
+	queueSeconds := float32(o.QueueDelay.Seconds())
+	s.queueSeconds += queueSeconds * sendSeconds
+	s.queueSquares += queueSeconds * queueSeconds * sendSeconds
 }
 
 func (s *signals) scale(factor float32) {
@@ -34,10 +41,16 @@ func (s *signals) scale(factor float32) {
 	s.lostBytes *= factor
 	s.rampKilobits *= factor
 	s.queueSeconds *= factor
+	s.queueSquares *= factor
 }
 
 func (s *signals) getLossShare() float32 { return s.lostBytes / max(s.receivedBytes+s.lostBytes, 1) }
 
 func (s *signals) getQueueDelay() time.Duration {
 	return time.Duration(s.queueSeconds / max(s.sendSeconds, 1e-6) * float32(time.Second))
+}
+
+// isOneQueue reports whether the members' delays are as alike as those of one queue.
+func (s *signals) isOneQueue() bool {
+	return s.queueSquares*s.sendSeconds <= (1+maxQueueVariation*maxQueueVariation)*s.queueSeconds*s.queueSeconds
 }
