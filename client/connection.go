@@ -82,11 +82,18 @@ func (e *Engine) isCurrentConnection(connection ConnectionID) bool {
 }
 
 func (e *Engine) handleConnectionError(now time.Duration, refusal *signaling.Error) {
-	if refusal.RetryAfterMs == 0 {
-		e.closeSession(now, refusal)
+	if refusal.Code == signaling.CodeOutcomeUnknown {
+		e.replaceConnection(now, refusal, 0)
 		return
 	}
-	e.replaceConnection(now, refusal, getRetryDelay(refusal))
+	if join := e.requests.join; join != nil && join.isInFlight {
+		e.handleRefusal(now, join, refusal)
+	}
+	if refusal.RetryAfterMs == 0 {
+		e.closeSession(now, refusal)
+	} else if !e.isClosed {
+		e.replaceConnection(now, refusal, getRetryDelay(refusal))
+	}
 }
 
 func (e *Engine) openConnection(now time.Duration) {
@@ -113,10 +120,6 @@ func (e *Engine) replaceConnection(now time.Duration, cause error, minDelay time
 	if c.failureCount > 0 {
 		limit := min(minReconnectionDelay<<min(c.failureCount, 8), maxReconnectionDelay)
 		delay = limit/2 + rand.N(limit/2)
-	}
-	if c.isJoined {
-		// A gateway that ends a member's connection asks for an immediate resume.
-		minDelay = 0
 	}
 	c.deadline = now + max(delay, minDelay)
 	if join := e.requests.join; join != nil && !join.isInFlight {

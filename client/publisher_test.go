@@ -1,0 +1,146 @@
+package client
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp/codecs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func buildTestPicture(isKeyframe bool, frameBytes ...int) *Picture {
+	picture := &Picture{Keyframe: isKeyframe, Width: 1280, Height: 720}
+	for layer, size := range frameBytes {
+		picture.Frames = append(picture.Frames, bytes.Repeat([]byte{byte(layer + 1)}, size))
+	}
+	return picture
+}
+
+func (h *harness) publishPicture(picture *Picture) error {
+	return h.engine.PublishPicture(h.now, signaling.SourceCamera, picture)
+}
+
+func (h *harness) getCameraTarget() EncoderTarget {
+	return h.engine.GetEncoderTarget(h.now, signaling.SourceCamera)
+}
+
+func TestPacketizeLayersEvenlyAndPaceThem(t *testing.T) {
+	h, forwarder := startConnected(t)
+	picture := buildTestPicture(true, 1000, 3000, 12_000)
+	require.NoError(t, h.publishPicture(picture))
+	require.Positive(t, h.getCameraTarget().QueueDelay)
+	h.advanceTime(200 * time.Millisecond)
+
+	packets, frames := forwarder.uplinkPackets, make([][]byte, 3)
+	require.Len(t, packets, 1+3+11)
+	require.Greater(t, packets[14].sendTime-packets[0].sendTime, 30*time.Millisecond)
+	for index, packet := range packets {
+		var descriptor codecs.VP9Packet
+		data, err := descriptor.Unmarshal(packet.payload)
+		require.NoError(t, err)
+		require.Equal(t, len(frames[descriptor.SID]) == 0, descriptor.B)
+		frames[descriptor.SID] = append(frames[descriptor.SID], data...)
+		require.Equal(t, len(frames[descriptor.SID]) == len(picture.Frames[descriptor.SID]), descriptor.E)
+		require.InDelta(t, []int{1000, 1000, 1091}[descriptor.SID], len(data), 1)
+		require.LessOrEqual(t, len(packet.payload), DefaultMaxPayloadBytes)
+		require.Equal(t, index == 14, packet.Marker)
+		require.Equal(t, packets[0].SequenceNumber+uint16(index), packet.SequenceNumber)
+		if index == 0 {
+			require.Equal(t, []uint16{320, 640, 1280}, descriptor.Width)
+		}
+	}
+	require.Equal(t, picture.Frames, frames)
+}
+
+func TestRetransmitRequestedPacketOncePerRoundTrip(t *testing.T) {
+	h, forwarder := startConnected(t)
+	require.NoError(t, h.publishPicture(buildTestPicture(true, 500, 500)))
+	lost := forwarder.uplinkPackets[1]
+	nack := &rtcp.TransportLayerNack{MediaSSRC: lost.SSRC, Nacks: rtcp.NackPairsFromSequenceNumbers([]uint16{lost.SequenceNumber, lost.SequenceNumber + 1})}
+	forwarder.uplinkPackets = nil
+	forwarder.sendRTCP(nack)
+	forwarder.sendRTCP(nack)
+	require.Len(t, forwarder.uplinkPackets, 1)
+	retransmission := forwarder.uplinkPackets[0]
+	require.Equal(t, lost.SSRC+1, retransmission.SSRC)
+	require.Equal(t, append(binary.BigEndian.AppendUint16(nil, lost.SequenceNumber), lost.payload...), retransmission.payload)
+
+	h.advanceTime(testRoundTripTime)
+	forwarder.sendRTCP(nack)
+	require.Len(t, forwarder.uplinkPackets, 2)
+	h.advanceTime(3 * time.Second)
+	forwarder.sendRTCP(nack)
+	require.Len(t, forwarder.uplinkPackets, 2, "the history has expired")
+}
+
+func TestPassKeyframeRequestAndLayerDemandToEncoder(t *testing.T) {
+	h, forwarder := startConnected(t)
+	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequired: true, DemandedLayerCount: 3, LayerCount: 3, UplinkKbps: initialUplinkKbps}, h.getCameraTarget())
+	require.ErrorIs(t, h.publishPicture(buildTestPicture(false, 100)), ErrPictureDiscarded)
+	require.NoError(t, h.publishPicture(buildTestPicture(true, 100)))
+
+	forwarder.sendRTCP(&rtcp.ReceiverReport{}, &rtcp.PictureLossIndication{MediaSSRC: getUplinkSSRC(signaling.SourceCamera)})
+	h.receive(&signaling.ServerMessage{LayerDemand: &signaling.LayerDemand{SourceID: signaling.MakeSourceID(ownMemberIndex, signaling.SourceCamera), LayerCount: 2}})
+	require.NoError(t, h.publishPicture(buildTestPicture(false, 100)))
+	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequested: true, DemandedLayerCount: 2, LayerCount: 2, UplinkKbps: initialUplinkKbps}, h.getCameraTarget())
+	require.NoError(t, h.publishPicture(buildTestPicture(true, 100)))
+	require.False(t, h.getCameraTarget().KeyframeRequested)
+}
+
+func TestDropUpperLayersWithoutFeedback(t *testing.T) {
+	h, _ := startConnected(t)
+	for index := range 60 {
+		require.NoError(t, h.publishPicture(buildTestPicture(index == 0, 100)))
+		h.advanceTime(33 * time.Millisecond)
+	}
+	require.Equal(t, 1, h.getCameraTarget().LayerCount)
+}
+
+func TestMovePublishingToNewTransportAtKeyframe(t *testing.T) {
+	h, old := startConnected(t)
+	require.NoError(t, h.publishPicture(buildTestPicture(true, 100)))
+	successor, _ := h.rehome(1, buildAssignment(2, 1, 2), true)
+	require.True(t, h.getCameraTarget().KeyframeRequired)
+	old.uplinkPackets = nil
+	for _, isKeyframe := range []bool{false, true, false} {
+		require.NoError(t, h.publishPicture(buildTestPicture(isKeyframe, 100)))
+	}
+	countMedia := func(packets []uplinkPacket) (count int) {
+		for _, packet := range packets {
+			if packet.PayloadType == vp9PayloadType {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, 1, countMedia(old.uplinkPackets))
+	require.Equal(t, 2, countMedia(successor.uplinkPackets))
+}
+
+func TestPublishAudioWithLevelAndSenderReport(t *testing.T) {
+	h, forwarder := startConnected(t)
+	for index := range uint32(20) {
+		require.NoError(t, h.engine.PublishAudio(h.now, AudioFrame{Data: []byte{1, 2}, Timestamp: 960 * index, Level: 30}))
+		h.advanceTime(20 * time.Millisecond)
+	}
+	require.Len(t, forwarder.uplinkPackets, 20)
+	require.EqualValues(t, 30, forwarder.uplinkPackets[0].AudioLevel)
+	reports := takeRTCP[*rtcp.SenderReport](forwarder)
+	require.Len(t, reports, 1)
+	require.EqualValues(t, 48_000/4, reports[0].RTPTime)
+}
+
+func TestRejectInvalidPublishing(t *testing.T) {
+	h, _ := startConnected(t)
+	require.ErrorContains(t, h.engine.PublishPicture(h.now, signaling.SourceScreen, buildTestPicture(true, 1)), "Config.Senders")
+	require.ErrorContains(t, h.engine.PublishPicture(h.now, signaling.SourceMicrophone, buildTestPicture(true, 1)), "not a video source")
+	require.ErrorContains(t, h.publishPicture(buildTestPicture(true, 1, 0)), "Picture.Frames")
+	require.ErrorContains(t, h.publishPicture(buildTestPicture(true, 1, 1, 1, 1)), "Picture.Frames")
+	require.ErrorContains(t, h.engine.PublishAudio(h.now, AudioFrame{Data: make([]byte, 2000)}), "AudioFrame.Data")
+	require.ErrorContains(t, h.engine.SetLayerRates(signaling.SourceCamera, [3]int32{500, 150, 1200}), "cumulativeKbps")
+}

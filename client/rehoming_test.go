@@ -1,0 +1,122 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func TestFenceOmittedForwarderAndResumeAfterLastPosition(t *testing.T) {
+	h, stale := startConnected(t)
+	stale.sendPicture(1, 1, true)
+	stale.sendPicture(2, 1, false)
+	h.receive(&signaling.ServerMessage{Assignment: buildAssignment(2, 2)})
+	h.receive(&signaling.ServerMessage{Assignment: buildAssignment(1, 1)})
+	stale.sendPicture(3, 1, true)
+	require.Equal(t, []uint32{10, 20}, h.takeSequences())
+	require.True(t, h.arrivals[2].Fenced)
+
+	replacement, offer := h.rehome(1, buildAssignment(2, 2), false)
+	require.EqualValues(t, 2, offer.TransportID)
+	require.Equal(t, []signaling.SourcePosition{{SourceID: teacherCamera, Position: signaling.MakePosition(1, 20)}}, offer.Subscribe.Positions)
+	replacement.sendPicture(1, 2, true)
+	replacement.sendPicture(2, 2, false)
+	replacement.sendPicture(3, 2, false)
+	stale.sendPicture(4, 1, false)
+	replacement.sendPicture(4, 2, true)
+	require.Equal(t, []uint32{40, 41}, h.takeSequences())
+}
+
+func TestRejectAnswerFromUnassignedForwarder(t *testing.T) {
+	h, _ := startConnected(t)
+	h.receive(&signaling.ServerMessage{Assignment: buildAssignment(2, 2), Rehome: &signaling.Rehome{TransportID: 1}})
+	request, stale := h.takeMessage(), h.addForwarder(3)
+	h.receive(&signaling.ServerMessage{RequestID: request.RequestID, Answer: stale.admit(request.Offer)})
+	h.advanceTime(rehomeTimeout)
+	require.Zero(t, stale.checkCount)
+	require.EqualValues(t, 3, h.takeMessage().Offer.TransportID)
+}
+
+func TestIgnoreRepeatedRehome(t *testing.T) {
+	h, _ := startConnected(t)
+	h.rehome(1, buildAssignment(2, 2), false)
+	h.receive(&signaling.ServerMessage{Rehome: &signaling.Rehome{TransportID: 1}})
+	require.Empty(t, h.messages)
+}
+
+func TestSwitchAtKeyframeOfFasterSuccessor(t *testing.T) {
+	h, old := startConnected(t)
+	old.sendPicture(1, 2, true)
+	successor, _ := h.rehome(1, buildAssignment(2, 1, 2), true)
+	old.sendPicture(2, 2, false)
+	h.advanceTime(handoverPollInterval)
+	require.Empty(t, h.messages, "the old transport stays until the keyframe")
+
+	successor.sendPicture(3, 1, true)
+	old.sendPicture(3, 2, true)
+	old.sendPicture(4, 2, false)
+	successor.sendPicture(4, 1, false)
+	require.Equal(t, []uint32{10, 11, 20, 21, 30, 40}, h.takeSequences())
+	h.advanceTime(handoverPollInterval)
+	require.Equal(t, &signaling.TransportReference{TransportID: 1, Forwarder: 1}, h.takeMessage().CloseTransport)
+}
+
+func TestSwitchToSlowerSuccessorAfterEqualPicture(t *testing.T) {
+	h, old := startConnected(t)
+	successor, _ := h.rehome(1, buildAssignment(2, 1, 2), true)
+	old.sendPicture(1, 2, true)
+	successor.sendPicture(1, 2, true)
+	old.sendPicture(2, 2, false)
+	require.Equal(t, []uint32{10, 11}, h.takeSequences())
+	successor.sendPicture(2, 2, false)
+	require.Equal(t, []uint32{20, 21}, h.takeSequences())
+	require.Empty(t, takeRTCP[*rtcp.PictureLossIndication](successor))
+}
+
+func TestWaitForKeyframeIfSlowerSuccessorHasAnotherLayer(t *testing.T) {
+	h, old := startConnected(t)
+	successor, _ := h.rehome(1, buildAssignment(2, 1, 2), true)
+	for number := uint32(1); number <= 4; number++ {
+		old.sendPicture(number, 1, number%2 == 1)
+		successor.sendPicture(number, 2, number%2 == 1)
+	}
+	require.Equal(t, []uint32{10, 20, 30, 31, 40, 41}, h.takeSequences())
+	require.Len(t, takeRTCP[*rtcp.PictureLossIndication](successor), 1)
+}
+
+func TestReportSilenceOnceAndThenReplaceTransport(t *testing.T) {
+	h, forwarder := startConnected(t)
+	forwarder.sendPicture(1, 1, true)
+	forwarder.isSilent = true
+	h.advanceTime(mediaSilenceTimeout + silenceReportTimeout + testRoundTripTime)
+	require.Equal(t, &signaling.TransportReference{TransportID: 1, Forwarder: 1}, h.takeMessage().ReportSilence)
+	h.advanceTime(pathFailureTimeout)
+	require.Len(t, h.messages, 2)
+	require.EqualValues(t, 2, h.messages[0].Offer.TransportID)
+	require.NotNil(t, h.messages[1].CloseTransport)
+}
+
+func TestSendOnlyKeepalivesWhileIdle(t *testing.T) {
+	h, forwarder := startConnected(t)
+	forwarder.sendPicture(1, 1, true)
+	h.advanceTime(time.Second)
+	forwarder.checkCount = 0
+	h.advanceTime(10 * keepaliveInterval)
+	require.Equal(t, 10, forwarder.checkCount)
+	require.Empty(t, h.messages)
+	h.engine.HandleAddressChange(h.now)
+	require.Equal(t, 11, forwarder.checkCount)
+}
+
+func TestRepeatFinalFlightWhenForwarderRepeatsItsFlight(t *testing.T) {
+	_, forwarder := startConnected(t)
+	const handshakeContentType = 22
+	forwarder.dtlsCount = 0
+	forwarder.sendDatagram([]byte{handshakeContentType, 0xfe, 0xfd})
+	forwarder.sendDatagram([]byte{dtlsAlertContentType, 0xfe, 0xfd})
+	require.Equal(t, 1, forwarder.dtlsCount)
+}

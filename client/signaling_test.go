@@ -1,0 +1,228 @@
+package client
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func TestRejectInvalidConfig(t *testing.T) {
+	for field, modify := range map[string]func(*Config){
+		"GatewayURLs":     func(c *Config) { c.GatewayURLs = nil },
+		"Token":           func(c *Config) { c.Token = "" },
+		"SlotLayers has":  func(c *Config) { c.SlotLayers = make([]uint32, 33) },
+		"SlotLayers[0]":   func(c *Config) { c.SlotLayers = []uint32{3} },
+		"AudioSlotCount":  func(c *Config) { c.AudioSlotCount = 4 },
+		"MaxPayloadBytes": func(c *Config) { c.MaxPayloadBytes = 1500 },
+		"DisableMedia":    func(c *Config) { c.SlotLayers = nil },
+	} {
+		config := Config{GatewayURLs: []string{"https://gateway"}, Token: "token", SlotLayers: []uint32{2}}
+		modify(&config)
+		_, err := NewEngine(config, nil, nil)
+		require.ErrorContains(t, err, field)
+	}
+}
+
+func TestRepeatRefusedJoinAfterRetryInterval(t *testing.T) {
+	h := startEngine(t, Config{SlotLayers: []uint32{2}})
+	first := h.takeMessage()
+	h.receive(&signaling.ServerMessage{RequestID: first.RequestID, Error: &signaling.Error{Code: signaling.CodeOverloaded, RetryAfterMs: 500}})
+	h.advanceTime(499 * time.Millisecond)
+	require.Empty(t, h.messages)
+	h.advanceTime(time.Millisecond)
+	require.Equal(t, first, h.takeMessage())
+}
+
+func TestKeepRetryIntervalWhenRefusalEndsConnection(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	first, refusal := h.takeMessage(), &signaling.Error{Code: signaling.CodeOverloaded, RetryAfterMs: 500}
+	h.receive(&signaling.ServerMessage{Error: refusal})
+	require.Equal(t, refusal, filterEvents[AttemptEndedEvent](h.events)[0].Err)
+	h.advanceTime(499 * time.Millisecond)
+	require.Empty(t, h.messages)
+	h.advanceTime(time.Millisecond)
+	require.Equal(t, first.RequestID, h.takeMessage().RequestID)
+	require.Equal(t, []string{"https://first", "https://second"}, h.openedURLs)
+}
+
+func TestCloseOnFinalRefusal(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	refusal := &signaling.Error{Code: signaling.CodeTokenExpired}
+	h.receive(&signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Error: refusal})
+	require.Equal(t, ClosedEvent{Cause: refusal}, h.events[len(h.events)-1])
+	require.Zero(t, h.connection)
+}
+
+func TestReportLastRefusalAtJoinTimeout(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Second})
+	refusal := &signaling.Error{Code: signaling.CodeOverloaded, RetryAfterMs: 2000}
+	h.receive(&signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Error: refusal})
+	h.advanceTime(time.Second)
+	cause := filterEvents[ClosedEvent](h.events)[0].Cause
+	require.ErrorIs(t, cause, ErrJoinTimeout)
+	require.ErrorIs(t, cause, refusal)
+}
+
+func TestRepeatUnansweredJoinOnAnotherGateway(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	first := h.takeMessage()
+	h.advanceTime(joinAnswerTimeout)
+	second := h.takeMessage()
+	require.Equal(t, first.RequestID, second.RequestID)
+	require.Equal(t, first.Join.SessionID, second.Join.SessionID)
+	require.EqualValues(t, 2, second.Join.ConnectionSequence)
+	require.False(t, second.Join.Resume)
+}
+
+func TestWaitInLobbyBeyondJoinTimeout(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Second})
+	join := h.takeMessage()
+	h.receive(&signaling.ServerMessage{RequestID: join.RequestID, Waiting: &signaling.Empty{}})
+	h.advanceTime(10 * time.Second)
+	require.Empty(t, h.messages)
+	h.receive(buildJoined(join))
+	require.Len(t, filterEvents[JoinedEvent](h.events), 1)
+}
+
+func TestResumeOnAnotherGatewayAfterSilence(t *testing.T) {
+	h, forwarder := startConnected(t)
+	h.receive(&signaling.ServerMessage{})
+	requestID := h.engine.Change(h.now, signaling.Change{Camera: new(true)})
+	h.takeMessage()
+	oldConnection := h.connection
+	h.isGatewaySilent = true
+	h.advanceTime(signaling.HeartbeatTimeout)
+
+	resume := h.takeMessage()
+	require.Equal(t, []string{"https://first", "https://second"}, h.openedURLs)
+	require.True(t, resume.Join.Resume)
+	require.Nil(t, resume.Join.Offer)
+	require.EqualValues(t, 10, resume.Join.RosterVersion)
+	require.Equal(t, []signaling.TransportReference{{TransportID: 1, Forwarder: 1}}, resume.Join.Transports)
+	require.Equal(t, h.engine.GetTiles(), resume.Join.Subscribe.Tiles)
+
+	forwarder.sendPicture(1, 1, true)
+	require.Equal(t, []uint32{10}, h.takeSequences(), "media continues without a gateway")
+	h.engine.HandleMessage(h.now, oldConnection, &signaling.ServerMessage{Error: &signaling.Error{Code: signaling.CodeSessionReplaced}})
+	require.False(t, h.engine.IsClosed(), "a replaced connection has no effect")
+
+	require.NoError(t, h.engine.Subscribe(h.now, nil))
+	h.receive(buildJoined(resume))
+	require.Len(t, h.messages, 2)
+	require.Empty(t, h.messages[0].Subscribe.Tiles, "the change during the reconnection is sent")
+	require.Equal(t, requestID, h.messages[1].RequestID)
+}
+
+func TestBackOffWhileAllGatewaysRefuseConnections(t *testing.T) {
+	h := startMember(t)
+	h.isGatewaySilent = true
+	for range 10_000 {
+		h.engine.HandleConnectionClosed(h.now, h.connection, io.EOF)
+		h.advanceTime(time.Millisecond)
+	}
+	require.Greater(t, len(h.openedURLs), 12)
+	require.Less(t, len(h.openedURLs), 32)
+}
+
+func TestSendOneRosterRequestAtATimeAndRepeatIt(t *testing.T) {
+	h := startMember(t)
+	changeID := h.engine.Change(h.now, signaling.Change{Hand: new(true)})
+	leaveID := h.engine.Leave(h.now)
+	first := h.takeMessage()
+	require.Equal(t, changeID, first.RequestID)
+	h.advanceTime(answerTimeout)
+	require.Equal(t, first, h.takeMessage())
+
+	acknowledgement := &signaling.ServerMessage{RequestID: changeID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: 11}}
+	h.receive(acknowledgement)
+	h.receive(acknowledgement)
+	require.Equal(t, leaveID, h.takeMessage().RequestID)
+	h.receive(&signaling.ServerMessage{RequestID: leaveID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: 12}})
+
+	ended := filterEvents[AttemptEndedEvent](h.events)[1:]
+	require.Equal(t, []AttemptEndedEvent{
+		{Request: first, Attempt: 1, Err: ErrNoAnswer},
+		{Request: first, Attempt: 2, RosterVersion: 11, Final: true},
+	}, ended[:2])
+	require.Len(t, ended, 3)
+	require.Equal(t, ClosedEvent{}, h.events[len(h.events)-1])
+}
+
+func TestStayJoinedAfterForbiddenRequest(t *testing.T) {
+	h := startMember(t)
+	requestID := h.engine.Moderate(h.now, signaling.Moderate{Action: signaling.ActionMuteAll})
+	h.receive(&signaling.ServerMessage{RequestID: requestID, Error: &signaling.Error{Code: signaling.CodeForbidden}})
+	require.True(t, filterEvents[AttemptEndedEvent](h.events)[1].Final)
+	require.False(t, h.engine.IsClosed())
+}
+
+func TestApplyDeltasAndResynchronizeAfterGap(t *testing.T) {
+	h := startMember(t)
+	h.receive(&signaling.ServerMessage{Delta: &signaling.RosterDelta{
+		FromVersion: 10, Version: 12, Removed: []string{"unknown"}, Settings: &signaling.Settings{Locked: true},
+		Updated: []signaling.Member{{ID: "teacher", Index: 4}, {ID: "student", Index: 3}, {ID: "self", Index: 1, HandOrder: 1}},
+	}})
+	version, members := h.engine.GetRoster()
+	require.EqualValues(t, 12, version)
+	require.Equal(t, []signaling.Member{{ID: "self", Index: 1, HandOrder: 1}, {ID: "student", Index: 3}, {ID: "teacher", Index: 4}}, members)
+	require.True(t, h.engine.GetSettings().Locked)
+
+	h.receive(&signaling.ServerMessage{Delta: &signaling.RosterDelta{FromVersion: 13, Version: 14, Removed: []string{"student"}}})
+	h.receive(&signaling.ServerMessage{Delta: &signaling.RosterDelta{FromVersion: 14, Version: 15}})
+	require.NotNil(t, h.takeMessage().Resync)
+	h.receive(&signaling.ServerMessage{Roster: &signaling.RosterSnapshot{Version: 15, Members: []signaling.Member{{ID: "self", Index: 1}}}})
+	h.receive(&signaling.ServerMessage{Roster: &signaling.RosterSnapshot{Version: 11}})
+	version, members = h.engine.GetRoster()
+	require.EqualValues(t, 15, version)
+	require.Len(t, members, 1)
+}
+
+func TestKeepSubscribedSourcesInTheirSlots(t *testing.T) {
+	h, _ := startConnected(t)
+	second, third := signaling.MakeSourceID(3, signaling.SourceCamera), signaling.MakeSourceID(4, signaling.SourceScreen)
+	require.NoError(t, h.engine.Subscribe(h.now, []Subscription{{second, 2}, {teacherCamera, 0}}))
+	require.Equal(t, []signaling.Tile{{Slot: 1, SourceID: second, MaxLayer: 2}, {Slot: 0, SourceID: teacherCamera}}, h.takeMessage().Subscribe.Tiles)
+	for range 2 {
+		require.NoError(t, h.engine.Subscribe(h.now, []Subscription{{second, 2}, {third, 0}}))
+	}
+	require.Equal(t, []signaling.Tile{{Slot: 1, SourceID: second, MaxLayer: 2}, {Slot: 0, SourceID: third}}, h.takeMessage().Subscribe.Tiles)
+
+	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{second, 0}, {second, 0}}), "twice")
+	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{teacherMicrophone, 0}}), "not a camera")
+	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{second, 3}}), "MaxLayer")
+	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{second, 0}, {third, 0}, {teacherCamera, 0}}), "exceed")
+}
+
+func TestCloseFromAnyObserverCall(t *testing.T) {
+	for eventCount := 1; eventCount < 10; eventCount++ {
+		h := startEngine(t, Config{SlotLayers: []uint32{2}})
+		h.onEvent = func(Event) {
+			if len(h.events) == eventCount+1 {
+				h.engine.Close(h.now)
+			}
+		}
+		join := h.takeMessage()
+		joined := buildJoined(join)
+		joined.Answer, joined.Rehome = h.addForwarder(1).admit(join.Join.Offer), &signaling.Rehome{TransportID: 1}
+		h.receive(joined)
+		h.advanceTime(3 * time.Second)
+		require.Len(t, filterEvents[ClosedEvent](h.events), 1)
+		require.IsType(t, ClosedEvent{}, h.events[len(h.events)-1])
+		require.Len(t, filterEvents[AttemptEndedEvent](h.events), len(filterEvents[AttemptStartedEvent](h.events)))
+	}
+}
+
+func FuzzParseAnswerSDP(f *testing.F) {
+	h := startEngine(f, Config{SlotLayers: []uint32{2}})
+	f.Add(h.addForwarder(1).admit(h.takeMessage().Join.Offer).SDP)
+	f.Fuzz(func(t *testing.T, text string) {
+		if description, err := parseAnswerSDP(text); err == nil {
+			require.NotEmpty(t, description.candidates)
+			require.NotZero(t, description.fingerprint)
+		}
+	})
+}
