@@ -108,6 +108,14 @@ func (e *Engine) RequestKeyframe(now time.Duration, source signaling.SourceID) {
 	}
 }
 
+// ForceKeyframeRequest is RequestKeyframe without the rate limit, to test a forwarder's own limit.
+func (e *Engine) ForceKeyframeRequest(source signaling.SourceID) {
+	slot, isSubscribed := e.slots.findSlot(source)
+	if transport := e.media.getConnectedTransport(); isSubscribed && transport != nil {
+		transport.sendPLI(signaling.GetVideoSlotSSRC(int(slot)))
+	}
+}
+
 // getConnectedTransport returns the newest connected transport, or nil.
 func (m *mediaState) getConnectedTransport() *transport {
 	for index := len(m.transports) - 1; index >= 0; index-- {

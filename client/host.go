@@ -61,6 +61,8 @@ type Packet struct {
 	TransportID uint16
 	// Sequence is the slot's RTP sequence number; for a retransmission, the original one.
 	Sequence uint16
+	// TransportSequence is the transport-wide sequence number, which gives the order of sending.
+	TransportSequence uint16
 	// Slot is an index among the audio slots or among the video slots.
 	Slot uint8
 	// Layer is the spatial layer of a video packet.

@@ -137,14 +137,15 @@ func (t *transport) recordArrival(now time.Duration, header *rtpheader.Header) {
 // Padding on a video slot's media stream does, and has SourceID zero.
 func (t *transport) decodePacket(packet *Packet, header *rtpheader.Header, payload []byte) bool {
 	*packet = Packet{
-		Data:        payload,
-		Position:    signaling.Position(header.Position),
-		Forwarder:   t.forwarder,
-		SourceID:    signaling.SourceID(header.SourceID),
-		Timestamp:   header.Timestamp,
-		TransportID: t.id,
-		Sequence:    header.SequenceNumber,
-		Fenced:      t.state == TransportClosed,
+		Data:              payload,
+		Position:          signaling.Position(header.Position),
+		Forwarder:         t.forwarder,
+		SourceID:          signaling.SourceID(header.SourceID),
+		Timestamp:         header.Timestamp,
+		TransportID:       t.id,
+		Sequence:          header.SequenceNumber,
+		TransportSequence: header.TransportSequence,
+		Fenced:            t.state == TransportClosed,
 	}
 	if header.SSRC < signaling.FirstVideoSlotSSRC {
 		packet.Slot, packet.AudioLevel = uint8(header.SSRC-signaling.FirstAudioSlotSSRC), header.AudioLevel

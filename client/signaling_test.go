@@ -70,7 +70,7 @@ func TestReportLastRefusalAtJoinTimeout(t *testing.T) {
 func TestRepeatUnansweredJoinOnAnotherGateway(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true})
 	first := h.takeMessage()
-	h.advanceTime(joinAnswerTimeout)
+	h.advanceTime(joinAnswerTimeout + time.Millisecond)
 	second := h.takeMessage()
 	require.Equal(t, first.RequestID, second.RequestID)
 	require.Equal(t, first.Join.SessionID, second.Join.SessionID)

@@ -62,7 +62,7 @@ func (h *socketHost) PostTask(task func(now time.Duration)) {
 func (h *socketHost) OpenConnection(connection ConnectionID, gatewayURL string) {
 	h.goroutines.Add(1)
 	h.webSocket = OpenWebSocket(gatewayURL, h.httpClient,
-		func(message *signaling.ServerMessage) {
+		func(message *signaling.ServerMessage, _ int) {
 			h.PostTask(func(now time.Duration) { h.engine.HandleMessage(now, connection, message) })
 		},
 		func(cause error) {

@@ -22,6 +22,9 @@ var heartbeat = new(signaling.ServerMessage)
 
 var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+// MessageHandler receives a message, which it must not modify, and the size of its JSON text.
+type MessageHandler func(message *signaling.ServerMessage, byteCount int)
+
 // WebSocket is a signaling connection for a Host. It keeps one goroutine, and a second
 // while it writes. Its methods never block and are safe from any goroutine.
 type WebSocket struct {
@@ -36,9 +39,9 @@ type WebSocket struct {
 }
 
 // OpenWebSocket connects to the gateway with a base URL; a nil httpClient selects the default.
-// It calls onMessage for each message, which must not be modified, and onClose exactly once
-// at the end, also after Close. Both run on the connection's goroutine.
-func OpenWebSocket(gatewayURL string, httpClient *http.Client, onMessage func(*signaling.ServerMessage), onClose func(error)) *WebSocket {
+// It calls onMessage for each message and onClose exactly once at the end, also after
+// Close. Both run on the connection's goroutine.
+func OpenWebSocket(gatewayURL string, httpClient *http.Client, onMessage MessageHandler, onClose func(error)) *WebSocket {
 	ctx, cancel := context.WithCancel(context.Background())
 	socket := &WebSocket{cancelDial: cancel}
 	go func() {
@@ -76,32 +79,32 @@ func (w *WebSocket) dialGateway(ctx context.Context, gatewayURL string, httpClie
 	return connection, nil
 }
 
-func readMessages(connection *websocket.Conn, onMessage func(*signaling.ServerMessage)) error {
+func readMessages(connection *websocket.Conn, onMessage MessageHandler) error {
 	for {
-		message, err := readMessage(connection)
+		message, byteCount, err := readMessage(connection)
 		if err != nil {
 			return fmt.Errorf("client: read from gateway: %w", err)
 		}
-		onMessage(message)
+		onMessage(message, byteCount)
 	}
 }
 
-func readMessage(connection *websocket.Conn) (*signaling.ServerMessage, error) {
+func readMessage(connection *websocket.Conn) (_ *signaling.ServerMessage, byteCount int, _ error) {
 	_, reader, err := connection.Reader(context.Background())
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	buffer := messageBuffers.Get().(*bytes.Buffer)
 	defer messageBuffers.Put(buffer)
 	buffer.Reset()
 	if _, err := buffer.ReadFrom(reader); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if string(bytes.TrimSpace(buffer.Bytes())) == "{}" {
-		return heartbeat, nil
+		return heartbeat, buffer.Len(), nil
 	}
 	message := new(signaling.ServerMessage)
-	return message, json.Unmarshal(buffer.Bytes(), message)
+	return message, buffer.Len(), json.Unmarshal(buffer.Bytes(), message)
 }
 
 // SendMessage queues a message. A failed write closes the connection.
