@@ -61,13 +61,11 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 
 // DialTCP opens a TCP connection without TLS to address, an ip:port.
 func (n *Network) DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	var dialer net.Dialer
 	if n.Emulation == nil {
-		return dialer.DialContext(ctx, "tcp", address)
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
 	// The peer's rules identify this node by its source address.
-	dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(n.Address, 0))
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	connection, err := NewDialer(n.Address).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

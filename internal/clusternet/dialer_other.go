@@ -1,0 +1,7 @@
+//go:build !linux
+
+package clusternet
+
+import "syscall"
+
+func deferPortSelection(string, string, syscall.RawConn) error { return nil }
