@@ -95,16 +95,21 @@ func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe
 	return keyframe.PriorityNone
 }
 
+// CanSeekKeyframe is a quick test that is false whenever SeekKeyframe would do nothing in the steady state.
+func (c *Cursor) CanSeekKeyframe(log *Log) bool {
+	return c.target != NoLayer && (c.log != log || log.keyframe > c.next)
+}
+
 // SeekKeyframe moves the cursor to the newest keyframe of log if the cursor is
 // waiting, is on an older transport's log, or has a backlog before that keyframe.
 // A keyframe that is not fresh is used only if its replay fits in
 // replayBudgetBytes. SeekKeyframe returns the size of the replay.
 func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int) int {
-	if c.target == NoLayer || (c.log == log && log.keyframe <= c.next) {
+	if !c.CanSeekKeyframe(log) {
 		return 0
 	}
 	start := log.FindKeyframe()
-	if start == nil || log.GetPosition(start) <= c.position || now-start.ArrivalTime > MaxReplayAge || !c.canSeek(now, log) {
+	if start == nil || log.GetPosition(start) <= c.position || now-start.ArrivalTime > MaxReplayAge || !c.isReadyToLeave(now, log) {
 		return 0
 	}
 	if now-start.ArrivalTime <= freshKeyframeAge {
@@ -118,7 +123,7 @@ func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int
 	return log.replayBytes
 }
 
-func (c *Cursor) canSeek(now time.Duration, log *Log) bool {
+func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 	if c.log == nil {
 		return true
 	}

@@ -115,8 +115,8 @@ func TestCursorWaitsOnlyForLossInItsOwnLayers(t *testing.T) {
 
 	require.Equal(t, "0.0.", sender.readLayers(base))
 	require.Equal(t, "01122", sender.readLayers(top))
-	require.Equal(t, []uint32{picture[5].Sequence}, sender.log.AppendRepairRequests(nil, sender.now, TopLayer))
-	require.Empty(t, sender.log.AppendRepairRequests(nil, sender.now, TopLayer))
+	require.Equal(t, []uint32{picture[5].Sequence}, sender.log.AppendRepairRequests(nil, sender.now))
+	require.Empty(t, sender.log.AppendRepairRequests(nil, sender.now))
 	sender.insertPackets(picture[5], picture[5])
 	require.Equal(t, "2.011222.", sender.readLayers(top))
 }
@@ -198,7 +198,7 @@ func TestLogWithLostKeyframeStartRequestsIt(t *testing.T) {
 	sender := newTestSender(1)
 	picture := sender.buildPicture(true, 3)
 	sender.insertPackets(picture[1:]...)
-	require.Contains(t, sender.log.AppendRepairRequests(nil, sender.now, TopLayer), picture[0].Sequence)
+	require.Contains(t, sender.log.AppendRepairRequests(nil, sender.now), picture[0].Sequence)
 	sender.insertPackets(picture[0])
 	require.Equal(t, "011222.", sender.readLayers(&Cursor{target: 2}))
 }

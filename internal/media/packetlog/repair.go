@@ -24,15 +24,17 @@ type repair struct {
 // updateGaps runs after the packet at sequence was stored out of order. The
 // entries from firstMissing up to sequence are new gaps.
 func (l *Log) updateGaps(now time.Duration, firstMissing, sequence int64) {
-	for missing := firstMissing; missing < sequence; missing++ {
-		l.repairs = append(l.repairs, repair{missing, now})
-	}
 	before, after := l.findMediaPacket(sequence, -1), l.findMediaPacket(sequence, 1)
 	if entry := l.findEntry(sequence); len(entry.Payload) > 0 {
 		l.inferLayers(before, entry)
 		l.inferLayers(entry, after)
 	} else {
 		l.inferLayers(before, after)
+	}
+	for candidate := firstMissing; candidate < sequence; candidate++ {
+		if entry := l.findEntry(candidate); entry != nil && entry.missing {
+			l.repairs = append(l.repairs, repair{candidate, now})
+		}
 	}
 }
 
@@ -66,18 +68,18 @@ func (l *Log) inferLayers(before, after *Packet) {
 	for sequence := before.Sequence + 1; sequence < after.Sequence; sequence++ {
 		if entry := l.FindPacket(sequence); entry.missing {
 			entry.Layer = max(entry.Layer, layer)
+			// A layer that a relay was filtering out is absent, not lost.
+			entry.missing = entry.Layer <= before.CarriedLayer
 		}
 	}
 }
 
-// AppendRepairRequests appends the sequence numbers to request from the sender
-// now. It omits packets that cannot belong to a layer up to topLayer.
-func (l *Log) AppendRepairRequests(sequences []uint32, now time.Duration, topLayer uint8) []uint32 {
+// AppendRepairRequests appends the sequence numbers to request from the sender now.
+func (l *Log) AppendRepairRequests(sequences []uint32, now time.Duration) []uint32 {
 	remaining := l.repairs[:0]
 	for _, pending := range l.repairs {
 		entry := l.findEntry(pending.sequence)
-		if entry == nil || !entry.missing || entry.Layer > topLayer ||
-			entry.requestCount == maxRequestCount || now-entry.ArrivalTime > RepairTimeout {
+		if entry == nil || !entry.missing || entry.requestCount == maxRequestCount || now-entry.ArrivalTime > RepairTimeout {
 			continue
 		}
 		if now >= pending.nextRequestTime {
@@ -90,3 +92,6 @@ func (l *Log) AppendRepairRequests(sequences []uint32, now time.Duration, topLay
 	l.repairs = remaining
 	return sequences
 }
+
+// HasPendingRepairs reports whether AppendRepairRequests may have more to request.
+func (l *Log) HasPendingRepairs() bool { return len(l.repairs) > 0 }

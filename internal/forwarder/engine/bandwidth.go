@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/congestion"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+)
+
+const (
+	// audioSlotKbps is the IP rate of one Opus stream of 32 kbps.
+	audioSlotKbps = 64
+	// replayWindow is the link time that base-layer replays may take at once. Tiles beyond it wait for a new keyframe.
+	replayWindow = 250 * time.Millisecond
+	// paddingHeadroom is how far the estimate must exceed the allocated rate before packets are padded.
+	paddingHeadroom = 1.4
+)
+
+// bandwidth connects a session to its congestion controller and to the allocator.
+type bandwidth struct {
+	// hasSpareCapacity permits padding that only saves CPU.
+	hasSpareCapacity bool
+	// replayEndTime advances by twice the link time of each replay.
+	replayEndTime time.Duration
+	controller    congestion.Controller
+}
+
+// startBandwidthEstimation runs when the handshake completes.
+func (s *session) startBandwidthEstimation() {
+	s.bandwidth.controller.Reset(s.loop.now, congestion.Config{InitialKbps: s.config.InitialEstimateKbps, Seed: rand.Uint64()})
+	s.nextAllocationTime = 0
+}
+
+// noteAddressChange runs when the session gets its first address, which precedes the handshake, and each later one.
+func (s *session) noteAddressChange() {
+	s.nextAllocationTime = 0
+}
+
+// close runs when the session ends.
+func (b *bandwidth) close() {}
+
+func (s *session) handleTransportFeedback(packet []byte) bool {
+	s.nextAllocationTime = 0
+	return s.bandwidth.controller.OnFeedback(s.loop.now, packet) == nil
+}
+
+// allocateLayers sets the target layer of each tile, and selects the main tile.
+func (s *session) allocateLayers() {
+	now, controller := s.loop.now, &s.bandwidth.controller
+	s.nextAllocationTime = now + congestion.UpdateInterval
+
+	var storage [signaling.MaxVideoSlotCount]allocation.Tile
+	tiles, layerLimit := storage[:len(s.viewing.tileSlots)], int8(s.loop.governor.GetLayerLimit(s.viewing.sheddingRank))
+	for index, slot := range s.viewing.tileSlots {
+		tiles[index] = allocation.Tile{
+			Rates:    slot.source.rates,
+			MaxLayer: min(slot.maxLayer, layerLimit),
+			Layer:    int8(slot.cursor.GetTargetLayer()),
+		}
+	}
+	result := allocation.Allocate(tiles, s.estimateAudioKbps(), controller.Limits(now))
+	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
+
+	s.mainSlot = nil
+	for index, slot := range s.viewing.tileSlots {
+		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
+		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && tiles[index].Rates.TopLayer != allocation.Suspended {
+			s.mainSlot = slot
+		}
+	}
+	estimateKbps := controller.EstimateKbps()
+	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
+	if len(tiles) > 0 {
+		s.reportStatus(estimateKbps)
+	}
+}
+
+func (s *session) estimateAudioKbps() (kbps int) {
+	for index := s.videoSlotCount; index < len(s.slots); index++ {
+		if s.slots[index].source != nil {
+			kbps += audioSlotKbps
+		}
+	}
+	return kbps
+}
+
+// getReplayBudget returns the size of the largest base-layer replay that may start now.
+func (b *bandwidth) getReplayBudget(now time.Duration) int {
+	available := replayWindow - max(b.replayEndTime-now, 0)/2
+	return int(available.Milliseconds()) * b.controller.EstimateKbps() / 8
+}
+
+func (b *bandwidth) chargeReplay(now time.Duration, replayBytes int) {
+	linkTime := time.Duration(replayBytes*8/b.controller.EstimateKbps()) * time.Millisecond
+	b.replayEndTime = max(b.replayEndTime, now) + 2*linkTime
+}

@@ -1,0 +1,204 @@
+package engine
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/burst"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/media/vp9"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
+)
+
+const (
+	// rtpOverheadBytes is what a downlink datagram adds to its payload.
+	rtpOverheadBytes = rtpheader.DownlinkBytes + srtp.TagBytes
+	// A slot's lane is its index. These two follow the last slot.
+	retransmissionLane = 62
+	rtcpLane           = 63
+	// maxMessageCostBytes is the most padding spent to save one message.
+	maxMessageCostBytes = 1000
+	// minMessageCostBytes is always available: packets of one frame differ by a few bytes.
+	minMessageCostBytes = 16
+	maxPaddingCredit    = 4 * maxMessageCostBytes
+	probeDatagramBytes  = rtpOverheadBytes + rtpheader.MaxPaddingBytes
+)
+
+// burstBuilder collects the packets of one session's service, then encrypts them
+// into the loop's batch. This is the only copy of a payload that a viewer costs.
+type burstBuilder struct {
+	session *session
+	// now is the send time that the congestion controller records for the whole service.
+	now time.Duration
+	// The first count entries of sizes and packets describe the same packets.
+	count   int
+	sizes   [burst.MaxPacketCount]burst.Packet
+	packets [burst.MaxPacketCount]burstPacket
+	rtcp    []byte
+	planner burst.Planner
+}
+
+type burstPacket struct {
+	slot   *slot
+	output packetlog.Output
+}
+
+func (b *burstBuilder) startBurst(s *session, now time.Duration) {
+	b.session, b.now, b.count = s, now, 0
+}
+
+// reservePacket returns the next free entry, sending the burst first if it is full.
+func (b *burstBuilder) reservePacket() *burstPacket {
+	if b.count == burst.MaxPacketCount {
+		b.sendBurst()
+	}
+	return &b.packets[b.count]
+}
+
+func (b *burstBuilder) commitPacket(size burst.Packet) (ipBytes int) {
+	b.sizes[b.count] = size
+	b.count++
+	return size.Bytes + ipOverheadBytes
+}
+
+// addMedia adds the slot's next packet and returns its IP size, or zero if there is none.
+func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
+	packet := b.reservePacket()
+	if !slot.cursor.ReadPacket(b.now, &packet.output) {
+		return 0
+	}
+	payloadBytes := len(packet.output.Packet.Payload)
+	packet.slot = slot
+	slot.octetCount += uint32(payloadBytes)
+	isAudio := int(slot.index) >= b.session.videoSlotCount
+	return b.commitPacket(burst.Packet{Bytes: rtpOverheadBytes + payloadBytes, Lane: slot.index, Short: isAudio})
+}
+
+// addRetransmission adds a requested packet and returns its IP size, or zero if it is gone or over the budget.
+func (b *burstBuilder) addRetransmission(request retransmission) (ipBytes int) {
+	packet := b.reservePacket()
+	if !request.slot.cursor.ReadRetransmission(request.sequence, &packet.output) {
+		return 0
+	}
+	datagramBytes := rtpOverheadBytes + rtxHeaderBytes + len(packet.output.Packet.Payload)
+	if !b.session.bandwidth.controller.AllowRetransmission(b.now, datagramBytes+ipOverheadBytes) {
+		return 0
+	}
+	packet.slot = request.slot
+	b.session.loop.counters.Retransmissions++
+	return b.commitPacket(burst.Packet{Bytes: datagramBytes, Lane: retransmissionLane})
+}
+
+// addRTCP must be the last addition to a burst. RTCP cannot be padded, and the
+// planner makes the last short packet the last datagram of its message.
+func (b *burstBuilder) addRTCP() {
+	if b.rtcp = b.session.appendRTCP(b.rtcp[:0]); len(b.rtcp) > 0 {
+		b.reservePacket()
+		b.commitPacket(burst.Packet{Bytes: len(b.rtcp) + srtp.RTCPOverheadBytes, Lane: rtcpLane, Short: true})
+	}
+}
+
+// sendBurst encrypts the collected packets into the loop's batch.
+func (b *burstBuilder) sendBurst() {
+	if b.count == 0 {
+		return
+	}
+	s, loop := b.session, b.session.loop
+	messageCostBytes := minMessageCostBytes
+	if s.bandwidth.hasSpareCapacity && loop.governor.AllowsPadding() {
+		messageCostBytes = max(min(s.paddingCredit, maxMessageCostBytes), minMessageCostBytes)
+	}
+	plan := b.planner.PlanBurst(b.sizes[:b.count], messageCostBytes)
+	order, ipBytes := plan.Order, 0
+	for _, run := range plan.Runs {
+		message := loop.reserveMessage(run.PacketCount * run.SegmentBytes)
+		for _, index := range order[:run.PacketCount-1] {
+			message = b.appendDatagram(message, index, run.SegmentBytes)
+		}
+		last := order[run.PacketCount-1]
+		message, order = b.appendDatagram(message, last, b.sizes[last].Bytes), order[run.PacketCount:]
+		ipBytes += loop.commitMessage(message, s.address, run.SegmentBytes, run.PacketCount)
+	}
+	s.paddingCredit = min(s.paddingCredit+int(float64(ipBytes)*loop.config.MaxPaddingShare)-plan.PaddingBytes, maxPaddingCredit)
+	s.meeting.clientBytes += uint64(ipBytes)
+	loop.counters.PaddingBytes += uint64(plan.PaddingBytes)
+	b.count = 0
+}
+
+// appendDatagram appends the packet with the index, encrypted and padded to datagramBytes.
+func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes int) []byte {
+	s, size := b.session, b.sizes[index]
+	message = message[:len(message)+datagramBytes]
+	datagram := message[len(message)-datagramBytes:]
+	if size.Lane == rtcpLane {
+		s.sendContext.SealRTCP(datagram[:copy(datagram, b.rtcp)], s.rtcp.nextIndex)
+		s.rtcp.nextIndex++
+		return message
+	}
+	slot, output := b.packets[index].slot, &b.packets[index].output
+	header := rtpheader.Header{
+		Position:    output.Position,
+		Timestamp:   output.Timestamp,
+		SSRC:        slot.ssrc,
+		SourceID:    output.SourceID,
+		PayloadType: s.vp9PayloadType,
+		Marker:      output.Marker,
+		HasPadding:  datagramBytes > size.Bytes,
+	}
+	packetIndex, body := output.Index, datagram[rtpheader.DownlinkBytes:datagramBytes-srtp.TagBytes]
+	if size.Lane == retransmissionLane {
+		binary.BigEndian.PutUint16(body, uint16(output.Index))
+		body, packetIndex = body[rtxHeaderBytes:], slot.redirectToRTX(&header)
+	}
+	payloadBytes := copy(body, output.Packet.Payload)
+	if header.HasPadding {
+		rtpheader.PutPadding(body[payloadBytes:])
+	}
+	if size.Short {
+		header.PayloadType, header.AudioLevel = s.opusPayloadType, output.Packet.AudioLevel
+	} else {
+		vp9.OffsetIndexes(body, output.PictureIDOffset, output.TemporalBaseOffset)
+	}
+	b.sealRTP(datagram, &header, packetIndex, size.Short)
+	return message
+}
+
+// redirectToRTX moves header to the slot's RTX stream and returns its index there.
+func (s *slot) redirectToRTX(header *rtpheader.Header) uint64 {
+	header.SSRC, header.PayloadType = s.ssrc+1, s.session.rtxPayloadType
+	s.rtxIndex++
+	return s.rtxIndex
+}
+
+// sealRTP writes header to a datagram whose body is in place, and encrypts it.
+func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packetIndex uint64, isAudio bool) {
+	s := b.session
+	ids := s.extensionIDs
+	if !isAudio {
+		ids.AudioLevel = 0
+	}
+	header.SequenceNumber = uint16(packetIndex)
+	header.TransportSequence = s.bandwidth.controller.OnPacketSent(b.now, len(datagram)+ipOverheadBytes)
+	header.PutDownlink(datagram, ids)
+	s.sendContext.SealRTP(datagram[:len(datagram)-srtp.TagBytes], rtpheader.DownlinkBytes, packetIndex)
+}
+
+// sendProbe follows the burst with padding-only packets of about ipBytes, on the first tile's RTX stream.
+func (b *burstBuilder) sendProbe(ipBytes int) {
+	s, loop := b.session, b.session.loop
+	for ipBytes > 0 {
+		count := min(ipBytes/(probeDatagramBytes+ipOverheadBytes)+1, udp.MaxSegmentCount)
+		message := loop.reserveMessage(count * probeDatagramBytes)[:count*probeDatagramBytes]
+		for offset := 0; offset < len(message); offset += probeDatagramBytes {
+			datagram, header := message[offset:offset+probeDatagramBytes], rtpheader.Header{HasPadding: true}
+			rtpheader.PutPadding(datagram[rtpheader.DownlinkBytes : probeDatagramBytes-srtp.TagBytes])
+			b.sealRTP(datagram, &header, s.viewing.tileSlots[0].redirectToRTX(&header), false)
+		}
+		sentBytes := loop.commitMessage(message, s.address, probeDatagramBytes, count)
+		ipBytes -= sentBytes
+		s.meeting.clientBytes += uint64(sentBytes)
+		loop.counters.ProbeBytes += uint64(sentBytes)
+	}
+}

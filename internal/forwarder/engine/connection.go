@@ -1,0 +1,235 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/transport/dtls"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// handshakeInterval spaces the starts of handshakes on one loop, after a burst of
+	// handshakeBurstCount. It leaves about half of the core to media during a join storm.
+	handshakeInterval   = 1250 * time.Microsecond
+	handshakeBurstCount = 16
+	// maxEarlyDatagramCount holds a first keyframe. The client has keys half a round trip before the forwarder.
+	maxEarlyDatagramCount = 64
+	// maxAddressCount bounds the addresses from which one session is accepted.
+	maxAddressCount = 4
+	// addressHoldTime is how long a delayed STUN request cannot move a session back to its previous address.
+	addressHoldTime = 2 * time.Second
+	// maxRebindingTrialCount bounds the sessions compared with datagrams from unknown addresses per maintenance interval.
+	maxRebindingTrialCount = 20000
+	maxSTUNResponseBytes   = 128
+)
+
+// connection is the ICE and DTLS state of a session.
+type connection struct {
+	// addresses holds the authenticated origins, oldest first.
+	addresses         []netip.AddrPort
+	previousAddress   netip.AddrPort
+	addressChangeTime time.Duration
+
+	isHandshakeQueued bool
+	// handshake and cancelHandshake are set while the handshake runs.
+	handshake       *dtls.Handshake
+	cancelHandshake context.CancelFunc
+	earlyDatagrams  []earlyDatagram
+}
+
+type earlyDatagram struct {
+	content     []byte
+	arrivalTime time.Duration
+}
+
+// handshakeQueue limits the rate at which one loop starts handshakes.
+type handshakeQueue struct {
+	waiting []*session
+	// nextStartTime advances by handshakeInterval for each start.
+	nextStartTime time.Duration
+	group         sync.WaitGroup
+}
+
+func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort) {
+	var isAccepted bool
+	if protocol := ice.ClassifyDatagram(datagram); protocol == ice.ProtocolSTUN {
+		isAccepted = l.handleBindingRequest(datagram, origin)
+	} else if session := l.sessionsByAddress[origin]; session != nil {
+		isAccepted = session.handleDatagram(protocol, datagram, origin)
+	} else if protocol == ice.ProtocolRTCP {
+		isAccepted = l.handleRebinding(datagram, origin)
+	}
+	if !isAccepted {
+		l.counters.RejectedDatagrams++
+	}
+}
+
+func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin netip.AddrPort) bool {
+	switch connection := &s.connection; {
+	case protocol == ice.ProtocolRTP && s.receiveContext != nil:
+		return s.handleRTP(datagram, s.loop.now)
+	case protocol == ice.ProtocolRTCP && s.receiveContext != nil:
+		return s.handleRTCP(datagram, origin)
+	case connection.handshake == nil:
+		// After the handshake, DTLS carries only retransmissions and close_notify.
+		return protocol == ice.ProtocolDTLS
+	case protocol == ice.ProtocolDTLS:
+		connection.handshake.DeliverDatagram(datagram)
+		return true
+	case protocol == ice.ProtocolRTP && len(connection.earlyDatagrams) < maxEarlyDatagramCount:
+		connection.earlyDatagrams = append(connection.earlyDatagrams, earlyDatagram{bytes.Clone(datagram), s.loop.now})
+		return true
+	}
+	return false
+}
+
+func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool {
+	request, err := l.stunCodec.ParseRequest(datagram)
+	if err != nil {
+		return false
+	}
+	s := l.sessionsByFragment[string(request.LocalFragment)]
+	if s == nil || string(request.RemoteFragment) != s.config.Parameters.RemoteIceUfrag ||
+		l.stunCodec.VerifyIntegrity(s.config.Credentials.Password) != nil {
+		return false
+	}
+	buffer := l.reserveMessage(maxSTUNResponseBytes)
+	l.commitMessage(l.stunCodec.AppendResponse(buffer, request.TransactionID, origin, s.config.Credentials.Password), origin, 0, 1)
+
+	s.registerAddress(origin)
+	isDelayed := origin == s.connection.previousAddress && l.now-s.connection.addressChangeTime < addressHoldTime
+	if !s.address.IsValid() || (request.Nominated && !isDelayed) {
+		s.selectAddress(origin)
+	}
+	s.noteActivity()
+	if !s.connection.isHandshakeQueued {
+		s.connection.isHandshakeQueued = true
+		l.handshakes.waiting = append(l.handshakes.waiting, s)
+	}
+	return true
+}
+
+// handleRebinding finds the session whose NAT has changed its port, without
+// waiting for the client's next STUN request: it tries the keys of the sessions
+// at the same IP address that have stopped sending.
+func (l *Loop) handleRebinding(datagram []byte, origin netip.AddrPort) bool {
+	const minSilence = 150 * time.Millisecond
+	if l.rebindingBudget <= 0 {
+		return false
+	}
+	l.rebindingBudget -= max(len(l.sessionsByFragment), maxRebindingTrialCount/100)
+	for _, s := range l.sessionsByFragment {
+		if s.address.Addr() == origin.Addr() && s.receiveContext != nil && l.now-s.lastReceiveTime > minSilence {
+			l.rebindingBudget -= 10
+			if s.handleRTCP(bytes.Clone(datagram), origin) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *session) registerAddress(address netip.AddrPort) {
+	s.loop.sessionsByAddress[address] = s
+	addresses := &s.connection.addresses
+	if slices.Contains(*addresses, address) {
+		return
+	}
+	if len(*addresses) == maxAddressCount {
+		oldest := slices.IndexFunc(*addresses, func(candidate netip.AddrPort) bool { return candidate != s.address })
+		s.unregisterAddress((*addresses)[oldest])
+		*addresses = slices.Delete(*addresses, oldest, oldest+1)
+	}
+	*addresses = append(*addresses, address)
+}
+
+func (s *session) unregisterAddress(address netip.AddrPort) {
+	if s.loop.sessionsByAddress[address] == s {
+		delete(s.loop.sessionsByAddress, address)
+	}
+}
+
+// selectAddress makes address the destination of everything that the session sends.
+func (s *session) selectAddress(address netip.AddrPort) {
+	if address == s.address {
+		return
+	}
+	s.registerAddress(address)
+	s.connection.previousAddress, s.connection.addressChangeTime = s.address, s.loop.now
+	s.address = address
+	s.noteAddressChange()
+}
+
+func (l *Loop) startHandshakes() {
+	queue := &l.handshakes
+	queue.nextStartTime = max(queue.nextStartTime, l.now-handshakeBurstCount*handshakeInterval)
+	for len(queue.waiting) > 0 && queue.nextStartTime <= l.now {
+		s := queue.waiting[0]
+		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
+		if !s.isClosed {
+			queue.nextStartTime += handshakeInterval
+			s.startHandshake()
+		}
+	}
+}
+
+func (s *session) startHandshake() {
+	loop := s.loop
+	handshake := dtls.NewHandshake(dtls.Config{
+		Role:              dtls.RoleClient,
+		Certificate:       loop.config.Certificate,
+		RemoteFingerprint: dtls.Fingerprint(s.config.Parameters.RemoteFingerprint),
+		SendDatagram: func(datagram []byte) {
+			loop.postTask(func() {
+				if !s.isClosed {
+					loop.queueDatagram(datagram, s.address)
+				}
+			})
+		},
+	})
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	s.connection.handshake, s.connection.cancelHandshake = handshake, cancel
+	loop.handshakes.group.Go(func() {
+		defer cancel()
+		result, err := handshake.Run(ctx)
+		loop.postTask(func() { s.finishHandshake(result, err) })
+	})
+}
+
+func (s *session) finishHandshake(result dtls.Result, err error) {
+	earlyDatagrams := s.connection.earlyDatagrams
+	s.connection.handshake, s.connection.cancelHandshake, s.connection.earlyDatagrams = nil, nil, nil
+	if s.isClosed {
+		return
+	}
+	if err != nil {
+		s.loop.counters.FailedHandshakes++
+		s.reportTransportState()
+		return
+	}
+	s.loop.counters.CompletedHandshakes++
+	s.sendContext, s.receiveContext = srtp.NewContext(result.LocalKey), srtp.NewContext(result.RemoteKey)
+	s.startBandwidthEstimation()
+	s.reportTransportState()
+	s.scheduleService(s.loop.now)
+	for _, datagram := range earlyDatagrams {
+		s.handleRTP(datagram.content, datagram.arrivalTime)
+	}
+}
+
+func (s *session) releaseConnection() {
+	if s.connection.cancelHandshake != nil {
+		s.connection.cancelHandshake()
+	}
+	for _, address := range s.connection.addresses {
+		s.unregisterAddress(address)
+	}
+	delete(s.loop.sessionsByFragment, s.config.Credentials.UsernameFragment)
+}

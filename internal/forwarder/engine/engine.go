@@ -1,0 +1,171 @@
+// Package engine is the forwarder's data plane: one event loop per core.
+//
+// A Loop owns a UDP socket, the client transports on it, and its own copy of
+// each packet log that those clients watch. Loops share no media state. A source
+// reaches another loop through the relay protocol, in memory within a process
+// and encrypted between forwarders. The exported methods of a Loop are safe from
+// any goroutine: they queue work that the loop runs, in order, between two sends.
+package engine
+
+import (
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/transport/dtls"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
+)
+
+// Host is what the loops need from their process. Its methods are called from
+// every loop and must not block.
+type Host interface {
+	// HoldsLease reports whether the forwarder may send. It is called immediately before each system call.
+	HoldsLease() bool
+	// SendRelayMessage sends an encoded relay message to another forwarder, if the lease is held.
+	SendRelayMessage(incarnation uint64, message []byte)
+	// ReportSuspicion reports a forwarder that has stopped answering relay subscriptions.
+	ReportSuspicion(incarnation uint64)
+}
+
+// Config is shared by the loops of one forwarder.
+type Config struct {
+	Host        Host
+	Certificate *dtls.Certificate
+	// Egress limits the bytes of all loops together.
+	Egress *overload.EgressLimiter
+	// MaxPaddingShare is the most padding that may be added to save system call work, as a share of a viewer's bytes.
+	MaxPaddingShare float64
+}
+
+// NewLoops returns one loop for each socket. The caller runs them and closes the sockets afterwards.
+func NewLoops(config Config, sockets []udp.Socket) []*Loop {
+	loops := make([]*Loop, len(sockets))
+	for index, socket := range sockets {
+		loops[index] = newLoop(config, index, socket, loops)
+	}
+	return loops
+}
+
+// Peer is the other end of a relay: another forwarder, or a loop of this one.
+type Peer struct {
+	// Incarnation is zero for a loop of this forwarder.
+	Incarnation uint64
+	LoopIndex   int
+}
+
+// Route says where a loop gets an enabled stream.
+type Route struct {
+	Stream relay.StreamID
+	// Upstream is the loop itself if the publisher's transport is on it.
+	Upstream Peer
+}
+
+// MeetingState is one loop's view of a meeting.
+type MeetingState struct {
+	Key relay.MeetingKey
+	// Routes lists the streams that may be forwarded.
+	Routes []Route
+	// Forwarders lists the other incarnations of the assignment. Relay messages from any other are dropped.
+	Forwarders []uint64
+	// EmitEvent delivers an event to the meeting's gateway. It must not block.
+	EmitEvent func(*clusterpb.Event)
+	// Usage receives the meeting's traffic. All loops of the meeting share it.
+	Usage *Usage
+	// RepeatEvents asks for the current layer demands, viewer statuses and speaker, for a gateway that may have missed them.
+	RepeatEvents bool
+}
+
+// Usage counts the IP bytes that a meeting has sent.
+type Usage struct {
+	ClientBytes, RelayBytes atomic.Uint64
+}
+
+// SessionKey names a client transport within a meeting.
+type SessionKey struct {
+	MemberIndex uint32
+	TransportID uint16
+}
+
+// ConvertToProto returns the key as the control protocol writes it.
+func (k SessionKey) ConvertToProto() *clusterpb.TransportKey {
+	return &clusterpb.TransportKey{MemberIndex: k.MemberIndex, TransportId: uint32(k.TransportID)}
+}
+
+// SessionConfig describes an admitted transport. The caller has validated it.
+type SessionConfig struct {
+	Key                 SessionKey
+	Credentials         ice.Credentials
+	Parameters          *clusterpb.TransportParameters
+	InitialEstimateKbps int
+}
+
+// GetAddress returns the address of the loop's socket.
+func (l *Loop) GetAddress() netip.AddrPort { return l.socket.LocalAddress() }
+
+// SyncMeeting creates a meeting on the loop or replaces its state.
+func (l *Loop) SyncMeeting(state MeetingState) {
+	l.postTask(func() {
+		if l.meetings[state.Key] == nil {
+			l.meetings[state.Key] = newMeeting(l)
+		}
+		l.meetings[state.Key].applyState(state)
+	})
+}
+
+// CloseMeeting removes a meeting. onClosed runs on the loop once it can send no further packet of the meeting.
+func (l *Loop) CloseMeeting(key relay.MeetingKey, onClosed func()) {
+	l.postTask(func() {
+		if meeting := l.meetings[key]; meeting != nil {
+			meeting.close()
+			delete(l.meetings, key)
+		}
+		l.flushBatch()
+		onClosed()
+	})
+}
+
+// AddSession prepares a transport. It completes its handshake, but carries no media until CommitSession.
+func (l *Loop) AddSession(meetingKey relay.MeetingKey, config SessionConfig) {
+	l.postTask(func() {
+		if meeting := l.meetings[meetingKey]; meeting != nil {
+			meeting.addSession(config)
+		}
+	})
+}
+
+// CommitSession lets media flow in both directions.
+func (l *Loop) CommitSession(meetingKey relay.MeetingKey, key SessionKey) {
+	l.postSessionTask(meetingKey, key, (*session).commit)
+}
+
+// RemoveSession ends a transport.
+func (l *Loop) RemoveSession(meetingKey relay.MeetingKey, key SessionKey) {
+	l.postSessionTask(meetingKey, key, (*session).close)
+}
+
+// SetTiles replaces a viewer's subscriptions. The caller has validated them.
+func (l *Loop) SetTiles(meetingKey relay.MeetingKey, key SessionKey, tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
+	l.postSessionTask(meetingKey, key, func(s *session) { s.setTiles(tiles, positions) })
+}
+
+// DeliverRelayMessage queues a copy of an authenticated message from another forwarder.
+func (l *Loop) DeliverRelayMessage(incarnation uint64, message []byte) {
+	l.inbox.appendMessage(Peer{Incarnation: incarnation}, message)
+	l.socket.Wake()
+}
+
+func (l *Loop) postTask(task func()) {
+	l.inbox.appendTask(task)
+	l.socket.Wake()
+}
+
+func (l *Loop) postSessionTask(meetingKey relay.MeetingKey, key SessionKey, task func(*session)) {
+	l.postTask(func() {
+		if meeting := l.meetings[meetingKey]; meeting != nil && meeting.sessions[key] != nil {
+			task(meeting.sessions[key])
+		}
+	})
+}

@@ -1,0 +1,213 @@
+package engine
+
+import (
+	"context"
+	"net/netip"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
+)
+
+const (
+	// maintenanceInterval paces relay refreshes, timeouts and statistics. A shorter
+	// one wakes thousands of nearly idle forwarders on a test machine more often.
+	maintenanceInterval = 250 * time.Millisecond
+	// emptyMaintenanceInterval replaces maintenanceInterval on a loop with no meeting.
+	emptyMaintenanceInterval = 2 * time.Second
+	// pollInterval is the sleep of a busy loop. Waking for each datagram would cost more than handling it.
+	pollInterval = time.Millisecond
+	// maxReceiveBatchCount bounds the batches read between two rounds of sending.
+	maxReceiveBatchCount = 8
+	// maxSendDuration bounds the sending between two rounds of receiving.
+	maxSendDuration = time.Millisecond
+	// stallTimeout is how long a loop may be overdue before the forwarder stops renewing its lease.
+	stallTimeout = 500 * time.Millisecond
+)
+
+// clockOrigin precedes the start of the process, so that no time is near zero, the value of unset times.
+var clockOrigin = time.Now().Add(-time.Hour)
+
+func readClock() time.Duration { return time.Since(clockOrigin) }
+
+// Loop is one event loop. Its unexported fields and methods belong to the goroutine of Run.
+type Loop struct {
+	config Config
+	index  int
+	socket udp.Socket
+	// siblings holds all loops of the process, by index.
+	siblings []*Loop
+	// now is the time of the last clock reading. The loop reads the clock after each system call.
+	now time.Duration
+
+	meetings           map[relay.MeetingKey]*meeting
+	sessionsByAddress  map[netip.AddrPort]*session
+	sessionsByFragment map[string]*session
+	wheel              timerWheel
+	// updatedSources have new packets of which their subscribers have not been told.
+	updatedSources []*source
+	// polledStreams have repair or keyframe requests to send, from nextPollTime on.
+	polledStreams       []*stream
+	nextPollTime        time.Duration
+	nextMaintenanceTime time.Duration
+
+	batch        sendBatch
+	builder      burstBuilder
+	handshakes   handshakeQueue
+	relayScratch relayScratch
+	stunCodec    ice.Codec
+	received     inboxContent
+	governor     overload.Governor
+	counters     Counters
+	// egressResumeTime is when the egress limit allows the next service.
+	egressResumeTime time.Duration
+	// rebindingBudget is the number of trial decryptions left in this maintenance interval.
+	rebindingBudget int
+
+	inbox inbox
+	// progressDeadline is the time by which a healthy loop starts its next iteration.
+	progressDeadline atomic.Int64
+	statistics       atomic.Pointer[Statistics]
+}
+
+func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loop {
+	now := readClock()
+	l := &Loop{
+		config:             config,
+		index:              index,
+		socket:             socket,
+		siblings:           siblings,
+		now:                now,
+		meetings:           map[relay.MeetingKey]*meeting{},
+		sessionsByAddress:  map[netip.AddrPort]*session{},
+		sessionsByFragment: map[string]*session{},
+		wheel:              timerWheel{tick: convertToTick(now)},
+		governor:           overload.NewGovernor(now),
+	}
+	l.progressDeadline.Store(int64(now + stallTimeout))
+	l.statistics.Store(&Statistics{})
+	return l
+}
+
+// HasProgress reports whether the loop is running on schedule, even if saturated.
+func (l *Loop) HasProgress() bool { return readClock() < time.Duration(l.progressDeadline.Load()) }
+
+// Run serves the loop's socket until ctx ends or the socket fails.
+func (l *Loop) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, l.socket.Wake)()
+	defer l.handshakes.group.Wait()
+	defer func() {
+		for _, meeting := range l.meetings {
+			meeting.close()
+		}
+	}()
+	for ctx.Err() == nil {
+		receivedCount, err := l.receiveDatagrams()
+		if err != nil {
+			return err
+		}
+		receivedCount += l.drainInbox()
+		l.notifySubscribers()
+		l.pollStreams()
+		l.startHandshakes()
+		if l.now >= l.nextMaintenanceTime {
+			l.runMaintenance()
+		}
+		hasDueSessions := l.serviceDueSessions()
+		l.flushBatch()
+		l.wakeSiblings()
+		l.waitForWork(hasDueSessions, receivedCount)
+	}
+	return nil
+}
+
+func (l *Loop) receiveDatagrams() (receivedCount int, err error) {
+	for range maxReceiveBatchCount {
+		messages, err := l.socket.Receive()
+		if err != nil {
+			return 0, err
+		}
+		l.now = readClock()
+		for index := range messages {
+			l.handleDatagram(messages[index].Payload, messages[index].Remote)
+		}
+		receivedCount += len(messages)
+		if len(messages) < udp.BatchSize {
+			break
+		}
+	}
+	l.counters.ReceivedDatagrams += uint64(receivedCount)
+	return receivedCount, nil
+}
+
+func (l *Loop) drainInbox() (messageCount int) {
+	if !l.inbox.hasContent.Load() {
+		return 0
+	}
+	l.inbox.swapContent(&l.received)
+	for _, task := range l.received.tasks {
+		task()
+	}
+	data := l.received.data
+	for _, message := range l.received.messages {
+		l.handleRelayMessage(message.sender, data[:message.length])
+		data = data[message.length:]
+	}
+	return len(l.received.messages)
+}
+
+// serviceDueSessions sends for at most maxSendDuration and reports whether sessions are still due.
+func (l *Loop) serviceDueSessions() bool {
+	for endTime := l.now + maxSendDuration; l.now < endTime && l.now >= l.egressResumeTime; {
+		session := l.wheel.popDueSession(l.now)
+		if session == nil {
+			l.governor.ObserveLateness(0)
+			return false
+		}
+		session.service()
+	}
+	l.governor.ObserveLateness(l.wheel.measureLateness(l.now))
+	return l.now >= l.egressResumeTime
+}
+
+func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
+	if hasDueSessions || receivedCount >= maxReceiveBatchCount*udp.BatchSize {
+		l.progressDeadline.Store(int64(l.now + stallTimeout))
+		// The lease, the control streams and the handshakes may share this processor.
+		runtime.Gosched()
+		return
+	}
+	wakeTime := max(l.wheel.findNextTime(l.nextMaintenanceTime), l.egressResumeTime)
+	if len(l.polledStreams) > 0 {
+		wakeTime = min(wakeTime, l.nextPollTime)
+	}
+	if len(l.handshakes.waiting) > 0 {
+		wakeTime = min(wakeTime, l.now+pollInterval)
+	}
+	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
+	startTime := readClock()
+	if l.governor.IsBusy() && receivedCount > 0 {
+		wakeTime = startTime + pollInterval
+		time.Sleep(pollInterval)
+	} else if wakeTime > startTime {
+		l.socket.Wait(wakeTime - startTime)
+	}
+	l.governor.ObserveWait(readClock()-startTime, wakeTime-startTime)
+}
+
+func (l *Loop) runMaintenance() {
+	l.nextMaintenanceTime = l.now + maintenanceInterval
+	if len(l.meetings) == 0 {
+		l.nextMaintenanceTime = l.now + emptyMaintenanceInterval
+	}
+	l.rebindingBudget = maxRebindingTrialCount
+	l.governor.Update(l.now, l.config.Egress.GetUtilization(l.now))
+	for _, meeting := range l.meetings {
+		meeting.runMaintenance()
+	}
+	l.publishStatistics()
+}

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/speaker"
+)
+
+// meeting is the part of a meeting that one loop serves.
+type meeting struct {
+	loop     *Loop
+	state    MeetingState
+	sessions map[SessionKey]*session
+	// sources holds every source that has a stream or a subscriber.
+	sources map[uint32]*source
+	// streams holds every stream that has a route or a publisher on this loop.
+	streams map[relay.StreamID]*stream
+
+	speakers speaker.Selector
+	// reportedSpeaker is the last value of speakers.Dominant that was handled.
+	reportedSpeaker uint32
+	// clientBytes and relayBytes have not been added to state.Usage yet.
+	clientBytes, relayBytes uint64
+}
+
+func newMeeting(loop *Loop) *meeting {
+	return &meeting{
+		loop:     loop,
+		sessions: map[SessionKey]*session{},
+		sources:  map[uint32]*source{},
+		streams:  map[relay.StreamID]*stream{},
+	}
+}
+
+func (m *meeting) applyState(state MeetingState) {
+	m.state = state
+	upstreams := make(map[relay.StreamID]Peer, len(state.Routes))
+	for _, route := range state.Routes {
+		upstreams[route.Stream] = route.Upstream
+		m.ensureStream(route.Stream)
+	}
+	for id, stream := range m.streams {
+		upstream, isRouted := upstreams[id]
+		stream.links = slices.DeleteFunc(stream.links, func(l link) bool { return !m.acceptsPeer(l.peer) })
+		stream.setRoute(upstream, isRouted)
+	}
+	if state.RepeatEvents {
+		m.reportedSpeaker = 0
+		for _, session := range m.sessions {
+			session.repeatEvents()
+		}
+	}
+}
+
+func (m *meeting) acceptsPeer(peer Peer) bool {
+	return peer.Incarnation == 0 || slices.Contains(m.state.Forwarders, peer.Incarnation)
+}
+
+func (m *meeting) ensureSource(id uint32) *source {
+	if m.sources[id] == nil {
+		m.sources[id] = newSource(m, id)
+	}
+	return m.sources[id]
+}
+
+func (m *meeting) ensureStream(id relay.StreamID) *stream {
+	if m.streams[id] == nil {
+		m.streams[id] = newStream(m.ensureSource(id.SourceID), id)
+	}
+	return m.streams[id]
+}
+
+func (m *meeting) close() {
+	for _, stream := range m.streams {
+		stream.setRoute(Peer{}, false)
+	}
+	for _, session := range m.sessions {
+		session.close()
+	}
+}
+
+func (m *meeting) runMaintenance() {
+	for _, session := range m.sessions {
+		session.checkSilence()
+	}
+	for _, stream := range m.streams {
+		stream.expireLinks()
+	}
+	for id, source := range m.sources {
+		source.refreshRates()
+		source.recomputeDemand()
+		if source.streamCount == 0 && len(source.subscribers) == 0 {
+			delete(m.sources, id)
+		}
+	}
+	m.state.Usage.ClientBytes.Add(m.clientBytes)
+	m.state.Usage.RelayBytes.Add(m.relayBytes)
+	m.clientBytes, m.relayBytes = 0, 0
+}
+
+// observeAudio ranks an audio packet of stream. It reports whether the stream is among the loudest.
+func (m *meeting) observeAudio(stream *stream, level uint8) bool {
+	sourceID := stream.id.SourceID
+	if m.speakers.ObservePacket(m.loop.now, sourceID, level) {
+		for _, session := range m.sessions {
+			session.assignAudioSlots()
+		}
+	}
+	if m.speakers.Dominant == sourceID && m.reportedSpeaker != sourceID {
+		m.reportedSpeaker = sourceID
+		// Every loop of the meeting detects the change. The speaker's own loop reports it.
+		if stream.uplink != nil {
+			m.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_Speaker{
+				Speaker: &clusterpb.Speaker{MemberIndex: stream.uplink.session.config.Key.MemberIndex},
+			}})
+		}
+	}
+	return slices.Contains(m.speakers.Loudest, sourceID)
+}

@@ -1,0 +1,246 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+)
+
+const (
+	// linkLifetime ends a subscription after five missed refreshes.
+	linkLifetime = 6 * maintenanceInterval
+	// subscriptionRetryInterval repeats an unanswered subscription and a pending keyframe request.
+	subscriptionRetryInterval = 50 * time.Millisecond
+	// suspicionTimeout is the silence after which an upstream forwarder is reported.
+	suspicionTimeout = 700 * time.Millisecond
+	// keyframeTransitTime is how long a relayed keyframe may still be on its way, with one repair.
+	keyframeTransitTime = 200 * time.Millisecond
+)
+
+// link is a subscription that a stream serves.
+type link struct {
+	peer       Peer
+	layerCount uint8
+	expiryTime time.Duration
+}
+
+// upstreamSubscription is the state of a stream's own subscription.
+type upstreamSubscription struct {
+	last     relay.Subscription
+	sendTime time.Duration
+	// answerTime is when upstream last sent a message, or zero.
+	answerTime time.Duration
+}
+
+type relayScratch struct {
+	incoming, outgoing relay.Message
+	encoded            []byte
+	sequences          []uint32
+	// unwokenLoops lists the siblings that were sent a message in this iteration.
+	unwokenLoops []int
+}
+
+// sendRelayMessage sends the loop's outgoing scratch message, whose body the caller has set.
+func (s *stream) sendRelayMessage(kind relay.Kind, peer Peer) {
+	meeting := s.source.meeting
+	loop, scratch := meeting.loop, &meeting.loop.relayScratch
+	scratch.outgoing.Kind, scratch.outgoing.Meeting, scratch.outgoing.Stream = kind, meeting.state.Key, s.id
+	scratch.encoded = scratch.outgoing.Append(scratch.encoded[:0], loop.now)
+	if peer.Incarnation != 0 {
+		ipBytes := len(scratch.encoded) + relay.OverheadBytes + ipOverheadBytes
+		loop.config.Host.SendRelayMessage(peer.Incarnation, scratch.encoded)
+		loop.config.Egress.ChargeBytes(loop.now, ipBytes)
+		loop.counters.RelayBytes += uint64(ipBytes)
+		meeting.relayBytes += uint64(ipBytes)
+		return
+	}
+	loop.siblings[peer.LoopIndex].inbox.appendMessage(Peer{LoopIndex: loop.index}, scratch.encoded)
+	if !slices.Contains(scratch.unwokenLoops, peer.LoopIndex) {
+		scratch.unwokenLoops = append(scratch.unwokenLoops, peer.LoopIndex)
+	}
+}
+
+func (l *Loop) wakeSiblings() {
+	for _, index := range l.relayScratch.unwokenLoops {
+		l.siblings[index].socket.Wake()
+	}
+	l.relayScratch.unwokenLoops = l.relayScratch.unwokenLoops[:0]
+}
+
+func (l *Loop) handleRelayMessage(sender Peer, encoded []byte) {
+	message := &l.relayScratch.incoming
+	if message.Parse(encoded, l.now) != nil {
+		l.counters.RejectedDatagrams++
+		return
+	}
+	meeting := l.meetings[message.Meeting]
+	if meeting == nil || !meeting.acceptsPeer(sender) {
+		return
+	}
+	stream := meeting.streams[message.Stream]
+	if stream == nil || !stream.isForwarded {
+		return
+	}
+	switch message.Kind {
+	case relay.KindSubscribe:
+		stream.handleSubscription(sender, message.Subscription)
+	case relay.KindRepair:
+		stream.handleRepair(sender, message.Sequences)
+	default:
+		stream.handleUpstreamMessage(sender, message)
+	}
+}
+
+func (s *stream) handleUpstreamMessage(sender Peer, message *relay.Message) {
+	if sender != s.upstream || s.subscription.last.LayerCount == 0 {
+		return
+	}
+	s.subscription.answerTime = s.getLoop().now
+	if message.Kind == relay.KindStatus {
+		s.clockMapping = message.ClockMapping
+	} else if !s.ingestPacket(&message.Packet) {
+		s.getLoop().counters.RejectedDatagrams++
+	}
+}
+
+// sendSubscription sends the source's demand and the pending keyframe request upstream.
+func (s *stream) sendSubscription() {
+	loop, state := s.getLoop(), &s.subscription
+	if s.source.layerCount == 0 || s.upstream == (Peer{LoopIndex: loop.index}) {
+		s.endSubscription()
+		return
+	}
+	if state.answerTime == 0 {
+		s.startPolling()
+	} else if s.upstream.Incarnation != 0 && state.sendTime-state.answerTime > suspicionTimeout {
+		loop.config.Host.ReportSuspicion(s.upstream.Incarnation)
+	}
+	state.last = relay.Subscription{LayerCount: uint8(s.source.layerCount), KeyframePriority: s.keyframes.GetPendingPriority(loop.now)}
+	if start := s.log.FindKeyframe(); start != nil {
+		state.last.KeyframeEnd = start.Sequence + 1
+	}
+	state.sendTime, loop.relayScratch.outgoing.Subscription = loop.now, state.last
+	s.sendRelayMessage(relay.KindSubscribe, s.upstream)
+}
+
+// endSubscription also discards the log, whose packets a later subscription would not continue.
+func (s *stream) endSubscription() {
+	if s.subscription.last.LayerCount == 0 {
+		return
+	}
+	s.getLoop().relayScratch.outgoing.Subscription = relay.Subscription{}
+	s.sendRelayMessage(relay.KindSubscribe, s.upstream)
+	s.source.detachCursors(s.log)
+	s.subscription, s.meter = upstreamSubscription{}, allocation.Meter{}
+	s.log = packetlog.NewLog(s.id.SourceID, s.id.Generation, s.source.audio)
+}
+
+// isAwaitingAnswer reports whether the stream has subscribed and heard nothing from upstream.
+func (s *stream) isAwaitingAnswer() bool {
+	return s.subscription.last.LayerCount > 0 && s.subscription.answerTime == 0
+}
+
+func (s *stream) sendUpstreamRequests() {
+	loop, state := s.getLoop(), &s.subscription
+	scratch := &loop.relayScratch
+	scratch.sequences = s.log.AppendRepairRequests(scratch.sequences[:0], loop.now)
+	if state.last.LayerCount == 0 {
+		return
+	}
+	for sequences := range slices.Chunk(scratch.sequences, relay.MaxRepairCount) {
+		scratch.outgoing.Sequences = sequences
+		s.sendRelayMessage(relay.KindRepair, s.upstream)
+	}
+	priority := s.keyframes.GetPendingPriority(loop.now)
+	isRepeated := priority != keyframe.PriorityNone || s.isAwaitingAnswer()
+	if priority > state.last.KeyframePriority || (isRepeated && loop.now-state.sendTime >= subscriptionRetryInterval) {
+		s.sendSubscription()
+	}
+}
+
+func (s *stream) findLinkIndex(peer Peer) int {
+	return slices.IndexFunc(s.links, func(l link) bool { return l.peer == peer })
+}
+
+func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) {
+	loop, index := s.getLoop(), s.findLinkIndex(peer)
+	if subscription.LayerCount == 0 {
+		if index >= 0 {
+			s.links = slices.Delete(s.links, index, index+1)
+		}
+		return
+	}
+	start := s.log.FindKeyframe()
+	hasNewerKeyframe := start != nil && start.Sequence >= subscription.KeyframeEnd
+	isKeyframeInTransit := hasNewerKeyframe && loop.now-start.ArrivalTime < keyframeTransitTime
+	if index < 0 {
+		index, s.links = len(s.links), append(s.links, link{peer: peer})
+		if hasNewerKeyframe && loop.now-start.ArrivalTime < packetlog.MaxReplayAge {
+			s.replayKeyframe(peer, start, subscription.LayerCount-1, isKeyframeInTransit)
+			isKeyframeInTransit = true
+		}
+	}
+	s.links[index].layerCount, s.links[index].expiryTime = subscription.LayerCount, loop.now+linkLifetime
+	s.source.raiseDemand(int(subscription.LayerCount))
+	if !isKeyframeInTransit {
+		s.requestKeyframe(subscription.KeyframePriority)
+	}
+	loop.relayScratch.outgoing.ClockMapping = s.clockMapping
+	s.sendRelayMessage(relay.KindStatus, peer)
+}
+
+// replayKeyframe sends a new link the log since start. Viewers replay only the base layer of a keyframe that is not fresh.
+func (s *stream) replayKeyframe(peer Peer, start *packetlog.Packet, topLayer uint8, isFresh bool) {
+	if !isFresh {
+		topLayer = 0
+	}
+	for sequence := start.Sequence; sequence < s.log.GetNextSequence(); sequence++ {
+		if entry := s.log.FindPacket(sequence); entry.Layer <= topLayer && len(entry.Payload) > 0 {
+			s.sendEntry(peer, entry, topLayer)
+		}
+	}
+}
+
+func (s *stream) handleRepair(peer Peer, sequences []uint32) {
+	index := s.findLinkIndex(peer)
+	if index < 0 {
+		return
+	}
+	topLayer := s.links[index].layerCount - 1
+	for _, sequence := range sequences {
+		// An entry that is missing here too is relayed when it arrives.
+		if entry := s.log.FindPacket(sequence); entry != nil && (!entry.IsMissing() || entry.Layer > topLayer) {
+			s.sendEntry(peer, entry, topLayer)
+		}
+	}
+}
+
+// relayPacket passes a new entry on at once, even out of order, so that a loss
+// in one layer does not delay the viewers of the lower layers downstream.
+func (s *stream) relayPacket(entry *packetlog.Packet) {
+	for _, link := range s.links {
+		if entry.Layer < link.layerCount || entry.Layer == packetlog.PaddingLayer {
+			s.sendEntry(link.peer, entry, link.layerCount-1)
+		}
+	}
+}
+
+// sendEntry sends an entry, without its payload if its layer is above topLayer.
+func (s *stream) sendEntry(peer Peer, entry *packetlog.Packet, topLayer uint8) {
+	packet := &s.getLoop().relayScratch.outgoing.Packet
+	*packet = *entry
+	packet.CarriedLayer = min(entry.CarriedLayer, topLayer)
+	if entry.Layer > topLayer {
+		packet.Payload = nil
+	}
+	s.sendRelayMessage(relay.KindMedia, peer)
+}
+
+func (s *stream) expireLinks() {
+	now := s.getLoop().now
+	s.links = slices.DeleteFunc(s.links, func(l link) bool { return now >= l.expiryTime })
+}

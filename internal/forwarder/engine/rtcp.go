@@ -1,0 +1,145 @@
+package engine
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+const (
+	// forwarderSSRC is the sender of the feedback to publishers.
+	forwarderSSRC = 1
+	// senderReportInterval bounds how long a viewer's audio and video are unsynchronized after a change of source.
+	senderReportInterval = 2 * time.Second
+	// maxRTCPSenderCount bounds the SSRCs from which one client may send RTCP.
+	maxRTCPSenderCount = 8
+	// maxCompoundBytes is the size from which no further sender report is added.
+	maxCompoundBytes = 1000
+	// maxPendingRetransmissionCount bounds the requests that wait for a session's next service.
+	maxPendingRetransmissionCount = 128
+)
+
+type rtcpState struct {
+	senders []rtcpSender
+	// nextIndex is the SRTCP index of the next sent packet, shared by all SSRCs.
+	nextIndex uint32
+}
+
+type rtcpSender struct {
+	ssrc   uint32
+	window srtp.ReplayWindow
+}
+
+// retransmission is a viewer's request for one packet.
+type retransmission struct {
+	slot     *slot
+	sequence uint16
+}
+
+func (r *rtcpState) findWindow(ssrc uint32) *srtp.ReplayWindow {
+	for index := range r.senders {
+		if r.senders[index].ssrc == ssrc {
+			return &r.senders[index].window
+		}
+	}
+	if len(r.senders) == maxRTCPSenderCount {
+		return nil
+	}
+	r.senders = append(r.senders, rtcpSender{ssrc: ssrc})
+	return &r.senders[len(r.senders)-1].window
+}
+
+func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
+	compound, index, err := s.receiveContext.OpenRTCP(datagram)
+	if err != nil {
+		return false
+	}
+	window := s.rtcp.findWindow(binary.BigEndian.Uint32(compound[4:]))
+	if window == nil {
+		return false
+	}
+	isNewest := window.IsNewest(uint64(index))
+	if !window.AcceptIndex(uint64(index)) {
+		return false
+	}
+	// Only the newest packet moves the session, so a delayed one cannot restore an old path.
+	if isNewest {
+		s.selectAddress(origin)
+	}
+	s.noteActivity()
+	for len(compound) > 0 {
+		packet, remainder, ok := rtcppacket.SplitCompound(compound)
+		if !ok || !s.handleRTCPPacket(packet) {
+			return false
+		}
+		compound = remainder
+	}
+	return true
+}
+
+func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
+	switch packet.Kind {
+	case rtcppacket.KindTransportFeedback:
+		return s.handleTransportFeedback(packet.Bytes)
+	case rtcppacket.KindNACK:
+		s.queueRetransmissions(packet)
+	case rtcppacket.KindKeyframeRequest:
+		if slot := s.findVideoSlot(packet.MediaSSRC); slot != nil {
+			slot.cursor.NoteViewerRequest()
+		}
+	case rtcppacket.KindSenderReport:
+		for _, uplink := range s.getUplinks() {
+			if uplink.ssrc == packet.MediaSSRC {
+				uplink.stream.clockMapping, uplink.senderReportTime = packet.GetClockMapping(), s.loop.now
+			}
+		}
+	}
+	return true
+}
+
+func (s *session) queueRetransmissions(packet rtcppacket.Packet) {
+	slot := s.findVideoSlot(packet.MediaSSRC)
+	if slot == nil || s.rtxPayloadType == 0 {
+		return
+	}
+	for sequence := range packet.IterateLostSequences {
+		if len(s.retransmissions) == maxPendingRetransmissionCount {
+			break
+		}
+		s.retransmissions = append(s.retransmissions, retransmission{slot, sequence})
+	}
+	s.scheduleService(s.loop.now)
+}
+
+// appendRTCP appends the compound packet of this service, which may be empty.
+// Feedback that is due within the coalescing delay goes now and saves a service.
+func (s *session) appendRTCP(compound []byte) []byte {
+	now := s.loop.now
+	if p := s.publishing; p != nil && p.feedbackTime != 0 && p.feedbackTime <= now+s.loop.governor.GetCoalescingDelay() {
+		compound = p.appendFeedback(compound, s.loop)
+	}
+	if now >= s.nextReportTime {
+		s.nextReportTime = now + senderReportInterval
+		for index := 0; index < len(s.slots) && len(compound) < maxCompoundBytes; index++ {
+			compound = s.slots[index].appendSenderReport(compound)
+		}
+	}
+	return compound
+}
+
+// appendSenderReport passes on the publisher's clock mapping, in the slot's timestamps.
+func (s *slot) appendSenderReport(compound []byte) []byte {
+	if s.source == nil {
+		return compound
+	}
+	for _, stream := range s.source.streams {
+		if mapping := stream.clockMapping; stream.log == s.cursor.GetLog() && mapping.NTPTime != 0 {
+			mapping.Timestamp += s.cursor.GetTimestampOffset()
+			return rtcppacket.AppendSenderReport(compound, s.ssrc, mapping, uint32(s.cursor.GetSentCount()), s.octetCount)
+		}
+	}
+	return compound
+}

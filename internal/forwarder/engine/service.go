@@ -1,0 +1,96 @@
+package engine
+
+import "math/bits"
+
+// service sends what one session has ready: audio, retransmissions, as much
+// video as its pacer allows, RTCP and probes. It then schedules the next service.
+func (s *session) service() {
+	if !s.isConnected() {
+		return
+	}
+	now, controller := s.loop.now, &s.bandwidth.controller
+	isAllocationDue := now >= s.nextAllocationTime
+	if isAllocationDue {
+		s.allocateLayers()
+		// Cursors also pause and resume as time passes, with no new packet.
+		s.readySlots = 1<<len(s.slots) - 1
+	}
+	s.seekReadySlots()
+
+	builder := &s.loop.builder
+	builder.startBurst(s, now)
+	budgetBytes := controller.SendBudget(now) - s.collectAudio() - s.collectRetransmissions()
+	s.collectVideo(budgetBytes)
+	builder.addRTCP()
+	builder.sendBurst()
+
+	if s.readySlots != 0 {
+		s.scheduleService(controller.NextSendTime(now))
+	} else if len(s.viewing.tileSlots) > 0 && s.rtxPayloadType != 0 {
+		builder.sendProbe(controller.TakeProbeBytes(now))
+	}
+	if isAllocationDue {
+		s.requestKeyframes()
+	}
+	if len(s.viewing.tileSlots) > 0 {
+		s.scheduleService(s.nextAllocationTime + tickDuration)
+	}
+	if s.publishing != nil && s.publishing.feedbackTime != 0 {
+		s.scheduleService(s.publishing.feedbackTime)
+	}
+}
+
+func (s *session) seekReadySlots() {
+	for remaining := s.readySlots; remaining != 0; remaining &= remaining - 1 {
+		if slot := &s.slots[bits.TrailingZeros64(remaining)]; slot.source != nil {
+			slot.seekNewestStream(s.loop.now)
+		}
+	}
+}
+
+// collectAudio adds all ready audio to the burst, regardless of the pacer, and returns its IP size.
+func (s *session) collectAudio() (ipBytes int) {
+	for remaining := s.readySlots >> s.videoSlotCount; remaining != 0; remaining &= remaining - 1 {
+		slot := &s.slots[s.videoSlotCount+bits.TrailingZeros64(remaining)]
+		for size := s.loop.builder.addMedia(slot); size > 0; size = s.loop.builder.addMedia(slot) {
+			ipBytes += size
+		}
+	}
+	s.readySlots &= 1<<s.videoSlotCount - 1
+	return ipBytes
+}
+
+func (s *session) collectRetransmissions() (ipBytes int) {
+	for _, request := range s.retransmissions {
+		ipBytes += s.loop.builder.addRetransmission(request)
+	}
+	s.retransmissions = s.retransmissions[:0]
+	return ipBytes
+}
+
+// collectVideo takes one packet from each ready tile in turn, so that one tile's
+// keyframe does not delay the others. Tiles with a backlog stay in readySlots.
+func (s *session) collectVideo(budgetBytes int) {
+	builder := &s.loop.builder
+	for s.readySlots != 0 {
+		// The turn continues after the slot that was served last, also across services.
+		remaining := s.readySlots &^ (1<<s.nextSlotIndex - 1)
+		if remaining == 0 {
+			remaining = s.readySlots
+		}
+		slot := &s.slots[bits.TrailingZeros64(remaining)]
+		if !slot.cursor.HasBacklog() {
+			s.readySlots &^= 1 << slot.index
+			continue
+		}
+		if budgetBytes <= 0 {
+			return
+		}
+		ipBytes := builder.addMedia(slot)
+		if ipBytes == 0 {
+			s.readySlots &^= 1 << slot.index
+		}
+		budgetBytes -= ipBytes
+		s.nextSlotIndex = slot.index + 1
+	}
+}

@@ -1,0 +1,154 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+// silenceTimeout stops sending to a client that has sent nothing, as ICE consent expiry does (RFC 7675).
+const silenceTimeout = 30 * time.Second
+
+// session is one client transport. The fields that every service reads come first, so that they share cache lines.
+type session struct {
+	// serviceTick is the tick of the session's valid entry in the timer wheel, or zero.
+	serviceTick int64
+	// readySlots has bit n set if slots[n] may have a packet to send.
+	readySlots uint64
+	// mainSlot is the tile of highest priority, whose pictures trigger services, or nil.
+	mainSlot           *slot
+	loop               *Loop
+	meeting            *meeting
+	nextAllocationTime time.Duration
+	nextReportTime     time.Duration
+	// paddingCredit is the number of padding bytes that the session may still add.
+	paddingCredit int
+
+	// slots holds the video slots, then the audio slots.
+	slots           []slot
+	videoSlotCount  int
+	retransmissions []retransmission
+	// sendContext is nil until the handshake completes.
+	sendContext *srtp.Context
+	address     netip.AddrPort
+
+	// nextSlotIndex is where the round-robin over video slots continues.
+	nextSlotIndex                                   uint8
+	extensionIDs                                    rtpheader.ExtensionIDs
+	vp9PayloadType, rtxPayloadType, opusPayloadType uint8
+	// isCommitted means that the member's roster entry is durable.
+	isCommitted bool
+	isSilent    bool
+	isClosed    bool
+
+	receiveContext  *srtp.Context
+	lastReceiveTime time.Duration
+	rtcp            rtcpState
+	// publishing is nil if the client sends no media.
+	publishing *publishing
+	bandwidth  bandwidth
+	viewing    viewing
+	connection connection
+	config     SessionConfig
+}
+
+func (m *meeting) addSession(config SessionConfig) {
+	parameters := config.Parameters
+	s := &session{
+		loop:    m.loop,
+		meeting: m,
+		config:  config,
+		extensionIDs: rtpheader.ExtensionIDs{
+			TransportSequence: uint8(parameters.TransportSequenceExtensionId),
+			Position:          uint8(parameters.SourcePositionExtensionId),
+			AudioLevel:        uint8(parameters.AudioLevelExtensionId),
+		},
+		vp9PayloadType:  uint8(parameters.Vp9PayloadType),
+		rtxPayloadType:  uint8(parameters.RtxPayloadType),
+		opusPayloadType: uint8(parameters.OpusPayloadType),
+		lastReceiveTime: m.loop.now,
+	}
+	s.viewing.sheddingRank = rand.Float64()
+	s.createSlots(int(parameters.VideoSlotCount), int(parameters.AudioSlotCount))
+	s.createUplinks(parameters.UplinkStreams)
+	m.sessions[config.Key] = s
+	m.loop.sessionsByFragment[config.Credentials.UsernameFragment] = s
+	if len(m.sessions) == 1 {
+		// The first session on a loop needs the audio sources, and the loop may have been idle.
+		m.loop.nextMaintenanceTime = min(m.loop.nextMaintenanceTime, m.loop.now+maintenanceInterval)
+		for _, source := range m.sources {
+			source.recomputeDemand()
+		}
+	}
+}
+
+func (s *session) isConnected() bool { return s.sendContext != nil && !s.isSilent && !s.isClosed }
+
+// isWatching reports whether the session's tiles count as demand. They do during
+// the handshake, so that relays and publishers are ready when it completes.
+func (s *session) isWatching() bool { return s.isCommitted && !s.isSilent && !s.isClosed }
+
+func (s *session) commit() {
+	s.isCommitted = true
+	for _, uplink := range s.getUplinks() {
+		uplink.stream.updateForwarding()
+	}
+	s.applySubscriptions()
+}
+
+func (s *session) close() {
+	s.isClosed = true
+	s.applySubscriptions()
+	s.releaseConnection()
+	s.bandwidth.close()
+	for _, uplink := range s.getUplinks() {
+		uplink.stream.uplink = nil
+		uplink.stream.updateForwarding()
+	}
+	delete(s.meeting.sessions, s.config.Key)
+}
+
+// noteActivity records an authenticated datagram.
+func (s *session) noteActivity() {
+	s.lastReceiveTime = s.loop.now
+	if s.isSilent {
+		s.setSilent(false)
+	}
+}
+
+func (s *session) checkSilence() {
+	if !s.isSilent && s.loop.now-s.lastReceiveTime > silenceTimeout {
+		s.setSilent(true)
+	}
+}
+
+func (s *session) setSilent(isSilent bool) {
+	s.isSilent = isSilent
+	s.applySubscriptions()
+	s.reportTransportState()
+}
+
+func (s *session) reportTransportState() {
+	s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_TransportState{
+		TransportState: &clusterpb.TransportState{Transport: s.config.Key.ConvertToProto(), Connected: s.isConnected()},
+	}})
+}
+
+// repeatEvents forgets what was reported, so that the current state is reported again.
+func (s *session) repeatEvents() {
+	if s.isConnected() {
+		s.reportTransportState()
+	}
+	s.viewing.status.isStale = true
+	for _, uplink := range s.getUplinks() {
+		uplink.reportedLayerCount = unreportedLayerCount
+	}
+}
+
+func (s *session) scheduleService(serviceTime time.Duration) {
+	s.loop.wheel.scheduleSession(s, serviceTime)
+}

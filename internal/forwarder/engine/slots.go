@@ -1,0 +1,190 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+)
+
+// positionLifetime is how long a viewer's position in a source that it no longer
+// receives is kept. After it, no keyframe before the position is recent enough for a replay.
+const positionLifetime = 5 * time.Second
+
+// slot is one downlink RTP stream of a session.
+type slot struct {
+	session *session
+	// source is nil in an unused slot. Otherwise the slot is source.subscribers[subscriberIndex].
+	source   *source
+	index    uint8
+	maxLayer int8
+	ssrc     uint32
+	cursor   packetlog.Cursor
+	// rtxIndex is the next SRTP index of the slot's RTX stream.
+	rtxIndex        uint64
+	octetCount      uint32
+	subscriberIndex int
+}
+
+// viewing holds what a session asks for.
+type viewing struct {
+	// requestedTiles is the client's last list. It takes effect while the session isWatching.
+	requestedTiles []*clusterpb.Tile
+	// tileSlots holds the subscribed video slots, highest priority first.
+	tileSlots []*slot
+	positions []sourcePosition
+	// sheddingRank, in [0, 1), orders viewers for load shedding; the lowest loses a layer first.
+	sheddingRank float64
+	status       reportedStatus
+}
+
+type sourcePosition struct {
+	sourceID   uint32
+	position   rtpheader.Position
+	expiryTime time.Duration
+}
+
+func (s *session) createSlots(videoCount, audioCount int) {
+	s.slots, s.videoSlotCount = make([]slot, videoCount+audioCount), videoCount
+	for index := range s.slots {
+		s.slots[index] = slot{session: s, index: uint8(index), ssrc: signaling.GetVideoSlotSSRC(index)}
+		if index >= videoCount {
+			s.slots[index].ssrc = signaling.GetAudioSlotSSRC(index - videoCount)
+		} else {
+			s.slots[index].cursor.SetTargetLayer(packetlog.NoLayer)
+		}
+	}
+}
+
+func (s *session) findVideoSlot(ssrc uint32) *slot {
+	for index := range s.videoSlotCount {
+		if s.slots[index].ssrc == ssrc {
+			return &s.slots[index]
+		}
+	}
+	return nil
+}
+
+func (s *session) setTiles(tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
+	for _, received := range positions {
+		s.rememberPosition(received.SourceId, rtpheader.Position(received.Position))
+	}
+	s.viewing.requestedTiles = tiles
+	s.applySubscriptions()
+}
+
+// applySubscriptions binds the slots to the requested tiles and the loudest sources, or releases them all.
+func (s *session) applySubscriptions() {
+	var tiles []*clusterpb.Tile
+	if s.isWatching() {
+		tiles = s.viewing.requestedTiles
+	}
+	// Sources are released first, so that one that changes its slot resumes after its last position.
+	for index := range s.videoSlotCount {
+		slot := &s.slots[index]
+		isKept := func(tile *clusterpb.Tile) bool { return int(tile.Slot) == index && tile.SourceId == slot.source.id }
+		if slot.source != nil && !slices.ContainsFunc(tiles, isKept) {
+			slot.releaseSource()
+		}
+	}
+	s.viewing.tileSlots, s.mainSlot = s.viewing.tileSlots[:0], nil
+	for _, tile := range tiles {
+		slot := &s.slots[tile.Slot]
+		if slot.source == nil {
+			slot.bindSource(s.meeting.ensureSource(tile.SourceId))
+		}
+		slot.maxLayer = int8(tile.MaxLayer)
+		slot.cursor.SkipThrough(s.findPosition(tile.SourceId))
+		slot.source.raiseDemand(int(tile.MaxLayer) + 1)
+		s.viewing.tileSlots = append(s.viewing.tileSlots, slot)
+	}
+	s.assignAudioSlots()
+	s.nextAllocationTime = 0
+	s.scheduleService(s.loop.now)
+}
+
+// assignAudioSlots fills the audio slots with the loudest other members. A source keeps its slot while it stays among them.
+func (s *session) assignAudioSlots() {
+	audioSlots := s.slots[s.videoSlotCount:]
+	selected := make([]uint32, 0, signaling.MaxAudioSlotCount)
+	for _, sourceID := range s.meeting.speakers.Loudest {
+		if s.isWatching() && len(selected) < len(audioSlots) && signaling.SourceID(sourceID).GetMemberIndex() != s.config.Key.MemberIndex {
+			selected = append(selected, sourceID)
+		}
+	}
+	for index := range audioSlots {
+		if slot := &audioSlots[index]; slot.source != nil {
+			if kept := slices.Index(selected, slot.source.id); kept >= 0 {
+				selected = slices.Delete(selected, kept, kept+1)
+			} else {
+				slot.releaseSource()
+			}
+		}
+	}
+	for index := range audioSlots {
+		if slot := &audioSlots[index]; slot.source == nil && len(selected) > 0 {
+			slot.bindSource(s.meeting.ensureSource(selected[0]))
+			selected = selected[1:]
+		}
+	}
+}
+
+func (s *slot) bindSource(source *source) {
+	s.source = source
+	s.cursor.Detach(s.session.findPosition(source.id))
+	source.addSubscriber(s)
+}
+
+func (s *slot) releaseSource() {
+	s.session.rememberPosition(s.source.id, s.cursor.GetPosition())
+	s.cursor.Detach(0)
+	s.source.removeSubscriber(s)
+	s.source = nil
+}
+
+func (s *session) findPosition(sourceID uint32) rtpheader.Position {
+	for _, remembered := range s.viewing.positions {
+		if remembered.sourceID == sourceID {
+			return remembered.position
+		}
+	}
+	return 0
+}
+
+func (s *session) rememberPosition(sourceID uint32, position rtpheader.Position) {
+	const maxPositionCount = 8 * signaling.MaxVideoSlotCount
+	now := s.loop.now
+	latest := sourcePosition{sourceID, max(position, s.findPosition(sourceID)), now + positionLifetime}
+	positions := slices.DeleteFunc(s.viewing.positions, func(p sourcePosition) bool { return p.sourceID == sourceID || p.expiryTime <= now })
+	if len(positions) == maxPositionCount {
+		positions = slices.Delete(positions, 0, 1)
+	}
+	s.viewing.positions = append(positions, latest)
+}
+
+// seekNewestStream starts a waiting cursor, and moves one to the publisher's newer transport.
+func (s *slot) seekNewestStream(now time.Duration) {
+	for _, stream := range s.source.streams {
+		if s.source.audio {
+			s.cursor.SeekNewest(now, stream.log)
+		} else if s.cursor.CanSeekKeyframe(stream.log) {
+			bandwidth := &s.session.bandwidth
+			bandwidth.chargeReplay(now, s.cursor.SeekKeyframe(now, stream.log, bandwidth.getReplayBudget(now)))
+		}
+		if s.cursor.GetLog() == stream.log {
+			return
+		}
+	}
+}
+
+// requestKeyframes repeats the keyframe request of every tile that needs one.
+func (s *session) requestKeyframes() {
+	for _, slot := range s.viewing.tileSlots {
+		if stream := slot.source.findActiveStream(); stream != nil {
+			stream.requestKeyframe(slot.cursor.GetKeyframePriority(stream.log, int(slot.source.rates.TopLayer)+1))
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+)
+
+const (
+	// demandHoldTime delays a decrease of a source's layer demand. Restoring a layer costs a keyframe.
+	demandHoldTime = 2 * time.Second
+	allLayers      = 1<<packetlog.LayerCount - 1
+)
+
+// source is a microphone, camera or screen, across its publisher's transports.
+type source struct {
+	meeting *meeting
+	id      uint32
+	audio   bool
+	// streams holds the streams that may be forwarded, newest generation first.
+	// There are two during a planned move.
+	streams []*stream
+	// streamCount also counts the streams that may not be forwarded.
+	streamCount int
+	subscribers []*slot
+	rates       allocation.Rates
+
+	// layerCount is the demand of the subscribers and relay links. It may fall from demandHoldEnd on.
+	layerCount    int
+	demandHoldEnd time.Duration
+
+	// isUpdated is true while the source is in Loop.updatedSources.
+	isUpdated bool
+	// completedLayers has bit n set if a picture was completed up to layer n since the last notification.
+	completedLayers uint8
+}
+
+func newSource(meeting *meeting, id uint32) *source {
+	source := &source{meeting: meeting, id: id, audio: signaling.SourceID(id).GetKind() == signaling.SourceMicrophone}
+	source.rates = new(allocation.Meter).Rates(meeting.loop.now)
+	return source
+}
+
+func (s *source) addSubscriber(slot *slot) {
+	slot.subscriberIndex, s.subscribers = len(s.subscribers), append(s.subscribers, slot)
+}
+
+func (s *source) removeSubscriber(slot *slot) {
+	lastIndex := len(s.subscribers) - 1
+	moved := s.subscribers[lastIndex]
+	s.subscribers[slot.subscriberIndex], moved.subscriberIndex = moved, slot.subscriberIndex
+	s.subscribers[lastIndex] = nil
+	s.subscribers = s.subscribers[:lastIndex]
+}
+
+func (s *source) addStream(added *stream) {
+	s.streams = append(s.streams, added)
+	slices.SortFunc(s.streams, func(a, b *stream) int { return cmp.Compare(b.id.Generation, a.id.Generation) })
+	s.refreshRates()
+	s.markUpdated(allLayers)
+	if added.uplink != nil {
+		// The viewers of a new publisher subscribe a moment later; it starts with every layer.
+		s.raiseDemand(packetlog.LayerCount)
+	}
+	s.recomputeDemand()
+}
+
+func (s *source) removeStream(removed *stream) {
+	s.streams = slices.DeleteFunc(s.streams, func(candidate *stream) bool { return candidate == removed })
+	s.detachCursors(removed.log)
+	s.refreshRates()
+}
+
+// detachCursors makes the cursors on log wait for a keyframe of another log.
+func (s *source) detachCursors(log *packetlog.Log) {
+	for _, slot := range s.subscribers {
+		if slot.cursor.GetLog() == log {
+			slot.cursor.Detach(slot.cursor.GetPosition())
+		}
+	}
+}
+
+// findActiveStream returns the newest stream that has packets, else the newest stream, else nil.
+func (s *source) findActiveStream() *stream {
+	for _, stream := range s.streams {
+		if !stream.log.IsEmpty() {
+			return stream
+		}
+	}
+	if len(s.streams) > 0 {
+		return s.streams[0]
+	}
+	return nil
+}
+
+// refreshRates updates rates. When a layer starts or stops, the viewers allocate again before their next packet.
+func (s *source) refreshRates() {
+	previousTopLayer := s.rates.TopLayer
+	if stream := s.findActiveStream(); stream != nil && !s.audio {
+		s.rates = stream.measureRates()
+	} else {
+		s.rates.TopLayer = allocation.Suspended
+	}
+	if s.rates.TopLayer != previousTopLayer {
+		for _, slot := range s.subscribers {
+			slot.session.nextAllocationTime = 0
+		}
+	}
+}
+
+// raiseDemand applies a new requester's layerCount at once.
+func (s *source) raiseDemand(layerCount int) {
+	if layerCount >= s.layerCount {
+		s.demandHoldEnd = s.meeting.loop.now + demandHoldTime
+	}
+	if layerCount > s.layerCount {
+		s.layerCount = layerCount
+		s.propagateDemand()
+	}
+}
+
+// recomputeDemand lets the demand fall, and repeats it upstream.
+func (s *source) recomputeDemand() {
+	layerCount := 0
+	if s.audio && len(s.meeting.sessions) > 0 {
+		layerCount = 1
+	}
+	for _, stream := range s.streams {
+		for _, link := range stream.links {
+			layerCount = max(layerCount, int(link.layerCount))
+		}
+	}
+	for _, slot := range s.subscribers {
+		if layerCount == packetlog.LayerCount {
+			break
+		}
+		layerCount = max(layerCount, int(slot.maxLayer)+1, slot.cursor.GetLayer()+1)
+	}
+	if now := s.meeting.loop.now; layerCount >= s.layerCount || now >= s.demandHoldEnd {
+		s.layerCount, s.demandHoldEnd = layerCount, now+demandHoldTime
+	}
+	s.propagateDemand()
+}
+
+func (s *source) propagateDemand() {
+	for _, stream := range s.streams {
+		if stream.uplink != nil {
+			stream.uplink.reportDemand(s.layerCount)
+		} else {
+			stream.sendSubscription()
+		}
+	}
+}
+
+func (s *source) markUpdated(completedLayers uint8) {
+	s.completedLayers |= completedLayers
+	if !s.isUpdated {
+		s.isUpdated = true
+		s.meeting.loop.updatedSources = append(s.meeting.loop.updatedSources, s)
+	}
+}
+
+// notifySubscribers schedules the viewers of the sources that have new packets.
+// A viewer is served as soon as a picture of its main tile is complete. Anything
+// else waits for that moment, up to the coalescing delay, and shares its messages.
+func (l *Loop) notifySubscribers() {
+	coalescedTime := l.now + l.governor.GetCoalescingDelay()
+	for _, source := range l.updatedSources {
+		for _, slot := range source.subscribers {
+			session, serviceTime := slot.session, coalescedTime
+			if slot == session.mainSlot && source.completedLayers>>max(slot.cursor.GetLayer(), 0)&1 != 0 {
+				serviceTime = l.now
+			}
+			session.readySlots |= 1 << slot.index
+			l.wheel.scheduleSession(session, serviceTime)
+		}
+		source.isUpdated, source.completedLayers = false, 0
+	}
+	clear(l.updatedSources)
+	l.updatedSources = l.updatedSources[:0]
+}

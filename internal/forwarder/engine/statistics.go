@@ -1,0 +1,46 @@
+package engine
+
+// Counters are the cumulative totals of one loop. Bytes are counted at the IP level.
+type Counters struct {
+	ReceivedDatagrams uint64
+	// RejectedDatagrams were malformed, unauthenticated, replayed or from an unknown address.
+	RejectedDatagrams uint64
+	// SentMessages counts segmented messages, each of which holds one or more of SentDatagrams.
+	SentMessages, SentDatagrams, SentBytes uint64
+	// PaddingBytes were added to equalize segment sizes. ProbeBytes measured a viewer's link.
+	PaddingBytes, ProbeBytes uint64
+	Retransmissions          uint64
+	// KeyframeRequests and RepairRequests were sent to publishers.
+	KeyframeRequests, RepairRequests uint64
+	// RelayBytes went to other forwarders.
+	RelayBytes uint64
+	// UnleasedMessages were discarded because the lease was not held.
+	UnleasedMessages                      uint64
+	CompletedHandshakes, FailedHandshakes uint64
+}
+
+// Statistics is a snapshot of one loop, at most one maintenance interval old.
+type Statistics struct {
+	Counters
+	// SocketDrops counts receive buffer overflows and refused sends.
+	SocketDrops  uint64
+	SessionCount int
+	// Utilization is the smoothed share of time in which the loop was not waiting.
+	Utilization float64
+	// Shedding reports that some viewers are denied enhancement layers because of overload.
+	Shedding bool
+}
+
+// GetStatistics returns the latest snapshot. The caller must not modify it.
+func (l *Loop) GetStatistics() *Statistics { return l.statistics.Load() }
+
+func (l *Loop) publishStatistics() {
+	socket := l.socket.Statistics()
+	l.statistics.Store(&Statistics{
+		Counters:     l.counters,
+		SocketDrops:  socket.ReceiveDropCount + socket.SendDropCount,
+		SessionCount: len(l.sessionsByFragment),
+		Utilization:  l.governor.GetUtilization(),
+		Shedding:     l.governor.IsShedding(),
+	})
+}

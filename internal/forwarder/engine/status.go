@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+)
+
+const (
+	// statusInterval is the shortest time between two reports that change no suspension.
+	statusInterval = 3 * time.Second
+	// statusEstimateRatio is the change of the estimate that is worth a report.
+	statusEstimateRatio = 1.3
+)
+
+// reportedStatus is what the gateway knows of a viewer.
+type reportedStatus struct {
+	suspendedSourceIDs []uint32
+	estimateKbps       int
+	layerSum           int
+	reportTime         time.Duration
+	// isStale forces the next report.
+	isStale bool
+}
+
+// reportStatus runs after each allocation, and emits a ViewerStatus if one is due.
+func (s *session) reportStatus(estimateKbps int) {
+	suspended, layerSum := make([]uint32, 0, 8), 0
+	for _, slot := range s.viewing.tileSlots {
+		layerSum += slot.cursor.GetTargetLayer() + 1
+		if slot.cursor.GetTargetLayer() == packetlog.NoLayer {
+			suspended = append(suspended, slot.source.id)
+		}
+	}
+	last := &s.viewing.status
+	hasChanged := layerSum != last.layerSum ||
+		float64(max(estimateKbps, last.estimateKbps)) > statusEstimateRatio*float64(min(estimateKbps, last.estimateKbps))
+	if !last.isStale && slices.Equal(suspended, last.suspendedSourceIDs) && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
+		return
+	}
+	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, s.loop.now, false}
+	status := &clusterpb.ViewerStatus{
+		Transport:          s.config.Key.ConvertToProto(),
+		EstimateKbps:       uint32(estimateKbps),
+		SuspendedSourceIds: last.suspendedSourceIDs,
+	}
+	for _, slot := range s.viewing.tileSlots {
+		if layer := slot.cursor.GetTargetLayer(); layer != packetlog.NoLayer {
+			status.Tiles = append(status.Tiles, &clusterpb.Tile{Slot: uint32(slot.index), SourceId: slot.source.id, MaxLayer: uint32(layer)})
+		}
+	}
+	s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_ViewerStatus{ViewerStatus: status}})
+}

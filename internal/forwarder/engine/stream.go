@@ -1,0 +1,177 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+)
+
+const (
+	// streamPollInterval is the resolution of the timers for repair and keyframe requests.
+	streamPollInterval = 10 * time.Millisecond
+	// announcementLifetime is how long a keyframe's number of layers overrides the
+	// measured one. Viewers select their layer before its upper layers arrive.
+	announcementLifetime = 300 * time.Millisecond
+	// maxPayloadBytes keeps a retransmission within an Ethernet MTU over IPv6.
+	maxPayloadBytes = 1400
+)
+
+// stream is one loop's copy of a source on one transport of its publisher.
+// It is fed either by uplink or by a relay subscription to upstream.
+type stream struct {
+	source       *source
+	id           relay.StreamID
+	log          *packetlog.Log
+	meter        allocation.Meter
+	keyframes    keyframe.Coalescer
+	clockMapping rtcppacket.ClockMapping
+
+	// uplink is nil unless the publisher's transport is on this loop.
+	uplink       *uplink
+	upstream     Peer
+	subscription upstreamSubscription
+	// links are the relay subscriptions that this stream serves.
+	links []link
+
+	// isRouted means that the gateway lists the stream as enabled.
+	isRouted bool
+	// isForwarded is true while the stream is in source.streams: it is routed and its publisher is committed.
+	isForwarded bool
+	// isPolled is true while the stream is in Loop.polledStreams.
+	isPolled bool
+}
+
+func newStream(source *source, id relay.StreamID) *stream {
+	source.streamCount++
+	return &stream{source: source, id: id, log: packetlog.NewLog(id.SourceID, id.Generation, source.audio)}
+}
+
+func (s *stream) getLoop() *Loop { return s.source.meeting.loop }
+
+func (s *stream) setRoute(upstream Peer, isRouted bool) {
+	if s.isRouted && (!isRouted || upstream != s.upstream) {
+		s.endSubscription()
+	}
+	s.upstream, s.isRouted = upstream, isRouted
+	s.updateForwarding()
+}
+
+// updateForwarding runs after a change of the route or the publisher. It removes a stream that has neither.
+func (s *stream) updateForwarding() {
+	isForwarded := s.isRouted && (s.uplink == nil || s.uplink.session.isCommitted)
+	if isForwarded != s.isForwarded {
+		s.isForwarded, s.links = isForwarded, nil
+		if isForwarded {
+			s.source.addStream(s)
+		} else {
+			s.source.removeStream(s)
+		}
+	}
+	if !s.isRouted && s.uplink == nil {
+		delete(s.source.meeting.streams, s.id)
+		s.source.streamCount--
+	}
+}
+
+// ingestPacket stores a packet from the publisher or from a relay, and passes it on.
+// It returns false if the payload is malformed.
+func (s *stream) ingestPacket(packet *packetlog.Packet) bool {
+	hasVideo := !s.source.audio && len(packet.Payload) > 0
+	if len(packet.Payload) > maxPayloadBytes || (hasVideo && packet.ParseVideoPayload() != nil) {
+		return false
+	}
+	isInOrder := packet.Sequence >= s.log.GetNextSequence()
+	entry := s.log.InsertPacket(s.getLoop().now, packet)
+	if entry == nil {
+		return true
+	}
+	if s.source.audio {
+		if s.isForwarded && len(entry.Payload) > 0 && s.source.meeting.observeAudio(s, entry.AudioLevel) {
+			s.relayPacket(entry)
+			s.source.markUpdated(0)
+		}
+		return true
+	}
+	if hasVideo {
+		s.observeVideo(entry)
+	}
+	if s.log.HasPendingRepairs() {
+		s.startPolling()
+	}
+	if s.isForwarded {
+		s.relayPacket(entry)
+		s.source.markUpdated(computeCompletedLayers(entry, isInOrder))
+	}
+	return true
+}
+
+func (s *stream) observeVideo(entry *packetlog.Packet) {
+	now := s.getLoop().now
+	s.meter.AddPacket(now, int(entry.Layer), len(entry.Payload)+rtpOverheadBytes+ipOverheadBytes)
+	if entry.IsKeyframeStart() && entry == s.log.FindKeyframe() {
+		s.keyframes.ObserveKeyframe(now)
+		s.source.refreshRates()
+	}
+}
+
+func computeCompletedLayers(entry *packetlog.Packet, isInOrder bool) uint8 {
+	switch {
+	case !isInOrder:
+		return allLayers
+	case entry.Marker:
+		return allLayers << entry.Layer
+	case entry.EndOfFrame:
+		return 1 << entry.Layer
+	}
+	return 0
+}
+
+func (s *stream) measureRates() allocation.Rates {
+	now := s.getLoop().now
+	rates := s.meter.Rates(now)
+	if start := s.log.FindKeyframe(); start != nil && start.ActiveLayerCount > 0 && now-start.ArrivalTime < announcementLifetime {
+		rates.TopLayer = int8(min(start.ActiveLayerCount-1, start.CarriedLayer))
+	}
+	return rates
+}
+
+func (s *stream) requestKeyframe(priority keyframe.Priority) {
+	if priority != keyframe.PriorityNone {
+		s.keyframes.RequestKeyframe(s.getLoop().now, priority)
+		s.startPolling()
+	}
+}
+
+func (s *stream) startPolling() {
+	if loop := s.getLoop(); !s.isPolled {
+		s.isPolled = true
+		loop.polledStreams, loop.nextPollTime = append(loop.polledStreams, s), loop.now
+	}
+}
+
+// pollStreams sends the repair and keyframe requests that are due.
+func (l *Loop) pollStreams() {
+	if l.now < l.nextPollTime {
+		return
+	}
+	l.nextPollTime = l.now + streamPollInterval
+	remaining := l.polledStreams[:0]
+	for _, stream := range l.polledStreams {
+		if stream.uplink != nil {
+			stream.uplink.queueRequests()
+		} else {
+			stream.sendUpstreamRequests()
+		}
+		stream.isPolled = stream.log.HasPendingRepairs() || stream.isAwaitingAnswer() ||
+			stream.keyframes.GetPendingPriority(l.now) != keyframe.PriorityNone
+		if stream.isPolled {
+			remaining = append(remaining, stream)
+		}
+	}
+	clear(l.polledStreams[len(remaining):])
+	l.polledStreams = remaining
+}

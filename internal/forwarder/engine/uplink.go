@@ -1,0 +1,201 @@
+package engine
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+const (
+	unreportedLayerCount = -1
+	// defaultAudioLevel, in -dBov, stands for ordinary speech if a publisher sends no level.
+	defaultAudioLevel = 40
+	// maxNACKCount bounds the sequence numbers per stream in one RTCP packet.
+	maxNACKCount = 48
+	// rtxHeaderBytes is the original sequence number at the start of an RTX payload (RFC 4588).
+	rtxHeaderBytes = 2
+)
+
+// publishing is the receiving side of a session.
+type publishing struct {
+	uplinks  []*uplink
+	recorder twcc.Recorder
+	// feedbackTime is when RTCP for the publisher is due, or zero if there is none.
+	feedbackTime time.Duration
+	// probeWindow serves SSRC 0, on which Chromium probes before it sends media.
+	probeWindow srtp.ReplayWindow
+}
+
+// uplink is one source as its publisher sends it.
+type uplink struct {
+	session                *session
+	stream                 *stream
+	ssrc, rtxSSRC          uint32
+	mediaWindow, rtxWindow srtp.ReplayWindow
+	reportedLayerCount     int
+
+	// These wait for the session's next RTCP packet.
+	lostSequences    []uint32
+	needsKeyframe    bool
+	senderReportTime time.Duration
+}
+
+func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
+	if len(streams) == 0 {
+		return
+	}
+	s.publishing = &publishing{}
+	for _, description := range streams {
+		sourceID := signaling.MakeSourceID(s.config.Key.MemberIndex, signaling.SourceKind(description.Kind))
+		stream := s.meeting.ensureStream(relay.StreamID{SourceID: uint32(sourceID), Generation: s.config.Key.TransportID})
+		stream.uplink = &uplink{
+			session: s, stream: stream, ssrc: description.Ssrc, rtxSSRC: description.RtxSsrc, reportedLayerCount: unreportedLayerCount,
+		}
+		s.publishing.uplinks = append(s.publishing.uplinks, stream.uplink)
+		stream.updateForwarding()
+	}
+}
+
+func (s *session) getUplinks() []*uplink {
+	if s.publishing == nil {
+		return nil
+	}
+	return s.publishing.uplinks
+}
+
+// findUplink returns the replay window of ssrc and its uplink. Both are nil for an unknown SSRC, and the uplink for probes.
+func (p *publishing) findUplink(ssrc uint32) (*uplink, *srtp.ReplayWindow) {
+	if ssrc == 0 {
+		return nil, &p.probeWindow
+	}
+	for _, uplink := range p.uplinks {
+		switch ssrc {
+		case uplink.ssrc:
+			return uplink, &uplink.mediaWindow
+		case uplink.rtxSSRC:
+			return uplink, &uplink.rtxWindow
+		}
+	}
+	return nil, nil
+}
+
+func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
+	var header rtpheader.Header
+	if s.publishing == nil || header.Parse(datagram, s.extensionIDs) != nil {
+		return false
+	}
+	uplink, window := s.publishing.findUplink(header.SSRC)
+	if window == nil {
+		return false
+	}
+	plaintext, ok := s.receiveContext.OpenNextRTP(datagram, header.Size, window)
+	if !ok {
+		return false
+	}
+	s.noteActivity()
+	if header.HasTransportSequence {
+		s.publishing.recorder.RecordPacket(arrivalTime, header.TransportSequence)
+		if s.publishing.recorder.IsFull() {
+			s.scheduleFeedback(s.loop.now)
+		}
+		s.scheduleFeedback(s.loop.now + twcc.FeedbackInterval)
+	}
+	payload, err := header.ExtractPayload(plaintext)
+	return err == nil && (uplink == nil || uplink.ingestPayload(&header, payload, arrivalTime))
+}
+
+func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrivalTime time.Duration) bool {
+	sequence, expectedType := header.SequenceNumber, u.session.vp9PayloadType
+	if header.SSRC != u.ssrc {
+		if len(payload) <= rtxHeaderBytes {
+			return true // A bandwidth probe.
+		}
+		sequence, payload, expectedType = binary.BigEndian.Uint16(payload), payload[rtxHeaderBytes:], u.session.rtxPayloadType
+	} else if u.stream.source.audio {
+		expectedType = u.session.opusPayloadType
+	}
+	packet := packetlog.Packet{
+		Payload:      payload,
+		ArrivalTime:  arrivalTime,
+		Sequence:     u.stream.log.ExtendSequence(sequence),
+		Timestamp:    header.Timestamp,
+		Marker:       header.Marker,
+		CarriedLayer: packetlog.TopLayer,
+		AudioLevel:   defaultAudioLevel,
+	}
+	if header.HasAudioLevel {
+		packet.AudioLevel = header.AudioLevel
+	}
+	if len(payload) == 0 {
+		packet.Layer = packetlog.PaddingLayer
+	}
+	return header.PayloadType == expectedType && u.stream.ingestPacket(&packet)
+}
+
+// scheduleFeedback makes RTCP for the publisher due at feedbackTime, unless it is due earlier.
+func (s *session) scheduleFeedback(feedbackTime time.Duration) {
+	if s.publishing.feedbackTime == 0 || feedbackTime < s.publishing.feedbackTime {
+		s.publishing.feedbackTime = feedbackTime
+		s.scheduleService(feedbackTime)
+	}
+}
+
+// queueRequests moves the stream's due repair and keyframe requests to the session's next RTCP packet.
+func (u *uplink) queueRequests() {
+	now := u.session.loop.now
+	u.lostSequences = u.stream.log.AppendRepairRequests(u.lostSequences, now)
+	u.lostSequences = u.lostSequences[:min(len(u.lostSequences), maxNACKCount)]
+	// A publisher starts with a keyframe unasked.
+	if !u.stream.log.IsEmpty() && u.stream.keyframes.PollRequest(now) {
+		u.needsKeyframe = true
+	}
+	if u.needsKeyframe || len(u.lostSequences) > 0 {
+		u.session.scheduleFeedback(now)
+	}
+}
+
+// appendFeedback appends everything that is pending for the publisher.
+func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
+	p.feedbackTime = 0
+	compound = p.recorder.AppendFeedback(compound, forwarderSSRC, p.uplinks[0].ssrc)
+	if p.recorder.HasPending() {
+		p.feedbackTime = loop.now + tickDuration
+	}
+	for _, u := range p.uplinks {
+		if len(u.lostSequences) > 0 {
+			compound = rtcppacket.AppendNACK(compound, forwarderSSRC, u.ssrc, u.lostSequences)
+			loop.counters.RepairRequests += uint64(len(u.lostSequences))
+		}
+		if u.needsKeyframe {
+			compound = rtcppacket.AppendPictureLoss(compound, forwarderSSRC, u.ssrc)
+			loop.counters.KeyframeRequests++
+		}
+		if u.senderReportTime != 0 {
+			compound = rtcppacket.AppendReceiverReport(compound, forwarderSSRC, u.ssrc,
+				u.stream.log.GetNextSequence()-1, u.stream.clockMapping.NTPTime, loop.now-u.senderReportTime)
+		}
+		u.lostSequences, u.needsKeyframe, u.senderReportTime = u.lostSequences[:0], false, 0
+	}
+	return compound
+}
+
+// reportDemand tells the publisher of a video source how many layers are watched, if that has changed.
+func (u *uplink) reportDemand(layerCount int) {
+	if u.stream.source.audio || layerCount == u.reportedLayerCount {
+		return
+	}
+	u.reportedLayerCount = layerCount
+	u.session.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_LayerDemand{LayerDemand: &clusterpb.LayerDemand{
+		Transport:  u.session.config.Key.ConvertToProto(),
+		SourceId:   u.stream.id.SourceID,
+		LayerCount: uint32(layerCount),
+	}}})
+}

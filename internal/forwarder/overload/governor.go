@@ -1,0 +1,112 @@
+package overload
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// minCoalescingDelay lets a publisher's paced packets form one burst.
+	minCoalescingDelay = 12 * time.Millisecond
+	// maxCoalescingDelay exceeds a picture interval, so that a viewer is served once per picture of its main tile.
+	maxCoalescingDelay = 40 * time.Millisecond
+	// The coalescing delay rises from its minimum to its maximum between these utilizations.
+	// Padding, which also trades a viewer's resources for CPU, starts at the lower one.
+	lowUtilization, highUtilization = 0.2, 0.4
+	// busyUtilization is where polling becomes cheaper than a wake-up per datagram.
+	busyUtilization = 0.05
+	// wakeUpSlack is the part of an overlong wait that is ordinary timer latency. The rest means that the CPU was denied.
+	wakeUpSlack = 3 * time.Millisecond
+	// utilizationTime is the time constant of the smoothed utilization.
+	utilizationTime = time.Second
+
+	// overloadLateness is the standing service delay that counts as overload. A keyframe causes a passing one.
+	overloadLateness = 30 * time.Millisecond
+	// overloadEgress and recoveryEgress are shares of the egress limit.
+	overloadEgress, recoveryEgress = 0.97, 0.88
+	paddingEgress                  = 0.7
+	recoveryUtilization            = 0.85
+	// sheddingInterval lets one step take effect, which needs keyframes, before the next.
+	sheddingInterval = 700 * time.Millisecond
+	// sheddingStep and recoveryStep are shares of all enhancement layers.
+	sheddingStep, recoveryStep = 0.12, 0.03
+)
+
+// Governor adapts one event loop to its load.
+type Governor struct {
+	utilization       float64
+	egressUtilization float64
+	coalescingDelay   time.Duration
+	// shedShare is the share of enhancement layers that is withheld: 0.5 is every layer 2, and 1 also every layer 1.
+	shedShare    float64
+	lastStepTime time.Duration
+
+	// These cover the time since intervalStart.
+	intervalStart, idleTime, minLateness time.Duration
+}
+
+// NewGovernor returns the governor of a loop that starts at now.
+func NewGovernor(now time.Duration) Governor {
+	return Governor{coalescingDelay: minCoalescingDelay, intervalStart: now}
+}
+
+// ObserveWait records that the loop waited for elapsed, having asked for at most requested.
+func (g *Governor) ObserveWait(elapsed, requested time.Duration) {
+	g.idleTime += min(elapsed, max(requested, 0)+wakeUpSlack)
+}
+
+// ObserveLateness records how long the next due viewer had waited at the end of a round of sending.
+func (g *Governor) ObserveLateness(lateness time.Duration) {
+	g.minLateness = min(g.minLateness, lateness)
+}
+
+// Update closes a measurement interval. egressUtilization is EgressLimiter.GetUtilization.
+func (g *Governor) Update(now time.Duration, egressUtilization float64) {
+	elapsed := now - g.intervalStart
+	if elapsed <= 0 {
+		return
+	}
+	busyShare := max(0, 1-float64(g.idleTime)/float64(elapsed))
+	g.utilization += (busyShare - g.utilization) * (1 - math.Exp(-float64(elapsed)/float64(utilizationTime)))
+	g.egressUtilization = egressUtilization
+	pressure := min(max((g.utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
+	g.coalescingDelay = minCoalescingDelay + time.Duration(pressure*float64(maxCoalescingDelay-minCoalescingDelay))
+
+	isLate := g.minLateness > overloadLateness && g.minLateness != math.MaxInt64
+	g.updateShedding(now, isLate || egressUtilization > overloadEgress)
+	g.intervalStart, g.idleTime, g.minLateness = now, 0, math.MaxInt64
+}
+
+func (g *Governor) updateShedding(now time.Duration, isOverloaded bool) {
+	switch {
+	case now-g.lastStepTime < sheddingInterval:
+	case isOverloaded:
+		g.shedShare, g.lastStepTime = min(g.shedShare+sheddingStep, 1), now
+	case g.shedShare > 0 && g.utilization < recoveryUtilization && g.egressUtilization < recoveryEgress:
+		// The step grows with the spare capacity, so that a passing overload is soon forgotten.
+		spareShare := 1 - max(g.utilization, g.egressUtilization)
+		g.shedShare, g.lastStepTime = max(g.shedShare-max(recoveryStep, spareShare*spareShare/2), 0), now
+	}
+}
+
+// GetLayerLimit returns the highest layer for a viewer with a fixed random rank in [0, 1).
+func (g *Governor) GetLayerLimit(rank float64) int {
+	return min(int(rank+2*(1-g.shedShare)), 2)
+}
+
+// GetCoalescingDelay returns how long a packet may wait for a viewer's next service.
+func (g *Governor) GetCoalescingDelay() time.Duration { return g.coalescingDelay }
+
+// AllowsPadding reports whether CPU is scarce enough, and egress plentiful enough, to trade one for the other.
+func (g *Governor) AllowsPadding() bool {
+	return g.utilization > lowUtilization && g.egressUtilization < paddingEgress
+}
+
+// IsBusy reports whether the loop should poll its socket instead of waiting for it.
+func (g *Governor) IsBusy() bool { return g.utilization > busyUtilization }
+
+// IsShedding reports whether enhancement layers are withheld.
+func (g *Governor) IsShedding() bool { return g.shedShare > 0 }
+
+// GetUtilization returns the smoothed share of time in which the loop was working or was denied the CPU.
+func (g *Governor) GetUtilization() float64 { return g.utilization }

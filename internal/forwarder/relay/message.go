@@ -1,0 +1,152 @@
+// Package relay defines the messages that carry a source from one event loop to
+// another, within a forwarder or between forwarders, and their encryption.
+//
+// A subscription is soft state: the receiver repeats it, and the sender drops
+// it when it is no longer repeated. No message needs to be delivered reliably.
+package relay
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+)
+
+// Kind is the type of a Message.
+type Kind uint8
+
+const (
+	// KindMedia carries one log entry downstream. With no payload it says that the entry will not be relayed.
+	KindMedia Kind = iota + 1
+	// KindSubscribe travels upstream. It creates, changes, refreshes or ends a subscription.
+	KindSubscribe
+	// KindStatus answers KindSubscribe.
+	KindStatus
+	// KindRepair travels upstream and requests missing entries.
+	KindRepair
+)
+
+// MaxRepairCount bounds the sequence numbers of one KindRepair message.
+const MaxRepairCount = 64
+
+const (
+	headerBytes    = 15
+	mediaBytes     = 14
+	subscribeBytes = 6
+	statusBytes    = 12
+)
+
+// ErrMalformed means that a message is truncated or has a field out of range.
+var ErrMalformed = errors.New("relay: message is truncated or has a field out of range")
+
+// MeetingKey is the fixed-size name of a meeting in messages.
+type MeetingKey uint64
+
+// ComputeMeetingKey returns the key of the meeting with the ID.
+func ComputeMeetingKey(meetingID string) MeetingKey {
+	digest := sha256.Sum256([]byte(meetingID))
+	return MeetingKey(binary.BigEndian.Uint64(digest[:]))
+}
+
+// StreamID names one source on one transport of its publisher.
+type StreamID struct {
+	SourceID   uint32
+	Generation uint16
+}
+
+// Subscription is the body of KindSubscribe.
+type Subscription struct {
+	// LayerCount is the number of layers to relay. Zero ends the subscription.
+	LayerCount uint8
+	// KeyframePriority is the pending request of all viewers downstream.
+	KeyframePriority keyframe.Priority
+	// KeyframeEnd is one more than the sequence number of the newest keyframe downstream, or zero.
+	KeyframeEnd uint32
+}
+
+// Message is a decoded message. Only the body field of its Kind is meaningful.
+type Message struct {
+	Kind    Kind
+	Meeting MeetingKey
+	Stream  StreamID
+
+	// Packet has the RTP header fields, Layer, CarriedLayer, ArrivalTime and Payload.
+	Packet       packetlog.Packet
+	Subscription Subscription
+	ClockMapping rtcppacket.ClockMapping
+	Sequences    []uint32
+}
+
+// Append encodes the message. A packet's ArrivalTime travels as its age at now.
+func (m *Message) Append(buffer []byte, now time.Duration) []byte {
+	order := binary.BigEndian
+	buffer = order.AppendUint64(append(buffer, byte(m.Kind)), uint64(m.Meeting))
+	buffer = order.AppendUint16(order.AppendUint32(buffer, m.Stream.SourceID), m.Stream.Generation)
+	switch m.Kind {
+	case KindMedia:
+		packet, marker := &m.Packet, byte(0)
+		if packet.Marker {
+			marker = 1
+		}
+		buffer = order.AppendUint32(order.AppendUint32(buffer, packet.Sequence), packet.Timestamp)
+		buffer = order.AppendUint16(buffer, uint16(min(max(now-packet.ArrivalTime, 0), time.Minute).Milliseconds()))
+		buffer = append(append(buffer, packet.Layer, packet.CarriedLayer, packet.AudioLevel, marker), packet.Payload...)
+	case KindSubscribe:
+		buffer = append(buffer, m.Subscription.LayerCount, byte(m.Subscription.KeyframePriority))
+		buffer = order.AppendUint32(buffer, m.Subscription.KeyframeEnd)
+	case KindStatus:
+		buffer = order.AppendUint32(order.AppendUint64(buffer, m.ClockMapping.NTPTime), m.ClockMapping.Timestamp)
+	case KindRepair:
+		for _, sequence := range m.Sequences {
+			buffer = order.AppendUint32(buffer, sequence)
+		}
+	}
+	return buffer
+}
+
+// PeekMeetingKey returns the meeting of an encoded message, or zero if it is truncated.
+func PeekMeetingKey(encoded []byte) MeetingKey {
+	if len(encoded) < headerBytes {
+		return 0
+	}
+	return MeetingKey(binary.BigEndian.Uint64(encoded[1:]))
+}
+
+// Parse decodes a message that was received at now. Packet.Payload refers to encoded.
+func (m *Message) Parse(encoded []byte, now time.Duration) error {
+	if len(encoded) < headerBytes {
+		return ErrMalformed
+	}
+	order, body := binary.BigEndian, encoded[headerBytes:]
+	m.Kind, m.Meeting = Kind(encoded[0]), PeekMeetingKey(encoded)
+	m.Stream = StreamID{SourceID: order.Uint32(encoded[9:]), Generation: order.Uint16(encoded[13:])}
+	switch {
+	case m.Kind == KindMedia && len(body) >= mediaBytes:
+		m.Packet = packetlog.Packet{
+			Sequence:     order.Uint32(body),
+			Timestamp:    order.Uint32(body[4:]),
+			ArrivalTime:  now - time.Duration(order.Uint16(body[8:]))*time.Millisecond,
+			Layer:        body[10],
+			CarriedLayer: body[11],
+			AudioLevel:   body[12],
+			Marker:       body[13] != 0,
+			Payload:      body[mediaBytes:],
+		}
+	case m.Kind == KindSubscribe && len(body) >= subscribeBytes &&
+		body[0] <= packetlog.LayerCount && keyframe.Priority(body[1]) <= keyframe.PriorityUrgent:
+		m.Subscription = Subscription{body[0], keyframe.Priority(body[1]), order.Uint32(body[2:])}
+	case m.Kind == KindStatus && len(body) >= statusBytes:
+		m.ClockMapping = rtcppacket.ClockMapping{NTPTime: order.Uint64(body), Timestamp: order.Uint32(body[8:])}
+	case m.Kind == KindRepair && len(body) <= 4*MaxRepairCount:
+		for m.Sequences = m.Sequences[:0]; len(body) >= 4; body = body[4:] {
+			m.Sequences = append(m.Sequences, order.Uint32(body))
+		}
+	default:
+		return ErrMalformed
+	}
+	return nil
+}

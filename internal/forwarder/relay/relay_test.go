@@ -1,0 +1,60 @@
+package relay
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+)
+
+var testMessages = []Message{
+	{Kind: KindMedia, Packet: packetlog.Packet{
+		Payload: []byte("media"), ArrivalTime: time.Second, Sequence: 70000, Timestamp: 5, Layer: 1, CarriedLayer: 2, AudioLevel: 30, Marker: true,
+	}},
+	{Kind: KindSubscribe, Subscription: Subscription{3, keyframe.PriorityUrgent, 9}},
+	{Kind: KindStatus, ClockMapping: rtcppacket.ClockMapping{NTPTime: 1 << 40, Timestamp: 3}},
+	{Kind: KindRepair, Sequences: []uint32{1, 70000}},
+}
+
+func TestMessagesSurviveEncoding(t *testing.T) {
+	for _, message := range testMessages {
+		message.Meeting, message.Stream = ComputeMeetingKey("biology"), StreamID{5, 2}
+		var parsed Message
+		require.NoError(t, parsed.Parse(message.Append(nil, 2*time.Second), 2*time.Second))
+		require.Equal(t, message, parsed)
+	}
+}
+
+func TestDatagramOpensOnlyAtItsReceiver(t *testing.T) {
+	key := []byte("cluster key")
+	sender := NewCipher(key, 1, 2)
+	datagram := sender.Seal(nil, []byte("classroom"))
+	require.NotContains(t, string(datagram), "classroom")
+	require.NotEqual(t, datagram, sender.Seal(nil, []byte("classroom")))
+	require.Equal(t, uint64(1), PeekSender(datagram))
+
+	for _, other := range []*Cipher{sender, NewCipher(key, 3, 1), NewCipher([]byte("another key"), 2, 1)} {
+		_, err := other.Open(bytes.Clone(datagram))
+		require.ErrorIs(t, err, ErrAuthentication)
+	}
+	message, err := NewCipher(key, 2, 1).Open(datagram)
+	require.NoError(t, err)
+	require.Equal(t, "classroom", string(message))
+}
+
+func FuzzParse(f *testing.F) {
+	for _, message := range testMessages {
+		f.Add(message.Append(nil, time.Second))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var message Message
+		if message.Parse(encoded, 0) == nil {
+			require.LessOrEqual(t, len(message.Append(nil, 0)), len(encoded))
+		}
+	})
+}
