@@ -363,9 +363,11 @@ type SyncMeeting struct {
 	Publishers []*Publisher `protobuf:"bytes,2,rep,name=publishers,proto3" json:"publishers,omitempty"`
 	// If set, the forwarder releases every uncommitted admission and every admission
 	// whose member index is absent, and answers with MeetingSynced.
-	Roster        *RosterIndexes `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Roster *RosterIndexes `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The sender does not know the publishers yet; the forwarder keeps its list.
+	KeepPublishers bool `protobuf:"varint,4,opt,name=keep_publishers,json=keepPublishers,proto3" json:"keep_publishers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncMeeting) Reset() {
@@ -417,6 +419,13 @@ func (x *SyncMeeting) GetRoster() *RosterIndexes {
 		return x.Roster
 	}
 	return nil
+}
+
+func (x *SyncMeeting) GetKeepPublishers() bool {
+	if x != nil {
+		return x.KeepPublishers
+	}
+	return false
 }
 
 type RosterIndexes struct {
@@ -1651,7 +1660,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x04kind\"T\n" +
 	"\fTransportKey\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12!\n" +
-	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xca\x01\n" +
+	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xf3\x01\n" +
 	"\vSyncMeeting\x12?\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
@@ -1659,7 +1668,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\n" +
 	"publishers\x18\x02 \x03(\v2\x1e.galemeet.cluster.v1.PublisherR\n" +
 	"publishers\x12:\n" +
-	"\x06roster\x18\x03 \x01(\v2\".galemeet.cluster.v1.RosterIndexesR\x06roster\"6\n" +
+	"\x06roster\x18\x03 \x01(\v2\".galemeet.cluster.v1.RosterIndexesR\x06roster\x12'\n" +
+	"\x0fkeep_publishers\x18\x04 \x01(\bR\x0ekeepPublishers\"6\n" +
 	"\rRosterIndexes\x12%\n" +
 	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\"\xd1\x01\n" +
 	"\tPublisher\x12?\n" +

@@ -6,13 +6,23 @@ import "fmt"
 type Forwarder struct {
 	// EgressLimitMbps bounds the IP egress of one forwarder. With zero, only its CPU does.
 	EgressLimitMbps float64 `yaml:"egress_limit_mbps,omitempty"`
+	// MaxPaddingShare is the share of a viewer's bytes that a busy forwarder may add as
+	// padding, so that more packets have one size and share a system call message.
+	MaxPaddingShare float64 `yaml:"max_padding_share"`
+	// DisableSegmentation turns UDP segmentation offload off. It gains compatibility with
+	// a kernel or driver that corrupts segmented sends, and is off because it multiplies
+	// the CPU per packet (journal/send-path.md). Turn it on only for such a defect.
+	DisableSegmentation bool `yaml:"disable_segmentation,omitempty"`
 }
 
-func getDefaultForwarder() Forwarder { return Forwarder{} }
+func getDefaultForwarder() Forwarder { return Forwarder{MaxPaddingShare: 0.09} }
 
 func (f Forwarder) validate() error {
 	if !(f.EgressLimitMbps >= 0) {
 		return fmt.Errorf("forwarder.egress_limit_mbps is %v; expected 0 or more", f.EgressLimitMbps)
+	}
+	if !(f.MaxPaddingShare >= 0 && f.MaxPaddingShare <= 0.5) {
+		return fmt.Errorf("forwarder.max_padding_share is %v; expected 0 to 0.5", f.MaxPaddingShare)
 	}
 	return nil
 }

@@ -157,6 +157,16 @@ func (l *Loop) DeliverRelayMessage(incarnation uint64, message []byte) {
 	l.socket.Wake()
 }
 
+// WaitForTasks blocks until the loop has run all work that was queued before, or has ended.
+func (l *Loop) WaitForTasks() {
+	done := make(chan struct{})
+	l.postTask(func() { close(done) })
+	select {
+	case <-done:
+	case <-l.ended:
+	}
+}
+
 func (l *Loop) postTask(task func()) {
 	l.inbox.appendTask(task)
 	l.socket.Wake()

@@ -69,6 +69,8 @@ type Loop struct {
 	rebindingBudget int
 
 	inbox inbox
+	// ended is closed when Run returns.
+	ended chan struct{}
 	// progressDeadline is the time by which a healthy loop starts its next iteration.
 	progressDeadline atomic.Int64
 	statistics       atomic.Pointer[Statistics]
@@ -86,6 +88,7 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 		sessionsByAddress:  map[netip.AddrPort]*session{},
 		sessionsByFragment: map[string]*session{},
 		wheel:              timerWheel{tick: convertToTick(now)},
+		ended:              make(chan struct{}),
 		governor:           overload.NewGovernor(now),
 	}
 	l.progressDeadline.Store(int64(now + stallTimeout))
@@ -98,6 +101,7 @@ func (l *Loop) HasProgress() bool { return readClock() < time.Duration(l.progres
 
 // Run serves the loop's socket until ctx ends or the socket fails.
 func (l *Loop) Run(ctx context.Context) error {
+	defer close(l.ended)
 	defer context.AfterFunc(ctx, l.socket.Wake)()
 	defer l.handshakes.group.Wait()
 	defer func() {

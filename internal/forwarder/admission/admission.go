@@ -1,0 +1,79 @@
+// Package admission decides whether a viewer fits a forwarder, from the
+// forwarder's own live counters, and on which event loop it runs. It does no I/O.
+package admission
+
+import (
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// layerKbps holds the IP rates of layers of 150, 500 and 1,200 kbps at 30 pictures per second.
+var layerKbps = [signaling.LayerCount]uint64{170, 556, 1310}
+
+const (
+	// audioKbps is the IP rate of one speaker. A class rarely has more for long.
+	audioKbps = 62
+	// loopImbalanceKbps and loopImbalanceShare are how much more a meeting's loop may carry than the
+	// least loaded one before the meeting also uses that one. Each further loop copies the meeting's packets.
+	loopImbalanceKbps  = 20_000
+	loopImbalanceShare = 0.03
+)
+
+// Cost is the IP egress that is reserved for one or more viewers.
+type Cost struct {
+	// ExpectedKbps is the rate of the layout at full quality.
+	ExpectedKbps uint64
+	// BaseKbps is the rate of audio and of every negotiated slot's base layer, which are never shed.
+	BaseKbps uint64
+}
+
+// ComputeCost returns the cost of a viewer that expects the top layers
+// slotLayers, each below signaling.LayerCount, and has negotiated videoSlotCount slots.
+func ComputeCost(slotLayers []uint32, videoSlotCount int) Cost {
+	cost := Cost{ExpectedKbps: audioKbps, BaseKbps: audioKbps + layerKbps[0]*uint64(max(videoSlotCount, len(slotLayers)))}
+	for _, layer := range slotLayers {
+		cost.ExpectedKbps += layerKbps[layer]
+	}
+	return cost
+}
+
+// Ledger sums the costs of a forwarder's admitted viewers.
+type Ledger struct {
+	Total Cost
+	// loopKbps holds the ExpectedKbps of each event loop.
+	loopKbps []uint64
+}
+
+// NewLedger returns an empty ledger.
+func NewLedger(loopCount int) *Ledger { return &Ledger{loopKbps: make([]uint64, loopCount)} }
+
+// HasRoom reports whether both rates stay within limitKbps if cost is added.
+func (l *Ledger) HasRoom(cost Cost, limitKbps uint64) bool {
+	return l.Total.ExpectedKbps+cost.ExpectedKbps <= limitKbps && l.Total.BaseKbps+cost.BaseKbps <= limitKbps
+}
+
+// AddCost charges cost to a loop.
+func (l *Ledger) AddCost(loopIndex int, cost Cost) {
+	l.loopKbps[loopIndex] += cost.ExpectedKbps
+	l.Total = Cost{l.Total.ExpectedKbps + cost.ExpectedKbps, l.Total.BaseKbps + cost.BaseKbps}
+}
+
+// RemoveCost undoes AddCost.
+func (l *Ledger) RemoveCost(loopIndex int, cost Cost) {
+	l.loopKbps[loopIndex] -= cost.ExpectedKbps
+	l.Total = Cost{l.Total.ExpectedKbps - cost.ExpectedKbps, l.Total.BaseKbps - cost.BaseKbps}
+}
+
+// SelectLoop returns the loop for the next viewer of a meeting that already runs on meetingLoops.
+func (l *Ledger) SelectLoop(meetingLoops []int) int {
+	leastKbps := slices.Min(l.loopKbps)
+	selected := slices.Index(l.loopKbps, leastKbps)
+	limitKbps := leastKbps + loopImbalanceKbps + uint64(loopImbalanceShare*float64(leastKbps))
+	for _, index := range meetingLoops {
+		if l.loopKbps[index] <= limitKbps {
+			selected, limitKbps = index, l.loopKbps[index]
+		}
+	}
+	return selected
+}

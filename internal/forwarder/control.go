@@ -1,0 +1,114 @@
+package forwarder
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+const (
+	// maxQueuedEventCount ends the stream of a gateway that has stopped reading. It reconnects and synchronizes.
+	maxQueuedEventCount = 200_000
+	// maxBatchEventCount keeps a batch far below gRPC's message size limit.
+	maxBatchEventCount = 1000
+)
+
+// eventQueue holds the events for one control stream. Adding never blocks.
+type eventQueue struct {
+	mutex  sync.Mutex
+	events []*clusterpb.Event
+	// isClosed means that the stream has ended or overflowed; events are discarded.
+	isClosed bool
+	signal   chan struct{}
+}
+
+func newEventQueue() *eventQueue { return &eventQueue{signal: make(chan struct{}, 1)} }
+
+func (q *eventQueue) addEvent(event *clusterpb.Event) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed = q.isClosed || len(q.events) == maxQueuedEventCount; !q.isClosed {
+		q.events = append(q.events, event)
+	}
+	select {
+	case q.signal <- struct{}{}:
+	default:
+	}
+}
+
+// takeEvents removes the next batch. It returns false if the queue has overflowed.
+func (q *eventQueue) takeEvents() ([]*clusterpb.Event, bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := min(len(q.events), maxBatchEventCount)
+	events := q.events[:count:count]
+	if q.events = q.events[count:]; len(q.events) == 0 {
+		q.events = nil
+	}
+	return events, !q.isClosed
+}
+
+func (q *eventQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.events, q.isClosed = nil, true
+}
+
+// controlServer serves the gateways' command streams.
+type controlServer struct {
+	clusterpb.UnimplementedForwarderServer
+	registry *registry
+}
+
+// Control implements clusterpb.ForwarderServer.
+func (c *controlServer) Control(stream clusterpb.Forwarder_ControlServer) error {
+	queue := newEventQueue()
+	defer queue.close()
+	receiveError := make(chan error, 1)
+	go func() { receiveError <- c.receiveCommands(stream, queue) }()
+	for {
+		select {
+		case err := <-receiveError:
+			return err
+		case <-queue.signal:
+			if err := sendEvents(stream, queue); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer, queue *eventQueue) error {
+	for {
+		batch, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		for _, command := range batch.Commands {
+			c.registry.executeCommand(command, queue)
+		}
+	}
+}
+
+func sendEvents(stream clusterpb.Forwarder_ControlServer, queue *eventQueue) error {
+	for {
+		events, ok := queue.takeEvents()
+		if !ok {
+			return status.Errorf(codes.ResourceExhausted, "more than %d events were unread", maxQueuedEventCount)
+		}
+		if len(events) == 0 {
+			return nil
+		}
+		if err := stream.Send(&clusterpb.EventBatch{Events: events}); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,164 @@
+// Package forwarder runs the forwarder role. It connects the gateways' control
+// streams, the node lease and the relay socket to the event loops of package engine.
+package forwarder
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/membership"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/transport/dtls"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
+)
+
+// socketBufferBytes holds a burst of keyframes from every publisher of a loop.
+const socketBufferBytes = 4 << 20
+
+// Options are the settings of one forwarder process. A port of zero selects a free one.
+type Options struct {
+	ControlPort uint16
+	RelayPort   uint16
+	// MediaPort is the UDP port of the first event loop. Each further loop takes the next one.
+	MediaPort uint16
+	// MediaAddress is the local address of the media sockets. The default is the node's address.
+	MediaAddress netip.Addr
+	// PublicAddresses are the addresses that clients send media to. The default is MediaAddress.
+	PublicAddresses []netip.Addr
+	// LoopCount is the number of event loops. The default is GOMAXPROCS.
+	LoopCount int
+	// DrainTimeout bounds the wait for the meetings to move after SIGTERM.
+	DrainTimeout time.Duration
+}
+
+// forwarder is the state of one process. It implements engine.Host.
+type forwarder struct {
+	*membership.Membership
+	*relaySocket
+	environment *node.Environment
+	loops       []*engine.Loop
+	registry    *registry
+}
+
+// Run serves until ctx is canceled and the meetings have moved away, or until a socket fails.
+func Run(ctx context.Context, environment *node.Environment, options Options) error {
+	if err := options.applyDefaults(environment.Address); err != nil {
+		return err
+	}
+	certificate, err := dtls.GenerateCertificate()
+	if err != nil {
+		return err
+	}
+	sockets, err := openMediaSockets(options, environment.Config.Forwarder.DisableSegmentation)
+	defer func() {
+		for _, socket := range sockets {
+			_ = socket.Close()
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	listener, err := environment.Network.Listen(environment.Network.FormatAddress(options.ControlPort))
+	if err != nil {
+		return fmt.Errorf("open the control port: %w", err)
+	}
+	defer listener.Close()
+	datagrams, err := environment.Network.ListenDatagrams(options.RelayPort)
+	if err != nil {
+		return fmt.Errorf("open the relay port: %w", err)
+	}
+	defer datagrams.Close()
+
+	f := &forwarder{environment: environment}
+	f.relaySocket = newRelaySocket(datagrams, environment.Secrets.ClusterKey, func() bool { return f.HoldsLease() })
+	limitKbps := uint64(math.Ceil(environment.Config.Forwarder.EgressLimitMbps * 1000))
+	f.loops = engine.NewLoops(engine.Config{
+		Host:            f,
+		Certificate:     certificate,
+		Egress:          overload.NewEgressLimiter(limitKbps),
+		MaxPaddingShare: environment.Config.Forwarder.MaxPaddingShare,
+	}, sockets)
+	f.registry = newRegistry(registryConfig{
+		loops:           f.loops,
+		relays:          f.relaySocket,
+		fingerprint:     certificate.Fingerprint,
+		publicAddresses: options.PublicAddresses,
+		limitKbps:       limitKbps,
+		failoverReserve: environment.Config.Placement.FailoverReserve,
+	})
+	f.createMembership(listener.Addr().String(), datagrams.GetAddress().String())
+	environment.Metrics.MustRegister(&metricsCollector{f.loops, f.registry})
+
+	// The node keeps serving while it drains, so its goroutines outlive ctx.
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	group, serveContext := errgroup.WithContext(serveContext)
+	for _, loop := range f.loops {
+		group.Go(func() error { return loop.Run(serveContext) })
+	}
+	server := environment.Network.NewServer(pki.RoleGateway)
+	clusterpb.RegisterForwarderServer(server, &controlServer{registry: f.registry})
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(f.receiveDatagrams)
+	group.Go(func() error { return f.Run(serveContext) })
+
+	select {
+	case <-ctx.Done():
+		f.drainMeetings(serveContext, options.DrainTimeout)
+	case <-serveContext.Done():
+	}
+	f.registry.stop()
+	stopServing()
+	server.Stop()
+	_ = datagrams.Close()
+	return ignoreServerStopped(group.Wait())
+}
+
+func (o *Options) applyDefaults(nodeAddress netip.Addr) error {
+	if o.LoopCount == 0 {
+		o.LoopCount = runtime.GOMAXPROCS(0)
+	}
+	if o.LoopCount < 0 || int(o.MediaPort)+o.LoopCount-1 > math.MaxUint16 {
+		return fmt.Errorf("%d event loops do not fit the ports from media port %d", o.LoopCount, o.MediaPort)
+	}
+	if !o.MediaAddress.IsValid() {
+		o.MediaAddress = nodeAddress
+	}
+	if len(o.PublicAddresses) == 0 && o.MediaAddress.IsUnspecified() {
+		return fmt.Errorf("the media address %s needs a public address for clients", o.MediaAddress)
+	}
+	if len(o.PublicAddresses) == 0 {
+		o.PublicAddresses = []netip.Addr{o.MediaAddress}
+	}
+	return nil
+}
+
+// openMediaSockets returns the sockets that it opened, also after an error.
+func openMediaSockets(options Options, disableSegmentation bool) (sockets []udp.Socket, err error) {
+	for index := range options.LoopCount {
+		port := options.MediaPort
+		if port != 0 {
+			port += uint16(index)
+		}
+		socket, err := udp.Listen(udp.Options{
+			Address:             netip.AddrPortFrom(options.MediaAddress, port),
+			BufferBytes:         socketBufferBytes,
+			DisableSegmentation: disableSegmentation,
+		})
+		if err != nil {
+			return sockets, fmt.Errorf("open the media port of event loop %d: %w", index, err)
+		}
+		sockets = append(sockets, socket)
+	}
+	return sockets, nil
+}

@@ -1,0 +1,60 @@
+package forwarder
+
+import (
+	"maps"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+func (r *registry) getCapacityKbps() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.load.EstimateCapacityKbps()
+}
+
+// collectLoad measures the load since the last call, which updates the capacity for admission, and expires old state.
+func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The loops publish their bytes four times a second, so shorter intervals would exaggerate the rates.
+	elapsedMs := uint64(max(now.Sub(r.loadTime), 250*time.Millisecond).Milliseconds())
+	r.loadTime, r.relayKbps = now, 0
+	report := &clusterpb.ForwarderLoad{Incarnation: r.incarnation, Draining: r.isDraining}
+	for _, m := range r.meetings {
+		r.releaseUncommitted(m, now)
+		m.clientKbps = (m.clientKbps + m.usage.ClientBytes.Swap(0)*8/elapsedMs) / 2
+		m.relayKbps = (m.relayKbps + m.usage.RelayBytes.Swap(0)*8/elapsedMs) / 2
+		load := &clusterpb.MeetingLoad{
+			MeetingId:     m.id,
+			Epoch:         m.assignment,
+			MemberCount:   uint32(len(m.transports)),
+			CommittedKbps: m.relayKbps,
+			MeasuredKbps:  m.clientKbps + m.relayKbps,
+		}
+		for _, transport := range m.transports {
+			load.CommittedKbps += transport.cost.ExpectedKbps
+		}
+		r.relayKbps += m.relayKbps
+		report.CommittedKbps += load.CommittedKbps
+		report.MeasuredKbps += load.MeasuredKbps
+		report.Meetings = append(report.Meetings, load)
+	}
+	maps.DeleteFunc(r.closedMeetings, func(_ string, m closedMeeting) bool { return now.Sub(m.closeTime) > closedMeetingLifetime })
+
+	r.load.CommittedKbps, r.load.MeasuredKbps, r.load.Utilization, r.load.Shedding = report.CommittedKbps, report.MeasuredKbps, 0, false
+	for _, loop := range r.loops {
+		statistics := loop.GetStatistics()
+		r.load.Utilization, r.load.Shedding = max(r.load.Utilization, statistics.Utilization), r.load.Shedding || statistics.Shedding
+	}
+	report.CapacityKbps, report.LoopUtilization, report.Shedding = r.load.EstimateCapacityKbps(), float32(r.load.Utilization), r.load.Shedding
+	return report
+}
+
+func (r *registry) releaseUncommitted(m *meeting, now time.Time) {
+	for key, transport := range m.transports {
+		if !transport.isCommitted && now.Sub(transport.admitTime) > commitTimeout {
+			r.releaseTransport(m, key)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package forwarder
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+)
+
+// meeting is the control state of one meeting. The registry's mutex guards it.
+type meeting struct {
+	id  string
+	key relay.MeetingKey
+	epochs
+	// events is the stream that sent the last SyncMeeting. The loops read it without the mutex.
+	events     atomic.Pointer[eventQueue]
+	publishers []*clusterpb.Publisher
+	// otherForwarders lists the assignment's incarnations besides this one.
+	otherForwarders []uint64
+	transports      map[engine.SessionKey]*transport
+	// loopIndexes lists the loops that serve the meeting. The first is the primary
+	// loop: other forwarders and the other loops get every stream through it.
+	loopIndexes []int
+	usage       engine.Usage
+	// clientKbps and relayKbps are the smoothed rates of usage.
+	clientKbps, relayKbps uint64
+}
+
+func (m *meeting) emitEvent(event *clusterpb.Event) {
+	event.MeetingId = m.id
+	m.events.Load().addEvent(event)
+}
+
+func (r *registry) syncMeeting(command *clusterpb.Command, sync *clusterpb.SyncMeeting, queue *eventQueue, sendAnswer func(*clusterpb.Event)) {
+	var others []*clusterpb.Node
+	for _, assigned := range sync.GetAssignment().GetForwarders() {
+		if assigned.GetNode().GetIncarnation() != r.incarnation {
+			others = append(others, assigned.GetNode())
+		}
+	}
+	if len(others) == len(sync.GetAssignment().GetForwarders()) {
+		r.closeMeeting(command, func() {})
+		sendAnswer(newRefusal(signaling.CodeUnavailable, "the assignment with epoch %d omits incarnation %d", command.Epoch, r.incarnation))
+		return
+	}
+	m := r.ensureMeeting(command)
+	m.events.Store(queue)
+	m.otherForwarders = nil
+	for _, node := range others {
+		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())
+	}
+	if !sync.KeepPublishers {
+		m.publishers = sync.Publishers
+	}
+	answer := &clusterpb.Event{}
+	if sync.Roster != nil {
+		answer.Kind = &clusterpb.Event_MeetingSynced{MeetingSynced: r.reconcileTransports(m, sync.Roster.MemberIndexes)}
+	}
+	// The answer precedes the events that the loops repeat.
+	sendAnswer(answer)
+	r.relays.setMeeting(m.key, r.loops[m.loopIndexes[0]], others)
+	r.syncLoops(m, sync.Roster != nil)
+}
+
+func (r *registry) ensureMeeting(command *clusterpb.Command) *meeting {
+	if r.meetings[command.MeetingId] == nil {
+		delete(r.closedMeetings, command.MeetingId)
+		r.meetings[command.MeetingId] = &meeting{
+			id:          command.MeetingId,
+			key:         relay.ComputeMeetingKey(command.MeetingId),
+			epochs:      epochs{command.Epoch, command.OwnerEpoch},
+			transports:  map[engine.SessionKey]*transport{},
+			loopIndexes: []int{r.ledger.SelectLoop(nil)},
+		}
+	}
+	return r.meetings[command.MeetingId]
+}
+
+// reconcileTransports releases the admissions that a new owner's roster does not back, and lists the rest.
+func (r *registry) reconcileTransports(m *meeting, memberIndexes []uint32) *clusterpb.MeetingSynced {
+	slices.Sort(memberIndexes)
+	synced := &clusterpb.MeetingSynced{}
+	for key, transport := range m.transports {
+		if _, isMember := slices.BinarySearch(memberIndexes, key.MemberIndex); isMember && transport.isCommitted {
+			synced.Transports = append(synced.Transports, key.ConvertToProto())
+		} else {
+			r.releaseTransport(m, key)
+		}
+	}
+	return synced
+}
+
+func (r *registry) syncLoops(m *meeting, repeatEvents bool) {
+	for _, loopIndex := range m.loopIndexes {
+		state := engine.MeetingState{
+			Key:          m.key,
+			Forwarders:   m.otherForwarders,
+			EmitEvent:    m.emitEvent,
+			Usage:        &m.usage,
+			RepeatEvents: repeatEvents,
+		}
+		for _, publisher := range m.publishers {
+			if upstream, isReachable := r.findUpstream(m, publisher, loopIndex); isReachable {
+				state.Routes = appendRoutes(state.Routes, publisher, upstream)
+			}
+		}
+		r.loops[loopIndex].SyncMeeting(state)
+	}
+}
+
+// findUpstream returns where a loop gets a publisher's streams.
+func (r *registry) findUpstream(m *meeting, publisher *clusterpb.Publisher, loopIndex int) (upstream engine.Peer, isReachable bool) {
+	primary := engine.Peer{LoopIndex: m.loopIndexes[0]}
+	if publisher.ForwarderIncarnation == r.incarnation {
+		transport := m.transports[convertToSessionKey(publisher.Transport)]
+		if transport == nil {
+			return engine.Peer{}, false
+		}
+		upstream = engine.Peer{LoopIndex: transport.loopIndex}
+	} else if slices.Contains(m.otherForwarders, publisher.ForwarderIncarnation) {
+		upstream = engine.Peer{Incarnation: publisher.ForwarderIncarnation}
+	} else {
+		return engine.Peer{}, false
+	}
+	if loopIndex == primary.LoopIndex || upstream == (engine.Peer{LoopIndex: loopIndex}) {
+		return upstream, true
+	}
+	return primary, true
+}
+
+func appendRoutes(routes []engine.Route, publisher *clusterpb.Publisher, upstream engine.Peer) []engine.Route {
+	key := convertToSessionKey(publisher.Transport)
+	for kind, isEnabled := range [...]bool{
+		signaling.SourceMicrophone: publisher.Microphone,
+		signaling.SourceCamera:     publisher.Camera,
+		signaling.SourceScreen:     publisher.Screen,
+	} {
+		if isEnabled {
+			sourceID := signaling.MakeSourceID(key.MemberIndex, signaling.SourceKind(kind))
+			routes = append(routes, engine.Route{Stream: relay.StreamID{SourceID: uint32(sourceID), Generation: key.TransportID}, Upstream: upstream})
+		}
+	}
+	return routes
+}
+
+func (m *meeting) hasPublisher(key engine.SessionKey) bool {
+	return slices.ContainsFunc(m.publishers, func(p *clusterpb.Publisher) bool { return convertToSessionKey(p.Transport) == key })
+}

@@ -1,0 +1,193 @@
+package forwarder
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/transport/dtls"
+)
+
+// closedMeetingLifetime is how long the epochs of a closed meeting still reject older commands.
+const closedMeetingLifetime = 10 * time.Minute
+
+type registryConfig struct {
+	loops           []*engine.Loop
+	relays          *relaySocket
+	fingerprint     dtls.Fingerprint
+	publicAddresses []netip.Addr
+	// limitKbps is the configured egress limit, or zero.
+	limitKbps       uint64
+	failoverReserve float64
+}
+
+// registry holds the control state of the current incarnation: its meetings,
+// their epochs and their admissions. It instructs the loops in the order of the commands.
+type registry struct {
+	registryConfig
+
+	mutex sync.Mutex
+	// incarnation is zero while the forwarder has none. Every command is then refused.
+	incarnation    uint64
+	meetings       map[string]*meeting
+	closedMeetings map[string]closedMeeting
+	ledger         *admission.Ledger
+	// load is the last measurement. Admission uses the capacity that follows from it.
+	load         overload.Load
+	loadTime     time.Time
+	relayKbps    uint64
+	isDraining   bool
+	isStopped    bool
+	refusalCount uint64
+}
+
+// epochs is the newest pair that a meeting's commands have carried.
+type epochs struct{ assignment, owner uint64 }
+
+type closedMeeting struct {
+	epochs
+	closeTime time.Time
+}
+
+func newRegistry(config registryConfig) *registry {
+	return &registry{
+		registryConfig: config,
+		meetings:       map[string]*meeting{},
+		closedMeetings: map[string]closedMeeting{},
+		ledger:         admission.NewLedger(len(config.loops)),
+		load:           overload.Load{LoopCount: len(config.loops), LimitKbps: config.limitKbps},
+		loadTime:       time.Now(),
+	}
+}
+
+func newRefusal(code signaling.ErrorCode, format string, arguments ...any) *clusterpb.Event {
+	refusal := &clusterpb.Refusal{Code: string(code), Message: fmt.Sprintf(format, arguments...)}
+	switch code {
+	case signaling.CodeOverloaded:
+		refusal.RetryAfterMs = 1000 + rand.Uint32N(2000)
+	case signaling.CodeUnavailable:
+		refusal.RetryAfterMs = 100 + rand.Uint32N(200)
+	}
+	return &clusterpb.Event{Kind: &clusterpb.Event_Refusal{Refusal: refusal}}
+}
+
+// executeCommand applies one command and answers it on queue.
+func (r *registry) executeCommand(command *clusterpb.Command, queue *eventQueue) {
+	sendAnswer := func(answer *clusterpb.Event) {
+		if command.RequestId != 0 {
+			answer.MeetingId, answer.RequestId = command.MeetingId, command.RequestId
+			queue.addEvent(answer)
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if refusal := r.checkEpochs(command); refusal != nil {
+		sendAnswer(refusal)
+		return
+	}
+	switch kind := command.Kind.(type) {
+	case *clusterpb.Command_CloseMeeting:
+		r.closeMeeting(command, func() { sendAnswer(&clusterpb.Event{}) })
+	case *clusterpb.Command_SyncMeeting:
+		r.syncMeeting(command, kind.SyncMeeting, queue, sendAnswer)
+	default:
+		sendAnswer(r.executeTransportCommand(command))
+	}
+}
+
+// checkEpochs refuses a command for another incarnation or from a superseded assignment or owner.
+func (r *registry) checkEpochs(command *clusterpb.Command) *clusterpb.Event {
+	if r.incarnation == 0 || command.ForwarderIncarnation != r.incarnation {
+		return newRefusal(signaling.CodeUnavailable, "the command is for forwarder incarnation %d; this is %d",
+			command.ForwarderIncarnation, r.incarnation)
+	}
+	newest, meeting := r.closedMeetings[command.MeetingId].epochs, r.meetings[command.MeetingId]
+	if meeting != nil {
+		newest = meeting.epochs
+	}
+	if command.Epoch < newest.assignment || command.OwnerEpoch < newest.owner {
+		return newRefusal(signaling.CodeUnavailable, "the command has epoch %d and owner epoch %d; the forwarder has seen %d and %d",
+			command.Epoch, command.OwnerEpoch, newest.assignment, newest.owner)
+	}
+	if meeting != nil {
+		meeting.epochs = epochs{command.Epoch, command.OwnerEpoch}
+	}
+	return nil
+}
+
+// closeMeeting calls onClosed once no loop can send another packet of the meeting.
+func (r *registry) closeMeeting(command *clusterpb.Command, onClosed func()) {
+	r.closedMeetings[command.MeetingId] = closedMeeting{epochs{command.Epoch, command.OwnerEpoch}, time.Now()}
+	r.removeMeeting(command.MeetingId, onClosed)
+}
+
+// removeMeeting asks every loop even if the meeting is unknown, because an earlier close may still be queued there.
+func (r *registry) removeMeeting(meetingID string, onClosed func()) {
+	key := relay.ComputeMeetingKey(meetingID)
+	if meeting := r.meetings[meetingID]; meeting != nil {
+		for _, transport := range meeting.transports {
+			r.ledger.RemoveCost(transport.loopIndex, transport.cost)
+		}
+		r.relays.removeMeeting(key)
+		delete(r.meetings, meetingID)
+	}
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(len(r.loops)))
+	for _, loop := range r.loops {
+		loop.CloseMeeting(key, func() {
+			if remainingCount.Add(-1) == 0 {
+				onClosed()
+			}
+		})
+	}
+}
+
+func (r *registry) startIncarnation(incarnation uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isStopped {
+		r.incarnation = incarnation
+		r.relays.setIncarnation(incarnation)
+	}
+}
+
+// endIncarnation drops every meeting and waits for the loops, because the next incarnation's lease would let them send again.
+func (r *registry) endIncarnation() {
+	r.mutex.Lock()
+	r.incarnation = 0
+	for meetingID := range r.meetings {
+		r.removeMeeting(meetingID, func() {})
+	}
+	r.mutex.Unlock()
+	for _, loop := range r.loops {
+		loop.WaitForTasks()
+	}
+}
+
+// stop refuses all further commands.
+func (r *registry) stop() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.incarnation, r.isStopped = 0, true
+}
+
+func (r *registry) startDraining() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isDraining = true
+}
+
+func (r *registry) countMeetings() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.meetings)
+}

@@ -1,0 +1,187 @@
+package forwarder
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
+)
+
+// commitTimeout releases an admission whose roster change was never confirmed.
+const commitTimeout = 10 * time.Second
+
+// transport is one admission: a reservation and, if it has parameters, a session on a loop.
+type transport struct {
+	loopIndex   int
+	cost        admission.Cost
+	reservation admission.Cost
+	parameters  *clusterpb.TransportParameters
+	credentials ice.Credentials
+	admitTime   time.Time
+	isCommitted bool
+}
+
+func convertToSessionKey(key *clusterpb.TransportKey) engine.SessionKey {
+	return engine.SessionKey{MemberIndex: key.GetMemberIndex(), TransportID: uint16(key.GetTransportId())}
+}
+
+func (r *registry) executeTransportCommand(command *clusterpb.Command) *clusterpb.Event {
+	m := r.meetings[command.MeetingId]
+	if release := command.GetRelease(); release != nil {
+		if m != nil {
+			r.releaseTransport(m, convertToSessionKey(release))
+		}
+		return &clusterpb.Event{}
+	}
+	if m == nil {
+		return newRefusal(signaling.CodeUnavailable, "the meeting has not been synchronized with this forwarder")
+	}
+	switch kind := command.Kind.(type) {
+	case *clusterpb.Command_Admit:
+		return r.admitTransport(m, kind.Admit)
+	case *clusterpb.Command_Commit:
+		return r.commitTransport(m, convertToSessionKey(kind.Commit))
+	case *clusterpb.Command_Subscribe:
+		return r.subscribeTransport(m, kind.Subscribe)
+	}
+	return newRefusal(signaling.CodeInvalidRequest, "the command has no known kind")
+}
+
+func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb.Event {
+	if err := validateAdmit(admit); err != nil {
+		return newRefusal(signaling.CodeInvalidRequest, "%v", err)
+	}
+	key := convertToSessionKey(admit.Transport)
+	if existing := m.transports[key]; existing != nil {
+		if existing.parameters.GetRemoteIceUfrag() == admit.Parameters.GetRemoteIceUfrag() &&
+			bytes.Equal(existing.parameters.GetRemoteFingerprint(), admit.Parameters.GetRemoteFingerprint()) {
+			return r.describeTransport(existing)
+		}
+		if existing.isCommitted {
+			return newRefusal(signaling.CodeInvalidRequest, "transport_id %d is in use with another offer", key.TransportID)
+		}
+		r.releaseTransport(m, key)
+	}
+	cost := admission.ComputeCost(admit.SlotLayers, int(admit.Parameters.GetVideoSlotCount()))
+	if limitKbps := r.computeLimitKbps(admit.AdmissionClass); !r.ledger.HasRoom(cost, limitKbps) {
+		r.refusalCount++
+		return newRefusal(signaling.CodeOverloaded, "the forwarder has committed %d of %d kbps and the member needs %d",
+			r.ledger.Total.ExpectedKbps, limitKbps, cost.ExpectedKbps)
+	}
+	added := &transport{
+		loopIndex:   r.ledger.SelectLoop(m.loopIndexes),
+		cost:        cost,
+		reservation: cost,
+		parameters:  admit.Parameters,
+		admitTime:   time.Now(),
+	}
+	m.transports[key] = added
+	r.ledger.AddCost(added.loopIndex, cost)
+	if added.parameters != nil {
+		r.startSession(m, key, added, admit)
+	}
+	return r.describeTransport(added)
+}
+
+// computeLimitKbps returns the committed rate up to which a class is admitted.
+func (r *registry) computeLimitKbps(class clusterpb.AdmissionClass) uint64 {
+	limitKbps := r.load.EstimateCapacityKbps()
+	if class != clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING {
+		limitKbps = uint64(float64(limitKbps) * (1 - r.failoverReserve))
+	}
+	return limitKbps - min(r.relayKbps, limitKbps)
+}
+
+func (r *registry) startSession(m *meeting, key engine.SessionKey, added *transport, admit *clusterpb.Admit) {
+	isNewLoop := !slices.Contains(m.loopIndexes, added.loopIndex)
+	if isNewLoop {
+		m.loopIndexes = append(m.loopIndexes, added.loopIndex)
+	}
+	if isNewLoop || m.hasPublisher(key) {
+		r.syncLoops(m, false)
+	}
+	added.credentials = ice.GenerateCredentials()
+	r.loops[added.loopIndex].AddSession(m.key, engine.SessionConfig{
+		Key:                 key,
+		Credentials:         added.credentials,
+		Parameters:          added.parameters,
+		InitialEstimateKbps: int(admit.InitialEstimateKbps),
+	})
+	r.setTiles(m, key, admit.Tiles, admit.Positions)
+}
+
+func (r *registry) describeTransport(t *transport) *clusterpb.Event {
+	admitted := &clusterpb.Admitted{}
+	if t.parameters != nil {
+		admitted.IceUfrag, admitted.IcePassword, admitted.Fingerprint = t.credentials.UsernameFragment, t.credentials.Password, r.fingerprint[:]
+		for _, address := range r.publicAddresses {
+			candidate := netip.AddrPortFrom(address, r.loops[t.loopIndex].GetAddress().Port())
+			admitted.Candidates = append(admitted.Candidates, &clusterpb.Candidate{Protocol: "udp", Address: candidate.String()})
+		}
+	}
+	return &clusterpb.Event{Kind: &clusterpb.Event_Admitted{Admitted: admitted}}
+}
+
+func refuseUnknownTransport(key engine.SessionKey) *clusterpb.Event {
+	return newRefusal(signaling.CodeUnavailable, "member %d has no admission with transport_id %d", key.MemberIndex, key.TransportID)
+}
+
+func (r *registry) commitTransport(m *meeting, key engine.SessionKey) *clusterpb.Event {
+	transport := m.transports[key]
+	if transport == nil {
+		return refuseUnknownTransport(key)
+	}
+	if !transport.isCommitted {
+		transport.isCommitted = true
+		r.loops[transport.loopIndex].CommitSession(m.key, key)
+	}
+	return &clusterpb.Event{}
+}
+
+func (r *registry) subscribeTransport(m *meeting, subscribe *clusterpb.Subscribe) *clusterpb.Event {
+	key := convertToSessionKey(subscribe.GetTransport())
+	transport := m.transports[key]
+	if transport == nil {
+		return refuseUnknownTransport(key)
+	}
+	if transport.parameters == nil {
+		return &clusterpb.Event{}
+	}
+	if err := validateSubscription(subscribe.Tiles, subscribe.Positions, transport.parameters.VideoSlotCount); err != nil {
+		return newRefusal(signaling.CodeInvalidRequest, "%v", err)
+	}
+	r.setTiles(m, key, subscribe.Tiles, subscribe.Positions)
+	return &clusterpb.Event{}
+}
+
+// setTiles also charges a viewer that requests more than it reserved.
+func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
+	transport := m.transports[key]
+	layers := make([]uint32, len(tiles))
+	for index, tile := range tiles {
+		layers[index] = tile.MaxLayer
+	}
+	r.ledger.RemoveCost(transport.loopIndex, transport.cost)
+	transport.cost.ExpectedKbps = max(transport.reservation.ExpectedKbps, admission.ComputeCost(layers, 0).ExpectedKbps)
+	r.ledger.AddCost(transport.loopIndex, transport.cost)
+	r.loops[transport.loopIndex].SetTiles(m.key, key, tiles, positions)
+}
+
+func (r *registry) releaseTransport(m *meeting, key engine.SessionKey) {
+	transport := m.transports[key]
+	if transport == nil {
+		return
+	}
+	delete(m.transports, key)
+	r.ledger.RemoveCost(transport.loopIndex, transport.cost)
+	r.loops[transport.loopIndex].RemoveSession(m.key, key)
+	if m.hasPublisher(key) {
+		r.syncLoops(m, false)
+	}
+}
