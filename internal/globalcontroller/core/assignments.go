@@ -1,0 +1,144 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/placement"
+)
+
+// meeting holds a meeting's decided state, which may be ahead of the committed one.
+// At most one write of a meeting is in flight; changes that arrive meanwhile share
+// the next write.
+type meeting struct {
+	id           string
+	originZone   string
+	declaredSize uint32
+	placement    *placement.Meeting
+	owner        *node
+
+	// committed is nil until the first write commits. It is never modified.
+	committed *clusterpb.Assignment
+	// inFlight is the assignment that is being written, or nil.
+	inFlight *clusterpb.Assignment
+	// isDirty is true if the decided state changed after inFlight was built.
+	isDirty bool
+	// inFlightReplies wait for inFlight, and dirtyReplies for the write after it.
+	inFlightReplies, dirtyReplies []Reply
+
+	// isEnding is true while the deletion is in flight. deferredCalls run after it.
+	isEnding      bool
+	deferredCalls []func(now time.Duration)
+}
+
+func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance placement.Attendance) {
+	stored := placement.StoredMeeting{
+		ID: assignment.MeetingId, OriginZone: l.findZoneOrPlaceholder(assignment.OriginZone),
+		DeclaredSize: int(assignment.DeclaredSize), Attendance: attendance,
+	}
+	for _, forwarder := range assignment.Forwarders {
+		stored.Shares = append(stored.Shares, placement.StoredShare{
+			Incarnation: forwarder.Node.GetIncarnation(), AllottedKbps: int64(forwarder.ReservedKbps), IsLeaving: forwarder.Leaving,
+		})
+	}
+	restored := &meeting{
+		id: assignment.MeetingId, originZone: assignment.OriginZone, declaredSize: assignment.DeclaredSize,
+		placement: l.fleet.RestoreMeeting(stored), committed: assignment,
+	}
+	l.meetings[restored.id] = restored
+	owner := l.nodes[assignment.Owner.GetIncarnation()]
+	if owner == nil || !owner.isGateway() {
+		owner = &node{registration: assignment.Owner, isUnavailable: true, ownedMeetings: map[string]*meeting{}}
+		l.orphanedMeetings = append(l.orphanedMeetings, restored)
+	}
+	restored.setOwner(owner)
+	if len(restored.placement.Shares) != len(assignment.Forwarders) {
+		l.commitMeeting(restored, nil)
+	}
+}
+
+// commitMeeting stores the meeting's decided state, then calls reply unless it is nil.
+func (l *Leader) commitMeeting(target *meeting, reply Reply) {
+	target.isDirty = true
+	if reply != nil {
+		target.dirtyReplies = append(target.dirtyReplies, reply)
+	}
+	if target.inFlight == nil {
+		l.writeAssignment(target)
+	}
+}
+
+// replyWhenCommitted calls reply once all of the meeting's decided state is stored.
+func (m *meeting) replyWhenCommitted(reply Reply) {
+	switch {
+	case m.isDirty:
+		m.dirtyReplies = append(m.dirtyReplies, reply)
+	case m.inFlight != nil:
+		m.inFlightReplies = append(m.inFlightReplies, reply)
+	default:
+		reply(newAssignmentResponse(m.committed), nil)
+	}
+}
+
+// isWrittenWithout reports whether the write in flight is current and omits incarnations.
+func (m *meeting) isWrittenWithout(incarnations []uint64) bool {
+	return m.inFlight != nil && !m.isDirty && !slices.ContainsFunc(m.inFlight.Forwarders, func(forwarder *clusterpb.AssignedForwarder) bool {
+		return slices.Contains(incarnations, forwarder.Node.Incarnation)
+	})
+}
+
+func (l *Leader) writeAssignment(target *meeting) {
+	assignment := l.buildAssignment(target)
+	isOwnerChanged := assignment.Owner.GetIncarnation() != target.committed.GetOwner().GetIncarnation()
+	target.inFlight, target.isDirty = assignment, false
+	target.inFlightReplies, target.dirtyReplies = target.dirtyReplies, nil
+	l.requestWrite(AssignmentChange{assignment, isOwnerChanged}, func(_ time.Duration, version uint64) {
+		l.completeAssignment(target, version, isOwnerChanged)
+	})
+}
+
+func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
+	assignment := &clusterpb.Assignment{
+		MeetingId: target.id, Zone: target.placement.GetZoneName(), Owner: target.owner.registration,
+		OriginZone: target.originZone, DeclaredSize: target.declaredSize,
+	}
+	for _, share := range target.placement.Shares {
+		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{
+			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving, ReservedKbps: uint64(share.AllottedKbps),
+		})
+	}
+	return assignment
+}
+
+func (l *Leader) completeAssignment(target *meeting, version uint64, isOwnerChanged bool) {
+	previous, assignment := target.committed, target.inFlight
+	assignment.Epoch, assignment.OwnerEpoch = version, previous.GetOwnerEpoch()
+	if isOwnerChanged {
+		assignment.OwnerEpoch = version
+		if previous != nil {
+			l.effects.Notifications = append(l.effects.Notifications, Notification{previous.Owner.GetIncarnation(), assignment})
+		}
+	}
+	l.effects.Notifications = append(l.effects.Notifications, Notification{assignment.Owner.GetIncarnation(), assignment})
+	replies := target.inFlightReplies
+	target.committed, target.inFlight, target.inFlightReplies = assignment, nil, nil
+	for _, reply := range replies {
+		reply(newAssignmentResponse(assignment), nil)
+	}
+	if target.isDirty {
+		l.writeAssignment(target)
+	}
+}
+
+func newAssignmentResponse(assignment *clusterpb.Assignment) *clusterpb.AssignmentResponse {
+	return &clusterpb.AssignmentResponse{Result: &clusterpb.AssignmentResponse_Assignment{Assignment: assignment}}
+}
+
+// SetMemberCount records the size of a meeting's committed roster.
+func (l *Leader) SetMemberCount(now time.Duration, meetingID string, memberCount int) {
+	if target := l.meetings[meetingID]; target != nil && !target.isEnding {
+		target.owner.ownedMemberCount += memberCount - target.placement.GetMemberCount()
+		l.fleet.SetMemberCount(now, target.placement, memberCount)
+	}
+}

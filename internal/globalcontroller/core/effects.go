@@ -1,0 +1,80 @@
+package core
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/provision"
+)
+
+// Effects is what the caller must do.
+type Effects struct {
+	// Writes are independent of each other and may commit in any order, except that
+	// DrainChanges of one target must keep theirs.
+	Writes []Write
+	// Notifications must reach each gateway in order.
+	Notifications []Notification
+	// AreGatewaysChanged says that ListGateways has a new result.
+	AreGatewaysChanged bool
+	// ZoneActions are calls of the provisioner. See CompleteZoneAction.
+	ZoneActions []provision.Action
+	// MoveCount is the number of planned moves that started.
+	MoveCount int
+}
+
+// Notification tells a gateway of a committed assignment that it owns, or no longer owns.
+type Notification struct {
+	GatewayIncarnation uint64
+	// Assignment is shared and must not be modified.
+	Assignment *clusterpb.Assignment
+}
+
+// Write is one transaction, to be guarded by the leader epoch.
+type Write struct {
+	// Change is an AssignmentChange, MeetingDeletion, NodeDeletion, DrainChange or
+	// provision.Transition.
+	Change       any
+	handleCommit func(now time.Duration, version uint64)
+}
+
+// AssignmentChange stores an assignment. The write's version becomes its epoch.
+type AssignmentChange struct {
+	// Assignment has no Epoch or OwnerEpoch yet, and must not be modified.
+	Assignment *clusterpb.Assignment
+	// IsOwnerChanged also writes the owner key. The write's version becomes the owner epoch.
+	IsOwnerChanged bool
+}
+
+// MeetingDeletion deletes a meeting's assignment, owner key and roster.
+type MeetingDeletion struct {
+	MeetingID string
+}
+
+// NodeDeletion deletes the registration and fence of an expired incarnation.
+type NodeDeletion struct {
+	Incarnation uint64
+}
+
+// DrainChange stores or deletes an operator's drain.
+type DrainChange struct {
+	Target     DrainTarget
+	IsDraining bool
+}
+
+// TakeEffects returns the effects of all calls since the last TakeEffects.
+func (l *Leader) TakeEffects() Effects {
+	effects := l.effects
+	l.effects = Effects{}
+	return effects
+}
+
+// CompleteWrite reports that write was committed at version.
+func (l *Leader) CompleteWrite(now time.Duration, write Write, version uint64) {
+	l.pendingWriteCount--
+	write.handleCommit(now, version)
+}
+
+func (l *Leader) requestWrite(change any, handleCommit func(now time.Duration, version uint64)) {
+	l.pendingWriteCount++
+	l.effects.Writes = append(l.effects.Writes, Write{Change: change, handleCommit: handleCommit})
+}

@@ -1,0 +1,128 @@
+// Package core makes the global leader's decisions, without I/O.
+//
+// A [Leader] lasts for one term. Its caller passes in requests, reports and the
+// time, calls [Leader.TakeEffects] after each of them, commits every [Write] under
+// the leader epoch and reports the commit. No change is visible to a gateway before
+// that. If a write fails or times out, the caller discards the Leader and starts a
+// new term from the store, whose new leader epoch invalidates all writes in flight.
+package core
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/placement"
+	"github.com/galewood-learning/galemeet/internal/provision"
+)
+
+const (
+	// TickInterval is how often the caller must call AdvanceClock.
+	TickInterval = 250 * time.Millisecond
+	// rebalancingInterval separates the scans for hot and unbalanced forwarders.
+	rebalancingInterval = 500 * time.Millisecond
+)
+
+// State is the content of the store at the start of a term.
+type State struct {
+	// Nodes holds every registration that has not been deleted, fenced or not.
+	Nodes []*clusterpb.Node
+	// Assignments have their Epoch and OwnerEpoch set.
+	Assignments []*clusterpb.Assignment
+	// Attendance is indexed by meeting ID. A missing entry is an empty roster.
+	Attendance map[string]placement.Attendance
+	Drains     []DrainTarget
+	// Overflow is indexed by zone name. A missing entry is a stopped zone.
+	Overflow map[string]provision.State
+}
+
+// DrainTarget names either a node or a zone.
+type DrainTarget struct {
+	NodeName, Zone string
+}
+
+// Leader is the state machine of one term. It is not safe for concurrent use, and
+// the callbacks that it is given must not call it.
+type Leader struct {
+	cluster  *config.Cluster
+	random   *rand.Rand
+	fleet    *placement.Fleet
+	overflow *provision.Machine
+
+	nodes map[uint64]*node
+	// newestNodes holds the latest incarnation of each node.
+	newestNodes map[nodeIdentity]*node
+	// gateways is in order of registration.
+	gateways []*node
+	meetings map[string]*meeting
+	// orphanedMeetings holds the meetings whose owner expired while no gateway was active.
+	orphanedMeetings []*meeting
+	drains           map[DrainTarget]bool
+	unavailable      map[uint64]bool
+
+	effects           Effects
+	pendingWriteCount int
+	rebalancedAt      time.Duration
+}
+
+// NewLeader starts a term. It takes ownership of state.
+func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, state State) *Leader {
+	settings := cluster.Placement
+	leader := &Leader{
+		cluster: cluster, random: random, rebalancedAt: now,
+		fleet: placement.NewFleet(now, placement.Options{
+			Policy: settings.Policy, FailoverReserve: settings.FailoverReserve, Rebalancing: settings.Rebalancing, Random: random,
+		}),
+		nodes: map[uint64]*node{}, newestNodes: map[nodeIdentity]*node{}, meetings: map[string]*meeting{}, drains: map[DrainTarget]bool{},
+	}
+	var overflowZones []provision.ZoneOptions
+	for _, zone := range cluster.Zones {
+		leader.fleet.AddZone(zone.Name, zone.Role == config.ZoneRoleOverflow)
+		if zone.Role == config.ZoneRoleOverflow {
+			overflowZones = append(overflowZones, provision.ZoneOptions{
+				Name: zone.Name, BootTime: zone.Provisioner.BootTime, State: cmp.Or(state.Overflow[zone.Name], provision.StateStopped),
+			})
+		}
+	}
+	leader.overflow = provision.NewMachine(now, overflowZones, settings.OverflowIdleTimeout)
+	for _, target := range state.Drains {
+		leader.drains[target] = true
+	}
+	leader.updateExclusions()
+	slices.SortFunc(state.Nodes, func(a, b *clusterpb.Node) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	for _, registration := range state.Nodes {
+		leader.AddNode(registration)
+	}
+	slices.SortFunc(state.Assignments, func(a, b *clusterpb.Assignment) int { return cmp.Compare(a.MeetingId, b.MeetingId) })
+	for _, assignment := range state.Assignments {
+		leader.restoreMeeting(assignment, state.Attendance[assignment.MeetingId])
+	}
+	return leader
+}
+
+// AdvanceClock runs the periodic work: reservations, moves, drains and overflow.
+func (l *Leader) AdvanceClock(now time.Duration) {
+	l.fleet.AdvanceClock(now)
+	l.commitPlacements(l.fleet.ServeUnservedMeetings())
+	l.assignOrphanedMeetings()
+	l.drainGateways()
+	if now-l.rebalancedAt >= rebalancingInterval {
+		l.rebalancedAt = now
+		l.commitMoves(l.fleet.PlanMoves(now))
+	}
+	l.advanceOverflow(now)
+}
+
+func (l *Leader) commitPlacements(placements []*placement.Meeting) {
+	for _, changed := range placements {
+		l.commitMeeting(l.meetings[changed.ID], nil)
+	}
+}
+
+func (l *Leader) commitMoves(placements []*placement.Meeting) {
+	l.effects.MoveCount += len(placements)
+	l.commitPlacements(placements)
+}

@@ -1,0 +1,227 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/placement"
+)
+
+type nodeIdentity struct {
+	role clusterpb.NodeRole
+	name string
+}
+
+type node struct {
+	registration *clusterpb.Node
+	// forwarder is nil for a gateway.
+	forwarder *placement.Forwarder
+	// isTerminating is set once the process asks to be drained.
+	isTerminating bool
+	// isSuperseded is set once the same name registers again.
+	isSuperseded bool
+	// isUnavailable and isDraining are derived by updateNodeState.
+	isUnavailable, isDraining bool
+
+	// ownedMeetings and ownedMemberCount include a gateway's uncommitted assignments.
+	ownedMeetings    map[string]*meeting
+	ownedMemberCount int
+}
+
+func (n *node) getIdentity() nodeIdentity {
+	return nodeIdentity{n.registration.Role, n.registration.Name}
+}
+
+func (n *node) isGateway() bool { return n.registration.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY }
+
+func (n *node) isActive() bool { return !n.isUnavailable && !n.isDraining }
+
+// ValidateRegistration returns an error if registration can never be accepted.
+func ValidateRegistration(cluster *config.Cluster, registration *clusterpb.Node) error {
+	role := registration.GetRole()
+	if role != clusterpb.NodeRole_NODE_ROLE_FORWARDER && role != clusterpb.NodeRole_NODE_ROLE_GATEWAY {
+		return fmt.Errorf("node role is %v; expected a forwarder or gateway", role)
+	}
+	if err := config.ValidateName(registration.Name); err != nil {
+		return err
+	}
+	if cluster.FindZone(registration.Zone) == nil {
+		return fmt.Errorf("zone %q is not in the global controller's cluster file", registration.Zone)
+	}
+	if role == clusterpb.NodeRole_NODE_ROLE_FORWARDER && registration.CapacityKbps == 0 {
+		return fmt.Errorf("capacity_kbps of forwarder %q is 0", registration.Name)
+	}
+	return nil
+}
+
+// AddNode reports a committed registration. It ignores a known incarnation.
+func (l *Leader) AddNode(registration *clusterpb.Node) {
+	if l.nodes[registration.Incarnation] != nil {
+		return
+	}
+	added := &node{registration: registration}
+	l.nodes[registration.Incarnation] = added
+	if added.isGateway() {
+		added.ownedMeetings = map[string]*meeting{}
+		l.gateways = append(l.gateways, added)
+		l.effects.AreGatewaysChanged = true
+	} else {
+		zone := l.findZoneOrPlaceholder(registration.Zone)
+		added.forwarder = l.fleet.AddForwarder(registration.Incarnation, zone, int64(registration.CapacityKbps))
+	}
+	older, newer := l.newestNodes[added.getIdentity()], added
+	if older != nil && older.registration.Incarnation > registration.Incarnation {
+		older, newer = newer, older
+	}
+	l.newestNodes[added.getIdentity()] = newer
+	if older != nil {
+		older.isSuperseded = true
+		l.updateNodeState(older)
+	}
+	l.updateNodeState(added)
+}
+
+// findZoneOrPlaceholder returns an excluded zone for a stored name that the cluster file no longer has.
+func (l *Leader) findZoneOrPlaceholder(name string) *placement.Zone {
+	zone := l.fleet.FindZone(name)
+	if zone == nil {
+		zone = l.fleet.AddZone(name, true)
+		zone.IsExcluded = true
+	}
+	return zone
+}
+
+func (l *Leader) updateNodeState(target *node) {
+	wasDraining := target.isDraining
+	registration := target.registration
+	target.isUnavailable = target.isSuperseded || l.unavailable[registration.Incarnation]
+	target.isDraining = target.isTerminating || l.drains[DrainTarget{NodeName: registration.Name}] ||
+		l.findZoneOrPlaceholder(registration.Zone).IsExcluded
+	if target.forwarder != nil {
+		target.forwarder.IsUnavailable, target.forwarder.IsDraining = target.isUnavailable, target.isDraining
+	} else if wasDraining != target.isDraining {
+		l.effects.AreGatewaysChanged = true
+	}
+}
+
+// SetUnavailable replaces the set of incarnations that get no new meetings.
+func (l *Leader) SetUnavailable(incarnations map[uint64]bool) {
+	previous := l.unavailable
+	l.unavailable = incarnations
+	for _, changed := range []map[uint64]bool{previous, incarnations} {
+		for incarnation := range changed {
+			if target := l.nodes[incarnation]; target != nil {
+				l.updateNodeState(target)
+			}
+		}
+	}
+}
+
+// ExpireNodes reassigns the meetings of incarnations that are fenced and whose
+// leases have expired, and deletes their registrations. A later leader treats an
+// incarnation with no registration as expired, so the writes need no order.
+func (l *Leader) ExpireNodes(now time.Duration, incarnations []uint64) {
+	l.fleet.AdvanceClock(now)
+	var deletions []uint64
+	for _, incarnation := range incarnations {
+		if expired := l.nodes[incarnation]; expired != nil {
+			l.removeNode(expired)
+			deletions = append(deletions, incarnation)
+		}
+	}
+	// A meeting that lost both its owner and a forwarder gets one new assignment.
+	placements := l.fleet.RemoveForwarders(deletions)
+	l.assignOrphanedMeetings()
+	for _, changed := range placements {
+		if meeting := l.meetings[changed.ID]; !meeting.isWrittenWithout(deletions) {
+			l.commitMeeting(meeting, nil)
+		}
+	}
+	for _, incarnation := range deletions {
+		l.requestWrite(NodeDeletion{incarnation}, func(time.Duration, uint64) {})
+	}
+}
+
+func (l *Leader) removeNode(expired *node) {
+	expired.isUnavailable = true
+	delete(l.nodes, expired.registration.Incarnation)
+	if l.newestNodes[expired.getIdentity()] == expired {
+		delete(l.newestNodes, expired.getIdentity())
+	}
+	if expired.isGateway() {
+		l.gateways = slices.DeleteFunc(l.gateways, func(gateway *node) bool { return gateway == expired })
+		l.orphanedMeetings = append(l.orphanedMeetings, expired.listOwnedMeetings()...)
+		l.effects.AreGatewaysChanged = true
+	}
+}
+
+// ApplyLoad records a node's load report, which was measured age ago.
+func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Duration, report *clusterpb.LoadReport) {
+	reporter := l.nodes[incarnation]
+	if reporter == nil {
+		return
+	}
+	if load := report.GetForwarder(); load != nil && reporter.forwarder != nil {
+		l.fleet.ApplyReport(now, reporter.forwarder, convertReport(now-age, load))
+	}
+	if report.GetForwarder().GetDraining() || report.GetGateway().GetDraining() {
+		l.DrainIncarnation(now, incarnation)
+	}
+}
+
+func convertReport(measuredAt time.Duration, load *clusterpb.ForwarderLoad) placement.Report {
+	report := placement.Report{
+		MeasuredAt: measuredAt, CapacityKbps: int64(load.CapacityKbps), CommittedKbps: int64(load.CommittedKbps),
+		MeasuredKbps: int64(load.MeasuredKbps), IsShedding: load.Shedding, Meetings: make([]placement.MeetingReport, len(load.Meetings)),
+	}
+	for index, entry := range load.Meetings {
+		report.Meetings[index] = placement.MeetingReport{
+			MeetingID: entry.MeetingId, MemberCount: int(entry.MemberCount), Kbps: int64(max(entry.CommittedKbps, entry.MeasuredKbps)),
+		}
+	}
+	return report
+}
+
+// DrainIncarnation moves all meetings off a terminating process.
+func (l *Leader) DrainIncarnation(now time.Duration, incarnation uint64) {
+	if target := l.nodes[incarnation]; target != nil && !target.isTerminating {
+		target.isTerminating = true
+		l.updateNodeState(target)
+		l.startDrains(now)
+	}
+}
+
+// SetDrain stores or removes an operator's drain, and calls reply with the result.
+func (l *Leader) SetDrain(target DrainTarget, isDraining bool, reply func(error)) {
+	if err := l.validateDrain(target, isDraining); err != nil {
+		reply(err)
+		return
+	}
+	l.requestWrite(DrainChange{target, isDraining}, func(now time.Duration, _ uint64) {
+		l.drains[target] = isDraining
+		l.updateExclusions()
+		l.startDrains(now)
+		reply(nil)
+	})
+}
+
+func (l *Leader) validateDrain(target DrainTarget, isDraining bool) error {
+	if (target.NodeName == "") == (target.Zone == "") {
+		return fmt.Errorf("%w: expected either a node name or a zone", ErrInvalidRequest)
+	}
+	isKnown := l.cluster.FindZone(target.Zone) != nil ||
+		l.newestNodes[nodeIdentity{clusterpb.NodeRole_NODE_ROLE_FORWARDER, target.NodeName}] != nil ||
+		l.newestNodes[nodeIdentity{clusterpb.NodeRole_NODE_ROLE_GATEWAY, target.NodeName}] != nil
+	if _, wasDrained := l.drains[target]; !isKnown && (isDraining || !wasDrained) {
+		return fmt.Errorf("%w: no zone, forwarder or gateway has the name %q", ErrNotFound, target.NodeName+target.Zone)
+	}
+	return nil
+}
+
+func (l *Leader) startDrains(now time.Duration) {
+	l.commitMoves(l.fleet.PlanDrains(now))
+	l.drainGateways()
+}

@@ -1,0 +1,67 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/provision"
+)
+
+func (l *Leader) advanceOverflow(now time.Duration) {
+	if !slices.ContainsFunc(l.cluster.Zones, func(zone config.Zone) bool { return zone.Role == config.ZoneRoleOverflow }) {
+		return
+	}
+	forecast := l.fleet.ForecastOverflow(now, l.overflow.GetLookahead())
+	effects := l.overflow.AdvanceClock(now, provision.Demand(forecast), l.observeZone)
+	for _, transition := range effects.Transitions {
+		l.requestWrite(transition, func(now time.Duration, _ uint64) {
+			l.overflow.CompleteTransition(transition)
+			l.advanceOverflow(now)
+		})
+	}
+	if len(effects.Transitions) > 0 {
+		l.updateExclusions()
+	}
+	l.effects.ZoneActions = append(l.effects.ZoneActions, effects.Actions...)
+}
+
+// CompleteZoneAction reports the end of one of Effects.ZoneActions.
+func (l *Leader) CompleteZoneAction(now time.Duration, action provision.Action, err error) {
+	l.overflow.CompleteAction(now, action, err)
+}
+
+func (l *Leader) observeZone(name string) provision.Observation {
+	zone := l.fleet.FindZone(name)
+	ownsMeetings := slices.ContainsFunc(l.gateways, func(gateway *node) bool {
+		return gateway.registration.Zone == name && len(gateway.ownedMeetings) > 0
+	})
+	return provision.Observation{
+		UsableKbps: l.fleet.GetUsableKbps(zone), HasForwarders: zone.HasAvailableForwarder(),
+		HasMeetings: zone.HasMeetings() || ownsMeetings, IsDisabled: l.drains[DrainTarget{Zone: name}],
+	}
+}
+
+// getZoneState treats a home zone as an overflow zone that always runs.
+func (l *Leader) getZoneState(zone *config.Zone) provision.State {
+	state := provision.StateRunning
+	if zone.Role == config.ZoneRoleOverflow {
+		state = l.overflow.GetState(zone.Name)
+	}
+	if state == provision.StateRunning && l.drains[DrainTarget{Zone: zone.Name}] {
+		return provision.StateDraining
+	}
+	return state
+}
+
+// updateExclusions applies the drains and overflow states to all zones and nodes.
+func (l *Leader) updateExclusions() {
+	for index := range l.cluster.Zones {
+		zone := &l.cluster.Zones[index]
+		state := l.getZoneState(zone)
+		l.fleet.FindZone(zone.Name).IsExcluded = state != provision.StateRunning && state != provision.StateStarting
+	}
+	for _, target := range l.nodes {
+		l.updateNodeState(target)
+	}
+}

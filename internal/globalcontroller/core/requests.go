@@ -1,0 +1,204 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/placement"
+)
+
+const (
+	// maxPendingWriteCount is about half a second of work for a saturated store.
+	// Beyond it, new meetings are refused so that running ones keep their latency.
+	maxPendingWriteCount = 10_000
+	maxMeetingIDBytes    = 256
+	// A refusal's retry interval is uniform between the minimum and three times that,
+	// so that refused clients do not return together.
+	minOverloadRetryInterval    = 700 * time.Millisecond
+	minUnavailableRetryInterval = 200 * time.Millisecond
+)
+
+// Errors that a Reply receives.
+var (
+	ErrInvalidRequest = errors.New("invalid request")
+	ErrNotFound       = errors.New("not found")
+	// ErrStaleEpoch means that the request names an epoch that is no longer current.
+	ErrStaleEpoch = errors.New("stale epoch")
+)
+
+// Reply receives the result of a request: at once, or from a later CompleteWrite.
+// It is never called if the term ends first.
+type Reply func(*clusterpb.AssignmentResponse, error)
+
+// ResolveMeeting returns a meeting's assignment, and creates it if there is none.
+func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMeetingRequest, reply Reply) {
+	existing := l.meetings[request.MeetingId]
+	switch {
+	case existing != nil && existing.isEnding:
+		existing.deferredCalls = append(existing.deferredCalls, func(now time.Duration) { l.ResolveMeeting(now, request, reply) })
+	case existing != nil:
+		existing.replyWhenCommitted(reply)
+	case request.LookupOnly:
+		reply(nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound))
+	default:
+		if err := l.createMeeting(now, request, reply); err != nil {
+			reply(l.newRefusalResponse(err), nil)
+		}
+	}
+}
+
+func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeetingRequest, reply Reply) *signaling.Error {
+	if id := request.MeetingId; id == "" || len(id) > maxMeetingIDBytes || strings.ContainsFunc(id, unicode.IsControl) {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("meeting ID must have 1 to %d bytes and no control character", maxMeetingIDBytes)}
+	}
+	caller := l.nodes[request.GatewayIncarnation]
+	if caller == nil || !caller.isGateway() {
+		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway is not registered"}
+	}
+	originZone := caller.registration.Zone
+	if request.PinnedZone != "" {
+		if originZone = request.PinnedZone; l.cluster.FindZone(originZone) == nil {
+			return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("pinned zone %q does not exist", originZone)}
+		}
+	}
+	if l.pendingWriteCount >= maxPendingWriteCount {
+		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "the store is overloaded"}
+	}
+	owner := l.selectFirstOwner(caller)
+	if owner == nil {
+		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "no gateway takes new meetings"}
+	}
+	declaredSize := min(request.DeclaredSize, signaling.MaxMeetingSize)
+	placed, err := l.fleet.PlaceMeeting(now, placement.Request{
+		MeetingID: request.MeetingId, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
+		DeclaredSize: int(declaredSize), FirstMemberKbps: getLayoutKbps(request.SlotLayers),
+	})
+	if err != nil {
+		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for a new meeting"}
+	}
+	created := &meeting{id: request.MeetingId, originZone: originZone, declaredSize: declaredSize, placement: placed}
+	l.meetings[created.id] = created
+	created.setOwner(owner)
+	l.commitMeeting(created, reply)
+	return nil
+}
+
+func (l *Leader) newRefusalResponse(cause *signaling.Error) *clusterpb.AssignmentResponse {
+	refusal := &clusterpb.Refusal{Code: string(cause.Code), Message: cause.Message}
+	if cause.Code != signaling.CodeInvalidRequest {
+		minInterval := minUnavailableRetryInterval
+		if cause.Code == signaling.CodeOverloaded {
+			minInterval = minOverloadRetryInterval
+		}
+		refusal.RetryAfterMs = uint32(minInterval.Milliseconds() + l.random.Int64N(2*minInterval.Milliseconds()))
+	}
+	return &clusterpb.AssignmentResponse{Result: &clusterpb.AssignmentResponse_Refusal{Refusal: refusal}}
+}
+
+// findCommittedMeeting returns a meeting that has an assignment.
+func (l *Leader) findCommittedMeeting(meetingID string) (*meeting, error) {
+	target := l.meetings[meetingID]
+	if target == nil || target.committed == nil || target.isEnding {
+		return nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound)
+	}
+	return target, nil
+}
+
+// ExtendAssignment adds a forwarder. If the assignment has changed since the
+// request's epoch, it returns the current one instead.
+func (l *Leader) ExtendAssignment(now time.Duration, request *clusterpb.ExtendAssignmentRequest, reply Reply) {
+	target, err := l.findCommittedMeeting(request.MeetingId)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	if target.inFlight != nil || target.committed.Epoch != request.Epoch || target.committed.OwnerEpoch != request.OwnerEpoch {
+		target.replyWhenCommitted(reply)
+		return
+	}
+	err = l.fleet.ExtendMeeting(now, target.placement, placement.Extension{
+		WaitingMemberCount: int(request.WaitingMemberCount), RequiredKbps: int64(request.RequiredKbps),
+		IsRehoming: request.AdmissionClass == clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING,
+	})
+	if err != nil {
+		reply(l.newRefusalResponse(&signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for another member"}), nil)
+		return
+	}
+	l.commitMeeting(target, reply)
+}
+
+// ConfirmStopped removes a leaving forwarder. For any other forwarder, or a caller
+// that is no longer the owner, it returns the current assignment.
+func (l *Leader) ConfirmStopped(now time.Duration, request *clusterpb.ConfirmStoppedRequest, reply Reply) {
+	target, err := l.findCommittedMeeting(request.MeetingId)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	// A new owner synchronizes every forwarder of the assignment, which could restart
+	// the meeting on this one, so the confirmation counts only if no handover is decided.
+	isOwner := target.committed.OwnerEpoch == request.OwnerEpoch && !target.isChangingOwner()
+	share := target.placement.FindShare(request.ForwarderIncarnation)
+	if !isOwner || share == nil || !share.IsLeaving || !isLeavingIn(target.committed, request.ForwarderIncarnation) {
+		target.replyWhenCommitted(reply)
+		return
+	}
+	l.fleet.CompleteMove(now, share)
+	l.commitMeeting(target, reply)
+}
+
+func (m *meeting) isChangingOwner() bool {
+	committedOwner := m.committed.Owner.GetIncarnation()
+	return m.owner.registration.GetIncarnation() != committedOwner || m.inFlight != nil && m.inFlight.Owner.GetIncarnation() != committedOwner
+}
+
+func isLeavingIn(assignment *clusterpb.Assignment, incarnation uint64) bool {
+	for _, forwarder := range assignment.Forwarders {
+		if forwarder.Node.GetIncarnation() == incarnation {
+			return forwarder.Leaving
+		}
+	}
+	return false
+}
+
+// EndMeeting deletes a meeting whose assignment is exactly the one that the owner closed.
+func (l *Leader) EndMeeting(request *clusterpb.EndMeetingRequest, reply func(error)) {
+	target := l.meetings[request.MeetingId]
+	switch {
+	case target == nil:
+		reply(nil)
+	case target.isEnding:
+		target.deferredCalls = append(target.deferredCalls, func(time.Duration) { reply(nil) })
+	case target.inFlight != nil || target.committed.Epoch != request.Epoch || target.committed.OwnerEpoch != request.OwnerEpoch:
+		reply(fmt.Errorf("%w: the assignment changed after epoch %d", ErrStaleEpoch, request.Epoch))
+	default:
+		target.isEnding = true
+		target.setOwner(nil)
+		l.fleet.RemoveMeeting(target.placement)
+		l.requestWrite(MeetingDeletion{target.id}, func(now time.Duration, _ uint64) {
+			delete(l.meetings, target.id)
+			reply(nil)
+			for _, call := range target.deferredCalls {
+				call(now)
+			}
+		})
+	}
+}
+
+// layerKbps holds the IP rates of the cumulative layers, and audioKbps that of one speaker.
+var layerKbps = [...]int64{175, 575, 1350}
+
+const audioKbps = 65
+
+func getLayoutKbps(slotLayers []uint32) int64 {
+	kbps := int64(audioKbps)
+	for _, layer := range slotLayers {
+		kbps += layerKbps[min(int(layer), len(layerKbps)-1)]
+	}
+	return kbps
+}

@@ -1,0 +1,76 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/config"
+)
+
+// The values of NodeStatus.State.
+const (
+	NodeStateActive      = "active"
+	NodeStateDraining    = "draining"
+	NodeStateUnavailable = "unavailable"
+)
+
+// GetStatus returns the leader's view of the fleet, without the leader's name and epoch.
+func (l *Leader) GetStatus(includeMeetings bool) *clusterpb.ClusterStatus {
+	status := &clusterpb.ClusterStatus{Zones: l.listZoneStatuses()}
+	for _, target := range l.nodes {
+		status.Nodes = append(status.Nodes, target.getStatus())
+	}
+	slices.SortFunc(status.Nodes, func(a, b *clusterpb.NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.Node.Zone, b.Node.Zone), cmp.Compare(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.Incarnation, b.Node.Incarnation))
+	})
+	for _, target := range l.meetings {
+		if target.committed == nil || target.isEnding {
+			continue
+		}
+		memberCount := uint32(target.placement.GetMemberCount())
+		status.MeetingCount++
+		status.MemberCount += memberCount
+		if includeMeetings {
+			status.Meetings = append(status.Meetings, &clusterpb.MeetingStatus{Assignment: target.committed, MemberCount: memberCount})
+		}
+	}
+	slices.SortFunc(status.Meetings, func(a, b *clusterpb.MeetingStatus) int {
+		return cmp.Compare(a.Assignment.MeetingId, b.Assignment.MeetingId)
+	})
+	return status
+}
+
+func (l *Leader) listZoneStatuses() []*clusterpb.ZoneStatus {
+	statuses := make([]*clusterpb.ZoneStatus, len(l.cluster.Zones))
+	for index := range l.cluster.Zones {
+		zone := &l.cluster.Zones[index]
+		summary := l.fleet.FindZone(zone.Name).Summarize()
+		statuses[index] = &clusterpb.ZoneStatus{
+			Name: zone.Name, Overflow: zone.Role == config.ZoneRoleOverflow, State: string(l.getZoneState(zone)),
+			ForwarderCount: uint32(summary.ForwarderCount), CapacityKbps: uint64(summary.CapacityKbps),
+			PresentKbps: uint64(summary.Load.Present), ReservedKbps: uint64(summary.Load.Reserved),
+		}
+	}
+	return statuses
+}
+
+func (n *node) getStatus() *clusterpb.NodeStatus {
+	status := &clusterpb.NodeStatus{
+		Node: n.registration, State: NodeStateActive, MeetingCount: uint32(len(n.ownedMeetings)), MemberCount: uint32(n.ownedMemberCount),
+	}
+	if n.isUnavailable {
+		status.State = NodeStateUnavailable
+	} else if n.isDraining {
+		status.State = NodeStateDraining
+	}
+	if forwarder := n.forwarder; forwarder != nil {
+		status.MeetingCount = uint32(len(forwarder.GetShares()))
+		for _, share := range forwarder.GetShares() {
+			status.MemberCount += uint32(share.GetReportedMemberCount())
+		}
+		status.CapacityKbps, status.MeasuredKbps = uint64(forwarder.GetCapacityKbps()), uint64(forwarder.GetMeasuredKbps())
+		status.PresentKbps, status.ReservedKbps = uint64(forwarder.GetLoad().Present), uint64(forwarder.GetLoad().Reserved)
+	}
+	return status
+}

@@ -1,0 +1,85 @@
+package globalcontroller
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+const metricPrefix = "galemeet_global_"
+
+type metrics struct {
+	commitDuration      prometheus.Histogram
+	refusals            *prometheus.CounterVec
+	moves               prometheus.Counter
+	expiredNodes        prometheus.Counter
+	provisionerFailures prometheus.Counter
+}
+
+func newMetrics(registry *prometheus.Registry, getTerm func() *term) *metrics {
+	registry.MustRegister(fleetCollector{getTerm})
+	factory := promauto.With(registry)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	return &metrics{
+		commitDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "commit_duration_seconds", Help: "Time from a decision until it is stored.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
+		}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "refusals_total", Help: "Refused placement requests.",
+		}, []string{"request", "code"}),
+		moves:               newCounter("moves_total", "Planned moves that started."),
+		expiredNodes:        newCounter("expired_nodes_total", "Forwarders and gateways that were failed over."),
+		provisionerFailures: newCounter("provisioner_failures_total", "Failed starts and stops of overflow zones."),
+	}
+}
+
+func (m *metrics) countRefusal(request string, response *clusterpb.AssignmentResponse) {
+	if refusal := response.GetRefusal(); refusal != nil {
+		m.refusals.WithLabelValues(request, refusal.Code).Inc()
+	}
+}
+
+var (
+	leaderDescription     = prometheus.NewDesc(metricPrefix+"leader", "1 on the replica that leads.", nil, nil)
+	meetingsDescription   = prometheus.NewDesc(metricPrefix+"meetings", "Meetings that have an assignment.", nil, nil)
+	membersDescription    = prometheus.NewDesc(metricPrefix+"members", "Members of all rosters.", nil, nil)
+	forwardersDescription = prometheus.NewDesc(metricPrefix+"zone_forwarders", "Forwarders that take meetings.", []string{"zone"}, nil)
+	zoneLoadDescription   = prometheus.NewDesc(metricPrefix+"zone_kbps", "Capacity, present load and reserved load of a zone.", []string{"zone", "kind"}, nil)
+)
+
+// fleetCollector exports the leader's view of the fleet. Other replicas export only the leader gauge.
+type fleetCollector struct {
+	getTerm func() *term
+}
+
+func (c fleetCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{leaderDescription, meetingsDescription, membersDescription, forwardersDescription, zoneLoadDescription} {
+		descriptions <- description
+	}
+}
+
+func (c fleetCollector) Collect(samples chan<- prometheus.Metric) {
+	addGauge := func(description *prometheus.Desc, value uint64, labels ...string) {
+		samples <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
+	}
+	var status *clusterpb.ClusterStatus
+	if current := c.getTerm(); current != nil {
+		status = current.getStatus(false)
+	}
+	if status == nil {
+		addGauge(leaderDescription, 0)
+		return
+	}
+	addGauge(leaderDescription, 1)
+	addGauge(meetingsDescription, uint64(status.MeetingCount))
+	addGauge(membersDescription, uint64(status.MemberCount))
+	for _, zone := range status.Zones {
+		addGauge(forwardersDescription, uint64(zone.ForwarderCount), zone.Name)
+		addGauge(zoneLoadDescription, zone.CapacityKbps, zone.Name, "capacity")
+		addGauge(zoneLoadDescription, zone.PresentKbps, zone.Name, "present")
+		addGauge(zoneLoadDescription, zone.ReservedKbps, zone.Name, "reserved")
+	}
+}

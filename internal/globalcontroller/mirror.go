@@ -1,0 +1,121 @@
+package globalcontroller
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/placement"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// mirror is every replica's copy of the control records and member counts. It lets
+// a new leader start without reading the store, and tells it which meetings are growing.
+type mirror struct {
+	logger *slog.Logger
+
+	mutex   sync.Mutex
+	entries map[string]store.Entry
+	// version is the version of entries.
+	version uint64
+	// attendance is nil until the first snapshot of the member counts.
+	attendance map[string]placement.Attendance
+	// updated is closed and replaced whenever version changes or attendance is replaced.
+	updated chan struct{}
+	// handleMemberCount is the current term's subscription, or nil.
+	handleMemberCount func(meetingID string, memberCount int)
+}
+
+func newMirror(logger *slog.Logger) *mirror {
+	return &mirror{logger: logger, entries: map[string]store.Entry{}, updated: make(chan struct{})}
+}
+
+func (m *mirror) applyControlUpdate(update store.Update) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if update.IsSnapshot {
+		clear(m.entries)
+	}
+	for _, entry := range update.Entries {
+		if entry.IsDeleted {
+			delete(m.entries, entry.Key)
+		} else {
+			m.entries[entry.Key] = entry
+		}
+	}
+	m.version = update.Version
+	m.announceUpdate()
+	return nil
+}
+
+func (m *mirror) announceUpdate() {
+	close(m.updated)
+	m.updated = make(chan struct{})
+}
+
+func (m *mirror) applyMemberCountUpdate(update store.Update) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if update.IsSnapshot {
+		m.attendance = map[string]placement.Attendance{}
+		m.announceUpdate()
+	}
+	now := clock.ReadBootTime()
+	for _, entry := range update.Entries {
+		meetingID := strings.TrimPrefix(entry.Key, store.MemberCountPrefix)
+		if entry.IsDeleted {
+			delete(m.attendance, meetingID)
+			continue
+		}
+		memberCount, err := strconv.ParseUint(string(entry.Value), 10, 31)
+		if err != nil {
+			m.logger.Error("stored member count is invalid", "version", entry.Version, "error", err)
+			continue
+		}
+		attendance, isKnown := m.attendance[meetingID]
+		if update.IsSnapshot {
+			// The time of the last growth is unknown, so the meeting counts as settled.
+			attendance = placement.NewSettledAttendance(now, int(memberCount))
+		} else if !isKnown {
+			attendance.CreatedAt = now
+		}
+		attendance.SetMemberCount(now, int(memberCount))
+		m.attendance[meetingID] = attendance
+		if m.handleMemberCount != nil {
+			m.handleMemberCount(meetingID, int(memberCount))
+		}
+	}
+	return nil
+}
+
+// subscribe waits until the mirror has reached version and calls start with its
+// content, which start must not retain. Every later member count goes to the
+// function that start returns, until unsubscribe.
+func (m *mirror) subscribe(ctx context.Context, version uint64,
+	start func(map[string]store.Entry, map[string]placement.Attendance) (func(string, int), error),
+) (err error) {
+	m.mutex.Lock()
+	for m.version < version || m.attendance == nil {
+		updated := m.updated
+		m.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-updated:
+		}
+		m.mutex.Lock()
+	}
+	defer m.mutex.Unlock()
+	m.handleMemberCount, err = start(m.entries, maps.Clone(m.attendance))
+	return err
+}
+
+func (m *mirror) unsubscribe() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.handleMemberCount = nil
+}

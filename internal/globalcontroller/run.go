@@ -1,0 +1,112 @@
+// Package globalcontroller runs one replica of the global controller: a member of
+// the store, a mirror of the control records, and, while the member leads the
+// store's Raft group, the leader that package core implements.
+package globalcontroller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// termRetryInterval separates terms while the store rejects the leader's writes.
+const termRetryInterval = 50 * time.Millisecond
+
+// Options configures Run.
+type Options struct {
+	// DataDirectory holds the store member's log and database.
+	DataDirectory string
+	// Bootstrap creates a new store if DataDirectory holds none.
+	Bootstrap bool
+	// Provisioner defaults to the commands in the cluster file.
+	Provisioner provision.Provisioner
+}
+
+type replica struct {
+	clusterpb.UnimplementedGlobalControllerServer
+	environment *node.Environment
+	member      *store.Member
+	mirror      *mirror
+	provisioner provision.Provisioner
+	metrics     *metrics
+	// term is nil unless this replica leads.
+	term atomic.Pointer[term]
+}
+
+// Run serves until ctx is canceled, then hands over leadership and returns nil.
+func Run(ctx context.Context, environment *node.Environment, options Options) error {
+	settings := environment.Config.FindGlobalController(environment.Name)
+	if settings == nil {
+		return fmt.Errorf("the cluster file has no global controller with the name %q", environment.Name)
+	}
+	if options.Provisioner == nil {
+		options.Provisioner = provision.CommandProvisioner{Cluster: environment.Config}
+	}
+	self := &replica{environment: environment, provisioner: options.Provisioner}
+	self.metrics = newMetrics(environment.Metrics, self.term.Load)
+	err := self.run(ctx, settings.Address, options)
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (r *replica) run(ctx context.Context, address string, options Options) error {
+	member, stopMember, err := startStoreMember(ctx, r.environment, options)
+	if err != nil {
+		return err
+	}
+	defer stopMember()
+	r.member, r.mirror = member, newMirror(r.environment.Logger)
+	listener, err := r.environment.Network.Listen(address)
+	if err != nil {
+		return err
+	}
+	server := r.environment.Network.NewServer(pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
+	clusterpb.RegisterGlobalControllerServer(server, r)
+	r.environment.SetStatus(node.Status{Ready: true})
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return server.Serve(listener) })
+	tasks.Go(func() error { return member.GetClient().Follow(ctx, store.ControlPrefix, r.mirror.applyControlUpdate) })
+	tasks.Go(func() error { return member.GetClient().Follow(ctx, store.MemberCountPrefix, r.mirror.applyMemberCountUpdate) })
+	tasks.Go(func() error { return r.leadWhenElected(ctx) })
+	tasks.Go(func() error {
+		defer server.Stop()
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-member.Done():
+			return errors.New("the store member stopped")
+		}
+	})
+	return tasks.Wait()
+}
+
+// leadWhenElected runs terms for as long as this replica's member leads the store.
+func (r *replica) leadWhenElected(ctx context.Context) error {
+	for {
+		if err := r.member.WaitForLeadership(ctx, true); err != nil {
+			return err
+		}
+		err := r.runTerm(ctx)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		r.environment.Logger.Warn("leader term ended", "cause", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(termRetryInterval):
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package globalcontroller
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+const maxRequestIDBytes = 128
+
+var errNotLeader = status.Error(codes.Unavailable, "this global controller is not the leader")
+
+// getTerm authorizes the caller and returns the current term.
+func (r *replica) getTerm(ctx context.Context, allowedRoles ...pki.Role) (*term, error) {
+	if err := clusternet.RequireCallerRole(ctx, allowedRoles...); err != nil {
+		return nil, err
+	}
+	if current := r.term.Load(); current != nil {
+		return current, nil
+	}
+	return nil, errNotLeader
+}
+
+// callLeader passes a request to the core and waits for its reply.
+func callLeader[Response any](ctx context.Context, self *replica, allowedRoles []pki.Role,
+	call func(now time.Duration, leader *core.Leader, reply func(*Response, error)),
+) (*Response, error) {
+	current, err := self.getTerm(ctx, allowedRoles...)
+	if err != nil {
+		return nil, err
+	}
+	type outcome struct {
+		response *Response
+		err      error
+	}
+	outcomes := make(chan outcome, 1)
+	current.update(func(now time.Duration) {
+		call(now, current.leader, func(response *Response, err error) { outcomes <- outcome{response, err} })
+	})
+	select {
+	case received := <-outcomes:
+		return received.response, convertError(received.err)
+	case <-current.ctx.Done():
+		return nil, errNotLeader
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+func convertError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, core.ErrNotFound):
+		return status.Error(codes.NotFound, err.Error())
+	case errors.Is(err, core.ErrStaleEpoch):
+		return status.Error(codes.Aborted, err.Error())
+	default:
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+}
+
+// The roles that may call each method.
+var (
+	gatewayRoles  = []pki.Role{pki.RoleGateway}
+	lookupRoles   = []pki.Role{pki.RoleGateway, pki.RoleOperator}
+	nodeRoles     = []pki.Role{pki.RoleGateway, pki.RoleForwarder}
+	operatorRoles = []pki.Role{pki.RoleOperator}
+)
+
+func (r *replica) RegisterNode(ctx context.Context, request *clusterpb.RegisterNodeRequest) (*clusterpb.RegisterNodeResponse, error) {
+	role := pki.RoleForwarder
+	if request.Node.GetRole() == clusterpb.NodeRole_NODE_ROLE_GATEWAY {
+		role = pki.RoleGateway
+	}
+	current, err := r.getTerm(ctx, role)
+	if err != nil {
+		return nil, err
+	}
+	if err := core.ValidateRegistration(r.environment.Config, request.Node); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if length := len(request.RequestId); length == 0 || length > maxRequestIDBytes {
+		return nil, status.Errorf(codes.InvalidArgument, "request_id has %d bytes; expected 1 to %d", length, maxRequestIDBytes)
+	}
+	incarnation, err := (*registry)(current).register(request)
+	if err != nil {
+		return nil, status.Errorf(codes.Unavailable, "commit the registration: %v", err)
+	}
+	return &clusterpb.RegisterNodeResponse{Incarnation: incarnation}, nil
+}
+
+type assignmentReply = func(*clusterpb.AssignmentResponse, error)
+
+func (r *replica) ResolveMeeting(ctx context.Context, request *clusterpb.ResolveMeetingRequest) (*clusterpb.AssignmentResponse, error) {
+	allowedRoles := gatewayRoles
+	if request.LookupOnly {
+		allowedRoles = lookupRoles
+	}
+	response, err := callLeader(ctx, r, allowedRoles, func(now time.Duration, leader *core.Leader, reply assignmentReply) {
+		leader.ResolveMeeting(now, request, reply)
+	})
+	r.metrics.countRefusal("new_meeting", response)
+	return response, err
+}
+
+func (r *replica) ExtendAssignment(ctx context.Context, request *clusterpb.ExtendAssignmentRequest) (*clusterpb.AssignmentResponse, error) {
+	response, err := callLeader(ctx, r, gatewayRoles, func(now time.Duration, leader *core.Leader, reply assignmentReply) {
+		leader.ExtendAssignment(now, request, reply)
+	})
+	r.metrics.countRefusal("extension", response)
+	return response, err
+}
+
+func (r *replica) ConfirmStopped(ctx context.Context, request *clusterpb.ConfirmStoppedRequest) (*clusterpb.AssignmentResponse, error) {
+	return callLeader(ctx, r, gatewayRoles, func(now time.Duration, leader *core.Leader, reply assignmentReply) {
+		leader.ConfirmStopped(now, request, reply)
+	})
+}
+
+func (r *replica) EndMeeting(ctx context.Context, request *clusterpb.EndMeetingRequest) (*clusterpb.EndMeetingResponse, error) {
+	return callLeader(ctx, r, gatewayRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.EndMeetingResponse, error)) {
+		leader.EndMeeting(request, func(err error) { reply(&clusterpb.EndMeetingResponse{}, err) })
+	})
+}
+
+func (r *replica) WatchAssignments(request *clusterpb.WatchAssignmentsRequest, stream grpc.ServerStreamingServer[clusterpb.AssignmentUpdate]) error {
+	current, err := r.getTerm(stream.Context(), gatewayRoles...)
+	if err != nil {
+		return err
+	}
+	return current.streamAssignments(request.GatewayIncarnation, stream)
+}
+
+func (r *replica) DrainIncarnation(ctx context.Context, request *clusterpb.DrainIncarnationRequest) (*clusterpb.DrainIncarnationResponse, error) {
+	return callLeader(ctx, r, nodeRoles, func(now time.Duration, leader *core.Leader, reply func(*clusterpb.DrainIncarnationResponse, error)) {
+		leader.DrainIncarnation(now, request.Incarnation)
+		reply(&clusterpb.DrainIncarnationResponse{}, nil)
+	})
+}
+
+func (r *replica) SetDrain(ctx context.Context, request *clusterpb.SetDrainRequest) (*clusterpb.SetDrainResponse, error) {
+	target := core.DrainTarget{NodeName: request.Target.GetNodeName(), Zone: request.Target.GetZone()}
+	return callLeader(ctx, r, operatorRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.SetDrainResponse, error)) {
+		leader.SetDrain(target, request.Draining, func(err error) { reply(&clusterpb.SetDrainResponse{}, err) })
+	})
+}
+
+func (r *replica) GetStatus(ctx context.Context, request *clusterpb.GetStatusRequest) (*clusterpb.ClusterStatus, error) {
+	current, err := r.getTerm(ctx, lookupRoles...)
+	if err != nil {
+		return nil, err
+	}
+	if response := current.getStatus(request.IncludeMeetings); response != nil {
+		return response, nil
+	}
+	return nil, errNotLeader
+}
+
+// getStatus returns nil if the term has ended.
+func (t *term) getStatus(includeMeetings bool) (response *clusterpb.ClusterStatus) {
+	t.update(func(time.Duration) {
+		response = t.leader.GetStatus(includeMeetings)
+		response.Leader, response.LeaderEpoch = t.replica.environment.Name, t.epoch
+	})
+	return response
+}

@@ -1,0 +1,213 @@
+package globalcontroller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/failover"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/placement"
+	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+const (
+	// leaderGroupInterval is shorter than the default because it adds to failover time.
+	leaderGroupInterval = 2 * time.Millisecond
+	// leaderQueueLength holds the reassignments of a whole fleet. The core sheds new meetings long before.
+	leaderQueueLength = 1 << 20
+)
+
+var (
+	errLeadershipLost = errors.New("the store has another leader")
+	errEpochReplaced  = errors.New("another replica replaced the leader epoch")
+)
+
+// term connects one core.Leader to the store, the gateways and the failover driver.
+type term struct {
+	replica *replica
+	// ctx ends with the term. Its cause says why.
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	epoch     uint64
+	guards    []clientv3.Cmp
+	committer *store.Committer
+	driver    *failover.Driver
+	tasks     sync.WaitGroup
+
+	mutex  sync.Mutex
+	leader *core.Leader
+	// nodeKeys maps each registered incarnation to its store key.
+	nodeKeys map[uint64]string
+	// watchers holds the open assignment streams of each gateway incarnation.
+	watchers map[uint64]map[*watcher]struct{}
+}
+
+// runTerm leads until ctx ends, the member loses leadership or a write fails, and returns the cause.
+func (r *replica) runTerm(ctx context.Context) error {
+	current := &term{replica: r, watchers: map[uint64]map[*watcher]struct{}{}}
+	current.ctx, current.end = context.WithCancelCause(ctx)
+	current.committer = store.NewCommitter(r.member.GetClient(), store.CommitterOptions{GroupInterval: leaderGroupInterval, MaxQueueLength: leaderQueueLength})
+	defer current.stop()
+	current.tasks.Go(func() {
+		if r.member.WaitForLeadership(current.ctx, false) == nil {
+			current.end(errLeadershipLost)
+		}
+	})
+	if err := current.start(); err != nil {
+		return err
+	}
+	r.term.Store(current)
+	r.environment.SetStatus(node.Status{Ready: true, Leader: true})
+	defer r.environment.SetStatus(node.Status{Ready: true})
+	defer r.term.Store(nil)
+	r.environment.Logger.Info("leader term started", "epoch", current.epoch)
+
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for {
+		current.update(current.leader.AdvanceClock)
+		select {
+		case <-current.ctx.Done():
+			return context.Cause(current.ctx)
+		case <-ticker.C:
+		}
+	}
+}
+
+// start takes the leader epoch, which invalidates every write of earlier terms, and
+// builds the core from the records that precede it.
+func (t *term) start() error {
+	environment := t.replica.environment
+	result, err := t.committer.Commit(t.ctx, newTransaction(store.LeaderKey, clientv3.OpPut(store.LeaderKey, environment.Name)))
+	if err != nil {
+		return fmt.Errorf("write the leader key: %w", err)
+	}
+	t.epoch, t.guards = result.Version, store.GuardVersion(store.LeaderKey, result.Version)
+	t.driver = failover.NewDriver(environment, (*registry)(t), failover.Callbacks{
+		OnUnavailable: func(incarnations map[uint64]bool) {
+			t.update(func(time.Duration) { t.leader.SetUnavailable(incarnations) })
+		},
+		OnExpired: t.expireNodes,
+		OnLoad:    t.applyLoads,
+	})
+	if err := t.replica.mirror.subscribe(t.ctx, t.epoch, t.restoreLeader); err != nil {
+		return err
+	}
+	t.tasks.Go(func() { t.end(t.driver.Run(t.ctx)) })
+	return nil
+}
+
+func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[string]placement.Attendance) (func(string, int), error) {
+	state, nodeKeys, err := decodeState(entries)
+	if err != nil {
+		return nil, err
+	}
+	state.Attendance, t.nodeKeys = attendance, nodeKeys
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.Config, random, state)
+	return func(meetingID string, memberCount int) {
+		t.update(func(now time.Duration) { t.leader.SetMemberCount(now, meetingID, memberCount) })
+	}, nil
+}
+
+func (t *term) stop() {
+	t.end(context.Canceled)
+	t.replica.mirror.unsubscribe()
+	t.update(nil) // Waits for an update in progress, which may start a task.
+	t.committer.Close()
+	t.tasks.Wait()
+}
+
+// update calls change with exclusive access to the core, then performs the effects.
+// It does nothing once the term has ended.
+func (t *term) update(change func(now time.Duration)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return
+	}
+	change(clock.ReadBootTime())
+	effects := t.leader.TakeEffects()
+	for _, write := range effects.Writes {
+		t.submitWrite(write)
+	}
+	t.notifyWatchers(effects)
+	for _, action := range effects.ZoneActions {
+		t.tasks.Go(func() { t.runZoneAction(action) })
+	}
+	if effects.MoveCount > 0 {
+		t.replica.metrics.moves.Add(float64(effects.MoveCount))
+	}
+}
+
+func (t *term) submitWrite(write core.Write) {
+	transaction, err := encodeChange(write.Change, t.nodeKeys)
+	if err == nil {
+		transaction.Guards = t.guards
+		submittedAt := time.Now()
+		err = t.committer.Submit(transaction, func(result store.Result, err error) {
+			t.replica.metrics.commitDuration.Observe(time.Since(submittedAt).Seconds())
+			t.completeWrite(write, result, err)
+		})
+	}
+	if err != nil {
+		t.end(err)
+	}
+}
+
+func (t *term) completeWrite(write core.Write, result store.Result, err error) {
+	if err == nil && !result.IsApplied {
+		err = errEpochReplaced
+	}
+	if err != nil {
+		t.end(err)
+		return
+	}
+	t.update(func(now time.Duration) {
+		switch change := write.Change.(type) {
+		case core.NodeDeletion:
+			delete(t.nodeKeys, change.Incarnation)
+			t.driver.NotifyRegistryChange()
+		case provision.Transition:
+			t.replica.environment.Logger.Info("overflow zone changed state", "zone", change.Zone, "state", change.State)
+		}
+		t.leader.CompleteWrite(now, write, result.Version)
+	})
+}
+
+func (t *term) expireNodes(incarnations []uint64) {
+	t.replica.environment.Logger.Info("reassigning the meetings of expired nodes", "node_count", len(incarnations))
+	t.replica.metrics.expiredNodes.Add(float64(len(incarnations)))
+	t.update(func(now time.Duration) { t.leader.ExpireNodes(now, incarnations) })
+}
+
+func (t *term) applyLoads(loads []*clusterpb.NodeLoad) {
+	t.update(func(now time.Duration) {
+		for _, load := range loads {
+			t.leader.ApplyLoad(now, load.Incarnation, time.Duration(load.AgeMs)*time.Millisecond, load.Report)
+		}
+	})
+}
+
+func (t *term) runZoneAction(action provision.Action) {
+	run := t.replica.provisioner.StopZone
+	if action.IsStart {
+		run = t.replica.provisioner.StartZone
+	}
+	err := run(t.ctx, action.Zone)
+	if err != nil && t.ctx.Err() == nil {
+		t.replica.metrics.provisionerFailures.Inc()
+		t.replica.environment.Logger.Error("provisioner failed", "zone", action.Zone, "is_start", action.IsStart, "error", err)
+	}
+	t.update(func(now time.Duration) { t.leader.CompleteZoneAction(now, action, err) })
+}

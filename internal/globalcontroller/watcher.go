@@ -1,0 +1,81 @@
+package globalcontroller
+
+import (
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+)
+
+// watcher is one gateway's assignment stream. The term's mutex protects pending.
+type watcher struct {
+	// pending is the next message. It grows only while a send blocks, which the
+	// connection's keepalive bounds.
+	pending *clusterpb.AssignmentUpdate
+	wakeups chan struct{}
+}
+
+func (w *watcher) wake() {
+	select {
+	case w.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (t *term) notifyWatchers(effects core.Effects) {
+	for _, notification := range effects.Notifications {
+		for target := range t.watchers[notification.GatewayIncarnation] {
+			target.pending.Assignments = append(target.pending.Assignments, notification.Assignment)
+			target.wake()
+		}
+	}
+	if !effects.AreGatewaysChanged {
+		return
+	}
+	gateways := t.leader.ListGateways()
+	for _, targets := range t.watchers {
+		for target := range targets {
+			target.pending.Gateways = gateways
+			target.wake()
+		}
+	}
+}
+
+// streamAssignments sends a gateway's assignments until the stream or the term ends.
+func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerStreamingServer[clusterpb.AssignmentUpdate]) error {
+	current := &watcher{wakeups: make(chan struct{}, 1)}
+	t.update(func(time.Duration) {
+		current.pending = &clusterpb.AssignmentUpdate{
+			Snapshot: true, Assignments: t.leader.ListOwnedAssignments(gatewayIncarnation), Gateways: t.leader.ListGateways(),
+		}
+		if t.watchers[gatewayIncarnation] == nil {
+			t.watchers[gatewayIncarnation] = map[*watcher]struct{}{}
+		}
+		t.watchers[gatewayIncarnation][current] = struct{}{}
+	})
+	defer t.update(func(time.Duration) {
+		if delete(t.watchers[gatewayIncarnation], current); len(t.watchers[gatewayIncarnation]) == 0 {
+			delete(t.watchers, gatewayIncarnation)
+		}
+	})
+	heartbeats := time.NewTicker(clusternet.LeaderHeartbeatInterval)
+	defer heartbeats.Stop()
+	for {
+		var message *clusterpb.AssignmentUpdate
+		t.update(func(time.Duration) { message, current.pending = current.pending, &clusterpb.AssignmentUpdate{} })
+		if message == nil {
+			return errNotLeader
+		}
+		if err := stream.Send(message); err != nil {
+			return err
+		}
+		select {
+		case <-t.ctx.Done():
+		case <-current.wakeups:
+		case <-heartbeats.C:
+		}
+	}
+}

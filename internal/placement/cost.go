@@ -1,0 +1,38 @@
+package placement
+
+const (
+	// defaultMemberKbps is a speaker view with one thumbnail. It applies until the first join.
+	defaultMemberKbps = 1500
+	// maxFirstMemberWeight bounds the memory of the mean cost of first members.
+	maxFirstMemberWeight = 64
+	// priorMemberCount is the weight, in members, of a broader mean against reported members.
+	priorMemberCount = 5
+)
+
+// costEstimator estimates the cost of a member whose layout no report covers.
+type costEstimator struct {
+	firstMemberKbps   float64
+	firstMemberWeight float64
+	// reportedKbps and reportedMemberCount are the sums over all shares.
+	reportedKbps        int64
+	reportedMemberCount int
+}
+
+func (c *costEstimator) addFirstMember(kbps int64) {
+	c.firstMemberWeight = min(c.firstMemberWeight+1, maxFirstMemberWeight)
+	c.firstMemberKbps += (float64(kbps) - c.firstMemberKbps) / c.firstMemberWeight
+}
+
+// estimateMemberKbps blends a meeting's own reported cost per member with the fleet's.
+func (c *costEstimator) estimateMemberKbps(reportedKbps int64, reportedMemberCount int) float64 {
+	fleetKbps := float64(defaultMemberKbps)
+	if c.firstMemberWeight > 0 {
+		fleetKbps = c.firstMemberKbps
+	}
+	fleetKbps = blendMean(c.reportedKbps, c.reportedMemberCount, fleetKbps)
+	return blendMean(reportedKbps, reportedMemberCount, fleetKbps)
+}
+
+func blendMean(sumKbps int64, memberCount int, priorKbps float64) float64 {
+	return (float64(sumKbps) + priorMemberCount*priorKbps) / float64(memberCount+priorMemberCount)
+}

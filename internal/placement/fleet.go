@@ -1,0 +1,256 @@
+// Package placement decides which forwarders carry each meeting. It has no I/O:
+// the caller supplies time, load reports and member counts, and stores the result.
+//
+// Load reports are seconds old, and most of a class arrives after its first
+// member, so a [Fleet] never ranks forwarders by their reports alone. It adds the
+// members who have joined since the report and the growth that it expects: see
+// [Load].
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Policy selects what a Fleet knows about load.
+type Policy string
+
+const (
+	// PolicyReservations ranks by reported load, unreported joins and reserved growth.
+	PolicyReservations Policy = "reservations"
+	// PolicyLeastLoaded ranks by reported load alone. It gains nothing and herds
+	// (journal/placement-policy.md); select it only to reproduce that comparison.
+	PolicyLeastLoaded Policy = "least-loaded"
+	// PolicyTwoChoices takes the lower reported load of two random forwarders. It
+	// needs no member counts but balances worse (journal/placement-policy.md);
+	// select it only to reproduce that comparison.
+	PolicyTwoChoices Policy = "two-choices"
+)
+
+// ListPolicies returns every Policy.
+func ListPolicies() []Policy { return []Policy{PolicyReservations, PolicyLeastLoaded, PolicyTwoChoices} }
+
+// Options configures NewFleet.
+type Options struct {
+	// Policy defaults to PolicyReservations.
+	Policy Policy
+	// FailoverReserve is the share of each forwarder that only re-homing may use.
+	FailoverReserve float64
+	// Rebalancing enables moves other than those of a drain.
+	Rebalancing bool
+	// Random is required by PolicyTwoChoices.
+	Random *rand.Rand
+}
+
+// Load is a load in IP egress kbps at three horizons. Present <= Imminent <= Reserved.
+type Load struct {
+	// Present covers the members in the roster, reported or not.
+	Present int64
+	// Imminent adds the growth that recent joins predict for the next seconds. It
+	// decides refusals, moves and overflow, where an overestimate does harm.
+	Imminent int64
+	// Reserved adds all growth up to the declared or typical size. It ranks
+	// forwarders, where an underestimate does harm.
+	Reserved int64
+}
+
+func (l *Load) add(other Load, sign int64) {
+	l.Present += sign * other.Present
+	l.Imminent += sign * other.Imminent
+	l.Reserved += sign * other.Reserved
+}
+
+// Zone is a set of forwarders.
+type Zone struct {
+	Name       string
+	IsOverflow bool
+	// IsExcluded keeps new load out of the zone and drains its forwarders.
+	IsExcluded bool
+
+	forwarders []*Forwarder
+	// demandKbps is the imminent load of the meetings that originate here, wherever they run.
+	demandKbps    int64
+	demandHistory []demandSample
+}
+
+// Forwarder is one incarnation of a forwarder. The caller may set the exported
+// flags at any time.
+type Forwarder struct {
+	Incarnation uint64
+	// IsUnavailable keeps new load off a forwarder that may have failed.
+	IsUnavailable bool
+	// IsDraining keeps new load off the forwarder and moves its meetings.
+	IsDraining bool
+
+	zone         *Zone
+	capacityKbps int64
+	shares       []*Share
+	// load is the sum over the shares that are not leaving, plus unattributedKbps.
+	load Load
+	// leavingKbps is the reported load of the leaving shares.
+	leavingKbps int64
+	// unattributedKbps is reported load of meetings that no report has listed yet.
+	unattributedKbps int64
+	reportedKbps     int64
+	measuredKbps     int64
+	// reportedAt is when the latest report was measured.
+	reportedAt time.Duration
+	isShedding bool
+	// avoidedUntil keeps new load off a forwarder that recently shed layers.
+	avoidedUntil time.Duration
+	// relievedAt is when a move last started or ended here. Earlier reports overstate the load.
+	relievedAt time.Duration
+}
+
+// Fleet is the global leader's model of all forwarders and meetings. It is not
+// safe for concurrent use.
+type Fleet struct {
+	options    Options
+	zones      []*Zone
+	forwarders map[uint64]*Forwarder
+	meetings   map[string]*Meeting
+	// growingMeetings holds every meeting whose load changes with time alone.
+	growingMeetings []*Meeting
+	// splitMeetings holds every meeting that has more than one share.
+	splitMeetings []*Meeting
+	// unservedMeetings holds every meeting that lost a share and found no replacement.
+	unservedMeetings []*Meeting
+	memberCost       costEstimator
+	now              time.Duration
+}
+
+// NewFleet returns a fleet with no zones.
+func NewFleet(now time.Duration, options Options) *Fleet {
+	if options.Policy == "" {
+		options.Policy = PolicyReservations
+	}
+	return &Fleet{options: options, forwarders: map[uint64]*Forwarder{}, meetings: map[string]*Meeting{}, now: now}
+}
+
+// AddZone adds an empty zone.
+func (f *Fleet) AddZone(name string, isOverflow bool) *Zone {
+	zone := &Zone{Name: name, IsOverflow: isOverflow}
+	f.zones = append(f.zones, zone)
+	return zone
+}
+
+// FindZone returns the zone with the name, or nil.
+func (f *Fleet) FindZone(name string) *Zone {
+	for _, zone := range f.zones {
+		if zone.Name == name {
+			return zone
+		}
+	}
+	return nil
+}
+
+// AddForwarder adds an idle forwarder to zone.
+func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64) *Forwarder {
+	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1)}
+	f.forwarders[incarnation] = forwarder
+	zone.forwarders = append(zone.forwarders, forwarder)
+	return forwarder
+}
+
+// RemoveForwarders drops forwarders that can no longer send, spreads their load
+// over the others, and returns the meetings whose shares changed.
+func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
+	var affected []*Meeting
+	isAffected := map[*Meeting]bool{}
+	for _, incarnation := range incarnations {
+		forwarder := f.forwarders[incarnation]
+		if forwarder == nil {
+			continue
+		}
+		for _, share := range slices.Clone(forwarder.shares) {
+			meeting := share.meeting
+			if !share.IsLeaving {
+				meeting.unservedKbps += max(share.load.Imminent, 1)
+			}
+			f.detachShare(share)
+			if !isAffected[meeting] {
+				isAffected[meeting] = true
+				affected = append(affected, meeting)
+			}
+		}
+		delete(f.forwarders, incarnation)
+		forwarder.zone.forwarders = removeElement(forwarder.zone.forwarders, forwarder)
+	}
+	// The largest meetings choose first, while the largest gaps remain.
+	slices.SortStableFunc(affected, func(a, b *Meeting) int { return int(b.unservedKbps - a.unservedKbps) })
+	for _, meeting := range affected {
+		f.replaceLostShares(meeting)
+	}
+	return affected
+}
+
+// AdvanceClock lets reservations decay. Call it every few hundred milliseconds.
+func (f *Fleet) AdvanceClock(now time.Duration) {
+	f.now = now
+	f.growingMeetings = slices.DeleteFunc(f.growingMeetings, func(meeting *Meeting) bool {
+		if !meeting.isRemoved {
+			f.updateLoad(meeting)
+		}
+		meeting.isListedAsGrowing = !meeting.isRemoved && meeting.growth.isActive(now)
+		return !meeting.isListedAsGrowing
+	})
+	for _, zone := range f.zones {
+		zone.recordDemand(now)
+	}
+}
+
+// GetLoad returns the forwarder's estimated load, without the meetings that are leaving it.
+func (w *Forwarder) GetLoad() Load { return w.load }
+
+// GetCapacityKbps returns the forwarder's latest reported capacity.
+func (w *Forwarder) GetCapacityKbps() int64 { return w.capacityKbps }
+
+// GetMeasuredKbps returns the forwarder's latest reported egress.
+func (w *Forwarder) GetMeasuredKbps() int64 { return w.measuredKbps }
+
+// GetShares returns the forwarder's shares. The caller must not modify the slice.
+func (w *Forwarder) GetShares() []*Share { return w.shares }
+
+// IsActive reports whether the forwarder takes new load.
+func (w *Forwarder) IsActive() bool { return !w.IsUnavailable && !w.IsDraining && !w.zone.IsExcluded }
+
+// ZoneSummary adds up the active forwarders of a zone.
+type ZoneSummary struct {
+	ForwarderCount int
+	CapacityKbps   int64
+	Load           Load
+}
+
+// Summarize adds up the zone's active forwarders.
+func (z *Zone) Summarize() ZoneSummary {
+	var summary ZoneSummary
+	for _, forwarder := range z.forwarders {
+		if forwarder.IsActive() {
+			summary.ForwarderCount++
+			summary.CapacityKbps += forwarder.capacityKbps
+			summary.Load.add(forwarder.load, 1)
+		}
+	}
+	return summary
+}
+
+// HasAvailableForwarder reports whether any forwarder of the zone runs, active or not.
+func (z *Zone) HasAvailableForwarder() bool {
+	return slices.ContainsFunc(z.forwarders, func(forwarder *Forwarder) bool { return !forwarder.IsUnavailable })
+}
+
+// HasMeetings reports whether any forwarder of the zone is in an assignment.
+func (z *Zone) HasMeetings() bool {
+	return slices.ContainsFunc(z.forwarders, func(forwarder *Forwarder) bool { return len(forwarder.shares) > 0 })
+}
+
+// getUsableShare returns the share of a forwarder's capacity that joins may fill.
+func (f *Fleet) getUsableShare() float64 { return 1 - f.options.FailoverReserve }
+
+func scaleKbps(kbps int64, factor float64) int64 { return int64(float64(kbps) * factor) }
+
+func removeElement[T comparable](elements []T, element T) []T {
+	index := slices.Index(elements, element)
+	return slices.Delete(elements, index, index+1)
+}

@@ -1,0 +1,190 @@
+package placement
+
+import (
+	"slices"
+	"time"
+)
+
+// Meeting is the placement of one meeting.
+type Meeting struct {
+	ID string
+	// Shares has at most one entry per forwarder. Only the Fleet modifies it.
+	Shares []*Share
+
+	originZone *Zone
+	growth     growthModel
+	// load covers the whole meeting. It is the sum over the shares that are not
+	// leaving, if there is one.
+	load Load
+	// unservedKbps is the load of lost shares that have no replacement yet.
+	unservedKbps int64
+	moveCount    int
+	movedAt      time.Duration
+
+	isListedAsGrowing, isListedAsSplit, isListedAsUnserved, isRemoved bool
+}
+
+// Share is the part of a meeting that one forwarder carries.
+type Share struct {
+	Forwarder *Forwarder
+	// AllottedKbps is the load that the owner gateway should direct here.
+	AllottedKbps int64
+	// IsLeaving is set from the start of a planned move until the forwarder has stopped.
+	IsLeaving bool
+
+	meeting             *Meeting
+	reportedKbps        int64
+	reportedMemberCount int
+	// load is zero while IsLeaving.
+	load Load
+}
+
+// GetMemberCount returns the size of the meeting's roster.
+func (m *Meeting) GetMemberCount() int { return m.growth.MemberCount }
+
+// GetZoneName returns the zone that carries most of the meeting's allotment, or
+// the origin zone if no forwarder does.
+func (m *Meeting) GetZoneName() string { return m.getZone().Name }
+
+func (m *Meeting) getZone() *Zone {
+	zone, largestKbps := m.originZone, int64(-1)
+	for _, share := range m.Shares {
+		if !share.IsLeaving && share.AllottedKbps > largestKbps {
+			zone, largestKbps = share.Forwarder.zone, share.AllottedKbps
+		}
+	}
+	return zone
+}
+
+// FindShare returns the meeting's share on a forwarder incarnation, or nil.
+func (m *Meeting) FindShare(incarnation uint64) *Share {
+	for _, share := range m.Shares {
+		if share.Forwarder.Incarnation == incarnation {
+			return share
+		}
+	}
+	return nil
+}
+
+func (m *Meeting) isMoving() bool {
+	return slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.IsLeaving })
+}
+
+// GetReportedMemberCount returns the members on the share's forwarder at its latest report.
+func (s *Share) GetReportedMemberCount() int { return s.reportedMemberCount }
+
+// StoredMeeting is a meeting that an earlier leader placed.
+type StoredMeeting struct {
+	ID           string
+	OriginZone   *Zone
+	DeclaredSize int
+	Attendance   Attendance
+	Shares       []StoredShare
+}
+
+// StoredShare is one forwarder of a StoredMeeting.
+type StoredShare struct {
+	Incarnation  uint64
+	AllottedKbps int64
+	IsLeaving    bool
+}
+
+// RestoreMeeting adds a meeting that an earlier leader placed. Shares on unknown
+// forwarders count as lost, and ServeUnservedMeetings replaces them.
+func (f *Fleet) RestoreMeeting(stored StoredMeeting) *Meeting {
+	meeting := f.addMeeting(stored.ID, stored.OriginZone, growthModel{Attendance: stored.Attendance, declaredSize: stored.DeclaredSize})
+	for _, storedShare := range stored.Shares {
+		if forwarder := f.forwarders[storedShare.Incarnation]; forwarder != nil {
+			f.attachShare(meeting, forwarder, storedShare.AllottedKbps).IsLeaving = storedShare.IsLeaving
+		} else if !storedShare.IsLeaving {
+			meeting.unservedKbps += max(storedShare.AllottedKbps, 1)
+		}
+	}
+	f.updateLoad(meeting)
+	if !slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return !share.IsLeaving }) {
+		meeting.unservedKbps = max(meeting.load.Imminent, 1)
+	}
+	f.listIfUnserved(meeting)
+	return meeting
+}
+
+func (f *Fleet) addMeeting(id string, originZone *Zone, growth growthModel) *Meeting {
+	meeting := &Meeting{ID: id, originZone: originZone, growth: growth}
+	f.meetings[id] = meeting
+	f.listAsGrowing(meeting)
+	return meeting
+}
+
+// RemoveMeeting releases all load of an ended meeting.
+func (f *Fleet) RemoveMeeting(meeting *Meeting) {
+	for len(meeting.Shares) > 0 {
+		f.detachShare(meeting.Shares[0])
+	}
+	meeting.originZone.demandKbps -= meeting.load.Imminent
+	meeting.isRemoved = true
+	delete(f.meetings, meeting.ID)
+}
+
+// SetMemberCount records the size of a meeting's roster.
+func (f *Fleet) SetMemberCount(now time.Duration, meeting *Meeting, memberCount int) {
+	f.now = now
+	meeting.growth.setMemberCount(now, memberCount)
+	f.listAsGrowing(meeting)
+	f.updateLoad(meeting)
+}
+
+// CompleteMove removes a leaving share whose forwarder has confirmed that it stopped.
+func (f *Fleet) CompleteMove(now time.Duration, share *Share) {
+	f.now = now
+	share.Forwarder.relievedAt = now
+	f.detachShare(share)
+}
+
+func (f *Fleet) listAsGrowing(meeting *Meeting) {
+	if !meeting.isListedAsGrowing && meeting.growth.isActive(f.now) {
+		meeting.isListedAsGrowing = true
+		f.growingMeetings = append(f.growingMeetings, meeting)
+	}
+}
+
+func (f *Fleet) listIfUnserved(meeting *Meeting) {
+	if !meeting.isListedAsUnserved && meeting.unservedKbps > 0 {
+		meeting.isListedAsUnserved = true
+		f.unservedMeetings = append(f.unservedMeetings, meeting)
+	}
+}
+
+// attachShare raises the meeting's allotment on forwarder. The caller then calls updateLoad.
+func (f *Fleet) attachShare(meeting *Meeting, forwarder *Forwarder, allottedKbps int64) *Share {
+	if share := meeting.FindShare(forwarder.Incarnation); share != nil {
+		share.AllottedKbps += allottedKbps
+		return share
+	}
+	share := &Share{Forwarder: forwarder, AllottedKbps: allottedKbps, meeting: meeting}
+	meeting.Shares = append(meeting.Shares, share)
+	forwarder.shares = append(forwarder.shares, share)
+	if len(meeting.Shares) > 1 && !meeting.isListedAsSplit {
+		meeting.isListedAsSplit = true
+		f.splitMeetings = append(f.splitMeetings, meeting)
+	}
+	return share
+}
+
+func (f *Fleet) detachShare(share *Share) {
+	f.setShareReport(share, 0, 0)
+	share.setLoad(Load{})
+	share.meeting.Shares = removeElement(share.meeting.Shares, share)
+	share.Forwarder.shares = removeElement(share.Forwarder.shares, share)
+}
+
+func (s *Share) setLoad(load Load) {
+	s.Forwarder.load.add(s.load, -1)
+	s.Forwarder.load.add(load, 1)
+	s.load = load
+}
+
+func (s *Share) markLeaving() {
+	s.IsLeaving = true
+	s.Forwarder.leavingKbps += s.reportedKbps
+	s.setLoad(Load{})
+}

@@ -1,0 +1,239 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// largeMeetingMemberCount is the size above which a meeting may span forwarders by design.
+	largeMeetingMemberCount = 50
+
+	// maxLeavingKbps paces a forwarder's moves to about 300 handshakes at a time.
+	maxLeavingKbps = 500_000
+	// maxOptionalMovesPerPass bounds the fleet's balancing and consolidating moves.
+	maxOptionalMovesPerPass = 64
+
+	// A forwarder is unbalanced above imbalanceFactor times its zone's mean
+	// utilization, but never below minUnbalancedUtilization, where a move gains nothing.
+	imbalanceFactor          = 1.1
+	minUnbalancedUtilization = 0.6
+	// minBalanceGain is the utilization by which a move must lower the fuller of two
+	// forwarders. It rules out a move that a later one would reverse.
+	minBalanceGain = 0.02
+	// settlingTime is how long after its last growth a meeting may make an optional move.
+	settlingTime = 4 * time.Second
+	// optionalMoveCooldown and urgentMoveCooldown separate the moves of one meeting.
+	optionalMoveCooldown = 10 * time.Minute
+	urgentMoveCooldown   = 15 * time.Second
+
+	// sheddingReliefShare is the least load that leaves a forwarder that sheds layers.
+	sheddingReliefShare = 0.25
+	// reliefObservationTime is how long a forwarder needs to show a move in its report.
+	reliefObservationTime = 1500 * time.Millisecond
+)
+
+// PlanMoves starts planned moves and returns the meetings whose shares changed. A
+// move marks shares as leaving and allots their load elsewhere; CompleteMove ends it.
+// In order of precedence, it empties draining forwarders, relieves hot ones,
+// reunites split meetings and evens out each zone.
+func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
+	f.now = now
+	moved := f.PlanDrains(now)
+	if !f.options.Rebalancing || f.options.Policy != PolicyReservations {
+		return moved
+	}
+	ceilings := make(map[*Zone]float64, len(f.zones))
+	for _, zone := range f.zones {
+		ceilings[zone] = f.getBalanceCeiling(zone)
+		for _, forwarder := range zone.forwarders {
+			if excessKbps := f.getExcessKbps(forwarder); excessKbps > 0 {
+				moved = append(moved, f.relieveForwarder(forwarder, excessKbps)...)
+			}
+		}
+	}
+	optional := f.consolidateMeetings(ceilings)
+	for _, zone := range f.zones {
+		for _, forwarder := range zone.forwarders {
+			if len(optional) < maxOptionalMovesPerPass && forwarder.getUtilization() > ceilings[zone] {
+				if meeting := f.balanceForwarder(forwarder); meeting != nil {
+					optional = append(optional, meeting)
+				}
+			}
+		}
+	}
+	return append(moved, optional...)
+}
+
+// PlanDrains is the part of PlanMoves that empties draining forwarders.
+func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
+	f.now = now
+	var moved []*Meeting
+	for _, zone := range f.zones {
+		for _, forwarder := range zone.forwarders {
+			if forwarder.IsUnavailable || forwarder.IsActive() {
+				continue
+			}
+			for _, share := range slices.Clone(forwarder.shares) {
+				if !share.IsLeaving && forwarder.leavingKbps < maxLeavingKbps && f.moveShare(share, 1) {
+					moved = append(moved, share.meeting)
+				}
+			}
+		}
+	}
+	return moved
+}
+
+func (w *Forwarder) getUtilization() float64 {
+	return float64(w.load.Imminent) / float64(w.capacityKbps)
+}
+
+func (f *Fleet) getBalanceCeiling(zone *Zone) float64 {
+	summary := zone.Summarize()
+	meanUtilization := float64(summary.Load.Imminent) / float64(max(summary.CapacityKbps, 1))
+	return min(f.getUsableShare(), max(minUnbalancedUtilization, imbalanceFactor*meanUtilization))
+}
+
+// moveShare starts the move of one share, if its load fits elsewhere.
+func (f *Fleet) moveShare(share *Share, maxUtilization float64) bool {
+	meeting, kbps := share.meeting, max(share.load.Imminent, 1)
+	share.IsLeaving = true // Excludes its forwarder from the search.
+	isAllotted := f.allotDisplacedLoad(meeting, kbps, maxUtilization)
+	share.IsLeaving = false
+	if isAllotted {
+		f.startMove(meeting, share)
+	}
+	return isAllotted
+}
+
+func (f *Fleet) startMove(meeting *Meeting, leavingShares ...*Share) {
+	for _, share := range leavingShares {
+		share.markLeaving()
+		share.Forwarder.relievedAt = f.now
+	}
+	meeting.moveCount, meeting.movedAt = meeting.moveCount+1, f.now
+	f.updateLoad(meeting)
+}
+
+// getExcessKbps returns how much load must leave a hot forwarder, or zero.
+func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
+	isShedding := forwarder.isShedding && forwarder.leavingKbps == 0 && forwarder.reportedAt > forwarder.relievedAt+reliefObservationTime
+	if !forwarder.IsActive() || !isShedding && forwarder.load.Present <= forwarder.capacityKbps {
+		return 0
+	}
+	excessKbps := forwarder.load.Present - scaleKbps(forwarder.capacityKbps, comfortableShareOfUsable*f.getUsableShare())
+	if isShedding {
+		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare))
+	}
+	return excessKbps
+}
+
+// relieveForwarder moves at least excessKbps, starting with the meetings that have
+// moved least and, among those, the largest.
+func (f *Fleet) relieveForwarder(forwarder *Forwarder, excessKbps int64) []*Meeting {
+	shares := slices.Clone(forwarder.shares)
+	slices.SortStableFunc(shares, func(a, b *Share) int {
+		return cmp.Or(cmp.Compare(a.meeting.moveCount, b.meeting.moveCount), cmp.Compare(b.load.Present, a.load.Present))
+	})
+	var moved []*Meeting
+	for _, share := range shares {
+		if excessKbps <= 0 || forwarder.leavingKbps >= maxLeavingKbps {
+			break
+		}
+		kbps := share.load.Present
+		if kbps > 0 && share.meeting.canMove(f.now, urgentMoveCooldown) && f.moveShare(share, f.getUsableShare()) {
+			excessKbps -= kbps
+			moved = append(moved, share.meeting)
+		}
+	}
+	return moved
+}
+
+func (m *Meeting) canMove(now, cooldown time.Duration) bool {
+	return (m.moveCount == 0 || now-m.movedAt >= cooldown) && !m.isMoving()
+}
+
+// canMoveOptionally requires a settled meeting whose forwarders are healthy and have reported it.
+func (m *Meeting) canMoveOptionally(now time.Duration) bool {
+	if m.growth.MemberCount == 0 || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
+		return false
+	}
+	return !slices.ContainsFunc(m.Shares, func(share *Share) bool {
+		return !share.Forwarder.IsActive() || share.Forwarder.reportedAt <= m.growth.CreatedAt
+	}) && slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.reportedMemberCount > 0 })
+}
+
+// consolidateMeetings moves each split meeting that fits one forwarder onto one.
+func (f *Fleet) consolidateMeetings(ceilings map[*Zone]float64) []*Meeting {
+	var moved []*Meeting
+	f.splitMeetings = slices.DeleteFunc(f.splitMeetings, func(meeting *Meeting) bool {
+		meeting.isListedAsSplit = len(meeting.Shares) > 1
+		isCandidate := meeting.isListedAsSplit && meeting.growth.MemberCount <= largeMeetingMemberCount
+		if isCandidate && len(moved) < maxOptionalMovesPerPass && meeting.canMoveOptionally(f.now) && f.consolidateMeeting(meeting, ceilings) {
+			moved = append(moved, meeting)
+		}
+		return !meeting.isListedAsSplit
+	})
+	return moved
+}
+
+func (f *Fleet) consolidateMeeting(meeting *Meeting, ceilings map[*Zone]float64) bool {
+	// A forwarder that already carries most members moves the fewest of them.
+	var target *Forwarder
+	largestKbps := int64(-1)
+	for _, share := range meeting.Shares {
+		forwarder := share.Forwarder
+		resultKbps := forwarder.load.Imminent + forwarder.leavingKbps - share.load.Imminent + meeting.load.Imminent
+		if resultKbps <= scaleKbps(forwarder.capacityKbps, ceilings[forwarder.zone]) && share.load.Imminent > largestKbps {
+			target, largestKbps = forwarder, share.load.Imminent
+		}
+	}
+	if target == nil {
+		zone := meeting.getZone()
+		target = f.findInZones([]*Zone{zone}, &search{
+			kbps: meeting.load.Imminent, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: ceilings[zone], meeting: meeting,
+		})
+	}
+	if target == nil {
+		return false
+	}
+	f.moveMeeting(meeting, target)
+	return true
+}
+
+// moveMeeting starts the move of all of a meeting's members to target.
+func (f *Fleet) moveMeeting(meeting *Meeting, target *Forwarder) {
+	leavingShares := slices.DeleteFunc(slices.Clone(meeting.Shares), func(share *Share) bool { return share.Forwarder == target })
+	f.attachShare(meeting, target, 0).AllottedKbps = meeting.load.Imminent
+	f.startMove(meeting, leavingShares...)
+}
+
+// balanceForwarder moves one small meeting to the emptiest forwarder of the zone:
+// the meeting that leaves the two most even.
+func (f *Fleet) balanceForwarder(source *Forwarder) *Meeting {
+	if !source.IsActive() || source.leavingKbps > 0 {
+		return nil
+	}
+	query := search{fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare(), meeting: &Meeting{}}
+	target := f.findInZones([]*Zone{source.zone}, &query)
+	if target == nil || target == source {
+		return nil
+	}
+	var best *Meeting
+	bestUtilization := source.getUtilization() - minBalanceGain
+	for _, share := range source.shares {
+		meeting := share.meeting
+		query.kbps = share.load.Imminent
+		sourceUtilization := float64(source.load.Imminent-query.kbps) / float64(source.capacityKbps)
+		utilization := max(sourceUtilization, f.getRank(target, &query))
+		isCandidate := len(meeting.Shares) == 1 && meeting.growth.MemberCount <= largeMeetingMemberCount
+		if utilization < bestUtilization && isCandidate && f.isEligible(target, &query) && meeting.canMoveOptionally(f.now) {
+			best, bestUtilization = meeting, utilization
+		}
+	}
+	if best != nil {
+		f.moveMeeting(best, target)
+	}
+	return best
+}

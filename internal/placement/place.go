@@ -1,0 +1,267 @@
+package placement
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// comfortableShareOfUsable is the fill above which another zone is preferred.
+	// The gap absorbs meetings that outgrow their reservation, without a split.
+	comfortableShareOfUsable = 0.9
+	// minShareDivisor sets the smallest part of a spanning meeting, as a fraction of
+	// the load to place. Smaller parts cost more in relays than they gain.
+	minShareDivisor = 16
+	// admissionShareOfTypicalSize is the room that a new meeting needs. With the
+	// whole size, a full fleet keeps most of a class idle; with none, the members
+	// of the last class are refused.
+	admissionShareOfTypicalSize = 0.7
+	// extensionGrowthDivisor reserves a fraction of a meeting's present load on a
+	// forwarder that is added to it.
+	extensionGrowthDivisor = 4
+)
+
+// ErrNoCapacity means that no forwarder can take the load.
+var ErrNoCapacity = errors.New("no forwarder has capacity")
+
+// Request describes a new meeting.
+type Request struct {
+	MeetingID  string
+	OriginZone *Zone
+	// IsPinned forbids any zone but OriginZone.
+	IsPinned bool
+	// DeclaredSize is zero if the meeting declares none.
+	DeclaredSize    int
+	FirstMemberKbps int64
+}
+
+// PlaceMeeting adds a meeting. It returns ErrNoCapacity if the imminent growth of
+// the running meetings needs the remaining capacity.
+func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, error) {
+	f.now = now
+	f.memberCost.addFirstMember(request.FirstMemberKbps)
+	meeting := f.addMeeting(request.MeetingID, request.OriginZone, growthModel{
+		Attendance: Attendance{CreatedAt: now, GrownAt: now}, declaredSize: request.DeclaredSize, recentJoinCount: initialRecentJoinCount,
+	})
+	preference := f.getZonePreference(request.OriginZone)
+	if request.IsPinned {
+		preference = preference[:1]
+	}
+	f.updateLoad(meeting)
+	if !f.placeComfortably(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeTightly(meeting, preference, request.FirstMemberKbps) {
+		f.RemoveMeeting(meeting)
+		return nil, ErrNoCapacity
+	}
+	f.updateLoad(meeting)
+	return meeting, nil
+}
+
+// placeComfortably allots kbps where it leaves a margin. It keeps the load on one
+// forwarder of the preferred zone if it can. Load that is large for one forwarder
+// spans several of that zone before it goes to another zone.
+func (f *Fleet) placeComfortably(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
+	query := search{
+		kbps: kbps, fitHorizon: selected, rankHorizon: horizonReserved, meeting: meeting, includesCurrent: true,
+		maxUtilization: comfortableShareOfUsable * f.getUsableShare(),
+	}
+	isLarge := max(meeting.growth.declaredSize, meeting.growth.MemberCount) > largeMeetingMemberCount
+	for index, zones := range preference {
+		if forwarder := f.findInZones(zones, &query); forwarder != nil {
+			f.attachShare(meeting, forwarder, kbps)
+			return true
+		}
+		if isLarge && f.spanForwarders(preference[:index+1], query) {
+			return true
+		}
+	}
+	return false
+}
+
+// spanForwarders divides the search's load among the forwarders with the most room,
+// if all of it fits.
+func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
+	type candidate struct {
+		forwarder *Forwarder
+		roomKbps  int64
+	}
+	requiredKbps := query.kbps
+	query.kbps = min(requiredKbps/minShareDivisor, int64(largeMeetingMemberCount*f.estimateMemberKbps(query.meeting))) + 1
+	var selected []candidate
+	var totalRoomKbps int64
+	for _, zones := range preference {
+		var candidates []candidate
+		for _, zone := range zones {
+			for _, forwarder := range zone.forwarders {
+				if f.isEligible(forwarder, &query) {
+					candidates = append(candidates, candidate{forwarder, f.getRoomKbps(forwarder, &query)})
+				}
+			}
+		}
+		slices.SortStableFunc(candidates, func(a, b candidate) int { return int(b.roomKbps - a.roomKbps) })
+		for _, next := range candidates {
+			if totalRoomKbps < requiredKbps {
+				selected, totalRoomKbps = append(selected, next), totalRoomKbps+next.roomKbps
+			}
+		}
+	}
+	if totalRoomKbps < requiredKbps {
+		return false
+	}
+	for _, next := range selected {
+		f.attachShare(query.meeting, next.forwarder, scaleKbps(next.roomKbps, float64(requiredKbps)/float64(totalRoomKbps)))
+	}
+	return true
+}
+
+// placeTightly places a new meeting on a fleet whose reservations leave no margin.
+// Many reservations are never used, so only imminent load can refuse the meeting.
+func (f *Fleet) placeTightly(meeting *Meeting, preference zonePreference, firstMemberKbps int64) bool {
+	classKbps := int64(float64(min(meeting.growth.getExpectedSize(), typicalMemberCount)) * f.estimateMemberKbps(meeting))
+	query := search{fitHorizon: horizonImminent, rankHorizon: horizonReserved, maxUtilization: f.getUsableShare(), meeting: meeting}
+	if f.sumRoomKbps(preference, &query) < scaleKbps(classKbps, admissionShareOfTypicalSize) {
+		return false
+	}
+	query.kbps = classKbps
+	forwarder := f.findForwarder(preference, query)
+	if forwarder == nil {
+		query.kbps, query.rankHorizon, query.includesAvoided = firstMemberKbps, horizonImminent, true
+		forwarder = f.findInZones(slices.Concat(preference...), &query)
+	}
+	if forwarder != nil {
+		f.attachShare(meeting, forwarder, meeting.load.Reserved)
+	}
+	return forwarder != nil
+}
+
+// sumRoomKbps returns the room of all active forwarders. A forwarder whose meetings
+// will outgrow it counts as negative room, because they will extend to the others.
+func (f *Fleet) sumRoomKbps(preference zonePreference, query *search) int64 {
+	var roomKbps int64
+	for _, zone := range slices.Concat(preference...) {
+		for _, forwarder := range zone.forwarders {
+			if forwarder.IsActive() {
+				roomKbps += f.getRoomKbps(forwarder, query)
+			}
+		}
+	}
+	return roomKbps
+}
+
+// Extension describes members that every forwarder of a meeting has refused.
+type Extension struct {
+	WaitingMemberCount int
+	RequiredKbps       int64
+	// IsRehoming allows the use of the failover reserve.
+	IsRehoming bool
+}
+
+// ExtendMeeting adds a forwarder to a meeting. Members of a running meeting take
+// precedence over all reservations, so only present load can refuse them.
+func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Extension) error {
+	f.now = now
+	requiredKbps := max(extension.RequiredKbps, 1)
+	growthKbps := max(meeting.load.Reserved-meeting.load.Present, meeting.load.Present/extensionGrowthDivisor)
+	if extension.IsRehoming {
+		growthKbps = 0
+	}
+	preference := f.getZonePreference(meeting.getZone())
+	query := search{kbps: requiredKbps + growthKbps, fitHorizon: horizonImminent, rankHorizon: horizonReserved, maxUtilization: f.getUsableShare(), meeting: meeting}
+	if meeting.growth.MemberCount > largeMeetingMemberCount {
+		// A large meeting stays in its zone for as long as a useful part fits there.
+		query.kbps = requiredKbps + growthKbps/minShareDivisor
+	}
+	forwarder := f.findForwarder(preference, query)
+	if forwarder == nil {
+		query.kbps = requiredKbps / int64(max(extension.WaitingMemberCount, 1))
+		query.fitHorizon, query.rankHorizon, query.includesAvoided = horizonPresent, horizonPresent, true
+		if extension.IsRehoming {
+			query.maxUtilization = 1
+		}
+		forwarder = f.findInZones(f.zones, &query)
+	}
+	if forwarder == nil {
+		return ErrNoCapacity
+	}
+	allottedKbps := max(query.kbps, min(requiredKbps+growthKbps, f.getRoomKbps(forwarder, &query)))
+	meeting.closeAllotments()
+	f.attachShare(meeting, forwarder, allottedKbps)
+	meeting.unservedKbps = 0
+	f.updateLoad(meeting)
+	return nil
+}
+
+// closeAllotments limits each share to its present load, so that further members go to a new share.
+func (m *Meeting) closeAllotments() {
+	for _, share := range m.Shares {
+		if !share.IsLeaving {
+			share.AllottedKbps = share.load.Present
+		}
+	}
+}
+
+// replaceLostShares allots a meeting's unserved load, using the failover reserve
+// if it must. It reports whether it changed the meeting's shares.
+func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
+	if meeting.unservedKbps == 0 {
+		return false
+	}
+	for _, share := range meeting.Shares {
+		share.AllottedKbps = max(share.AllottedKbps, share.load.Imminent)
+	}
+	isReplaced := f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1)
+	if !isReplaced {
+		// Some members may still fit. The forwarder's own counters decide.
+		query := search{fitHorizon: horizonPresent, rankHorizon: horizonPresent, maxUtilization: unboundedUtilization, meeting: meeting, includesCurrent: true, includesAvoided: true}
+		if forwarder := f.findInZones(f.zones, &query); forwarder != nil {
+			f.attachShare(meeting, forwarder, meeting.unservedKbps)
+			isReplaced = true
+		}
+	}
+	if isReplaced {
+		meeting.unservedKbps = 0
+	}
+	f.updateLoad(meeting)
+	f.listIfUnserved(meeting)
+	return isReplaced
+}
+
+// unboundedUtilization makes every forwarder fit.
+const unboundedUtilization = 1000
+
+// allotDisplacedLoad finds room for members who must leave their forwarder, up to
+// maxUtilization. It prefers a margin, then one forwarder, then several.
+func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization float64) bool {
+	preference := f.getZonePreference(meeting.getZone())
+	query := search{kbps: kbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, meeting: meeting, includesCurrent: true}
+	query.maxUtilization = comfortableShareOfUsable * f.getUsableShare()
+	for _, share := range meeting.Shares {
+		if f.isEligible(share.Forwarder, &query) {
+			share.AllottedKbps += kbps
+			return true
+		}
+	}
+	if f.placeComfortably(meeting, preference, kbps, horizonImminent) {
+		return true
+	}
+	query.fitHorizon, query.maxUtilization = horizonPresent, maxUtilization
+	if forwarder := f.findInZones(f.zones, &query); forwarder != nil {
+		f.attachShare(meeting, forwarder, kbps)
+		return true
+	}
+	return f.spanForwarders(zonePreference{f.zones}, query)
+}
+
+// ServeUnservedMeetings retries the meetings that lost a forwarder while no other
+// was active, and returns those whose shares changed.
+func (f *Fleet) ServeUnservedMeetings() []*Meeting {
+	var served []*Meeting
+	f.unservedMeetings = slices.DeleteFunc(f.unservedMeetings, func(meeting *Meeting) bool {
+		if !meeting.isRemoved && f.replaceLostShares(meeting) {
+			served = append(served, meeting)
+		}
+		meeting.isListedAsUnserved = !meeting.isRemoved && meeting.unservedKbps > 0
+		return !meeting.isListedAsUnserved
+	})
+	return served
+}

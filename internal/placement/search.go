@@ -1,0 +1,132 @@
+package placement
+
+import "math"
+
+// horizon selects one field of a Load.
+type horizon int
+
+const (
+	horizonPresent horizon = iota
+	horizonImminent
+	horizonReserved
+)
+
+func (l Load) get(selected horizon) int64 {
+	switch selected {
+	case horizonPresent:
+		return l.Present
+	case horizonImminent:
+		return l.Imminent
+	default:
+		return l.Reserved
+	}
+}
+
+// search describes the forwarder that a caller needs. A linear scan of 400
+// forwarders takes about a microsecond, so the fleet keeps no index by load.
+type search struct {
+	// The forwarder's load at fitHorizon plus kbps must not exceed maxUtilization.
+	kbps           int64
+	fitHorizon     horizon
+	maxUtilization float64
+	// rankHorizon orders the forwarders that fit.
+	rankHorizon horizon
+	// meeting's leaving forwarders never qualify, and its others only if includesCurrent.
+	meeting         *Meeting
+	includesCurrent bool
+	// includesAvoided accepts a forwarder that recently shed layers.
+	includesAvoided bool
+}
+
+// getLoadKbps returns the forwarder's load as the policy knows it.
+func (f *Fleet) getLoadKbps(forwarder *Forwarder, selected horizon) int64 {
+	if f.options.Policy != PolicyReservations {
+		return forwarder.reportedKbps
+	}
+	return forwarder.load.get(selected) + forwarder.leavingKbps
+}
+
+// getRoomKbps returns how much load the forwarder can take within the search's limit.
+func (f *Fleet) getRoomKbps(forwarder *Forwarder, query *search) int64 {
+	return scaleKbps(forwarder.capacityKbps, query.maxUtilization) - f.getLoadKbps(forwarder, query.fitHorizon)
+}
+
+func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
+	if !forwarder.IsActive() || f.getRoomKbps(forwarder, query) < query.kbps {
+		return false
+	}
+	if f.now < forwarder.avoidedUntil && !query.includesAvoided {
+		return false
+	}
+	share := query.meeting.FindShare(forwarder.Incarnation)
+	return share == nil || query.includesCurrent && !share.IsLeaving
+}
+
+// getRank returns the forwarder's utilization with the searched load added.
+func (f *Fleet) getRank(forwarder *Forwarder, query *search) float64 {
+	return float64(f.getLoadKbps(forwarder, query.rankHorizon)+query.kbps) / float64(forwarder.capacityKbps)
+}
+
+// findInZones returns the best forwarder of zones, or nil if none fits.
+func (f *Fleet) findInZones(zones []*Zone, query *search) *Forwarder {
+	if f.options.Policy == PolicyTwoChoices {
+		return f.findByTwoChoices(zones, query)
+	}
+	var best *Forwarder
+	bestRank := math.Inf(1)
+	for _, zone := range zones {
+		for _, forwarder := range zone.forwarders {
+			if rank := f.getRank(forwarder, query); rank < bestRank && f.isEligible(forwarder, query) {
+				best, bestRank = forwarder, rank
+			}
+		}
+	}
+	return best
+}
+
+func (f *Fleet) findByTwoChoices(zones []*Zone, query *search) *Forwarder {
+	var candidates []*Forwarder
+	for _, zone := range zones {
+		for _, forwarder := range zone.forwarders {
+			if f.isEligible(forwarder, query) {
+				candidates = append(candidates, forwarder)
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	first, second := candidates[f.options.Random.IntN(len(candidates))], candidates[f.options.Random.IntN(len(candidates))]
+	if f.getRank(second, query) < f.getRank(first, query) {
+		return second
+	}
+	return first
+}
+
+// zonePreference lists groups of zones. A later group is used only if no forwarder
+// of an earlier one fits.
+type zonePreference [][]*Zone
+
+// getZonePreference returns preferred, then the overflow zones, then the other home zones.
+func (f *Fleet) getZonePreference(preferred *Zone) zonePreference {
+	var overflowZones, homeZones []*Zone
+	for _, zone := range f.zones {
+		switch {
+		case zone == preferred:
+		case zone.IsOverflow:
+			overflowZones = append(overflowZones, zone)
+		default:
+			homeZones = append(homeZones, zone)
+		}
+	}
+	return zonePreference{{preferred}, overflowZones, homeZones}
+}
+
+func (f *Fleet) findForwarder(preference zonePreference, query search) *Forwarder {
+	for _, zones := range preference {
+		if forwarder := f.findInZones(zones, &query); forwarder != nil {
+			return forwarder
+		}
+	}
+	return nil
+}

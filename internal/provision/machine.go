@@ -1,0 +1,297 @@
+package provision
+
+import "time"
+
+const (
+	// RegistrationTime is the time from the start of a zone's processes until it takes meetings.
+	RegistrationTime = 5 * time.Second
+	// lateStartMargin is how long after its expected time a starting zone still counts
+	// as capacity. Then the next zone starts as a fallback.
+	lateStartMargin = 5 * time.Second
+	// abandonmentTime is how long a zone may have no forwarder, after its start command
+	// and boot time or while it runs, before it is stopped.
+	abandonmentTime = time.Minute
+
+	maxStartAttemptCount = 3
+	startRetryInterval   = time.Second
+	stopRetryInterval    = 10 * time.Second
+	// failureCooldown delays the next start of a zone that failed to start.
+	failureCooldown = 30 * time.Second
+	// adoptionDelay lets the nodes of a stopped zone expire before their presence
+	// means that the zone runs.
+	adoptionDelay = 30 * time.Second
+)
+
+// State is the stored state of an overflow zone.
+type State string
+
+// The states, in their usual order. Only StateRunning and StateStarting take meetings.
+const (
+	StateStopped  State = "stopped"
+	StateStarting State = "starting"
+	StateRunning  State = "running"
+	StateDraining State = "draining"
+	StateStopping State = "stopping"
+)
+
+// ZoneOptions describes one overflow zone to NewMachine.
+type ZoneOptions struct {
+	Name     string
+	BootTime time.Duration
+	// State is the stored state.
+	State State
+}
+
+// Demand is the overflow capacity that the home zones need, in kbps.
+type Demand struct {
+	// ShortfallKbps starts zones. Capacity beyond RetentionKbps, which is larger, is idle.
+	ShortfallKbps, RetentionKbps int64
+	// ZoneKbps is the expected capacity of a zone that is still starting.
+	ZoneKbps int64
+}
+
+// Observation is the leader's current view of one overflow zone.
+type Observation struct {
+	// UsableKbps is the capacity of the forwarders that take meetings.
+	UsableKbps int64
+	// HasForwarders is true if any forwarder of the zone runs.
+	HasForwarders bool
+	// HasMeetings is true if any assignment names a node of the zone.
+	HasMeetings bool
+	// IsDisabled is true while an operator drains the zone.
+	IsDisabled bool
+}
+
+// Transition is a state to store. The caller reports its commit with CompleteTransition.
+type Transition struct {
+	Zone  string
+	State State
+}
+
+// Action is a call of a Provisioner. The caller reports its end with CompleteAction.
+type Action struct {
+	Zone    string
+	IsStart bool
+}
+
+// Effects is what the caller of AdvanceClock must do.
+type Effects struct {
+	Transitions []Transition
+	Actions     []Action
+}
+
+// Machine controls the overflow zones for one term of the global leader. Zones
+// start in their configured order and stop in reverse.
+type Machine struct {
+	zones       []*zone
+	idleTimeout time.Duration
+	effects     Effects
+}
+
+type zone struct {
+	ZoneOptions
+	observation Observation
+	// isCommitPending blocks all decisions and actions until State is stored.
+	isCommitPending bool
+	isActionRunning bool
+	// isActionDone is true once the action of the current state has succeeded.
+	isActionDone bool
+	failureCount int
+	// nextActionAt delays a retry. In StateStopped, it delays the next start.
+	nextActionAt time.Duration
+	// expectedUntil is when a started zone stops counting at its expected capacity.
+	expectedUntil time.Duration
+	// abandonAt is when a zone with no forwarder is stopped.
+	abandonAt time.Duration
+	adoptAt   time.Duration
+	neededAt  time.Duration
+	hasFailed bool
+}
+
+// NewMachine resumes from the stored states.
+func NewMachine(now time.Duration, zones []ZoneOptions, idleTimeout time.Duration) *Machine {
+	machine := &Machine{idleTimeout: idleTimeout}
+	for _, options := range zones {
+		restored := &zone{ZoneOptions: options, neededAt: now, abandonAt: now + abandonmentTime}
+		if options.State == StateStarting {
+			restored.expectStart(now)
+		}
+		machine.zones = append(machine.zones, restored)
+	}
+	return machine
+}
+
+// GetState returns the latest decided state of a zone, stored or not.
+func (m *Machine) GetState(zoneName string) State { return m.findZone(zoneName).State }
+
+// GetLookahead returns how far ahead demand must be projected.
+func (m *Machine) GetLookahead() time.Duration {
+	var bootTime time.Duration
+	for _, zone := range m.zones {
+		bootTime = max(bootTime, zone.BootTime)
+	}
+	return bootTime + RegistrationTime
+}
+
+// AdvanceClock makes all decisions that are due. Call it every few hundred milliseconds.
+func (m *Machine) AdvanceClock(now time.Duration, demand Demand, observe func(zoneName string) Observation) Effects {
+	m.effects = Effects{}
+	var supplyKbps int64
+	for _, zone := range m.zones {
+		zone.observation = observe(zone.Name)
+		if !zone.isCommitPending {
+			m.advanceZone(now, zone)
+		}
+		supplyKbps += zone.getSupplyKbps(now, demand)
+	}
+	if demand.ShortfallKbps > supplyKbps {
+		m.addZone(now)
+	}
+	m.drainIdleZones(now, demand, supplyKbps)
+	return m.effects
+}
+
+// CompleteTransition reports that a Transition is stored.
+func (m *Machine) CompleteTransition(transition Transition) {
+	m.findZone(transition.Zone).isCommitPending = false
+}
+
+// CompleteAction reports the end of an Action.
+func (m *Machine) CompleteAction(now time.Duration, action Action, err error) {
+	zone := m.findZone(action.Zone)
+	zone.isActionRunning = false
+	switch {
+	case action.IsStart && zone.State != StateStarting:
+	case err == nil:
+		zone.isActionDone, zone.abandonAt = true, now+zone.BootTime+abandonmentTime
+	case action.IsStart:
+		zone.failureCount, zone.nextActionAt = zone.failureCount+1, now+startRetryInterval
+	default:
+		zone.nextActionAt = now + stopRetryInterval
+	}
+}
+
+func (m *Machine) findZone(name string) *zone {
+	for _, zone := range m.zones {
+		if zone.Name == name {
+			return zone
+		}
+	}
+	panic("provision: unknown overflow zone " + name)
+}
+
+func (m *Machine) advanceZone(now time.Duration, zone *zone) {
+	switch zone.State {
+	case StateStopped:
+		// The zone was started by an operator, or by a command that outlived its leader.
+		if zone.observation.HasForwarders && now >= zone.adoptAt {
+			m.setState(now, zone, StateRunning)
+		}
+	case StateStarting:
+		m.advanceStart(now, zone)
+	case StateRunning:
+		if zone.observation.HasForwarders {
+			zone.abandonAt = now + abandonmentTime
+		} else if now >= zone.abandonAt {
+			m.setState(now, zone, StateDraining)
+		}
+	case StateDraining:
+		if !zone.observation.HasMeetings {
+			m.setState(now, zone, StateStopping)
+		}
+	case StateStopping:
+		m.advanceStop(now, zone)
+	}
+}
+
+func (m *Machine) advanceStart(now time.Duration, zone *zone) {
+	switch {
+	case zone.observation.HasForwarders:
+		m.setState(now, zone, StateRunning)
+	case zone.failureCount >= maxStartAttemptCount || zone.isActionDone && now >= zone.abandonAt:
+		zone.hasFailed = true
+		m.setState(now, zone, StateDraining)
+	default:
+		m.requestAction(now, zone, true)
+	}
+}
+
+func (m *Machine) advanceStop(now time.Duration, zone *zone) {
+	if !zone.isActionDone {
+		m.requestAction(now, zone, false)
+		return
+	}
+	m.setState(now, zone, StateStopped)
+	zone.adoptAt = now + adoptionDelay
+	if zone.hasFailed {
+		zone.nextActionAt = now + failureCooldown
+	}
+}
+
+func (m *Machine) requestAction(now time.Duration, zone *zone, isStart bool) {
+	if !zone.isActionRunning && !zone.isActionDone && now >= zone.nextActionAt {
+		zone.isActionRunning = true
+		m.effects.Actions = append(m.effects.Actions, Action{Zone: zone.Name, IsStart: isStart})
+	}
+}
+
+func (m *Machine) setState(now time.Duration, zone *zone, state State) {
+	zone.State, zone.isCommitPending = state, true
+	zone.isActionDone, zone.failureCount, zone.nextActionAt = false, 0, now
+	zone.neededAt, zone.abandonAt = now, now+abandonmentTime
+	m.effects.Transitions = append(m.effects.Transitions, Transition{Zone: zone.Name, State: state})
+}
+
+func (z *zone) expectStart(now time.Duration) {
+	z.expectedUntil, z.hasFailed = now+z.BootTime+RegistrationTime+lateStartMargin, false
+}
+
+// getSupplyKbps returns the capacity that the zone has or will soon have.
+func (z *zone) getSupplyKbps(now time.Duration, demand Demand) int64 {
+	switch {
+	case z.State != StateStarting && z.State != StateRunning:
+		return 0
+	case now < z.expectedUntil:
+		return max(z.observation.UsableKbps, demand.ZoneKbps, 1)
+	default:
+		return z.observation.UsableKbps
+	}
+}
+
+// addZone returns a draining zone to service, or else starts a stopped one.
+func (m *Machine) addZone(now time.Duration) {
+	for _, zone := range m.zones {
+		if zone.State == StateDraining && zone.isSelectable() && zone.observation.HasForwarders {
+			m.setState(now, zone, StateRunning)
+			zone.expectedUntil = now + RegistrationTime
+			return
+		}
+	}
+	for _, zone := range m.zones {
+		if zone.State == StateStopped && zone.isSelectable() && now >= zone.nextActionAt {
+			m.setState(now, zone, StateStarting)
+			zone.expectStart(now)
+			return
+		}
+	}
+}
+
+func (z *zone) isSelectable() bool { return !z.isCommitPending && !z.observation.IsDisabled }
+
+func (m *Machine) drainIdleZones(now time.Duration, demand Demand, supplyKbps int64) {
+	for index := len(m.zones) - 1; index >= 0; index-- {
+		zone := m.zones[index]
+		if zone.State != StateRunning {
+			continue
+		}
+		remainingKbps := supplyKbps - zone.getSupplyKbps(now, demand)
+		if demand.RetentionKbps > remainingKbps && !zone.observation.IsDisabled {
+			zone.neededAt = now
+			continue
+		}
+		supplyKbps = remainingKbps
+		if now-zone.neededAt >= m.idleTimeout && !zone.isCommitPending {
+			m.setState(now, zone, StateDraining)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+// Package provision starts and stops overflow zones.
+//
+// [Machine] decides when, without I/O. It stores each decision before it acts, so
+// that a new global leader repeats the same idempotent action instead of starting
+// a second zone or forgetting the first. A [Provisioner] performs the actions.
+package provision
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+)
+
+const (
+	// DefaultCommandTimeout applies to a zone with no command_timeout.
+	DefaultCommandTimeout = 2 * time.Minute
+	// outputWaitDelay bounds the wait for a background process that inherited the command's output.
+	outputWaitDelay = time.Second
+	// maxOutputBytes is how much of a failed command's last output its error quotes.
+	maxOutputBytes = 1024
+)
+
+// Provisioner starts and stops the machines and processes of overflow zones. Both
+// methods must be idempotent and must return when ctx ends. StartZone may return
+// before the zone's nodes have registered.
+type Provisioner interface {
+	StartZone(ctx context.Context, zoneName string) error
+	StopZone(ctx context.Context, zoneName string) error
+}
+
+// CommandProvisioner runs each zone's start_command and stop_command, in the
+// directory of the cluster file, with GALEMEET_ZONE set to the zone's name.
+type CommandProvisioner struct {
+	Cluster *config.Cluster
+}
+
+// StartZone implements Provisioner.
+func (p CommandProvisioner) StartZone(ctx context.Context, zoneName string) error {
+	return p.runCommand(ctx, zoneName, func(settings config.Provisioner) []string { return settings.StartCommand })
+}
+
+// StopZone implements Provisioner.
+func (p CommandProvisioner) StopZone(ctx context.Context, zoneName string) error {
+	return p.runCommand(ctx, zoneName, func(settings config.Provisioner) []string { return settings.StopCommand })
+}
+
+func (p CommandProvisioner) runCommand(ctx context.Context, zoneName string, selectCommand func(config.Provisioner) []string) error {
+	zone := p.Cluster.FindZone(zoneName)
+	if zone == nil || zone.Role != config.ZoneRoleOverflow {
+		return fmt.Errorf("zone %q is not an overflow zone", zoneName)
+	}
+	arguments, timeout := selectCommand(zone.Provisioner), cmp.Or(zone.Provisioner.CommandTimeout, DefaultCommandTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("command_timeout of %v elapsed", timeout))
+	defer cancel()
+	var output tailBuffer
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Dir, command.Env = p.Cluster.Directory, append(os.Environ(), "GALEMEET_ZONE="+zoneName)
+	command.Stdout, command.Stderr, command.WaitDelay = &output, &output, outputWaitDelay
+	killProcessGroupOnCancel(command)
+	err := command.Run()
+	if command.ProcessState != nil && command.ProcessState.Success() {
+		return nil
+	}
+	return fmt.Errorf("%s for zone %q: %w; last output: %q", arguments[0], zoneName, cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(output.content))
+}
+
+// tailBuffer keeps the last maxOutputBytes that were written to it.
+type tailBuffer struct {
+	content []byte
+}
+
+func (b *tailBuffer) Write(content []byte) (int, error) {
+	b.content = append(b.content, content...)
+	b.content = b.content[max(0, len(b.content)-maxOutputBytes):]
+	return len(content), nil
+}
