@@ -43,6 +43,18 @@ const (
 	OperationRehome
 )
 
+// String returns the name of the operation.
+func (o Operation) String() string {
+	return getName(int(o), "join", "leave", "change", "resume", "re-homing offer")
+}
+
+func getName(index int, names ...string) string {
+	if index >= len(names) {
+		return "unknown"
+	}
+	return names[index]
+}
+
 // Outcome is how an attempt ended.
 type Outcome uint8
 
@@ -56,6 +68,11 @@ const (
 	// OutcomeDropped means that the client discarded the acknowledgement, as the plan told it to.
 	OutcomeDropped
 )
+
+// String returns the name of the outcome.
+func (o Outcome) String() string {
+	return getName(int(o), "unanswered", "acknowledged", "refused", "acknowledged but dropped")
+}
 
 // Attempt is one transmission of a request. It is recorded when it ends, also without an answer.
 type Attempt struct {

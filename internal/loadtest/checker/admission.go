@@ -1,0 +1,129 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/loadtest/score"
+)
+
+const (
+	maxRedirectCount = 3
+	overflowDeadline = time.Minute
+)
+
+// capacityRefusal is an attempt that was refused with the code for overload.
+type capacityRefusal struct {
+	session history.SessionID
+	history.Attempt
+}
+
+// checkAnswers runs the part of check 8 that needs only one session.
+func (c *Checker) checkAnswers(session *history.Session) {
+	c.countObservations(CheckExplicitAnswer, len(session.Attempts))
+	for _, attempt := range session.Attempts {
+		if attempt.RedirectCount > maxRedirectCount {
+			c.reportViolation(CheckExplicitAnswer, attempt.Start, describeSession(session.ID), "the %s was redirected %d times", attempt.Operation, attempt.RedirectCount)
+		}
+		if attempt.Outcome == history.OutcomeRefused && attempt.Code == "" {
+			c.reportViolation(CheckExplicitAnswer, attempt.End, describeSession(session.ID), "the %s was refused without an error code", attempt.Operation)
+		}
+		if attempt.Outcome == history.OutcomeRefused && attempt.Code == signaling.CodeOverloaded {
+			c.capacityRefusals = append(c.capacityRefusals, capacityRefusal{session.ID, attempt})
+		}
+	}
+	for _, attempt := range score.ListUnansweredJoins(session) {
+		// A dead gateway or link cannot answer.
+		waiting := scenario.Interval{Start: attempt.Start, End: attempt.Start + score.JoinDeadline}
+		if !slices.ContainsFunc(listOutages(session), waiting.Overlaps) && !slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool {
+			return fault.AffectsControlPlane && fault.Active.Overlaps(waiting)
+		}) {
+			c.reportViolation(CheckExplicitAnswer, attempt.Start, describeSession(session.ID), "the join got neither an acceptance nor an error code within %v", score.JoinDeadline)
+		}
+	}
+}
+
+// checkRehomingRefusals runs the rest of check 8. Reserve remains while some forwarder runs, is
+// not loaded and is no active fault's target.
+func (c *Checker) checkRehomingRefusals(summary *score.Summary) {
+	for _, refusal := range c.capacityRefusals {
+		if refusal.Operation != history.OperationRehome && refusal.Operation != history.OperationResume {
+			continue
+		}
+		// Admissions take up the reserve some seconds before their media loads the forwarder.
+		period := scenario.Interval{Start: refusal.Start, End: refusal.End + score.JoinDeadline}
+		if index := slices.IndexFunc(summary.Forwarders, func(load *score.ForwarderLoad) bool {
+			isTarget := slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool {
+				return fault.Active.Overlaps(period) && slices.Contains(fault.Nodes, load.Name)
+			})
+			return !isTarget && !load.IsLoaded(period) && load.IsRunning(scenario.Interval{Start: refusal.Start - time.Second, End: refusal.Start - time.Second})
+		}); index >= 0 {
+			c.reportViolation(CheckExplicitAnswer, refusal.End, describeSession(refusal.session), "the %s was refused for capacity while forwarder %s had reserve", refusal.Operation, summary.Forwarders[index].Name)
+		}
+	}
+}
+
+// checkOverflow runs check 11 and adds its metrics to summary.
+func (c *Checker) checkOverflow(summary *score.Summary) {
+	s := c.scorer.Plan.Scenario
+	firstRefusal, firstRequest, hasOverflowZone := score.Never, score.Never, false
+	for _, refusal := range c.capacityRefusals {
+		firstRefusal = min(firstRefusal, refusal.End)
+	}
+	summary.Metrics["overflow_start_count"] = 0
+	for _, event := range c.scorer.Run.OverflowEvents {
+		if event.Step == history.OverflowStartRequested {
+			summary.Metrics["overflow_start_count"]++
+			firstRequest = min(firstRequest, event.At)
+		}
+	}
+	for _, zone := range s.Cluster.Zones {
+		if zone.Role != scenario.RoleOverflow {
+			continue
+		}
+		hasOverflowZone = true
+		requestedAt := c.findOverflowStep(zone.Name, history.OverflowStartRequested)
+		for _, node := range c.scorer.Run.Nodes {
+			if node.Zone == zone.Name && node.At+c.tolerance < requestedAt {
+				c.reportViolation(CheckOverflow, node.At, "zone "+zone.Name, "node %s ran before any start request", node.Name)
+			}
+		}
+		if requestedAt == firstRequest && requestedAt != score.Never {
+			requestedAt = min(requestedAt, firstRefusal)
+		}
+		if requestedAt != score.Never {
+			c.checkActivation(summary, "zone "+zone.Name, requestedAt, c.findOverflowStep(zone.Name, history.OverflowProbeRendered))
+		}
+	}
+	if hasOverflowZone && firstRequest == score.Never && firstRefusal != score.Never {
+		c.checkActivation(summary, "the overflow zones", firstRefusal, score.Never)
+	}
+}
+
+func (c *Checker) findOverflowStep(zone string, step history.OverflowStep) time.Duration {
+	first := score.Never
+	for _, event := range c.scorer.Run.OverflowEvents {
+		if event.Zone == zone && event.Step == step {
+			first = min(first, event.At)
+		}
+	}
+	return first
+}
+
+// checkActivation judges one activation. One that the end of the run interrupts is no violation
+// before its deadline, but its duration is infinite.
+func (c *Checker) checkActivation(summary *score.Summary, subject string, neededAt, renderedAt time.Duration) {
+	c.countObservations(CheckOverflow, 1)
+	activation, observed := score.Never, c.scorer.Plan.Scenario.Duration-neededAt
+	if renderedAt != score.Never {
+		activation = renderedAt - neededAt
+		observed = activation
+	}
+	summary.Metrics["overflow_activation_s"] = max(summary.Metrics["overflow_activation_s"], score.ConvertToMilliseconds(activation)/1000)
+	if observed > overflowDeadline {
+		c.reportViolation(CheckOverflow, neededAt, subject, "time from the start request or the first refusal until the probe rendered: %s", score.FormatDuration(activation))
+	}
+}

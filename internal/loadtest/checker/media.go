@@ -1,0 +1,105 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/loadtest/score"
+)
+
+// checkOrder runs check 6. Within a run the sequence numbers increase, so only its ends matter.
+func (c *Checker) checkOrder(session *history.Session) {
+	delivered := map[history.Stream]uint64{}
+	for _, run := range session.DeliveredRuns {
+		c.countObservations(CheckOrder, run.PacketCount)
+		if last, hasPrevious := delivered[run.Stream]; hasPrevious && run.FirstSequence <= last {
+			c.reportViolation(CheckOrder, run.At, describeSession(session.ID), "the client delivered sequence number %#x of %s after %#x", run.FirstSequence, describeStream(run.Stream), last)
+		}
+		delivered[run.Stream] = run.LastSequence
+	}
+	type wireKey struct {
+		history.Stream
+		transportID uint16
+	}
+	sent := map[wireKey]uint64{}
+	for _, run := range session.WireRuns {
+		if run.PacketCount == 0 {
+			continue
+		}
+		key := wireKey{run.Stream, run.TransportID}
+		if last, hasPrevious := sent[key]; hasPrevious && run.FirstSequence <= last {
+			c.reportViolation(CheckOrder, run.At, describeSession(session.ID), "the forwarder of transport %d sent sequence number %#x of %s after %#x, outside RTX", run.TransportID, run.FirstSequence, describeStream(run.Stream), last)
+		}
+		sent[key] = run.LastSequence
+	}
+}
+
+func describeStream(stream history.Stream) string {
+	if stream.IsAudio {
+		return "the audio of " + describeSession(stream.Source)
+	}
+	return "the video of " + describeSession(stream.Source)
+}
+
+// checkSwitches runs check 7, and the part of check 6 that concerns whole pictures. The link may
+// have lost the first pictures at a new layer, so any keyframe since the last picture at the old
+// layer can be the switch.
+func (c *Checker) checkSwitches(meeting *history.Meeting, session *history.Session) {
+	for id, pictures := range session.Pictures {
+		c.countObservations(CheckKeyframeSwitch, len(pictures))
+		source, previousIndex, previousLayer := meeting.FindSession(id), -1, uint8(0)
+		for _, picture := range pictures {
+			if picture.IsCorrupt {
+				continue
+			}
+			index, isSent := 0, false
+			if source != nil {
+				index, isSent = source.FindSentPicture(picture.Number)
+			}
+			switch {
+			case !isSent || picture.TopLayer >= source.SentPictures[index].LayerCount:
+				c.reportViolation(CheckKeyframeSwitch, picture.CompletedAt, describeSession(session.ID), "picture %d of session %d, with top layer %d, is not in the record of any sender of the meeting", picture.Number, id, picture.TopLayer)
+				continue
+			case index <= previousIndex:
+				c.reportViolation(CheckOrder, picture.CompletedAt, describeSession(session.ID), "picture %d of session %d was delivered after picture %d", picture.Number, id, source.SentPictures[previousIndex].Number)
+			case previousIndex >= 0 && picture.TopLayer != previousLayer && !slices.ContainsFunc(source.SentPictures[previousIndex+1:index+1], isKeyframe):
+				c.reportViolation(CheckKeyframeSwitch, picture.CompletedAt, describeSession(session.ID), "session %d switched from layer %d to %d at picture %d, which is not a keyframe", id, previousLayer, picture.TopLayer, picture.Number)
+			}
+			previousIndex, previousLayer = index, picture.TopLayer
+		}
+	}
+}
+
+func isKeyframe(picture history.SentPicture) bool { return picture.IsKeyframe }
+
+// checkBaseLayers runs check 9: a freeze is due to server load if nothing on the clients' side
+// explains it and a forwarder on its path was loaded when it began.
+func (c *Checker) checkBaseLayers(summary *score.Summary) {
+	c.countObservations(CheckBaseLayer, int(summary.Metrics["admitted_session_count"]))
+	loads := map[string]*score.ForwarderLoad{}
+	for _, load := range summary.Forwarders {
+		loads[load.Name] = load
+	}
+	for _, freeze := range summary.UnexplainedFreezes {
+		onset := scenario.Interval{Start: freeze.Start - time.Second, End: min(freeze.End, freeze.Start+time.Second)}
+		if index := slices.IndexFunc(freeze.Forwarders, func(name string) bool { return loads[name] != nil && loads[name].IsLoaded(onset) }); index >= 0 {
+			c.reportViolation(CheckBaseLayer, freeze.Start, describeSession(freeze.Session), "the tile of session %d froze for %d ms on unimpaired links while forwarder %s was loaded",
+				freeze.Source, freeze.GetDuration().Milliseconds(), freeze.Forwarders[index])
+		}
+	}
+}
+
+// checkDownshifts runs check 10 for capacity reductions.
+func (c *Checker) checkDownshifts(summary *score.Summary) {
+	for _, shift := range summary.Shifts {
+		if !shift.IsDown {
+			continue
+		}
+		c.countObservations(CheckLayerFit, 1)
+		if shift.Duration > score.ShiftDeadline {
+			c.reportViolation(CheckLayerFit, shift.At, describeSession(shift.Session), "capacity fell from %.0f to %.0f kbps; time until the layers fit: %s", shift.FromKbps, shift.ToKbps, score.FormatDuration(shift.Duration))
+		}
+	}
+}

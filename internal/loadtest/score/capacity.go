@@ -1,0 +1,157 @@
+package score
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
+
+// accessLink is the scheduled capacity of one participant's link. An outage has capacity 0.
+type accessLink struct {
+	// physicalKbps is the downlink rate, and downlinkKbps its fair share beside cross traffic.
+	physicalKbps, downlinkKbps, uplinkKbps stepFunction
+	// oneWayDelay is half the base RTT, in nanoseconds.
+	oneWayDelay stepFunction
+	// shared is nil unless the downlink passes a provider's shared link.
+	shared *sharedLink
+}
+
+func (s *Scorer) newAccessLink(participant *scenario.Participant) *accessLink {
+	link := &accessLink{}
+	for index, phase := range participant.LinkPhases {
+		period := makeInterval(phase.Start, s.Plan.Scenario.Duration)
+		if index+1 < len(participant.LinkPhases) {
+			period.End = participant.LinkPhases[index+1].Start
+		}
+		// A link that fails in one direction carries no feedback for the other.
+		isOut := IsOutage(phase.Link)
+		for start := period.Start; start < period.End; start += time.Second {
+			kbps := phase.DownlinkKbps
+			if isOut {
+				kbps, phase.UplinkKbps = 0, 0
+			} else if phase.Trace != nil {
+				kbps = phase.Trace.GetMeanKbps(makeInterval(start, start+time.Second))
+			}
+			link.physicalKbps = link.physicalKbps.appendStep(start, kbps)
+			link.downlinkKbps = link.downlinkKbps.appendStep(start, kbps/float64(1+phase.CrossTrafficFlowCount))
+			if phase.Trace == nil {
+				break
+			}
+		}
+		link.uplinkKbps = link.uplinkKbps.appendStep(phase.Start, phase.UplinkKbps)
+		link.oneWayDelay = link.oneWayDelay.appendStep(phase.Start, float64(phase.RTT/2))
+	}
+	return link
+}
+
+// IsOutage reports whether a link carries nothing in at least one direction.
+func IsOutage(link scenario.Link) bool {
+	return link.LossRate >= 1 || link.UplinkKbps == 0 || link.DownlinkKbps == 0 && link.Trace == nil
+}
+
+// getLowestDownlinkKbps returns the lowest downlink capacity from at-window to at.
+func (l *accessLink) getLowestDownlinkKbps(at, window time.Duration) float64 {
+	kbps := l.downlinkKbps.getLowest(at, window)
+	if l.shared != nil {
+		kbps = min(kbps, l.shared.fairShareKbps.getLowest(at, window))
+	}
+	return kbps
+}
+
+// listDisturbances returns the reductions of the uplink's capacity and the address changes. They
+// affect both what the participant sends and what it receives.
+func (l *accessLink) listDisturbances(participant *scenario.Participant) []interval {
+	disturbances := l.uplinkKbps.listReductions()
+	for _, phase := range participant.Addresses[1:] {
+		disturbances = append(disturbances, makeInterval(phase.Start, phase.Start))
+	}
+	return disturbances
+}
+
+// sharedLink is the schedule of one provider's shared downlink.
+type sharedLink struct {
+	provider *scenario.Provider
+	// fairShareKbps is the max-min fair share; it is infinite while every member's demand fits.
+	fairShareKbps stepFunction
+	// demandKbps is the sum over the members of the lower of their requested and link rates.
+	demandKbps stepFunction
+	changes    []sharedChange
+}
+
+// sharedChange is a rising or falling part of a shared capacity curve.
+type sharedChange struct {
+	interval
+	isReduction bool
+	// holdEnd is the start of the next change, or the end of the run.
+	holdEnd time.Duration
+}
+
+func (s *Scorer) newSharedLink(provider *scenario.Provider) *sharedLink {
+	curve, duration := provider.KbpsPerActiveMember, s.Plan.Scenario.Duration
+	if curve == nil {
+		return nil
+	}
+	link := &sharedLink{provider: provider}
+	var times []time.Duration
+	for index := 1; index < len(curve) && curve[index-1].At < duration; index++ {
+		previous, point := curve[index-1], curve[index]
+		times = append(times, previous.At, point.At)
+		if point.Value != previous.Value {
+			if len(link.changes) > 0 {
+				link.changes[len(link.changes)-1].holdEnd = previous.At
+			}
+			link.changes = append(link.changes, sharedChange{makeInterval(previous.At, point.At), point.Value < previous.Value, duration})
+		}
+	}
+	for second := range s.GetSecondCount() {
+		times = append(times, time.Duration(second)*time.Second)
+	}
+	members := map[*scenario.Participant]*accessLink{}
+	for _, participant := range s.Plan.Participants {
+		if participant.Provider == provider && participant.UsesSharedLink() && participant.Meeting.Group.MediaMode == scenario.MediaFull {
+			members[participant] = s.newAccessLink(participant)
+		}
+	}
+	for _, part := range splitInterval(makeInterval(0, duration), times) {
+		fairShareKbps, demandKbps := s.computeFairShare(members, part.Start, provider.GetSharedKbps(part.Start))
+		link.fairShareKbps = link.fairShareKbps.appendStep(part.Start, fairShareKbps)
+		link.demandKbps = link.demandKbps.appendStep(part.Start, demandKbps)
+	}
+	return link
+}
+
+// computeFairShare divides capacityKbps by max-min fairness. A member's claim is the capacity at
+// which its reference allocation is complete, limited by its own link.
+func (s *Scorer) computeFairShare(members map[*scenario.Participant]*accessLink, at time.Duration, capacityKbps float64) (fairShareKbps, demandKbps float64) {
+	var claims []float64
+	for participant, link := range members {
+		if participant.FindSession(at) == nil {
+			continue
+		}
+		requestedKbps := s.getAudioKbps(participant, at)
+		for _, tile := range participant.SelectTiles(at, nil, func(*scenario.Session) bool { return true }) {
+			requestedKbps += s.videoKbps[tile.MaxLayer]
+		}
+		linkKbps := link.downlinkKbps.getValue(at)
+		claims = append(claims, min(linkKbps, requestedKbps/referenceCapacityShare))
+		demandKbps += min(linkKbps, requestedKbps)
+	}
+	slices.Sort(claims)
+	for index, claim := range claims {
+		if share := capacityKbps / float64(len(claims)-index); claim > share {
+			return share, demandKbps
+		}
+		capacityKbps -= claim
+	}
+	return math.Inf(1), demandKbps
+}
+
+// getAudioKbps returns the rate of the audio that is scheduled for a viewer.
+func (s *Scorer) getAudioKbps(viewer *scenario.Participant, at time.Duration) float64 {
+	if speaker := viewer.Meeting.GetSpeaker(at); speaker != viewer && speaker.FindSession(at) != nil {
+		return s.audioKbps
+	}
+	return 0
+}

@@ -1,0 +1,200 @@
+package score
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
+
+// noLayer is the reference layer of a tile that is outside the reference allocation.
+const noLayer = -1
+
+// phase is a period in which the viewer's tiles do not change.
+type phase struct {
+	interval
+	// spans is in priority order.
+	spans []*span
+}
+
+// span is one subscription: a period in which one source is due on the main tile or on a thumbnail.
+type span struct {
+	interval
+	source   *viewer
+	isMain   bool
+	maxLayer int
+	// reference is ascending and has the periods in which the tile is in the reference allocation
+	// and its source is capturing.
+	reference []layerPeriod
+}
+
+type layerPeriod struct {
+	interval
+	layer int
+}
+
+// buildSpans derives the tiles that the viewer is due, and their reference allocation.
+func (v *viewer) buildSpans() {
+	m := v.meeting
+	for _, part := range splitInterval(v.Interval, slices.Concat(m.changeTimes, v.Participant.PageChanges)) {
+		current := phase{interval: part}
+		for index, tile := range v.Participant.SelectTiles(part.Start, nil, func(session *scenario.Session) bool {
+			source := m.findViewer(session.ID)
+			return source.listedAt <= part.Start && part.Start < source.GetActualEnd()
+		}) {
+			current.spans = append(current.spans, v.extendSpan(m.findViewer(tile.Source.ID), index == 0, tile.MaxLayer, part))
+		}
+		if last := len(v.phases) - 1; last >= 0 && slices.Equal(v.phases[last].spans, current.spans) {
+			v.phases[last].End = part.End
+		} else {
+			v.phases = append(v.phases, current)
+		}
+	}
+	v.visitAllocations(referenceWindow, func(part interval, spans []*span, layers []int) {
+		for index, s := range spans {
+			capturing := makeInterval(max(part.Start, s.source.admittedAt), part.End)
+			if last := len(s.reference) - 1; last >= 0 && s.reference[last].End == capturing.Start && s.reference[last].layer == layers[index] {
+				s.reference[last].End = capturing.End
+			} else if layers[index] != noLayer && capturing.GetDuration() > 0 {
+				s.reference = append(s.reference, layerPeriod{capturing, layers[index]})
+			}
+		}
+	})
+}
+
+// extendSpan continues the tile's span of the previous phase through part, or starts a new span.
+func (v *viewer) extendSpan(source *viewer, isMain bool, maxLayer int, part interval) *span {
+	if len(v.phases) > 0 {
+		for _, s := range v.phases[len(v.phases)-1].spans {
+			if s.source == source && s.isMain == isMain {
+				s.End = part.End
+				return s
+			}
+		}
+	}
+	s := &span{interval: part, source: source, isMain: isMain, maxLayer: maxLayer}
+	v.spans = append(v.spans, s)
+	return s
+}
+
+// findSpans returns the tiles that are due at a time, in priority order.
+func (v *viewer) findSpans(at time.Duration) []*span {
+	if current := findLatest(v.phases, at, func(p *phase) time.Duration { return p.Start }); current != nil && current.Contains(at) {
+		return current.spans
+	}
+	return nil
+}
+
+// visitAllocations calls visit, in time order, for each period with a constant allocation for the
+// lowest capacities of the preceding window.
+func (v *viewer) visitAllocations(window time.Duration, visit func(part interval, spans []*span, layers []int)) {
+	for _, current := range v.phases {
+		times := v.link.downlinkKbps.appendBreakpoints(slices.Clone(v.meeting.changeTimes), current.interval, window)
+		if v.link.shared != nil {
+			times = v.link.shared.fairShareKbps.appendBreakpoints(times, current.interval, window)
+		}
+		for _, s := range current.spans {
+			times = s.source.link.uplinkKbps.appendBreakpoints(times, current.interval, window)
+		}
+		for _, part := range splitInterval(current.interval, times) {
+			visit(part, current.spans, v.allocateLayers(current.spans, part.Start, window, v.link.getLowestDownlinkKbps(part.Start, window)))
+		}
+	}
+}
+
+// allocateLayers returns the reference layer of each tile: audio first, then the base layers in
+// priority order, then the highest requested layers.
+func (v *viewer) allocateLayers(spans []*span, at, window time.Duration, downlinkKbps float64) []int {
+	videoKbps := v.meeting.videoKbps
+	// The tolerance keeps a rounding error from rejecting a rate that fits exactly.
+	budgetKbps := downlinkKbps*referenceCapacityShare - v.meeting.getAudioKbps(v.Participant, at) + 1e-6
+	layers := make([]int, len(spans))
+	for index, s := range spans {
+		if layers[index] = noLayer; budgetKbps >= videoKbps[0] && s.source.getUplinkLayer(at, window) != noLayer {
+			layers[index] = 0
+			budgetKbps -= videoKbps[0]
+		}
+	}
+	for index, s := range spans {
+		if layers[index] == noLayer || s.maxLayer == 0 {
+			continue
+		}
+		layer := min(s.maxLayer, s.source.getUplinkLayer(at, window))
+		for videoKbps[layer]-videoKbps[0] > budgetKbps && layer > 0 {
+			layer--
+		}
+		layers[index] = layer
+		budgetKbps -= videoKbps[layer] - videoKbps[0]
+	}
+	return layers
+}
+
+// getUplinkLayer returns the highest layer that the publisher's uplink admits to a reference.
+func (v *viewer) getUplinkLayer(at, window time.Duration) int {
+	budgetKbps := v.link.uplinkKbps.getLowest(at, window) * referenceCapacityShare
+	if v.Participant.Meeting.GetSpeaker(at) == v.Participant {
+		budgetKbps -= v.meeting.audioKbps
+	}
+	layer := len(v.meeting.videoKbps) - 1
+	for layer > noLayer && v.meeting.videoKbps[layer] > budgetKbps {
+		layer--
+	}
+	return layer
+}
+
+// getChangeTime returns when the subscription began: when it was due and its source was capturing.
+func (s *span) getChangeTime() time.Duration { return max(s.Start, s.source.admittedAt) }
+
+// getReferenceTime returns the time in which the tile is in the reference allocation.
+func (s *span) getReferenceTime() intervals {
+	periods := make([]interval, len(s.reference))
+	for index, period := range s.reference {
+		periods[index] = period.interval
+	}
+	return scenario.MergeIntervals(periods...)
+}
+
+// getLastCapture returns the last capture time whose render deadline is within the span.
+func (v *viewer) getLastCapture(s *span) time.Duration {
+	return s.End - renderDeadline - v.getPropagation(s.source, s.End)
+}
+
+// getSpanPictures returns the pictures that the span's tile can have displayed.
+func (v *viewer) getSpanPictures(s *span) pictureList {
+	if !s.isMain {
+		return v.pictures[s.source.ID].selectCaptured(s.interval)
+	}
+	return slices.DeleteFunc(slices.Clone(v.mainPictures.selectCaptured(s.interval)), func(current picture) bool {
+		return current.source != s.source.ID
+	})
+}
+
+// listExclusions returns the time that the freeze and picture conditions exclude on one tile, and
+// the time that the enhancement ratio excludes.
+func (v *viewer) listExclusions(s *span) (forFreezes, forEnhancement intervals) {
+	changedAt := s.getChangeTime()
+	freezes := []interval{makeInterval(changedAt, changedAt+changeExclusion)}
+	enhancement := []interval{makeInterval(changedAt, changedAt+subscriptionEnhancementExclusion)}
+	for _, disturbance := range v.listDisturbances(s.source) {
+		freezes = append(freezes, makeInterval(disturbance.Start, disturbance.End+changeExclusion))
+		enhancement = append(enhancement, makeInterval(disturbance.Start, disturbance.End+capacityEnhancementExclusion))
+	}
+	for _, fault := range v.faults {
+		freezes = append(freezes, fault.Exclusion)
+		enhancement = append(enhancement, makeInterval(fault.At, fault.Exclusion.End+faultEnhancementExtension))
+	}
+	return scenario.MergeIntervals(freezes...), scenario.MergeIntervals(enhancement...)
+}
+
+// listDisturbances returns the capacity reductions and address changes on the path from source.
+func (v *viewer) listDisturbances(source *viewer) []interval {
+	disturbances := slices.Concat(v.link.downlinkKbps.listReductions(), v.link.listDisturbances(v.Participant), source.link.listDisturbances(source.Participant))
+	if v.link.shared != nil {
+		for _, change := range v.link.shared.changes {
+			if change.isReduction {
+				disturbances = append(disturbances, change.interval)
+			}
+		}
+	}
+	return disturbances
+}
