@@ -41,6 +41,9 @@ const (
 
 	// trialLossScore is the loss score at which a trial fails.
 	trialLossScore = 5
+
+	// trialMeasurementShare discounts the short measurement that follows a failed trial.
+	trialMeasurementShare = 0.95
 )
 
 // lossCeiling limits the estimate where bursts pass at a high rate but sustained traffic does not:
@@ -62,6 +65,9 @@ type lossCeiling struct {
 
 	// trialStart is the start of the next or current trial.
 	trialStart, trialDelay time.Duration
+	// excess sums what was delivered after a trial failed, while isMeasuringTrial.
+	excess           transfer
+	isMeasuringTrial bool
 }
 
 func (l *lossCeiling) isActive() bool { return l.limit > 0 }
@@ -82,17 +88,17 @@ func (c *Controller) updateCeiling(now time.Duration, r report) {
 		*l = lossCeiling{ignoreUntil: now}
 		return
 	}
-	trialRate := c.getTrialRate(r.lastSendTime)
-	c.detectTokenBucket(now, trialRate)
+	c.detectTokenBucket(now)
 	if r.firstSendTime < l.ignoreUntil {
+		c.measureFailedTrial(r)
 		return
 	}
 	c.updateLossScore(r)
 	duration := r.lastSendTime - l.runStart
-	switch {
-	case trialRate > 0 && l.score >= trialLossScore:
-		// The loss began about one doubling after the rate passed the path's.
-		c.setCeiling(now, max(l.limit, trialRate/2))
+	switch trialRate := c.getTrialRate(r.lastSendTime); {
+	case trialRate > c.allocatedRate && (l.score >= trialLossScore || c.capacity.latest < trialRate):
+		c.setCeiling(now, l.limit)
+		l.isMeasuringTrial, l.excess = true, transfer{}
 	case trialRate > 0 && c.getTrialRate(r.lastSendTime-trialHoldTime) >= c.demandRate*trialHeadroom:
 		l.limit = 0
 	case l.score >= lossScoreThreshold && duration >= minLossDuration && r.lostCount > 0:
@@ -103,29 +109,35 @@ func (c *Controller) updateCeiling(now time.Duration, r report) {
 	}
 }
 
+// measureFailedTrial raises the ceiling to the delivery rate of the packets that were in flight when
+// the trial failed. They met an empty bucket or a full queue, so the path sustains that rate.
+func (c *Controller) measureFailedTrial(r report) {
+	l := &c.ceiling
+	if !l.isMeasuringTrial || !l.isActive() {
+		return
+	}
+	l.excess.add(transfer{byteCount: float32(r.receivedBytes), seconds: toSeconds(r.arrivalSpan)})
+	if r.lastSendTime >= l.ignoreUntil-burstDuration && l.excess.seconds > 0 {
+		l.isMeasuringTrial = false
+		l.limit = max(l.limit, clampRate(rate(l.excess.byteCount/l.excess.seconds)*trialMeasurementShare))
+	}
+}
+
 // detectTokenBucket sets the ceiling to a capacity that was measured during an overload, if bursts
 // pass faster again soon afterwards.
-func (c *Controller) detectTokenBucket(now time.Duration, trialRate rate) {
+func (c *Controller) detectTokenBucket(now time.Duration) {
 	l, capacity := &c.ceiling, c.capacity.estimate
-	isRecent := now < l.reboundEnd
 	switch {
-	case capacity < max(c.allocatedRate, trialRate):
+	case capacity < c.allocatedRate:
 		// The overload explains the loss of the packets in flight.
 		l.overloadCapacity, l.reboundEnd = capacity, now+reboundWindow
-		l.score, l.ignoreUntil = 0, now
-		if trialRate > 0 {
-			c.setCeiling(now, capacity)
-		}
-	case isRecent && capacity > l.overloadCapacity*reboundGain:
+		l.score, l.ignoreUntil, l.isMeasuringTrial = 0, now, false
+	case now >= l.reboundEnd:
+	case capacity > l.overloadCapacity*reboundGain:
 		l.reboundEnd = now
 		c.setCeiling(now, l.overloadCapacity)
-	case isRecent && c.delay.ownQueueDelay > standingQueueDelay:
+	case c.delay.ownQueueDelay > standingQueueDelay:
 		l.overloadCapacity = capacity
-		if l.isActive() {
-			l.limit = capacity
-		}
-	case l.isActive() && !isRecent && capacity < l.limit*reboundGain:
-		l.limit = 0 // Bursts measure this path correctly.
 	}
 }
 

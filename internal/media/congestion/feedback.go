@@ -16,6 +16,9 @@ type report struct {
 	receivedBytes, lostBytes int32
 	// firstSendTime and lastSendTime span the reported packets.
 	firstSendTime, lastSendTime time.Duration
+	// sendSpan and arrivalSpan are the time from the previous report's last received packet to this
+	// report's, at the sender and at the receiver. Both are 0 if that packet is unknown.
+	sendSpan, arrivalSpan time.Duration
 }
 
 // OnFeedback processes the transport-wide feedback packet at the start of packet, which is
@@ -47,6 +50,7 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 		c.delay.interruptSequence()
 	}
 	var r report
+	previousSendTime, previousArrival, hasPrevious := c.delay.previousSendTime, c.delay.previousArrival, c.delay.hasPrevious
 	for status, ok := parser.Next(); ok; status, ok = parser.Next() {
 		if status.Sequence != c.history.oldest {
 			continue // Reported before.
@@ -64,6 +68,11 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 		r.receivedCount++
 		r.receivedBytes += ipBytes
 		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate)
+	}
+	sendSpan, arrivalSpan := c.delay.previousSendTime-previousSendTime, c.delay.previousArrival-previousArrival
+	// Longer spans mean that the transport was idle or the receiver's clock stepped.
+	if hasPrevious && arrivalSpan >= 0 && max(sendSpan, arrivalSpan) < feedbackTimeout {
+		r.sendSpan, r.arrivalSpan = sendSpan, arrivalSpan
 	}
 	return r
 }

@@ -54,8 +54,8 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		p.nextCauseTime = now + c.roundTripTime + probeInterval/2
 		return clampProbeBytes(float32(c.allocatedRate) * 6 * c.delay.getSpacingNoise())
 	}
-	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain
-	if c.demandRate <= c.allocatedRate || now < p.nextTime && !isRising {
+	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain && now >= c.ceiling.reboundEnd
+	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() || now < p.nextTime && !isRising {
 		return 0
 	}
 	isMeasured := c.capacity.recentSeconds > 2*toSeconds(probeDuration) && !isRising
@@ -65,7 +65,7 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if isMeasured || isProven || c.delay.ownQueueDelay > probeDuration {
 		return 0
 	}
-	return clampProbeBytes(min(c.capacity.estimate, 2*c.demandRate).getBytesIn(probeDuration))
+	return clampProbeBytes(min(c.capacity.lowerBound, 2*c.demandRate).getBytesIn(probeDuration))
 }
 
 // takePaddingBytes returns the bytes that have accrued at paddingRate since the last padding.

@@ -36,13 +36,12 @@ type SharedControl struct {
 type sharedPath struct {
 	SharedControl
 	observation Observation
-	lastArrival time.Duration
 }
 
 // TakeObservation returns the observation since the previous call, or false if there is none.
 func (c *Controller) TakeObservation() (Observation, bool) {
 	observation := c.shared.observation
-	c.shared.observation = Observation{LastSendTime: observation.LastSendTime}
+	c.shared.observation = Observation{}
 	return observation, observation.SendSpan > 0
 }
 
@@ -52,16 +51,15 @@ func (c *Controller) SetSharedControl(control SharedControl) { c.shared.SharedCo
 // observeReport adds a report with at least one received packet to the pending observation.
 func (c *Controller) observeReport(r report) {
 	o := &c.shared.observation
-	sendSpan := c.delay.previousSendTime - o.LastSendTime
-	arrivalSpan := c.delay.previousArrival - c.shared.lastArrival
-	o.LastSendTime, c.shared.lastArrival = c.delay.previousSendTime, c.delay.previousArrival
-	if sendSpan > feedbackTimeout || (arrivalSpan-sendSpan).Abs() > feedbackTimeout || o.SendSpan > feedbackTimeout {
-		// The transport was idle, the receiver's clock stepped, or nobody takes the observations.
-		*o = Observation{LastSendTime: o.LastSendTime}
+	if r.sendSpan+r.arrivalSpan == 0 {
 		return
 	}
-	o.SendSpan += sendSpan
-	o.ArrivalSpan += arrivalSpan
+	if o.SendSpan > feedbackTimeout {
+		*o = Observation{} // Nobody takes the observations.
+	}
+	o.LastSendTime = c.delay.previousSendTime
+	o.SendSpan += r.sendSpan
+	o.ArrivalSpan += r.arrivalSpan
 	o.ReceivedBytes += r.receivedBytes
 	o.LostBytes += r.lostBytes
 	o.QueueDelay = c.delay.queueDelay

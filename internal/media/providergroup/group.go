@@ -174,13 +174,13 @@ func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 	if fleet.LimitedCount >= minCongestedCount && now >= g.foreignDelayEnd {
 		return true
 	}
-	return max(congestedCount, fleet.CongestedCount) >= minCongestedCount && g.isHarmed(now)
+	return max(congestedCount, fleet.CongestedCount) >= minCongestedCount && g.congested.isOneQueue() && g.isHarmed(now)
 }
 
 // isHarmed reports whether the congested members have loss or a delay that video cannot tolerate.
 func (g *group) isHarmed(now time.Duration) bool {
 	excessLossShare := g.congested.getLossShare() - g.usualLossShare
-	if now < g.foreignDelayEnd || !g.congested.isOneQueue() {
+	if now < g.foreignDelayEnd {
 		return excessLossShare > overloadLossShare
 	}
 	return excessLossShare > entryLossShare || g.congested.getQueueDelay() > entryQueueDelay
@@ -268,7 +268,7 @@ func (g *group) continueRest(now time.Duration, fleet Summary) {
 	case !g.isCongested():
 		g.ineffectiveCutCount = 0
 		g.startRamp(now, fleet)
-	case lossShare < entryLossShare && g.ineffectiveCutCount >= maxIneffectiveCutCount:
+	case !g.congested.isOneQueue() || lossShare < entryLossShare && g.ineffectiveCutCount >= maxIneffectiveCutCount:
 		g.phase, g.foreignDelayEnd = phaseIdle, now+foreignDelayHold
 	default:
 		g.ineffectiveCutCount++

@@ -46,10 +46,10 @@ type ViewerResult struct {
 }
 
 type sentPicture struct {
-	captureTime, completeTime time.Duration
-	missingCount, ipBytes     int
-	layer                     int8
-	isKeyframe                bool
+	captureTime, completeTime        time.Duration
+	tileIndex, missingCount, ipBytes int
+	layer                            int8
+	isKeyframe                       bool
 }
 
 // tileScore is the client's state of one tile.
@@ -108,7 +108,7 @@ func (s *score) reset(v *viewer) {
 }
 
 func (s *score) addPicture(tileIndex int, picture *sourcePicture, layer int8) *sentPicture {
-	sent := &sentPicture{captureTime: picture.captureTime, layer: layer, isKeyframe: picture.isKeyframe}
+	sent := &sentPicture{tileIndex: tileIndex, captureTime: picture.captureTime, layer: layer, isKeyframe: picture.isKeyframe}
 	for index := range layer + 1 {
 		sent.missingCount += picture.packetCounts[index]
 		sent.ipBytes += picture.packetCounts[index] * picture.packetBytes[index]

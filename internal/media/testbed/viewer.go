@@ -226,6 +226,10 @@ func (v *viewer) sendBurst(now time.Duration) {
 // packet to send.
 func (v *viewer) preparePicture(now time.Duration, index int) bool {
 	c, target := &v.cursors[index], v.tiles[index].Layer
+	if c.picture != nil && target < c.layer && v.controller.ShouldPause(now-c.picture.captureTime) {
+		c.picture, c.layer = nil, allocation.Suspended
+		c.pictureIndex++
+	}
 	for c.picture == nil && c.pictureIndex < c.source.pictureCount {
 		picture := c.source.getPicture(c.pictureIndex)
 		backlog := now - picture.captureTime
@@ -265,7 +269,7 @@ func (v *viewer) sendRetransmissions(now time.Duration) (sentBytes int) {
 		r := v.retransmissions[0]
 		v.retransmissions = v.retransmissions[1:]
 		switch {
-		case now-r.picture.captureTime > repairTimeout:
+		case now-r.picture.captureTime > repairTimeout || v.cursors[r.picture.tileIndex].layer < r.picture.layer:
 		case v.controller.AllowRetransmission(now, r.ipBytes):
 			v.sendPicturePacket(now, r.picture, r.ipBytes)
 			sentBytes += r.ipBytes
