@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+const (
+	// maxPendingOverflowRequestCount is far more start requests than arrive at once.
+	maxPendingOverflowRequestCount = 1024
+	// probeInterval is how long a probe meeting waits for admission before a new one replaces it.
+	probeInterval = 500 * time.Millisecond
+)
+
+// probeScenario is one publisher and one viewer on clean links. Its cluster is not used.
+const probeScenario = `
+name: overflow-probe
+duration_s: 5
+cluster:
+  zones: [{name: any, role: home, forwarder_count: 1, origin_share: 1}]
+link_classes:
+  clean: {share: 1, downlink_kbps: 100000, uplink_kbps: 100000, rtt_ms: 10, jitter_ms: 0, loss_rate: 0, mean_loss_burst_packets: 1, queue_ms: 100}
+meeting_groups:
+- {name: probe, meeting_count: 1, size: [2, 2, 2], publisher_share: 0.5, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [0.001, 1]]}
+`
+
+type overflowRequest struct {
+	zone string
+	time time.Time
+}
+
+// probeOverflowZones records each start request, and when the zone first serves a meeting.
+func (r *run) probeOverflowZones(ctx context.Context, requests <-chan overflowRequest) {
+	for requestCount := 0; ; requestCount++ {
+		select {
+		case <-ctx.Done():
+			return
+		case request := <-requests:
+			r.writer.WriteRun(&history.OverflowEvent{At: request.time.Sub(r.start), Zone: request.zone, Step: history.OverflowStartRequested})
+			r.printEvent("start of overflow zone %s requested", request.zone)
+			r.tasks.Go(func() { r.reportError(r.probeZone(ctx, request.zone, requestCount)) })
+		}
+	}
+}
+
+// probeZone starts meetings that are pinned to zone until one renders a picture.
+func (r *run) probeZone(ctx context.Context, zone string, requestIndex int) error {
+	options, err := newInProcessOptions(r.cluster, scenario.Source{FileName: "overflow probe", Text: probeScenario}, 1)
+	if err != nil {
+		return err
+	}
+	var hasRendered atomic.Bool
+	options.PinnedZone = zone
+	// No probe can succeed before the zone's first process runs.
+	for len(filterProcesses(r.cluster.SelectZone(zone), isActive)) == 0 && sleepFor(ctx, targetPollInterval) {
+	}
+	for attempt := 0; ctx.Err() == nil && !hasRendered.Load(); attempt++ {
+		probeContext, cancel := context.WithCancel(ctx)
+		options.MeetingIDPrefix = "overflow-" + strconv.Itoa(requestIndex) + "-" + strconv.Itoa(attempt) + "-"
+		options.OnPicture = func() {
+			if !hasRendered.Swap(true) {
+				r.writer.WriteRun(&history.OverflowEvent{At: r.readClock(), Zone: zone, Step: history.OverflowProbeRendered})
+				r.printEvent("overflow zone %s rendered a picture", zone)
+			}
+			cancel()
+		}
+		err := runProbe(probeContext, cancel, options)
+		if cancel(); err != nil {
+			return fmt.Errorf("probe overflow zone %s: %w", zone, err)
+		}
+	}
+	return nil
+}
+
+func runProbe(ctx context.Context, cancel context.CancelFunc, options generator.Options) error {
+	probe, err := generator.New(options)
+	if err != nil {
+		return err
+	}
+	defer time.AfterFunc(probeInterval, func() {
+		if probe.CollectStatus().JoinedCount == 0 {
+			cancel()
+		}
+	}).Stop()
+	return probe.Run(ctx, time.Now())
+}
+
+// newInProcessOptions returns the options of a generator in this process that records nothing.
+func newInProcessOptions(cluster *localcluster.Cluster, source scenario.Source, seed uint64) (options generator.Options, err error) {
+	options = generator.Options{Settings: getLocalSettings(cluster), RootCAs: cluster.RootCAs}
+	if options.Plan, err = (history.Manifest{Scenario: source, Seed: seed, Scale: 1}).BuildPlan(); err != nil {
+		return options, err
+	}
+	options.Keyring, err = auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	return options, err
+}

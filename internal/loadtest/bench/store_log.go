@@ -1,0 +1,11 @@
+package bench
+
+import (
+	"context"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+)
+
+func (r *run) startStoreLog(*config.Cluster) (finish func(context.Context), err error) {
+	return func(context.Context) {}, nil
+}

@@ -1,0 +1,20 @@
+//go:build !linux
+
+package bench
+
+import (
+	"errors"
+	"time"
+)
+
+// listPinnableCPUs returns nothing, because CPU pinning needs Linux.
+func listPinnableCPUs() []int { return nil }
+
+func pinThisProcess([]int) {}
+
+func readPreciseCPUTime(int) (time.Duration, error) {
+	return 0, errors.New("the cpu_throttle fault needs Linux")
+}
+
+// getOpenFileLimit returns the limit of macOS, which is the lower one of the other systems.
+func getOpenFileLimit() int { return 10240 }

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+const (
+	// targetTimeout is how long a fault waits for its target to exist, for example during an election.
+	targetTimeout      = 5 * time.Second
+	targetPollInterval = 50 * time.Millisecond
+)
+
+type processList = []*localcluster.Process
+
+func isActive(process *localcluster.Process) bool {
+	return process.GetPID() != 0 && !process.IsPaused()
+}
+
+// isControlNode matches the processes that control_core_count pins: controllers and gateways.
+func isControlNode(process *localcluster.Process) bool { return process.Role != pki.RoleForwarder }
+
+func filterProcesses(processes processList, matches func(*localcluster.Process) bool) processList {
+	return slices.DeleteFunc(slices.Clone(processes), func(process *localcluster.Process) bool { return !matches(process) })
+}
+
+func selectRole(processes processList, role pki.Role) processList {
+	return filterProcesses(processes, func(process *localcluster.Process) bool { return process.Role == role })
+}
+
+func selectFirst(processes processList) processList { return processes[:min(1, len(processes))] }
+
+func listNames(processes processList) []string {
+	names := make([]string, len(processes))
+	for index, process := range processes {
+		names[index] = process.Name
+	}
+	return names
+}
+
+func describeProcesses(processes processList) string {
+	const maxNameCount = 3
+	description := strings.Join(listNames(processes[:min(maxNameCount, len(processes))]), ", ")
+	if len(processes) > maxNameCount {
+		description += fmt.Sprintf(" and %d more", len(processes)-maxNameCount)
+	}
+	return description
+}
+
+// waitForTarget returns the processes that target denotes now, or as soon as there are any.
+func (r *run) waitForTarget(ctx context.Context, target scenario.Target, previous processList) (processList, error) {
+	for deadline := time.Now().Add(targetTimeout); ; {
+		if processes := r.resolveTarget(target, previous); len(processes) > 0 {
+			return processes, nil
+		}
+		if time.Now().After(deadline) || !sleepFor(ctx, targetPollInterval) {
+			return nil, fmt.Errorf("no running process matches the target %s", target)
+		}
+	}
+}
+
+func (r *run) resolveTarget(target scenario.Target, previous processList) processList {
+	active := r.cluster.Select(isActive)
+	isInZone := func(process *localcluster.Process) bool { return process.Zone == target.Name }
+	switch target.Kind {
+	case scenario.TargetPrevious:
+		return previous
+	case scenario.TargetZone:
+		return r.cluster.Select(func(process *localcluster.Process) bool { return isInZone(process) && process.GetPID() != 0 })
+	case scenario.TargetControlNodes:
+		return r.cluster.Select(func(process *localcluster.Process) bool { return isControlNode(process) && process.GetPID() != 0 })
+	case scenario.TargetZoneController:
+		return selectFirst(filterProcesses(selectRole(active, pki.RoleZoneController), isInZone))
+	case scenario.TargetGlobalControllerLeader, scenario.TargetGlobalControllerFollower:
+		leader := r.cluster.FindGlobalLeader()
+		return selectFirst(filterProcesses(selectRole(active, pki.RoleGlobalController), func(process *localcluster.Process) bool {
+			return leader != nil && (process == leader) == (target.Kind == scenario.TargetGlobalControllerLeader)
+		}))
+	}
+	return selectFirst(r.rankProcesses(target, active))
+}
+
+// rankProcesses returns those of processes that the clients count for target, the highest count first.
+func (r *run) rankProcesses(target scenario.Target, processes processList) processList {
+	status := r.workers.getStatus()
+	var ranked processList
+	for _, name := range status.RankCandidates(target) {
+		if index := slices.IndexFunc(processes, func(process *localcluster.Process) bool { return process.Name == name }); index >= 0 {
+			ranked = append(ranked, processes[index])
+		}
+	}
+	return ranked
+}
+
+// selectPeers returns the processes on the other side of a partition.
+func (r *run) selectPeers(peer string, targets processList) processList {
+	return r.cluster.Select(func(process *localcluster.Process) bool {
+		if peer == scenario.PeerControlNodes {
+			return isControlNode(process) && !slices.Contains(targets, process)
+		}
+		return !slices.ContainsFunc(targets, func(target *localcluster.Process) bool { return target.Zone == process.Zone })
+	})
+}

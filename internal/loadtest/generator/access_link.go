@@ -1,0 +1,117 @@
+package generator
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
+
+// scheduledLink is one direction of an access link that follows its planned phases.
+type scheduledLink struct {
+	link.Link
+	// phases has the phases that have not begun.
+	phases   []scenario.LinkPhase
+	isUplink bool
+}
+
+func newScheduledLink(participant *scenario.Participant, isUplink bool, seed uint64) scheduledLink {
+	return scheduledLink{Link: *link.New(link.Config{}, seed), phases: participant.LinkPhases, isUplink: isUplink}
+}
+
+func getLinkConfig(planned scenario.Link, isUplink bool) link.Config {
+	config := link.Config{
+		RateKbps: planned.UplinkKbps, Delay: planned.RTT / 2, Jitter: planned.Jitter,
+		LossRate: planned.LossRate, MeanLossBurstPackets: planned.MeanLossBurstPackets,
+		QueueDuration: planned.Queue, QueueBytes: planned.QueueBytes, TokenBucketBytes: planned.TokenBucketBytes,
+		ReorderRate: planned.ReorderRate, DuplicateRate: planned.DuplicateRate,
+	}
+	if !isUplink {
+		config.RateKbps = planned.DownlinkKbps
+	}
+	return config
+}
+
+// applyPhases applies the phases that begin at or before now.
+func (l *scheduledLink) applyPhases(now time.Duration, hasCrossTraffic bool) {
+	for ; len(l.phases) > 0 && l.phases[0].Start <= now; l.phases = l.phases[1:] {
+		phase := &l.phases[0]
+		l.SetConfig(phase.Start, getLinkConfig(phase.Link, l.isUplink))
+		if hasCrossTraffic {
+			l.SetCrossTraffic(phase.Start, phase.CrossTrafficFlowCount > 0)
+		}
+	}
+}
+
+// passPacket returns when and how many copies of a media-path packet arrive, and counts it.
+// earlierDelay is the time that the packet has waited in a provider's queue.
+func (l *scheduledLink) passPacket(now, earlierDelay time.Duration, ipBytes int, counters *history.LinkCounters) (deliveryTime time.Duration, copyCount int) {
+	l.applyPhases(now, !l.isUplink)
+	counters.OfferedPacketCount++
+	counters.MaxQueueDelay = max(counters.MaxQueueDelay, earlierDelay+l.QueueDelay(now))
+	deliveryTime, outcome := l.Send(now, ipBytes)
+	switch outcome {
+	case link.Delivered:
+		copyCount = 1
+	case link.Duplicated:
+		copyCount = 2
+	case link.LostAtRandom:
+		counters.LostPacketCount++
+	case link.DroppedByQueue:
+		counters.DroppedPacketCount++
+	}
+	return deliveryTime, copyCount
+}
+
+// getStreamDelay returns the delay of byteCount bytes of a TCP stream, which stalls during an outage.
+func (l *scheduledLink) getStreamDelay(now time.Duration, byteCount int) time.Duration {
+	sendTime := now
+	for l.applyPhases(sendTime, false); l.isDown() && len(l.phases) > 0; l.applyPhases(sendTime, false) {
+		sendTime = l.phases[0].Start
+	}
+	return l.SendReliable(sendTime, byteCount) - now
+}
+
+func (l *scheduledLink) isDown() bool {
+	config := l.Config()
+	return config.RateKbps == 0 && config.Trace == nil
+}
+
+// SendDatagram implements client.Host.
+func (s *session) SendDatagram(remote netip.AddrPort, datagram []byte) {
+	if s.endpoint == nil {
+		return
+	}
+	deliveryTime, copyCount := s.uplink.passPacket(s.now, 0, len(datagram)+ipOverheadBytes, &s.getLinkSample(s.now).Uplink)
+	for range copyCount {
+		s.loop.wheel.schedule(deliveryTime, event{kind: eventUplinkPacket, packet: s.loop.packets.copyPacket(s.endpoint, remote, datagram)})
+	}
+}
+
+func (s *session) passDownlink(now, sharedDelay time.Duration, ipBytes int) (deliveryTime time.Duration, copyCount int) {
+	return s.downlink.passPacket(now+sharedDelay, sharedDelay, ipBytes, &s.getLinkSample(now).Downlink)
+}
+
+func (s *session) countSharedDrop(now time.Duration) {
+	counters := &s.getLinkSample(now).Downlink
+	counters.OfferedPacketCount++
+	counters.DroppedPacketCount++
+}
+
+// getLinkSample returns the sample of the second that contains now, after it records an older one.
+func (s *session) getLinkSample(now time.Duration) *history.LinkSample {
+	if now >= s.linkSample.End {
+		s.writeLinkSample()
+		start := now.Truncate(time.Second)
+		s.linkSample = history.LinkSample{Interval: scenario.Interval{Start: start, End: start + time.Second}}
+	}
+	return &s.linkSample
+}
+
+func (s *session) writeLinkSample() {
+	if s.linkSample.End > 0 {
+		s.writeRecord(&s.linkSample)
+	}
+}

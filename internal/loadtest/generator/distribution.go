@@ -1,0 +1,63 @@
+package generator
+
+import (
+	"math"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
+
+const (
+	// chunkSize is the number of consecutive participants that share a loop. Chunks keep a
+	// history writer's meetings few, and still spread an assembly over all loops.
+	chunkSize = 8
+
+	// Costs are in packets per second, or the CPU equivalent.
+	sessionCost   = 15
+	publisherCost = 600
+	mainTileCost  = 300
+	thumbnailCost = 30
+	// loopCapacity loads a loop to about a third of a core, which leaves room for bursts.
+	loopCapacity = 100_000
+)
+
+// ListParticipants returns the participants of the shard's meetings.
+func ListParticipants(plan *scenario.Plan, shard Part) []*scenario.Participant {
+	var participants []*scenario.Participant
+	for _, meeting := range plan.Meetings {
+		if meeting.Index%shard.getCount() == shard.Index {
+			participants = append(participants, meeting.Members...)
+		}
+	}
+	return participants
+}
+
+// EstimateLoopCount returns how many event loops the participants need, given enough cores.
+func EstimateLoopCount(participants []*scenario.Participant) int {
+	return max(1, int(math.Ceil(float64(estimateCost(participants))/loopCapacity)))
+}
+
+func estimateCost(participants []*scenario.Participant) int {
+	cost := sessionCost * len(participants)
+	for _, participant := range participants {
+		if meeting := participant.Meeting; meeting.Group.MediaMode == scenario.MediaFull {
+			cost += mainTileCost + thumbnailCost*min(participant.Layout.ThumbnailCount, len(meeting.Publishers)-1)
+			if len(participant.Camera) > 0 {
+				cost += publisherCost
+			}
+		}
+	}
+	return cost
+}
+
+// distributeParticipants divides participants into groupCount groups of nearly equal cost. Every
+// worker computes the same division.
+func distributeParticipants(participants []*scenario.Participant, groupCount int) [][]*scenario.Participant {
+	groups, costs := make([][]*scenario.Participant, groupCount), make([]int, groupCount)
+	for chunk := range slices.Chunk(participants, chunkSize) {
+		cheapest := slices.Index(costs, slices.Min(costs))
+		groups[cheapest] = append(groups[cheapest], chunk...)
+		costs[cheapest] += estimateCost(chunk)
+	}
+	return groups
+}

@@ -1,0 +1,134 @@
+package generator
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+)
+
+// forwarderPath is one loop's view of a forwarder's network interface.
+type forwarderPath struct {
+	// queue is nil if the forwarder has no egress limit.
+	queue  *link.SharedQueue
+	sample history.EgressSample
+}
+
+// loopMeter accumulates a loop's records of the current second.
+type loopMeter struct {
+	sample history.GeneratorSample
+	// trafficSecond is the second to which activePaths and sharedLinks belong.
+	trafficSecond int
+	activePaths   []*forwarderPath
+	sharedLinks   []history.SharedLinkSample
+
+	pictureCount, receivedBytes, socketDropCount int64
+	// isFinished means that the measured part of the run is over.
+	isFinished bool
+}
+
+func (m *loopMeter) initialize(providerCount int) {
+	m.sharedLinks = make([]history.SharedLinkSample, providerCount)
+}
+
+// registerForwarder attributes the datagrams from remote to the named forwarder.
+func (l *loop) registerForwarder(remote netip.AddrPort, name string) {
+	if path := l.forwarders[remote]; path == nil || path.sample.Forwarder != name {
+		l.forwarders[remote] = &forwarderPath{queue: l.generator.queues.egress[name], sample: history.EgressSample{Forwarder: name}}
+	}
+}
+
+// receiveDatagram passes a datagram that arrived at time now through the forwarder's egress
+// queue, the provider's queue and the access link. destination is nil if the client has left.
+func (l *loop) receiveDatagram(now time.Duration, path *forwarderPath, destination *endpoint, remote netip.AddrPort, payload []byte) {
+	if second := int(now / time.Second); second > l.meter.trafficSecond {
+		l.writeTrafficSamples()
+		l.meter.trafficSecond = second
+	}
+	ipBytes := len(payload) + ipOverheadBytes
+	l.meter.receivedBytes += int64(ipBytes)
+	egressTime, isQueued := l.passEgressQueue(now, path, ipBytes)
+	if !isQueued || destination == nil {
+		return
+	}
+	receiver := destination.session
+	var sharedDelay time.Duration
+	if receiver.sharedLinkIndex >= 0 {
+		// Both shared queues see the same time, because a future one would shift the queue for all loops.
+		departureTime, isQueued := l.passProviderQueue(now, receiver.sharedLinkIndex, ipBytes)
+		if !isQueued {
+			receiver.countSharedDrop(now)
+			return
+		}
+		sharedDelay = departureTime - now
+	}
+	deliveryTime, copyCount := receiver.passDownlink(egressTime, sharedDelay, ipBytes)
+	for range copyCount {
+		l.wheel.schedule(deliveryTime, event{kind: eventDownlinkPacket, session: receiver, packet: l.packets.copyPacket(destination, remote, payload)})
+	}
+}
+
+func (l *loop) passEgressQueue(now time.Duration, path *forwarderPath, ipBytes int) (departureTime time.Duration, isQueued bool) {
+	if path == nil {
+		return now, true
+	}
+	if path.sample.OfferedBytes == 0 {
+		l.meter.activePaths = append(l.meter.activePaths, path)
+	}
+	path.sample.OfferedBytes += int64(ipBytes)
+	if path.queue == nil {
+		return now, true
+	}
+	if departureTime, isQueued = path.queue.Send(now, ipBytes); !isQueued {
+		path.sample.DroppedPacketCount++
+	}
+	return departureTime, isQueued
+}
+
+func (l *loop) passProviderQueue(now time.Duration, providerIndex, ipBytes int) (departureTime time.Duration, isQueued bool) {
+	sample := &l.meter.sharedLinks[providerIndex]
+	sample.OfferedBytes += int64(ipBytes)
+	if departureTime, isQueued = l.generator.queues.providers[providerIndex].Send(now, ipBytes); !isQueued {
+		sample.DroppedBytes += int64(ipBytes)
+	}
+	return departureTime, isQueued
+}
+
+func (l *loop) writeTrafficSamples() {
+	for _, path := range l.meter.activePaths {
+		path.sample.Second = l.meter.trafficSecond
+		l.writer.WriteRun(&path.sample)
+		path.sample.OfferedBytes, path.sample.DroppedPacketCount = 0, 0
+	}
+	l.meter.activePaths = l.meter.activePaths[:0]
+	for index := range l.meter.sharedLinks {
+		if sample := &l.meter.sharedLinks[index]; sample.OfferedBytes > 0 {
+			sample.Second, sample.Provider = l.meter.trafficSecond, index
+			l.writer.WriteRun(sample)
+			*sample = history.SharedLinkSample{}
+		}
+	}
+}
+
+func (l *loop) scheduleSample(deadline time.Duration) {
+	l.scheduleTask(deadline, func(now time.Duration) {
+		if !l.meter.isFinished {
+			l.writeSamples(now)
+			l.scheduleSample(deadline + time.Second)
+		}
+	})
+}
+
+// writeSamples records the loop's health and traffic since the previous call.
+func (l *loop) writeSamples(now time.Duration) {
+	l.writeTrafficSamples()
+	meter, dropCount := &l.meter, l.network.countDrops()
+	meter.sample.At, meter.sample.SocketDropCount, meter.socketDropCount = now, dropCount-meter.socketDropCount, dropCount
+	l.writer.WriteRun(&meter.sample)
+	l.updateStatus(func(status *Status) {
+		status.PictureCount, status.ReceivedBytes, status.SocketDropCount = meter.pictureCount, meter.receivedBytes, dropCount
+		status.SchedulingDelay = meter.sample.SchedulingDelays.GetPercentile(99)
+	})
+	meter.sample.SchedulingDelays.Reset()
+}

@@ -1,0 +1,163 @@
+package generator
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
+)
+
+const (
+	// socketBufferBytes is clamped by the kernel to net.core.rmem_max.
+	socketBufferBytes = 16 << 20
+	// socketCost is the load of one shared socket. With 4 MB of rmem_max its buffer then holds
+	// more than 200 ms of packets; each socket costs one system call per poll.
+	socketCost = 16_000
+	// minSocketCount gives consecutive sessions of a participant different ports.
+	minSocketCount, maxSocketCount = 2, 32
+)
+
+// endpoint is a session's local UDP address.
+type endpoint struct {
+	session *session
+	// address is invalid on a dedicatedNetwork.
+	address netip.Addr
+	// Exactly one of shared and dedicated is set.
+	shared    *sharedSocket
+	dedicated *net.UDPConn
+}
+
+// clientNetwork holds the UDP sockets of one loop.
+type clientNetwork interface {
+	openEndpoint(owner *session, plannedAddress netip.Addr) (*endpoint, error)
+	closeEndpoint(closed *endpoint)
+	// sendDatagram transmits and releases a packet, at the latest in flushDatagrams.
+	sendDatagram(outgoing *packet)
+	flushDatagrams()
+	// receiveDatagrams passes the waiting datagrams to loop.receiveDatagram.
+	receiveDatagrams()
+	// countDrops returns the number of datagrams that the kernel has dropped.
+	countDrops() int64
+	closeSockets() error
+}
+
+// sharedNetwork serves any number of loopback addresses with a few wildcard sockets.
+// UDP_GRO stays off, so that a forwarder pays for each datagram as it does with real clients.
+type sharedNetwork struct {
+	loop    *loop
+	sockets []*sharedSocket
+	// unflushed has the sockets with outgoing packets.
+	unflushed []*sharedSocket
+	messages  []udp.Message
+}
+
+type sharedSocket struct {
+	udp.Socket
+	endpoints map[[4]byte]*endpoint
+	outgoing  []*packet
+}
+
+func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*sharedNetwork, error) {
+	network := &sharedNetwork{loop: owner}
+	for range min(max(estimateCost(participants)/socketCost, minSocketCount), maxSocketCount) {
+		socket, err := udp.Listen(udp.Options{
+			Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), PacketInfo: true, BufferBytes: socketBufferBytes,
+		})
+		if err != nil {
+			return nil, errors.Join(err, network.closeSockets())
+		}
+		network.sockets = append(network.sockets, &sharedSocket{Socket: socket, endpoints: map[[4]byte]*endpoint{}})
+	}
+	return network, nil
+}
+
+func (n *sharedNetwork) openEndpoint(owner *session, plannedAddress netip.Addr) (*endpoint, error) {
+	participant := owner.plan.Participant
+	socket := n.sockets[(participant.Index+slices.Index(participant.Sessions, owner.plan))%len(n.sockets)]
+	opened := &endpoint{session: owner, address: plannedAddress, shared: socket}
+	socket.endpoints[plannedAddress.As4()] = opened
+	return opened, nil
+}
+
+func (n *sharedNetwork) closeEndpoint(closed *endpoint) {
+	if key := closed.address.As4(); closed.shared.endpoints[key] == closed {
+		delete(closed.shared.endpoints, key)
+	}
+}
+
+func (n *sharedNetwork) sendDatagram(outgoing *packet) {
+	socket := outgoing.endpoint.shared
+	if len(socket.outgoing) == 0 {
+		n.unflushed = append(n.unflushed, socket)
+	}
+	socket.outgoing = append(socket.outgoing, outgoing)
+}
+
+func (n *sharedNetwork) flushDatagrams() {
+	for _, socket := range n.unflushed {
+		n.messages = n.messages[:0]
+		for _, outgoing := range socket.outgoing {
+			n.messages = append(n.messages, udp.Message{Payload: outgoing.payload, Remote: outgoing.remote, Local: outgoing.endpoint.address})
+		}
+		socket.Send(n.messages)
+		for _, outgoing := range socket.outgoing {
+			n.loop.packets.releasePacket(outgoing)
+		}
+		socket.outgoing = socket.outgoing[:0]
+	}
+	n.unflushed = n.unflushed[:0]
+}
+
+func (n *sharedNetwork) receiveDatagrams() {
+	for _, socket := range n.sockets {
+		for isFull := true; isFull; {
+			messages, err := socket.Receive()
+			if err != nil {
+				n.loop.reportError(err)
+			}
+			if len(messages) > 0 {
+				n.receiveBatch(n.loop.generator.readClock(), socket, messages)
+			}
+			isFull = len(messages) == udp.BatchSize
+		}
+	}
+}
+
+func (n *sharedNetwork) receiveBatch(now time.Duration, socket *sharedSocket, messages []udp.Message) {
+	var path *forwarderPath
+	var destination *endpoint
+	for index := range messages {
+		// A forwarder sends a client's packets in bursts, so most lookups repeat the previous one.
+		message := &messages[index]
+		if index == 0 || message.Remote != messages[index-1].Remote {
+			path = n.loop.forwarders[message.Remote]
+		}
+		if index == 0 || message.Local != messages[index-1].Local {
+			if destination = nil; message.Local.Is4() {
+				destination = socket.endpoints[message.Local.As4()]
+			}
+		}
+		n.loop.receiveDatagram(now, path, destination, message.Remote, message.Payload)
+	}
+}
+
+func (n *sharedNetwork) countDrops() int64 {
+	var dropCount uint64
+	for _, socket := range n.sockets {
+		statistics := socket.Statistics()
+		dropCount += statistics.ReceiveDropCount + statistics.SendDropCount
+	}
+	return int64(dropCount)
+}
+
+func (n *sharedNetwork) closeSockets() error {
+	var errs []error
+	for _, socket := range n.sockets {
+		errs = append(errs, socket.Close())
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,103 @@
+package generator
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
+
+// rosterView follows the engine's roster at a cost that is proportional to each change.
+type rosterView struct {
+	// memberHashes has the digest's term of each planned member, or 0 while it is absent.
+	memberHashes []uint64
+	digest       uint64
+	// cameras has the members whose camera is on.
+	cameras map[*scenario.Participant]cameraSource
+	// sourceSessions maps the member index of every publisher so far to its session.
+	sourceSessions map[uint32]*scenario.Session
+	// messageBytes is the size of the signaling message that the engine is handling.
+	messageBytes int
+}
+
+type cameraSource struct {
+	session     *scenario.Session
+	memberIndex uint32
+}
+
+func (s *session) observeRoster(now time.Duration, change client.RosterEvent) {
+	if s.memberHashes == nil {
+		s.memberHashes = make([]uint64, len(s.plan.Participant.Meeting.Members))
+		s.cameras, s.sourceSessions = map[*scenario.Participant]cameraSource{}, map[uint32]*scenario.Session{}
+	}
+	delta, hasPublisher := change.Delta, change.Delta == nil
+	if delta == nil {
+		clear(s.memberHashes)
+		clear(s.cameras)
+		_, members := s.engine.GetRoster()
+		s.digest, delta = 0, &signaling.RosterDelta{Updated: members}
+	}
+	for _, id := range delta.Removed {
+		hasPublisher = s.replaceMember(id, nil) || hasPublisher
+	}
+	for index := range delta.Updated {
+		hasPublisher = s.replaceMember(delta.Updated[index].ID, &delta.Updated[index]) || hasPublisher
+	}
+	s.writeRecord(&history.RosterView{At: now, Version: change.Version, Digest: s.digest, MessageBytes: s.messageBytes})
+	if hasPublisher {
+		s.updateTiles(now)
+	}
+}
+
+// replaceMember applies one entry, or its removal if member is nil, and reports whether it is a publisher's.
+func (s *session) replaceMember(id string, member *signaling.Member) (isPublisher bool) {
+	participant := s.loop.plan.FindParticipant(id)
+	if participant == nil || participant.Meeting != s.plan.Participant.Meeting {
+		return false
+	}
+	var hash uint64
+	if member != nil {
+		hash = history.HashMember(*member)
+	}
+	s.digest += hash - s.memberHashes[participant.MemberIndex]
+	s.memberHashes[participant.MemberIndex] = hash
+	if len(participant.Camera) == 0 && !participant.IsHost() {
+		return false
+	}
+	delete(s.cameras, participant)
+	if source := findSessionByName(participant, member); source != nil {
+		s.sourceSessions[member.Index] = source
+		if member.Camera {
+			s.cameras[participant] = cameraSource{source, member.Index}
+		}
+	}
+	return true
+}
+
+func findSessionByName(participant *scenario.Participant, member *signaling.Member) *scenario.Session {
+	if member == nil {
+		return nil
+	}
+	id, err := strconv.Atoi(strings.TrimPrefix(member.Name, displayNamePrefix))
+	if index := id - int(participant.Sessions[0].ID); err == nil && index >= 0 && index < len(participant.Sessions) {
+		return participant.Sessions[index]
+	}
+	return nil
+}
+
+// verifyRosterDigest records the digest of the engine's own roster if it differs from the
+// incremental one, so that the checker sees a defect of the client or an unplanned member.
+func (s *session) verifyRosterDigest() {
+	version, members := s.engine.GetRoster()
+	var digest uint64
+	for _, member := range members {
+		digest += history.HashMember(member)
+	}
+	if digest != s.digest {
+		s.writeRecord(&history.RosterView{At: s.now, Version: version, Digest: digest})
+	}
+}

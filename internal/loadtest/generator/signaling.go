@@ -1,0 +1,133 @@
+package generator
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+)
+
+// disconnectedSocketLifetime is how long a silent client's socket stays open, so that the gateway
+// must detect the silence itself.
+const disconnectedSocketLifetime = time.Minute
+
+// signalingConnection is one WebSocket of a session, through the emulated link.
+type signalingConnection struct {
+	id        client.ConnectionID
+	webSocket *client.WebSocket
+	generator *Generator
+	// source is invalid if the system selects the source address.
+	source netip.Addr
+
+	mutex            sync.Mutex
+	uplink, downlink scheduledLink
+	socket           *delayedConnection
+	isDisconnected   bool
+}
+
+// OpenConnection implements client.Host.
+func (s *session) OpenConnection(id client.ConnectionID, gatewayURL string) {
+	seed := s.seed + uint64(id)<<8
+	connection := &signalingConnection{
+		id: id, generator: s.loop.generator, source: s.sourceAddress,
+		uplink: newScheduledLink(s.plan.Participant, true, seed), downlink: newScheduledLink(s.plan.Participant, false, seed+1),
+	}
+	httpClient := &http.Client{Transport: &http.Transport{
+		DialContext: connection.dialGateway, TLSClientConfig: s.loop.generator.tlsConfig, DisableKeepAlives: true,
+	}}
+	s.connection = connection
+	connection.webSocket = client.OpenWebSocket(gatewayURL, httpClient,
+		func(message *signaling.ServerMessage, byteCount int) {
+			s.PostTask(func(now time.Duration) { s.handleMessage(now, id, message, byteCount) })
+		},
+		func(err error) {
+			s.PostTask(func(now time.Duration) {
+				if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+					s.loop.reportError(err)
+				}
+				s.engine.HandleConnectionClosed(now, id, err)
+			})
+		})
+}
+
+// SendMessage implements client.Host.
+func (s *session) SendMessage(id client.ConnectionID, message *signaling.ClientMessage) {
+	if s.connection != nil && s.connection.id == id {
+		s.connection.webSocket.SendMessage(message)
+	}
+}
+
+// CloseConnection implements client.Host.
+func (s *session) CloseConnection(id client.ConnectionID) {
+	if s.connection != nil && s.connection.id == id {
+		s.connection.webSocket.Close()
+		s.connection = nil
+	}
+}
+
+// handleMessage passes a message to the engine, unless the plan drops it.
+func (s *session) handleMessage(now time.Duration, id client.ConnectionID, message *signaling.ServerMessage, byteCount int) {
+	if s.dropAcknowledgement(now, message) {
+		return
+	}
+	s.messageBytes = byteCount
+	s.engine.HandleMessage(now, id, message)
+}
+
+func (c *signalingConnection) getDelay(isUplink bool, byteCount int) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isUplink {
+		return c.uplink.getStreamDelay(c.generator.readClock(), byteCount)
+	}
+	return c.downlink.getStreamDelay(c.generator.readClock(), byteCount)
+}
+
+// dialGateway takes one round trip of the emulated link, as TCP's handshake does.
+func (c *signalingConnection) dialGateway(ctx context.Context, network, address string) (net.Conn, error) {
+	select {
+	case <-time.After(c.getDelay(true, 0) + c.getDelay(false, 0)):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	dialer := clusternet.NewDialer(c.source)
+	dialer.KeepAlive = -1
+	socket, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	delayed := newDelayedConnection(socket, c.getDelay)
+	c.mutex.Lock()
+	c.socket = delayed
+	isDisconnected := c.isDisconnected
+	c.mutex.Unlock()
+	if isDisconnected {
+		c.disconnect()
+	}
+	return delayed, nil
+}
+
+// disconnect stops all traffic of the connection without telling either end.
+func (c *signalingConnection) disconnect() {
+	c.mutex.Lock()
+	c.isDisconnected = true
+	socket := c.socket
+	c.mutex.Unlock()
+	if socket == nil {
+		return
+	}
+	socket.disconnect()
+	ctx, cancel := context.WithTimeout(c.generator.lifetime, disconnectedSocketLifetime)
+	context.AfterFunc(ctx, func() {
+		cancel()
+		_ = socket.Conn.Close()
+	})
+}

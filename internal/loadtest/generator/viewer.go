@@ -1,0 +1,189 @@
+package generator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/loadtest/synthetic"
+)
+
+// renderDeadline is the longest delay from capture with which a picture is rendered on any link.
+const renderDeadline = 400 * time.Millisecond
+
+// viewer is the receiving side of a session.
+type viewer struct {
+	decoder synthetic.Decoder
+	// tiles is the current subscription.
+	tiles []scenario.Tile
+	// isPaused means that a viewer in first_frame mode has its picture.
+	isPaused bool
+	// announcedSpeaker is the member index of the dominant speaker, or 0.
+	announcedSpeaker uint32
+	streams          map[signaling.SourceID]*history.StreamRecorder
+	// lastStream is the entry of streams for lastSourceID.
+	lastStream   *history.StreamRecorder
+	lastSourceID signaling.SourceID
+}
+
+func (s *session) startViewer() {
+	if s.getMediaMode() == scenario.MediaNone {
+		return
+	}
+	participant := s.plan.Participant
+	s.scheduleTileChange(s.loop.getTileChangeTimes(participant.Meeting))
+	s.scheduleTileChange(participant.PageChanges)
+	for _, burst := range participant.KeyframeRequests {
+		if burst.Interval = burst.Intersect(s.plan.Interval); burst.GetDuration() > 0 {
+			s.scheduleKeyframeRequest(burst)
+		}
+	}
+}
+
+// scheduleTileChange selects the tiles again at each of the ascending times that is in the future.
+func (s *session) scheduleTileChange(times []time.Duration) {
+	if index, _ := slices.BinarySearch(times, s.now+1); index < len(times) && times[index] < s.plan.End {
+		s.scheduleTask(times[index], func(now time.Duration) {
+			s.updateTiles(now)
+			s.scheduleTileChange(times[index+1:])
+		})
+	}
+}
+
+func (s *session) scheduleKeyframeRequest(burst scenario.KeyframeRequestBurst) {
+	s.scheduleTask(burst.Start, func(time.Duration) {
+		if len(s.tiles) > 0 {
+			s.engine.ForceKeyframeRequest(s.getCameraSourceID(s.tiles[0].Source))
+		}
+		if burst.Start += time.Duration(float64(time.Second) / burst.RequestsPerSecond); burst.Start < burst.End {
+			s.scheduleKeyframeRequest(burst)
+		}
+	})
+}
+
+func (s *session) getCameraSourceID(source *scenario.Session) signaling.SourceID {
+	return signaling.MakeSourceID(s.cameras[source.Participant].memberIndex, signaling.SourceCamera)
+}
+
+// updateTiles subscribes to the tiles of the layout, given what the servers have announced.
+func (s *session) updateTiles(now time.Duration) {
+	if !s.isJoined || s.isLeaving || now >= s.plan.End || s.getMediaMode() == scenario.MediaNone {
+		return
+	}
+	var tiles []scenario.Tile
+	if !s.isPaused {
+		var speaker *scenario.Participant
+		if source := s.sourceSessions[s.announcedSpeaker]; source != nil {
+			speaker = source.Participant
+		}
+		tiles = s.plan.Participant.SelectTiles(now, speaker, func(source *scenario.Session) bool {
+			return s.cameras[source.Participant].session == source
+		})
+	}
+	if len(tiles) > 0 && s.getMediaMode() == scenario.MediaFirstFrame {
+		tiles = []scenario.Tile{{Source: tiles[0].Source}}
+	}
+	if !slices.Equal(tiles, s.tiles) {
+		s.subscribeToTiles(now, tiles)
+	}
+}
+
+func (s *session) subscribeToTiles(now time.Duration, tiles []scenario.Tile) {
+	s.tiles = tiles
+	subscriptions, record := make([]client.Subscription, len(tiles)), history.Subscription{At: now, Tiles: make([]history.Tile, len(tiles))}
+	for index, tile := range tiles {
+		subscriptions[index] = client.Subscription{SourceID: s.getCameraSourceID(tile.Source), MaxLayer: uint8(tile.MaxLayer)}
+		record.Tiles[index] = history.Tile{Source: tile.Source.ID, MaxLayer: tile.MaxLayer}
+	}
+	s.writeRecord(&record)
+	if err := s.engine.Subscribe(now, subscriptions); err != nil {
+		s.loop.reportError(err)
+	}
+}
+
+// setPaused stops or restarts the one tile of a viewer in first_frame mode.
+func (s *session) setPaused(now time.Duration, isPaused bool) {
+	if s.getMediaMode() == scenario.MediaFirstFrame {
+		s.isPaused = isPaused
+		s.updateTiles(now)
+	}
+}
+
+// findStream returns the recorder of a source, or nil while the roster lacks its publisher.
+func (s *session) findStream(packet *client.Packet) *history.StreamRecorder {
+	if s.lastStream != nil && packet.SourceID == s.lastSourceID {
+		return s.lastStream
+	}
+	stream := s.streams[packet.SourceID]
+	if stream == nil {
+		source := s.sourceSessions[packet.SourceID.GetMemberIndex()]
+		if source == nil {
+			return nil
+		}
+		if s.streams == nil {
+			s.streams = map[signaling.SourceID]*history.StreamRecorder{}
+		}
+		stream = s.loop.writer.NewStreamRecorder(s.plan, history.Stream{Source: source.ID, IsAudio: packet.IsAudio()})
+		s.streams[packet.SourceID] = stream
+	}
+	s.lastStream, s.lastSourceID = stream, packet.SourceID
+	return stream
+}
+
+func (s *session) flushStreams() {
+	for _, stream := range s.streams {
+		stream.Flush()
+	}
+}
+
+// getSenderSequence returns a packet's rank in its sender's output. It comes from the payload, so
+// that the order check does not rely on the position by which the client itself orders packets.
+func getSenderSequence(stamp synthetic.Stamp) uint64 {
+	return uint64(stamp.Number)<<24 | uint64(stamp.Layer)<<16 | uint64(stamp.PacketIndex)
+}
+
+// ObserveArrival implements client.Observer.
+func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
+	stamp, isSynthetic := synthetic.ParseStamp(packet.Data)
+	if stream := s.findStream(packet); stream != nil && isSynthetic {
+		stream.RecordArrival(history.Arrival{
+			At: now, TransportID: packet.TransportID, SendIndex: s.extendSendIndex(packet),
+			Sequence: getSenderSequence(stamp), CapturedAt: stamp.CaptureTime,
+			IsRetransmission: packet.Retransmission, IsAccepted: !packet.Fenced,
+		})
+	}
+}
+
+// DeliverPacket implements client.Observer.
+func (s *session) DeliverPacket(now time.Duration, packet *client.Packet) {
+	stream := s.findStream(packet)
+	if stream == nil {
+		return
+	}
+	if stamp, isSynthetic := synthetic.ParseStamp(packet.Data); isSynthetic {
+		stream.RecordDelivery(now, getSenderSequence(stamp))
+	}
+	picture := s.decoder.DecodePacket(now, packet)
+	if picture == nil {
+		return
+	}
+	stream.RecordPicture(history.ReceivedPicture{
+		CompletedAt: now, Number: picture.Number, PayloadBytes: uint32(picture.PayloadBytes),
+		PacketCount: uint16(picture.PacketCount), TopLayer: uint8(picture.Layer), IsCorrupt: picture.Corrupt,
+	})
+	if !picture.Decodable {
+		s.engine.RequestKeyframe(now, picture.SourceID)
+		return
+	}
+	s.loop.meter.pictureCount++
+	if onPicture := s.loop.generator.options.OnPicture; onPicture != nil {
+		onPicture()
+	}
+	// A replayed picture can be too old to render.
+	if now-picture.CaptureTime <= renderDeadline && !s.isPaused {
+		s.setPaused(now, true)
+	}
+}
