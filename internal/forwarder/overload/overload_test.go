@@ -1,0 +1,81 @@
+package overload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testInterval = 250 * time.Millisecond
+
+type testLoop struct {
+	Governor
+	now time.Duration
+}
+
+func (l *testLoop) runFor(duration time.Duration, utilization float64, lateness time.Duration, egressUtilization float64) {
+	for end := l.now + duration; l.now < end; {
+		l.now += testInterval
+		idleTime := time.Duration((1 - utilization) * float64(testInterval))
+		l.ObserveWait(idleTime, idleTime)
+		l.ObserveLateness(lateness)
+		l.Update(l.now, egressUtilization)
+	}
+}
+
+func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
+	for name, overload := range map[string]func(*testLoop, time.Duration){
+		"CPU":    func(l *testLoop, duration time.Duration) { l.runFor(duration, 1, 50*time.Millisecond, 0) },
+		"egress": func(l *testLoop, duration time.Duration) { l.runFor(duration, 0.1, 0, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			loop := &testLoop{Governor: NewGovernor(0)}
+			overload(loop, 2*time.Second)
+			require.Equal(t, []int{1, 2}, []int{loop.GetLayerLimit(0), loop.GetLayerLimit(0.99)})
+			overload(loop, time.Minute)
+			require.Equal(t, []int{0, 0}, []int{loop.GetLayerLimit(0), loop.GetLayerLimit(0.99)})
+			loop.runFor(15*time.Second, 0.3, 0, 0.3)
+			require.False(t, loop.IsShedding())
+			require.Equal(t, 2, loop.GetLayerLimit(0))
+		})
+	}
+}
+
+func TestBusyLoopCoalescesAndPadsWithoutShedding(t *testing.T) {
+	loop := &testLoop{Governor: NewGovernor(0)}
+	loop.runFor(5*time.Second, 0.05, 0, 0)
+	require.Equal(t, minCoalescingDelay, loop.GetCoalescingDelay())
+	require.False(t, loop.AllowsPadding())
+
+	loop.runFor(5*time.Second, 0.95, 10*time.Millisecond, 0)
+	require.Equal(t, maxCoalescingDelay, loop.GetCoalescingDelay())
+	require.True(t, loop.AllowsPadding())
+	require.False(t, loop.IsShedding())
+
+	loop.runFor(time.Second, 0.95, 0, 0.8)
+	require.False(t, loop.AllowsPadding(), "egress is as scarce as CPU")
+}
+
+func TestEgressStaysBelowTheLimitInEverySecond(t *testing.T) {
+	const limitKbps, batchBytes = 100_000, 96 << 10
+	limiter := NewEgressLimiter(limitKbps)
+	now, sentBytes := time.Hour, 0
+	limiter.GetUtilization(now)
+	for ; now < time.Hour+time.Second; sentBytes += batchBytes {
+		now = max(now, limiter.ChargeBytes(now, batchBytes))
+	}
+	require.InDelta(t, 0.98, float64(sentBytes*8)/(limitKbps*1000), 0.02)
+	require.Greater(t, limiter.GetUtilization(now), overloadEgress)
+}
+
+func TestCapacityIsMeasuredOnlyUnderRealLoad(t *testing.T) {
+	for expected, load := range map[uint64]Load{
+		2 * loopCapacityKbps: {LoopCount: 2, CommittedKbps: 5000, MeasuredKbps: 4000, Utilization: 0.9},
+		1_000_000:            {LoopCount: 1, CommittedKbps: 750_000, MeasuredKbps: 600_000, Utilization: 0.75},
+		45_000:               {LoopCount: 1, CommittedKbps: 50_000, MeasuredKbps: 40_000, Utilization: 1, Shedding: true},
+		200_000:              {LoopCount: 1, LimitKbps: 200_000},
+	} {
+		require.Equal(t, expected, load.EstimateCapacityKbps())
+	}
+}

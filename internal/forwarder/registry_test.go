@@ -1,0 +1,95 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	runningClass  = clusterpb.AdmissionClass_ADMISSION_CLASS_RUNNING_MEETING
+	rehomingClass = clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING
+)
+
+func requireRefusal(t *testing.T, answer *clusterpb.Event, code signaling.ErrorCode, cause string) {
+	t.Helper()
+	require.Equal(t, string(code), answer.GetRefusal().GetCode())
+	require.Contains(t, answer.GetRefusal().GetMessage(), cause)
+}
+
+func TestStaleCommandsAreRefusedAlsoAfterClose(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 0)
+	requireRefusal(t, f.reserve(1, runningClass), signaling.CodeUnavailable, "not been synchronized")
+	syncAll([]*testForwarder{f})
+	for _, stale := range []epochs{{9, 10}, {10, 9}} {
+		f.epochs = stale
+		requireRefusal(t, f.reserve(1, runningClass), signaling.CodeUnavailable, "has seen 10 and 10")
+		requireRefusal(t, f.executeClose(), signaling.CodeUnavailable, "has seen 10 and 10")
+	}
+	f.epochs = epochs{11, 10}
+	require.Nil(t, f.executeClose().GetRefusal())
+	f.epochs = epochs{10, 10}
+	requireRefusal(t, f.executeSync(&clusterpb.SyncMeeting{}), signaling.CodeUnavailable, "has seen 11 and 10")
+
+	f.epochs, f.node.Incarnation = epochs{11, 10}, 2
+	requireRefusal(t, f.executeSync(&clusterpb.SyncMeeting{}), signaling.CodeUnavailable, "incarnation 2")
+}
+
+func TestFailoverReserveIsLeftToRehoming(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 14_000)
+	syncAll([]*testForwarder{f})
+	for memberIndex := range uint32(9) {
+		require.NotNil(t, f.reserve(1+memberIndex, runningClass).GetAdmitted())
+	}
+	require.NotNil(t, f.reserve(9, runningClass).GetAdmitted(), "a repeated admission costs nothing")
+	refused := f.reserve(10, runningClass)
+	requireRefusal(t, refused, signaling.CodeOverloaded, "of 12600 kbps")
+	require.Positive(t, refused.GetRefusal().RetryAfterMs)
+	require.NotNil(t, f.reserve(10, rehomingClass).GetAdmitted())
+	requireRefusal(t, f.reserve(11, rehomingClass), signaling.CodeOverloaded, "of 14000 kbps")
+}
+
+func TestAdmissionsWithoutDurableMemberAreReleased(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 0)
+	syncAll([]*testForwarder{f})
+	for memberIndex := range uint32(3) {
+		f.reserve(1+memberIndex, runningClass)
+	}
+	f.executeCommit(&clusterpb.TransportKey{MemberIndex: 1})
+	f.executeCommit(&clusterpb.TransportKey{MemberIndex: 2})
+	synced := f.executeSync(&clusterpb.SyncMeeting{Roster: &clusterpb.RosterIndexes{MemberIndexes: []uint32{3, 1}}}).GetMeetingSynced()
+	require.Len(t, synced.Transports, 1)
+	require.Equal(t, uint32(1), synced.Transports[0].MemberIndex)
+
+	f.reserve(4, runningClass)
+	require.Equal(t, uint32(2), f.registry.collectLoad(time.Now()).Meetings[0].MemberCount)
+	require.Equal(t, uint32(1), f.registry.collectLoad(time.Now().Add(2 * commitTimeout)).Meetings[0].MemberCount)
+}
+
+func TestInvalidAdmissionNamesItsCause(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 0)
+	syncAll([]*testForwarder{f})
+	for cause, modify := range map[string]func(*clusterpb.Admit){
+		"member_index":       func(a *clusterpb.Admit) { a.Transport = nil },
+		"slot_layers":        func(a *clusterpb.Admit) { a.SlotLayers = []uint32{3} },
+		"remote_fingerprint": func(a *clusterpb.Admit) { a.Parameters.RemoteFingerprint = nil },
+		"extension ID":       func(a *clusterpb.Admit) { a.Parameters.AudioLevelExtensionId = 15 },
+		"33 video":           func(a *clusterpb.Admit) { a.Parameters.VideoSlotCount = 33 },
+		"repeated kind":      func(a *clusterpb.Admit) { a.Parameters.UplinkStreams = []*clusterpb.UplinkStream{{}, {}} },
+		"has slot 2":         func(a *clusterpb.Admit) { a.Tiles = []*clusterpb.Tile{makeTile(2, 1, 0)} },
+		"max_layer 3":        func(a *clusterpb.Admit) { a.Tiles = []*clusterpb.Tile{makeTile(0, 1, 3)} },
+		"audio source":       func(a *clusterpb.Admit) { a.Tiles = []*clusterpb.Tile{{SourceId: 4}} },
+		"repeats":            func(a *clusterpb.Admit) { a.Tiles = []*clusterpb.Tile{makeTile(0, 1, 0), makeTile(1, 1, 0)} },
+	} {
+		admit := &clusterpb.Admit{
+			Transport:  &clusterpb.TransportKey{MemberIndex: 2, TransportId: 1},
+			Parameters: &clusterpb.TransportParameters{RemoteFingerprint: make([]byte, 32), VideoSlotCount: 2},
+		}
+		modify(admit)
+		requireRefusal(t, f.executeAdmit(admit), signaling.CodeInvalidRequest, cause)
+	}
+}
