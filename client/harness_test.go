@@ -228,8 +228,8 @@ type delayedDatagram struct {
 
 type uplinkPacket struct {
 	rtpheader.Header
-	sendTime time.Duration
-	payload  []byte
+	time    time.Duration
+	payload []byte
 }
 
 func (h *harness) addForwarder(incarnation uint64) *testForwarder {

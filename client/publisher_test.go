@@ -38,7 +38,7 @@ func TestPacketizeLayersEvenlyAndPaceThem(t *testing.T) {
 
 	packets, frames := forwarder.uplinkPackets, make([][]byte, 3)
 	require.Len(t, packets, 1+3+11)
-	require.Greater(t, packets[14].sendTime-packets[0].sendTime, 30*time.Millisecond)
+	require.Greater(t, packets[14].time-packets[0].time, 30*time.Millisecond)
 	for index, packet := range packets {
 		var descriptor codecs.VP9Packet
 		data, err := descriptor.Unmarshal(packet.payload)

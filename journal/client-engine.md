@@ -14,7 +14,7 @@ The load generator needs 20,000 viewers (3 million packets/s) on 16 cores, and 1
 
 `BenchmarkReceive`, one core of a 32-vCPU AMD EPYC VM shared with other work, one run: 332, 333 and 487 ns per 1,000-byte packet with 1, 1,250 and 20,000 sessions, and no allocation. Decryption is about 40% of it. Three choices keep it there: the reorder buffer has no memory until there is a gap, each slot caches its source's state, and one timer per session is moved only when a deadline gets earlier.
 
-The DTLS handshake is the exception to "no I/O": pion runs it on goroutines, which post their results to the event loop. Both ends together take 2.4 ms and allocate 270 kB. Writing an offer and parsing an answer with eight slots takes 0.06 ms.
+The DTLS handshake is the exception to "no I/O": pion runs it on goroutines, which post their results to the event loop. Both ends together take about 2 ms, of which about half is public-key arithmetic, and allocate about 250 kB. Writing an offer and parsing an answer with eight slots takes 0.06 ms.
 
 ## Changing transports in a planned move
 
