@@ -110,11 +110,10 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 	}()
 	for ctx.Err() == nil {
-		receivedCount, err := l.receiveDatagrams()
+		receivedCount, err := l.receiveInput()
 		if err != nil {
 			return err
 		}
-		receivedCount += l.drainInbox()
 		l.notifySubscribers()
 		l.pollStreams()
 		l.startHandshakes()
@@ -129,22 +128,25 @@ func (l *Loop) Run(ctx context.Context) error {
 	return nil
 }
 
-func (l *Loop) receiveDatagrams() (receivedCount int, err error) {
+// receiveInput handles the queued datagrams and the inbox, and returns the number of datagrams and relay messages.
+func (l *Loop) receiveInput() (receivedCount int, err error) {
 	for range maxReceiveBatchCount {
 		messages, err := l.socket.Receive()
 		if err != nil {
 			return 0, err
 		}
 		l.now = readClock()
+		// The inbox comes first: a client's first datagram may closely follow the task that adds its session.
+		receivedCount += l.drainInbox()
 		for index := range messages {
 			l.handleDatagram(messages[index].Payload, messages[index].Remote)
 		}
 		receivedCount += len(messages)
+		l.counters.ReceivedDatagrams += uint64(len(messages))
 		if len(messages) < udp.BatchSize {
 			break
 		}
 	}
-	l.counters.ReceivedDatagrams += uint64(receivedCount)
 	return receivedCount, nil
 }
 
