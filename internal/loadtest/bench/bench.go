@@ -68,8 +68,11 @@ type run struct {
 // Run executes the scenario on a new local cluster and returns its report. When it returns,
 // every process that it started has ended.
 func Run(ctx context.Context, options Options) (*report.Report, error) {
-	r, err := newRun(options, "bench")
+	r, err := newRun(options)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.createHistory("bench"); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(r.driveLocalCluster(ctx), r.writer.Close()); err != nil {
@@ -78,7 +81,7 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	return r.evaluateHistory()
 }
 
-func newRun(options Options, writerName string) (_ *run, err error) {
+func newRun(options Options) (_ *run, err error) {
 	r := &run{Options: options, manifest: history.Manifest{
 		Scenario: options.Scenario.Source, Seed: options.Seed, Scale: options.Scale,
 		Commit: findCommit(), Hardware: describeHardware(), IgnoresEgressLimits: options.IgnoreEgressLimits,
@@ -87,21 +90,24 @@ func newRun(options Options, writerName string) (_ *run, err error) {
 		return nil, err
 	}
 	if r.Binary == "" {
-		if r.Binary, err = os.Executable(); err != nil {
-			return nil, err
-		}
+		r.Binary, err = os.Executable()
 	}
+	return r, err
+}
+
+// createHistory writes the manifest, from which the workers build the plan, and opens this process's file.
+func (r *run) createHistory(writerName string) (err error) {
 	if _, err := history.ReadManifest(r.HistoryDirectory); err == nil {
-		return nil, fmt.Errorf("history directory %s already holds a run; remove it or choose another one", r.HistoryDirectory)
+		return fmt.Errorf("history directory %s already holds a run; remove it or choose another one", r.HistoryDirectory)
 	}
 	if err := os.MkdirAll(r.getLogDirectory(), 0o750); err != nil {
-		return nil, err
+		return err
 	}
 	if err := history.WriteManifest(r.HistoryDirectory, r.manifest); err != nil {
-		return nil, err
+		return err
 	}
 	r.writer, err = history.NewWriter(r.HistoryDirectory, writerName)
-	return r, err
+	return err
 }
 
 func (r *run) getLogDirectory() string { return filepath.Join(r.HistoryDirectory, "logs") }

@@ -6,6 +6,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 )
 
-func (r *run) startStoreLog(*config.Cluster) (finish func(context.Context), err error) {
+func (r *run) startStoreLog(*config.Cluster, string) (finish func(context.Context), err error) {
 	return func(context.Context) {}, nil
 }
