@@ -13,6 +13,13 @@ type Forwarder struct {
 	// a kernel or driver that corrupts segmented sends, and is off because it multiplies
 	// the CPU per packet (journal/send-path.md). Turn it on only for such a defect.
 	DisableSegmentation bool `yaml:"disable_segmentation,omitempty"`
+	// ProviderNetworksFile lists "CIDR NAME" pairs that group client addresses by provider. An address
+	// outside them is grouped by its /16 or, for IPv6, its /32.
+	ProviderNetworksFile string `yaml:"provider_networks_file,omitempty"`
+	// DisableProviderGroups makes each viewer back off on its own at a shared bottleneck. That saves
+	// the groups' padding, about 6% of the bottleneck, but overloads or underuses it, so it is off.
+	// Turn it on if addresses say nothing about the path, as behind a proxy (journal/provider-groups.md).
+	DisableProviderGroups bool `yaml:"disable_provider_groups,omitempty"`
 }
 
 func getDefaultForwarder() Forwarder { return Forwarder{MaxPaddingShare: 0.09} }

@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
@@ -79,15 +80,24 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}
 	defer datagrams.Close()
 
+	providers, err := providerexchange.NewClient(environment)
+	if err != nil {
+		return err
+	}
+
 	f := &forwarder{environment: environment}
 	f.relaySocket = newRelaySocket(datagrams, environment.Secrets.ClusterKey, func() bool { return f.HoldsLease() })
 	limitKbps := uint64(math.Ceil(environment.Config.Forwarder.EgressLimitMbps * 1000))
-	f.loops = engine.NewLoops(engine.Config{
+	loopConfig := engine.Config{
 		Host:            f,
 		Certificate:     certificate,
 		Egress:          overload.NewEgressLimiter(limitKbps),
 		MaxPaddingShare: environment.Config.Forwarder.MaxPaddingShare,
-	}, sockets)
+	}
+	if !environment.Config.Forwarder.DisableProviderGroups {
+		loopConfig.Providers = providers
+	}
+	f.loops = engine.NewLoops(loopConfig, sockets)
 	f.registry = newRegistry(registryConfig{
 		loops:           f.loops,
 		relays:          f.relaySocket,
@@ -110,6 +120,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	clusterpb.RegisterForwarderServer(server, &controlServer{registry: f.registry})
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(f.receiveDatagrams)
+	group.Go(func() error { providers.Run(serveContext); return nil })
 	group.Go(func() error { return f.Run(serveContext) })
 
 	select {

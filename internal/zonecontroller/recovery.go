@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -20,7 +21,10 @@ const (
 )
 
 // GetFences implements clusterpb.ZoneControllerServer.
-func (c *zoneController) GetFences(context.Context, *clusterpb.GetFencesRequest) (*clusterpb.GetFencesResponse, error) {
+func (c *zoneController) GetFences(ctx context.Context, _ *clusterpb.GetFencesRequest) (*clusterpb.GetFencesResponse, error) {
+	if err := clusternet.RequireCallerRole(ctx, pki.RoleZoneController, pki.RoleGlobalController); err != nil {
+		return nil, err
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := c.leases.GetPeerState()

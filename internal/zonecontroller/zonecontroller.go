@@ -23,6 +23,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/providerexchange"
 )
 
 // tickInterval bounds the delay of a suspicion.
@@ -70,13 +71,16 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 		loads:       newLoadQueue(),
 		supervisors: map[*supervisor]bool{},
 	}
-	server := environment.Network.NewServer(pki.RoleGlobalController, pki.RoleZoneController)
+	server := environment.Network.NewServer(pki.RoleGlobalController, pki.RoleZoneController, pki.RoleForwarder)
 	clusterpb.RegisterZoneControllerServer(server, controller)
+	providers := providerexchange.NewServer(environment)
+	clusterpb.RegisterProviderGroupsServer(server, providers)
 
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return controller.recoverFromPeers(groupContext) })
 	group.Go(func() error { controller.receiveDatagrams(); return nil })
+	group.Go(func() error { providers.Run(groupContext); return nil })
 	controller.runClock(groupContext)
 	server.Stop()
 	_ = socket.Close() // It ends receiveDatagrams.

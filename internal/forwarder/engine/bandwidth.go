@@ -8,6 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/providergroup"
 )
 
 const (
@@ -25,7 +26,24 @@ type bandwidth struct {
 	hasSpareCapacity bool
 	// replayEndTime advances by twice the link time of each replay.
 	replayEndTime time.Duration
+	member        providergroup.Member
 	controller    congestion.Controller
+}
+
+// providerGroups holds the provider groups of one loop.
+type providerGroups struct {
+	tracker          providergroup.Tracker
+	nextExchangeTime time.Duration
+}
+
+// advanceProviderGroups runs the groups' control steps and their exchange with the other loops and forwarders.
+func (l *Loop) advanceProviderGroups() {
+	groups := &l.providerGroups
+	groups.tracker.AdvanceClock(l.now)
+	if l.config.Providers != nil && l.now >= groups.nextExchangeTime {
+		groups.nextExchangeTime = l.now + providergroup.ExchangeInterval/2
+		groups.tracker.SetTotals(l.config.Providers.ExchangeSummaries(l.index, groups.tracker.AppendSummaries(nil)))
+	}
 }
 
 // startBandwidthEstimation runs when the handshake completes.
@@ -37,10 +55,13 @@ func (s *session) startBandwidthEstimation() {
 // noteAddressChange runs when the session gets its first address, which precedes the handshake, and each later one.
 func (s *session) noteAddressChange() {
 	s.nextAllocationTime = 0
+	s.leaveProviderGroup()
+	if providers := s.loop.config.Providers; providers != nil {
+		s.loop.providerGroups.tracker.Join(&s.bandwidth.member, providers.FindKey(s.address.Addr()), uint64(s.meeting.state.Key), rand.Uint64())
+	}
 }
 
-// close runs when the session ends.
-func (b *bandwidth) close() {}
+func (s *session) leaveProviderGroup() { s.loop.providerGroups.tracker.Leave(&s.bandwidth.member) }
 
 func (s *session) handleTransportFeedback(packet []byte) bool {
 	s.nextAllocationTime = 0
@@ -61,18 +82,24 @@ func (s *session) allocateLayers() {
 			Layer:    int8(slot.cursor.GetTargetLayer()),
 		}
 	}
-	result := allocation.Allocate(tiles, s.estimateAudioKbps(), controller.Limits(now))
-	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
+	s.loop.advanceProviderGroups()
+	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), controller.Limits(now))
 
 	s.mainSlot = nil
 	for index, slot := range s.viewing.tileSlots {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
+		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
+		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
+		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(slot.cursor.MeasureBacklog(now)) {
+			slot.cursor.Pause()
+		}
 		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && tiles[index].Rates.TopLayer != allocation.Suspended {
 			s.mainSlot = slot
 		}
 	}
 	estimateKbps := controller.EstimateKbps()
-	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
+	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && !s.bandwidth.member.IsLimited() &&
+		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
 	if len(tiles) > 0 {
 		s.reportStatus(estimateKbps)
 	}

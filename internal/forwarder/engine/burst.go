@@ -82,6 +82,10 @@ func (b *burstBuilder) addRetransmission(request retransmission) (ipBytes int) {
 	if !request.slot.cursor.ReadRetransmission(request.sequence, &packet.output) {
 		return 0
 	}
+	if int(packet.output.Packet.Layer) > request.slot.cursor.GetLayer() {
+		// The tile has paused or switched down. The repair would only delay its keyframe.
+		return 0
+	}
 	datagramBytes := rtpOverheadBytes + rtxHeaderBytes + len(packet.output.Packet.Payload)
 	if !b.session.bandwidth.controller.AllowRetransmission(b.now, datagramBytes+ipOverheadBytes) {
 		return 0

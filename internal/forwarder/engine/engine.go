@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/providergroup"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
@@ -30,6 +31,15 @@ type Host interface {
 	ReportSuspicion(incarnation uint64)
 }
 
+// ProviderExchange assigns clients to provider groups and shares the groups' state. Its methods are
+// called from every loop and must not block.
+type ProviderExchange interface {
+	// FindKey returns the provider group of a client address.
+	FindKey(address netip.Addr) providergroup.Key
+	// ExchangeSummaries publishes one loop's summaries and returns the fleet's totals.
+	ExchangeSummaries(loopIndex int, summaries []providergroup.Summary) providergroup.Totals
+}
+
 // Config is shared by the loops of one forwarder.
 type Config struct {
 	Host        Host
@@ -38,6 +48,8 @@ type Config struct {
 	Egress *overload.EgressLimiter
 	// MaxPaddingShare is the most padding that may be added to save system call work, as a share of a viewer's bytes.
 	MaxPaddingShare float64
+	// Providers coordinates the viewers of one provider network. With nil, each viewer backs off on its own.
+	Providers ProviderExchange
 }
 
 // NewLoops returns one loop for each socket. The caller runs them and closes the sockets afterwards.

@@ -55,14 +55,15 @@ type Loop struct {
 	nextPollTime        time.Duration
 	nextMaintenanceTime time.Duration
 
-	batch        sendBatch
-	builder      burstBuilder
-	handshakes   handshakeQueue
-	relayScratch relayScratch
-	stunCodec    ice.Codec
-	received     inboxContent
-	governor     overload.Governor
-	counters     Counters
+	batch          sendBatch
+	builder        burstBuilder
+	handshakes     handshakeQueue
+	relayScratch   relayScratch
+	stunCodec      ice.Codec
+	received       inboxContent
+	governor       overload.Governor
+	counters       Counters
+	providerGroups providerGroups
 	// egressResumeTime is when the egress limit allows the next service.
 	egressResumeTime time.Duration
 	// rebindingBudget is the number of trial decryptions left in this maintenance interval.

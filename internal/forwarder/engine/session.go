@@ -104,7 +104,7 @@ func (s *session) close() {
 	s.isClosed = true
 	s.applySubscriptions()
 	s.releaseConnection()
-	s.bandwidth.close()
+	s.leaveProviderGroup()
 	for _, uplink := range s.getUplinks() {
 		uplink.stream.uplink = nil
 		uplink.stream.updateForwarding()

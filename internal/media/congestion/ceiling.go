@@ -28,16 +28,23 @@ const (
 	reboundGain   = 1.3
 	reboundWindow = 3 * time.Second
 
+	// A ceiling stays only if bursts pass hiddenLimitGain times faster. Otherwise it came from noise,
+	// and the bursts measure the path well enough.
+	hiddenLimitGain = 2
+
 	// A ceiling is tested after a delay that grows by trialBackoff with each failure.
 	minTrialDelay = 700 * time.Millisecond
 	maxTrialDelay = 3 * time.Second
 	trialBackoff  = 1.5
 
 	// A trial pads the transport to a rate that starts at the ceiling and doubles every
-	// trialDoublingTime, up to trialHeadroom times the demand. It passes after trialHoldTime there.
+	// trialDoublingTime, up to trialHeadroom times the demand. It passes when it has been there long
+	// enough to empty a token bucket of maxBucketBytes, within bounds.
 	trialDoublingTime = 400 * time.Millisecond
 	trialHeadroom     = 1.3
-	trialHoldTime     = 400 * time.Millisecond
+	maxBucketBytes    = 64_000
+	minTrialHoldTime  = 250 * time.Millisecond
+	maxTrialHoldTime  = 1500 * time.Millisecond
 
 	// trialLossScore is the loss score at which a trial fails.
 	trialLossScore = 5
@@ -51,6 +58,8 @@ const (
 type lossCeiling struct {
 	// limit is 0 if there is no ceiling.
 	limit rate
+	// peakCapacity is the highest capacity that bursts have shown since the limit was set.
+	peakCapacity rate
 
 	score float32
 	// runStart, runReceivedBytes and runLostBytes describe the packets since score was last 0.
@@ -89,6 +98,10 @@ func (c *Controller) updateCeiling(now time.Duration, r report) {
 		return
 	}
 	c.detectTokenBucket(now)
+	l.peakCapacity = max(l.peakCapacity, c.capacity.estimate)
+	if l.isActive() && now >= l.trialStart && l.peakCapacity < l.limit*hiddenLimitGain {
+		l.limit = 0
+	}
 	if r.firstSendTime < l.ignoreUntil {
 		c.measureFailedTrial(r)
 		return
@@ -99,7 +112,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report) {
 	case trialRate > c.allocatedRate && (l.score >= trialLossScore || c.capacity.latest < trialRate):
 		c.setCeiling(now, l.limit)
 		l.isMeasuringTrial, l.excess = true, transfer{}
-	case trialRate > 0 && c.getTrialRate(r.lastSendTime-trialHoldTime) >= c.demandRate*trialHeadroom:
+	case trialRate > 0 && c.hasTrialPassed(r.lastSendTime):
 		l.limit = 0
 	case l.score >= lossScoreThreshold && duration >= minLossDuration && r.lostCount > 0:
 		l.score, l.ignoreUntil = 0, now
@@ -107,6 +120,13 @@ func (c *Controller) updateCeiling(now time.Duration, r report) {
 			c.setCeiling(now, rateFromTransfer(l.runReceivedBytes, duration))
 		}
 	}
+}
+
+// hasTrialPassed reports whether the trial had sent enough when the packets of sendTime left.
+func (c *Controller) hasTrialPassed(sendTime time.Duration) bool {
+	fullRate := c.demandRate * trialHeadroom
+	holdTime := clampRate(fullRate - c.ceiling.limit).getDurationOf(maxBucketBytes)
+	return c.getTrialRate(sendTime-min(max(holdTime, minTrialHoldTime), maxTrialHoldTime)) >= fullRate
 }
 
 // measureFailedTrial raises the ceiling to the delivery rate of the packets that were in flight when
@@ -162,7 +182,7 @@ func (c *Controller) setCeiling(now time.Duration, limit rate) {
 	if now-l.trialStart > 4*maxTrialDelay {
 		l.trialDelay = 0
 	}
-	l.limit, l.score, l.ignoreUntil = clampRate(limit), 0, now
+	l.limit, l.peakCapacity, l.score, l.ignoreUntil = clampRate(limit), 0, 0, now
 	l.trialDelay = min(max(time.Duration(float64(l.trialDelay)*trialBackoff), minTrialDelay), maxTrialDelay)
 	l.trialStart = now + c.drawJittered(l.trialDelay)
 }

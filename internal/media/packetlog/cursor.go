@@ -158,6 +158,24 @@ func (c *Cursor) getDelayLimit() time.Duration {
 	return maxQueueDelay
 }
 
+// IsAwaitingDownshift reports whether the cursor forwards a layer above its target.
+func (c *Cursor) IsAwaitingDownshift() bool { return c.log != nil && int8(c.layer) > c.target }
+
+// MeasureBacklog returns how long the next packet has waited, or zero if there is none.
+func (c *Cursor) MeasureBacklog(now time.Duration) time.Duration {
+	if !c.HasBacklog() {
+		return 0
+	}
+	if packet := c.log.findEntry(c.next); packet != nil {
+		return c.measureQueueDelay(now, packet)
+	}
+	return 0
+}
+
+// Pause stops forwarding until the next keyframe, even inside a picture. On a link that has
+// collapsed, the rest of one large picture can take longer than the wait for that keyframe.
+func (c *Cursor) Pause() { c.log = nil }
+
 // HasBacklog reports whether the log has entries that the cursor has not passed.
 func (c *Cursor) HasBacklog() bool { return c.log != nil && c.next < c.log.head }
 

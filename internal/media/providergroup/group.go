@@ -121,7 +121,7 @@ func (g *group) addObservation(m *Member, o congestion.Observation) {
 	if isCongested && (g.phase == phaseIdle || g.phase == phaseMeasuring) {
 		m.episode = g.episode
 	}
-	if g.phase != phaseIdle && !m.isLimited() {
+	if g.phase != phaseIdle && !m.IsLimited() {
 		return
 	}
 	g.limitedSeconds += float32(o.SendSpan.Seconds())
@@ -167,7 +167,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 }
 
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
-	congestedCount := g.countCongested(now)
+	congestedCount := countMembers(g.congested.sendSeconds)
 	if g.congested.sendSeconds <= entryShare*g.allSeconds {
 		return false
 	}
@@ -188,11 +188,9 @@ func (g *group) isHarmed(now time.Duration) bool {
 
 func (g *group) isCongested() bool { return g.congested.sendSeconds > episodeShare*g.limitedSeconds }
 
-func (g *group) countCongested(time.Duration) uint32 { return countMembers(g.congested.sendSeconds) }
-
 // countMembers converts a decaying sum of observed time, just before its decay, to a member count.
 func countMembers(seconds float32) uint32 {
-	return uint32(seconds*(1-signalDecay)/float32(TickInterval.Seconds()) + 0.5)
+	return uint32(seconds*(1-signalDecay)/float32(tickInterval.Seconds()) + 0.5)
 }
 
 func (g *group) startEpisode(now time.Duration) {
@@ -255,7 +253,7 @@ func (g *group) setTarget(now time.Duration, targetKbps float32) {
 		duration = raiseDuration
 	}
 	g.targetKbps = targetKbps
-	g.raiseStepKbps = (targetKbps - g.shareKbps) * float32(TickInterval) / float32(raiseDuration)
+	g.raiseStepKbps = (targetKbps - g.shareKbps) * float32(tickInterval) / float32(raiseDuration)
 	g.setPhase(phaseResting, now, duration+settleDuration)
 }
 

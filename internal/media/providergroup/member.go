@@ -53,7 +53,7 @@ func (m *Member) Allocate(
 		if observation, exists := controller.TakeObservation(); exists {
 			g.addObservation(m, observation)
 		}
-		if m.isLimited() {
+		if m.IsLimited() {
 			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.dither
 			control = g.getControl()
 			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())
@@ -66,9 +66,12 @@ func (m *Member) Allocate(
 	return result
 }
 
-// isLimited reports whether the member is behind the bottleneck of a group that limits its members.
-func (m *Member) isLimited() bool {
+// IsLimited reports whether the member is behind the bottleneck of a group that limits its members.
+func (m *Member) IsLimited() bool {
 	g := m.group
+	if g == nil {
+		return false
+	}
 	missCount := g.episode - m.episode
 	if g.phase == phaseMeasuring && missCount > 0 && g.episode != g.firstEpisode {
 		missCount-- // The current episode is not over.

@@ -56,8 +56,9 @@ func (t *Table) Replace(now time.Duration, source string, summaries []Summary) {
 	t.sources[source] = sourceSummaries{expiry: now + summaryLifetime, summaries: summaries}
 }
 
-// AddTo adds the summaries of every source to totals, and forgets the sources that have expired.
-func (t *Table) AddTo(now time.Duration, totals Totals) {
+// Sum returns the totals of every source, and forgets the sources that have expired.
+func (t *Table) Sum(now time.Duration) Totals {
+	totals := Totals{}
 	for name, source := range t.sources {
 		if now >= source.expiry {
 			delete(t.sources, name)
@@ -65,4 +66,5 @@ func (t *Table) AddTo(now time.Duration, totals Totals) {
 		}
 		totals.Add(source.summaries)
 	}
+	return totals
 }

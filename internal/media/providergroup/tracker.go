@@ -13,20 +13,31 @@ package providergroup
 
 import "time"
 
-// TickInterval is how often Tracker.Tick must run.
-const TickInterval = 50 * time.Millisecond
+const (
+	// tickInterval is the time between two control steps of a group.
+	tickInterval = 50 * time.Millisecond
+
+	// maxTickBacklog bounds the steps that are made up for after an idle period.
+	maxTickBacklog = 4 * tickInterval
+)
 
 // Tracker holds the groups of one event loop. The zero value is ready for use. It is not safe for
 // concurrent use.
 type Tracker struct {
-	groups map[Key]*group
-	totals Totals
+	groups   map[Key]*group
+	totals   Totals
+	nextTick time.Duration
 }
 
-// Tick advances every group.
-func (t *Tracker) Tick(now time.Duration) {
-	for key, g := range t.groups {
-		g.tick(now, t.totals[key])
+// AdvanceClock runs the groups' control steps that are due. Call it before each Member.Allocate.
+func (t *Tracker) AdvanceClock(now time.Duration) {
+	if now < t.nextTick {
+		return
+	}
+	for t.nextTick = max(t.nextTick, now-maxTickBacklog); t.nextTick <= now; t.nextTick += tickInterval {
+		for key, g := range t.groups {
+			g.tick(t.nextTick, t.totals[key])
+		}
 	}
 }
 

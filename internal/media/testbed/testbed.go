@@ -19,6 +19,9 @@ import (
 // stepInterval is the resolution of the virtual clock for everything except packet arrivals.
 const stepInterval = 2 * time.Millisecond
 
+// controlInterval is the resolution of the shared link's schedule and of the provider groups' clock.
+const controlInterval = 50 * time.Millisecond
+
 // Layout is what a viewer requests: the speaker up to MainMaxLayer and thumbnails at the base layer.
 type Layout struct {
 	MainMaxLayer   int8
@@ -125,7 +128,7 @@ func Run(scenario Scenario) Result {
 		r.addMeeting(viewers, &r.trackers[index%len(r.trackers)])
 	}
 	for now := time.Duration(0); now < scenario.Duration; now += stepInterval {
-		if now%providergroup.TickInterval == 0 {
+		if now%controlInterval == 0 {
 			r.updateSharedLink(now)
 			r.tickGroups(now)
 		}
@@ -189,7 +192,7 @@ func (r *run) toKbpsPerSharedViewer(ipBytes int) float64 {
 
 func (r *run) tickGroups(now time.Duration) {
 	for index := range r.trackers {
-		r.trackers[index].Tick(now)
+		r.trackers[index].AdvanceClock(now)
 	}
 	if r.scenario.IsIsolated || now%providergroup.ExchangeInterval != 0 {
 		return

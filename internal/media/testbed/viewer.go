@@ -15,7 +15,7 @@ const (
 	paddingIPBytes = 255 + packetOverheadBytes
 
 	// maxBacklog is the age of an unsent picture at which a tile skips to the next keyframe.
-	maxBacklog = 400 * time.Millisecond
+	maxBacklog = 600 * time.Millisecond
 
 	// nackDelay is the mean time until a later packet reveals a loss, and repairTimeout the age at
 	// which the receiver abandons a picture and requests a keyframe.
@@ -234,7 +234,7 @@ func (v *viewer) preparePicture(now time.Duration, index int) bool {
 		picture := c.source.getPicture(c.pictureIndex)
 		backlog := now - picture.captureTime
 		switch {
-		case backlog+v.controller.QueueDelay() > maxBacklog || target == allocation.Suspended:
+		case backlog > maxBacklog || target == allocation.Suspended:
 			c.layer = allocation.Suspended
 		case picture.isKeyframe:
 			c.layer = target
