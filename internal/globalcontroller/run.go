@@ -61,28 +61,39 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	return err
 }
 
+// run serves gRPC before the member starts, because starting members consult each other.
 func (r *replica) run(ctx context.Context, address string, options Options) error {
-	member, stopMember, err := startStoreMember(ctx, r.environment, options)
-	if err != nil {
-		return err
-	}
-	defer stopMember()
-	r.member, r.mirror = member, newMirror(r.environment.Logger)
 	listener, err := r.environment.Network.Listen(address)
 	if err != nil {
 		return err
 	}
-	server := r.environment.Network.NewServer(pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
+	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
-	r.environment.SetStatus(node.Status{Ready: true})
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(listener) })
-	tasks.Go(func() error { return member.GetClient().Follow(ctx, store.ControlPrefix, r.mirror.applyControlUpdate) })
-	tasks.Go(func() error { return member.GetClient().Follow(ctx, store.MemberCountPrefix, r.mirror.applyMemberCountUpdate) })
-	tasks.Go(func() error { return r.leadWhenElected(ctx) })
 	tasks.Go(func() error {
 		defer server.Stop()
+		member, stopMember, err := startStoreMember(ctx, r.environment, options)
+		if err != nil {
+			return err
+		}
+		defer stopMember()
+		return r.serveWithMember(ctx, member)
+	})
+	return tasks.Wait()
+}
+
+// serveWithMember mirrors the store and leads when elected, until ctx ends or member stops.
+func (r *replica) serveWithMember(ctx context.Context, member *store.Member) error {
+	r.member, r.mirror = member, newMirror(r.environment.Logger)
+	r.environment.SetStatus(node.Status{Ready: true})
+	client := member.GetClient()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return client.Follow(ctx, store.ControlPrefix, r.mirror.applyControlUpdate) })
+	tasks.Go(func() error { return client.Follow(ctx, store.MemberCountPrefix, r.mirror.applyMemberCountUpdate) })
+	tasks.Go(func() error { return r.leadWhenElected(ctx) })
+	tasks.Go(func() error {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

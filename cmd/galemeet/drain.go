@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+const drainPollInterval = 200 * time.Millisecond
+
+func init() { registerCommand(newDrainCommand) }
+
+type drainOptions struct {
+	target  clusterpb.DrainTarget
+	timeout time.Duration
+	isUndo  bool
+	isJSON  bool
+}
+
+type drainResult struct {
+	Target   string `json:"target"`
+	Draining bool   `json:"draining"`
+	// RemainingMeetingCount counts a meeting once per drained node that carries or owns it.
+	RemainingMeetingCount uint32 `json:"remaining_meeting_count"`
+}
+
+func newDrainCommand() *cobra.Command {
+	options := &drainOptions{}
+	command := &cobra.Command{
+		Use:   "drain (--node NAME | --zone NAME)",
+		Short: "Move all meetings off a node or zone, and keep new ones away",
+		Long: "Move all meetings off a forwarder, gateway or zone, and keep new ones away until --undo, also across restarts.\n" +
+			"The command fails if meetings remain after --timeout. The drain then continues, and nobody is disconnected.",
+		Args: cobra.NoArgs,
+	}
+	configPath := addConfigFlag(command)
+	flags := command.Flags()
+	flags.StringVar(&options.target.NodeName, "node", "", "name of a forwarder or gateway")
+	flags.StringVar(&options.target.Zone, "zone", "", "name of a zone")
+	flags.DurationVar(&options.timeout, "timeout", 2*time.Minute, "how long to wait until no meeting remains")
+	flags.BoolVar(&options.isUndo, "undo", false, "return the node or zone to service")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
+	command.MarkFlagsOneRequired("node", "zone")
+	command.MarkFlagsMutuallyExclusive("node", "zone")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		environment, err := openOperatorEnvironment(*configPath)
+		if err != nil {
+			return err
+		}
+		defer environment.Close()
+		return runDrain(command.Context(), clusterpb.NewGlobalControllerClient(environment.GlobalLeader), options, command.OutOrStdout())
+	}
+	return command
+}
+
+func runDrain(ctx context.Context, client clusterpb.GlobalControllerClient, options *drainOptions, output io.Writer) error {
+	result := drainResult{Target: options.target.NodeName + options.target.Zone, Draining: !options.isUndo}
+	err := callGlobalLeader(ctx, func(ctx context.Context) error {
+		_, err := client.SetDrain(ctx, &clusterpb.SetDrainRequest{Target: &options.target, Draining: result.Draining})
+		return err
+	})
+	if err == nil && result.Draining {
+		result.RemainingMeetingCount, err = waitUntilDrained(ctx, client, options)
+	}
+	if err != nil {
+		return err
+	}
+	switch {
+	case options.isJSON:
+		err = json.NewEncoder(output).Encode(result)
+	case options.isUndo:
+		_, err = fmt.Fprintf(output, "%s takes meetings again\n", result.Target)
+	case result.RemainingMeetingCount == 0:
+		_, err = fmt.Fprintf(output, "%s has no meetings\n", result.Target)
+	}
+	if result.RemainingMeetingCount > 0 {
+		return fmt.Errorf("%s still has %d meetings after --timeout %v; check the free capacity with galemeet status",
+			result.Target, result.RemainingMeetingCount, options.timeout)
+	}
+	return err
+}
+
+// waitUntilDrained returns the number of meetings that remain at the timeout.
+func waitUntilDrained(ctx context.Context, client clusterpb.GlobalControllerClient, options *drainOptions) (uint32, error) {
+	deadline := time.Now().Add(options.timeout)
+	for {
+		clusterStatus, err := getClusterStatus(ctx, client, false)
+		if err != nil {
+			return 0, err
+		}
+		var meetingCount uint32
+		for _, entry := range clusterStatus.Nodes {
+			if entry.Node.Name == options.target.NodeName || entry.Node.Zone == options.target.Zone {
+				meetingCount += entry.MeetingCount
+			}
+		}
+		if meetingCount == 0 || time.Now().After(deadline) {
+			return meetingCount, nil
+		}
+		time.Sleep(drainPollInterval)
+	}
+}

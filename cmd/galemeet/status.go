@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+const (
+	// leaderSearchTimeout outlasts an election and a leader's takeover.
+	leaderSearchTimeout       = 5 * time.Second
+	leaderSearchRetryInterval = 100 * time.Millisecond
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the leader, the zones and their load", Args: cobra.NoArgs}
+	configPath := addConfigFlag(command)
+	isJSON := command.Flags().Bool("json", false, "print JSON, with every node")
+	includeNodes := command.Flags().Bool("nodes", false, "list every forwarder and gateway")
+	includeMeetings := command.Flags().Bool("meetings", false, "list every meeting")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		environment, err := openOperatorEnvironment(*configPath)
+		if err != nil {
+			return err
+		}
+		defer environment.Close()
+		clusterStatus, err := getClusterStatus(command.Context(), clusterpb.NewGlobalControllerClient(environment.GlobalLeader), *includeMeetings)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return writeProtoJSON(command.OutOrStdout(), clusterStatus)
+		}
+		return writeStatusTables(command.OutOrStdout(), clusterStatus, *includeNodes)
+	}
+	return command
+}
+
+// callGlobalLeader repeats an idempotent call while no replica leads.
+func callGlobalLeader(ctx context.Context, call func(context.Context) error) error {
+	deadline := time.Now().Add(leaderSearchTimeout)
+	for {
+		err := call(ctx)
+		if err == nil {
+			return nil
+		}
+		if status.Code(err) != codes.Unavailable || time.Now().After(deadline) {
+			return fmt.Errorf("global controller: %s", status.Convert(err).Message())
+		}
+		time.Sleep(leaderSearchRetryInterval)
+	}
+}
+
+func getClusterStatus(ctx context.Context, client clusterpb.GlobalControllerClient, includeMeetings bool) (response *clusterpb.ClusterStatus, err error) {
+	err = callGlobalLeader(ctx, func(ctx context.Context) (err error) {
+		response, err = client.GetStatus(ctx, &clusterpb.GetStatusRequest{IncludeMeetings: includeMeetings})
+		return err
+	})
+	return response, err
+}
+
+func writeProtoJSON(output io.Writer, message proto.Message) error {
+	encoded, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(output, "%s\n", encoded)
+	return err
+}
+
+func writeStatusTables(output io.Writer, clusterStatus *clusterpb.ClusterStatus, includeNodes bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Leader %s (epoch %d), %d meetings, %d members\n", clusterStatus.Leader, clusterStatus.LeaderEpoch,
+		clusterStatus.MeetingCount, clusterStatus.MemberCount)
+	fmt.Fprintln(table, "\nZONE\tSTATE\tFORWARDERS\tCAPACITY MBIT/S\tPRESENT\tRESERVED")
+	for _, zone := range clusterStatus.Zones {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", zone.Name, zone.State, zone.ForwarderCount, formatLoad(zone.CapacityKbps, zone.PresentKbps, zone.ReservedKbps))
+	}
+	if includeNodes {
+		fmt.Fprintln(table, "\nNODE\tZONE\tSTATE\tMEETINGS\tMEMBERS\tCAPACITY MBIT/S\tPRESENT\tRESERVED")
+		for _, entry := range clusterStatus.Nodes {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", entry.Node.Name, entry.Node.Zone, entry.State, entry.MeetingCount, entry.MemberCount,
+				formatLoad(entry.CapacityKbps, entry.PresentKbps, entry.ReservedKbps))
+		}
+	}
+	if len(clusterStatus.Meetings) > 0 {
+		fmt.Fprintln(table, "\nMEETING\tZONE\tMEMBERS\tOWNER\tFORWARDERS")
+		for _, entry := range clusterStatus.Meetings {
+			assignment := entry.Assignment
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%v\n", assignment.MeetingId, assignment.Zone, entry.MemberCount, assignment.Owner.GetName(), listForwarderNames(assignment))
+		}
+	}
+	return table.Flush()
+}
+
+func formatLoad(capacityKbps, presentKbps, reservedKbps uint64) string {
+	if capacityKbps == 0 {
+		return "-\t-\t-"
+	}
+	return fmt.Sprintf("%d\t%d%%\t%d%%", capacityKbps/1000, 100*presentKbps/capacityKbps, 100*reservedKbps/capacityKbps)
+}
+
+func listForwarderNames(assignment *clusterpb.Assignment) []string {
+	names := make([]string, len(assignment.Forwarders))
+	for index, forwarder := range assignment.Forwarders {
+		if names[index] = forwarder.Node.GetName(); forwarder.Leaving {
+			names[index] += "(leaving)"
+		}
+	}
+	return names
+}
