@@ -18,7 +18,9 @@ const (
 	zoneDrainPrefix = store.DrainPrefix + "zones/"
 )
 
-func getNodeKey(nodeName, requestID string) string { return store.NodePrefix + nodeName + "/" + requestID }
+func getNodeKey(nodeName, requestID string) string {
+	return store.NodePrefix + nodeName + "/" + requestID
+}
 
 func getNodeFenceKey(incarnation uint64) string {
 	return store.NodeFencePrefix + strconv.FormatUint(incarnation, 10)

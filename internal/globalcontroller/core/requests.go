@@ -3,12 +3,14 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
@@ -56,6 +58,9 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	if id := request.MeetingId; id == "" || len(id) > maxMeetingIDBytes || strings.ContainsFunc(id, unicode.IsControl) {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("meeting ID must have 1 to %d bytes and no control character", maxMeetingIDBytes)}
 	}
+	if slices.ContainsFunc(request.SlotLayers, func(layer uint32) bool { return layer >= signaling.LayerCount }) {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("slot_layers must be below %d", signaling.LayerCount)}
+	}
 	caller := l.nodes[request.GatewayIncarnation]
 	if caller == nil || !caller.isGateway() {
 		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway is not registered"}
@@ -76,7 +81,7 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	declaredSize := min(request.DeclaredSize, signaling.MaxMeetingSize)
 	placed, err := l.fleet.PlaceMeeting(now, placement.Request{
 		MeetingID: request.MeetingId, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
-		DeclaredSize: int(declaredSize), FirstMemberKbps: getLayoutKbps(request.SlotLayers),
+		DeclaredSize: int(declaredSize), FirstMemberKbps: int64(admission.ComputeCost(request.SlotLayers, 0).ExpectedKbps),
 	})
 	if err != nil {
 		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for a new meeting"}
@@ -188,17 +193,4 @@ func (l *Leader) EndMeeting(request *clusterpb.EndMeetingRequest, reply func(err
 			}
 		})
 	}
-}
-
-// layerKbps holds the IP rates of the cumulative layers, and audioKbps that of one speaker.
-var layerKbps = [...]int64{175, 575, 1350}
-
-const audioKbps = 65
-
-func getLayoutKbps(slotLayers []uint32) int64 {
-	kbps := int64(audioKbps)
-	for _, layer := range slotLayers {
-		kbps += layerKbps[min(int(layer), len(layerKbps)-1)]
-	}
-	return kbps
 }

@@ -1,0 +1,167 @@
+// Package storelog records the store's log of assignments and rosters during a
+// load test, as the checker's ground truth for what was committed and when.
+package storelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// pollInterval is how often Start and Finish check the watch's progress.
+const pollInterval = 5 * time.Millisecond
+
+// Recorder follows the whole store. It ignores meetings that are not in the plan.
+type Recorder struct {
+	client   *store.Client
+	writer   *history.Writer
+	getTime  func() time.Duration
+	meetings map[string]*scenario.Meeting
+
+	cancel context.CancelFunc
+	// done is closed after followError is set.
+	done        chan struct{}
+	followError error
+	// version is the last recorded version.
+	version atomic.Uint64
+}
+
+// Start returns once the recorder follows the store. getTime returns the run's
+// clock. Only the recorder may use writer until Finish or Stop returns.
+func Start(ctx context.Context, client *store.Client, plan *scenario.Plan, writer *history.Writer, getTime func() time.Duration) (*Recorder, error) {
+	followContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	recorder := &Recorder{client: client, writer: writer, getTime: getTime, meetings: map[string]*scenario.Meeting{}, cancel: cancel, done: make(chan struct{})}
+	for _, meeting := range plan.Meetings {
+		recorder.meetings[meeting.ID] = meeting
+	}
+	go func() {
+		defer close(recorder.done)
+		recorder.followError = client.Follow(followContext, "", recorder.recordUpdate)
+	}()
+	if err := recorder.waitForVersion(ctx, 1); err != nil {
+		recorder.Stop()
+		return nil, err
+	}
+	return recorder, nil
+}
+
+// Finish reads the store linearizably, records every change up to that read and then
+// the read itself, and stops the recorder.
+func (r *Recorder) Finish(ctx context.Context) error {
+	defer r.Stop()
+	snapshot, err := r.client.Read(ctx, "")
+	if err != nil {
+		return err
+	}
+	if err := r.waitForVersion(ctx, snapshot.Version); err != nil {
+		return err
+	}
+	r.Stop()
+	return r.recordEntries(snapshot.Entries, true)
+}
+
+// Stop ends the recording. It may be called repeatedly.
+func (r *Recorder) Stop() {
+	r.cancel()
+	<-r.done
+}
+
+func (r *Recorder) waitForVersion(ctx context.Context, version uint64) error {
+	for r.version.Load() < version {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("follow the store to version %d: %w", version, ctx.Err())
+		case <-r.done:
+			return fmt.Errorf("follow the store: %w", r.followError)
+		case <-time.After(pollInterval):
+		}
+	}
+	return nil
+}
+
+func (r *Recorder) recordUpdate(update store.Update) error {
+	defer r.version.Store(update.Version)
+	if update.IsSnapshot {
+		return r.recordEntries(update.Entries, true)
+	}
+	for entries := update.Entries; len(entries) > 0; {
+		count := 1
+		for count < len(entries) && entries[count].Version == entries[0].Version {
+			count++
+		}
+		if err := r.recordEntries(entries[:count], false); err != nil {
+			return err
+		}
+		entries = entries[count:]
+	}
+	return nil
+}
+
+// recordEntries records one transaction or one snapshot.
+func (r *Recorder) recordEntries(entries []store.Entry, isSnapshot bool) error {
+	now := r.getTime()
+	rosters := map[string]*history.StoredRoster{}
+	var errs []error
+	for _, entry := range entries {
+		if meetingID, isVersionKey := strings.CutPrefix(entry.Key, store.MemberCountPrefix); isVersionKey {
+			rosters[meetingID] = &history.StoredRoster{At: now, Version: entry.Version, IsSnapshot: isSnapshot, IsDeleted: entry.IsDeleted}
+		} else if meetingID, isAssignment := strings.CutPrefix(entry.Key, store.AssignmentPrefix); isAssignment {
+			errs = append(errs, r.recordAssignment(meetingID, entry, history.StoredAssignment{At: now, Epoch: entry.Version, IsSnapshot: isSnapshot}))
+		}
+	}
+	for _, entry := range entries {
+		errs = append(errs, addParticipant(rosters, entry))
+	}
+	for meetingID, roster := range rosters {
+		if meeting := r.meetings[meetingID]; meeting != nil {
+			r.writer.WriteMeeting(meeting, roster)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func addParticipant(rosters map[string]*history.StoredRoster, entry store.Entry) error {
+	meetingID, participant, err := rosterstore.DecodeEntry(entry)
+	if err != nil || participant == nil {
+		return err
+	}
+	switch roster := rosters[meetingID]; {
+	case roster == nil:
+		return fmt.Errorf("meeting %q has a participant record at version %d but no roster version", meetingID, entry.Version)
+	case participant.IsMember():
+		roster.Updated = append(roster.Updated, participant.Member)
+	case !roster.IsSnapshot:
+		roster.Removed = append(roster.Removed, participant.ID)
+	}
+	return nil
+}
+
+func (r *Recorder) recordAssignment(meetingID string, entry store.Entry, record history.StoredAssignment) error {
+	meeting := r.meetings[meetingID]
+	if meeting == nil {
+		return nil
+	}
+	if !entry.IsDeleted {
+		var assignment clusterpb.Assignment
+		if err := store.DecodeRecord(entry.Value, &assignment); err != nil {
+			return err
+		}
+		record.Zone, record.OwnerGateway = assignment.Zone, assignment.Owner.GetName()
+		for _, forwarder := range assignment.Forwarders {
+			record.Forwarders = append(record.Forwarders, history.Forwarder{
+				Incarnation: forwarder.Node.GetIncarnation(), Name: forwarder.Node.GetName(), Zone: forwarder.Node.GetZone(),
+			})
+		}
+	}
+	r.writer.WriteMeeting(meeting, &record)
+	return nil
+}

@@ -1,0 +1,12 @@
+package store
+
+import "github.com/galewood-learning/galemeet/internal/node"
+
+// NewClusterClient returns a client for the members in a node's cluster file.
+func NewClusterClient(environment *node.Environment) (*Client, error) {
+	options := ClientOptions{TLS: environment.Network.NewTLSConfig(), Dial: environment.Network.DialTCP}
+	for _, controller := range environment.Config.GlobalControllers {
+		options.Addresses = append(options.Addresses, controller.StoreClientAddress)
+	}
+	return NewClient(options)
+}
