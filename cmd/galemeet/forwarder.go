@@ -33,9 +33,10 @@ func newForwarderCommand() *cobra.Command {
 	flags.Uint16Var(&options.ControlPort, "control-port", 7300, "TCP port for gateways; 0 selects a free port")
 	flags.Uint16Var(&options.RelayPort, "relay-port", 7300, "UDP port for other forwarders; 0 selects a free port")
 	flags.Uint16Var(&options.MediaPort, "media-port", 10000, "UDP port of the first event loop, followed by one per further loop; 0 selects free ports")
+	flags.Uint16Var(&options.TCPPort, "tcp-port", 443, "TCP port for clients whose network blocks UDP; 0 selects a free port")
 	flags.TextVar(&options.MediaAddress, "media-address", netip.Addr{}, "local IP address of the media ports (default: --address)")
 	flags.StringSliceVar(&publicAddresses, "public-address", nil, "IP addresses that clients send media to (default: --media-address)")
 	flags.IntVar(&options.LoopCount, "loops", 0, "number of event loops (default: one per core)")
-	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 2*time.Minute, "longest wait for meetings to move away after SIGTERM")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", time.Minute, "longest wait for meetings to move away after SIGTERM")
 	return command
 }

@@ -64,7 +64,7 @@ func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKb
 	f.node = &clusterpb.Node{Incarnation: incarnation, RelayAddress: datagrams.GetAddress().String()}
 	f.relaySocket = newRelaySocket(datagrams, []byte("cluster key"), f.HoldsLease)
 	loops := engine.NewLoops(engine.Config{Host: f, Certificate: certificate, MaxPaddingShare: 0.09}, sockets)
-	f.registry = newRegistry(registryConfig{loops, f.relaySocket, certificate.Fingerprint, []netip.Addr{loopback}, limitKbps, 0.1})
+	f.registry = newRegistry(registryConfig{loops, f.relaySocket, certificate.Fingerprint, []netip.Addr{loopback}, 443, limitKbps, 0.1})
 	f.registry.startIncarnation(incarnation)
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -20,16 +20,14 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
-	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
-
-// socketBufferBytes holds a burst of keyframes from every publisher of a loop.
-const socketBufferBytes = 4 << 20
 
 // Options are the settings of one forwarder process. A port of zero selects a free one.
 type Options struct {
 	ControlPort uint16
 	RelayPort   uint16
+	// TCPPort serves clients whose network blocks UDP.
+	TCPPort uint16
 	// MediaPort is the UDP port of the first event loop. Each further loop takes the next one.
 	MediaPort uint16
 	// MediaAddress is the local address of the media sockets. The default is the node's address.
@@ -49,6 +47,7 @@ type forwarder struct {
 	environment *node.Environment
 	loops       []*engine.Loop
 	registry    *registry
+	providers   *providerexchange.Client
 }
 
 // Run serves until ctx is canceled and the meetings have moved away, or until a socket fails.
@@ -56,37 +55,27 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err := options.applyDefaults(environment.Address); err != nil {
 		return err
 	}
+	var sockets ports
+	defer sockets.close()
 	certificate, err := dtls.GenerateCertificate()
+	if err == nil {
+		err = sockets.open(environment, options)
+	}
 	if err != nil {
 		return err
 	}
-	sockets, err := openMediaSockets(options, environment.Config.Forwarder.DisableSegmentation)
-	defer func() {
-		for _, socket := range sockets {
-			_ = socket.Close()
-		}
-	}()
-	if err != nil {
-		return err
-	}
-	listener, err := environment.Network.Listen(environment.Network.FormatAddress(options.ControlPort))
-	if err != nil {
-		return fmt.Errorf("open the control port: %w", err)
-	}
-	defer listener.Close()
-	datagrams, err := environment.Network.ListenDatagrams(options.RelayPort)
-	if err != nil {
-		return fmt.Errorf("open the relay port: %w", err)
-	}
-	defer datagrams.Close()
-
 	providers, err := providerexchange.NewClient(environment)
 	if err != nil {
 		return err
 	}
+	return newForwarder(environment, options, certificate, &sockets, providers).serve(ctx, &sockets, options.DrainTimeout)
+}
 
-	f := &forwarder{environment: environment}
-	f.relaySocket = newRelaySocket(datagrams, environment.Secrets.ClusterKey, func() bool { return f.HoldsLease() })
+func newForwarder(
+	environment *node.Environment, options Options, certificate *dtls.Certificate, sockets *ports, providers *providerexchange.Client,
+) *forwarder {
+	f := &forwarder{environment: environment, providers: providers}
+	f.relaySocket = newRelaySocket(sockets.relay, environment.Secrets.ClusterKey, func() bool { return f.HoldsLease() })
 	limitKbps := uint64(math.Ceil(environment.Config.Forwarder.EgressLimitMbps * 1000))
 	loopConfig := engine.Config{
 		Host:            f,
@@ -97,18 +86,22 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if !environment.Config.Forwarder.DisableProviderGroups {
 		loopConfig.Providers = providers
 	}
-	f.loops = engine.NewLoops(loopConfig, sockets)
+	f.loops = engine.NewLoops(loopConfig, sockets.media)
 	f.registry = newRegistry(registryConfig{
 		loops:           f.loops,
 		relays:          f.relaySocket,
 		fingerprint:     certificate.Fingerprint,
 		publicAddresses: options.PublicAddresses,
+		tcpPort:         sockets.bridge.GetAddress().Port(),
 		limitKbps:       limitKbps,
 		failoverReserve: environment.Config.Placement.FailoverReserve,
 	})
-	f.createMembership(listener.Addr().String(), datagrams.GetAddress().String())
-	environment.Metrics.MustRegister(&metricsCollector{f.loops, f.registry})
+	f.createMembership(sockets.control.Addr().String(), sockets.relay.GetAddress().String())
+	environment.Metrics.MustRegister(&metricsCollector{f.loops, f.registry, sockets.bridge})
+	return f
+}
 
+func (f *forwarder) serve(ctx context.Context, sockets *ports, drainTimeout time.Duration) error {
 	// The node keeps serving while it drains, so its goroutines outlive ctx.
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -116,22 +109,23 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	for _, loop := range f.loops {
 		group.Go(func() error { return loop.Run(serveContext) })
 	}
-	server := environment.Network.NewServer(pki.RoleGateway)
+	server := f.environment.Network.NewServer(pki.RoleGateway)
 	clusterpb.RegisterForwarderServer(server, &controlServer{registry: f.registry})
-	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return server.Serve(sockets.control) })
 	group.Go(f.receiveDatagrams)
-	group.Go(func() error { providers.Run(serveContext); return nil })
+	group.Go(func() error { f.providers.Run(serveContext); return nil })
+	group.Go(func() error { sockets.bridge.Run(serveContext); return nil })
 	group.Go(func() error { return f.Run(serveContext) })
 
 	select {
 	case <-ctx.Done():
-		f.drainMeetings(serveContext, options.DrainTimeout)
+		f.drainMeetings(serveContext, drainTimeout)
 	case <-serveContext.Done():
 	}
 	f.registry.stop()
 	stopServing()
 	server.Stop()
-	_ = datagrams.Close()
+	_ = sockets.relay.Close()
 	return ignoreServerStopped(group.Wait())
 }
 
@@ -152,24 +146,4 @@ func (o *Options) applyDefaults(nodeAddress netip.Addr) error {
 		o.PublicAddresses = []netip.Addr{o.MediaAddress}
 	}
 	return nil
-}
-
-// openMediaSockets returns the sockets that it opened, also after an error.
-func openMediaSockets(options Options, disableSegmentation bool) (sockets []udp.Socket, err error) {
-	for index := range options.LoopCount {
-		port := options.MediaPort
-		if port != 0 {
-			port += uint16(index)
-		}
-		socket, err := udp.Listen(udp.Options{
-			Address:             netip.AddrPortFrom(options.MediaAddress, port),
-			BufferBytes:         socketBufferBytes,
-			DisableSegmentation: disableSegmentation,
-		})
-		if err != nil {
-			return sockets, fmt.Errorf("open the media port of event loop %d: %w", index, err)
-		}
-		sockets = append(sockets, socket)
-	}
-	return sockets, nil
 }

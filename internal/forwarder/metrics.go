@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+	"github.com/galewood-learning/galemeet/internal/transport/icetcp"
 )
 
 // loopMetric is a value that is summed over the event loops.
@@ -64,17 +65,20 @@ var loopMetrics = []loopMetric{
 }
 
 var (
-	meetingsMetric    = describeMetric("meetings", "Meetings on this forwarder.")
-	capacityMetric    = describeMetric("capacity_kbps", "The lower of the egress limit and the measured CPU capacity.")
-	committedMetric   = describeMetric("committed_kbps", "Expected egress of the admitted members.")
-	utilizationMetric = describeMetric("loop_utilization", "Busy share of the busiest event loop.")
-	refusalsMetric    = describeMetric("refusals_total", "Admissions refused for capacity.")
+	meetingsMetric       = describeMetric("meetings", "Meetings on this forwarder.")
+	capacityMetric       = describeMetric("capacity_kbps", "The lower of the egress limit and the measured CPU capacity.")
+	committedMetric      = describeMetric("committed_kbps", "Expected egress of the admitted members.")
+	utilizationMetric    = describeMetric("loop_utilization", "Busy share of the busiest event loop.")
+	tcpConnectionsMetric = describeMetric("tcp_connections", "Open connections of clients that use TCP.")
+	tcpRejectionsMetric  = describeMetric("tcp_rejections_total", "TCP connections refused for their number or their first frame.")
+	refusalsMetric       = describeMetric("refusals_total", "Admissions refused for capacity.")
 )
 
 // metricsCollector reads the loops' snapshots when it is scraped, so that metrics cost the send path nothing.
 type metricsCollector struct {
 	loops    []*engine.Loop
 	registry *registry
+	bridge   *icetcp.Bridge
 }
 
 // Describe implements prometheus.Collector.
@@ -91,6 +95,10 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		metrics <- prometheus.MustNewConstMetric(metric.description, metric.kind, float64(total))
 	}
+	connectionCount, rejectedCount := c.bridge.GetCounts()
+	metrics <- prometheus.MustNewConstMetric(tcpConnectionsMetric, prometheus.GaugeValue, float64(connectionCount))
+	metrics <- prometheus.MustNewConstMetric(tcpRejectionsMetric, prometheus.CounterValue, float64(rejectedCount))
+
 	c.registry.mutex.Lock()
 	meetingCount, load, refusalCount := len(c.registry.meetings), c.registry.load, c.registry.refusalCount
 	c.registry.mutex.Unlock()

@@ -25,6 +25,7 @@ type registryConfig struct {
 	relays          *relaySocket
 	fingerprint     dtls.Fingerprint
 	publicAddresses []netip.Addr
+	tcpPort         uint16
 	// limitKbps is the configured egress limit, or zero.
 	limitKbps       uint64
 	failoverReserve float64

@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/icetcp"
 )
 
 // commitTimeout releases an admission whose roster change was never confirmed.
@@ -107,6 +108,7 @@ func (r *registry) startSession(m *meeting, key engine.SessionKey, added *transp
 		r.syncLoops(m, false)
 	}
 	added.credentials = ice.GenerateCredentials()
+	added.credentials.UsernameFragment = icetcp.AddRoute(added.credentials.UsernameFragment, r.loops[added.loopIndex].GetAddress().Port())
 	r.loops[added.loopIndex].AddSession(m.key, engine.SessionConfig{
 		Key:                 key,
 		Credentials:         added.credentials,
@@ -121,8 +123,9 @@ func (r *registry) describeTransport(t *transport) *clusterpb.Event {
 	if t.parameters != nil {
 		admitted.IceUfrag, admitted.IcePassword, admitted.Fingerprint = t.credentials.UsernameFragment, t.credentials.Password, r.fingerprint[:]
 		for _, address := range r.publicAddresses {
-			candidate := netip.AddrPortFrom(address, r.loops[t.loopIndex].GetAddress().Port())
-			admitted.Candidates = append(admitted.Candidates, &clusterpb.Candidate{Protocol: "udp", Address: candidate.String()})
+			admitted.Candidates = append(admitted.Candidates,
+				&clusterpb.Candidate{Protocol: "udp", Address: netip.AddrPortFrom(address, r.loops[t.loopIndex].GetAddress().Port()).String()},
+				&clusterpb.Candidate{Protocol: "tcp", Address: netip.AddrPortFrom(address, r.tcpPort).String()})
 		}
 	}
 	return &clusterpb.Event{Kind: &clusterpb.Event_Admitted{Admitted: admitted}}

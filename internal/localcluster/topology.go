@@ -127,7 +127,7 @@ func (p *topologyPlanner) addForwarders(zoneIndex int) {
 	zone := p.options.Zones[zoneIndex]
 	for index := range zone.ForwarderCount {
 		process := p.addProcess(pki.RoleForwarder, fmt.Sprintf("%s-forwarder-%d", zone.Name, index+1), zoneIndex)
-		process.arguments = append(process.arguments, "--media-port", "0", "--relay-port", "0")
+		process.arguments = append(process.arguments, "--media-port", "0", "--relay-port", "0", "--tcp-port", "0")
 		process.isDeferred = index >= zone.ForwarderCount-zone.DeferredForwarderCount
 		process.CPUs = nil
 		if p.options.GetForwarderCPUs != nil {

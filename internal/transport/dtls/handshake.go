@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// retransmissionInterval is the first retransmission timeout; it doubles after each one.
+	// retransmissionInterval is constant: home links lose packets in bursts, which backoff does not avoid.
 	// The standard's 1 s would add a second to every join that loses one datagram.
 	retransmissionInterval = 100 * time.Millisecond
 	// maxDatagramBytes keeps the handshake within a path MTU of 1,200 bytes, also over IPv6.
@@ -101,6 +101,7 @@ func (h *Handshake) createConnection() (*piondtls.Conn, error) {
 		piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM),
 		piondtls.WithEllipticCurves(elliptic.X25519, elliptic.P256),
 		piondtls.WithFlightInterval(retransmissionInterval),
+		piondtls.WithDisableRetransmitBackoff(true),
 		piondtls.WithMTU(maxDatagramBytes),
 		piondtls.WithLoggerFactory(silentLoggerFactory),
 		// WebRTC certificates are self-signed; the fingerprint replaces chain verification.
