@@ -18,7 +18,7 @@ const defaultStartDelay = 3 * time.Second
 
 // ExternalCluster describes an existing cluster and this machine's part in driving it.
 type ExternalCluster struct {
-	// Config supplies the token keys and, on shard 0, the operator's access to the store.
+	// Config names the directory with the token keys and the authority's certificate.
 	Config *config.Cluster
 	// GatewayURLs has the base URLs of each zone's gateways.
 	GatewayURLs map[string][]string
@@ -79,13 +79,6 @@ func (r *run) driveExternalCluster(ctx context.Context, cluster ExternalCluster)
 	}
 	if err := r.setStartTime(cluster.StartTime); err != nil {
 		return err
-	}
-	if cluster.Shard.Index == 0 {
-		finishStoreLog, err := r.startStoreLog(cluster.Config, settings.MeetingIDPrefix)
-		if err != nil {
-			return err
-		}
-		defer finishStoreLog(ctx)
 	}
 	r.printProgress("Shard %d of %d starts at %s", cluster.Shard.Index, cluster.Shard.Count, cluster.StartTime.Format(time.RFC3339Nano))
 	return r.runWorkers(ctx)

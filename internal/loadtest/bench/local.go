@@ -46,7 +46,7 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 	if err := r.setStartTime(time.Now().Add(startDelay)); err != nil {
 		return err
 	}
-	finishStoreLog, err := r.startStoreLog(r.cluster.Config, "")
+	finishStoreLog, err := r.startStoreLog()
 	if err != nil {
 		return err
 	}
