@@ -25,6 +25,8 @@ const (
 	maxReceiveBatchCount = 8
 	// maxSendDuration bounds the sending between two rounds of receiving.
 	maxSendDuration = time.Millisecond
+	// leasePollInterval is how soon sending resumes after the lease returns.
+	leasePollInterval = 10 * time.Millisecond
 	// stallTimeout is how long a loop may be overdue before the forwarder stops renewing its lease.
 	stallTimeout = 500 * time.Millisecond
 )
@@ -64,7 +66,7 @@ type Loop struct {
 	governor       overload.Governor
 	counters       Counters
 	providerGroups providerGroups
-	// egressResumeTime is when the egress limit allows the next service.
+	// egressResumeTime is when the egress limit and the lease allow the next service.
 	egressResumeTime time.Duration
 	// rebindingBudget is the number of trial decryptions left in this maintenance interval.
 	rebindingBudget int
@@ -169,6 +171,11 @@ func (l *Loop) drainInbox() (messageCount int) {
 
 // serviceDueSessions sends for at most maxSendDuration and reports whether sessions are still due.
 func (l *Loop) serviceDueSessions() bool {
+	if !l.config.Host.HoldsLease() {
+		// flushBatch enforces the lease. This check keeps the cursors in place, so that a short lapse loses nothing.
+		l.egressResumeTime = l.now + leasePollInterval
+		return false
+	}
 	for endTime := l.now + maxSendDuration; l.now < endTime && l.now >= l.egressResumeTime; {
 		session := l.wheel.popDueSession(l.now)
 		if session == nil {

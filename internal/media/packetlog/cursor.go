@@ -19,9 +19,10 @@ const (
 	freshKeyframeAge = 120 * time.Millisecond
 	// maxQueueDelay is the backlog at which a cursor pauses until the next keyframe.
 	maxQueueDelay = 600 * time.Millisecond
-	// maxDownshiftQueueDelay replaces maxQueueDelay while a downshift waits for its
-	// keyframe, so that the old layer does not delay that keyframe and the other tiles.
-	maxDownshiftQueueDelay = 200 * time.Millisecond
+	// skipQueueDelay is the backlog from which a cursor skips ahead to a newer keyframe.
+	// Before a downshift it does so from downshiftSkipQueueDelay, to drop the old layer sooner.
+	skipQueueDelay          = 300 * time.Millisecond
+	downshiftSkipQueueDelay = 100 * time.Millisecond
 	// stalledPictureTimeout ends the wait for the rest of a picture when a newer transport has a keyframe.
 	stalledPictureTimeout = 100 * time.Millisecond
 )
@@ -130,8 +131,10 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 	if c.log != log {
 		return !c.insidePicture || now-c.lastArrivalTime > stalledPictureTimeout
 	}
-	pending := log.findEntry(c.next)
-	return pending != nil && !c.insidePicture && c.measureQueueDelay(now, pending) > c.getDelayLimit()/2
+	if c.IsAwaitingDownshift() {
+		return !c.insidePicture && c.MeasureBacklog(now) > downshiftSkipQueueDelay
+	}
+	return !c.insidePicture && c.MeasureBacklog(now) > skipQueueDelay
 }
 
 // SeekNewest starts an audio cursor at the newest packet of log, unless it has already sent that packet.
@@ -149,13 +152,6 @@ func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8
 
 func (c *Cursor) measureQueueDelay(now time.Duration, packet *Packet) time.Duration {
 	return now - max(packet.ArrivalTime, c.startTime)
-}
-
-func (c *Cursor) getDelayLimit() time.Duration {
-	if int8(c.layer) > c.target {
-		return maxDownshiftQueueDelay
-	}
-	return maxQueueDelay
 }
 
 // IsAwaitingDownshift reports whether the cursor forwards a layer above its target.
@@ -238,7 +234,7 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)
 		}
 	}
-	return c.measureQueueDelay(now, packet) <= c.getDelayLimit()
+	return c.measureQueueDelay(now, packet) <= maxQueueDelay
 }
 
 // computeMarker decides whether packet is the last forwarded one of its picture.

@@ -186,8 +186,7 @@ func TestBacklogPausesAtPictureBoundary(t *testing.T) {
 	cursor := startCursor(t, sender, 2)
 	sender.sendPicture(false)
 	require.True(t, cursor.ReadPacket(sender.now, &Output{}))
-	cursor.SetTargetLayer(0)
-	for range 10 {
+	for range 20 {
 		sender.sendPicture(false)
 	}
 	require.Equal(t, "11222.", sender.readLayers(cursor))
