@@ -308,6 +308,8 @@ func codeMember(c *codec, member *signaling.Member) {
 	codeString(c, &member.Name)
 	codeString(c, &member.Role)
 	codeMemberState(c, &member.MemberState)
+	codeString(c, &member.Permission)
+	codeInteger(c, &member.HandOrder)
 }
 
 func codeMemberState(c *codec, state *signaling.MemberState) {

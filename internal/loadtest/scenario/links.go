@@ -3,6 +3,8 @@ package scenario
 import (
 	"slices"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
 )
 
 // Link holds the parameters of one access link. All but the rates apply to both directions.
@@ -21,7 +23,7 @@ type Link struct {
 	DuplicateRate    float64
 	TokenBucketBytes int
 	// Trace replaces DownlinkKbps if it is not nil.
-	Trace *Trace
+	Trace *link.Trace
 	// CrossTrafficFlowCount is the number of loss-based flows that share the downlink.
 	CrossTrafficFlowCount int
 }
@@ -61,14 +63,14 @@ func (s *Scenario) planLink(participant *Participant) []LinkPhase {
 	slices.Sort(starts)
 	var phases []LinkPhase
 	for _, start := range starts {
-		link := base
+		parameters := base
 		for _, override := range overrides {
 			if override.Contains(start) {
-				s.applyOverride(&link, override)
+				s.applyOverride(&parameters, override)
 			}
 		}
-		if start < s.Duration && (len(phases) == 0 || link != phases[len(phases)-1].Link) {
-			phases = append(phases, LinkPhase{start, link})
+		if start < s.Duration && (len(phases) == 0 || parameters != phases[len(phases)-1].Link) {
+			phases = append(phases, LinkPhase{start, parameters})
 		}
 	}
 	return phases
@@ -116,17 +118,17 @@ func (c *LinkChange) drawIntervals(random *stream, duration time.Duration) []Int
 	return intervals
 }
 
-func (s *Scenario) applyOverride(link *Link, override linkOverride) {
-	s.applyLinkFields(link, &override.change.LinkFields, override.random.derive("fields", 0))
+func (s *Scenario) applyOverride(parameters *Link, override linkOverride) {
+	s.applyLinkFields(parameters, &override.change.LinkFields, override.random.derive("fields", 0))
 	if added := override.change.AddedRTT; added != nil {
-		link.RTT += override.random.drawDuration(*added)
+		parameters.RTT += override.random.drawDuration(*added)
 	}
 	if override.change.Type == ChangeTCPCrossTraffic {
-		link.CrossTrafficFlowCount++
+		parameters.CrossTrafficFlowCount++
 	}
 }
 
-func (s *Scenario) applyLinkFields(link *Link, fields *LinkFields, random stream) {
+func (s *Scenario) applyLinkFields(parameters *Link, fields *LinkFields, random stream) {
 	setRate := func(target *float64, bounds *Range) {
 		if bounds != nil {
 			*target = random.drawRate(*bounds)
@@ -137,26 +139,26 @@ func (s *Scenario) applyLinkFields(link *Link, fields *LinkFields, random stream
 			*target = random.drawDuration(*bounds)
 		}
 	}
-	setRate(&link.DownlinkKbps, fields.DownlinkKbps)
-	setRate(&link.UplinkKbps, fields.UplinkKbps)
-	setDuration(&link.RTT, fields.RTT)
-	setDuration(&link.Jitter, fields.Jitter)
-	setRate(&link.LossRate, fields.LossRate)
-	setDuration(&link.Queue, fields.Queue)
-	setRate(&link.ReorderRate, fields.ReorderRate)
-	setRate(&link.DuplicateRate, fields.DuplicateRate)
+	setRate(&parameters.DownlinkKbps, fields.DownlinkKbps)
+	setRate(&parameters.UplinkKbps, fields.UplinkKbps)
+	setDuration(&parameters.RTT, fields.RTT)
+	setDuration(&parameters.Jitter, fields.Jitter)
+	setRate(&parameters.LossRate, fields.LossRate)
+	setDuration(&parameters.Queue, fields.Queue)
+	setRate(&parameters.ReorderRate, fields.ReorderRate)
+	setRate(&parameters.DuplicateRate, fields.DuplicateRate)
 	if fields.MeanLossBurstPackets != nil {
-		link.MeanLossBurstPackets = random.drawUniform(*fields.MeanLossBurstPackets)
+		parameters.MeanLossBurstPackets = random.drawUniform(*fields.MeanLossBurstPackets)
 	}
 	if fields.QueueBytes != nil {
-		link.QueueBytes = int(random.drawUniform(*fields.QueueBytes))
+		parameters.QueueBytes = int(random.drawUniform(*fields.QueueBytes))
 	} else if fields.Queue != nil {
-		link.QueueBytes = 0
+		parameters.QueueBytes = 0
 	}
 	if fields.TokenBucketBytes != nil {
-		link.TokenBucketBytes = int(random.drawUniform(*fields.TokenBucketBytes))
+		parameters.TokenBucketBytes = int(random.drawUniform(*fields.TokenBucketBytes))
 	}
 	if fields.TraceFile != "" || fields.DownlinkKbps != nil {
-		link.Trace = s.traces[fields.TraceFile]
+		parameters.Trace = s.traces[fields.TraceFile]
 	}
 }

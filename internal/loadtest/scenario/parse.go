@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
 	"github.com/galewood-learning/galemeet/scenarios"
 )
 
@@ -69,7 +70,7 @@ func parse(source Source, readTraceFile func(name string) (string, error)) (*Sce
 		}
 	}
 	scenario.Source = Source{FileName: source.FileName, Text: source.Text, TraceFiles: map[string]string{}}
-	scenario.traces = map[string]*Trace{}
+	scenario.traces = map[string]*link.Trace{}
 	(&validator{decoder: d, scenario: scenario, readTraceFile: readTraceFile}).validate()
 	if d.err != nil {
 		return nil, d.err

@@ -10,7 +10,11 @@
 // unit of a duration.
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+)
 
 // Scenario is a parsed and validated scenario file, with the defaults applied.
 type Scenario struct {
@@ -33,7 +37,7 @@ type Scenario struct {
 
 	// Source holds the input from which Parse builds this scenario again.
 	Source Source
-	traces map[string]*Trace
+	traces map[string]*link.Trace
 }
 
 // Source is the text of a scenario file and of the trace files that it names.

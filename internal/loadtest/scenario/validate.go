@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
 )
 
 const (
@@ -187,7 +189,7 @@ func (v *validator) validateLinkFields(path string, fields LinkFields) {
 	content, err := v.readTraceFile(fields.TraceFile)
 	if err == nil {
 		v.scenario.Source.TraceFiles[fields.TraceFile] = content
-		v.scenario.traces[fields.TraceFile], err = parseTrace(content)
+		v.scenario.traces[fields.TraceFile], err = link.ParseTrace(strings.NewReader(content))
 	}
 	if err != nil {
 		v.fail(path+".trace_file", "%v", err)

@@ -70,7 +70,7 @@ func TestEachConditionOfSmoothness(t *testing.T) {
 			f.GetSession(viewerID).Evictions = []history.Eviction{{At: 39900 * time.Millisecond, Code: signaling.CodeSessionEnded}}
 		}, []Reason{ReasonEvicted}},
 		{"first picture after 3.5 s", "", func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(0, 3.5)) }, nil},
-		{"first picture after 6.5 s", "", func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(0, 6.5)) }, []Reason{ReasonLateFirstPicture, ReasonMainFreezes}},
+		{"first picture after 6.5 s", "", func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(0, 6.5)) }, []Reason{ReasonLateFirstPicture, ReasonLongMainFreeze, ReasonMainFreezes}},
 		{"gap of 167 ms is no freeze", "", func(f *fixture) {
 			for second := 10.0; second < 15; second++ {
 				f.DropPictures(viewerID, 0, makePeriod(second+0.35, second+0.5))
@@ -202,8 +202,8 @@ func TestSharedLinkMetrics(t *testing.T) {
 	}
 	f.SetLayer(viewerID, 0, makePeriod(25, 29), 1)
 	metrics := summarize(f).Metrics
-	// Three members watch three publishers, and two members watch two. Only the latter have room for layer 1.
-	require.InDelta(t, (3*3*168.24+2*168.24+2*554.72)/(5*800), metrics["shared_link_utilization"], 0.01)
+	// Three members watch three publishers, and two members watch two. None has room for layer 1.
+	require.InDelta(t, (3*3+2*2)*168.24/(5*800), metrics["shared_link_utilization"], 0.01)
 	require.InDelta(t, 0.1, metrics["shared_link_drop_share"], 1e-9)
 	require.InDelta(t, 1.0/9, metrics["shared_link_throughput_variation"], 1e-9)
 	require.InDelta(t, 4.1, metrics["recovery_to_reference_s"], 1e-9)
