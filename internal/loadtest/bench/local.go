@@ -43,17 +43,19 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 		return err
 	}
 	defer r.workers.stop()
-	if err := r.setStartTime(time.Now().Add(startDelay)); err != nil {
-		return err
-	}
-	finishStoreLog, err := r.startStoreLog()
+	storeClient, disconnect, err := r.connectToStore(ctx)
 	if err != nil {
 		return err
 	}
-	err = r.runWorkers(ctx, r.injectFaults, r.startDeferredForwarders, r.sampleNodes,
-		func(ctx context.Context) { r.probeOverflowZones(ctx, overflowRequests) })
+	defer disconnect()
+	if err := r.setStartTime(time.Now().Add(startDelay)); err != nil {
+		return err
+	}
+	err = r.recordStoreLog(ctx, storeClient, func() error {
+		return r.runWorkers(ctx, r.injectFaults, r.startDeferredForwarders, r.sampleNodes,
+			func(ctx context.Context) { r.probeOverflowZones(ctx, overflowRequests) })
+	})
 	r.reportError(r.cluster.GetUnexpectedExits())
-	finishStoreLog(ctx)
 	return err
 }
 
