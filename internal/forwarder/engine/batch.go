@@ -61,7 +61,7 @@ func (l *Loop) flushBatch() {
 	} else {
 		l.counters.UnleasedMessages += uint64(len(batch.messages))
 	}
-	l.now = readClock()
+	l.now = l.readClock()
 	l.egressResumeTime = l.config.Egress.ChargeBytes(l.now, batch.ipBytes)
 	batch.messages, batch.data, batch.ipBytes = batch.messages[:0], batch.data[:0], 0
 }

@@ -44,7 +44,8 @@ type Loop struct {
 	// siblings holds all loops of the process, by index.
 	siblings []*Loop
 	// now is the time of the last clock reading. The loop reads the clock after each system call.
-	now time.Duration
+	now       time.Duration
+	readClock func() time.Duration
 
 	meetings           map[relay.MeetingKey]*meeting
 	sessionsByAddress  map[netip.AddrPort]*session
@@ -86,6 +87,7 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 		index:              index,
 		socket:             socket,
 		siblings:           siblings,
+		readClock:          readClock,
 		now:                now,
 		meetings:           map[relay.MeetingKey]*meeting{},
 		sessionsByAddress:  map[netip.AddrPort]*session{},
@@ -117,18 +119,23 @@ func (l *Loop) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		l.notifySubscribers()
-		l.pollStreams()
-		l.startHandshakes()
-		if l.now >= l.nextMaintenanceTime {
-			l.runMaintenance()
-		}
-		hasDueSessions := l.serviceDueSessions()
-		l.flushBatch()
-		l.wakeSiblings()
-		l.waitForWork(hasDueSessions, receivedCount)
+		l.waitForWork(l.sendOutput(), receivedCount)
 	}
 	return nil
+}
+
+// sendOutput does the work that is due, and reports whether some remains.
+func (l *Loop) sendOutput() (hasDueSessions bool) {
+	l.notifySubscribers()
+	l.pollStreams()
+	l.startHandshakes()
+	if l.now >= l.nextMaintenanceTime {
+		l.runMaintenance()
+	}
+	hasDueSessions = l.serviceDueSessions()
+	l.flushBatch()
+	l.wakeSiblings()
+	return hasDueSessions
 }
 
 // receiveInput handles the queued datagrams and the inbox, and returns the number of datagrams and relay messages.
@@ -138,7 +145,7 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		if err != nil {
 			return 0, err
 		}
-		l.now = readClock()
+		l.now = l.readClock()
 		// The inbox comes first: a client's first datagram may closely follow the task that adds its session.
 		receivedCount += l.drainInbox()
 		for index := range messages {
