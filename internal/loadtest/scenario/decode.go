@@ -330,6 +330,8 @@ func describeNode(node *yaml.Node) string {
 		return fmt.Sprintf("a list of length %d", len(node.Content))
 	case node.ShortTag() == "!!null":
 		return "no value"
+	case node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0:
+		return fmt.Sprintf("the quoted string %.60q", node.Value)
 	default:
 		return fmt.Sprintf("%.60q", node.Value)
 	}

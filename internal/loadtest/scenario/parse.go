@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
@@ -85,7 +86,7 @@ func decodeDocument(fileName string, text []byte, scenario *Scenario) (*decoder,
 	if err := parser.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: the file contains no scenario", fileName)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", fileName, err)
+		return nil, fmt.Errorf("%s: %w%s", fileName, err, describeInvisibleCharacter(text))
 	}
 	if err := parser.Decode(&extraDocument); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: %w", fileName, err)
@@ -95,6 +96,19 @@ func decodeDocument(fileName string, text []byte, scenario *Scenario) (*decoder,
 	d := newDecoder(fileName)
 	d.decodeValue(document.Content[0], "", fieldTag{}, reflect.ValueOf(scenario).Elem())
 	return d, d.err
+}
+
+// describeInvisibleCharacter names a likely cause of a syntax error that an editor does not show.
+func describeInvisibleCharacter(text []byte) string {
+	for index, line := range strings.Split(string(text), "\n") {
+		if strings.HasPrefix(strings.TrimLeft(line, " "), "\t") {
+			return fmt.Sprintf(" (line %d is indented with a tab; YAML requires spaces)", index+1)
+		}
+		if strings.Contains(line, "\u00a0") {
+			return fmt.Sprintf(" (line %d has a no-break space; YAML requires ordinary spaces)", index+1)
+		}
+	}
+	return ""
 }
 
 func (s *Scenario) findLayout(name string) *Layout {

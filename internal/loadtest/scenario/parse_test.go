@@ -73,6 +73,9 @@ func TestLinkClassesReplaceTheDefaults(t *testing.T) {
 func TestInvalidScenarioNamesLineKeyAndCause(t *testing.T) {
 	replace := func(old, replacement string) string { return strings.Replace(minimalText, old, replacement, 1) }
 	for text, expected := range map[string]string{
+		minimalText + "seed: '3'\n":                                                           `got the quoted string "3"`,
+		minimalText + "churn:\n\tabrupt_leave_share: 1\n":                                     "line 9 is indented with a tab",
+		minimalText + "seed:\u00a03\nchurn: {}\n":                                             "line 8 has a no-break space",
 		minimalText + "sed: 3\n":                                                              "test.yaml:8: sed: unknown field",
 		minimalText + "name: again\n":                                                         "test.yaml:8: name: duplicate key, first defined on line 1",
 		minimalText + "pass_criteria: {max_smoothness: 1}\n":                                  `test.yaml:8: pass_criteria.max_smoothness: unknown metric "smoothness"`,
