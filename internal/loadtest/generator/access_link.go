@@ -29,7 +29,7 @@ func getLinkConfig(planned scenario.Link, isUplink bool) link.Config {
 		ReorderRate: planned.ReorderRate, DuplicateRate: planned.DuplicateRate,
 	}
 	if !isUplink {
-		config.RateKbps = planned.DownlinkKbps
+		config.RateKbps, config.Trace = planned.DownlinkKbps, planned.Trace
 	}
 	return config
 }

@@ -118,7 +118,7 @@ func (l *loop) run(ctx context.Context) {
 	l.scheduleRateUpdate(0)
 	l.scheduleSample(time.Second)
 	l.scheduleTask(l.plan.Scenario.Duration+mediaGracePeriod, l.finishJoinedSessions)
-	for ctx.Err() == nil && !(l.meter.isFinished && len(l.sessions) == 0) {
+	for ctx.Err() == nil && (!l.meter.isFinished || len(l.sessions) > 0) {
 		startTime := l.generator.readClock()
 		l.network.receiveDatagrams()
 		if l.handleEvents() {

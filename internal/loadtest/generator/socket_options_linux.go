@@ -10,20 +10,6 @@ import (
 // hasLoopbackRange reports whether every address of 127.0.0.0/8 is local without configuration.
 const hasLoopbackRange = true
 
-// deferPortSelection makes the kernel select the source port at connect instead of
-// at bind. A port selected at bind is unavailable to every later connect on the
-// machine, so 28,000 clients would exhaust the ephemeral range.
-func deferPortSelection(_, _ string, connection syscall.RawConn) error {
-	var optionError error
-	err := connection.Control(func(descriptor uintptr) {
-		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-	})
-	if err != nil {
-		return err
-	}
-	return optionError
-}
-
 // discardIncomingSegments stops the kernel from acknowledging TCP segments, as if the host had disappeared.
 func discardIncomingSegments(connection syscall.RawConn) {
 	filter := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}

@@ -7,9 +7,6 @@ import "syscall"
 // hasLoopbackRange reports whether every address of 127.0.0.0/8 is local without configuration.
 const hasLoopbackRange = false
 
-// deferPortSelection is needed only for per-client source addresses, which need Linux.
-func deferPortSelection(_, _ string, _ syscall.RawConn) error { return nil }
-
 // discardIncomingSegments needs socket filters. Without them the kernel keeps
 // acknowledging segments, but the connection carries no data.
 func discardIncomingSegments(syscall.RawConn) {}

@@ -172,7 +172,7 @@ func (s *session) DeliverPacket(now time.Duration, packet *client.Packet) {
 	}
 	stream.RecordPicture(history.ReceivedPicture{
 		CompletedAt: now, Number: picture.Number, PayloadBytes: uint32(picture.PayloadBytes),
-		PacketCount: uint16(picture.PacketCount), TopLayer: uint8(picture.Layer), IsCorrupt: picture.Corrupt,
+		PacketCount: uint16(picture.PacketCount), TopLayer: picture.Layer, IsCorrupt: picture.Corrupt,
 	})
 	if !picture.Decodable {
 		s.engine.RequestKeyframe(now, picture.SourceID)
