@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,10 +11,13 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/demo"
+	"github.com/galewood-learning/galemeet/internal/loadtest/bench"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/web"
@@ -31,6 +35,7 @@ type devOptions struct {
 	directory      string
 	forwarderCount int
 	nodeLease      time.Duration
+	runDemo        bool
 	printJSON      bool
 }
 
@@ -61,6 +66,7 @@ func newDevCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
+	flags.BoolVar(&options.runDemo, "demo", false, "add synthetic classes, and test patterns in the printed meeting")
 	flags.StringVar(&options.directory, "directory", "", "new directory for the cluster's files and logs (default: temporary)")
 	flags.IntVar(&options.forwarderCount, "forwarders", 2, "number of forwarders")
 	flags.DurationVar(&options.nodeLease, "node-lease", config.NewCluster().Lease.NodeDuration, "node lease; raise it if the machine stalls for longer")
@@ -101,7 +107,15 @@ func runDev(ctx context.Context, output io.Writer, options devOptions) (err erro
 	if err := summary.write(output, options.printJSON); err != nil {
 		return err
 	}
+	group, ctx := errgroup.WithContext(ctx)
+	if options.runDemo {
+		group.Go(func() error { return demo.RunClassmates(ctx, keyring, summary.GatewayURLs, devMeetingID) })
+		group.Go(func() error { return bench.RunDemo(ctx, cluster) })
+	}
 	<-ctx.Done()
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
 	return nil
 }
 
