@@ -67,6 +67,7 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 		e.emitEvent(now, JoinedEvent{Joined: message.Joined, Resumed: wasMember})
 	}
 	e.applyNotifications(now, message)
+	e.repeatOverdueJoin(now)
 	e.sendWaitingRequests(now)
 }
 

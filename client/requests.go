@@ -13,6 +13,9 @@ const (
 	answerTimeout = 2 * time.Second
 	// joinAnswerTimeout also covers the connection's handshakes, placement and admission.
 	joinAnswerTimeout = 4 * time.Second
+	// joinRepeatDelay is the age at which a join is repeated on a connection that delivers other
+	// messages. It doubles with each repetition, so that a slow store does not multiply the joins.
+	joinRepeatDelay = 500 * time.Millisecond
 )
 
 // request is a message that is repeated under one ID until its answer is final.
@@ -24,6 +27,9 @@ type request struct {
 	// deadline is the answer timeout while isInFlight, and otherwise the earliest time of the next attempt.
 	deadline   time.Duration
 	isInFlight bool
+	// startTime is when the last attempt was sent. repeatCount counts the calls of repeatOverdueJoin that sent one.
+	startTime   time.Duration
+	repeatCount int
 }
 
 // requestState has three independent requests, so that re-homing never waits for the store.
@@ -104,10 +110,26 @@ func (e *Engine) startAttempt(now time.Duration, r *request, message *signaling.
 	if message.Join != nil {
 		r.deadline = max(now+joinAnswerTimeout, e.connection.deadline)
 	}
+	r.startTime = now
 	r.attemptCount++
 	e.scheduleTimer(r.deadline)
 	e.host.SendMessage(e.connection.id, message)
 	e.emitEvent(now, AttemptStartedEvent{Request: message, Attempt: r.attemptCount})
+}
+
+// repeatOverdueJoin follows each message. A lost acknowledgement then delays the first picture by
+// about one heartbeat instead of joinAnswerTimeout, which still ends the connection.
+func (e *Engine) repeatOverdueJoin(now time.Duration) {
+	r := e.requests.join
+	if r == nil || !r.isInFlight || r.deadline == never || r.message.Join.Resume || now < r.startTime+joinRepeatDelay<<min(r.repeatCount, 8) {
+		return
+	}
+	deadline := r.deadline
+	r.repeatCount++
+	if e.failAttempt(now, r, ErrNoAnswer, 0); e.connection.isOpen && !r.isInFlight {
+		e.sendJoin(now)
+		r.deadline = deadline
+	}
 }
 
 // failAttempt ends the attempt in flight, and permits the next one after delay.

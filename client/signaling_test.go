@@ -67,10 +67,13 @@ func TestReportLastRefusalAtJoinTimeout(t *testing.T) {
 	require.ErrorIs(t, cause, refusal)
 }
 
-func TestRepeatUnansweredJoinOnAnotherGateway(t *testing.T) {
+func TestRepeatUnansweredJoinOnSameConnectionAndThenOnAnotherGateway(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true})
 	first := h.takeMessage()
-	h.advanceTime(joinAnswerTimeout + time.Millisecond)
+	h.advanceTime(joinAnswerTimeout - time.Millisecond)
+	require.Equal(t, []*signaling.ClientMessage{first, first}, h.messages)
+	h.messages, h.isGatewaySilent = nil, true
+	h.advanceTime(2 * time.Millisecond)
 	second := h.takeMessage()
 	require.Equal(t, first.RequestID, second.RequestID)
 	require.Equal(t, first.Join.SessionID, second.Join.SessionID)
