@@ -90,7 +90,8 @@ func (s *session) allocateLayers() {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
-		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(slot.cursor.MeasureBacklog(now)) {
+		backlog := slot.cursor.MeasureBacklog(now)
+		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(backlog) || backlog > 0 && controller.ShouldSkip(backlog) {
 			slot.cursor.Pause()
 		}
 		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && tiles[index].Rates.TopLayer != allocation.Suspended {

@@ -48,6 +48,9 @@ const (
 	// pauseQueueDelay is the queueing delay above which a tile that awaits a downshift stops.
 	pauseQueueDelay = 120 * time.Millisecond
 
+	// skipQueueDelay is the queueing delay at which pictures are no longer useful in a conversation.
+	skipQueueDelay = 400 * time.Millisecond
+
 	// After feedbackTimeout without feedback, the estimate halves every feedbackHalfLife. A shorter
 	// timeout mistakes a burst of lost feedback packets for an outage.
 	feedbackTimeout  = 900 * time.Millisecond
@@ -167,6 +170,12 @@ func (c *Controller) QueueDelay() time.Duration { return c.delay.ownQueueDelay }
 // unsent packet has waited at the sender.
 func (c *Controller) ShouldPause(backlog time.Duration) bool {
 	return c.shared.IsOverloaded || c.delay.ownQueueDelay+backlog > pauseQueueDelay
+}
+
+// ShouldSkip reports whether a tile should skip to the next keyframe, because a congested link makes
+// its pictures too late to be shown. backlog is as for ShouldPause.
+func (c *Controller) ShouldSkip(backlog time.Duration) bool {
+	return c.delay.ownQueueDelay+backlog > skipQueueDelay && c.estimate < 2*c.allocatedRate
 }
 
 // RoundTripTime returns the smoothed round-trip time, including queueing.

@@ -15,6 +15,9 @@ const (
 	minProbeBytes = 600
 	maxProbeBytes = 12_000
 
+	// maxCauseProbeBytes bounds a probe into a standing delay. Faster media has such bursts itself.
+	maxCauseProbeBytes = 2000
+
 	// probeFollowUpGain is the rise of the estimate after which the next probe is due at once.
 	probeFollowUpGain = 1.3
 )
@@ -52,7 +55,7 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if c.delay.isCauseUndecided() && now >= p.nextCauseTime {
 		// At the media rate this burst would take several times the noise of its measurement.
 		p.nextCauseTime = now + c.roundTripTime + probeInterval/2
-		return clampProbeBytes(float32(c.allocatedRate) * 6 * c.delay.getSpacingNoise())
+		return min(clampProbeBytes(float32(c.allocatedRate)*6*c.delay.getSpacingNoise()), maxCauseProbeBytes)
 	}
 	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain && now >= c.ceiling.reboundEnd
 	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() || now < p.nextTime && !isRising {

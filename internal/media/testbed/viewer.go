@@ -234,12 +234,11 @@ func (v *viewer) preparePicture(now time.Duration, index int) bool {
 		picture := c.source.getPicture(c.pictureIndex)
 		backlog := now - picture.captureTime
 		switch {
-		case backlog > maxBacklog || target == allocation.Suspended:
+		case v.controller.ShouldSkip(backlog) || backlog > maxBacklog || target == allocation.Suspended,
+ target < c.layer && !picture.isKeyframe && v.controller.ShouldPause(backlog):
 			c.layer = allocation.Suspended
 		case picture.isKeyframe:
 			c.layer = target
-		case target < c.layer && v.controller.ShouldPause(backlog):
-			c.layer = allocation.Suspended
 		}
 		if c.layer == allocation.Suspended {
 			c.pictureIndex++
