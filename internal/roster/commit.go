@@ -52,8 +52,6 @@ const (
 type Update struct {
 	Outcomes []Outcome
 	Changes  []RecordChange
-	// Events is Commit.Events, if the commit applied.
-	Events []Event
 }
 
 // RecordChange is one participant's record before and after a commit. Previous may be nil.
@@ -144,7 +142,7 @@ func failOutcomes(pending *pendingCommit, err *signaling.Error) Update {
 
 func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version uint64) Update {
 	commit := &pending.commit
-	update := Update{Outcomes: pending.outcomes, Events: commit.Events}
+	update := Update{Outcomes: pending.outcomes}
 	if !commit.IsReadOnly() {
 		r.version = version
 	}

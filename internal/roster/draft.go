@@ -81,6 +81,9 @@ func (d *draft) listMembers() []*Participant {
 // If it returns an error, the draft is unchanged.
 func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	if request.OperatorID != "" {
+		if request.Moderate == nil {
+			return 0, nil
+		}
 		return 0, d.applyModeration(request, "api/"+request.OperatorID)
 	}
 	participant := d.findRecord(request.ParticipantID)

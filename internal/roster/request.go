@@ -23,7 +23,7 @@ type Request struct {
 	Moderate *signaling.Moderate
 	// LobbyIDs has the participants that signaling.ActionAdmitAll admits.
 	LobbyIDs []string
-	// OperatorID, if set, names a caller of the HTTP API, who moderates without a session.
+	// OperatorID, if set, names a caller of the HTTP API, who needs no session.
 	OperatorID string
 	// Tag is for the caller, who gets it back in the Outcome.
 	Tag any

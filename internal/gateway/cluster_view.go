@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/membership"
+)
+
+const (
+	// leaderSilenceTimeout is four heartbeats of the global leader. Without a leader there
+	// may be no store, and a client that reaches another gateway cannot find its owner.
+	leaderSilenceTimeout = time.Second
+	// A client learns several gateways of this zone, which share a failed one's clients, and
+	// enough of other zones to survive the loss of this one.
+	maxZoneURLCount, maxOtherZoneURLCount = 4, 2
+)
+
+// clusterView is what the gateway knows about itself and the other gateways.
+// It implements meeting.Cluster and is safe for concurrent use.
+type clusterView struct {
+	zone       string
+	membership *membership.Membership
+
+	mutex sync.Mutex
+	// lastContactTime is that of the leader's last message. availableSince starts the
+	// period in which the lease was held and the leader was never silent.
+	lastContactTime, availableSince time.Duration
+	gateways                        []*clusterpb.Node
+	gatewayURLs                     []string
+}
+
+func (v *clusterView) holdsLease() bool       { return v.membership.HoldsLease() }
+func (v *clusterView) getIncarnation() uint64 { return v.membership.GetIncarnation() }
+
+func (v *clusterView) ReportSuspicion(incarnation uint64) { v.membership.ReportSuspicion(incarnation) }
+
+func (v *clusterView) GetAvailableSince(now time.Duration) time.Duration {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if now-v.lastContactTime > leaderSilenceTimeout || !v.membership.HoldsLeaseAt(now) {
+		v.availableSince = now
+	}
+	return v.availableSince
+}
+
+func (v *clusterView) noteLeaderContact() {
+	now := clock.ReadBootTime()
+	v.GetAvailableSince(now)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.lastContactTime = now
+}
+
+func (v *clusterView) GetGatewayURLs() []string {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.gatewayURLs
+}
+
+func (v *clusterView) setGateways(gateways []*clusterpb.Node) {
+	var zoneURLs, otherZoneURLs []string
+	for _, index := range rand.Perm(len(gateways)) {
+		switch gateway := gateways[index]; {
+		case gateway.Zone == v.zone && len(zoneURLs) < maxZoneURLCount:
+			zoneURLs = append(zoneURLs, gateway.PublicUrl)
+		case gateway.Zone != v.zone && len(otherZoneURLs) < maxOtherZoneURLCount:
+			otherZoneURLs = append(otherZoneURLs, gateway.PublicUrl)
+		}
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.gateways, v.gatewayURLs = gateways, append(zoneURLs, otherZoneURLs...)
+}
+
+// hasSuccessor reports whether the global leader can give this gateway's meetings to another one.
+func (v *clusterView) hasSuccessor() bool {
+	incarnation := v.getIncarnation()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return clock.ReadBootTime()-v.lastContactTime <= leaderSilenceTimeout &&
+		slices.ContainsFunc(v.gateways, func(gateway *clusterpb.Node) bool { return gateway.Incarnation != incarnation })
+}
+
+// isOldestGateway selects one gateway for the cluster's background work. Two may briefly
+// both consider themselves the oldest, so that work must be safe to repeat.
+func (v *clusterView) isOldestGateway() bool {
+	incarnation := v.getIncarnation()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return len(v.gateways) > 0 && v.holdsLease() &&
+		!slices.ContainsFunc(v.gateways, func(gateway *clusterpb.Node) bool { return gateway.Incarnation < incarnation })
+}

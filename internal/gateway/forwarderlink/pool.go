@@ -1,0 +1,84 @@
+// Package forwarderlink keeps one control stream to each forwarder that a gateway's
+// meetings use, and multiplexes the meetings' commands and events over it.
+package forwarderlink
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+// idleTimeout spares the TLS handshake for a forwarder that gets another meeting soon.
+const idleTimeout = 30 * time.Second
+
+// Handler receives one meeting's side of a stream. Its methods must not block.
+type Handler interface {
+	HandleForwarderEvent(incarnation uint64, event *clusterpb.Event)
+	// HandleStreamReset reports that commands and events may have been lost. The
+	// channel discards commands until Resume.
+	HandleStreamReset(incarnation uint64)
+}
+
+// Pool has the links of one gateway. It is safe for concurrent use.
+type Pool struct {
+	dial   func(address string) (*grpc.ClientConn, error)
+	logger *slog.Logger
+
+	mutex   sync.Mutex
+	links   map[uint64]*link
+	workers sync.WaitGroup
+}
+
+// NewPool returns a pool that connects with dial.
+func NewPool(dial func(address string) (*grpc.ClientConn, error), logger *slog.Logger) *Pool {
+	return &Pool{dial: dial, logger: logger, links: map[uint64]*link{}}
+}
+
+// Channel is one meeting's access to one forwarder.
+type Channel interface {
+	// Send queues command without blocking.
+	Send(command *clusterpb.Command)
+	Resume()
+	Close()
+}
+
+// OpenChannel directs the meeting's events from forwarder to handler. It does not wait for a connection.
+func (p *Pool) OpenChannel(forwarder *clusterpb.Node, meetingID string, handler Handler) Channel {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	l := p.links[forwarder.Incarnation]
+	if l == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		l = &link{forwarder: forwarder, cancel: cancel, channels: map[string]*channel{}, wakeups: make(chan struct{}, 1)}
+		p.links[forwarder.Incarnation] = l
+		p.workers.Go(func() { l.run(ctx, p.dial, p.logger.With("forwarder", forwarder.Name)) })
+	}
+	return l.openChannel(meetingID, handler)
+}
+
+// CloseIdleLinks closes the links that no meeting uses. The gateway calls it periodically.
+func (p *Pool) CloseIdleLinks() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for incarnation, l := range p.links {
+		if l.isIdle() {
+			l.cancel()
+			delete(p.links, incarnation)
+		}
+	}
+}
+
+// Close closes all links. No channel may be opened afterwards.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	for _, l := range p.links {
+		l.cancel()
+	}
+	p.mutex.Unlock()
+	p.workers.Wait()
+}

@@ -1,0 +1,314 @@
+package forwarding
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// admissionTimeout outlasts a forwarder's failover, so that a join during one succeeds.
+	admissionTimeout = 2 * time.Second
+	// refusalInterval is how long a refusal for capacity answers later admissions of its class
+	// too. It keeps an overload from reaching the forwarders and the global leader.
+	refusalInterval = 200 * time.Millisecond
+	// unavailableInterval separates attempts on a forwarder or leader that is not serving.
+	unavailableInterval = 100 * time.Millisecond
+	// maxExtensionCount ends an admission whose new forwarders keep refusing it.
+	maxExtensionCount = 4
+	// smallMeetingSize is the most members that are kept on one forwarder in preference to even load.
+	smallMeetingSize = 40
+	// handoverTimeout releases a transport that its client was told to replace and has not closed.
+	handoverTimeout = 4 * time.Second
+
+	classCount = clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING + 1
+)
+
+var (
+	errNoForwarder = &signaling.Error{Code: signaling.CodeUnavailable, Message: "no forwarder of the meeting answered in time"}
+	errNoCapacity  = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the meeting's forwarders are full"}
+)
+
+// Request asks for a transport, or with a TransportID of zero for a reservation without media.
+type Request struct {
+	TransportID uint16
+	Parameters  *clusterpb.TransportParameters
+	// Subscription replaces the member's tiles when the admission starts.
+	Subscription *signaling.Subscribe
+	EstimateKbps uint32
+}
+
+// Grant is a forwarder's admission.
+type Grant struct {
+	Forwarder uint64
+	Admitted  *clusterpb.Admitted
+}
+
+// admission is what a transport needs until it is active.
+type admission struct {
+	request  Request
+	class    clusterpb.AdmissionClass
+	deadline time.Duration
+	// refusedBy has the incarnations that refused it for capacity.
+	refusedBy      []uint64
+	extensionCount int
+	// isMove marks a reservation that the coordinator moves by itself.
+	isMove bool
+}
+
+type extensionState struct {
+	isInFlight bool
+	class      clusterpb.AdmissionClass
+	// Until retryTimes[class], an admission of that class that needs an extension gets
+	// refusals[class], or waits if that is nil.
+	retryTimes [classCount]time.Duration
+	refusals   [classCount]*signaling.Error
+}
+
+// Acquire returns the grant of a member's transport, and starts its admission if there is
+// none. While it returns nothing, the result is pending and appears in Effects.Admissions.
+// A granted transport carries no media until Activate.
+func (c *Coordinator) Acquire(now time.Duration, index uint32, request Request) (*Grant, *signaling.Error) {
+	m := c.members[index]
+	if request.TransportID != 0 && request.TransportID < m.lastTransportID {
+		return nil, &signaling.Error{Code: signaling.CodeInvalidRequest,
+			Message: fmt.Sprintf("transport_id is %d, but the session has used %d", request.TransportID, m.lastTransportID)}
+	}
+	remoteUfrag := request.Parameters.GetRemoteIceUfrag()
+	t := m.findTransport(func(t *transport) bool { return t.id == request.TransportID && t.remoteUfrag == remoteUfrag })
+	if t == nil {
+		c.releaseTransports(m, func(t *transport) bool { return t.id == request.TransportID || t.state != stateActive })
+		m.subscription = cmp.Or(request.Subscription, m.subscription)
+		c.startAdmission(now, m, request)
+		return nil, nil
+	}
+	if t.state < stateAdmitted {
+		t.isMove = false
+		return nil, nil
+	}
+	return &Grant{Forwarder: t.forwarder.incarnation, Admitted: t.grant}, nil
+}
+
+// Activate starts the media of a granted transport of a committed member.
+func (c *Coordinator) Activate(now time.Duration, index uint32, transportID uint16) {
+	m := c.members[index]
+	if t := m.findTransport(func(t *transport) bool { return t.id == transportID && t.state == stateAdmitted }); t != nil {
+		c.activateTransport(now, t)
+	}
+}
+
+func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
+	m := t.member
+	// One earlier transport may carry the media until the new one is connected.
+	previous := m.findTransport(func(other *transport) bool { return other.state == stateActive && other.hasKeys })
+	if previous == nil {
+		previous = m.findNewestTransport()
+	}
+	c.releaseTransports(m, func(other *transport) bool { return other != t && (other != previous || other.id == 0) })
+	if previous != nil && previous.state == stateActive {
+		c.expireTransport(now, previous)
+	}
+	t.state, t.admission = stateActive, nil
+	m.lastTransportID, m.HasMedia = max(m.lastTransportID, t.id), m.HasMedia || t.id != 0
+	c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_Commit{Commit: t.getKey()}})
+	c.updatePublisher(m)
+	c.queueMove(m)
+}
+
+func (c *Coordinator) expireTransport(now time.Duration, t *transport) {
+	t.releaseTime = now + handoverTimeout
+	c.expiring[t] = struct{}{}
+}
+
+func (c *Coordinator) startAdmission(now time.Duration, m *member, request Request) *transport {
+	t := &transport{
+		member:      m,
+		id:          request.TransportID,
+		remoteUfrag: request.Parameters.GetRemoteIceUfrag(),
+		admission:   &admission{request: request, class: c.classifyAdmission(m), deadline: now + admissionTimeout},
+	}
+	m.transports = append(m.transports, t)
+	c.waiting = append(c.waiting, t)
+	// A client that is trying to move keeps its old transport, however long that takes.
+	if old := m.findNewestTransport(); old != nil && old.releaseTime != 0 {
+		c.expireTransport(now, old)
+	}
+	return t
+}
+
+func (c *Coordinator) classifyAdmission(m *member) clusterpb.AdmissionClass {
+	if m.isCommitted {
+		return clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING
+	}
+	for _, other := range c.members {
+		if other.isCommitted {
+			return clusterpb.AdmissionClass_ADMISSION_CLASS_RUNNING_MEETING
+		}
+	}
+	return clusterpb.AdmissionClass_ADMISSION_CLASS_NEW_MEETING
+}
+
+// restartAdmission takes an inactive transport off its forwarder, which no longer holds it.
+func (c *Coordinator) restartAdmission(now time.Duration, t *transport) {
+	if t.state == stateAdmitted {
+		t.deadline = now + admissionTimeout
+	}
+	c.detachTransport(t)
+	t.state, t.grant = stateWaiting, nil
+	c.waiting = append(c.waiting, t)
+}
+
+// placeWaiting sends each waiting transport to a forwarder, and asks for another forwarder if all are full.
+func (c *Coordinator) placeWaiting(now time.Duration) {
+	waiting := c.waiting
+	c.waiting = nil
+	var unplaced []*transport
+	for _, t := range waiting {
+		if t.state != stateWaiting {
+			continue
+		}
+		f, areAllFull := c.selectForwarder(now, t)
+		isExtensionPaused := now < c.extension.retryTimes[t.class]
+		switch {
+		case f != nil && now < t.deadline:
+			c.sendAdmit(t, f)
+		case areAllFull && isExtensionPaused && c.extension.refusals[t.class] != nil:
+			c.failAdmission(t, c.extension.refusals[t.class])
+		case areAllFull && t.extensionCount >= maxExtensionCount && !c.extension.isInFlight:
+			c.failAdmission(t, errNoCapacity)
+		case now >= t.deadline:
+			c.failAdmission(t, errNoForwarder)
+		default:
+			c.waiting = append(c.waiting, t)
+			c.wakeAt(now + unavailableInterval)
+			if areAllFull && !isExtensionPaused {
+				unplaced = append(unplaced, t)
+			}
+		}
+	}
+	if len(unplaced) > 0 && !c.extension.isInFlight {
+		c.requestExtension(unplaced)
+	}
+}
+
+// selectForwarder returns the forwarder for t. If there is none, areAllFull says whether
+// the reason is capacity, and not a forwarder that is failing or about to be replaced.
+func (c *Coordinator) selectForwarder(now time.Duration, t *transport) (selected *forwarder, areAllFull bool) {
+	areAllFull = true
+	for _, f := range c.forwarders {
+		if f.isLeaving || now < f.fullUntil[t.class] || slices.Contains(t.refusedBy, f.incarnation) {
+			continue
+		}
+		areAllFull = false
+		if now >= f.unavailableUntil && (selected == nil || c.isPreferred(f, selected, t.member.costKbps)) {
+			selected = f
+		}
+	}
+	return selected, areAllFull
+}
+
+// isPreferred compares candidate with a forwarder that is earlier in the assignment.
+func (c *Coordinator) isPreferred(candidate, earlier *forwarder, costKbps int64) bool {
+	if candidate.isSuspect != earlier.isSuspect {
+		return earlier.isSuspect
+	}
+	if len(c.members) <= smallMeetingSize && earlier.getRoomKbps() >= costKbps {
+		return false
+	}
+	return candidate.getRoomKbps() > earlier.getRoomKbps()
+}
+
+func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
+	admit := &clusterpb.Admit{
+		Transport:           t.getKey(),
+		AdmissionClass:      t.class,
+		SlotLayers:          t.member.SlotLayers,
+		Parameters:          t.request.Parameters,
+		InitialEstimateKbps: t.request.EstimateKbps,
+	}
+	if t.id != 0 && t.member.subscription != nil {
+		admit.Tiles, admit.Positions = convertSubscription(t.member.subscription)
+	}
+	f.attachTransport(t)
+	t.state = stateAdmitting
+	t.requestID = c.sendRequest(f, &clusterpb.Command{Kind: &clusterpb.Command_Admit{Admit: admit}})
+	c.requests[t.requestID] = t
+}
+
+func (c *Coordinator) handleAdmitAnswer(now time.Duration, t *transport, event *clusterpb.Event) {
+	f, refusal := t.forwarder, event.GetRefusal()
+	switch signaling.ErrorCode(refusal.GetCode()) {
+	case "":
+		delete(c.requests, t.requestID)
+		t.state, t.grant = stateAdmitted, event.GetAdmitted()
+		if t.isMove {
+			c.activateTransport(now, t)
+			c.notifyMember(t.member, &signaling.ServerMessage{Reservation: &signaling.Reservation{Forwarder: f.incarnation}})
+		} else {
+			c.effects.Admissions = append(c.effects.Admissions, AdmissionResult{MemberIndex: t.member.Index, TransportID: t.id})
+		}
+	case signaling.CodeInvalidRequest:
+		c.failAdmission(t, ConvertRefusal(refusal))
+	case signaling.CodeOverloaded:
+		f.fullUntil[t.class] = now + refusalInterval
+		t.refusedBy = append(t.refusedBy, f.incarnation)
+		c.restartAdmission(now, t)
+	default:
+		f.unavailableUntil = now + unavailableInterval
+		c.restartAdmission(now, t)
+	}
+}
+
+func (c *Coordinator) failAdmission(t *transport, err *signaling.Error) {
+	c.releaseTransport(t)
+	if t.isMove {
+		c.moves.failed = append(c.moves.failed, t.member)
+		return
+	}
+	c.effects.Admissions = append(c.effects.Admissions, AdmissionResult{MemberIndex: t.member.Index, TransportID: t.id, Err: err})
+}
+
+// requestExtension asks for capacity for the highest class among unplaced.
+func (c *Coordinator) requestExtension(unplaced []*transport) {
+	request := &clusterpb.ExtendAssignmentRequest{
+		MeetingId:   c.assignment.MeetingId,
+		Epoch:       c.assignment.Epoch,
+		OwnerEpoch:  c.assignment.OwnerEpoch,
+		MemberCount: uint32(len(c.members)),
+	}
+	for _, t := range unplaced {
+		request.AdmissionClass = max(request.AdmissionClass, t.class)
+	}
+	for _, t := range unplaced {
+		if t.class == request.AdmissionClass {
+			t.extensionCount++
+			request.WaitingMemberCount++
+			request.RequiredKbps += uint64(t.member.costKbps)
+		}
+	}
+	c.extension.isInFlight, c.extension.class = true, request.AdmissionClass
+	c.effects.Extension = request
+}
+
+// HandleExtension reports the end of Effects.Extension, after SetAssignment if it returned
+// one. refusal is the global leader's, and isAnswered is false if no leader was reached.
+func (c *Coordinator) HandleExtension(now time.Duration, isAnswered bool, refusal *clusterpb.Refusal) {
+	extension := &c.extension
+	extension.isInFlight = false
+	for class := range extension.class + 1 {
+		if refusal != nil {
+			extension.retryTimes[class], extension.refusals[class] = now+refusalInterval, ConvertRefusal(refusal)
+		} else if !isAnswered {
+			extension.retryTimes[class], extension.refusals[class] = now+4*unavailableInterval, nil
+		}
+	}
+}
+
+// ConvertRefusal returns the client's form of a forwarder's or the global leader's refusal.
+func ConvertRefusal(refusal *clusterpb.Refusal) *signaling.Error {
+	return &signaling.Error{Code: signaling.ErrorCode(refusal.Code), Message: refusal.Message, RetryAfterMs: refusal.RetryAfterMs}
+}

@@ -1,0 +1,76 @@
+package forwarding
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// HandleEvent processes an event from the forwarder with incarnation.
+func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *clusterpb.Event) {
+	f := c.findForwarder(incarnation)
+	if f == nil {
+		return
+	}
+	if event.RequestId != 0 {
+		c.handleAnswer(now, f, event)
+		return
+	}
+	switch kind := event.Kind.(type) {
+	case *clusterpb.Event_TransportState:
+		if t := c.findTransport(f, kind.TransportState.Transport); t != nil {
+			t.hasKeys = kind.TransportState.Connected
+		}
+	case *clusterpb.Event_ViewerStatus:
+		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.state == stateActive {
+			c.relayViewerStatus(t, kind.ViewerStatus)
+		}
+	case *clusterpb.Event_LayerDemand:
+		if t := c.findTransport(f, kind.LayerDemand.Transport); t != nil {
+			c.relayLayerDemand(t, kind.LayerDemand)
+		}
+	case *clusterpb.Event_Speaker:
+		if m := c.members[kind.Speaker.MemberIndex]; m != nil && m.isCommitted {
+			c.effects.Speaker = m.Index
+		}
+	}
+}
+
+func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clusterpb.Event) {
+	f.isSuspect = false
+	if t := c.requests[event.RequestId]; t != nil && t.forwarder == f {
+		c.handleAdmitAnswer(now, t, event)
+		return
+	}
+	switch {
+	case event.RequestId != f.requestID:
+	case event.GetRefusal() != nil:
+		f.isRefused = true
+	case f.isCloseSent:
+		f.requestID, f.isClosed = 0, true
+	default:
+		f.requestID = 0
+		c.reconcileTransports(now, f, event.RequestId, event.GetMeetingSynced().GetTransports())
+	}
+}
+
+func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
+	t.viewerStatus = &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps}
+	for _, sourceID := range status.SuspendedSourceIds {
+		t.viewerStatus.Suspended = append(t.viewerStatus.Suspended, signaling.SourceID(sourceID))
+	}
+	c.notifyMember(t.member, &signaling.ServerMessage{ViewerStatus: t.viewerStatus})
+}
+
+// relayLayerDemand passes on only the newest transport's demand. During a move, the
+// demand on the old one falls to zero although the source is still watched.
+func (c *Coordinator) relayLayerDemand(t *transport, report *clusterpb.LayerDemand) {
+	demand := signaling.LayerDemand{SourceID: signaling.SourceID(report.SourceId), LayerCount: uint8(report.LayerCount)}
+	others := slices.DeleteFunc(t.layerDemands, func(other signaling.LayerDemand) bool { return other.SourceID == demand.SourceID })
+	t.layerDemands = append(others, demand)
+	if t == t.member.findNewestTransport() {
+		c.notifyMember(t.member, &signaling.ServerMessage{LayerDemand: &demand})
+	}
+}

@@ -1,0 +1,239 @@
+package forwarding
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	capacity "github.com/galewood-learning/galemeet/internal/forwarder/admission"
+)
+
+type member struct {
+	Member
+	costKbps    int64
+	isCommitted bool
+	isConnected bool
+	// hasListedTransports is set once the client has said which transports it uses.
+	hasListedTransports bool
+	isMoveQueued        bool
+	// lastTransportID is the highest ID of any transport that was active.
+	lastTransportID uint16
+	// transports has at most two active transports, and at most one other.
+	transports []*transport
+	// subscription is nil until the client has sent one to this owner.
+	subscription *signaling.Subscribe
+}
+
+type transportState uint8
+
+const (
+	// stateWaiting has no forwarder yet.
+	stateWaiting transportState = iota
+	// stateAdmitting has an unanswered Admit.
+	stateAdmitting
+	// stateAdmitted holds capacity but carries no media.
+	stateAdmitted
+	stateActive
+	stateReleased
+)
+
+// transport is one admission. Its id is zero for a reservation without media.
+type transport struct {
+	member *member
+	id     uint16
+	state  transportState
+	// forwarder is nil in stateWaiting and stateReleased.
+	forwarder *forwarder
+	// requestID is that of the last Admit. A roster sync with a higher one reports the transport.
+	requestID uint64
+	// admission is nil in stateActive.
+	*admission
+	// grant and remoteUfrag are empty for a transport that an earlier owner admitted.
+	grant       *clusterpb.Admitted
+	remoteUfrag string
+	// hasKeys is true while the forwarder reports the transport as connected.
+	hasKeys bool
+	// silenceTime is when the client last reported that it receives nothing, or zero.
+	silenceTime time.Duration
+	// releaseTime is when a replaced or leaving transport is released unasked.
+	releaseTime time.Duration
+	// The forwarder's last reports are repeated for a client that resumes.
+	viewerStatus *signaling.ViewerStatus
+	layerDemands []signaling.LayerDemand
+}
+
+func (t *transport) getKey() *clusterpb.TransportKey {
+	return &clusterpb.TransportKey{MemberIndex: t.member.Index, TransportId: uint32(t.id)}
+}
+
+func (m *member) findTransport(matches func(*transport) bool) *transport {
+	if index := slices.IndexFunc(m.transports, matches); index >= 0 {
+		return m.transports[index]
+	}
+	return nil
+}
+
+// findNewestTransport returns the active transport with the highest ID, or nil.
+func (m *member) findNewestTransport() *transport {
+	var newest *transport
+	for _, t := range m.transports {
+		if t.state == stateActive && (newest == nil || t.id >= newest.id) {
+			newest = t
+		}
+	}
+	return newest
+}
+
+// AddMember registers a participant whose join is not committed yet, so that it can be admitted.
+func (c *Coordinator) AddMember(description Member) {
+	c.members[description.Index] = &member{Member: description, costKbps: int64(capacity.ComputeCost(description.SlotLayers, 0).ExpectedKbps)}
+}
+
+// CommitMember records a member's committed roster entry, or a change of it.
+func (c *Coordinator) CommitMember(description Member) {
+	if c.members[description.Index] == nil {
+		c.AddMember(description)
+	}
+	m := c.members[description.Index]
+	m.isCommitted, m.Sources = true, description.Sources
+	c.updatePublisher(m)
+}
+
+// RemoveMember releases everything that the member with index holds.
+func (c *Coordinator) RemoveMember(index uint32) {
+	m := c.members[index]
+	if m == nil {
+		return
+	}
+	c.releaseTransports(m, func(*transport) bool { return true })
+	m.isCommitted, m.Sources = false, signaling.MemberState{}
+	c.updatePublisher(m)
+	delete(c.members, index)
+}
+
+// Connect records that the member's client is connected and has been told that it joined.
+func (c *Coordinator) Connect(index uint32) {
+	m := c.members[index]
+	m.isConnected = true
+	if t := m.findNewestTransport(); t != nil {
+		if t.viewerStatus != nil {
+			c.notifyMember(m, &signaling.ServerMessage{ViewerStatus: t.viewerStatus})
+		}
+		for _, demand := range t.layerDemands {
+			c.notifyMember(m, &signaling.ServerMessage{LayerDemand: &demand})
+		}
+	}
+	c.queueMove(m)
+}
+
+// Disconnect records that the member's client has no connection. Its media continues.
+func (c *Coordinator) Disconnect(index uint32) {
+	if m := c.members[index]; m != nil {
+		m.isConnected = false
+		c.releaseTransports(m, func(t *transport) bool { return t.id != 0 && t.state != stateActive })
+	}
+}
+
+// Resume releases the member's active transports that its client does not list in used.
+// A listed one is assumed to exist until its forwarder reports otherwise.
+func (c *Coordinator) Resume(index uint32, used []signaling.TransportReference) {
+	m := c.members[index]
+	m.hasListedTransports = true
+	c.releaseTransports(m, func(t *transport) bool {
+		return t.id != 0 && t.state == stateActive && !slices.Contains(used, signaling.TransportReference{TransportID: t.id, Forwarder: t.forwarder.incarnation})
+	})
+	for _, reference := range used {
+		m.HasMedia = true
+		f := c.findForwarder(reference.Forwarder)
+		if f != nil && !f.hasReported && reference.TransportID != 0 {
+			c.adoptTransport(m, reference.TransportID, f)
+		}
+	}
+}
+
+// Subscribe replaces the tiles on all of the member's transports.
+func (c *Coordinator) Subscribe(index uint32, subscription *signaling.Subscribe) {
+	m := c.members[index]
+	m.subscription = subscription
+	for _, t := range m.transports {
+		c.sendSubscription(t)
+	}
+}
+
+// CloseTransport releases a transport that the client has closed.
+func (c *Coordinator) CloseTransport(index uint32, transportID uint16) {
+	c.releaseTransports(c.members[index], func(t *transport) bool { return t.id == transportID && t.id != 0 && t.state == stateActive })
+}
+
+// FindReservation returns the incarnation that holds the reservation of a member without media, or zero.
+func (c *Coordinator) FindReservation(index uint32) uint64 {
+	if t := c.members[index].findNewestTransport(); t != nil && t.id == 0 {
+		return t.forwarder.incarnation
+	}
+	return 0
+}
+
+func (c *Coordinator) sendSubscription(t *transport) {
+	if t.forwarder != nil && t.id != 0 && t.member.subscription != nil {
+		tiles, positions := convertSubscription(t.member.subscription)
+		c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_Subscribe{
+			Subscribe: &clusterpb.Subscribe{Transport: t.getKey(), Tiles: tiles, Positions: positions},
+		}})
+	}
+}
+
+func convertSubscription(subscription *signaling.Subscribe) (tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
+	for _, tile := range subscription.Tiles {
+		tiles = append(tiles, &clusterpb.Tile{Slot: uint32(tile.Slot), SourceId: uint32(tile.SourceID), MaxLayer: uint32(tile.MaxLayer)})
+	}
+	for _, position := range subscription.Positions {
+		positions = append(positions, &clusterpb.SourcePosition{SourceId: uint32(position.SourceID), Position: uint64(position.Position)})
+	}
+	return tiles, positions
+}
+
+// adoptTransport records an active transport that an earlier owner admitted. It returns
+// nil if the member has a transport with that ID already.
+func (c *Coordinator) adoptTransport(m *member, id uint16, f *forwarder) *transport {
+	if m.findTransport(func(t *transport) bool { return t.id == id }) != nil {
+		return nil
+	}
+	t := &transport{member: m, id: id, state: stateActive}
+	m.transports = append(m.transports, t)
+	m.lastTransportID, m.HasMedia = max(m.lastTransportID, id), m.HasMedia || id != 0
+	f.attachTransport(t)
+	c.updatePublisher(m)
+	return t
+}
+
+func (c *Coordinator) releaseTransports(m *member, matches func(*transport) bool) {
+	for t := m.findTransport(matches); t != nil; t = m.findTransport(matches) {
+		c.releaseTransport(t)
+	}
+}
+
+func (c *Coordinator) releaseTransport(t *transport) {
+	if t.forwarder != nil {
+		c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_Release{Release: t.getKey()}})
+	}
+	c.forgetTransport(t)
+}
+
+// forgetTransport removes t without telling its forwarder.
+func (c *Coordinator) forgetTransport(t *transport) {
+	c.detachTransport(t)
+	t.state = stateReleased
+	t.member.transports = slices.DeleteFunc(t.member.transports, func(other *transport) bool { return other == t })
+	delete(c.expiring, t)
+	c.updatePublisher(t.member)
+}
+
+func (c *Coordinator) detachTransport(t *transport) {
+	delete(c.requests, t.requestID)
+	if f := t.forwarder; f != nil {
+		delete(f.transports, t)
+		f.admittedKbps -= t.member.costKbps
+		t.forwarder = nil
+	}
+}

@@ -1,0 +1,187 @@
+// Package gateway is the role that clients connect to. It authenticates them, finds the
+// gateway that owns their meeting and relays their messages there. For the meetings that
+// it owns, it writes the roster and commands the forwarders (package meeting).
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/gateway/socket"
+	"github.com/galewood-learning/galemeet/internal/membership"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/web"
+)
+
+// DefaultDrainTimeout outlasts an election of the global leader, which moves the meetings.
+const DefaultDrainTimeout = 5 * time.Second
+
+// Options has the settings of one gateway process.
+type Options struct {
+	// ListenAddress is the host:port for clients.
+	ListenAddress string
+	// PublicURL is the base URL that clients use. It defaults to the listener's address.
+	PublicURL string
+	// PlainHTTP serves clients without TLS. ListenAddress must then be a loopback address.
+	PlainHTTP bool
+	// ControlPort is the TCP port for other gateways. Zero selects a free one.
+	ControlPort uint16
+	// DrainTimeout bounds the wait for other gateways to take the meetings. Zero selects the default.
+	DrainTimeout time.Duration
+}
+
+// gateway connects the parts of the role.
+type gateway struct {
+	environment *node.Environment
+	options     Options
+	leader      clusterpb.GlobalControllerClient
+	rosters     *rosterstore.Store
+	forwarders  *forwarderlink.Pool
+	metrics     *metrics
+	cluster     *clusterView
+	registry    *registry
+	router      *router
+	endpoint    *signalEndpoint
+	service     *service
+
+	workers sync.WaitGroup
+	// stopWatch ends the current incarnation's watch. Only membership events use it.
+	stopWatch context.CancelFunc
+}
+
+// Run serves clients until ctx ends, and then drains.
+func Run(ctx context.Context, environment *node.Environment, options Options) error {
+	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
+	keyring, err := auth.LoadKeyring(filepath.Join(environment.Secrets.Directory, pki.TokenKeysFile))
+	if err != nil {
+		return err
+	}
+	publicListener, err := listenPublicly(environment.Config, &options)
+	if err != nil {
+		return err
+	}
+	defer publicListener.Close()
+	controlListener, err := environment.Network.Listen(environment.Network.FormatAddress(options.ControlPort))
+	if err != nil {
+		return err
+	}
+	defer controlListener.Close()
+	storeClient, err := store.NewClusterClient(environment)
+	if err != nil {
+		return err
+	}
+	defer storeClient.Close()
+	committer := store.NewCommitter(storeClient, store.CommitterOptions{})
+	defer committer.Close()
+
+	settings := environment.Config.Gateway
+	rosters := rosterstore.New(storeClient, committer, rosterstore.Options{Retention: settings.EventRetention, HasOutbox: settings.WebhookURL != ""})
+	return newGateway(environment, options, keyring, rosters).serve(ctx, publicListener, controlListener)
+}
+
+func newGateway(environment *node.Environment, options Options, keyring *auth.Keyring, rosters *rosterstore.Store) *gateway {
+	g := &gateway{
+		environment: environment,
+		options:     options,
+		leader:      clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
+		rosters:     rosters,
+		forwarders:  forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), environment.Logger),
+		metrics:     newMetrics(environment.Metrics),
+		cluster:     &clusterView{zone: environment.Zone},
+	}
+	g.registry = newRegistry(&meeting.Services{
+		GatewayName:   environment.Name,
+		RosterOptions: roster.Options{MemberTimeout: environment.Config.Gateway.MemberTimeout},
+		Rosters:       rosters,
+		Forwarders:    g.forwarders,
+		Leader:        g.leader,
+		Cluster:       g.cluster,
+		Observer:      g.metrics,
+		Logger:        environment.Logger,
+		ReadClock:     clock.ReadBootTime,
+	})
+	g.router = &router{
+		gatewayName: environment.Name,
+		keyring:     keyring,
+		cluster:     g.cluster,
+		registry:    g.registry,
+		resolver:    newResolver(g.leader),
+		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), environment.Logger),
+	}
+	g.endpoint = &signalEndpoint{hub: socket.NewHub(), router: g.router, metrics: g.metrics, maxConnectionCount: environment.Config.Gateway.MaxConnectionCount}
+	g.service = &service{router: g.router}
+	g.metrics.addGauge("connections", "Open WebSockets.", g.endpoint.hub.GetCount)
+	g.metrics.addGauge("meetings", "Owned meetings.", g.registry.getCount)
+	return g
+}
+
+func newDialer(environment *node.Environment, serverRole pki.Role) func(string) (*grpc.ClientConn, error) {
+	return func(address string) (*grpc.ClientConn, error) { return environment.Network.Dial(address, serverRole) }
+}
+
+func (g *gateway) serve(ctx context.Context, publicListener, controlListener net.Listener) error {
+	// The lease and the watch must outlive the drain.
+	workContext, stopWork := context.WithCancelCause(context.WithoutCancel(ctx))
+	g.cluster.membership = membership.New(g.environment, membership.Options{
+		Registration: &clusterpb.RegisterNodeRequest{Node: &clusterpb.Node{
+			Role:           clusterpb.NodeRole_NODE_ROLE_GATEWAY,
+			Name:           g.environment.Name,
+			Zone:           g.environment.Zone,
+			ControlAddress: controlListener.Addr().String(),
+			PublicUrl:      g.options.PublicURL,
+		}},
+		CollectLoad: g.collectLoad,
+		OnEvent:     func(event membership.Event) { g.handleMembershipEvent(workContext, event) },
+	})
+	controlServer := g.environment.Network.NewServer(pki.RoleGateway)
+	clusterpb.RegisterGatewayServer(controlServer, g.service)
+	publicServer := newPublicServer(g.newHandler(), g.environment.Logger, g.metrics.httpErrors)
+
+	g.workers.Go(func() { stopWork(g.cluster.membership.Run(workContext)) })
+	g.workers.Go(func() { stopWork(controlServer.Serve(controlListener)) })
+	g.workers.Go(func() { stopWork(publicServer.Serve(publicListener)) })
+	g.workers.Go(func() { g.endpoint.hub.Run(workContext) })
+	g.workers.Go(func() { g.runMaintenance(workContext) })
+
+	var failure error
+	select {
+	case <-ctx.Done():
+		g.drain()
+	case <-workContext.Done():
+		failure = context.Cause(workContext)
+	}
+	stopWork(nil)
+	controlServer.Stop()
+	failure = errors.Join(failure, publicServer.Close())
+	g.workers.Wait()
+	g.registry.setIncarnation(0)
+	g.router.proxies.RetainLinks(nil)
+	g.forwarders.Close()
+	return failure
+}
+
+func (g *gateway) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(signaling.Path, g.endpoint)
+	mux.Handle("/", web.NewHandler())
+	return mux
+}

@@ -1,0 +1,125 @@
+package meeting
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// intervalPerMember limits a meeting to 10,000 broadcast messages per second. A class
+	// sees each change at once, and an assembly of 3,000 gets at most 3.3 deltas per second.
+	intervalPerMember = 100 * time.Microsecond
+	// maxPendingChatCount bounds one broadcast of chat messages.
+	maxPendingChatCount = 100
+)
+
+var (
+	errChatDisabled = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher has turned the chat off"}
+	errChatBusy     = &signaling.Error{Code: signaling.CodeRateLimited, Message: "the meeting has too many chat messages"}
+)
+
+// broadcastState has what every member is still to be told.
+type broadcastState struct {
+	// isPending means that some member may lack the roster's version or chat.
+	isPending bool
+	chat      []signaling.ChatMessage
+	nextTime  time.Duration
+	speaker   signaling.Speaker
+}
+
+func (b *broadcastState) getSpeaker() *signaling.Speaker {
+	if b.speaker == (signaling.Speaker{}) {
+		return nil
+	}
+	speaker := b.speaker
+	return &speaker
+}
+
+// forgetSpeaker keeps a member that left out of later messages. Clients see it leave in the roster.
+func (b *broadcastState) forgetSpeaker(index uint32) {
+	if b.speaker.Previous == index {
+		b.speaker.Previous = 0
+	}
+	if b.speaker.Current == index {
+		b.speaker = signaling.Speaker{Current: b.speaker.Previous}
+	}
+}
+
+func (m *Meeting) announceSpeaker(index uint32) {
+	if speaker := &m.broadcast.speaker; speaker.Current != index {
+		*speaker = signaling.Speaker{Current: index, Previous: speaker.Current}
+		// The roster goes with it, so that clients know the speaker's entry.
+		m.sendToMembers(&signaling.ServerMessage{Speaker: m.broadcast.getSpeaker()})
+	}
+}
+
+func (m *Meeting) handleChat(client *Client, message *Message) {
+	s, b := client.session, &m.broadcast
+	switch {
+	case message.RequestID <= s.lastChatRequestID:
+	case m.roster.GetSettings().ChatDisabled && client.claims.Role != signaling.RoleTeacher:
+		m.sendError(client, message.RequestID, errChatDisabled)
+		return
+	case len(b.chat) >= maxPendingChatCount && client.claims.Role != signaling.RoleTeacher:
+		m.sendError(client, message.RequestID, errChatBusy)
+		return
+	default:
+		s.lastChatRequestID, b.isPending = message.RequestID, true
+		b.chat = append(b.chat, signaling.ChatMessage{
+			ParticipantID: s.key.participantID, Name: client.claims.Name, Text: message.Chat.Text, UnixMs: time.Now().UnixMilli(),
+		})
+	}
+	client.send(&signaling.ServerMessage{RequestID: message.RequestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: client.sentVersion}})
+}
+
+func (m *Meeting) flushBroadcast() {
+	b := &m.broadcast
+	if !b.isPending {
+		return
+	}
+	if m.now < b.nextTime {
+		m.requestWake(b.nextTime)
+		return
+	}
+	var message *signaling.ServerMessage
+	if b.chat != nil {
+		message = &signaling.ServerMessage{Chat: b.chat}
+	}
+	b.isPending, b.chat, b.nextTime = false, nil, m.now+time.Duration(m.roster.GetMemberCount())*intervalPerMember
+	m.sendToMembers(message)
+}
+
+// sendToMembers sends message, which may be nil, and the missing roster changes to every
+// joined client. It encodes one payload for all clients that have the same roster version.
+func (m *Meeting) sendToMembers(message *signaling.ServerMessage) {
+	version := m.roster.GetVersion()
+	payloads := map[uint64][]byte{}
+	for client := range m.clients {
+		if !client.isJoined || (message == nil && client.sentVersion == version) {
+			continue
+		}
+		fromVersion := client.sentVersion
+		if payloads[fromVersion] == nil {
+			var combined signaling.ServerMessage
+			if message != nil {
+				combined = *message
+			}
+			payloads[fromVersion] = Encode(m.addRosterUpdate(client, &combined))
+		}
+		client.sentVersion = version
+		client.connection.Send(payloads[fromVersion])
+	}
+}
+
+// addRosterUpdate adds what brings a joined client's roster up to date to message, which the caller must send.
+func (m *Meeting) addRosterUpdate(client *Client, message *signaling.ServerMessage) *signaling.ServerMessage {
+	if !client.isJoined || (client.sentVersion == m.roster.GetVersion() && message.Joined == nil) {
+		return message
+	}
+	if message.Delta = m.roster.GetDelta(client.sentVersion); message.Delta == nil {
+		message.Roster = m.roster.GetSnapshot()
+	}
+	client.sentVersion = m.roster.GetVersion()
+	return message
+}

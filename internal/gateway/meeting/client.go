@@ -1,0 +1,177 @@
+package meeting
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// UnjoinedTimeout closes a connection that is not joined and has no join in progress.
+// It exceeds every retry interval.
+const UnjoinedTimeout = 15 * time.Second
+
+var (
+	errNotJoined     = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the connection has no acknowledged join"}
+	errRosterMissing = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the roster cannot be loaded"}
+)
+
+// Client is one connection at the meeting's owner.
+type Client struct {
+	meeting     *Meeting
+	connection  Connection
+	gatewayName string
+	// claims and origin come from the first join, and hold for the whole connection.
+	claims auth.Claims
+	origin roster.Origin
+
+	// The remaining fields belong to the meeting's tasks.
+
+	// session is nil unless session.client is this client.
+	session *session
+	// join and offer are the unanswered requests of their kind, or nil.
+	join, offer *Message
+	// joinTime is the arrival of the last join, or the end of the session.
+	joinTime time.Duration
+	// isJoined holds from the acknowledgement of a join until the session ends.
+	isJoined bool
+	// hasJoined stays set, so that the roster answers a repeated leave.
+	hasJoined bool
+	isClosed  bool
+	// sentVersion is the roster version that the client has after the queued messages.
+	sentVersion uint64
+}
+
+// Attach gives the meeting a connection whose first message, join, had a token with claims.
+// gatewayName names the gateway that the client is connected to. Attach returns nil if
+// the meeting no longer takes connections; the caller then looks for its owner again.
+func (m *Meeting) Attach(connection Connection, gatewayName string, claims auth.Claims, join *Message) *Client {
+	if m.isRejecting.Load() {
+		return nil
+	}
+	client := &Client{
+		meeting:     m,
+		connection:  connection,
+		gatewayName: gatewayName,
+		claims:      claims,
+		origin:      roster.Origin{ParticipantID: claims.ParticipantID, SessionID: join.Join.SessionID, ConnectionSequence: join.Join.ConnectionSequence},
+	}
+	m.tasks.Push(func() {
+		if m.isRejecting.Load() {
+			client.isClosed = true
+			connection.Close(EncodeError(0, ErrReconnect))
+			return
+		}
+		m.clients[client], m.unjoined[client] = struct{}{}, struct{}{}
+		m.handleMessage(client, join)
+	})
+	return client
+}
+
+// Deliver passes on a later message of the connection. It does not keep payload.
+func (c *Client) Deliver(payload []byte) {
+	message, err := ParseMessage(payload)
+	m := c.meeting
+	m.post(func() {
+		switch {
+		case c.isClosed:
+		case err == nil:
+			m.handleMessage(c, message)
+		case message.RequestID != 0:
+			m.sendError(c, message.RequestID, err)
+		default:
+			m.closeClient(c, err)
+		}
+	})
+}
+
+// Detach reports that the connection has ended.
+func (c *Client) Detach() {
+	c.meeting.post(func() { c.meeting.removeClient(c) })
+}
+
+func (c *Client) send(message *signaling.ServerMessage) {
+	if !c.isClosed {
+		c.connection.Send(Encode(message))
+	}
+}
+
+func (m *Meeting) handleMessage(client *Client, message *Message) {
+	switch {
+	case !m.limiter.allowMessage(client.origin.ParticipantID, message):
+		m.refuseExcess(client, message)
+	case message.Join != nil:
+		m.handleJoin(client, message)
+	case client.hasJoined && (message.Leave != nil || message.Change != nil || message.Moderate != nil):
+		m.submitRequest(client, message)
+	case !client.isJoined:
+		if message.RequestID != 0 {
+			m.sendError(client, message.RequestID, errNotJoined)
+		}
+	case message.Offer != nil:
+		m.handleOffer(client, message)
+	case message.Chat != nil:
+		m.handleChat(client, message)
+	case message.Subscribe != nil:
+		m.media.Subscribe(client.session.index, message.Subscribe)
+	case message.CloseTransport != nil:
+		m.media.CloseTransport(client.session.index, message.CloseTransport.TransportID)
+	case message.ReportSilence != nil:
+		m.media.ReportSilence(m.now, client.session.index, message.ReportSilence.TransportID)
+	case message.Resync != nil:
+		client.sentVersion = 0
+		client.send(m.addRosterUpdate(client, &signaling.ServerMessage{}))
+	}
+}
+
+func (m *Meeting) refuseExcess(client *Client, message *Message) {
+	if message.RequestID == 0 {
+		m.closeClient(client, errRateLimited)
+		return
+	}
+	if message.Join != nil && client.join == nil {
+		client.joinTime = m.now
+	}
+	m.sendError(client, message.RequestID, errRateLimited)
+}
+
+func (m *Meeting) sendError(client *Client, requestID uint64, err *signaling.Error) {
+	if !client.isClosed {
+		m.services.Observer.ObserveRefusal(err.Code)
+		client.connection.Send(EncodeError(requestID, err))
+	}
+}
+
+func (m *Meeting) closeClient(client *Client, err *signaling.Error) {
+	if !client.isClosed {
+		client.connection.Close(EncodeError(0, err))
+		m.removeClient(client)
+	}
+}
+
+func (m *Meeting) closeClients() {
+	for client := range m.clients {
+		m.closeClient(client, ErrReconnect)
+	}
+}
+
+func (m *Meeting) removeClient(client *Client) {
+	client.isClosed = true
+	delete(m.clients, client)
+	delete(m.unjoined, client)
+	if s := client.session; s != nil {
+		m.disconnectSession(s)
+	}
+}
+
+func (m *Meeting) expireUnjoinedClients() {
+	for client := range m.unjoined {
+		switch age := m.now - client.joinTime; {
+		case client.join == nil && age > UnjoinedTimeout:
+			m.closeClient(client, errNotJoined)
+		case client.join != nil && m.roster == nil && age > roster.DefaultRequestTimeout:
+			m.refuseJoin(client, errRosterMissing)
+		}
+	}
+}

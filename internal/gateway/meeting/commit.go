@@ -1,0 +1,134 @@
+package meeting
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// The tag of a roster request says who gets its outcome. A join's tag is its *session.
+type (
+	// clientRequest tags a leave, a change or a teacher's moderation.
+	clientRequest struct{ client *Client }
+	// resumeCheck tags the confirmation that a resumed session is not in the roster.
+	resumeCheck struct{ client *Client }
+	// operatorRequest tags a call of the HTTP API.
+	operatorRequest struct {
+		reply func(*signaling.ServerMessage)
+	}
+)
+
+func (m *Meeting) submitRequest(client *Client, message *Message) {
+	err := m.roster.Submit(m.now, &roster.Request{
+		Origin:   client.origin,
+		ID:       message.RequestID,
+		Leave:    message.Leave != nil,
+		Change:   message.Change,
+		Moderate: message.Moderate,
+		LobbyIDs: m.lobby.selectAdmitted(message.Moderate),
+		Tag:      clientRequest{client},
+	})
+	if err != nil {
+		m.sendError(client, message.RequestID, err)
+	}
+}
+
+func (m *Meeting) beginCommit() {
+	commit := m.roster.BeginCommit(time.Now())
+	if commit == nil {
+		return
+	}
+	startTime := m.now
+	m.services.Rosters.Commit(m.id, m.ownerEpoch, commit, func(status roster.CommitStatus, version uint64) {
+		m.services.Observer.ObserveCommit(m.services.ReadClock()-startTime, status)
+		finish := func() { m.finishCommit(status, version) }
+		if status == roster.StatusUnknown || status == roster.StatusNotSubmitted {
+			m.postAfter(storeRetryInterval, finish)
+		} else {
+			m.post(finish)
+		}
+	})
+}
+
+func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
+	if status == roster.StatusOwnerChanged {
+		m.logger.Info("the store rejected the owner epoch of a meeting")
+		m.stop()
+		return
+	}
+	previousCount := m.roster.GetMemberCount()
+	update := m.roster.FinishCommit(m.now, status, version)
+	m.services.Observer.AddMembers(m.roster.GetMemberCount() - previousCount)
+
+	var joining []*session
+	expelled := map[*Client]roster.EndReason{}
+	for _, change := range update.Changes {
+		if previous := change.Previous; previous.IsMember() && !change.Current.HasSession(previous.Session.ID) {
+			m.endSession(change, expelled)
+		}
+		if change.Current.IsMember() {
+			joining = append(joining, m.commitSession(change.Current))
+		}
+	}
+	// A teacher who ends the meeting gets the acknowledgement before the connection closes.
+	m.deliverOutcomes(update.Outcomes)
+	for client, reason := range expelled {
+		m.closeClient(client, reason.ToError())
+	}
+	for _, s := range joining {
+		m.advanceJoin(s)
+	}
+	if status == roster.StatusApplied {
+		m.broadcast.isPending = true
+		m.reviewLobby()
+	}
+}
+
+// endSession removes the session that change ended, and adds its client to expelled unless it asked to leave.
+func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]roster.EndReason) {
+	reason := roster.ReasonReplaced
+	if ended := change.Current.FindEndedSession(change.Previous.Session.ID); ended != nil {
+		reason = ended.EndReason
+	}
+	s := m.sessions.byKey[getSessionKey(change.Previous)]
+	if client := s.client; client != nil && (reason != roster.ReasonLeft || client.join != nil) {
+		expelled[client] = reason
+	}
+	m.broadcast.forgetSpeaker(s.index)
+	m.removeSession(s)
+}
+
+func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
+	for _, outcome := range outcomes {
+		request := outcome.Request
+		acknowledgement := &signaling.ServerMessage{RequestID: request.ID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}}
+		switch tag := request.Tag.(type) {
+		case *session:
+			m.finishJoinRequest(tag, outcome.Err)
+		case resumeCheck:
+			m.finishResumeCheck(tag.client, outcome.Err)
+		case clientRequest:
+			if outcome.Err != nil {
+				m.sendError(tag.client, request.ID, outcome.Err)
+			} else {
+				tag.client.send(m.addRosterUpdate(tag.client, acknowledgement))
+			}
+		case operatorRequest:
+			m.finishOperatorRequest(tag, outcome, acknowledgement)
+		}
+		if outcome.Err == nil && request.Moderate != nil && request.Moderate.Action == signaling.ActionRemove {
+			m.denyEntry(request.Moderate.ParticipantID)
+		}
+	}
+}
+
+func (m *Meeting) finishResumeCheck(client *Client, err *signaling.Error) {
+	switch {
+	case client.isClosed || client.join == nil:
+	case err != nil:
+		m.refuseJoin(client, err)
+	default:
+		m.startJoin(client)
+	}
+}

@@ -1,0 +1,68 @@
+package meeting
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+const (
+	// unusedTimeout frees the reservation of a meeting whose first join was refused.
+	unusedTimeout = 3 * time.Second
+	// emptyTimeout keeps the ended sessions for longer than a request can be delayed.
+	emptyTimeout = 10 * time.Second
+	// restrictedTimeout keeps the bans, the lock and the end of a meeting in force after
+	// its last member has left.
+	restrictedTimeout = 10 * time.Minute
+)
+
+type endingState struct {
+	// lastUseTime is when the meeting last had a member or a waiting participant.
+	lastUseTime time.Duration
+	// isEnding is never cleared. A call of EndMeeting that timed out may still delete the
+	// roster, so no join may be committed after the first call.
+	isEnding     bool
+	isCallActive bool
+}
+
+func (m *Meeting) checkEmptiness() {
+	if m.roster.GetMemberCount() > 0 || len(m.lobby.sessions) > 0 {
+		m.ending.lastUseTime = m.now
+	}
+	timeout := emptyTimeout
+	if m.roster.GetVersion() == 0 {
+		timeout = unusedTimeout
+	} else if m.roster.HasRestrictions() {
+		timeout = restrictedTimeout
+	}
+	if !m.ending.isEnding && m.now-m.ending.lastUseTime >= timeout && len(m.sessions.byKey) == 0 && m.roster.IsIdle() {
+		m.ending.isEnding = true
+		m.isRejecting.Store(true)
+		m.closeClients()
+		m.media.Close()
+	}
+}
+
+// requestEnd asks the global leader to delete the meeting, once no forwarder can send its media.
+func (m *Meeting) requestEnd() {
+	if m.ending.isCallActive || !m.media.IsClosed() {
+		return
+	}
+	m.ending.isCallActive = true
+	request := &clusterpb.EndMeetingRequest{MeetingId: m.id, OwnerEpoch: m.ownerEpoch, Epoch: m.assignment.Epoch}
+	go func() {
+		ctx, cancel := context.WithTimeout(m.ctx, leaderCallTimeout)
+		defer cancel()
+		_, err := m.services.Leader.EndMeeting(ctx, request)
+		if err == nil || status.Code(err) == codes.NotFound {
+			m.Stop()
+			return
+		}
+		m.VerifyOwnership()
+		m.postAfter(tickInterval, func() { m.ending.isCallActive = false })
+	}()
+}

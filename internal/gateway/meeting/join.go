@@ -1,0 +1,220 @@
+package meeting
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+var (
+	// ErrTokenExpired refuses a new session. A session outlives the token that started it.
+	ErrTokenExpired = &signaling.Error{Code: signaling.CodeTokenExpired, Message: "the token has expired"}
+	// ErrTooManyJoins sheds a join that the gateway cannot serve in time.
+	ErrTooManyJoins = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the gateway has too many joins in progress"}
+
+	errOtherSession    = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "a repeated join must have the session_id of the connection's first one"}
+	errNewerConnection = &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the session has a newer connection"}
+)
+
+func (m *Meeting) handleJoin(client *Client, message *Message) {
+	if message.Join.SessionID != client.origin.SessionID {
+		m.sendError(client, message.RequestID, errOtherSession)
+		return
+	}
+	client.join, client.joinTime = message, m.now
+	if m.roster != nil {
+		m.startJoin(client)
+	}
+}
+
+// startJoin binds client to the session of its join.
+func (m *Meeting) startJoin(client *Client) {
+	join := client.join.Join
+	key := sessionKey{client.origin.ParticipantID, client.origin.SessionID}
+	s := m.sessions.byKey[key]
+	if join.Resume && (s == nil || !s.isCommitted) {
+		// This gateway may have lost the meeting, so only the store can confirm the absence.
+		if err := m.roster.Submit(m.now, &roster.Request{Origin: client.origin, Tag: resumeCheck{client}}); err != nil {
+			m.refuseJoin(client, err)
+		}
+		return
+	}
+	if s == nil && !time.Now().Before(client.claims.ExpiresAt) {
+		m.refuseJoin(client, ErrTokenExpired)
+		return
+	}
+	if s == nil {
+		s = &session{key: key}
+		m.sessions.add(s)
+	}
+	if err := m.bindClient(s, client); err != nil {
+		m.refuseJoin(client, err)
+		return
+	}
+	if join.Resume {
+		m.media.Resume(s.index, join.Transports)
+	}
+	m.advanceJoin(s)
+}
+
+func (m *Meeting) bindClient(s *session, client *Client) *signaling.Error {
+	previous := s.client
+	if previous != nil && previous.origin.ConnectionSequence > client.origin.ConnectionSequence {
+		return errNewerConnection
+	}
+	if s.isCommitted {
+		if err := m.roster.Connect(client.origin); err != nil {
+			return err
+		}
+	}
+	if previous != nil && previous != client {
+		m.unbindClient(s)
+		m.closeClient(previous, errNewerConnection)
+	}
+	s.client, client.session = client, s
+	return nil
+}
+
+// advanceJoin does the next step of the join of s's client: admit, commit, acknowledge.
+// It is called again after every event that may let the join continue, so a step that a
+// failure has undone, such as an admission on a forwarder that died, is repeated.
+func (m *Meeting) advanceJoin(s *session) {
+	client := s.client
+	if client == nil || client.join == nil {
+		return
+	}
+	join := client.join.Join
+	if !s.isCommitted && !s.isSubmitted && !m.prepareSession(s) {
+		return
+	}
+	var grant *forwarding.Grant
+	if join.Offer != nil || !join.Resume {
+		var err *signaling.Error
+		if grant, err = m.acquireTransport(s, join.Offer, client.join); err != nil {
+			m.refuseJoin(client, err)
+		}
+		if grant == nil {
+			return
+		}
+	}
+	switch {
+	case s.isCommitted:
+		m.acknowledgeJoin(client, grant)
+	case !s.isSubmitted:
+		err := m.roster.Submit(m.now, &roster.Request{Origin: client.origin, ID: client.join.RequestID, Join: describeJoin(s), Tag: s})
+		if s.isSubmitted = err == nil; err != nil {
+			m.refuseJoin(client, err)
+		}
+	}
+}
+
+// prepareSession reports whether the new session s may be admitted, and gives it an index.
+// Otherwise its join is refused or waits in the lobby.
+func (m *Meeting) prepareSession(s *session) bool {
+	description := describeJoin(s)
+	err := m.roster.CheckJoin(s.client.origin, description)
+	if err == roster.ErrWaiting {
+		m.enterLobby(s)
+		return false
+	}
+	m.lobby.remove(s)
+	if err == nil && !s.isCounted {
+		if s.isCounted = m.services.Observer.BeginJoin(m.roster.GetMemberCount() > 0); !s.isCounted {
+			err = ErrTooManyJoins
+		}
+	}
+	if err != nil {
+		m.refuseJoin(s.client, err)
+		return false
+	}
+	if s.index == 0 {
+		s.index = m.roster.ReserveIndex()
+		m.sessions.add(s)
+		m.media.AddMember(forwarding.Member{Index: s.index, SlotLayers: description.SlotLayers, HasMedia: description.HasMedia})
+	}
+	return true
+}
+
+func describeJoin(s *session) *roster.Join {
+	claims, join := &s.client.claims, s.client.join.Join
+	return &roster.Join{
+		Member:       signaling.Member{Index: s.index, Name: claims.Name, Role: claims.Role, MemberState: join.State},
+		SlotLayers:   join.SlotLayers,
+		HasMedia:     join.Offer != nil,
+		NeedsTeacher: claims.Lobby,
+	}
+}
+
+// finishJoinRequest handles the roster's outcome for a join. A commit that added the
+// session has been applied to the session table before.
+func (m *Meeting) finishJoinRequest(s *session, err *signaling.Error) {
+	s.isSubmitted = false
+	switch {
+	case s.isCommitted || s.client == nil:
+	case err == nil || err == roster.ErrWaiting:
+		m.advanceJoin(s)
+	default:
+		m.refuseJoin(s.client, err)
+	}
+}
+
+func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
+	s, request := client.session, client.join
+	join := request.Join
+	if err := m.roster.Connect(client.origin); err != nil {
+		m.refuseJoin(client, err)
+		return
+	}
+	participant := m.roster.FindParticipant(s.key.participantID)
+	reply := &signaling.ServerMessage{
+		RequestID:  request.RequestID,
+		Assignment: describeAssignment(m.assignment),
+		Speaker:    m.broadcast.getSpeaker(),
+		Joined: &signaling.Joined{
+			RosterVersion: participant.Session.JoinVersion,
+			ParticipantID: participant.ID,
+			MemberIndex:   s.index,
+			Gateway:       client.gatewayName,
+			OwnerGateway:  m.services.GatewayName,
+			GatewayURLs:   m.services.Cluster.GetGatewayURLs(),
+		},
+	}
+	if grant != nil {
+		reply.Answer = m.activateTransport(s, join.Offer, request, grant)
+	}
+	if join.Offer == nil {
+		reply.Joined.Forwarder = m.media.FindReservation(s.index)
+	}
+	if join.Subscribe != nil {
+		m.media.Subscribe(s.index, join.Subscribe)
+	}
+	if participant.Role == signaling.RoleTeacher {
+		reply.Lobby = m.lobby.describe()
+	}
+	// A version from before the session belongs to another meeting with the same ID.
+	client.sentVersion = 0
+	if join.Resume && join.RosterVersion >= participant.Session.JoinVersion {
+		client.sentVersion = join.RosterVersion
+	}
+	client.join, client.isJoined, client.hasJoined = nil, true, true
+	delete(m.unjoined, client)
+	client.send(m.addRosterUpdate(client, reply))
+	m.media.Connect(s.index)
+	m.services.Observer.ObserveJoin(m.now-client.joinTime, join.Resume)
+}
+
+// refuseJoin answers client's join with err. The connection stays open for a retry.
+func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
+	request, s := client.join, client.session
+	// Every other retryable code promises that the join was not applied.
+	if s != nil && (s.isCommitted || s.isSubmitted) && !request.Join.Resume && retryIntervalsMs[err.Code] != 0 {
+		err = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: err.Message, RetryAfterMs: AddRetryInterval(err).RetryAfterMs}
+	}
+	client.join, client.joinTime = nil, m.now
+	m.sendError(client, request.RequestID, err)
+	if s != nil && !client.isJoined {
+		m.disconnectSession(s)
+	}
+}

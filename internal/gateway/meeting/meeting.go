@@ -1,0 +1,211 @@
+// Package meeting runs one meeting at its owner gateway. It connects the clients to two
+// state machines: the roster, which decides who is a member, and the forwarding
+// coordinator, which decides where each member's media flows.
+//
+// Every input becomes a task in the meeting's queue. One goroutine at a time runs a batch
+// of tasks and then the resulting I/O, so the state needs no lock, and requests that arrive
+// together share a commit and a broadcast.
+package meeting
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/gateway/serial"
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+)
+
+const (
+	// tickInterval is the resolution of the timeouts.
+	tickInterval = 500 * time.Millisecond
+	// storeRetryInterval separates attempts while the store has no leader.
+	storeRetryInterval = 50 * time.Millisecond
+)
+
+// Meeting is one meeting during one owner epoch. Its exported methods are safe for
+// concurrent use and do not block.
+type Meeting struct {
+	services   *Services
+	id         string
+	ownerEpoch uint64
+	logger     *slog.Logger
+	tasks      *serial.Queue[func()]
+	// ctx ends the calls to the global leader when the meeting stops.
+	ctx    context.Context
+	cancel context.CancelFunc
+	onStop func(*Meeting)
+	// isRejecting is set once the meeting ends or stops.
+	isRejecting atomic.Bool
+
+	// The remaining fields belong to the tasks.
+	now        time.Duration
+	isStopped  bool
+	assignment *clusterpb.Assignment
+	// roster and media are nil until the roster is loaded.
+	roster   *roster.Roster
+	media    *forwarding.Coordinator
+	channels map[uint64]forwarderlink.Channel
+
+	// clients has every attached client, and unjoined those that are not joined.
+	clients, unjoined map[*Client]struct{}
+	sessions          sessionTable
+	broadcast         broadcastState
+	lobby             lobbyState
+	ending            endingState
+	limiter           identityLimiter
+	// wakeTime is that of the earliest timer that requestWake started, or zero.
+	wakeTime time.Duration
+}
+
+// Start loads the roster of a meeting that assignment gives to this gateway.
+// onStop is called once, when the meeting has stopped for any reason.
+func Start(services *Services, assignment *clusterpb.Assignment, onStop func(*Meeting)) *Meeting {
+	m := &Meeting{
+		services:   services,
+		id:         assignment.MeetingId,
+		ownerEpoch: assignment.OwnerEpoch,
+		logger:     services.Logger.With("owner_epoch", assignment.OwnerEpoch),
+		onStop:     onStop,
+		assignment: assignment,
+		channels:   map[uint64]forwarderlink.Channel{},
+		clients:    map[*Client]struct{}{},
+		unjoined:   map[*Client]struct{}{},
+		sessions:   newSessionTable(),
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.tasks = serial.NewQueue(m.runTasks)
+	m.post(m.loadRoster)
+	m.postAfter(tickInterval, m.tick)
+	return m
+}
+
+// GetID returns the meeting ID.
+func (m *Meeting) GetID() string { return m.id }
+
+// GetOwnerEpoch returns the owner epoch with which the meeting started.
+func (m *Meeting) GetOwnerEpoch() uint64 { return m.ownerEpoch }
+
+// Stop closes the connections and discards the state. Media and the stored roster stay.
+func (m *Meeting) Stop() {
+	m.isRejecting.Store(true)
+	m.post(m.stop)
+}
+
+// VerifyOwnership stops the meeting if the store no longer accepts its owner epoch.
+func (m *Meeting) VerifyOwnership() {
+	m.post(func() {
+		if m.roster != nil {
+			// A full queue has commits that verify the same guard.
+			_ = m.roster.Submit(m.now, &roster.Request{})
+		}
+	})
+}
+
+// post queues a task that does not run after the meeting has stopped.
+func (m *Meeting) post(task func()) {
+	m.tasks.Push(func() {
+		if !m.isStopped {
+			task()
+		}
+	})
+}
+
+func (m *Meeting) postAfter(delay time.Duration, task func()) {
+	time.AfterFunc(delay, func() { m.post(task) })
+}
+
+// requestWake makes flush run at wakeTime or earlier.
+func (m *Meeting) requestWake(wakeTime time.Duration) {
+	if m.wakeTime <= m.now || wakeTime < m.wakeTime {
+		m.wakeTime = wakeTime
+		m.postAfter(wakeTime-m.now, func() {
+			if m.wakeTime == wakeTime {
+				m.wakeTime = 0
+			}
+		})
+	}
+}
+
+func (m *Meeting) runTasks(tasks []func()) {
+	m.now = m.services.ReadClock()
+	for _, task := range tasks {
+		task()
+	}
+	if !m.isStopped && m.roster != nil {
+		m.flush()
+	}
+}
+
+// flush starts the I/O that the tasks have made necessary.
+func (m *Meeting) flush() {
+	m.flushMedia()
+	m.beginCommit()
+	m.flushBroadcast()
+	m.flushLobby()
+	m.requestEnd()
+}
+
+func (m *Meeting) loadRoster() {
+	m.services.Rosters.Load(m.id, m.ownerEpoch, func(state roster.State, err error) {
+		switch {
+		case err == nil:
+			m.post(func() { m.restoreState(state) })
+		case errors.Is(err, rosterstore.ErrOwnerChanged):
+			m.Stop()
+		default:
+			m.logger.Debug("cannot load the roster", "error", err)
+			m.postAfter(2*storeRetryInterval, m.loadRoster)
+		}
+	})
+}
+
+func (m *Meeting) restoreState(state roster.State) {
+	m.roster = roster.New(state, m.services.RosterOptions, m.now)
+	var members []forwarding.Member
+	for participant := range m.roster.ListMembers() {
+		m.sessions.add(&session{key: getSessionKey(participant), index: participant.Index, isCommitted: true})
+		members = append(members, describeMember(participant))
+	}
+	m.services.Observer.AddMembers(len(members))
+	m.updateChannels()
+	m.media = forwarding.New(m.now, m.assignment, members)
+	m.ending.lastUseTime = m.now
+	for client := range m.unjoined {
+		if client.join != nil {
+			m.startJoin(client)
+		}
+	}
+}
+
+func (m *Meeting) tick() {
+	m.postAfter(tickInterval, m.tick)
+	m.expireUnjoinedClients()
+	m.limiter.prune()
+	if m.roster == nil {
+		return
+	}
+	m.deliverOutcomes(m.roster.Tick(m.now, m.services.Cluster.GetAvailableSince(m.now)))
+	m.media.Tick(m.now)
+	m.checkEmptiness()
+}
+
+func (m *Meeting) stop() {
+	m.isRejecting.Store(true)
+	m.closeClients()
+	m.isStopped = true
+	m.cancel()
+	for _, channel := range m.channels {
+		channel.Close()
+	}
+	if m.roster != nil {
+		m.services.Observer.AddMembers(-m.roster.GetMemberCount())
+	}
+	m.onStop(m)
+}

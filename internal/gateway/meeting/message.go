@@ -1,0 +1,165 @@
+package meeting
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/gateway/negotiation"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+const (
+	// maxPositionCount is a position for each tile and for recent audio sources.
+	maxPositionCount = 4 * signaling.MaxVideoSlotCount
+	// maxTransportCount is twice what a client uses during a move.
+	maxTransportCount = 4
+)
+
+// retryIntervalsMs has the mean retry interval of each retryable code. An overload lasts
+// longer than a failover, and its retries cost capacity.
+var retryIntervalsMs = map[signaling.ErrorCode]uint32{
+	signaling.CodeOverloaded:     1500,
+	signaling.CodeRateLimited:    1000,
+	signaling.CodeUnavailable:    300,
+	signaling.CodeOutcomeUnknown: 100,
+}
+
+// ErrReconnect ends a connection whose session may continue on another one.
+var ErrReconnect = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the gateway no longer serves this connection; reconnect and repeat any unanswered request"}
+
+// Message is a valid client message.
+type Message struct {
+	signaling.ClientMessage
+	// offer is the parsed SDP of Offer or of Join.Offer, whose text is dropped.
+	offer *negotiation.Offer
+}
+
+// ParseMessage decodes payload and checks every limit that does not depend on the meeting.
+// With an error, the message is still returned for its RequestID.
+func ParseMessage(payload []byte) (*Message, *signaling.Error) {
+	message := &Message{}
+	err := json.Unmarshal(payload, &message.ClientMessage)
+	if err == nil {
+		err = message.validate()
+	}
+	if err != nil {
+		return message, &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
+	}
+	return message, nil
+}
+
+func countTrue(conditions ...bool) int {
+	return len(slices.DeleteFunc(conditions, func(condition bool) bool { return !condition }))
+}
+
+func (m *Message) validate() error {
+	requestCount := countTrue(m.Join != nil, m.Leave != nil, m.Change != nil, m.Moderate != nil, m.Chat != nil, m.Offer != nil)
+	notificationCount := countTrue(m.Subscribe != nil, m.Resync != nil, m.CloseTransport != nil, m.ReportSilence != nil)
+	switch {
+	case requestCount+notificationCount > 1:
+		return errors.New("message has several kinds; expected one")
+	case requestCount == 1 && m.RequestID == 0:
+		return errors.New("request_id is missing or 0")
+	case requestCount == 0 && notificationCount == 0 && m.RequestID != 0:
+		return errors.New("request has no known kind")
+	case m.Join != nil:
+		return m.validateJoin(m.Join)
+	case m.Offer != nil:
+		return m.parseOffer(m.Offer)
+	case m.Subscribe != nil:
+		return validateSubscribe(m.Subscribe)
+	case m.Moderate != nil:
+		return ValidateModeration(m.Moderate)
+	case m.Chat != nil && (strings.TrimSpace(m.Chat.Text) == "" || len(m.Chat.Text) > signaling.MaxChatBytes):
+		return fmt.Errorf("chat.text has %d bytes; expected 1 to %d, not all white space", len(m.Chat.Text), signaling.MaxChatBytes)
+	}
+	return nil
+}
+
+// ValidateModeration checks the parameters of a moderation request.
+func ValidateModeration(moderate *signaling.Moderate) error {
+	if err := roster.ValidateModeration(moderate); err != nil || moderate.ParticipantID == "" {
+		return err
+	}
+	return auth.ValidateID("participant_id", moderate.ParticipantID)
+}
+
+func (m *Message) validateJoin(join *signaling.Join) error {
+	switch {
+	case join.SessionID == "" || len(join.SessionID) > signaling.MaxSessionIDBytes:
+		return fmt.Errorf("session_id has %d bytes; expected 1 to %d", len(join.SessionID), signaling.MaxSessionIDBytes)
+	case len(join.SlotLayers) > signaling.MaxVideoSlotCount:
+		return fmt.Errorf("slot_layers has %d entries; the limit is %d", len(join.SlotLayers), signaling.MaxVideoSlotCount)
+	case slices.ContainsFunc(join.SlotLayers, func(layer uint32) bool { return layer >= signaling.LayerCount }):
+		return fmt.Errorf("slot_layers has a layer above %d", signaling.LayerCount-1)
+	case len(join.Transports) > maxTransportCount:
+		return fmt.Errorf("transports has %d entries; the limit is %d", len(join.Transports), maxTransportCount)
+	}
+	if join.Subscribe != nil {
+		if err := validateSubscribe(join.Subscribe); err != nil {
+			return err
+		}
+	}
+	if join.Offer == nil {
+		return nil
+	}
+	return m.parseOffer(join.Offer)
+}
+
+func (m *Message) parseOffer(offer *signaling.Offer) (err error) {
+	if offer.TransportID == 0 {
+		return errors.New("offer.transport_id is missing or 0")
+	}
+	if m.offer, err = negotiation.ParseOffer(offer.SDP); err != nil {
+		return fmt.Errorf("offer.sdp: %w", err)
+	}
+	offer.SDP = ""
+	return validateSubscribe(&offer.Subscribe)
+}
+
+func validateSubscribe(subscribe *signaling.Subscribe) error {
+	if len(subscribe.Tiles) > signaling.MaxVideoSlotCount || len(subscribe.Positions) > maxPositionCount {
+		return fmt.Errorf("subscribe has %d tiles and %d positions; the limits are %d and %d",
+			len(subscribe.Tiles), len(subscribe.Positions), signaling.MaxVideoSlotCount, maxPositionCount)
+	}
+	for index, tile := range subscribe.Tiles {
+		kind := tile.SourceID.GetKind()
+		switch {
+		case tile.Slot >= signaling.MaxVideoSlotCount || tile.MaxLayer >= signaling.LayerCount:
+			return fmt.Errorf("tile %d has slot %d and max_layer %d; the limits are %d and %d",
+				index, tile.Slot, tile.MaxLayer, signaling.MaxVideoSlotCount-1, signaling.LayerCount-1)
+		case kind != signaling.SourceCamera && kind != signaling.SourceScreen:
+			return fmt.Errorf("tile %d has source_id %d, which is no video source", index, tile.SourceID)
+		case slices.ContainsFunc(subscribe.Tiles[:index], func(other signaling.Tile) bool { return other.Slot == tile.Slot || other.SourceID == tile.SourceID }):
+			return fmt.Errorf("tile %d repeats the slot or source_id of an earlier tile", index)
+		}
+	}
+	return nil
+}
+
+// Encode returns the payload of message.
+func Encode(message *signaling.ServerMessage) []byte {
+	// The message types have no field that JSON cannot represent.
+	payload, _ := json.Marshal(message)
+	return payload
+}
+
+// AddRetryInterval returns err with a jittered retry interval, if a retry can succeed and it has none.
+func AddRetryInterval(err *signaling.Error) *signaling.Error {
+	meanMs := retryIntervalsMs[err.Code]
+	if meanMs == 0 || err.RetryAfterMs != 0 {
+		return err
+	}
+	return &signaling.Error{Code: err.Code, Message: err.Message, RetryAfterMs: meanMs/2 + rand.N(meanMs)}
+}
+
+// EncodeError returns the payload that refuses a request, or with a requestID of zero ends a connection.
+func EncodeError(requestID uint64, err *signaling.Error) []byte {
+	return Encode(&signaling.ServerMessage{RequestID: requestID, Error: AddRetryInterval(err)})
+}

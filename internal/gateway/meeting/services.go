@@ -1,0 +1,67 @@
+package meeting
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// Services is what the meetings of one gateway share. No function in it may block.
+type Services struct {
+	GatewayName   string
+	RosterOptions roster.Options
+	Rosters       RosterStore
+	Forwarders    ForwarderPool
+	Leader        clusterpb.GlobalControllerClient
+	Cluster       Cluster
+	Observer      Observer
+	Logger        *slog.Logger
+	// ReadClock returns monotonic time that includes pauses of the process.
+	ReadClock func() time.Duration
+}
+
+// RosterStore is implemented by rosterstore.Store.
+type RosterStore interface {
+	Load(meetingID string, ownerEpoch uint64, handleResult func(roster.State, error))
+	Commit(meetingID string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64))
+}
+
+// ForwarderPool is implemented by forwarderlink.Pool.
+type ForwarderPool interface {
+	OpenChannel(forwarder *clusterpb.Node, meetingID string, handler forwarderlink.Handler) forwarderlink.Channel
+}
+
+// Cluster is the gateway's view of the other nodes.
+type Cluster interface {
+	// GetAvailableSince returns the time since which clients have been able to resume
+	// without interruption, which is now if they cannot.
+	GetAvailableSince(now time.Duration) time.Duration
+	// GetGatewayURLs returns base URLs for reconnection. The caller does not modify them.
+	GetGatewayURLs() []string
+	ReportSuspicion(incarnation uint64)
+}
+
+// Observer counts what the meetings do, and limits their joins.
+type Observer interface {
+	// BeginJoin reports whether the gateway has capacity for one more new session. Each
+	// true result is followed by one EndJoin.
+	BeginJoin(isMeetingRunning bool) bool
+	EndJoin()
+	ObserveJoin(duration time.Duration, isResume bool)
+	ObserveRefusal(code signaling.ErrorCode)
+	ObserveCommit(duration time.Duration, status roster.CommitStatus)
+	ObserveRehome(isPlanned bool)
+	AddMembers(count int)
+}
+
+// Connection is the way to one client, directly or through another gateway. Its methods
+// do not block. A payload is one JSON message that several connections may share.
+type Connection interface {
+	Send(payload []byte)
+	// Close ends the connection after the queued messages and lastPayload, which may be nil.
+	Close(lastPayload []byte)
+}

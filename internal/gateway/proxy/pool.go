@@ -1,0 +1,208 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+var (
+	// ErrRejected means that the join had no effect: the callee is not the owner, or was not reached.
+	ErrRejected = errors.New("the gateway did not take the connection")
+	// ErrUnanswered means that the owner may have received the join.
+	ErrUnanswered = errors.New("the owner gateway did not answer")
+
+	errGatewayGone = errors.New("the other gateway has left the cluster")
+)
+
+// Upstream is a client's way to its meeting. *meeting.Client implements it.
+type Upstream interface {
+	Deliver(payload []byte)
+	Detach()
+}
+
+// Pool has a gateway's streams to owner gateways. It is safe for concurrent use.
+type Pool struct {
+	gatewayName string
+	dial        func(address string) (*grpc.ClientConn, error)
+	logger      *slog.Logger
+
+	mutex sync.Mutex
+	links map[uint64]*link
+}
+
+// NewPool returns the pool of the gateway with gatewayName.
+func NewPool(gatewayName string, dial func(address string) (*grpc.ClientConn, error), logger *slog.Logger) *Pool {
+	return &Pool{gatewayName: gatewayName, dial: dial, logger: logger, links: map[uint64]*link{}}
+}
+
+type link struct {
+	*endpoint
+	// hasStream is set before the first frame is sent.
+	hasStream atomic.Bool
+
+	tableMutex sync.Mutex
+	// clients is nil after the stream has ended.
+	clients map[uint64]*remoteClient
+	lastID  uint64
+}
+
+type remoteClient struct {
+	link       *link
+	id         uint64
+	connection meeting.Connection
+	// answers gets the owner's decision. isAnswered, guarded by link.tableMutex, is set then.
+	answers    chan error
+	isAnswered bool
+	// hasMessages means that connection cannot be passed to another owner.
+	hasMessages bool
+}
+
+// Open passes connection, whose join message is joinPayload, to owner and waits for its
+// decision. From then on the owner's messages go to connection, which is closed if the
+// stream ends. The error is ErrRejected or ErrUnanswered.
+func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, connection meeting.Connection, joinPayload []byte) (Upstream, error) {
+	l := p.getLink(owner)
+	client := l.addClient(connection)
+	if client == nil {
+		return nil, ErrRejected
+	}
+	l.queueFrame(clusterpb.ProxyFrame_KIND_OPEN, client.id, joinPayload, p.gatewayName)
+	select {
+	case err := <-client.answers:
+		if err != nil {
+			return nil, err
+		}
+		return client, nil
+	case <-ctx.Done():
+		client.Detach()
+		return nil, ErrUnanswered
+	}
+}
+
+// RetainLinks ends the streams to all gateways but those in gateways.
+func (p *Pool) RetainLinks(gateways []*clusterpb.Node) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for incarnation, l := range p.links {
+		if !slices.ContainsFunc(gateways, func(gateway *clusterpb.Node) bool { return gateway.Incarnation == incarnation }) {
+			l.abort(errGatewayGone)
+			delete(p.links, incarnation)
+		}
+	}
+}
+
+func (p *Pool) getLink(owner *clusterpb.Node) *link {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	l := p.links[owner.Incarnation]
+	if l == nil || l.ctx.Err() != nil {
+		l = &link{endpoint: newEndpoint(context.Background()), clients: map[uint64]*remoteClient{}}
+		p.links[owner.Incarnation] = l
+		go func() {
+			l.abort(l.run(p.dial, owner.ControlAddress))
+			if l.closeClients() > 0 {
+				p.logger.Info("proxy stream ended", "gateway", owner.Name, "error", context.Cause(l.ctx))
+			}
+		}()
+	}
+	return l
+}
+
+func (l *link) run(dial func(string) (*grpc.ClientConn, error), address string) error {
+	connection, err := dial(address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	stream, err := clusterpb.NewGatewayClient(connection).Proxy(l.ctx)
+	if err != nil {
+		return err
+	}
+	l.hasStream.Store(true)
+	return l.exchangeFrames(stream, l.handleFrame)
+}
+
+func (l *link) addClient(connection meeting.Connection) *remoteClient {
+	l.tableMutex.Lock()
+	defer l.tableMutex.Unlock()
+	if l.clients == nil {
+		return nil
+	}
+	l.lastID++
+	client := &remoteClient{link: l, id: l.lastID, connection: connection, answers: make(chan error, 1)}
+	l.clients[client.id] = client
+	return client
+}
+
+func (l *link) handleFrame(frame *clusterpb.ProxyFrame, connectionID uint64) {
+	l.tableMutex.Lock()
+	defer l.tableMutex.Unlock()
+	client := l.clients[connectionID]
+	if client == nil {
+		return
+	}
+	switch frame.Kind {
+	case clusterpb.ProxyFrame_KIND_REJECT:
+		client.answer(ErrRejected)
+		delete(l.clients, connectionID)
+	case clusterpb.ProxyFrame_KIND_CLOSE:
+		client.connection.Close(frame.Payload)
+		client.answer(nil)
+		delete(l.clients, connectionID)
+	case clusterpb.ProxyFrame_KIND_ACCEPT:
+		client.answer(nil)
+	case clusterpb.ProxyFrame_KIND_MESSAGE:
+		// The meeting's first message may overtake KIND_ACCEPT.
+		client.hasMessages = true
+		client.connection.Send(frame.Payload)
+	}
+}
+
+// closeClients returns how many connections it closed.
+func (l *link) closeClients() (closedCount int) {
+	l.tableMutex.Lock()
+	defer l.tableMutex.Unlock()
+	for _, client := range l.clients {
+		switch {
+		case client.isAnswered || client.hasMessages:
+			client.answer(nil)
+			client.connection.Close(meeting.EncodeError(0, meeting.ErrReconnect))
+			closedCount++
+		case l.hasStream.Load():
+			client.answer(ErrUnanswered)
+		default:
+			client.answer(ErrRejected)
+		}
+	}
+	l.clients = nil
+	return closedCount
+}
+
+func (c *remoteClient) answer(err error) {
+	if !c.isAnswered {
+		c.isAnswered = true
+		c.answers <- err
+	}
+}
+
+func (c *remoteClient) Deliver(payload []byte) {
+	c.link.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, c.id, payload, "")
+}
+
+func (c *remoteClient) Detach() {
+	c.link.tableMutex.Lock()
+	defer c.link.tableMutex.Unlock()
+	if c.link.clients[c.id] != nil {
+		delete(c.link.clients, c.id)
+		c.link.queueFrame(clusterpb.ProxyFrame_KIND_CLOSE, c.id, nil, "")
+	}
+}

@@ -1,0 +1,90 @@
+package proxy
+
+import (
+	"context"
+	"sync"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+// AttachFunc gives connection, whose client is connected to the gateway with gatewayName,
+// to the meeting of joinPayload. It returns nil if this gateway does not own that meeting. It may block.
+type AttachFunc func(ctx context.Context, connection meeting.Connection, gatewayName string, joinPayload []byte) Upstream
+
+type server struct {
+	*endpoint
+	attach AttachFunc
+
+	tableMutex sync.Mutex
+	// upstreams has nil for a connection that is being attached. It is nil after the stream has ended.
+	upstreams map[uint64]Upstream
+}
+
+type proxiedConnection struct {
+	server *server
+	id     uint64
+}
+
+// Serve runs the owner's end of stream, until the stream or ctx ends.
+func Serve(ctx context.Context, stream clusterpb.Gateway_ProxyServer, attach AttachFunc) error {
+	s := &server{endpoint: newEndpoint(ctx), attach: attach, upstreams: map[uint64]Upstream{}}
+	err := s.exchangeFrames(stream, s.handleFrame)
+	s.tableMutex.Lock()
+	defer s.tableMutex.Unlock()
+	for _, upstream := range s.upstreams {
+		if upstream != nil {
+			upstream.Detach()
+		}
+	}
+	s.upstreams = nil
+	return err
+}
+
+func (s *server) handleFrame(frame *clusterpb.ProxyFrame, connectionID uint64) {
+	s.tableMutex.Lock()
+	upstream, isKnown := s.upstreams[connectionID]
+	if frame.Kind == clusterpb.ProxyFrame_KIND_OPEN && !isKnown && s.upstreams != nil {
+		s.upstreams[connectionID] = nil
+		go s.openConnection(connectionID, frame)
+	} else if frame.Kind == clusterpb.ProxyFrame_KIND_CLOSE {
+		delete(s.upstreams, connectionID)
+	}
+	s.tableMutex.Unlock()
+	switch {
+	case upstream == nil:
+	case frame.Kind == clusterpb.ProxyFrame_KIND_MESSAGE:
+		upstream.Deliver(frame.Payload)
+	case frame.Kind == clusterpb.ProxyFrame_KIND_CLOSE:
+		upstream.Detach()
+	}
+}
+
+func (s *server) openConnection(connectionID uint64, frame *clusterpb.ProxyFrame) {
+	upstream := s.attach(s.ctx, proxiedConnection{s, connectionID}, frame.GatewayName, frame.Payload)
+	s.tableMutex.Lock()
+	defer s.tableMutex.Unlock()
+	_, isOpen := s.upstreams[connectionID]
+	switch {
+	case upstream == nil:
+		delete(s.upstreams, connectionID)
+		s.queueFrame(clusterpb.ProxyFrame_KIND_REJECT, connectionID, nil, "")
+	case isOpen:
+		s.upstreams[connectionID] = upstream
+		// The caller forwards nothing before this frame, so no message finds a nil upstream.
+		s.queueFrame(clusterpb.ProxyFrame_KIND_ACCEPT, connectionID, nil, "")
+	default:
+		upstream.Detach()
+	}
+}
+
+func (c proxiedConnection) Send(payload []byte) {
+	c.server.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, c.id, payload, "")
+}
+
+func (c proxiedConnection) Close(lastPayload []byte) {
+	c.server.tableMutex.Lock()
+	defer c.server.tableMutex.Unlock()
+	delete(c.server.upstreams, c.id)
+	c.server.queueFrame(clusterpb.ProxyFrame_KIND_CLOSE, c.id, lastPayload, "")
+}

@@ -1,0 +1,140 @@
+// Package proxy carries a client's messages between the gateway that it is connected to
+// and the gateway that owns its meeting. All clients between two gateways share one
+// stream, and a broadcast crosses it once.
+package proxy
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	// maxMissedHeartbeatCount ends a stream after about the silence that a directly connected
+	// client tolerates. Intervals are counted, not timed, so that a process that was paused
+	// does not blame its peer.
+	maxMissedHeartbeatCount = 5
+	// maxQueuedBytes bounds the memory for a peer that reads too slowly.
+	maxQueuedBytes = 256 << 20
+)
+
+var (
+	errPeerSilent = errors.New("the other gateway is silent")
+	errPeerSlow   = errors.New("the other gateway does not read its messages")
+)
+
+// batchStream is either end of a Gateway.Proxy call.
+type batchStream interface {
+	Send(*clusterpb.ProxyBatch) error
+	Recv() (*clusterpb.ProxyBatch, error)
+}
+
+// endpoint is the part of a stream's end that the caller and the owner have in common.
+type endpoint struct {
+	ctx   context.Context
+	abort context.CancelCauseFunc
+	// missedHeartbeatCount is reset by each received batch.
+	missedHeartbeatCount atomic.Int32
+	wakeups              chan struct{}
+
+	mutex       sync.Mutex
+	frames      []*clusterpb.ProxyFrame
+	queuedBytes int
+}
+
+// newEndpoint returns an endpoint that ends with ctx, or when nothing is received in time.
+func newEndpoint(ctx context.Context) *endpoint {
+	e := &endpoint{wakeups: make(chan struct{}, 1)}
+	e.ctx, e.abort = context.WithCancelCause(ctx)
+	go e.monitorPeer()
+	return e
+}
+
+// queueFrame does not block. Consecutive messages with the same payload slice become one frame.
+func (e *endpoint) queueFrame(kind clusterpb.ProxyFrame_Kind, connectionID uint64, payload []byte, gatewayName string) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if count := len(e.frames); count > 0 && kind == clusterpb.ProxyFrame_KIND_MESSAGE {
+		if last := e.frames[count-1]; last.Kind == kind && isSameSlice(last.Payload, payload) {
+			last.ConnectionIds = append(last.ConnectionIds, connectionID)
+			return
+		}
+	}
+	if e.queuedBytes += len(payload); e.queuedBytes > maxQueuedBytes {
+		e.abort(errPeerSlow)
+		return
+	}
+	e.frames = append(e.frames, &clusterpb.ProxyFrame{Kind: kind, ConnectionIds: []uint64{connectionID}, Payload: payload, GatewayName: gatewayName})
+	e.wakeSender()
+}
+
+func isSameSlice(a, b []byte) bool { return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] }
+
+func (e *endpoint) wakeSender() {
+	select {
+	case e.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (e *endpoint) monitorPeer() {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-ticker.C:
+			if e.missedHeartbeatCount.Add(1) > maxMissedHeartbeatCount {
+				e.abort(errPeerSilent)
+			}
+			e.wakeSender()
+		}
+	}
+}
+
+// exchangeFrames returns the cause of the endpoint's end. Its goroutines return once the
+// caller has ended stream, and handleFrame may be called until then.
+func (e *endpoint) exchangeFrames(stream batchStream, handleFrame func(frame *clusterpb.ProxyFrame, connectionID uint64)) error {
+	go func() { e.abort(e.sendFrames(stream)) }()
+	go func() { e.abort(e.receiveFrames(stream, handleFrame)) }()
+	<-e.ctx.Done()
+	return context.Cause(e.ctx)
+}
+
+func (e *endpoint) sendFrames(stream batchStream) error {
+	for {
+		select {
+		case <-e.ctx.Done():
+			return nil
+		case <-e.wakeups:
+		}
+		e.mutex.Lock()
+		frames := e.frames
+		e.frames, e.queuedBytes = nil, 0
+		e.mutex.Unlock()
+		if err := stream.Send(&clusterpb.ProxyBatch{Frames: frames}); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *endpoint) receiveFrames(stream batchStream, handleFrame func(*clusterpb.ProxyFrame, uint64)) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		e.missedHeartbeatCount.Store(0)
+		for _, frame := range batch.Frames {
+			for _, connectionID := range frame.ConnectionIds {
+				handleFrame(frame, connectionID)
+			}
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+const (
+	// requestTimeout bounds the TLS handshake and the reading of a request.
+	requestTimeout = 10 * time.Second
+	// responseTimeout lets a slow link download the largest export.
+	responseTimeout = time.Minute
+	maxHeaderBytes  = 16 << 10
+)
+
+// listenPublicly opens the listener for clients, and completes options.PublicURL.
+func listenPublicly(cluster *config.Cluster, options *Options) (net.Listener, error) {
+	host, _, err := net.SplitHostPort(options.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if options.PlainHTTP && !config.IsLoopbackHost(host) {
+		return nil, fmt.Errorf("--plain-http requires a loopback address, but --listen is %q", options.ListenAddress)
+	}
+	if options.PublicURL == "" && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return nil, fmt.Errorf("--public-url is required, because --listen %q names no host", options.ListenAddress)
+	}
+	if options.PublicURL != "" {
+		if err := config.ValidatePublicURL("--public-url", options.PublicURL); err != nil {
+			return nil, err
+		}
+	}
+	scheme, wrapListener := "http", func(listener net.Listener) net.Listener { return listener }
+	if !options.PlainHTTP {
+		certificate, err := pki.NewCertificateReloader(cluster.ResolvePath(cluster.Gateway.TLSCertificateFile), cluster.ResolvePath(cluster.Gateway.TLSKeyFile))
+		if err != nil {
+			return nil, err
+		}
+		// WebSockets need HTTP/1.1. A client keeps its connection for a lesson, so session tickets save nothing.
+		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true}
+		scheme, wrapListener = "https", func(listener net.Listener) net.Listener { return tls.NewListener(listener, tlsConfig) }
+	}
+	// WebSocket pings detect dead peers, so TCP keepalives are redundant.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", options.ListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	options.PublicURL = strings.TrimSuffix(cmp.Or(options.PublicURL, scheme+"://"+listener.Addr().String()), "/")
+	return wrapListener(listener), nil
+}
+
+func newPublicServer(handler http.Handler, logger *slog.Logger, errorCounter prometheus.Counter) *http.Server {
+	return &http.Server{
+		Handler:        handler,
+		ReadTimeout:    requestTimeout,
+		WriteTimeout:   responseTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       log.New(serverErrorWriter{logger, errorCounter}, "", 0),
+	}
+}
+
+// addressPattern matches the ip:port of a client in a message of net/http.
+var addressPattern = regexp.MustCompile(`(\d+(\.\d+){3}|\[[^\]]+\]):\d+`)
+
+// serverErrorWriter counts the errors of net/http. It logs those that no client can cause, without addresses.
+type serverErrorWriter struct {
+	logger  *slog.Logger
+	counter prometheus.Counter
+}
+
+func (w serverErrorWriter) Write(message []byte) (int, error) {
+	w.counter.Inc()
+	if !bytes.Contains(message, []byte("TLS handshake error")) {
+		w.logger.Warn("HTTP server error", "error", addressPattern.ReplaceAllString(string(message), "ADDRESS"))
+	}
+	return len(message), nil
+}

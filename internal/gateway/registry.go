@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"sync"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+// registry has the meetings that this gateway owns. It is safe for concurrent use.
+type registry struct {
+	services *meeting.Services
+
+	mutex sync.Mutex
+	// incarnation is zero while the gateway may own nothing.
+	incarnation uint64
+	meetings    map[string]*meeting.Meeting
+}
+
+func newRegistry(services *meeting.Services) *registry {
+	return &registry{services: services, meetings: map[string]*meeting.Meeting{}}
+}
+
+// setIncarnation stops the meetings of the previous incarnation.
+func (r *registry) setIncarnation(incarnation uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.incarnation = incarnation
+	for _, owned := range r.meetings {
+		owned.Stop()
+	}
+	clear(r.meetings)
+}
+
+func (r *registry) findMeeting(meetingID string) *meeting.Meeting {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.meetings[meetingID]
+}
+
+func (r *registry) getCount() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.meetings)
+}
+
+// applyAssignment starts, updates or stops a meeting. It returns the meeting if assignment
+// gives it to this gateway. An outdated assignment is harmless: a running meeting ignores
+// it, and a new one stops when the store rejects its owner epoch.
+func (r *registry) applyAssignment(assignment *clusterpb.Assignment) *meeting.Meeting {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	owned := r.meetings[assignment.MeetingId]
+	if owned != nil {
+		owned.SetAssignment(assignment)
+		if assignment.OwnerEpoch <= owned.GetOwnerEpoch() {
+			return owned
+		}
+		delete(r.meetings, assignment.MeetingId)
+	}
+	if r.incarnation == 0 || assignment.Owner.GetIncarnation() != r.incarnation {
+		return nil
+	}
+	owned = meeting.Start(r.services, assignment, r.removeMeeting)
+	r.meetings[assignment.MeetingId] = owned
+	return owned
+}
+
+// verifyUnlisted checks the meetings that a snapshot of the assignments omits. Each was
+// either taken away while the watch was down, or created after the snapshot.
+func (r *registry) verifyUnlisted(snapshot []*clusterpb.Assignment) {
+	listed := make(map[string]bool, len(snapshot))
+	for _, assignment := range snapshot {
+		listed[assignment.MeetingId] = true
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for meetingID, owned := range r.meetings {
+		if !listed[meetingID] {
+			owned.VerifyOwnership()
+		}
+	}
+}
+
+func (r *registry) removeMeeting(stopped *meeting.Meeting) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.meetings[stopped.GetID()] == stopped {
+		delete(r.meetings, stopped.GetID())
+	}
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+)
+
+const (
+	// resolveTimeout lets a call pass over one replica that does not answer.
+	resolveTimeout = 2 * time.Second
+	// routeLifetime covers a lesson, so that members can resume while no global controller is up.
+	routeLifetime = time.Hour
+	// maxCreationCount limits the concurrent calls that may create a meeting. At 20 ms per
+	// call it allows ten times the rate of the hourly peak.
+	maxCreationCount = 512
+)
+
+var (
+	errMeetingNotFound = errors.New("the meeting has no assignment")
+	errTooManyMeetings = &signaling.Error{Code: signaling.CodeOverloaded, Message: "too many meetings are starting"}
+)
+
+// resolver finds the owners of meetings. It is safe for concurrent use.
+type resolver struct {
+	leader    clusterpb.GlobalControllerClient
+	calls     singleflight.Group
+	creations chan struct{}
+
+	mutex sync.Mutex
+	// routes has the last known owners of meetings that other gateways own.
+	routes map[string]route
+}
+
+type route struct {
+	owner      *clusterpb.Node
+	expiryTime time.Time
+}
+
+func newResolver(leader clusterpb.GlobalControllerClient) *resolver {
+	return &resolver{leader: leader, creations: make(chan struct{}, maxCreationCount), routes: map[string]route{}}
+}
+
+// resolveMeeting asks the global leader, once for concurrent requests about one meeting.
+// The error is errMeetingNotFound, a *signaling.Error for a refusal, or a failure to reach the leader.
+func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.ResolveMeetingRequest) (*clusterpb.Assignment, error) {
+	key := request.MeetingId
+	if request.LookupOnly {
+		key += "/lookup"
+	}
+	select {
+	case result := <-r.calls.DoChan(key, func() (any, error) { return r.callLeader(request) }):
+		return result.Val.(*clusterpb.Assignment), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (r *resolver) callLeader(request *clusterpb.ResolveMeetingRequest) (*clusterpb.Assignment, error) {
+	if !request.LookupOnly {
+		select {
+		case r.creations <- struct{}{}:
+			defer func() { <-r.creations }()
+		default:
+			return nil, errTooManyMeetings
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
+	defer cancel()
+	response, err := r.leader.ResolveMeeting(ctx, request)
+	switch {
+	case status.Code(err) == codes.NotFound:
+		return nil, errMeetingNotFound
+	case status.Code(err) == codes.InvalidArgument:
+		return nil, &signaling.Error{Code: signaling.CodeInvalidRequest, Message: status.Convert(err).Message()}
+	case err != nil:
+		return nil, err
+	case response.GetRefusal() != nil:
+		return nil, forwarding.ConvertRefusal(response.GetRefusal())
+	case response.GetAssignment().GetOwner() == nil:
+		return nil, errors.New("the meeting has no owner gateway")
+	}
+	return response.GetAssignment(), nil
+}
+
+func (r *resolver) findRoute(meetingID string) *clusterpb.Node {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.routes[meetingID].owner
+}
+
+func (r *resolver) setRoute(meetingID string, owner *clusterpb.Node) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.routes[meetingID] = route{owner, time.Now().Add(routeLifetime)}
+}
+
+// deleteRoutes forgets the routes that match isInvalid.
+func (r *resolver) deleteRoutes(isInvalid func(route) bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for meetingID, candidate := range r.routes {
+		if isInvalid(candidate) {
+			delete(r.routes, meetingID)
+		}
+	}
+}

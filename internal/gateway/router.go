@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+const (
+	// routeTimeout holds a join through the failover of its owner or of the global leader.
+	// The client is then served without another round trip.
+	routeTimeout = 2500 * time.Millisecond
+	// routeRetryInterval is the most that a failover is prolonged by polling.
+	routeRetryInterval = 50 * time.Millisecond
+)
+
+var (
+	errNoOwner     = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the global controller or the meeting's owner gateway is unreachable"}
+	errOwnerSilent = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting's owner gateway did not answer"}
+	errNotAttached = errors.New("the meeting did not take the connection")
+)
+
+// router connects a client to its meeting, here or at another gateway.
+type router struct {
+	gatewayName string
+	keyring     *auth.Keyring
+	cluster     *clusterView
+	registry    *registry
+	resolver    *resolver
+	proxies     *proxy.Pool
+}
+
+// joinRequest is the first message of a connection, with its verified token.
+type joinRequest struct {
+	message *meeting.Message
+	payload []byte
+	claims  auth.Claims
+	// isExpired allows only a session that is in the roster, which the owner decides.
+	isExpired bool
+}
+
+// parseJoin returns the request's ID also with an error.
+func (r *router) parseJoin(payload []byte) (*joinRequest, uint64, *signaling.Error) {
+	message, refusal := meeting.ParseMessage(payload)
+	if refusal != nil {
+		return nil, message.RequestID, refusal
+	}
+	if message.Join == nil {
+		return nil, message.RequestID, &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "the first message must be a join"}
+	}
+	claims, err := r.keyring.VerifyToken(message.Join.Token, time.Now())
+	if err != nil && !errors.Is(err, auth.ErrExpired) {
+		return nil, message.RequestID, &signaling.Error{Code: signaling.CodeInvalidToken, Message: err.Error()}
+	}
+	return &joinRequest{message: message, payload: payload, claims: claims, isExpired: err != nil}, message.RequestID, nil
+}
+
+// attach gives connection to the meeting of join. It blocks for at most routeTimeout.
+func (r *router) attach(connection meeting.Connection, join *joinRequest) (proxy.Upstream, *signaling.Error) {
+	ctx, cancel := context.WithTimeout(context.Background(), routeTimeout)
+	defer cancel()
+	// knownOwner is tried first, and again while the global leader is unreachable.
+	knownOwner := r.resolver.findRoute(join.claims.MeetingID)
+	mayBeApplied := false
+	for attempt := 0; ; attempt++ {
+		upstream, err := r.attemptAttach(ctx, connection, join, knownOwner, attempt == 0)
+		var refusal *signaling.Error
+		mayBeApplied = mayBeApplied || errors.Is(err, proxy.ErrUnanswered)
+		switch {
+		case err == nil:
+			return upstream, nil
+		case errors.Is(err, errMeetingNotFound) && join.message.Join.Resume:
+			return nil, roster.ReasonExpired.ToError()
+		case errors.Is(err, errMeetingNotFound):
+			return nil, meeting.ErrTokenExpired
+		case errors.As(err, &refusal) && !mayBeApplied && refusal.Code != signaling.CodeUnavailable:
+			return nil, refusal
+		case attempt == 0 && knownOwner != nil:
+		case sleep(ctx, routeRetryInterval):
+		case mayBeApplied:
+			return nil, errOwnerSilent
+		case refusal != nil:
+			return nil, refusal
+		default:
+			return nil, errNoOwner
+		}
+	}
+}
+
+func (r *router) attemptAttach(ctx context.Context, connection meeting.Connection, join *joinRequest, knownOwner *clusterpb.Node, isFirst bool) (proxy.Upstream, error) {
+	meetingID := join.claims.MeetingID
+	owned, owner := r.registry.findMeeting(meetingID), knownOwner
+	if owned == nil && (owner == nil || !isFirst) {
+		assignment, err := r.resolver.resolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{
+			MeetingId:          meetingID,
+			GatewayIncarnation: r.cluster.getIncarnation(),
+			DeclaredSize:       join.claims.DeclaredSize,
+			SlotLayers:         join.message.Join.SlotLayers,
+			PinnedZone:         join.claims.PinnedZone,
+			LookupOnly:         join.message.Join.Resume || join.isExpired,
+		})
+		if err == nil {
+			owned, owner = r.registry.applyAssignment(assignment), assignment.Owner
+		} else if owner == nil || ctx.Err() != nil || errors.Is(err, errMeetingNotFound) || errors.As(err, new(*signaling.Error)) {
+			return nil, err
+		}
+	}
+	if owned != nil {
+		return attachLocally(owned, connection, r.gatewayName, join)
+	}
+	if owner.Name == r.gatewayName {
+		// An earlier incarnation of this gateway is still to be replaced.
+		return nil, errNotAttached
+	}
+	upstream, err := r.proxies.Open(ctx, owner, connection, join.payload)
+	if err == nil {
+		r.resolver.setRoute(meetingID, owner)
+	}
+	return upstream, err
+}
+
+func attachLocally(owned *meeting.Meeting, connection meeting.Connection, gatewayName string, join *joinRequest) (proxy.Upstream, error) {
+	if client := owned.Attach(connection, gatewayName, join.claims, join.message); client != nil {
+		return client, nil
+	}
+	return nil, errNotAttached
+}
+
+// attachProxied implements proxy.AttachFunc. It verifies the token again, so that an owner
+// depends on no other gateway's checks.
+func (r *router) attachProxied(ctx context.Context, connection meeting.Connection, gatewayName string, joinPayload []byte) proxy.Upstream {
+	join, _, refusal := r.parseJoin(joinPayload)
+	if refusal != nil {
+		return nil
+	}
+	owned := r.findOwnedMeeting(ctx, join.claims.MeetingID)
+	if owned == nil {
+		return nil
+	}
+	upstream, _ := attachLocally(owned, connection, gatewayName, join)
+	return upstream
+}
+
+// findOwnedMeeting returns nil unless this gateway serves the meeting. Another gateway can
+// learn of a new assignment before the owner's watch delivers it.
+func (r *router) findOwnedMeeting(ctx context.Context, meetingID string) *meeting.Meeting {
+	if !r.cluster.holdsLease() {
+		return nil
+	}
+	if owned := r.registry.findMeeting(meetingID); owned != nil {
+		return owned
+	}
+	assignment, err := r.lookUpMeeting(ctx, meetingID)
+	if err != nil {
+		return nil
+	}
+	return r.registry.applyAssignment(assignment)
+}
+
+func (r *router) lookUpMeeting(ctx context.Context, meetingID string) (*clusterpb.Assignment, error) {
+	return r.resolver.resolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, GatewayIncarnation: r.cluster.getIncarnation(), LookupOnly: true})
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+		return true
+	}
+}

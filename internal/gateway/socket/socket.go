@@ -1,0 +1,114 @@
+// Package socket serves the clients' WebSockets: bounded send queues, heartbeats and the
+// detection of dead peers. A socket has one goroutine, which reads, and no timer.
+package socket
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
+
+	"github.com/galewood-learning/galemeet/internal/gateway/serial"
+)
+
+const (
+	// maxQueuedBytes fits two snapshots of the largest roster. A client that falls further
+	// behind is disconnected, and gets one delta when it resumes.
+	maxQueuedBytes = 4 << 20
+	// A client may send messagesPerSecond, counted in units of messageUnitBytes.
+	messagesPerSecond, messageBurst, messageUnitBytes = 200, 600, 4096
+)
+
+// ErrTooManyMessages is the error of a Read beyond the connection's rate limit.
+var ErrTooManyMessages = errors.New("the connection sends too many messages")
+
+// Socket is one client's WebSocket. Only Read blocks.
+type Socket struct {
+	hub        *Hub
+	connection *websocket.Conn
+	outbox     *serial.Queue[outboundItem]
+	limiter    *rate.Limiter
+
+	queuedBytes atomic.Int64
+	isClosed    atomic.Bool
+	// lastSendTime is a time.Duration of the hub's clock, in the resolution of its sweeps.
+	lastSendTime atomic.Int64
+	// index and nextPingTime are guarded by hub.mutex.
+	index        int
+	nextPingTime time.Duration
+}
+
+type outboundItem struct {
+	payload []byte
+	isLast  bool
+}
+
+// Read returns the next message. Only one goroutine may call it. If ctx ends, the socket closes.
+func (s *Socket) Read(ctx context.Context) ([]byte, error) {
+	_, payload, err := s.connection.Read(ctx)
+	if err == nil && !s.limiter.AllowN(time.Now(), 1+len(payload)/messageUnitBytes) {
+		return nil, ErrTooManyMessages
+	}
+	return payload, err
+}
+
+// Send queues one text message. The caller must not modify payload afterwards.
+func (s *Socket) Send(payload []byte) {
+	if s.isClosed.Load() {
+		return
+	}
+	if s.queuedBytes.Add(int64(len(payload))) > maxQueuedBytes {
+		s.abort()
+		return
+	}
+	s.lastSendTime.Store(s.hub.sweepTime.Load())
+	s.outbox.Push(outboundItem{payload: payload})
+}
+
+// Close ends the connection after the queued messages and lastPayload, which may be nil.
+func (s *Socket) Close(lastPayload []byte) {
+	if !s.isClosed.Swap(true) {
+		s.outbox.Push(outboundItem{payload: lastPayload, isLast: true})
+	}
+}
+
+// IsClosed reports whether Send discards its messages.
+func (s *Socket) IsClosed() bool { return s.isClosed.Load() }
+
+// abort closes the connection at once, which also ends a blocked write.
+func (s *Socket) abort() {
+	s.isClosed.Store(true)
+	// Closing TLS may wait for the peer. The error says only that it was closed before.
+	go func() {
+		_ = s.connection.CloseNow()
+		s.hub.remove(s)
+	}()
+}
+
+// write has no timeout of its own: the hub's ping fails while a write is blocked.
+func (s *Socket) write(items []outboundItem) {
+	for _, item := range items {
+		if item.payload != nil && s.connection.Write(context.Background(), websocket.MessageText, item.payload) != nil {
+			s.abort()
+			return
+		}
+		s.queuedBytes.Add(-int64(len(item.payload)))
+		if item.isLast {
+			// The closing handshake keeps a reset from discarding the last message.
+			_ = s.connection.Close(websocket.StatusNormalClosure, "")
+			s.hub.remove(s)
+			return
+		}
+	}
+}
+
+func (s *Socket) ping() {
+	ctx, cancel := context.WithTimeout(context.Background(), pingInterval)
+	defer cancel()
+	if s.connection.Ping(ctx) != nil {
+		s.abort()
+	}
+}
