@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/web"
+)
+
+func init() { registerCommand(newTokenCommand) }
+
+type tokenFlags struct {
+	claims      auth.Claims
+	apiCallerID string
+	lifetime    time.Duration
+	gatewayURL  string
+	asJSON      bool
+}
+
+type tokenOutput struct {
+	Token     string    `json:"token"`
+	ExpiresAt time.Time `json:"expires_at"`
+	Link      string    `json:"link,omitempty"`
+}
+
+func newTokenCommand() *cobra.Command {
+	var options tokenFlags
+	command := &cobra.Command{
+		Use:   "token",
+		Short: "Issue a token for one participant and meeting, or for the HTTP API",
+		Example: "  galemeet token --meeting math-7b --participant t104 --role teacher --name 'Math teacher'\n" +
+			"  galemeet token --api portal --lifetime 720h",
+		Args: cobra.NoArgs,
+	}
+	configPath := addConfigFlag(command)
+	flags := command.Flags()
+	flags.StringVar(&options.claims.MeetingID, "meeting", "", "meeting ID")
+	flags.StringVar(&options.claims.ParticipantID, "participant", "", "participant ID")
+	flags.StringVar((*string)(&options.claims.Role), "role", string(signaling.RoleStudent), "teacher, student or viewer")
+	flags.StringVar(&options.claims.Name, "name", "", "display name")
+	flags.Uint32Var(&options.claims.DeclaredSize, "size", 0, "expected member count of the meeting")
+	flags.StringVar(&options.claims.PinnedZone, "zone", "", "start the meeting only in this zone")
+	flags.BoolVar(&options.claims.Lobby, "lobby", false, "wait in the lobby until a teacher is present")
+	flags.StringVar(&options.apiCallerID, "api", "", "issue a token for the HTTP API to the caller with this `ID`")
+	flags.DurationVar(&options.lifetime, "lifetime", 2*time.Hour, "how long the token is accepted")
+	flags.StringVar(&options.gatewayURL, "link", "", "print a meeting link at the gateway with this base `URL`")
+	flags.BoolVar(&options.asJSON, "json", false, "print JSON")
+	command.MarkFlagsOneRequired("meeting", "api")
+	command.MarkFlagsRequiredTogether("meeting", "participant")
+	command.MarkFlagsMutuallyExclusive("api", "meeting")
+	command.MarkFlagsMutuallyExclusive("api", "link")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		output, err := issueToken(*configPath, options)
+		if err != nil {
+			return err
+		}
+		if options.asJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(output)
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), cmp.Or(output.Link, output.Token))
+		return err
+	}
+	return command
+}
+
+func issueToken(configPath string, options tokenFlags) (output tokenOutput, err error) {
+	if options.lifetime <= 0 {
+		return output, errors.New("--lifetime must be positive")
+	}
+	cluster, err := config.Load(configPath)
+	if err != nil {
+		return output, err
+	}
+	if zone := options.claims.PinnedZone; zone != "" && cluster.FindZone(zone) == nil {
+		return output, fmt.Errorf("--zone %q is not in the cluster file", zone)
+	}
+	keyring, err := auth.LoadKeyring(filepath.Join(cluster.ResolvePath(cluster.SecretsDirectory), pki.TokenKeysFile))
+	if err != nil {
+		return output, err
+	}
+	output.ExpiresAt = time.Now().Add(options.lifetime).UTC().Truncate(time.Second)
+	if options.apiCallerID != "" {
+		output.Token, err = keyring.IssueAPIToken(options.apiCallerID, output.ExpiresAt)
+		return output, err
+	}
+	options.claims.ExpiresAt = output.ExpiresAt
+	output.Token, err = keyring.IssueToken(options.claims)
+	if options.gatewayURL != "" {
+		output.Link = web.GetMeetingLink(options.gatewayURL, output.Token)
+	}
+	return output, err
+}
