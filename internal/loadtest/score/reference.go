@@ -175,6 +175,19 @@ func (v *viewer) listExclusions(s *span) (forFreezes, forEnhancement intervals) 
 	changedAt := s.getChangeTime()
 	freezes := []interval{makeInterval(changedAt, changedAt+changeExclusion)}
 	enhancement := []interval{makeInterval(changedAt, changedAt+subscriptionEnhancementExclusion)}
+	// A change of the other tiles, or of the speaker's audio, affects this tile if it raises its reference.
+	for index, period := range s.reference {
+		if !slices.Contains(v.meeting.changeTimes, period.Start) && !slices.Contains(v.Participant.PageChanges, period.Start) {
+			continue
+		}
+		isEntering := index == 0 || s.reference[index-1].End < period.Start
+		if isEntering {
+			freezes = append(freezes, makeInterval(period.Start, period.Start+changeExclusion))
+		}
+		if isEntering || s.reference[index-1].layer < period.layer {
+			enhancement = append(enhancement, makeInterval(period.Start, period.Start+subscriptionEnhancementExclusion))
+		}
+	}
 	for _, disturbance := range v.listDisturbances(s.source) {
 		freezes = append(freezes, makeInterval(disturbance.Start, disturbance.End+changeExclusion))
 		enhancement = append(enhancement, makeInterval(disturbance.Start, disturbance.End+capacityEnhancementExclusion))

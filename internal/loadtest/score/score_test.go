@@ -50,6 +50,7 @@ link_changes: [{type: random_steps, start_s: 5, end_s: 30, downlink_kbps: [120, 
 		require.Empty(t, session.Reasons, "session %d: %+v", session.ID, session.Quality)
 	}
 	require.InDelta(t, 1, summary.Metrics["smooth_session_share_per_cohort"], 0)
+	require.Zero(t, summary.Metrics["thumbnail_freeze_share"])
 	require.Greater(t, summary.Metrics["aggregate_enhancement_ratio"], 0.99)
 	require.InDelta(t, 1, summary.Metrics["downswitch_share_within_2s"], 0)
 	require.InDelta(t, 1, summary.Metrics["upswitch_share_within_2s"], 0)

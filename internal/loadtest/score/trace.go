@@ -70,14 +70,16 @@ func (v *viewer) traceBin(period interval) TraceBin {
 		bin.EstimateKbps = float64(status.EstimateKbps)
 	}
 	spans := v.findSpans(at)
-	pictureCount := max(1, period.GetDuration().Seconds()*v.meeting.Plan.Scenario.Media.FrameRate)
 	for index, layer := range v.allocateLayers(spans, at, referenceWindow, v.link.getLowestDownlinkKbps(at, referenceWindow)) {
 		source := spans[index].source.ID
 		tile := TileBin{Source: source, ReferenceLayer: layer, IsSuspended: v.isSuspended(source, at)}
 		if layer != noLayer {
 			bin.ReferenceKbps += videoKbps[layer]
 		}
-		for _, current := range v.pictures[source].selectCaptured(period) {
+		pictures := v.pictures[source].selectCaptured(period)
+		// A bin is no multiple of the frame interval, so it may hold one picture more than expected.
+		pictureCount := max(v.countExpectedPictures(period), float64(len(pictures)))
+		for _, current := range pictures {
 			bin.MaxDelay = max(bin.MaxDelay, current.completedAt-current.capturedAt)
 			if current.isRendered {
 				tile.RenderedCounts[current.layer]++
