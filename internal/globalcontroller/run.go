@@ -17,10 +17,16 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/provision"
 	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/gate"
 )
 
-// termRetryInterval separates terms while the store rejects the leader's writes.
-const termRetryInterval = 50 * time.Millisecond
+const (
+	// termRetryInterval separates terms while the store rejects the leader's writes.
+	termRetryInterval = 50 * time.Millisecond
+	// storeRequestTimeout is long because a failed write ends the term. A lost
+	// leadership ends it sooner.
+	storeRequestTimeout = 5 * time.Second
+)
 
 // Options configures Run.
 type Options struct {
@@ -67,18 +73,28 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	if err != nil {
 		return err
 	}
+	defer listener.Close()
+	memberOptions := store.MemberOptions{DataDirectory: options.DataDirectory, RequestTimeout: storeRequestTimeout}
+	if options.Bootstrap {
+		memberOptions.Mode = store.StartModeBootstrap
+	}
+	storeGate, err := gate.New(r.environment, memberOptions)
+	if err != nil {
+		return err
+	}
 	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
+	storeGate.Register(server)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(listener) })
 	tasks.Go(func() error {
-		defer server.Stop()
-		member, stopMember, err := startStoreMember(ctx, r.environment, options)
+		defer storeGate.Close()
+		defer server.Stop() // It ends the exports, which would keep the database open.
+		member, err := storeGate.StartMember(ctx)
 		if err != nil {
 			return err
 		}
-		defer stopMember()
 		return r.serveWithMember(ctx, member)
 	})
 	return tasks.Wait()

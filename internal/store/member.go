@@ -114,6 +114,9 @@ func (m *Member) GetClient() *Client { return m.client }
 // GetClientAddress returns the address on which the member accepts clients.
 func (m *Member) GetClientAddress() string { return m.etcd.Clients[0].Addr().String() }
 
+// GetPeerListenAddress returns the address on which the member accepts its peers.
+func (m *Member) GetPeerListenAddress() string { return m.etcd.Peers[0].Addr().String() }
+
 // GetServer returns the etcd server, for membership changes and backups.
 func (m *Member) GetServer() *etcdserver.EtcdServer { return m.etcd.Server }
 

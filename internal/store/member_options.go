@@ -18,6 +18,8 @@ const (
 	DefaultElectionTimeout = 500 * time.Millisecond
 	// heartbeatsPerElectionTimeout is etcd's recommended ratio.
 	heartbeatsPerElectionTimeout = 10
+	// DefaultClusterToken is the default of MemberOptions.ClusterToken.
+	DefaultClusterToken = "galemeet"
 	// DefaultQuotaBytes is the largest database that etcd recommends.
 	DefaultQuotaBytes = 8 << 30
 	// historyRetention is how far a watch may fall behind before it needs a snapshot.
@@ -97,7 +99,7 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	if err := setAddresses(config, &options); err != nil {
 		return nil, err
 	}
-	config.InitialClusterToken = cmp.Or(options.ClusterToken, "galemeet")
+	config.InitialClusterToken = cmp.Or(options.ClusterToken, DefaultClusterToken)
 	config.ClusterState = embed.ClusterStateFlagExisting
 	if options.Mode == StartModeBootstrap {
 		config.ClusterState = embed.ClusterStateFlagNew

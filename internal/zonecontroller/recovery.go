@@ -22,7 +22,7 @@ const (
 
 // GetFences implements clusterpb.ZoneControllerServer.
 func (c *zoneController) GetFences(ctx context.Context, _ *clusterpb.GetFencesRequest) (*clusterpb.GetFencesResponse, error) {
-	if err := clusternet.RequireCallerRole(ctx, pki.RoleZoneController, pki.RoleGlobalController); err != nil {
+	if err := clusternet.RequireCallerRole(ctx, pki.RoleZoneController, pki.RoleOperator); err != nil {
 		return nil, err
 	}
 	c.mutex.Lock()

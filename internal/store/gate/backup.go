@@ -1,0 +1,107 @@
+package gate
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/node"
+)
+
+// A backup file is backupHeader, a database, and the SHA-256 of both.
+const backupHeader = "galemeet backup 1\n"
+
+// WriteBackup saves, at path, a copy of the running store that includes every
+// write acknowledged before the call. It replaces the file only when it is complete.
+func WriteBackup(ctx context.Context, environment *node.Environment, path string) error {
+	peers, closePeers, err := dialGates(environment, "")
+	if err != nil {
+		return err
+	}
+	defer closePeers()
+	var errs []error
+	for _, source := range peers {
+		err := writeBackupFile(path, func(database io.Writer) error {
+			return receiveExport(ctx, source.client, true, func(message *clusterpb.ExportStateResponse) error {
+				_, err := database.Write(message.GetDatabase())
+				return err
+			})
+		})
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, fmt.Errorf("back up %s: %w", source.name, err))
+	}
+	return errors.Join(errs...)
+}
+
+// WriteOfflineBackup saves, at path, the database in the data directory of a
+// stopped member. It may lack acknowledged writes: it is the last resort when too
+// few members have survived.
+func WriteOfflineBackup(directoryPath, path string) error {
+	_, databasePath, err := dataDirectory(directoryPath).readState()
+	if err != nil {
+		return fmt.Errorf("read %s, whose global controller must be stopped: %w", directoryPath, err)
+	}
+	file, err := os.Open(databasePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return writeBackupFile(path, func(database io.Writer) error {
+		_, err := file.WriteTo(database)
+		return err
+	})
+}
+
+func writeBackupFile(path string, writeDatabase func(io.Writer) error) error {
+	partialPath := path + ".partial"
+	defer os.Remove(partialPath)
+	err := writeSyncedFile(partialPath, func(file *bufio.Writer) error {
+		digest := sha256.New()
+		content := io.MultiWriter(file, digest)
+		_, err := io.WriteString(content, backupHeader)
+		if err == nil {
+			err = writeDatabase(content)
+		}
+		if err == nil {
+			_, err = file.Write(digest.Sum(nil))
+		}
+		return err
+	})
+	if err == nil {
+		err = os.Rename(partialPath, path)
+	}
+	if err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+// extractDatabase copies the database of a backup of byteCount bytes, and fails
+// at the end if the checksum differs.
+func extractDatabase(database io.Writer, backup io.Reader, byteCount int64) error {
+	digest, header := sha256.New(), make([]byte, len(backupHeader))
+	databaseBytes := byteCount - int64(len(header)) - sha256.Size
+	if _, err := io.ReadFull(io.TeeReader(backup, digest), header); err != nil || databaseBytes < 0 || string(header) != backupHeader {
+		return fmt.Errorf("file does not start with %q, or is truncated", backupHeader)
+	}
+	if _, err := io.CopyN(io.MultiWriter(database, digest), backup, databaseBytes); err != nil {
+		return err
+	}
+	storedSum, err := io.ReadAll(backup)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(storedSum, digest.Sum(nil)) {
+		return errors.New("checksum does not match: the file is damaged or truncated")
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package gate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// generationTermShift places the cluster generation in the Raft term of a
+// restored store, so that its log is higher than every earlier log.
+const generationTermShift = 32
+
+// position identifies a log entry. The zero value is an empty log.
+type position struct{ term, index uint64 }
+
+// compare orders logs as a Raft election does.
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
+}
+
+// hasNeverHadLeader reports a log that is empty or holds only the initial
+// membership, which etcd writes in term 1.
+func (p position) hasNeverHadLeader() bool { return p.term <= 1 }
+
+// isRestored reports a log that Restore wrote and no leader has extended.
+func (p position) isRestored() bool { return p.term != 0 && p.term%(1<<generationTermShift) == 0 }
+
+// memberStatus is what one member reports.
+type memberStatus struct {
+	name        string
+	isRunning   bool
+	hasLeader   bool
+	last        position
+	currentTerm uint64
+}
+
+type action int
+
+const (
+	// actionBootstrap creates a new store.
+	actionBootstrap action = iota + 1
+	// actionCopyAfterBarrier copies the database of a member that has a leader.
+	actionCopyAfterBarrier
+	// actionCopyHighestLog copies the database and log of the highest member.
+	actionCopyHighestLog
+)
+
+// decision says from where a starting member takes its state.
+type decision struct {
+	action action
+	source memberStatus
+	// term is, for actionCopyHighestLog, above every reported term. Starting in it
+	// voids the votes and acknowledgements that a lost disk no longer records.
+	term uint64
+}
+
+// decideStart returns how a member with status own may start, given the statuses
+// of the other members that answered. Its error says what the member waits for.
+func decideStart(own memberStatus, others []memberStatus, memberCount int, allowsBootstrap bool) (decision, error) {
+	if index := slices.IndexFunc(others, func(status memberStatus) bool { return status.hasLeader }); index >= 0 {
+		return decision{action: actionCopyAfterBarrier, source: others[index]}, nil
+	}
+	highest, maxTerm, dataCount := own, uint64(0), 0
+	for _, status := range append([]memberStatus{own}, others...) {
+		if status.last.compare(highest.last) > 0 {
+			highest = status
+		}
+		if status.last != (position{}) {
+			dataCount++
+		}
+		maxTerm = max(maxTerm, status.currentTerm)
+	}
+	// minDataCount members intersect every quorum. One more allows for a stale disk.
+	minDataCount := memberCount - memberCount/2
+	answerCount := len(others) + 1
+	switch {
+	case allowsBootstrap && own.last == position{} && highest.last.hasNeverHadLeader():
+		if answerCount < memberCount {
+			return decision{}, fmt.Errorf("bootstrap needs all %d global controllers, and %d answer", memberCount, answerCount)
+		}
+		return decision{action: actionBootstrap}, nil
+	case answerCount <= minDataCount:
+		return decision{}, fmt.Errorf("the store has no leader, and %d of the %d required global controllers answer", answerCount, minDataCount+1)
+	case dataCount == 0:
+		return decision{}, fmt.Errorf("none of %d global controllers has a store; start them with --bootstrap, or run galemeet restore", answerCount)
+	case dataCount < minDataCount && !highest.last.isRestored():
+		return decision{}, fmt.Errorf("%d global controllers have a store and %d are required, so acknowledged writes may be missing; run galemeet restore",
+			dataCount, minDataCount)
+	}
+	return decision{action: actionCopyHighestLog, source: highest, term: maxTerm + 1}, nil
+}

@@ -1,0 +1,222 @@
+package gate
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// The subdirectories of a data directory. Each has etcd's layout.
+const (
+	// memberDirectory is the one that etcd uses.
+	memberDirectory = "member"
+	// stagingDirectory receives a copy. It is never read after a restart.
+	stagingDirectory = "staging"
+	// replacedDirectory holds the previous memberDirectory during an install.
+	replacedDirectory = "replaced"
+
+	// Rosters hold personal data.
+	fileMode      = 0o600
+	directoryMode = 0o700
+)
+
+var errNoData = errors.New("data directory holds no store")
+
+// dataDirectory is the path of a member's data directory.
+type dataDirectory string
+
+func (d dataDirectory) getPath(elements ...string) string {
+	return filepath.Join(append([]string{string(d)}, elements...)...)
+}
+
+func (d dataDirectory) getDatabasePath(subdirectory string) string {
+	return d.getPath(subdirectory, "snap", "db")
+}
+
+// readLog reads the write-ahead log from its last snapshot, which becomes the
+// base. The member may be running.
+func (d dataDirectory) readLog() (raftState, error) {
+	if !store.HasData(string(d)) {
+		return raftState{}, errNoData
+	}
+	path := d.getPath(memberDirectory, "wal")
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), path)
+	if err != nil {
+		return raftState{}, fmt.Errorf("read log %s: %w", path, err)
+	}
+	start := &walpb.Snapshot{}
+	if len(snapshots) > 0 {
+		start = snapshots[len(snapshots)-1]
+	}
+	log, err := wal.OpenForRead(zap.NewNop(), path, start)
+	if err != nil {
+		return raftState{}, fmt.Errorf("open log %s: %w", path, err)
+	}
+	defer log.Close()
+	encodedMetadata, hardState, entries, err := log.ReadAll()
+	var metadata etcdserverpb.Metadata
+	if err = errors.Join(err, proto.Unmarshal(encodedMetadata, &metadata)); err != nil {
+		return raftState{}, fmt.Errorf("read log %s: %w", path, err)
+	}
+	return raftState{
+		clusterID: metadata.GetClusterID(), currentTerm: hardState.GetTerm(), commitIndex: hardState.GetCommit(),
+		base: position{term: start.GetTerm(), index: start.GetIndex()}, entries: entries,
+	}, nil
+}
+
+// readState returns the state of a stopped member and the path of its database.
+func (d dataDirectory) readState() (state raftState, databasePath string, err error) {
+	if state, err = d.readLog(); err != nil {
+		return raftState{}, "", err
+	}
+	databasePath = d.getDatabasePath(memberDirectory)
+	base, err := readDatabasePosition(databasePath)
+	if err == nil && base.index < state.base.index {
+		// The member stopped while it installed a snapshot from its leader.
+		databasePath = d.getPath(memberDirectory, "snap", fmt.Sprintf("%016x.snap.db", state.base.index))
+		base, err = readDatabasePosition(databasePath)
+	}
+	if err != nil {
+		return raftState{}, "", err
+	}
+	state.advanceBase(base)
+	return state, databasePath, nil
+}
+
+// createStagedDatabase empties the staging directory and lets write fill its database.
+func (d dataDirectory) createStagedDatabase(write func(*bufio.Writer) error) error {
+	path := d.getDatabasePath(stagingDirectory)
+	if err := errors.Join(d.removeStaging(), os.MkdirAll(filepath.Dir(path), directoryMode)); err != nil {
+		return err
+	}
+	return writeSyncedFile(path, write)
+}
+
+// stageDatabase stores the database of an export in the staging directory, and
+// returns the rest of the exported state.
+func (d dataDirectory) stageDatabase(export func(sendFunc) error) (raftState, error) {
+	var state raftState
+	err := d.createStagedDatabase(func(database *bufio.Writer) error {
+		return export(func(message *clusterpb.ExportStateResponse) error {
+			if header := message.GetHeader(); header != nil {
+				state.clusterID, state.currentTerm, state.commitIndex = header.GetClusterId(), header.GetCurrentTerm(), header.GetCommitIndex()
+			}
+			for _, encoded := range message.GetEntries() {
+				entry := &raftpb.Entry{}
+				if err := proto.Unmarshal(encoded, entry); err != nil {
+					return fmt.Errorf("parse a log entry: %w", err)
+				}
+				state.entries = append(state.entries, entry)
+			}
+			_, err := database.Write(message.GetDatabase())
+			return err
+		})
+	})
+	if err != nil {
+		return raftState{}, err
+	}
+	base, err := readDatabasePosition(d.getDatabasePath(stagingDirectory))
+	state.advanceBase(base)
+	return state, err
+}
+
+// stageLog writes state as the staged write-ahead log of the member of identity.
+// The member's vote goes to itself, so it casts no second vote in that term.
+func (d dataDirectory) stageLog(identity clusterIdentity, state raftState) error {
+	metadata, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(identity.memberID), ClusterID: new(identity.clusterID)})
+	if err != nil {
+		return err
+	}
+	log, err := wal.Create(zap.NewNop(), d.getPath(stagingDirectory, "wal"), metadata)
+	if err != nil {
+		return fmt.Errorf("create a log: %w", err)
+	}
+	if state.base.index > 0 {
+		err = log.SaveSnapshot(&walpb.Snapshot{Index: new(state.base.index), Term: new(state.base.term), ConfState: identity.getConfState()})
+	}
+	if err == nil {
+		hardState := &raftpb.HardState{Term: new(state.currentTerm), Vote: new(identity.memberID), Commit: new(max(state.commitIndex, state.base.index))}
+		err = log.Save(hardState, state.entries)
+	}
+	if err = errors.Join(err, log.Close()); err != nil {
+		return fmt.Errorf("write a log: %w", err)
+	}
+	return nil
+}
+
+// installStaging replaces the member directory with the staging directory. After
+// a crash, completeInterruptedInstall leaves one of the two in place.
+func (d dataDirectory) installStaging() error {
+	err := syncDirectory(d.getPath(stagingDirectory))
+	if err == nil {
+		err = d.setMemberAside()
+	}
+	if err == nil {
+		err = os.Rename(d.getPath(stagingDirectory), d.getPath(memberDirectory))
+	}
+	return errors.Join(err, d.completeInterruptedInstall())
+}
+
+func (d dataDirectory) setMemberAside() error {
+	if err := os.RemoveAll(d.getPath(replacedDirectory)); err != nil {
+		return err
+	}
+	if err := os.Rename(d.getPath(memberDirectory), d.getPath(replacedDirectory)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// completeInterruptedInstall restores the replaced directory if there is no
+// member directory, and deletes what an install has left.
+func (d dataDirectory) completeInterruptedInstall() error {
+	if err := os.MkdirAll(string(d), directoryMode); err != nil {
+		return fmt.Errorf("create the data directory: %w", err)
+	}
+	if !fileutil.Exist(d.getPath(memberDirectory)) && fileutil.Exist(d.getPath(replacedDirectory)) {
+		if err := os.Rename(d.getPath(replacedDirectory), d.getPath(memberDirectory)); err != nil {
+			return err
+		}
+	}
+	if err := syncDirectory(string(d)); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(d.getPath(replacedDirectory)), d.removeStaging())
+}
+
+func (d dataDirectory) removeStaging() error { return os.RemoveAll(d.getPath(stagingDirectory)) }
+
+// writeSyncedFile creates the file at path, and makes its content and name durable.
+func writeSyncedFile(path string, write func(*bufio.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriterSize(file, chunkBytes)
+	if err = write(writer); err == nil {
+		err = errors.Join(writer.Flush(), file.Sync(), syncDirectory(filepath.Dir(path)))
+	}
+	return errors.Join(err, file.Close())
+}
+
+func syncDirectory(path string) error {
+	directory, err := fileutil.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileutil.Fsync(directory), directory.Close())
+}

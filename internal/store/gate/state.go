@@ -1,0 +1,116 @@
+package gate
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// databaseLockTimeout ends the wait for a database that a running member has open.
+const databaseLockTimeout = time.Second
+
+// raftState is a member's state apart from its database.
+type raftState struct {
+	clusterID   uint64
+	currentTerm uint64
+	commitIndex uint64
+	// base is the last entry that the database includes.
+	base position
+	// entries are consecutive. After advanceBase, they start directly after base.
+	entries []*raftpb.Entry
+}
+
+// advanceBase drops the entries that a database at base includes. It drops all of
+// them if they do not continue that database.
+func (s *raftState) advanceBase(base position) {
+	s.base = base
+	for len(s.entries) > 0 && s.entries[0].GetIndex() <= base.index {
+		if first := s.entries[0]; first.GetIndex() == base.index && first.GetTerm() != base.term {
+			s.entries = nil
+			return
+		}
+		s.entries = s.entries[1:]
+	}
+	if len(s.entries) > 0 && s.entries[0].GetIndex() != base.index+1 {
+		s.entries = nil
+	}
+}
+
+func (s *raftState) getLastPosition() position {
+	if len(s.entries) == 0 {
+		return s.base
+	}
+	last := s.entries[len(s.entries)-1]
+	return position{term: last.GetTerm(), index: last.GetIndex()}
+}
+
+// readDatabasePosition returns the last entry that the database file at path includes.
+func readDatabasePosition(path string) (base position, err error) {
+	// bbolt reports some kinds of corruption by a panic.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("database %s is corrupt: %v", path, cause)
+		}
+	}()
+	database, err := bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout})
+	if err != nil {
+		return position{}, fmt.Errorf("open database %s: %w", path, err)
+	}
+	defer database.Close()
+	err = database.View(func(transaction *bbolt.Tx) error {
+		metadata := transaction.Bucket(schema.Meta.Name())
+		if metadata == nil {
+			return errors.New("it has no metadata")
+		}
+		if index, term := metadata.Get(schema.MetaConsistentIndexKeyName), metadata.Get(schema.MetaTermKeyName); index != nil && term != nil {
+			base = position{term: binary.BigEndian.Uint64(term), index: binary.BigEndian.Uint64(index)}
+		}
+		return nil
+	})
+	if err != nil {
+		return position{}, fmt.Errorf("read database %s: %w", path, err)
+	}
+	return base, nil
+}
+
+// clusterIdentity holds the Raft IDs that etcd derives from the peer addresses.
+type clusterIdentity struct {
+	clusterID uint64
+	memberID  uint64
+	members   []*membership.Member
+}
+
+func computeIdentity(options store.MemberOptions) (clusterIdentity, error) {
+	peerURLs := types.URLsMap{}
+	for _, peer := range options.Peers {
+		peerURLs[peer.Name] = types.URLs{options.GetURL(peer.Address)}
+	}
+	cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), cmp.Or(options.ClusterToken, store.DefaultClusterToken), peerURLs)
+	if err != nil {
+		return clusterIdentity{}, fmt.Errorf("derive the store's member IDs: %w", err)
+	}
+	return clusterIdentity{
+		clusterID: uint64(cluster.ID()), memberID: uint64(cluster.MemberByName(options.Name).ID), members: cluster.Members(),
+	}, nil
+}
+
+func (c clusterIdentity) getConfState() *raftpb.ConfState {
+	var voters []uint64
+	for _, member := range c.members {
+		voters = append(voters, uint64(member.ID))
+	}
+	slices.Sort(voters)
+	return &raftpb.ConfState{Voters: voters}
+}
