@@ -77,6 +77,10 @@ func newEtcdClientConfig(address string, options ClientOptions) clientv3.Config 
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 3 * time.Second}),
 		grpc.WithNoProxy(),
 	}
+	if options.TLS != nil && options.TLS.ServerName != "" {
+		// Without it, gRPC verifies the certificate against the member's address.
+		dialOptions = append(dialOptions, grpc.WithAuthority(options.TLS.ServerName))
+	}
 	if options.Dial != nil {
 		dialOptions = append(dialOptions, grpc.WithContextDialer(options.Dial))
 	}

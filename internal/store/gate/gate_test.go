@@ -163,7 +163,8 @@ func TestRestoreRaisesGenerationAndReplacesEveryMember(t *testing.T) {
 
 func TestTwoEmptyDisksRequireRestoreFromTheSurvivor(t *testing.T) {
 	s := startTestStore(t, 3)
-	require.NoError(t, WriteBackup(s.ctx, s.operator, filepath.Join(t.TempDir(), "flushes-member-0")))
+	// An offline backup omits the log. This export makes member 0 flush its database.
+	require.NoError(t, WriteBackup(s.ctx, s.operator, filepath.Join(t.TempDir(), "online")))
 	s.killMembers(0, 1, 2)
 	s.eraseDisk(1)
 	s.eraseDisk(2)

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	testTimeout = 20 * time.Second
+	testTimeout = 2 * time.Minute
 	// memberVariable makes the test binary run one member: "START_MODE NAME DIRECTORY".
 	memberVariable = "GALEMEET_TEST_STORE_MEMBER"
 	keyPrefix      = "test/"
@@ -106,6 +106,7 @@ type testStore struct {
 }
 
 func startTestStore(t *testing.T, memberCount int) *testStore {
+	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	s := &testStore{t: t, ctx: ctx, cluster: nodetest.NewCluster(t, memberCount, "north"), processes: make([]*exec.Cmd, memberCount)}

@@ -135,7 +135,9 @@ func (g *Gate) ExportState(request *clusterpb.ExportStateRequest, stream cluster
 	return g.exportState(stream.Context(), request.GetAfterBarrier(), stream.Send)
 }
 
-func (g *Gate) exportStopped(send sendFunc) error { return g.exportState(context.Background(), false, send) }
+func (g *Gate) exportStopped(send sendFunc) error {
+	return g.exportState(context.Background(), false, send)
+}
 
 // databaseSource is an open, immutable copy of the database.
 type databaseSource interface {

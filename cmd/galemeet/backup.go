@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/internal/store/gate"
+)
+
+func init() {
+	registerCommand(newBackupCommand)
+	registerCommand(newRestoreCommand)
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the store to a file",
+		Long: "Save the running store to FILE, with every write acknowledged before the command started.\n" +
+			"The file holds rosters and attendance, so protect it as personal data.",
+		Args: cobra.ExactArgs(1),
+	}
+	configPath := addConfigFlag(command)
+	dataDirectory := command.Flags().String("data-directory", "", "read a stopped global controller's disk instead, which may lack the last writes")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *dataDirectory != "" {
+			return gate.WriteOfflineBackup(*dataDirectory, arguments[0])
+		}
+		environment, err := openOperatorEnvironment(*configPath)
+		if err != nil {
+			return err
+		}
+		defer environment.Close()
+		return gate.WriteBackup(command.Context(), environment, arguments[0])
+	}
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var options gate.RestoreOptions
+	command := &cobra.Command{
+		Use:   "restore FILE --name NAME --data-directory DIRECTORY",
+		Short: "Replace the store with a backup",
+		Long: "Replace the store with the backup in FILE. Every write after the backup is lost.\n" +
+			"Stop all global controllers, run this on one of them, and start them all. The others copy the restored store.\n" +
+			"Forwarders and gateways are fenced and register again.",
+		Args: cobra.ExactArgs(1),
+	}
+	configPath := addConfigFlag(command)
+	flags := command.Flags()
+	flags.StringVar(&options.Name, "name", "", "name of this machine's global controller")
+	flags.StringVar(&options.DataDirectory, "data-directory", "", "data directory of that global controller")
+	flags.Uint64Var(&options.MinGeneration, "min-generation", 0,
+		"lowest generation to use; needed only if an earlier restore is recorded neither on this disk nor by a running zone controller")
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		environment, err := openOperatorEnvironment(*configPath)
+		if err != nil {
+			return err
+		}
+		defer environment.Close()
+		options.BackupPath = arguments[0]
+		generation, err := gate.Restore(command.Context(), environment, options)
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "restored as generation %d; start all global controllers\n", generation)
+		}
+		return err
+	}
+	return command
+}
