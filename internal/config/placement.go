@@ -25,7 +25,8 @@ func getDefaultPlacement() Placement {
 	return Placement{Rebalancing: true, FailoverReserve: 0.1, Policy: placement.PolicyReservations, OverflowIdleTimeout: 15 * time.Minute}
 }
 
-func (p Placement) validate() error {
+// Validate returns an error that names the first invalid setting.
+func (p Placement) Validate() error {
 	if !(p.FailoverReserve >= 0 && p.FailoverReserve <= 0.5) {
 		return fmt.Errorf("placement.failover_reserve is %v; expected 0 to 0.5", p.FailoverReserve)
 	}
