@@ -3,7 +3,7 @@ import { delimiter, join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import puppeteer from 'puppeteer-core';
 
-const WAIT_TIMEOUT_MS = 90_000;
+const WAIT_TIMEOUT_MS = Number(process.env.GALEMEET_TEST_TIMEOUT_MS ?? 90_000);
 
 function findExecutable(variableName, names) {
   const paths = process.env.PATH.split(delimiter).flatMap((directory) => names.map((name) => join(directory, name)));
