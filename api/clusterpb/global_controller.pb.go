@@ -915,14 +915,18 @@ func (x *GetStatusRequest) GetIncludeMeetings() bool {
 }
 
 type ClusterStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	LeaderEpoch   uint64                 `protobuf:"varint,2,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
-	MeetingCount  uint32                 `protobuf:"varint,3,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
-	MemberCount   uint32                 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	Zones         []*ZoneStatus          `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Meetings      []*MeetingStatus       `protobuf:"bytes,7,rep,name=meetings,proto3" json:"meetings,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Leader       string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	LeaderEpoch  uint64                 `protobuf:"varint,2,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
+	MeetingCount uint32                 `protobuf:"varint,3,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
+	MemberCount  uint32                 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Zones        []*ZoneStatus          `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	Nodes        []*NodeStatus          `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Meetings     []*MeetingStatus       `protobuf:"bytes,7,rep,name=meetings,proto3" json:"meetings,omitempty"`
+	// Joins that the gateways have reported during this leader's term.
+	JoinCount uint64 `protobuf:"varint,20,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
+	// The latest events of this leader's term, oldest first.
+	Events        []*ClusterEvent `protobuf:"bytes,21,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1010,126 @@ func (x *ClusterStatus) GetMeetings() []*MeetingStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetJoinCount() uint64 {
+	if x != nil {
+		return x.JoinCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetEvents() []*ClusterEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// ClusterEvent is something that an operator should know of.
+type ClusterEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the events of one leader epoch from 1.
+	SequenceNumber uint32 `protobuf:"varint,1,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	UnixTimeMs     int64  `protobuf:"varint,2,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
+	// "leader_elected", "failover" or "zone_state".
+	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The leader, the first failed node or the zone.
+	Subject string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	// zone_state: the new state.
+	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// failover: the nodes that expired together, and the sums of their meetings and members.
+	NodeCount     uint32 `protobuf:"varint,6,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	MeetingCount  uint32 `protobuf:"varint,7,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
+	MemberCount   uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterEvent) Reset() {
+	*x = ClusterEvent{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterEvent) ProtoMessage() {}
+
+func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
+func (*ClusterEvent) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ClusterEvent) GetSequenceNumber() uint32 {
+	if x != nil {
+		return x.SequenceNumber
+	}
+	return 0
+}
+
+func (x *ClusterEvent) GetUnixTimeMs() int64 {
+	if x != nil {
+		return x.UnixTimeMs
+	}
+	return 0
+}
+
+func (x *ClusterEvent) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *ClusterEvent) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *ClusterEvent) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ClusterEvent) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *ClusterEvent) GetMeetingCount() uint32 {
+	if x != nil {
+		return x.MeetingCount
+	}
+	return 0
+}
+
+func (x *ClusterEvent) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
 type ZoneStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1025,7 +1149,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1161,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1174,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{17}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -1121,7 +1245,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1257,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1270,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{18}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1215,7 +1339,7 @@ type MeetingStatus struct {
 
 func (x *MeetingStatus) Reset() {
 	*x = MeetingStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1351,7 @@ func (x *MeetingStatus) String() string {
 func (*MeetingStatus) ProtoMessage() {}
 
 func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1364,7 @@ func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
 func (*MeetingStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{19}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MeetingStatus) GetAssignment() *Assignment {
@@ -1269,7 +1393,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1405,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1418,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -1322,7 +1446,7 @@ type OverflowRecord struct {
 
 func (x *OverflowRecord) Reset() {
 	*x = OverflowRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1458,7 @@ func (x *OverflowRecord) String() string {
 func (*OverflowRecord) ProtoMessage() {}
 
 func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1471,7 @@ func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
 func (*OverflowRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OverflowRecord) GetState() string {
@@ -1425,7 +1549,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +
 	"\x10SetDrainResponse\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xc0\x02\n" +
+	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\x9a\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12!\n" +
 	"\fleader_epoch\x18\x02 \x01(\x04R\vleaderEpoch\x12#\n" +
@@ -1433,7 +1557,21 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x125\n" +
 	"\x05zones\x18\x05 \x03(\v2\x1f.galemeet.cluster.v1.ZoneStatusR\x05zones\x125\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x1f.galemeet.cluster.v1.NodeStatusR\x05nodes\x12>\n" +
-	"\bmeetings\x18\a \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\"\xe8\x01\n" +
+	"\bmeetings\x18\a \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\x12\x1d\n" +
+	"\n" +
+	"join_count\x18\x14 \x01(\x04R\tjoinCount\x129\n" +
+	"\x06events\x18\x15 \x03(\v2!.galemeet.cluster.v1.ClusterEventR\x06events\"\x84\x02\n" +
+	"\fClusterEvent\x12'\n" +
+	"\x0fsequence_number\x18\x01 \x01(\rR\x0esequenceNumber\x12 \n" +
+	"\funix_time_ms\x18\x02 \x01(\x03R\n" +
+	"unixTimeMs\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x06 \x01(\rR\tnodeCount\x12#\n" +
+	"\rmeeting_count\x18\a \x01(\rR\fmeetingCount\x12!\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\xe8\x01\n" +
 	"\n" +
 	"ZoneStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1490,7 +1628,7 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*RegisterNodeRequest)(nil),      // 0: galemeet.cluster.v1.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil),     // 1: galemeet.cluster.v1.RegisterNodeResponse
@@ -1509,53 +1647,55 @@ var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*SetDrainResponse)(nil),         // 14: galemeet.cluster.v1.SetDrainResponse
 	(*GetStatusRequest)(nil),         // 15: galemeet.cluster.v1.GetStatusRequest
 	(*ClusterStatus)(nil),            // 16: galemeet.cluster.v1.ClusterStatus
-	(*ZoneStatus)(nil),               // 17: galemeet.cluster.v1.ZoneStatus
-	(*NodeStatus)(nil),               // 18: galemeet.cluster.v1.NodeStatus
-	(*MeetingStatus)(nil),            // 19: galemeet.cluster.v1.MeetingStatus
-	(*NodeRecord)(nil),               // 20: galemeet.cluster.v1.NodeRecord
-	(*OverflowRecord)(nil),           // 21: galemeet.cluster.v1.OverflowRecord
-	(*Node)(nil),                     // 22: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),              // 23: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),               // 24: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                  // 25: galemeet.cluster.v1.Refusal
+	(*ClusterEvent)(nil),             // 17: galemeet.cluster.v1.ClusterEvent
+	(*ZoneStatus)(nil),               // 18: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),               // 19: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),            // 20: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),               // 21: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),           // 22: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                     // 23: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),              // 24: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),               // 25: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                  // 26: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	22, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
-	23, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	24, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	25, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	24, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	22, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	23, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	24, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	25, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	26, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	25, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	23, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
 	12, // 6: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
-	17, // 7: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	18, // 8: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	19, // 9: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	22, // 10: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	24, // 11: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	22, // 12: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	0,  // 13: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	2,  // 14: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	3,  // 15: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	4,  // 16: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	6,  // 17: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	8,  // 18: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	10, // 19: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	13, // 20: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	15, // 21: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	1,  // 22: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	5,  // 23: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 24: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 25: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	7,  // 26: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	9,  // 27: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	11, // 28: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	14, // 29: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	16, // 30: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 7: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	19, // 8: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	20, // 9: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	17, // 10: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	23, // 11: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	25, // 12: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	23, // 13: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	0,  // 14: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	2,  // 15: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	3,  // 16: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	4,  // 17: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	6,  // 18: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	8,  // 19: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	10, // 20: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	13, // 21: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	15, // 22: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	1,  // 23: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	5,  // 24: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 25: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 26: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	7,  // 27: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	9,  // 28: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	11, // 29: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	14, // 30: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	16, // 31: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -1574,7 +1714,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

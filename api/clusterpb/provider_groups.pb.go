@@ -188,6 +188,87 @@ func (x *ExchangeSummariesResponse) GetTotals() []*ProviderSummary {
 	return nil
 }
 
+type GetTotalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTotalsRequest) Reset() {
+	*x = GetTotalsRequest{}
+	mi := &file_galemeet_cluster_v1_provider_groups_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTotalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTotalsRequest) ProtoMessage() {}
+
+func (x *GetTotalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_provider_groups_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTotalsRequest.ProtoReflect.Descriptor instead.
+func (*GetTotalsRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_provider_groups_proto_rawDescGZIP(), []int{3}
+}
+
+type GetTotalsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fleet's totals of every group that is congested or limited.
+	Totals        []*ProviderSummary `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTotalsResponse) Reset() {
+	*x = GetTotalsResponse{}
+	mi := &file_galemeet_cluster_v1_provider_groups_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTotalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTotalsResponse) ProtoMessage() {}
+
+func (x *GetTotalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_provider_groups_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTotalsResponse.ProtoReflect.Descriptor instead.
+func (*GetTotalsResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_provider_groups_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetTotalsResponse) GetTotals() []*ProviderSummary {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
 var File_galemeet_cluster_v1_provider_groups_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_provider_groups_proto_rawDesc = "" +
@@ -202,9 +283,13 @@ const file_galemeet_cluster_v1_provider_groups_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12B\n" +
 	"\tsummaries\x18\x02 \x03(\v2$.galemeet.cluster.v1.ProviderSummaryR\tsummaries\"Y\n" +
 	"\x19ExchangeSummariesResponse\x12<\n" +
-	"\x06totals\x18\x01 \x03(\v2$.galemeet.cluster.v1.ProviderSummaryR\x06totals2\x84\x01\n" +
+	"\x06totals\x18\x01 \x03(\v2$.galemeet.cluster.v1.ProviderSummaryR\x06totals\"\x12\n" +
+	"\x10GetTotalsRequest\"Q\n" +
+	"\x11GetTotalsResponse\x12<\n" +
+	"\x06totals\x18\x01 \x03(\v2$.galemeet.cluster.v1.ProviderSummaryR\x06totals2\xe0\x01\n" +
 	"\x0eProviderGroups\x12r\n" +
-	"\x11ExchangeSummaries\x12-.galemeet.cluster.v1.ExchangeSummariesRequest\x1a..galemeet.cluster.v1.ExchangeSummariesResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x11ExchangeSummaries\x12-.galemeet.cluster.v1.ExchangeSummariesRequest\x1a..galemeet.cluster.v1.ExchangeSummariesResponse\x12Z\n" +
+	"\tGetTotals\x12%.galemeet.cluster.v1.GetTotalsRequest\x1a&.galemeet.cluster.v1.GetTotalsResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_provider_groups_proto_rawDescOnce sync.Once
@@ -218,22 +303,27 @@ func file_galemeet_cluster_v1_provider_groups_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_provider_groups_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_provider_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_galemeet_cluster_v1_provider_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_galemeet_cluster_v1_provider_groups_proto_goTypes = []any{
 	(*ProviderSummary)(nil),           // 0: galemeet.cluster.v1.ProviderSummary
 	(*ExchangeSummariesRequest)(nil),  // 1: galemeet.cluster.v1.ExchangeSummariesRequest
 	(*ExchangeSummariesResponse)(nil), // 2: galemeet.cluster.v1.ExchangeSummariesResponse
+	(*GetTotalsRequest)(nil),          // 3: galemeet.cluster.v1.GetTotalsRequest
+	(*GetTotalsResponse)(nil),         // 4: galemeet.cluster.v1.GetTotalsResponse
 }
 var file_galemeet_cluster_v1_provider_groups_proto_depIdxs = []int32{
 	0, // 0: galemeet.cluster.v1.ExchangeSummariesRequest.summaries:type_name -> galemeet.cluster.v1.ProviderSummary
 	0, // 1: galemeet.cluster.v1.ExchangeSummariesResponse.totals:type_name -> galemeet.cluster.v1.ProviderSummary
-	1, // 2: galemeet.cluster.v1.ProviderGroups.ExchangeSummaries:input_type -> galemeet.cluster.v1.ExchangeSummariesRequest
-	2, // 3: galemeet.cluster.v1.ProviderGroups.ExchangeSummaries:output_type -> galemeet.cluster.v1.ExchangeSummariesResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: galemeet.cluster.v1.GetTotalsResponse.totals:type_name -> galemeet.cluster.v1.ProviderSummary
+	1, // 3: galemeet.cluster.v1.ProviderGroups.ExchangeSummaries:input_type -> galemeet.cluster.v1.ExchangeSummariesRequest
+	3, // 4: galemeet.cluster.v1.ProviderGroups.GetTotals:input_type -> galemeet.cluster.v1.GetTotalsRequest
+	2, // 5: galemeet.cluster.v1.ProviderGroups.ExchangeSummaries:output_type -> galemeet.cluster.v1.ExchangeSummariesResponse
+	4, // 6: galemeet.cluster.v1.ProviderGroups.GetTotals:output_type -> galemeet.cluster.v1.GetTotalsResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_provider_groups_proto_init() }
@@ -247,7 +337,7 @@ func file_galemeet_cluster_v1_provider_groups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_provider_groups_proto_rawDesc), len(file_galemeet_cluster_v1_provider_groups_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

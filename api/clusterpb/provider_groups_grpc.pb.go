@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ProviderGroups_ExchangeSummaries_FullMethodName = "/galemeet.cluster.v1.ProviderGroups/ExchangeSummaries"
+	ProviderGroups_GetTotals_FullMethodName         = "/galemeet.cluster.v1.ProviderGroups/GetTotals"
 )
 
 // ProviderGroupsClient is the client API for ProviderGroups service.
@@ -32,6 +33,8 @@ type ProviderGroupsClient interface {
 	// Called by the zone's forwarders, and by the other zone controllers with the sums of their own
 	// forwarders. A source's summaries replace its previous ones and expire after a second.
 	ExchangeSummaries(ctx context.Context, in *ExchangeSummariesRequest, opts ...grpc.CallOption) (*ExchangeSummariesResponse, error)
+	// Called by gateways, for the dashboard.
+	GetTotals(ctx context.Context, in *GetTotalsRequest, opts ...grpc.CallOption) (*GetTotalsResponse, error)
 }
 
 type providerGroupsClient struct {
@@ -52,6 +55,16 @@ func (c *providerGroupsClient) ExchangeSummaries(ctx context.Context, in *Exchan
 	return out, nil
 }
 
+func (c *providerGroupsClient) GetTotals(ctx context.Context, in *GetTotalsRequest, opts ...grpc.CallOption) (*GetTotalsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetTotalsResponse)
+	err := c.cc.Invoke(ctx, ProviderGroups_GetTotals_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ProviderGroupsServer is the server API for ProviderGroups service.
 // All implementations must embed UnimplementedProviderGroupsServer
 // for forward compatibility.
@@ -62,6 +75,8 @@ type ProviderGroupsServer interface {
 	// Called by the zone's forwarders, and by the other zone controllers with the sums of their own
 	// forwarders. A source's summaries replace its previous ones and expire after a second.
 	ExchangeSummaries(context.Context, *ExchangeSummariesRequest) (*ExchangeSummariesResponse, error)
+	// Called by gateways, for the dashboard.
+	GetTotals(context.Context, *GetTotalsRequest) (*GetTotalsResponse, error)
 	mustEmbedUnimplementedProviderGroupsServer()
 }
 
@@ -74,6 +89,9 @@ type UnimplementedProviderGroupsServer struct{}
 
 func (UnimplementedProviderGroupsServer) ExchangeSummaries(context.Context, *ExchangeSummariesRequest) (*ExchangeSummariesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeSummaries not implemented")
+}
+func (UnimplementedProviderGroupsServer) GetTotals(context.Context, *GetTotalsRequest) (*GetTotalsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTotals not implemented")
 }
 func (UnimplementedProviderGroupsServer) mustEmbedUnimplementedProviderGroupsServer() {}
 func (UnimplementedProviderGroupsServer) testEmbeddedByValue()                        {}
@@ -114,6 +132,24 @@ func _ProviderGroups_ExchangeSummaries_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ProviderGroups_GetTotals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTotalsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ProviderGroupsServer).GetTotals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ProviderGroups_GetTotals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ProviderGroupsServer).GetTotals(ctx, req.(*GetTotalsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ProviderGroups_ServiceDesc is the grpc.ServiceDesc for ProviderGroups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -124,6 +160,10 @@ var ProviderGroups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExchangeSummaries",
 			Handler:    _ProviderGroups_ExchangeSummaries_Handler,
+		},
+		{
+			MethodName: "GetTotals",
+			Handler:    _ProviderGroups_GetTotals_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

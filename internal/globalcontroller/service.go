@@ -3,6 +3,7 @@ package globalcontroller
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -171,6 +172,7 @@ func (t *term) getStatus(includeMeetings bool) (response *clusterpb.ClusterStatu
 	t.update(func(time.Duration) {
 		response = t.leader.GetStatus(includeMeetings)
 		response.Leader, response.LeaderEpoch = t.replica.environment.Name, t.epoch
+		response.Events = slices.Clone(t.events)
 	})
 	return response
 }

@@ -50,6 +50,7 @@ type term struct {
 	nodeKeys map[uint64]string
 	// watchers holds the open assignment streams of each gateway incarnation.
 	watchers map[uint64]map[*watcher]struct{}
+	events   eventLog
 }
 
 // runTerm leads until ctx ends, the member loses leadership or a write fails, and returns the cause.
@@ -93,6 +94,7 @@ func (t *term) start() error {
 		return fmt.Errorf("write the leader key: %w", err)
 	}
 	t.epoch, t.guards = result.Version, store.GuardVersion(store.LeaderKey, result.Version)
+	t.events.add(&clusterpb.ClusterEvent{Kind: eventLeaderElected, Subject: environment.Name})
 	t.driver = failover.NewDriver(environment, (*registry)(t), failover.Callbacks{
 		OnUnavailable: func(incarnations map[uint64]bool) {
 			t.update(func(time.Duration) { t.leader.SetUnavailable(incarnations) })
@@ -180,6 +182,7 @@ func (t *term) completeWrite(write core.Write, result store.Result, err error) {
 			t.driver.NotifyRegistryChange()
 		case provision.Transition:
 			t.replica.environment.Logger.Info("overflow zone changed state", "zone", change.Zone, "state", change.State)
+			t.events.add(&clusterpb.ClusterEvent{Kind: eventZoneState, Subject: change.Zone, State: string(change.State)})
 		}
 		t.leader.CompleteWrite(now, write, result.Version)
 	})
@@ -188,7 +191,10 @@ func (t *term) completeWrite(write core.Write, result store.Result, err error) {
 func (t *term) expireNodes(incarnations []uint64) {
 	t.replica.environment.Logger.Info("reassigning the meetings of expired nodes", "node_count", len(incarnations))
 	t.replica.metrics.expiredNodes.Add(float64(len(incarnations)))
-	t.update(func(now time.Duration) { t.leader.ExpireNodes(now, incarnations) })
+	t.update(func(now time.Duration) {
+		t.events.addFailover(t.leader, incarnations)
+		t.leader.ExpireNodes(now, incarnations)
+	})
 }
 
 func (t *term) applyLoads(loads []*clusterpb.NodeLoad) {

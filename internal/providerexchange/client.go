@@ -35,24 +35,39 @@ type Client struct {
 
 // NewClient reads the configured network table and returns the client of the forwarder environment.
 func NewClient(environment *node.Environment) (*Client, error) {
-	client := &Client{networks: &providergroup.Networks{}, source: rand.Text(), activity: newActivity()}
-	if path := environment.Config.Forwarder.ProviderNetworksFile; path != "" {
-		file, err := os.Open(environment.Config.ResolvePath(path))
-		if err != nil {
-			return nil, fmt.Errorf("forwarder.provider_networks_file: %w", err)
-		}
-		defer file.Close()
-		if client.networks, err = providergroup.ParseNetworks(file); err != nil {
-			return nil, fmt.Errorf("forwarder.provider_networks_file %s: %w", path, err)
-		}
+	networks, err := loadNetworks(environment)
+	if err != nil {
+		return nil, err
 	}
+	return &Client{networks: networks, source: rand.Text(), controllers: listZoneControllers(environment), activity: newActivity()}, nil
+}
+
+func loadNetworks(environment *node.Environment) (*providergroup.Networks, error) {
+	path := environment.Config.Forwarder.ProviderNetworksFile
+	if path == "" {
+		return &providergroup.Networks{}, nil
+	}
+	file, err := os.Open(environment.Config.ResolvePath(path))
+	if err != nil {
+		return nil, fmt.Errorf("forwarder.provider_networks_file: %w", err)
+	}
+	defer file.Close()
+	networks, err := providergroup.ParseNetworks(file)
+	if err != nil {
+		return nil, fmt.Errorf("forwarder.provider_networks_file %s: %w", path, err)
+	}
+	return networks, nil
+}
+
+func listZoneControllers(environment *node.Environment) []*peer {
+	var controllers []*peer
 	if zone := environment.Config.FindZone(environment.Zone); zone != nil {
 		for index := range zone.Controllers {
 			address := environment.Config.GetControllerAddress(lease.ControllerID{Zone: zone.Name, Index: index})
-			client.controllers = append(client.controllers, &peer{network: environment.Network, address: address.String()})
+			controllers = append(controllers, &peer{network: environment.Network, address: address.String()})
 		}
 	}
-	return client, nil
+	return controllers
 }
 
 // FindKey returns the provider group of a client address.

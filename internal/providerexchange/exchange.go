@@ -55,7 +55,7 @@ type peer struct {
 	connection *grpc.ClientConn
 }
 
-func (p *peer) exchangeSummaries(ctx context.Context, source string, totals providergroup.Totals) ([]providergroup.Summary, error) {
+func (p *peer) connect() (clusterpb.ProviderGroupsClient, error) {
 	if p.connection == nil {
 		connection, err := p.network.Dial(p.address, pki.RoleZoneController)
 		if err != nil {
@@ -63,13 +63,21 @@ func (p *peer) exchangeSummaries(ctx context.Context, source string, totals prov
 		}
 		p.connection = connection
 	}
+	return clusterpb.NewProviderGroupsClient(p.connection), nil
+}
+
+func (p *peer) exchangeSummaries(ctx context.Context, source string, totals providergroup.Totals) ([]providergroup.Summary, error) {
+	client, err := p.connect()
+	if err != nil {
+		return nil, err
+	}
 	request := &clusterpb.ExchangeSummariesRequest{Source: source}
 	for _, summary := range totals {
 		request.Summaries = append(request.Summaries, encodeSummary(summary))
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := clusterpb.NewProviderGroupsClient(p.connection).ExchangeSummaries(ctx, request)
+	response, err := client.ExchangeSummaries(ctx, request)
 	return decodeSummaries(response.GetTotals()), err
 }
 

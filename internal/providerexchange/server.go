@@ -78,6 +78,21 @@ func (s *Server) ExchangeSummaries(ctx context.Context, request *clusterpb.Excha
 	return response, nil
 }
 
+// GetTotals implements clusterpb.ProviderGroupsServer.
+func (s *Server) GetTotals(ctx context.Context, _ *clusterpb.GetTotalsRequest) (*clusterpb.GetTotalsResponse, error) {
+	if err := clusternet.RequireCallerRole(ctx, pki.RoleGateway); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refreshSums(clock.ReadBootTime())
+	response := &clusterpb.GetTotalsResponse{}
+	for _, total := range s.fleetTotals {
+		response.Totals = append(response.Totals, encodeSummary(total))
+	}
+	return response, nil
+}
+
 func (s *Server) refreshSums(now time.Duration) {
 	if now < s.sumExpiry {
 		return

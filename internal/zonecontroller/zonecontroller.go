@@ -71,7 +71,7 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 		loads:       newLoadQueue(),
 		supervisors: map[*supervisor]bool{},
 	}
-	server := environment.Network.NewServer(pki.RoleGlobalController, pki.RoleZoneController, pki.RoleForwarder, pki.RoleOperator)
+	server := environment.Network.NewServer(pki.RoleGlobalController, pki.RoleZoneController, pki.RoleForwarder, pki.RoleOperator, pki.RoleGateway)
 	clusterpb.RegisterZoneControllerServer(server, controller)
 	providers := providerexchange.NewServer(environment)
 	clusterpb.RegisterProviderGroupsServer(server, providers)

@@ -65,6 +65,7 @@ type Leader struct {
 
 	effects           Effects
 	pendingWriteCount int
+	joinCount         uint64
 	rebalancedAt      time.Duration
 }
 

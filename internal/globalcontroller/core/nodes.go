@@ -29,6 +29,8 @@ type node struct {
 	// ownedMeetings and ownedMemberCount include a gateway's uncommitted assignments.
 	ownedMeetings    map[string]*meeting
 	ownedMemberCount int
+	// reportedJoinCount is a gateway's last GatewayLoad.JoinCount, or nil before its first report.
+	reportedJoinCount *uint64
 }
 
 func (n *node) getIdentity() nodeIdentity {
@@ -166,6 +168,9 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 	}
 	if load := report.GetForwarder(); load != nil && reporter.forwarder != nil {
 		l.fleet.ApplyReport(now, reporter.forwarder, convertReport(now-age, load))
+	}
+	if load := report.GetGateway(); load != nil {
+		l.countJoins(reporter, load.JoinCount)
 	}
 	if report.GetForwarder().GetDraining() || report.GetGateway().GetDraining() {
 		l.DrainIncarnation(now, incarnation)

@@ -17,7 +17,7 @@ const (
 
 // GetStatus returns the leader's view of the fleet, without the leader's name and epoch.
 func (l *Leader) GetStatus(includeMeetings bool) *clusterpb.ClusterStatus {
-	status := &clusterpb.ClusterStatus{Zones: l.listZoneStatuses()}
+	status := &clusterpb.ClusterStatus{Zones: l.listZoneStatuses(), JoinCount: l.joinCount}
 	for _, target := range l.nodes {
 		status.Nodes = append(status.Nodes, target.getStatus())
 	}
@@ -39,6 +39,22 @@ func (l *Leader) GetStatus(includeMeetings bool) *clusterpb.ClusterStatus {
 		return cmp.Compare(a.Assignment.MeetingId, b.Assignment.MeetingId)
 	})
 	return status
+}
+
+// countJoins adds the increase of a gateway's counter. Its first report may count joins of earlier terms.
+func (l *Leader) countJoins(gateway *node, joinCount uint64) {
+	if previous := gateway.reportedJoinCount; previous != nil && joinCount > *previous {
+		l.joinCount += joinCount - *previous
+	}
+	gateway.reportedJoinCount = &joinCount
+}
+
+// GetNodeStatus returns the status of one incarnation, or nil if it is not registered.
+func (l *Leader) GetNodeStatus(incarnation uint64) *clusterpb.NodeStatus {
+	if target := l.nodes[incarnation]; target != nil {
+		return target.getStatus()
+	}
+	return nil
 }
 
 func (l *Leader) listZoneStatuses() []*clusterpb.ZoneStatus {
