@@ -73,10 +73,14 @@ func (s *session) CloseConnection(id client.ConnectionID) {
 	}
 }
 
-// handleMessage passes a message to the engine, unless the plan drops it.
+// handleMessage passes a message to the engine, without an acknowledgement that the plan drops.
 func (s *session) handleMessage(now time.Duration, id client.ConnectionID, message *signaling.ServerMessage, byteCount int) {
 	if s.dropAcknowledgement(now, message) {
-		return
+		if message.Joined != nil {
+			return
+		}
+		// The same message may carry a delta, which a reliable connection does not lose.
+		message.RequestID, message.Acknowledgement = 0, nil
 	}
 	s.messageBytes = byteCount
 	s.engine.HandleMessage(now, id, message)
