@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+)
+
+// FaultPlan selects the faults of a run. Every fault ends before the recovery period.
+type FaultPlan int
+
+// The fault plans.
+const (
+	// FaultsRandom overlaps faults of every kind.
+	FaultsRandom FaultPlan = iota
+	// FaultsNone has no fault.
+	FaultsNone
+	// FaultsForwarderCrash kills one forwarder that carries a meeting.
+	FaultsForwarderCrash
+	// FaultsZoneCrash kills every process of one zone that carries a meeting.
+	FaultsZoneCrash
+	// FaultsShortPartitions cuts a zone off for 3 s, and later all its nodes from
+	// their controllers for 2 s. It also restarts one zone controller.
+	FaultsShortPartitions
+)
+
+// fault starts when it is called, and returns the function that ends it.
+type fault func(duration time.Duration) (end func())
+
+func (c *cluster) scheduleFaults(plan FaultPlan) {
+	start := startupPeriod + c.chooseDuration(0, time.Second)
+	firstZone := c.leaseConfig.HomeZones[0]
+	switch plan {
+	case FaultsRandom:
+		c.scheduleRandomFaults()
+	case FaultsForwarderCrash:
+		c.scheduleFault(start, faultPeriod/2, func(time.Duration) func() { return crashProcesses(c.findBusyForwarder().process) })
+	case FaultsZoneCrash:
+		c.scheduleFault(start, faultPeriod*2/3, func(time.Duration) func() { return crashProcesses(c.listZoneProcesses(c.findBusyForwarder().zone)...) })
+	case FaultsShortPartitions:
+		var nodes []*process
+		for _, member := range c.nodes[:forwardersPerZone+gatewaysPerZone] {
+			nodes = append(nodes, member.process)
+		}
+		c.scheduleFault(start, 3*time.Second, func(time.Duration) func() { return c.isolateProcesses(c.listZoneProcesses(firstZone), true, true) })
+		c.scheduleFault(start+8*time.Second, 2*time.Second, func(time.Duration) func() { return c.isolateProcesses(nodes, true, true) })
+		c.scheduleFault(start+16*time.Second, 5*time.Second, func(time.Duration) func() {
+			return crashProcesses(c.controllers[c.leaseConfig.ListZoneVoters()[0]].process)
+		})
+	}
+}
+
+func (c *cluster) scheduleFault(start, duration time.Duration, inject fault) {
+	c.result.FaultCount++
+	c.scheduleAfter(start, func() { c.scheduleAfter(duration, inject(duration)) })
+}
+
+// scheduleRandomFaults draws a subset of the kinds for each seed, so that rare
+// combinations of a few kinds occur more often than under one uniform mix.
+func (c *cluster) scheduleRandomFaults() {
+	kinds := []fault{c.crashTargets, c.crashTargets, c.pauseTargets, c.isolateTargets, c.isolateTargets, c.degradeNetwork, c.stopStore, c.replaceLeader, c.drainNode}
+	c.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
+	kinds = kinds[:2+c.random.IntN(len(kinds)-1)]
+	maxGap := c.chooseDuration(500*time.Millisecond, 4*time.Second)
+	end := startupPeriod + faultPeriod
+	for start := startupPeriod; start < end; start += c.chooseDuration(0, maxGap) {
+		// The scales are below a node lease, around it, below a zone lease and beyond it.
+		scale := chooseOne(c.random, []time.Duration{100 * time.Millisecond, time.Second, time.Second, 5 * time.Second, 20 * time.Second})
+		c.scheduleFault(start, min(c.chooseDuration(0, scale), end-start), chooseOne(c.random, kinds))
+	}
+}
+
+// chooseTargets returns one node, some zone controllers, a global controller or a whole zone.
+func (c *cluster) chooseTargets() []*process {
+	voters := c.leaseConfig.ListZoneVoters()
+	switch c.random.IntN(10) {
+	case 0, 1:
+		return []*process{c.findBusyForwarder().process}
+	case 2, 3:
+		return []*process{chooseOne(c.random, c.nodes).process}
+	case 4, 5:
+		return []*process{c.controllers[chooseOne(c.random, voters)].process}
+	case 6:
+		return []*process{c.controllers[chooseOne(c.random, voters)].process, c.controllers[chooseOne(c.random, voters)].process, c.findBusyForwarder().process}
+	case 7:
+		return []*process{chooseOne(c.random, c.globals).process}
+	case 8:
+		return c.listZoneProcesses(chooseOne(c.random, c.leaseConfig.HomeZones))
+	default:
+		return slices.DeleteFunc(slices.Clone(c.processes), func(candidate *process) bool { return candidate.zone == "" || c.random.IntN(2) == 0 })
+	}
+}
+
+func (c *cluster) listZoneProcesses(zone string) []*process {
+	return slices.DeleteFunc(slices.Clone(c.processes), func(candidate *process) bool { return candidate.zone != zone })
+}
+
+// findBusyForwarder returns a forwarder of a random meeting, or any node if that has none.
+func (c *cluster) findBusyForwarder() *node {
+	if forwarders := c.store.assignments[chooseOne(c.random, c.clients).meetingID].GetForwarders(); len(forwarders) > 0 {
+		return c.findNode(forwarders[0].Node)
+	}
+	return chooseOne(c.random, c.nodes)
+}
+
+func (c *cluster) crashTargets(time.Duration) func() { return crashProcesses(c.chooseTargets()...) }
+
+func crashProcesses(targets ...*process) (restart func()) {
+	for _, target := range targets {
+		target.crash()
+	}
+	return func() {
+		for _, target := range targets {
+			target.start()
+		}
+	}
+}
+
+func (c *cluster) pauseTargets(duration time.Duration) func() {
+	for _, target := range c.chooseTargets() {
+		target.pausedUntil = max(target.pausedUntil, c.now+duration)
+	}
+	return func() {}
+}
+
+func (c *cluster) isolateTargets(time.Duration) func() {
+	direction := c.random.IntN(4)
+	return c.isolateProcesses(c.chooseTargets(), direction != 0, direction != 1)
+}
+
+func (c *cluster) isolateProcesses(targets []*process, dropsInbound, dropsOutbound bool) (heal func()) {
+	return c.network.addImpairment(&impairment{lossRate: 1, matches: func(source, destination *process) bool {
+		isSourceInside, isDestinationInside := slices.Contains(targets, source), slices.Contains(targets, destination)
+		return isSourceInside != isDestinationInside && (isSourceInside && dropsOutbound || isDestinationInside && dropsInbound)
+	}})
+}
+
+func (c *cluster) degradeNetwork(time.Duration) func() {
+	return c.network.addImpairment(&impairment{
+		matches:  func(_, _ *process) bool { return true },
+		lossRate: c.random.Float64() * 0.4, delayRate: c.random.Float64() * 0.5, maxDelay: c.chooseDuration(50*time.Millisecond, 3*time.Second),
+	})
+}
+
+// stopStore stands for a lost quorum. Requests wait, and apply long after their timeouts.
+func (c *cluster) stopStore(duration time.Duration) func() {
+	c.store.pausedUntil = max(c.store.pausedUntil, c.now+duration)
+	return func() {}
+}
+
+// replaceLeader forces an election of which the previous leader is not told.
+func (c *cluster) replaceLeader(time.Duration) func() {
+	c.leader = nil
+	return func() {}
+}
+
+// drainNode starts planned moves or gateway handovers.
+func (c *cluster) drainNode(time.Duration) func() {
+	target := core.DrainTarget{NodeName: chooseOne(c.random, []*node{c.findBusyForwarder(), chooseOne(c.random, c.nodes)}).description.Name}
+	setDrain := func(isDraining bool) {
+		c.callLeader(c.store.process, func(current *term, _ replyFunc) { current.leader.SetDrain(target, isDraining, func(error) {}) })
+	}
+	setDrain(true)
+	// An operator repeats the command until it has an effect.
+	var undoDrain func()
+	undoDrain = func() {
+		if c.store.drains[target] {
+			setDrain(false)
+		}
+		c.scheduleAfter(2*time.Second, undoDrain)
+	}
+	return undoDrain
+}

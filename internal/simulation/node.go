@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+const registrationInterval = 300 * time.Millisecond
+
+// node is a forwarder or gateway process. It holds its lease as package membership does.
+type node struct {
+	*process
+	cluster     *cluster
+	description *clusterpb.Node
+	// requestID identifies the registration in progress.
+	requestID uint64
+	// session is nil while the node is not registered.
+	session *session
+}
+
+// session is the state of one incarnation.
+type session struct {
+	node        *node
+	incarnation uint64
+	holder      *lease.Holder
+	// assignments has the newest assignment that the node has seen of each meeting.
+	assignments map[string]*clusterpb.Assignment
+	// ownedMeetings is used by gateways.
+	ownedMeetings []*ownedMeeting
+}
+
+func newNode(c *cluster, description *clusterpb.Node) *node {
+	n := &node{cluster: c, description: description}
+	n.process = c.newProcess(description.Zone, func() {
+		n.endSession()
+		n.runPeriodically(registrationInterval, n.registerIfNeeded)
+		n.runPeriodically(c.leaseConfig.GetNodeRenewalInterval(), n.renewLease)
+		if n.isGateway() {
+			n.runPeriodically(gatewayTickInterval, n.advanceGateway)
+		}
+	})
+	return n
+}
+
+func (n *node) isGateway() bool { return n.description.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY }
+
+func (n *node) endSession() { n.session, n.requestID = nil, n.cluster.random.Uint64() }
+
+// holdsLease is true also for a paused node, which may resume at any moment.
+func (n *node) holdsLease() bool {
+	return n.isRunning && n.session != nil && n.session.holder.HoldsLease(n.readClock())
+}
+
+func (n *node) registerIfNeeded() {
+	if n.session != nil {
+		return
+	}
+	requestID := n.requestID
+	n.cluster.callLeader(n.process, func(current *term, reply replyFunc) {
+		current.registerNode(n.description, requestID, func(incarnation uint64) {
+			reply(func() {
+				if n.session == nil && n.requestID == requestID {
+					n.session = &session{
+						node: n, incarnation: incarnation, holder: lease.NewNodeHolder(n.zone, incarnation), assignments: map[string]*clusterpb.Assignment{},
+					}
+				}
+			})
+		})
+	})
+}
+
+func (n *node) renewLease() {
+	if n.session == nil {
+		return
+	}
+	request := n.session.holder.BuildRequest(n.readClock())
+	for _, voter := range lease.ListControllers(n.zone) {
+		n.cluster.requestLease(n.process, voter, request, n.handleLeaseResponse)
+	}
+}
+
+func (n *node) handleLeaseResponse(response lease.Message) {
+	if n.session == nil {
+		return
+	}
+	wasHolding := n.holdsLease()
+	if n.session.holder.HandleResponse(response); n.session.holder.IsFenced() {
+		n.endSession()
+	} else if !wasHolding {
+		n.cluster.checker.checkNode(n)
+	}
+}
+
+// acceptAssignment stores assignment and returns true, unless the session has seen a newer one.
+func (s *session) acceptAssignment(assignment *clusterpb.Assignment) bool {
+	s.node.cluster.checker.checkObservedAssignment(assignment)
+	if s.node.session != s || assignment.Epoch < s.assignments[assignment.MeetingId].GetEpoch() {
+		return false
+	}
+	s.assignments[assignment.MeetingId] = assignment
+	return true
+}
+
+// isForwarding reports whether a forwarder would send a meeting's packets while
+// its lease is valid. A leaving forwarder stops as soon as it learns of the move.
+func (s *session) isForwarding(meetingID string) bool {
+	entry := findForwarder(s.assignments[meetingID], s.incarnation)
+	return entry != nil && !entry.Leaving
+}
+
+func findForwarder(assignment *clusterpb.Assignment, incarnation uint64) *clusterpb.AssignedForwarder {
+	for _, forwarder := range assignment.GetForwarders() {
+		if forwarder.Node.Incarnation == incarnation {
+			return forwarder
+		}
+	}
+	return nil
+}

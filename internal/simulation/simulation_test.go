@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"flag"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first simulation seed")
+	seedCount = flag.Uint64("seed-count", 0, "number of seeds of each test (default: a few)")
+)
+
+// runSeeds expects no violation, and returns the sum of the results with sorted FailoverTimes.
+func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
+	if *seedCount > 0 {
+		defaultSeedCount = *seedCount
+	}
+	options.ClockDrift = lease.MaxClockDrift
+	var mutex sync.Mutex
+	var total Result
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for offset := range defaultSeedCount {
+		seedOptions := options
+		seedOptions.Seed = *firstSeed + offset
+		runs.Go(func() error {
+			result, err := Run(seedOptions)
+			assert.NoError(t, err)
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.EventCount += result.EventCount
+			total.FaultCount += result.FaultCount
+			total.NodeFenceCount += result.NodeFenceCount
+			total.ZoneFenceCount += result.ZoneFenceCount
+			total.LeaderTermCount += result.LeaderTermCount
+			total.AcknowledgedRequestCount += result.AcknowledgedRequestCount
+			total.PlannedMoveCount += result.PlannedMoveCount
+			total.FailoverTimes = append(total.FailoverTimes, result.FailoverTimes...)
+			return nil
+		})
+	}
+	require.NoError(t, runs.Wait())
+	counts, times := total, total.FailoverTimes
+	counts.FailoverTimes = nil
+	t.Logf("%d seeds: %+v", defaultSeedCount, counts)
+	if slices.Sort(times); len(times) > 0 {
+		t.Logf("%d failovers: min %v, p50 %v, p99 %v, max %v", len(times), times[0], times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+	}
+	return total
+}
+
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	total := runSeeds(t, 12, Options{Faults: FaultsRandom})
+	require.Positive(t, total.NodeFenceCount)
+	require.Positive(t, total.AcknowledgedRequestCount)
+}
+
+func TestHealthyClusterFencesNothing(t *testing.T) {
+	require.Zero(t, runSeeds(t, 1, Options{Faults: FaultsNone}).NodeFenceCount)
+}
+
+func TestShortPartitionsAndControllerRestartFenceNothing(t *testing.T) {
+	require.Zero(t, runSeeds(t, 2, Options{Faults: FaultsShortPartitions, HomeZoneCount: 3}).NodeFenceCount)
+}
+
+func TestCrashedForwarderIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
+	total := runSeeds(t, 2, Options{Faults: FaultsForwarderCrash, HomeZoneCount: 3})
+	require.NotEmpty(t, total.FailoverTimes)
+	require.Less(t, slices.Max(total.FailoverTimes), 550*time.Millisecond)
+}
+
+func TestCrashedZoneIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
+	total := runSeeds(t, 2, Options{Faults: FaultsZoneCrash, HomeZoneCount: 3})
+	require.Positive(t, total.ZoneFenceCount)
+	require.Less(t, slices.Max(total.FailoverTimes), 11*time.Second)
+}
+
+func TestSeedDeterminesTheRun(t *testing.T) {
+	first, err := Run(Options{Seed: 7, HomeZoneCount: 2})
+	require.NoError(t, err)
+	second, err := Run(Options{Seed: 7, HomeZoneCount: 2})
+	require.NoError(t, err)
+	require.Equal(t, first, second)
+}
+
+func TestDriftBeyondTheBoundIsReportedAsViolation(t *testing.T) {
+	var err error
+	for seed := uint64(1); seed <= 50 && err == nil; seed++ {
+		_, err = Run(Options{Seed: seed, HomeZoneCount: 1, ClockDrift: 1})
+	}
+	require.ErrorContains(t, err, "which a leader declared expired")
+}

@@ -1,0 +1,183 @@
+package simulation
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/failover"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/placement"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+const (
+	electionTimeout      = 700 * time.Millisecond
+	electionPollInterval = 100 * time.Millisecond
+	// firstVersion is revision 1 of generation 1.
+	firstVersion = 1<<40 | 1
+)
+
+type nodeRecord struct {
+	registration  *clusterpb.Node
+	requestID     uint64
+	fencedVersion uint64
+}
+
+// store models the replicated store as one linearizable process that never loses data.
+type store struct {
+	*process
+	cluster     *cluster
+	version     uint64
+	leaderEpoch uint64
+	// nodes is in ascending order of incarnation.
+	nodes       []*nodeRecord
+	zoneFences  map[string]uint64
+	assignments map[string]*clusterpb.Assignment
+	drains      map[core.DrainTarget]bool
+	rosters     map[string]roster.State
+	// leaderSeenAt is when the leader was last responsive and reachable.
+	leaderSeenAt time.Duration
+}
+
+func newStore(c *cluster) *store {
+	s := &store{
+		cluster: c, version: firstVersion, zoneFences: map[string]uint64{}, assignments: map[string]*clusterpb.Assignment{},
+		drains: map[core.DrainTarget]bool{}, rosters: map[string]roster.State{},
+	}
+	s.process = c.newProcess("", func() { s.runPeriodically(electionPollInterval, s.electLeader) })
+	return s
+}
+
+func (s *store) electLeader() {
+	c := s.cluster
+	isEligible := func(replica *globalController) bool {
+		return replica.isResponsive() && !c.network.isPartitioned(s.process, replica.process)
+	}
+	if c.leader != nil && isEligible(c.leader) {
+		s.leaderSeenAt = c.now
+	} else if candidate := chooseOne(c.random, c.globals); isEligible(candidate) && (c.leader == nil || c.now-s.leaderSeenAt > electionTimeout) {
+		c.leader, s.leaderSeenAt = candidate, c.now
+	}
+}
+
+func (s *store) advanceVersion() uint64 {
+	s.version++
+	return s.version
+}
+
+// startTerm replaces the leader epoch and returns the state that precedes it.
+func (s *store) startTerm() (epoch uint64, state core.State) {
+	s.leaderEpoch = s.advanceVersion()
+	s.cluster.result.LeaderTermCount++
+	for _, record := range s.nodes {
+		state.Nodes = append(state.Nodes, record.registration)
+	}
+	state.Attendance = map[string]placement.Attendance{}
+	for meetingID, assignment := range s.assignments {
+		state.Assignments = append(state.Assignments, proto.CloneOf(assignment))
+		state.Attendance[meetingID] = placement.Attendance{MemberCount: len(listMembers(s.rosters[meetingID]))}
+	}
+	state.Drains = slices.Collect(maps.Keys(s.drains))
+	return s.leaderEpoch, state
+}
+
+// registerNode returns the registration of requestID, and whether it is new.
+func (s *store) registerNode(description *clusterpb.Node, requestID uint64) (*clusterpb.Node, bool) {
+	for _, record := range s.nodes {
+		if record.requestID == requestID {
+			return record.registration, false
+		}
+	}
+	registration := proto.CloneOf(description)
+	registration.Incarnation = s.advanceVersion()
+	s.nodes = append(s.nodes, &nodeRecord{registration: registration, requestID: requestID})
+	return registration, true
+}
+
+func (s *store) commitFence(fence failover.Fence) {
+	version := s.advanceVersion()
+	for _, record := range s.nodes {
+		if record.fencedVersion == 0 && slices.Contains(fence.Incarnations, record.registration.Incarnation) {
+			record.fencedVersion = version
+			s.cluster.result.NodeFenceCount++
+		}
+	}
+	if fence.Zone != "" {
+		s.zoneFences[fence.Zone] = version
+		s.cluster.result.ZoneFenceCount++
+	}
+}
+
+func (s *store) readSnapshot() failover.Snapshot {
+	snapshot := failover.Snapshot{Version: s.version, ZoneFences: maps.Clone(s.zoneFences)}
+	for _, record := range s.nodes {
+		snapshot.Members = append(snapshot.Members,
+			failover.Member{Incarnation: record.registration.Incarnation, Zone: record.registration.Zone, FencedVersion: record.fencedVersion})
+	}
+	return snapshot
+}
+
+// commitChange applies the change of a core.Write and returns its version.
+func (s *store) commitChange(change any) uint64 {
+	version := s.advanceVersion()
+	switch change := change.(type) {
+	case core.AssignmentChange:
+		assignment := proto.CloneOf(change.Assignment)
+		previous := s.assignments[assignment.MeetingId]
+		assignment.Epoch, assignment.OwnerEpoch = version, previous.GetOwnerEpoch()
+		if change.IsOwnerChanged {
+			assignment.OwnerEpoch = version
+		}
+		s.assignments[assignment.MeetingId] = assignment
+		s.cluster.checker.recordAssignment(previous, assignment)
+	case core.NodeDeletion:
+		s.nodes = slices.DeleteFunc(s.nodes, func(record *nodeRecord) bool { return record.registration.Incarnation == change.Incarnation })
+	case core.DrainChange:
+		delete(s.drains, change.Target)
+		if change.IsDraining {
+			s.drains[change.Target] = true
+		}
+	default:
+		s.cluster.checker.reportViolation("the leader wrote an unexpected %T", change)
+	}
+	return version
+}
+
+// commitRoster applies one attempt, and interprets its guards as package rosterstore does.
+func (s *store) commitRoster(meetingID string, ownerEpoch uint64, commit *roster.Commit) (roster.CommitStatus, uint64) {
+	state := s.rosters[meetingID]
+	switch {
+	case s.assignments[meetingID].GetOwnerEpoch() != ownerEpoch:
+		return roster.StatusOwnerChanged, 0
+	case state.Version != commit.ExpectedVersion && commit.IsRetry:
+		return roster.StatusApplied, state.Version
+	case state.Version != commit.ExpectedVersion:
+		return roster.StatusOwnerChanged, 0
+	case commit.IsReadOnly():
+		return roster.StatusApplied, s.version
+	}
+	state.Version = s.advanceVersion()
+	if commit.Head != nil {
+		state.Head = *commit.Head
+		state.Head.Version = state.Version
+	}
+	state.Participants = slices.DeleteFunc(slices.Clone(state.Participants), func(stored *roster.Participant) bool {
+		return slices.Contains(commit.DeletedIDs, stored.ID) ||
+			slices.ContainsFunc(commit.Participants, func(written *roster.Participant) bool { return written.ID == stored.ID })
+	})
+	for _, written := range commit.Participants {
+		stored := *written
+		stored.EndedSessions = slices.Clone(written.EndedSessions)
+		stored.SetVersion(state.Version)
+		state.Participants = append(state.Participants, &stored)
+	}
+	slices.SortFunc(state.Participants, func(a, b *roster.Participant) int { return cmp.Compare(a.ID, b.ID) })
+	s.rosters[meetingID] = state
+	s.cluster.checker.recordRoster(state)
+	return roster.StatusApplied, state.Version
+}
