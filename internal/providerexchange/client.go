@@ -17,7 +17,7 @@ import (
 )
 
 // fleetTotalsLifetime is how long the zone controller's last answer is used.
-const fleetTotalsLifetime = 4 * providergroup.ExchangeInterval
+const fleetTotalsLifetime = 700 * time.Millisecond
 
 // Client is a forwarder's end of the exchange. Its methods are safe for concurrent use.
 type Client struct {

@@ -16,7 +16,7 @@ import (
 )
 
 // callTimeout fits a TLS handshake between zones.
-const callTimeout = 3 * providergroup.ExchangeInterval
+const callTimeout = 500 * time.Millisecond
 
 // activity wakes a goroutine that sleeps while no group has a summary.
 type activity chan struct{}

@@ -15,7 +15,7 @@ import (
 )
 
 // sumLifetime lets the hundreds of forwarders of a zone share one summation.
-const sumLifetime = providergroup.ExchangeInterval / 8
+const sumLifetime = providergroup.ExchangeInterval / 4
 
 // Server is a zone controller's end of the exchange. It passes the sums of its own forwarders to
 // every other zone controller, so each forwarder is counted once.

@@ -41,7 +41,7 @@ func (l *Loop) advanceProviderGroups() {
 	groups := &l.providerGroups
 	groups.tracker.AdvanceClock(l.now)
 	if l.config.Providers != nil && l.now >= groups.nextExchangeTime {
-		groups.nextExchangeTime = l.now + providergroup.ExchangeInterval/2
+		groups.nextExchangeTime = l.now + providergroup.ExchangeInterval
 		groups.tracker.SetTotals(l.config.Providers.ExchangeSummaries(l.index, groups.tracker.AppendSummaries(nil)))
 	}
 }

@@ -12,6 +12,9 @@ const (
 	// failover and the frame interval of a static screen share, so that those keep their layers.
 	sourceTimeout = 3 * time.Second
 
+	// maxSampledGap is the longest gap within a rate sample. A longer one is an interruption.
+	maxSampledGap = 300 * time.Millisecond
+
 	// meterInterval is the length of one rate sample. It holds a keyframe and the smaller frames
 	// that compensate for it.
 	meterInterval = time.Second
@@ -55,7 +58,7 @@ func (m *Meter) AddPacket(now time.Duration, layer, ipBytes int) {
 		return
 	}
 	gap := max(now-m.lastPacket, 0)
-	if !m.isStarted || gap > sourceTimeout {
+	if !m.isStarted || gap > maxSampledGap {
 		m.isStarted, gap = true, 0
 		m.startInterval(now)
 	}
@@ -67,7 +70,7 @@ func (m *Meter) AddPacket(now time.Duration, layer, ipBytes int) {
 		meter := &m.layers[index]
 		// A pause of the whole source is no evidence that one layer is missing.
 		meter.absence += min(gap, layerTimeout/3)
-		meter.wasAbsent = meter.wasAbsent || meter.absence > layerTimeout || gap > layerTimeout
+		meter.wasAbsent = meter.wasAbsent || meter.absence > layerTimeout
 	}
 	m.layers[layer].absence = 0
 	m.layers[layer].intervalBytes += int32(ipBytes)

@@ -27,27 +27,41 @@ const (
 	signalDecay   = 0.5
 	usualLossGain = 0.01
 
+	// peakDecay lets the count of reporting members outlast an overload of a few seconds.
+	peakDecay = 0.995
+
 	// measurementDuration is the time at the start of an episode over which the capacity is measured.
 	measurementDuration = 200 * time.Millisecond
 
 	// targetLoad is the media's share of the measured capacity. The rest drains keyframes and ramps.
-	targetLoad = 0.89
+	targetLoad = 0.88
 
 	// Above overloadLossShare the share is cut to overloadLoad, because every viewer then needs a
 	// keyframe at once.
 	overloadLossShare = 0.1
 	overloadLoad      = 0.7
 
+	// overloadDuration is the time that the members need to follow such a cut.
+	overloadDuration = 1100 * time.Millisecond
+
 	// shareDeadband is the relative error of the share that is not worth layer switches.
-	shareDeadband = 0.04
+	shareDeadband = 0.045
+
+	// A measurement without loss has the weight smoothingGain, unless it is smoothingRange times higher
+	// than the last. Keyframes disturb it, and every change of the share causes more keyframes.
+	smoothingGain  = 0.4
+	smoothingRange = 1.12
+
+	// urgentRaiseGain is the rise of the share that starts before the fleet has agreed on it.
+	urgentRaiseGain = 1.5
 
 	// minShareKbps is below any base layer. At this share the members' own controllers take over.
 	minShareKbps = 100
 
 	// restDuration lets the queue drain and the fleet agree on a measurement. settleDuration is the
 	// further time for the layer switches after a change of the share.
-	restDuration   = 700 * time.Millisecond
-	settleDuration = 800 * time.Millisecond
+	restDuration   = 500 * time.Millisecond
+	settleDuration = 500 * time.Millisecond
 
 	// raiseDuration spreads the keyframes of a raise.
 	raiseDuration = 800 * time.Millisecond
@@ -56,7 +70,10 @@ const (
 	// After rampKnee the capacity has changed, and rampAcceleration per second squared is added.
 	rampSlope        = 0.3
 	rampKnee         = 700 * time.Millisecond
-	rampAcceleration = 0.9
+	rampAcceleration = 1.2
+
+	// paddingLag is the mean time until a member applies the ramp: it does so on feedback.
+	paddingLag = 30 * time.Millisecond
 
 	// After maxIneffectiveCutCount cuts that did not drain the queue although nothing was lost, the
 	// delay is not the media's. The group then reacts only to overload for foreignDelayHold.
@@ -82,16 +99,16 @@ type group struct {
 	key         Key
 	memberCount int
 
-	phase                phase
-	phaseStart, phaseEnd time.Duration
+	phase    phase
+	phaseEnd time.Duration
 	// episode counts the starts of phaseMeasuring. firstEpisode is the one that left phaseIdle.
 	episode, firstEpisode uint32
+	// agreementTime is when the fleet's share is adopted, or 0 if it has been.
+	agreementTime time.Duration
 
 	// shareKbps moves to targetKbps by raiseStepKbps per tick. measuredKbps is this loop's own view of
 	// the right share, which it publishes.
 	shareKbps, targetKbps, raiseStepKbps, measuredKbps float32
-	// previousCapacityKbps is the capacity per member that the previous episode measured.
-	previousCapacityKbps float32
 	// maxDemandKbps is the highest demand of a limited member since the ramp started.
 	maxDemandKbps float32
 	// The latest ramp pads the packets sent in [rampStart, rampEnd).
@@ -99,6 +116,8 @@ type group struct {
 
 	// allSeconds and limitedSeconds are the decaying observed time of all members and the limited ones.
 	allSeconds, limitedSeconds float32
+	// peakCount is the number of reporting members, as a slowly decaying maximum.
+	peakCount float32
 	// congested holds the decaying observations of congested members, and calm those of the others.
 	congested, calm signals
 	// measurement holds the observations of phaseMeasuring.
@@ -113,14 +132,15 @@ type group struct {
 }
 
 func (g *group) addObservation(m *Member, o congestion.Observation) {
+	isCongested := o.QueueDelay >= congestedQueueDelay
+	if isCongested && (g.phase == phaseMeasuring || g.phase == phaseResting && g.isCongested()) {
+		m.episode = g.episode
+	}
+	m.observedEpisode = g.episode
 	if !o.HasSpareCapacity {
 		return
 	}
-	isCongested := o.QueueDelay >= congestedQueueDelay
 	g.allSeconds += float32(o.SendSpan.Seconds())
-	if isCongested && (g.phase == phaseIdle || g.phase == phaseMeasuring) {
-		m.episode = g.episode
-	}
 	if g.phase != phaseIdle && !m.IsLimited() {
 		return
 	}
@@ -131,8 +151,8 @@ func (g *group) addObservation(m *Member, o congestion.Observation) {
 	} else {
 		g.calm.addObservation(o, 0)
 	}
-	if g.phase == phaseMeasuring && m.episode == g.episode {
-		g.measurement.addObservation(o, g.getRampKbps(o.LastSendTime-o.SendSpan/2))
+	if g.phase == phaseMeasuring && isCongested {
+		g.measurement.addObservation(o, g.getRampKbps(o.LastSendTime-o.SendSpan/2-paddingLag))
 	}
 }
 
@@ -143,7 +163,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 			// Skipping episodes exempts every member until it sees this one.
 			g.episode += toleratedMissCount + 1
 			g.firstEpisode, g.ineffectiveCutCount = g.episode+1, 0
-			g.shareKbps, g.targetKbps, g.measuredKbps, g.previousCapacityKbps = 0, 0, 0, 0
+			g.shareKbps, g.targetKbps, g.measuredKbps = 0, 0, 0
 			g.startEpisode(now)
 		}
 	case phaseMeasuring:
@@ -160,6 +180,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 	if g.calm.sendSeconds > g.congested.sendSeconds {
 		g.usualLossShare += usualLossGain * (g.calm.getLossShare() - g.usualLossShare)
 	}
+	g.peakCount = max(g.peakCount*peakDecay, min(float32(countMembers(g.allSeconds)), float32(g.memberCount)))
 	g.allSeconds *= signalDecay
 	g.limitedSeconds *= signalDecay
 	g.congested.scale(signalDecay)
@@ -201,7 +222,7 @@ func (g *group) startEpisode(now time.Duration) {
 }
 
 func (g *group) setPhase(next phase, now, duration time.Duration) {
-	g.phase, g.phaseStart, g.phaseEnd = next, now, now+duration
+	g.phase, g.phaseEnd = next, now+duration
 }
 
 // finishMeasurement derives the capacity per member from what was delivered while the queue stood.
@@ -209,6 +230,7 @@ func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
 	m := &g.measurement
 	isFirst := g.shareKbps == 0
 	g.setPhase(phaseResting, now, restDuration)
+	g.agreementTime = now + restDuration
 	if m.arrivalSeconds <= 0 {
 		if isFirst {
 			g.phase = phaseIdle
@@ -217,26 +239,28 @@ func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
 	}
 	lossShare := max(m.getLossShare()-g.usualLossShare, 0)
 	capacityKbps := (g.shareKbps*m.sendSeconds + m.rampKilobits) * (1 - lossShare) / m.arrivalSeconds
-	if isFirst {
-		capacityKbps = m.receivedBytes * 8 / 1000 / m.arrivalSeconds
+	if isFirst || lossShare > overloadLossShare {
+		// Members that receive nothing report nothing, so the time of all of them is the divisor.
+		memberSeconds := max(m.arrivalSeconds, g.peakCount*float32(measurementDuration.Seconds())*g.getLimitedShare())
+		capacityKbps = m.receivedBytes * 8 / 1000 / memberSeconds
 	}
 	switch {
 	case lossShare > overloadLossShare && (isFirst || capacityKbps < g.shareKbps):
 		g.measuredKbps = capacityKbps * overloadLoad
-		g.overloadEnd, g.ineffectiveCutCount = now+settleDuration, 0
+		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
 	case isFirst && fleet.LimitedCount >= minCongestedCount:
 		g.measuredKbps = float32(fleet.ShareSumKbps) / float32(fleet.LimitedCount)
 	case lossShare > entryLossShare || g.ineffectiveCutCount > 0:
 		g.measuredKbps = capacityKbps * targetLoad
+	case capacityKbps*targetLoad > g.measuredKbps*smoothingRange:
+		g.measuredKbps = capacityKbps * targetLoad
 	default:
-		// A queue without loss may be a passing burst, so a cut needs a second episode.
-		g.measuredKbps = max(capacityKbps, g.previousCapacityKbps) * targetLoad
+		g.measuredKbps += smoothingGain * (capacityKbps*targetLoad - g.measuredKbps)
 	}
-	g.previousCapacityKbps = capacityKbps
 	g.measuredKbps = max(g.measuredKbps, minShareKbps)
-	// A small correction waits for the fleet's mean, which has less noise.
-	if isFirst || !isWithin(g.measuredKbps, g.targetKbps, 3*shareDeadband) {
-		g.setTarget(now, g.measuredKbps)
+	// Only loss and a large raise are urgent. Any other correction waits for the fleet's mean, which has less noise.
+	if isFirst || lossShare > entryLossShare && g.measuredKbps < g.targetKbps || g.measuredKbps > g.targetKbps*urgentRaiseGain {
+		g.setTarget(now, g.measuredKbps, raiseDuration)
 	}
 }
 
@@ -244,29 +268,30 @@ func isWithin(value, reference, tolerance float32) bool {
 	return value >= reference*(1-tolerance) && value <= reference*(1+tolerance)
 }
 
-// setTarget lowers the share at once or starts to raise it, and extends the rest accordingly.
-func (g *group) setTarget(now time.Duration, targetKbps float32) {
-	duration := restDuration
+// setTarget lowers the share at once or raises it over duration, and extends the rest accordingly.
+func (g *group) setTarget(now time.Duration, targetKbps float32, duration time.Duration) {
 	if g.shareKbps == 0 || targetKbps < g.shareKbps {
 		g.shareKbps = targetKbps
-	} else {
-		duration = raiseDuration
 	}
 	g.targetKbps = targetKbps
-	g.raiseStepKbps = (targetKbps - g.shareKbps) * float32(tickInterval) / float32(raiseDuration)
+	g.raiseStepKbps = (targetKbps - g.shareKbps) * float32(tickInterval) / float32(duration)
 	g.setPhase(phaseResting, now, duration+settleDuration)
 }
 
 func (g *group) continueRest(now time.Duration, fleet Summary) {
+	if g.agreementTime != 0 && now >= g.agreementTime {
+		g.adoptFleetShare(now, fleet)
+	}
 	lossShare := g.congested.getLossShare() - g.usualLossShare
 	switch {
-	case g.isCongested() && lossShare > 2*overloadLossShare && now >= g.overloadEnd+settleDuration/2:
+	case g.isCongested() && lossShare > 2*overloadLossShare && now >= g.overloadEnd:
 		g.startEpisode(now)
 	case now < g.phaseEnd:
 	case !g.isCongested():
-		g.ineffectiveCutCount = 0
-		g.startRamp(now, fleet)
-	case !g.congested.isOneQueue() || lossShare < entryLossShare && g.ineffectiveCutCount >= maxIneffectiveCutCount:
+		g.ineffectiveCutCount, g.maxDemandKbps = 0, 0
+		g.rampStart, g.rampEnd = now, now+time.Hour
+		g.setPhase(phaseRamping, now, 0)
+	case g.ineffectiveCutCount >= maxIneffectiveCutCount && (lossShare < entryLossShare || !g.congested.isOneQueue()):
 		g.phase, g.foreignDelayEnd = phaseIdle, now+foreignDelayHold
 	default:
 		g.ineffectiveCutCount++
@@ -274,20 +299,25 @@ func (g *group) continueRest(now time.Duration, fleet Summary) {
 	}
 }
 
-// startRamp first adopts the fleet's mean share. Every loop does so at about the same time, so the
-// total stays the same, and their ramps start together.
-func (g *group) startRamp(now time.Duration, fleet Summary) {
+// adoptFleetShare moves to the mean of the fleet's measurements. Every loop does so at about the same
+// time, so their shares are equal and their ramps start together.
+func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
+	g.agreementTime = 0
 	agreedKbps := g.measuredKbps
 	if fleet.LimitedCount > 0 {
 		agreedKbps = max(float32(fleet.ShareSumKbps)/float32(fleet.LimitedCount), minShareKbps)
 	}
-	if !isWithin(agreedKbps, g.targetKbps, shareDeadband) {
-		g.shareKbps, g.targetKbps = agreedKbps, agreedKbps
+	if phaseEnd := g.phaseEnd; now < phaseEnd {
+		// The members are following an urgent change already.
+		g.setTarget(now, agreedKbps, restDuration)
+		g.measuredKbps, g.phaseEnd = agreedKbps, phaseEnd+settleDuration/2
+	} else if !isWithin(agreedKbps, g.targetKbps, shareDeadband) {
+		g.setTarget(now, agreedKbps, restDuration)
 	}
-	g.maxDemandKbps = 0
-	g.rampStart, g.rampEnd = now, now+time.Hour
-	g.setPhase(phaseRamping, now, 0)
 }
+
+// getLimitedShare returns the share of the reporting members that are behind the bottleneck.
+func (g *group) getLimitedShare() float32 { return g.limitedSeconds / max(g.allSeconds, 1e-6) }
 
 func (g *group) continueRamp(now time.Duration) {
 	// The feedback for the packets sent before provenTime has arrived.
@@ -302,7 +332,7 @@ func (g *group) continueRamp(now time.Duration) {
 			return
 		}
 		g.measuredKbps = g.maxDemandKbps * (1 + 2*shareDeadband)
-		g.setTarget(now, g.measuredKbps)
+		g.setTarget(now, g.measuredKbps, raiseDuration)
 	}
 }
 

@@ -28,6 +28,8 @@ type Member struct {
 	dither float32
 	// episode is the group's latest congestion episode that this member has seen too.
 	episode uint32
+	// observedEpisode is the latest episode in which the member has reported anything.
+	observedEpisode uint32
 	// allocatedKbps and demandKbps are from the member's latest allocation.
 	allocatedKbps, demandKbps int32
 }
@@ -71,6 +73,9 @@ func (m *Member) IsLimited() bool {
 	g := m.group
 	if g == nil {
 		return false
+	}
+	if g.isOverloaded && m.observedEpisode != g.episode {
+		return true // A member whose packets are all dropped sends no feedback.
 	}
 	missCount := g.episode - m.episode
 	if g.phase == phaseMeasuring && missCount > 0 && g.episode != g.firstEpisode {

@@ -4,10 +4,10 @@ import "time"
 
 const (
 	// ExchangeInterval is how often a node publishes its summaries and reads the fleet's totals.
-	ExchangeInterval = 200 * time.Millisecond
+	ExchangeInterval = 100 * time.Millisecond
 
 	// summaryLifetime is how long a source's summaries count without a refresh.
-	summaryLifetime = 5 * ExchangeInterval
+	summaryLifetime = time.Second
 )
 
 // Summary is the state of one group at one source, or the sum over several sources. Only groups that

@@ -235,7 +235,7 @@ func (v *viewer) preparePicture(now time.Duration, index int) bool {
 		backlog := now - picture.captureTime
 		switch {
 		case v.controller.ShouldSkip(backlog) || backlog > maxBacklog || target == allocation.Suspended,
- target < c.layer && !picture.isKeyframe && v.controller.ShouldPause(backlog):
+			target < c.layer && !picture.isKeyframe && v.controller.ShouldPause(backlog):
 			c.layer = allocation.Suspended
 		case picture.isKeyframe:
 			c.layer = target

@@ -1,0 +1,203 @@
+package congestion
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
+)
+
+// These tests cover the controller's interface. Package testbed covers its behavior in a closed loop.
+
+const testPacketBytes = 1000
+
+// testPath sends a fixed burst per feedback interval through a link.
+type testPath struct {
+	controller *Controller
+	link       *link.Link
+	recorder   twcc.Recorder
+	buffer     []byte
+	now        time.Duration
+	// clockOffset is added to the receiver's times.
+	clockOffset time.Duration
+}
+
+func newTestPath(rateKbps float64) *testPath {
+	return &testPath{
+		controller: New(time.Hour, Config{}), now: time.Hour, buffer: make([]byte, 0, twcc.MaxFeedbackBytes),
+		link: link.New(link.Config{RateKbps: rateKbps, Delay: 10 * time.Millisecond, QueueDuration: time.Second}, 1),
+	}
+}
+
+// sendBurst returns the feedback for the burst and advances the time to its arrival.
+func (p *testPath) sendBurst(packetCount int) []byte {
+	for range packetCount {
+		sequence := p.controller.OnPacketSent(p.now, testPacketBytes)
+		if arrival, outcome := p.link.Send(p.now, testPacketBytes); outcome.IsDelivered() {
+			p.recorder.RecordPacket(arrival+p.clockOffset, sequence)
+		}
+	}
+	p.now += twcc.FeedbackInterval
+	return p.recorder.AppendFeedback(p.buffer, 1, 2)
+}
+
+func (p *testPath) exchangeBursts(t testing.TB, burstCount int) {
+	for range burstCount {
+		packet := p.sendBurst(6)
+		require.NoError(t, p.controller.OnFeedback(p.now, packet))
+	}
+}
+
+func (p *testPath) setRate(rateKbps float64) {
+	config := p.link.Config()
+	config.RateKbps = rateKbps
+	p.link.SetConfig(p.now, config)
+}
+
+func TestBurstsMeasureCapacityAboveTheSendRate(t *testing.T) {
+	path := newTestPath(6000)
+	path.exchangeBursts(t, 10)
+	require.InEpsilon(t, 6000, path.controller.EstimateKbps(), 0.03)
+	path.setRate(1500)
+	path.exchangeBursts(t, 2)
+	require.InEpsilon(t, 1500, path.controller.EstimateKbps(), 0.03)
+}
+
+func TestSingleSlowBurstDoesNotLowerTheEstimate(t *testing.T) {
+	path := newTestPath(6000)
+	path.exchangeBursts(t, 10)
+	for _, rateKbps := range []float64{1000, 6000, 6000} {
+		path.setRate(rateKbps)
+		path.exchangeBursts(t, 1)
+		require.InEpsilon(t, 6000, path.controller.EstimateKbps(), 0.1)
+	}
+}
+
+func TestEstimateSurvivesWrapOfSequenceNumbersAndClocks(t *testing.T) {
+	path := newTestPath(2000)
+	path.clockOffset = twcc.ReferenceTimePeriod - path.now - time.Minute
+	path.exchangeBursts(t, 5)
+	for range 12_000 {
+		path.exchangeBursts(t, 1)
+		require.InEpsilon(t, 2000, path.controller.EstimateKbps(), 0.05)
+	}
+	require.Zero(t, path.controller.Counters().LostPackets)
+}
+
+func TestInitialEstimateComesFromPreviousTransport(t *testing.T) {
+	require.Equal(t, 400, New(0, Config{InitialKbps: 400}).EstimateKbps())
+	require.Equal(t, MaxKbps, New(0, Config{InitialKbps: 1 << 30}).EstimateKbps())
+	require.Equal(t, DefaultInitialKbps, New(0, Config{InitialKbps: -1}).EstimateKbps())
+}
+
+func TestPacerSendsBurstsAtTheEstimate(t *testing.T) {
+	controller := New(0, Config{InitialKbps: 4000})
+	sentBytes := 0
+	for now := time.Duration(0); now < 200*time.Millisecond; now = controller.NextSendTime(now) {
+		burstBytes := 0
+		for ; controller.SendBudget(now) > 0; burstBytes += testPacketBytes {
+			controller.OnPacketSent(now, testPacketBytes)
+		}
+		require.LessOrEqual(t, burstBytes, 12_000)
+		sentBytes += burstBytes
+	}
+	require.InEpsilon(t, 4000*125/5*pacingGain, sentBytes, 0.1)
+}
+
+func TestMissingFeedbackLimitsBytesInFlightAndThenLayers(t *testing.T) {
+	path := newTestPath(2000)
+	controller := path.controller
+	controller.SetRates(1300, 1300)
+	path.exchangeBursts(t, 10)
+	start, sentBytes := path.now, 0
+	for ; path.now < start+2*time.Second; path.now += 10 * time.Millisecond {
+		for ; controller.SendBudget(path.now) > 0; sentBytes += testPacketBytes {
+			controller.OnPacketSent(path.now, testPacketBytes)
+		}
+	}
+	require.Less(t, sentBytes, 100_000)
+	require.Greater(t, controller.Limits(start+feedbackTimeout/2).KeepKbps, 1300)
+	require.Less(t, controller.Limits(path.now).KeepKbps, 150)
+
+	path.exchangeBursts(t, 1)
+	require.Greater(t, controller.Limits(path.now).RaiseKbps, 1300)
+	require.Positive(t, controller.SendBudget(path.now))
+}
+
+func TestRetransmissionsAreBudgeted(t *testing.T) {
+	controller := New(0, Config{InitialKbps: 800})
+	controller.SetRates(600, 600)
+	allowedCount := 0
+	for now := time.Duration(0); now < 9*time.Second; now += time.Millisecond {
+		if controller.AllowRetransmission(now, testPacketBytes) {
+			allowedCount++
+		}
+	}
+	require.InDelta(t, 250, allowedCount, 2)
+	controller.SetSharedControl(SharedControl{IsOverloaded: true})
+	require.False(t, controller.AllowRetransmission(time.Minute, testPacketBytes))
+}
+
+func TestProbesFlowOnlyWhileDemandIsUnmet(t *testing.T) {
+	controller := New(0, Config{InitialKbps: 300})
+	controller.SetRates(170, 170)
+	require.Zero(t, controller.TakeProbeBytes(time.Second))
+	controller.SetRates(170, 1300)
+	require.Positive(t, controller.TakeProbeBytes(time.Second))
+	require.Zero(t, controller.TakeProbeBytes(time.Second+UpdateInterval))
+	require.Positive(t, controller.TakeProbeBytes(2*time.Second))
+}
+
+func TestFeedbackForUnsentPacketIsRejectedAndRepeatIsIgnored(t *testing.T) {
+	path := newTestPath(2000)
+	packet := path.sendBurst(3)
+	require.ErrorIs(t, New(0, Config{}).OnFeedback(0, packet), ErrUnsentPacket)
+	require.NoError(t, path.controller.OnFeedback(path.now, packet))
+	require.NoError(t, path.controller.OnFeedback(path.now, packet))
+	require.EqualValues(t, 3, path.controller.Counters().ReceivedPackets)
+}
+
+func TestControllerDoesNotAllocate(t *testing.T) {
+	path := newTestPath(2000)
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		packet := path.sendBurst(6)
+		_ = path.controller.OnFeedback(path.now, packet)
+		path.controller.Limits(path.now)
+		path.controller.TakeProbeBytes(path.now)
+	}))
+}
+
+func FuzzFeedback(f *testing.F) {
+	f.Add([]byte{3, 0, 200, 1, 0, 255, 17, 4, 4, 90})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		controller, now := New(0, Config{}), time.Hour
+		var recorder twcc.Recorder
+		for ; len(input) >= 2; input = input[2:] {
+			now += time.Duration(input[0]&0x3f) * time.Millisecond
+			sequence := controller.OnPacketSent(now, int(input[1])*10)
+			if input[0]&0x40 == 0 {
+				recorder.RecordPacket(now+time.Duration(int(input[1])*int(input[1]))*time.Millisecond, sequence)
+			}
+			if input[0]&0x80 != 0 && recorder.HasPending() {
+				require.NoError(t, controller.OnFeedback(now, recorder.AppendFeedback(nil, 1, 2)))
+				controller.SetRates(int(input[1])*5, 1300)
+			}
+			require.InDelta(t, (MinKbps+MaxKbps)/2, controller.EstimateKbps(), (MaxKbps-MinKbps)/2)
+			require.Greater(t, controller.NextSendTime(now), now)
+			require.InDelta(t, maxProbeBytes/2, controller.TakeProbeBytes(now), maxProbeBytes/2)
+		}
+	})
+}
+
+// BenchmarkFeedbackInterval includes the receiver's recorder and the link.
+func BenchmarkFeedbackInterval(b *testing.B) {
+	path := newTestPath(20000)
+	for b.Loop() {
+		packet := path.sendBurst(12)
+		_ = path.controller.OnFeedback(path.now, packet)
+		path.controller.Limits(path.now)
+	}
+}
