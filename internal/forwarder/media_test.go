@@ -191,8 +191,10 @@ func TestRelaysCarryMediaAcrossLoopsAndForwardersWithOneRequestStream(t *testing
 	var viewers []*testClient
 	for _, f := range forwarders {
 		viewers = append(viewers, joinClient(f, uint32(2+len(viewers)), 1, makeTile(0, 1, 0)))
-		// This reservation fills the meeting's first loop, so that the next clients are on the other one.
-		f.executeAdmit(&clusterpb.Admit{Transport: &clusterpb.TransportKey{MemberIndex: 100}, SlotLayers: slices.Repeat([]uint32{2}, 32)})
+		// These reservations fill the meeting's first loop, so that the next clients are on the other one.
+		for index := range uint32(4) {
+			f.executeAdmit(&clusterpb.Admit{Transport: &clusterpb.TransportKey{MemberIndex: 100 + index}, SlotLayers: slices.Repeat([]uint32{2}, 32)})
+		}
 		viewers = append(viewers, joinClient(f, uint32(2+len(viewers)), 1, makeTile(0, 1, 0)))
 		require.NotEqual(t, viewers[len(viewers)-1].remote, viewers[len(viewers)-2].remote)
 	}

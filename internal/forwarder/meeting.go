@@ -73,7 +73,7 @@ func (r *registry) ensureMeeting(command *clusterpb.Command) *meeting {
 			key:         relay.ComputeMeetingKey(command.MeetingId),
 			epochs:      epochs{command.Epoch, command.OwnerEpoch},
 			transports:  map[engine.SessionKey]*transport{},
-			loopIndexes: []int{r.ledger.SelectLoop(nil)},
+			loopIndexes: []int{r.ledger.AddMeeting()},
 		}
 	}
 	return r.meetings[command.MeetingId]

@@ -70,6 +70,7 @@ func openMediaSockets(options Options, disableSegmentation bool) (sockets []udp.
 		}
 		socket, err := udp.Listen(udp.Options{
 			Address:             netip.AddrPortFrom(options.MediaAddress, port),
+			Timestamps:          true,
 			BufferBytes:         socketBufferBytes,
 			DisableSegmentation: disableSegmentation,
 		})

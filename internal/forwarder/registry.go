@@ -138,6 +138,7 @@ func (r *registry) removeMeeting(meetingID string, onClosed func()) {
 		for _, transport := range meeting.transports {
 			r.ledger.RemoveCost(transport.loopIndex, transport.cost)
 		}
+		r.ledger.RemoveMeeting(meeting.loopIndexes[0])
 		r.relays.removeMeeting(key)
 		delete(r.meetings, meetingID)
 	}

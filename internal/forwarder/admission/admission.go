@@ -14,10 +14,18 @@ var layerKbps = [signaling.LayerCount]uint64{170, 556, 1310}
 const (
 	// audioKbps is the IP rate of one speaker. A class rarely has more for long.
 	audioKbps = 62
-	// loopImbalanceKbps and loopImbalanceShare are how much more a meeting's loop may carry than the
-	// least loaded one before the meeting also uses that one. Each further loop copies the meeting's packets.
-	loopImbalanceKbps  = 20_000
-	loopImbalanceShare = 0.03
+	// A loop below quietLoopKbps and quietLoopMeetingCount takes new meetings before an
+	// idle one does, because a lightly loaded loop spends most of its CPU on wake-ups.
+	quietLoopKbps         = 100_000
+	quietLoopMeetingCount = 4
+	// meetingGrowthKbps is what each meeting adds to its first loop's load when a new meeting is placed.
+	meetingGrowthKbps = 10_000
+	// A meeting also uses the least loaded loop once its own loops carry imbalanceKbps more, or
+	// busyImbalanceKbps more and over busyLoopKbps. Each further loop copies the meeting's
+	// packets, but the busiest loop decides the forwarder's capacity.
+	imbalanceKbps     = 150_000
+	busyImbalanceKbps = 20_000
+	busyLoopKbps      = 600_000
 )
 
 // Cost is the IP egress that is reserved for one or more viewers.
@@ -43,10 +51,14 @@ type Ledger struct {
 	Total Cost
 	// loopKbps holds the ExpectedKbps of each event loop.
 	loopKbps []uint64
+	// loopMeetingCounts holds the number of meetings that started on each loop.
+	loopMeetingCounts []uint64
 }
 
 // NewLedger returns an empty ledger.
-func NewLedger(loopCount int) *Ledger { return &Ledger{loopKbps: make([]uint64, loopCount)} }
+func NewLedger(loopCount int) *Ledger {
+	return &Ledger{loopKbps: make([]uint64, loopCount), loopMeetingCounts: make([]uint64, loopCount)}
+}
 
 // HasRoom reports whether both rates stay within limitKbps if cost is added.
 func (l *Ledger) HasRoom(cost Cost, limitKbps uint64) bool {
@@ -65,11 +77,30 @@ func (l *Ledger) RemoveCost(loopIndex int, cost Cost) {
 	l.Total = Cost{l.Total.ExpectedKbps - cost.ExpectedKbps, l.Total.BaseKbps - cost.BaseKbps}
 }
 
+// AddMeeting returns the first loop of a new meeting.
+func (l *Ledger) AddMeeting() (loopIndex int) {
+	projectLoad := func(index int) uint64 { return l.loopKbps[index] + l.loopMeetingCounts[index]*meetingGrowthKbps }
+	for index := range l.loopKbps {
+		if l.loopKbps[index] < quietLoopKbps && l.loopMeetingCounts[index] < quietLoopMeetingCount {
+			loopIndex = index
+			break
+		}
+		if projectLoad(index) < projectLoad(loopIndex) {
+			loopIndex = index
+		}
+	}
+	l.loopMeetingCounts[loopIndex]++
+	return loopIndex
+}
+
+// RemoveMeeting undoes the AddMeeting that returned loopIndex.
+func (l *Ledger) RemoveMeeting(loopIndex int) { l.loopMeetingCounts[loopIndex]-- }
+
 // SelectLoop returns the loop for the next viewer of a meeting that already runs on meetingLoops.
 func (l *Ledger) SelectLoop(meetingLoops []int) int {
 	leastKbps := slices.Min(l.loopKbps)
 	selected := slices.Index(l.loopKbps, leastKbps)
-	limitKbps := leastKbps + loopImbalanceKbps + uint64(loopImbalanceShare*float64(leastKbps))
+	limitKbps := max(min(leastKbps+imbalanceKbps, busyLoopKbps), leastKbps+busyImbalanceKbps)
 	for _, index := range meetingLoops {
 		if l.loopKbps[index] <= limitKbps {
 			selected, limitKbps = index, l.loopKbps[index]

@@ -14,13 +14,27 @@ func TestViewerMustFitAtFullQualityAndAtTheBaseRateOfAllSlots(t *testing.T) {
 }
 
 func TestMeetingStaysOnItsLoopUntilTheLoopsAreUnbalanced(t *testing.T) {
-	ledger, cost := NewLedger(3), Cost{ExpectedKbps: loopImbalanceKbps}
-	ledger.AddCost(0, cost)
-	require.Equal(t, 1, ledger.SelectLoop(nil))
+	ledger := NewLedger(2)
+	ledger.AddCost(0, Cost{ExpectedKbps: imbalanceKbps})
 	require.Equal(t, 0, ledger.SelectLoop([]int{0}))
-	ledger.AddCost(0, cost)
+	ledger.AddCost(0, Cost{ExpectedKbps: 1})
 	require.Equal(t, 1, ledger.SelectLoop([]int{0}))
-	require.Equal(t, 2, ledger.SelectLoop([]int{0, 2}))
-	ledger.RemoveCost(0, cost)
-	require.Equal(t, cost, ledger.Total)
+
+	ledger.AddCost(0, Cost{ExpectedKbps: busyLoopKbps + busyImbalanceKbps - imbalanceKbps})
+	ledger.AddCost(1, Cost{ExpectedKbps: busyLoopKbps})
+	require.Equal(t, 1, ledger.SelectLoop([]int{0}))
+	ledger.RemoveCost(0, Cost{ExpectedKbps: 1})
+	require.Equal(t, 0, ledger.SelectLoop([]int{0}))
+	require.Equal(t, 1, ledger.SelectLoop([]int{0, 1}))
+}
+
+func TestFirstMeetingsShareALoopAndLaterOnesSpread(t *testing.T) {
+	ledger := NewLedger(2)
+	var loopIndexes []int
+	for range 12 {
+		loopIndexes = append(loopIndexes, ledger.AddMeeting())
+	}
+	require.Equal(t, []int{0, 0, 0, 0, 1, 1, 1, 1, 0, 1, 0, 1}, loopIndexes)
+	ledger.RemoveMeeting(1)
+	require.Equal(t, 1, ledger.AddMeeting())
 }

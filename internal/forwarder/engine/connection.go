@@ -57,12 +57,12 @@ type handshakeQueue struct {
 	group         sync.WaitGroup
 }
 
-func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort) {
+func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) {
 	var isAccepted bool
 	if protocol := ice.ClassifyDatagram(datagram); protocol == ice.ProtocolSTUN {
 		isAccepted = l.handleBindingRequest(datagram, origin)
 	} else if session := l.sessionsByAddress[origin]; session != nil {
-		isAccepted = session.handleDatagram(protocol, datagram, origin)
+		isAccepted = session.handleDatagram(protocol, datagram, origin, arrivalTime)
 	} else if protocol == ice.ProtocolRTCP {
 		isAccepted = l.handleRebinding(datagram, origin)
 	}
@@ -71,10 +71,10 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort) {
 	}
 }
 
-func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin netip.AddrPort) bool {
+func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) bool {
 	switch connection := &s.connection; {
 	case protocol == ice.ProtocolRTP && s.receiveContext != nil:
-		return s.handleRTP(datagram, s.loop.now)
+		return s.handleRTP(datagram, arrivalTime)
 	case protocol == ice.ProtocolRTCP && s.receiveContext != nil:
 		return s.handleRTCP(datagram, origin)
 	case connection.handshake == nil:
@@ -84,7 +84,7 @@ func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin 
 		connection.handshake.DeliverDatagram(datagram)
 		return true
 	case protocol == ice.ProtocolRTP && len(connection.earlyDatagrams) < maxEarlyDatagramCount:
-		connection.earlyDatagrams = append(connection.earlyDatagrams, earlyDatagram{bytes.Clone(datagram), s.loop.now})
+		connection.earlyDatagrams = append(connection.earlyDatagrams, earlyDatagram{bytes.Clone(datagram), arrivalTime})
 		return true
 	}
 	return false

@@ -149,7 +149,7 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		// The inbox comes first: a client's first datagram may closely follow the task that adds its session.
 		receivedCount += l.drainInbox()
 		for index := range messages {
-			l.handleDatagram(messages[index].Payload, messages[index].Remote)
+			l.handleDatagram(messages[index].Payload, messages[index].Remote, l.now-messages[index].Age)
 		}
 		receivedCount += len(messages)
 		l.counters.ReceivedDatagrams += uint64(len(messages))

@@ -154,7 +154,7 @@ func (s *simulation) runTicks(tickCount int) {
 		}
 		startTime := time.Now()
 		for index := s.tickCount % feedbackTickCount; index < len(s.viewers); index += feedbackTickCount {
-			s.loop.handleDatagram(s.viewers[index].feedback, s.viewers[index].session.address)
+			s.loop.handleDatagram(s.viewers[index].feedback, s.viewers[index].session.address, s.getTime())
 		}
 		for _, publisher := range s.publishers {
 			s.publishMedia(publisher)

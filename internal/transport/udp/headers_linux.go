@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// controlBytes holds an IPv6 packet information message and one integer message.
-const controlBytes = 64
+// controlBytes holds an IPv6 packet information message, a timestamp and an integer.
+const controlBytes = 96
 
 // messageHeader is the kernel's struct mmsghdr.
 type messageHeader struct {
@@ -93,21 +93,31 @@ func (b *headerBatch) parseAddress(index int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(encoded[8:])).Unmap(), port)
 }
 
-// parseControl returns the destination address and the socket's cumulative drop count, each zero if absent.
-func (b *headerBatch) parseControl(index int) (local netip.Addr, dropCount uint32) {
+// controlValues holds the control messages of a received datagram. An absent one leaves its field zero.
+type controlValues struct {
+	local netip.Addr
+	// arrivalTime is in nanoseconds since the Unix epoch.
+	arrivalTime int64
+	// dropCount is the socket's cumulative count of overflows.
+	dropCount uint32
+}
+
+func (b *headerBatch) parseControl(index int) (values controlValues) {
 	control := b.controls[index][:b.headers[index].Controllen]
 	for len(control) >= unix.CmsgLen(0) {
 		header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
 		data := control[unix.CmsgLen(0):header.Len]
 		switch {
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_RXQ_OVFL:
-			dropCount = binary.NativeEndian.Uint32(data)
+			values.dropCount = binary.NativeEndian.Uint32(data)
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
+			values.arrivalTime = (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
-			local = netip.AddrFrom4([4]byte(data[8:]))
+			values.local = netip.AddrFrom4([4]byte(data[8:]))
 		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
-			local = netip.AddrFrom16([16]byte(data)).Unmap()
+			values.local = netip.AddrFrom16([16]byte(data)).Unmap()
 		}
 		control = control[min(len(control), unix.CmsgSpace(len(data))):]
 	}
-	return local, dropCount
+	return values
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -75,6 +76,9 @@ func (s *batchSocket) setOptions(options Options) error {
 	} else if options.PacketInfo {
 		err = errors.Join(err, setOption(unix.IPPROTO_IP, unix.IP_PKTINFO, 1))
 	}
+	if options.Timestamps {
+		err = errors.Join(err, setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
+	}
 	if options.BufferBytes > 0 {
 		// The kernel clamps these to net.core.rmem_max and wmem_max.
 		err = errors.Join(err,
@@ -116,20 +120,26 @@ func (s *batchSocket) Receive() ([]Message, error) {
 		return nil, fmt.Errorf("udp: recvmmsg on %s: %w", s.localAddress, errno)
 	}
 	s.usedHeaderCount = count
-	messages := s.received[:0]
+	messages, receiveTime := s.received[:0], time.Now().UnixNano()
 	for index := range count {
 		header := &s.incoming.headers[index]
 		if header.Flags&unix.MSG_TRUNC != 0 {
 			continue
 		}
-		local, dropCount := s.incoming.parseControl(index)
-		if dropCount != 0 {
-			s.receiveDropCount.Store(uint64(dropCount))
+		control := s.incoming.parseControl(index)
+		if control.dropCount != 0 {
+			s.receiveDropCount.Store(uint64(control.dropCount))
+		}
+		// The kernel's time is the wall clock, so an implausible age means that it was stepped.
+		age := time.Duration(receiveTime - control.arrivalTime)
+		if age < 0 || age > time.Second {
+			age = 0
 		}
 		messages = append(messages, Message{
 			Payload: s.receiveBuffers[index][:header.length],
 			Remote:  s.incoming.parseAddress(index),
-			Local:   local,
+			Local:   control.local,
+			Age:     age,
 		})
 	}
 	return messages, nil

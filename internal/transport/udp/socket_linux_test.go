@@ -3,6 +3,7 @@ package udp
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -31,6 +32,19 @@ func TestReceiveBufferOverflowIsCounted(t *testing.T) {
 	sender.Send(message)
 	receiveMessages(t, receiver, 1)
 	require.Positive(t, receiver.Statistics().ReceiveDropCount)
+}
+
+func TestAgeCoversTheTimeInTheReceiveBuffer(t *testing.T) {
+	socket := openSocket(t, Listen, Options{Address: loopbackAddress, Timestamps: true})
+	// The kernel starts to take timestamps a moment after the first socket asks for them.
+	for attemptCount := 0; ; attemptCount++ {
+		require.Less(t, attemptCount, 1000)
+		socket.Send([]Message{{Payload: []byte("a"), Remote: socket.LocalAddress()}})
+		time.Sleep(10 * time.Millisecond)
+		if receiveMessages(t, socket, 1)[0].Age >= 5*time.Millisecond {
+			return
+		}
+	}
 }
 
 func TestAddressesSurviveEncoding(t *testing.T) {

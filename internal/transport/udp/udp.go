@@ -28,6 +28,8 @@ type Message struct {
 	// Local is the destination address of a received datagram if Options.PacketInfo is set.
 	// On send, a valid Local selects the source address.
 	Local netip.Addr
+	// Age is how long a received datagram waited in the kernel, if Options.Timestamps is set.
+	Age time.Duration
 	// SegmentBytes, if positive, splits Payload on send into datagrams of this
 	// size; the last one may be shorter.
 	SegmentBytes int
@@ -40,6 +42,8 @@ type Options struct {
 	Address netip.AddrPort
 	// PacketInfo fills Message.Local on receive. It needs Linux.
 	PacketInfo bool
+	// Timestamps fills Message.Age on Linux, so that polling does not distort arrival times.
+	Timestamps bool
 	// BufferBytes sizes the kernel's receive and send buffers. Zero keeps the system default.
 	BufferBytes int
 	// DisableSegmentation sends every datagram on its own, for kernels and
