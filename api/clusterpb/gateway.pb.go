@@ -195,14 +195,12 @@ func (x *ProxyFrame) GetGatewayName() string {
 	return ""
 }
 
-// MeetingCall reads the roster, after a moderation action if there is one.
+// MeetingCall is meeting.Call.
 type MeetingCall struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
-	// The subject of the API token, for the audit log.
-	CallerId string `protobuf:"bytes,2,opt,name=caller_id,json=callerId,proto3" json:"caller_id,omitempty"`
-	// A signaling.Moderate as JSON, or empty.
-	Moderate      []byte `protobuf:"bytes,3,opt,name=moderate,proto3" json:"moderate,omitempty"`
+	// The call as JSON.
+	Call          []byte `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,25 +242,17 @@ func (x *MeetingCall) GetMeetingId() string {
 	return ""
 }
 
-func (x *MeetingCall) GetCallerId() string {
+func (x *MeetingCall) GetCall() []byte {
 	if x != nil {
-		return x.CallerId
-	}
-	return ""
-}
-
-func (x *MeetingCall) GetModerate() []byte {
-	if x != nil {
-		return x.Moderate
+		return x.Call
 	}
 	return nil
 }
 
 type MeetingReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A signaling.ServerMessage as JSON, with an error, an acknowledgement, or the
-	// roster, assignment and lobby.
-	Message       []byte `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
+	// A meeting.Reply as JSON.
+	Reply         []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,9 +287,9 @@ func (*MeetingReply) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_gateway_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *MeetingReply) GetMessage() []byte {
+func (x *MeetingReply) GetReply() []byte {
 	if x != nil {
-		return x.Message
+		return x.Reply
 	}
 	return nil
 }
@@ -324,14 +314,13 @@ const file_galemeet_cluster_v1_gateway_proto_rawDesc = "" +
 	"\vKIND_ACCEPT\x10\x02\x12\x0f\n" +
 	"\vKIND_REJECT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"KIND_CLOSE\x10\x04\"e\n" +
+	"KIND_CLOSE\x10\x04\"@\n" +
 	"\vMeetingCall\x12\x1d\n" +
 	"\n" +
-	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1b\n" +
-	"\tcaller_id\x18\x02 \x01(\tR\bcallerId\x12\x1a\n" +
-	"\bmoderate\x18\x03 \x01(\fR\bmoderate\"(\n" +
-	"\fMeetingReply\x12\x18\n" +
-	"\amessage\x18\x01 \x01(\fR\amessage2\xac\x01\n" +
+	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\fR\x04call\"$\n" +
+	"\fMeetingReply\x12\x14\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply2\xac\x01\n" +
 	"\aGateway\x12M\n" +
 	"\x05Proxy\x12\x1f.galemeet.cluster.v1.ProxyBatch\x1a\x1f.galemeet.cluster.v1.ProxyBatch(\x010\x01\x12R\n" +
 	"\vCallMeeting\x12 .galemeet.cluster.v1.MeetingCall\x1a!.galemeet.cluster.v1.MeetingReplyB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"

@@ -31,8 +31,8 @@ type GatewayClient interface {
 	// meetings the callee owns. When it ends, those connections end. An empty batch
 	// is a heartbeat, which both ends send at least each 250 ms.
 	Proxy(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ProxyBatch, ProxyBatch], error)
-	// Runs a request of the HTTP API on the meeting's owner. It fails with UNAVAILABLE
-	// if the callee is not the owner.
+	// Runs an operator's request on the meeting's owner. It fails with
+	// FAILED_PRECONDITION, and no effect, if the callee does not serve the meeting.
 	CallMeeting(ctx context.Context, in *MeetingCall, opts ...grpc.CallOption) (*MeetingReply, error)
 }
 
@@ -75,8 +75,8 @@ type GatewayServer interface {
 	// meetings the callee owns. When it ends, those connections end. An empty batch
 	// is a heartbeat, which both ends send at least each 250 ms.
 	Proxy(grpc.BidiStreamingServer[ProxyBatch, ProxyBatch]) error
-	// Runs a request of the HTTP API on the meeting's owner. It fails with UNAVAILABLE
-	// if the callee is not the owner.
+	// Runs an operator's request on the meeting's owner. It fails with
+	// FAILED_PRECONDITION, and no effect, if the callee does not serve the meeting.
 	CallMeeting(context.Context, *MeetingCall) (*MeetingReply, error)
 	mustEmbedUnimplementedGatewayServer()
 }

@@ -19,7 +19,10 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/gateway/httpapi"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
@@ -62,6 +65,7 @@ type gateway struct {
 	router      *router
 	endpoint    *signalEndpoint
 	service     *service
+	events      *eventlog.Worker
 
 	workers sync.WaitGroup
 	// stopWatch ends the current incarnation's watch. Only membership events use it.
@@ -93,9 +97,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	committer := store.NewCommitter(storeClient, store.CommitterOptions{})
 	defer committer.Close()
 
-	settings := environment.Config.Gateway
-	rosters := rosterstore.New(storeClient, committer, rosterstore.Options{Retention: settings.EventRetention, HasOutbox: settings.WebhookURL != ""})
-	return newGateway(environment, options, keyring, rosters).serve(ctx, publicListener, controlListener)
+	g := newGateway(environment, options, keyring, rosterstore.New(storeClient, committer, rosterstore.GetOptions(environment.Config)))
+	if g.events, err = eventlog.NewWorker(environment, g.rosters); err != nil {
+		return err
+	}
+	return g.serve(ctx, publicListener, controlListener)
 }
 
 func newGateway(environment *node.Environment, options Options, keyring *auth.Keyring, rosters *rosterstore.Store) *gateway {
@@ -152,7 +158,7 @@ func (g *gateway) serve(ctx context.Context, publicListener, controlListener net
 		CollectLoad: g.collectLoad,
 		OnEvent:     func(event membership.Event) { g.handleMembershipEvent(workContext, event) },
 	})
-	controlServer := g.environment.Network.NewServer(pki.RoleGateway)
+	controlServer := g.environment.Network.NewServer(pki.RoleGateway, pki.RoleOperator)
 	clusterpb.RegisterGatewayServer(controlServer, g.service)
 	publicServer := newPublicServer(g.newHandler(), g.environment.Logger, g.metrics.httpErrors)
 
@@ -161,6 +167,7 @@ func (g *gateway) serve(ctx context.Context, publicListener, controlListener net
 	g.workers.Go(func() { stopWork(publicServer.Serve(publicListener)) })
 	g.workers.Go(func() { g.endpoint.hub.Run(workContext) })
 	g.workers.Go(func() { g.runMaintenance(workContext) })
+	g.workers.Go(func() { g.events.Run(workContext, g.cluster.isOldestGateway) })
 
 	var failure error
 	select {
@@ -182,6 +189,7 @@ func (g *gateway) serve(ctx context.Context, publicListener, controlListener net
 func (g *gateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(signaling.Path, g.endpoint)
+	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(g.environment.Config, g.router.keyring, g.options.PublicURL, g.leader, admin.NewClient(g.environment, g.rosters)))
 	mux.Handle("/", web.NewHandler())
 	return mux
 }

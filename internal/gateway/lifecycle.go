@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
 )
@@ -59,7 +60,7 @@ func (g *gateway) watchAssignments(ctx context.Context, incarnation uint64) {
 	for ctx.Err() == nil {
 		err := g.receiveAssignments(ctx, incarnation)
 		g.environment.Logger.Debug("assignment watch ended", "error", err)
-		sleep(ctx, pollInterval)
+		clock.Sleep(ctx, pollInterval)
 	}
 }
 
@@ -92,7 +93,7 @@ func (g *gateway) applyUpdate(update *clusterpb.AssignmentUpdate) {
 }
 
 func (g *gateway) runMaintenance(ctx context.Context) {
-	for sleep(ctx, maintenanceInterval) {
+	for clock.Sleep(ctx, maintenanceInterval) {
 		g.forwarders.CloseIdleLinks()
 		now := time.Now()
 		g.router.resolver.deleteRoutes(func(candidate route) bool { return now.After(candidate.expiryTime) })
@@ -121,6 +122,6 @@ func (g *gateway) drain() {
 }
 
 func waitUntil(ctx context.Context, isDone func() bool) {
-	for !isDone() && sleep(ctx, pollInterval) {
+	for !isDone() && clock.Sleep(ctx, pollInterval) {
 	}
 }

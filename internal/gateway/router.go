@@ -8,6 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -83,7 +84,7 @@ func (r *router) attach(connection meeting.Connection, join *joinRequest) (proxy
 		case errors.As(err, &refusal) && !mayBeApplied && refusal.Code != signaling.CodeUnavailable:
 			return nil, refusal
 		case attempt == 0 && knownOwner != nil:
-		case sleep(ctx, routeRetryInterval):
+		case clock.Sleep(ctx, routeRetryInterval):
 		case mayBeApplied:
 			return nil, errOwnerSilent
 		case refusal != nil:
@@ -166,16 +167,4 @@ func (r *router) findOwnedMeeting(ctx context.Context, meetingID string) *meetin
 
 func (r *router) lookUpMeeting(ctx context.Context, meetingID string) (*clusterpb.Assignment, error) {
 	return r.resolver.resolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, GatewayIncarnation: r.cluster.getIncarnation(), LookupOnly: true})
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return true
-	}
 }

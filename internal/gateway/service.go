@@ -2,13 +2,20 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"sync"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
-// service is the gRPC service for other gateways.
+// service is the gRPC service for other gateways and the operator's commands.
 type service struct {
 	clusterpb.UnimplementedGatewayServer
 	router *router
@@ -19,7 +26,26 @@ type service struct {
 	cancelStreams context.CancelFunc
 }
 
+func (s *service) CallMeeting(ctx context.Context, request *clusterpb.MeetingCall) (*clusterpb.MeetingReply, error) {
+	call := &meeting.Call{}
+	if err := json.Unmarshal(request.Call, call); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "call: %v", err)
+	}
+	var reply *meeting.Reply
+	if owned := s.router.findOwnedMeeting(ctx, request.MeetingId); owned != nil {
+		reply = owned.RunCall(call)
+	}
+	if reply == nil {
+		return nil, status.Error(codes.FailedPrecondition, "the gateway does not serve the meeting")
+	}
+	encoded, err := json.Marshal(reply)
+	return &clusterpb.MeetingReply{Reply: encoded}, err
+}
+
 func (s *service) Proxy(stream clusterpb.Gateway_ProxyServer) error {
+	if err := clusternet.RequireCallerRole(stream.Context(), pki.RoleGateway); err != nil {
+		return err
+	}
 	return proxy.Serve(s.getStreamContext(), stream, s.router.attachProxied)
 }
 

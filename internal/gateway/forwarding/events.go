@@ -57,11 +57,12 @@ func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clust
 }
 
 func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
-	t.viewerStatus = &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps}
+	t.viewerStatus = status
+	relayed := &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps}
 	for _, sourceID := range status.SuspendedSourceIds {
-		t.viewerStatus.Suspended = append(t.viewerStatus.Suspended, signaling.SourceID(sourceID))
+		relayed.Suspended = append(relayed.Suspended, signaling.SourceID(sourceID))
 	}
-	c.notifyMember(t.member, &signaling.ServerMessage{ViewerStatus: t.viewerStatus})
+	c.notifyMember(t.member, &signaling.ServerMessage{ViewerStatus: relayed})
 }
 
 // relayLayerDemand passes on only the newest transport's demand. During a move, the
@@ -73,4 +74,24 @@ func (c *Coordinator) relayLayerDemand(t *transport, report *clusterpb.LayerDema
 	if t == t.member.findNewestTransport() {
 		c.notifyMember(t.member, &signaling.ServerMessage{LayerDemand: &demand})
 	}
+}
+
+// Downlink is what the owner knows about one member's newest transport.
+type Downlink struct {
+	// Forwarder is zero if the member has no transport or reservation.
+	Forwarder   uint64
+	IsConnected bool
+	// Requested is the client's last subscription, and Status the forwarder's last report. Both may be nil.
+	Requested *signaling.Subscribe
+	Status    *clusterpb.ViewerStatus
+}
+
+// DescribeDownlink returns the downlink of the member with index. The caller must not modify it.
+func (c *Coordinator) DescribeDownlink(index uint32) Downlink {
+	m := c.members[index]
+	downlink := Downlink{Requested: m.subscription}
+	if t := m.findNewestTransport(); t != nil {
+		downlink.Forwarder, downlink.IsConnected, downlink.Status = t.forwarder.incarnation, t.hasKeys, t.viewerStatus
+	}
+	return downlink
 }

@@ -59,7 +59,7 @@ type transport struct {
 	// releaseTime is when a replaced or leaving transport is released unasked.
 	releaseTime time.Duration
 	// The forwarder's last reports are repeated for a client that resumes.
-	viewerStatus *signaling.ViewerStatus
+	viewerStatus *clusterpb.ViewerStatus
 	layerDemands []signaling.LayerDemand
 }
 
@@ -118,7 +118,7 @@ func (c *Coordinator) Connect(index uint32) {
 	m.isConnected = true
 	if t := m.findNewestTransport(); t != nil {
 		if t.viewerStatus != nil {
-			c.notifyMember(m, &signaling.ServerMessage{ViewerStatus: t.viewerStatus})
+			c.relayViewerStatus(t, t.viewerStatus)
 		}
 		for _, demand := range t.layerDemands {
 			c.notifyMember(m, &signaling.ServerMessage{LayerDemand: &demand})

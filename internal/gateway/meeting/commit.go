@@ -13,9 +13,10 @@ type (
 	clientRequest struct{ client *Client }
 	// resumeCheck tags the confirmation that a resumed session is not in the roster.
 	resumeCheck struct{ client *Client }
-	// operatorRequest tags a call of the HTTP API.
+	// operatorRequest tags a Call.
 	operatorRequest struct {
-		reply func(*signaling.ServerMessage)
+		call    *Call
+		replies chan<- *Reply
 	}
 )
 
@@ -102,7 +103,6 @@ func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]ro
 func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 	for _, outcome := range outcomes {
 		request := outcome.Request
-		acknowledgement := &signaling.ServerMessage{RequestID: request.ID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}}
 		switch tag := request.Tag.(type) {
 		case *session:
 			m.finishJoinRequest(tag, outcome.Err)
@@ -112,10 +112,11 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 			if outcome.Err != nil {
 				m.sendError(tag.client, request.ID, outcome.Err)
 			} else {
-				tag.client.send(m.addRosterUpdate(tag.client, acknowledgement))
+				acknowledgement := &signaling.Acknowledgement{RosterVersion: outcome.Version}
+				tag.client.send(m.addRosterUpdate(tag.client, &signaling.ServerMessage{RequestID: request.ID, Acknowledgement: acknowledgement}))
 			}
 		case operatorRequest:
-			m.finishOperatorRequest(tag, outcome, acknowledgement)
+			tag.replies <- m.buildReply(tag.call, outcome)
 		}
 		if outcome.Err == nil && request.Moderate != nil && request.Moderate.Action == signaling.ActionRemove {
 			m.denyEntry(request.Moderate.ParticipantID)

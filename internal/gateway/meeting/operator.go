@@ -1,52 +1,140 @@
 package meeting
 
 import (
-	"context"
-	"errors"
+	"slices"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
-// ErrNotServing means that the meeting is not loaded yet, is ending or has stopped. The call had no effect.
-var ErrNotServing = errors.New("the gateway does not serve the meeting")
+// Call is an operator's request. With neither Moderate nor ParticipantID it describes the meeting.
+type Call struct {
+	// CallerID is recorded in the audit log. It must not be empty.
+	CallerID string              `json:"caller_id"`
+	Moderate *signaling.Moderate `json:"moderate,omitempty"`
+	// ParticipantID asks for that member's downlink.
+	ParticipantID string `json:"participant_id,omitempty"`
+}
 
-// Call applies moderate for the API caller callerID and returns an acknowledgement or an error.
-// If moderate is nil, it returns the roster, the assignment and the lobby, after the store has
-// confirmed that they are current. It blocks until then or until ctx ends.
-func (m *Meeting) Call(ctx context.Context, callerID string, moderate *signaling.Moderate) (*signaling.ServerMessage, error) {
-	replies := make(chan *signaling.ServerMessage, 1)
+// Reply has Error, or the field that the Call asks for. Participant is nil if there is no such member.
+type Reply struct {
+	Error           *signaling.Error           `json:"error,omitempty"`
+	Acknowledgement *signaling.Acknowledgement `json:"acknowledgement,omitempty"`
+	Meeting         *Description               `json:"meeting,omitempty"`
+	Participant     *ParticipantDescription    `json:"participant,omitempty"`
+}
+
+// Description is the state of a running meeting.
+type Description struct {
+	ID           string                    `json:"id"`
+	OwnerGateway string                    `json:"owner_gateway"`
+	Assignment   *signaling.Assignment     `json:"assignment"`
+	Roster       *signaling.RosterSnapshot `json:"roster"`
+	Lobby        *signaling.Lobby          `json:"lobby"`
+}
+
+// ParticipantDescription is one member with its connections.
+type ParticipantDescription struct {
+	signaling.Member
+	// Gateway is empty while the member has no WebSocket, and Forwarder while it has no transport.
+	Gateway   string `json:"gateway,omitempty"`
+	Forwarder string `json:"forwarder,omitempty"`
+	// Connected is the state of the media transport.
+	Connected    bool              `json:"connected"`
+	EstimateKbps uint32            `json:"estimate_kbps"`
+	Tiles        []TileDescription `json:"tiles"`
+}
+
+// TileDescription compares what a viewer requests with what it gets.
+type TileDescription struct {
+	// ParticipantID is empty if the source's publisher has left.
+	ParticipantID string `json:"participant_id"`
+	// Kind is "camera" or "screen".
+	Kind           string `json:"kind"`
+	RequestedLayer uint8  `json:"requested_layer"`
+	// ForwardedLayer is nil if the forwarder last reported no layer.
+	ForwardedLayer *uint32 `json:"forwarded_layer"`
+	Suspended      bool    `json:"suspended"`
+}
+
+// RunCall blocks until the store has committed call, or has confirmed that this gateway's
+// view is current. It returns nil, and has no effect, if the meeting is not loaded yet or has ended.
+func (m *Meeting) RunCall(call *Call) *Reply {
+	replies := make(chan *Reply, 1)
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() || m.roster == nil {
 			close(replies)
 			return
 		}
-		tag := operatorRequest{reply: func(message *signaling.ServerMessage) { replies <- message }}
-		request := &roster.Request{OperatorID: callerID, Moderate: moderate, LobbyIDs: m.lobby.selectAdmitted(moderate), Tag: tag}
+		request := &roster.Request{
+			OperatorID: call.CallerID,
+			Moderate:   call.Moderate,
+			LobbyIDs:   m.lobby.selectAdmitted(call.Moderate),
+			Tag:        operatorRequest{call, replies},
+		}
 		if err := m.roster.Submit(m.now, request); err != nil {
-			tag.reply(&signaling.ServerMessage{Error: AddRetryInterval(err)})
+			replies <- &Reply{Error: AddRetryInterval(err)}
 		}
 	})
 	select {
-	case reply, isAnswered := <-replies:
-		if !isAnswered {
-			return nil, ErrNotServing
-		}
-		return reply, nil
+	case reply := <-replies:
+		return reply
 	case <-m.ctx.Done():
-		return &signaling.ServerMessage{Error: AddRetryInterval(&signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting changed its owner during the call"})}, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		return &Reply{Error: AddRetryInterval(&signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting changed its owner during the call"})}
 	}
 }
 
-func (m *Meeting) finishOperatorRequest(tag operatorRequest, outcome roster.Outcome, acknowledgement *signaling.ServerMessage) {
+func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 	switch {
 	case outcome.Err != nil:
-		tag.reply(&signaling.ServerMessage{Error: AddRetryInterval(outcome.Err)})
-	case outcome.Request.Moderate != nil:
-		tag.reply(acknowledgement)
+		return &Reply{Error: AddRetryInterval(outcome.Err)}
+	case call.Moderate != nil:
+		return &Reply{Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}}
+	case call.ParticipantID != "":
+		return &Reply{Participant: m.describeParticipant(call.ParticipantID)}
 	default:
-		tag.reply(&signaling.ServerMessage{Roster: m.roster.GetSnapshot(), Assignment: describeAssignment(m.assignment), Lobby: m.lobby.describe()})
+		return &Reply{Meeting: &Description{m.id, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), m.lobby.describe()}}
 	}
+}
+
+func (m *Meeting) describeParticipant(participantID string) *ParticipantDescription {
+	participant := m.roster.FindParticipant(participantID)
+	if !participant.IsMember() {
+		return nil
+	}
+	downlink := m.media.DescribeDownlink(participant.Index)
+	description := &ParticipantDescription{
+		Member: participant.Member, Connected: downlink.IsConnected, EstimateKbps: downlink.Status.GetEstimateKbps(), Tiles: []TileDescription{},
+	}
+	if client := m.sessions.findClient(participant.Index); client != nil {
+		description.Gateway = client.gatewayName
+	}
+	for _, assigned := range m.assignment.Forwarders {
+		if assigned.Node.Incarnation == downlink.Forwarder {
+			description.Forwarder = assigned.Node.Name
+		}
+	}
+	if downlink.Requested != nil {
+		for _, tile := range downlink.Requested.Tiles {
+			description.Tiles = append(description.Tiles, m.describeTile(tile, downlink.Status))
+		}
+	}
+	return description
+}
+
+func (m *Meeting) describeTile(tile signaling.Tile, status *clusterpb.ViewerStatus) TileDescription {
+	description := TileDescription{Kind: "camera", RequestedLayer: tile.MaxLayer, Suspended: slices.Contains(status.GetSuspendedSourceIds(), uint32(tile.SourceID))}
+	if tile.SourceID.GetKind() == signaling.SourceScreen {
+		description.Kind = "screen"
+	}
+	if publisher := m.sessions.byIndex[tile.SourceID.GetMemberIndex()]; publisher != nil {
+		description.ParticipantID = publisher.key.participantID
+	}
+	for _, forwarded := range status.GetTiles() {
+		if forwarded.SourceId == uint32(tile.SourceID) && !description.Suspended {
+			description.ForwardedLayer = &forwarded.MaxLayer
+		}
+	}
+	return description
 }

@@ -5,6 +5,7 @@
 package rosterstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -35,6 +37,11 @@ type Options struct {
 	HasOutbox bool
 }
 
+// GetOptions returns the options that a cluster file selects.
+func GetOptions(cluster *config.Cluster) Options {
+	return Options{Retention: cluster.Gateway.EventRetention, HasOutbox: cluster.Gateway.WebhookURL != ""}
+}
+
 // Store reads and writes rosters. It is safe for concurrent use.
 type Store struct {
 	client    *store.Client
@@ -42,7 +49,8 @@ type Store struct {
 	options   Options
 }
 
-// New returns a Store whose transactions share the groups of committer.
+// New returns a Store whose transactions share the groups of committer, which
+// may be nil for a caller that uses only the Read methods.
 func New(client *store.Client, committer *store.Committer, options Options) *Store {
 	return &Store{client: client, committer: committer, options: options}
 }
@@ -98,6 +106,25 @@ func DecodeEntry(entry store.Entry) (meetingID string, participant *roster.Parti
 		participant, err = decodeParticipant(participantID, entry.Value, entry.Version)
 	}
 	return meetingID, participant, err
+}
+
+// ReadMembers returns the stored members of a meeting, for a reader that is not its owner.
+func (s *Store) ReadMembers(ctx context.Context, meetingID string) ([]*roster.Participant, error) {
+	snapshot, err := s.client.Read(ctx, store.GetRosterPrefix(meetingID))
+	if err != nil {
+		return nil, err
+	}
+	var members []*roster.Participant
+	for _, entry := range snapshot.Entries {
+		_, participant, err := DecodeEntry(entry)
+		if err != nil {
+			return nil, err
+		}
+		if participant.IsMember() {
+			members = append(members, participant)
+		}
+	}
+	return members, nil
 }
 
 // Commit makes one attempt of commit. handleResult gets the arguments of

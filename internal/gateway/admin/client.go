@@ -1,0 +1,174 @@
+// Package admin performs an operator's requests about meetings, for both the HTTP API and
+// the meeting command. It runs in any process with a gateway's or an operator's certificate.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+)
+
+const (
+	// CallTimeout outlasts the failover of a gateway or of the global leader.
+	CallTimeout   = 5 * time.Second
+	retryInterval = 100 * time.Millisecond
+
+	// CodeNotFound is the code for a meeting that is not running, or a participant who is not a member.
+	CodeNotFound signaling.ErrorCode = "not_found"
+)
+
+// errRetry is a failure without an effect.
+var errRetry = errors.New("the meeting's owner gateway is unreachable")
+
+// Client is safe for concurrent use. Its errors are of type *signaling.Error.
+type Client struct {
+	environment *node.Environment
+	leader      clusterpb.GlobalControllerClient
+	rosters     *rosterstore.Store
+}
+
+// NewClient returns a client that reads attendance and audit events from rosters.
+func NewClient(environment *node.Environment, rosters *rosterstore.Store) *Client {
+	return &Client{environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader), rosters: rosters}
+}
+
+// MeetingSummary is one entry of ListMeetings.
+type MeetingSummary struct {
+	ID           string   `json:"id"`
+	Zone         string   `json:"zone"`
+	MemberCount  uint32   `json:"member_count"`
+	OwnerGateway string   `json:"owner_gateway"`
+	Forwarders   []string `json:"forwarders"`
+}
+
+// ListMeetings returns the running meetings.
+func (c *Client) ListMeetings(ctx context.Context) ([]MeetingSummary, error) {
+	clusterStatus, err := CallLeader(ctx, c.leader.GetStatus, &clusterpb.GetStatusRequest{IncludeMeetings: true})
+	summaries := make([]MeetingSummary, len(clusterStatus.GetMeetings()))
+	for index, entry := range clusterStatus.GetMeetings() {
+		assignment := entry.Assignment
+		summaries[index] = MeetingSummary{assignment.MeetingId, assignment.Zone, entry.MemberCount, assignment.Owner.GetName(), []string{}}
+		for _, assigned := range assignment.Forwarders {
+			summaries[index].Forwarders = append(summaries[index].Forwarders, assigned.Node.Name)
+		}
+	}
+	return summaries, err
+}
+
+// DescribeMeeting returns the roster, lobby and assignment of a running meeting.
+func (c *Client) DescribeMeeting(ctx context.Context, callerID, meetingID string) (*meeting.Description, error) {
+	reply, err := c.callOwner(ctx, meetingID, &meeting.Call{CallerID: callerID})
+	return reply.Meeting, err
+}
+
+// DescribeParticipant returns a member's connections and layers.
+func (c *Client) DescribeParticipant(ctx context.Context, callerID, meetingID, participantID string) (*meeting.ParticipantDescription, error) {
+	if err := auth.ValidateID("participant ID", participantID); err != nil {
+		return nil, RejectInput(err)
+	}
+	reply, err := c.callOwner(ctx, meetingID, &meeting.Call{CallerID: callerID, ParticipantID: participantID})
+	if err == nil && reply.Participant == nil {
+		return nil, &signaling.Error{Code: CodeNotFound, Message: "the participant is not a member of the meeting"}
+	}
+	return reply.Participant, err
+}
+
+// Moderate applies a teacher's action to a running meeting, and returns after its commit.
+func (c *Client) Moderate(ctx context.Context, callerID, meetingID string, moderate *signaling.Moderate) (*signaling.Acknowledgement, error) {
+	if err := meeting.ValidateModeration(moderate); err != nil {
+		return nil, RejectInput(err)
+	}
+	reply, err := c.callOwner(ctx, meetingID, &meeting.Call{CallerID: callerID, Moderate: moderate})
+	return reply.Acknowledgement, err
+}
+
+func (c *Client) callOwner(ctx context.Context, meetingID string, call *meeting.Call) (meeting.Reply, error) {
+	encodedCall, err := json.Marshal(call)
+	if err = errors.Join(err, auth.ValidateID("meeting ID", meetingID)); err != nil {
+		return meeting.Reply{}, RejectInput(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	for {
+		reply, err := c.attemptCall(ctx, &clusterpb.MeetingCall{MeetingId: meetingID, Call: encodedCall}, call.Moderate != nil)
+		if !errors.Is(err, errRetry) {
+			return reply, err
+		}
+		if !clock.Sleep(ctx, retryInterval) {
+			return reply, &signaling.Error{Code: signaling.CodeUnavailable, Message: err.Error()}
+		}
+	}
+}
+
+func (c *Client) attemptCall(ctx context.Context, request *clusterpb.MeetingCall, isWrite bool) (reply meeting.Reply, err error) {
+	resolved, err := CallLeader(ctx, c.leader.ResolveMeeting, &clusterpb.ResolveMeetingRequest{MeetingId: request.MeetingId, LookupOnly: true})
+	if err != nil {
+		return reply, err
+	}
+	connection, err := c.environment.Network.Dial(resolved.GetAssignment().GetOwner().GetControlAddress(), pki.RoleGateway)
+	if err != nil {
+		return reply, errRetry
+	}
+	defer connection.Close()
+	// gRPC fills in the peer once the request has left this process.
+	var callee peer.Peer
+	response, err := clusterpb.NewGatewayClient(connection).CallMeeting(ctx, request, grpc.Peer(&callee))
+	if err == nil {
+		err = json.Unmarshal(response.Reply, &reply)
+	}
+	switch {
+	case err != nil && (!isWrite || callee.Addr == nil || status.Code(err) == codes.FailedPrecondition):
+		return reply, errRetry
+	case err != nil:
+		return reply, &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting's owner gateway did not answer"}
+	case reply.Error != nil:
+		return reply, reply.Error
+	}
+	return reply, nil
+}
+
+// CallLeader repeats an idempotent method of the global leader while no replica leads, for
+// at most CallTimeout. Its error is a *signaling.Error.
+func CallLeader[Request, Response any](ctx context.Context, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	for {
+		response, err := method(ctx, request)
+		code := signaling.CodeUnavailable
+		switch status.Code(err) {
+		case codes.OK:
+			return response, nil
+		case codes.NotFound:
+			code = CodeNotFound
+		case codes.InvalidArgument, codes.FailedPrecondition:
+			code = signaling.CodeInvalidRequest
+		case codes.ResourceExhausted:
+			code = signaling.CodeOverloaded
+		case codes.Unavailable:
+			if clock.Sleep(ctx, retryInterval) {
+				continue
+			}
+		}
+		return response, &signaling.Error{Code: code, Message: status.Convert(err).Message()}
+	}
+}
+
+// RejectInput returns the error for a request whose validation failed with cause.
+func RejectInput(cause error) error {
+	return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: cause.Error()}
+}
