@@ -18,6 +18,9 @@ const ENCODINGS = {
   screen: { maxBitrate: 500_000, maxFramerate: 10 },
 };
 
+/** The gateway ignores these lines. They are half of an offer, which a slow uplink must carry before the join. */
+const UNUSED_SDP_LINE = /^a=(extmap:\S+ (?!.*(transport-wide-cc|ssrc-audio-level))|rtcp:|rtcp-xr:|ice-options:|rtcp-fb:\S+ (goog-remb|ccm fir)).*\r\n/gm;
+
 /** One RTCPeerConnection to one forwarder. It is negotiated once, with fixed slots. */
 export class Transport {
   /** The forwarder's incarnation, or zero before the answer. */
@@ -69,7 +72,7 @@ export class Transport {
   async createOffer() {
     const offer = await this.peerConnection.createOffer();
     await this.peerConnection.setLocalDescription(offer);
-    return offer.sdp ?? '';
+    return (offer.sdp ?? '').replaceAll(UNUSED_SDP_LINE, '');
   }
 
   /** @param {Answer} answer */

@@ -30,11 +30,11 @@ test('two Chromium pages decode each other, follow a limited link and survive th
 
   await context.test('video resumes on another forwarder after a kill', async () => {
     const oldTrackIDs = [(await getTileState(student, 'teacher')).trackID, (await getTileState(teacher, 'student')).trackID];
-    const forwarder = cluster.processes.find(({ address }) => address === link.forwarderAddress);
-    process.kill(forwarder.pid, 'SIGKILL');
+    const oldAddress = link.forwarderAddress;
+    cluster.killForwarder(oldAddress);
     const isExpected = ({ trackID }) => !oldTrackIDs.includes(trackID);
     await waitForVideo(student, 'teacher', { isExpected });
     await waitForVideo(teacher, 'student', { isExpected });
-    assert.notEqual(link.forwarderAddress, forwarder.address);
+    assert.notEqual(link.forwarderAddress, oldAddress);
   });
 });

@@ -5,16 +5,16 @@ import puppeteer from 'puppeteer-core';
 
 const WAIT_TIMEOUT_MS = Number(process.env.GALEMEET_TEST_TIMEOUT_MS ?? 90_000);
 
-function findExecutable(variableName, names) {
+export function findExecutable(variableName, names) {
   const paths = process.env.PATH.split(delimiter).flatMap((directory) => names.map((name) => join(directory, name)));
   const path = process.env[variableName] ?? paths.find(existsSync);
   if (!path) throw new Error(`none of ${names.join(', ')} is on PATH, and ${variableName} is not set`);
   return path;
 }
 
-export async function launchChromium(context, extraArguments = []) {
-  const browser = await puppeteer.launch({
-    executablePath: findExecutable('CHROMIUM', ['chromium', 'chromium-browser', 'google-chrome']),
+// commandPrefix runs the browser through another program, such as nsenter.
+export async function launchChromium(context, commandPrefix = []) {
+  const browserArguments = puppeteer.defaultArgs({
     args: [
       '--use-fake-device-for-media-stream=fps=30',
       '--use-fake-ui-for-media-stream',
@@ -24,10 +24,27 @@ export async function launchChromium(context, extraArguments = []) {
       '--disable-gpu',
       '--disable-quic',
       ...(process.getuid?.() === 0 ? ['--no-sandbox'] : []),
-      ...extraArguments,
     ],
-    defaultViewport: { width: 1280, height: 760 },
   });
+  const [executablePath, ...args] = [...commandPrefix, findExecutable('CHROMIUM', ['chromium', 'chromium-browser', 'google-chrome']), ...browserArguments];
+  return launchBrowser(context, { executablePath, args, ignoreDefaultArgs: true, pipe: true });
+}
+
+export function launchFirefox(context) {
+  return launchBrowser(context, {
+    browser: 'firefox',
+    executablePath: findExecutable('FIREFOX', ['firefox-esr', 'firefox']),
+    extraPrefsFirefox: {
+      'media.navigator.streams.fake': true,
+      'media.navigator.permission.disabled': true,
+      'media.peerconnection.ice.obfuscate_host_addresses': false,
+      'media.gmp-manager.updateEnabled': false,
+    },
+  });
+}
+
+async function launchBrowser(context, options) {
+  const browser = await puppeteer.launch({ ...options, acceptInsecureCerts: true, timeout: WAIT_TIMEOUT_MS, defaultViewport: { width: 1280, height: 760 } });
   context.after(() => browser.close());
   return browser;
 }
@@ -36,7 +53,10 @@ export async function launchChromium(context, extraArguments = []) {
 export async function openPage(browser, link, preparePage = () => {}) {
   const page = await (await browser.createBrowserContext()).newPage();
   page.setDefaultTimeout(WAIT_TIMEOUT_MS);
-  page.on('pageerror', (error) => setImmediate(() => { throw error; }));
+  page.on('pageerror', (error) => {
+    // Firefox also reports a failed WebSocket here. The client retries it.
+    if (!error.message.includes('/v1/signal')) setImmediate(() => { throw error; });
+  });
   await preparePage(page);
   await page.goto(link);
   return page;
@@ -68,7 +88,7 @@ export function getTileState(page, memberID, kind = 'camera') {
   return page.evaluate((selector) => {
     const video = document.querySelector(`${selector} video`);
     const track = video?.srcObject?.getTracks()[0];
-    return { height: video?.videoHeight ?? 0, trackID: track?.id, frameCount: video?.getVideoPlaybackQuality().totalVideoFrames ?? 0 };
+    return { height: video?.videoHeight ?? 0, trackID: track?.id, frameCount: video?.mozPaintedFrames ?? video?.getVideoPlaybackQuality().totalVideoFrames ?? 0 };
   }, `.tile[data-member-id="${memberID}"][data-kind="${kind}"]`);
 }
 

@@ -3,7 +3,7 @@ import { once } from 'node:events';
 import { createInterface } from 'node:readline';
 import { fileURLToPath } from 'node:url';
 
-const BINARY = process.env.GALEMEET_TEST_BINARY ?? fileURLToPath(new URL('../../../bin/galemeet', import.meta.url));
+export const BINARY = process.env.GALEMEET_TEST_BINARY ?? fileURLToPath(new URL('../../../bin/galemeet', import.meta.url));
 
 // Runs `galemeet dev` until the test ends. Browsers can saturate a small machine, hence the long lease.
 export async function startCluster(context, extraArguments = []) {
@@ -19,9 +19,13 @@ export async function startCluster(context, extraArguments = []) {
     exited.then(([code]) => Promise.reject(new Error(`galemeet dev exited with code ${code}`))),
   ]);
   const summary = JSON.parse(line);
-  const runCommand = (...commandArguments) =>
-    execFileSync(BINARY, [...commandArguments, '--config', summary.config], { encoding: 'utf8' }).trim();
+  const killForwarder = (address) => process.kill(summary.processes.find((node) => node.address === address).pid, 'SIGKILL');
+  return { ...summary, ...createOperator(summary.config, summary.gateway_urls[0]), stop, killForwarder };
+}
+
+export function createOperator(configPath, gatewayURL) {
+  const runCommand = (...commandArguments) => execFileSync(BINARY, [...commandArguments, '--config', configPath], { encoding: 'utf8' }).trim();
   const createToken = ({ meeting = 'biology', id, role = 'student', name = id, extraFlags = [] }) =>
     runCommand('token', '--meeting', meeting, '--participant', id, '--role', role, '--name', name, ...extraFlags);
-  return { ...summary, stop, runCommand, createToken, createLink: (claims) => `${summary.gateway_urls[0]}/#token=${createToken(claims)}` };
+  return { runCommand, createToken, createLink: (claims) => `${gatewayURL}/#token=${createToken(claims)}` };
 }

@@ -1,0 +1,99 @@
+import assert from 'node:assert/strict';
+import { getForwarderCandidate, getStatistics, getTileState, joinMeeting, waitForVideo, waitUntil } from './browser.js';
+
+const MARKUP_NAME = '=<img src=x onerror=alert(1)>';
+
+const waitForText = (page, selector, text) =>
+  page.waitForFunction((selector, text) => document.querySelector(selector)?.textContent.includes(text), { polling: 100 }, selector, text);
+
+async function pressButton(page, selector) {
+  await page.waitForSelector(`${selector}:enabled`, { visible: true });
+  await page.focus(selector);
+  await page.keyboard.press('Space');
+}
+
+async function moderateMember(teacher, memberID, action) {
+  await pressButton(teacher, `#people-list [data-member-id="${memberID}"] .actions`);
+  await pressButton(teacher, `dialog button[value="${action}"]`);
+}
+
+async function waitForAudio(page) {
+  const getEnergy = async () => (await getStatistics(page, 'inbound-rtp')).reduce((sum, entry) => sum + (entry.totalAudioEnergy ?? 0), 0);
+  const initialEnergy = await getEnergy();
+  await waitUntil('more audio is decoded', async () => (await getEnergy()) > initialEnergy + 0.001);
+}
+
+export async function runLesson(context, cluster, browser, expectedProtocol) {
+  const createStudentLink = (id, name) => cluster.createLink({ id, name, extraFlags: ['--lobby'] });
+  const first = await joinMeeting(browser, createStudentLink('first', MARKUP_NAME));
+  let teacher, second;
+
+  await context.test('students wait in the lobby until the teacher arrives, or admits them', async () => {
+    await waitForText(first, '#status', 'lobby');
+    teacher = await joinMeeting(browser, cluster.createLink({ id: 'teacher', role: 'teacher' }));
+    await waitForVideo(first, 'teacher');
+    await pressButton(teacher, '#people');
+    await teacher.click('#teacher-controls summary');
+    await pressButton(teacher, '#setting-lobby');
+    await teacher.waitForFunction(() => session.settings.lobby);
+    second = await joinMeeting(browser, createStudentLink('second', 'Second student'));
+    await waitForText(second, '#status', 'lobby');
+    await pressButton(teacher, '#lobby-list [data-member-id="second"] .admit');
+    await waitForVideo(second, 'teacher');
+    await waitForVideo(teacher, 'first');
+    assert.equal((await getForwarderCandidate(first)).protocol, expectedProtocol);
+  });
+
+  await context.test('the teacher speaks and shares the screen', async () => {
+    await waitForAudio(first);
+    await pressButton(teacher, '#screen');
+    await waitForVideo(first, 'teacher', { kind: 'screen' });
+    await pressButton(teacher, '#screen');
+    await first.waitForSelector('.tile[data-kind="screen"]', { hidden: true });
+  });
+
+  await context.test('names and chat stay text, and the chat can be turned off', async () => {
+    await pressButton(first, '#chat');
+    await first.type('#chat-text', '<b>question</b>\n');
+    await waitForText(teacher, '#chat-log .text', '<b>question</b>');
+    await waitForText(teacher, '#people-list [data-member-id="first"] .name', MARKUP_NAME);
+    assert.equal(await teacher.$$eval('#meeting img, #chat-log b', (elements) => elements.length), 0);
+    await pressButton(teacher, '#setting-chat_disabled');
+    await first.waitForSelector('#chat-text:disabled');
+    assert.equal(await first.evaluate(() => session.sendChat('again').catch((error) => error.code)), 'forbidden');
+  });
+
+  await context.test('after mute all, hands queue in order and one student may speak', async () => {
+    await pressButton(teacher, '#setting-mute_all');
+    await first.waitForSelector('#microphone[aria-pressed="false"]:disabled');
+    await pressButton(second, '#hand');
+    await second.waitForSelector('#hand[aria-pressed="true"]');
+    await pressButton(first, '#hand');
+    await waitForText(teacher, '#people-list [data-member-id="first"] .detail', 'Hand 2');
+    await moderateMember(teacher, 'second', 'allow_to_speak');
+    await pressButton(second, '#microphone');
+    await teacher.waitForSelector('#people-list [data-member-id="second"] .has-microphone', { visible: true });
+    await waitForAudio(teacher);
+  });
+
+  await context.test('the lesson and its settings survive a killed forwarder', async () => {
+    const { trackID: oldTrackID } = await getTileState(first, 'teacher');
+    cluster.killForwarder((await getForwarderCandidate(first)).address);
+    await waitForVideo(first, 'teacher', { isExpected: ({ trackID }) => trackID !== oldTrackID });
+    const refusal = await first.evaluate(async () => {
+      const [track] = (await navigator.mediaDevices.getUserMedia({ audio: true })).getTracks();
+      return session.publish('microphone', track).catch((error) => error.code);
+    });
+    assert.equal(refusal, 'forbidden');
+  });
+
+  await context.test('a banned student cannot return, and the teacher ends the lesson', async () => {
+    await moderateMember(teacher, 'first', 'ban');
+    await waitForText(first, '#ended-reason', 'excluded');
+    const returning = await joinMeeting(browser, createStudentLink('first', MARKUP_NAME));
+    await waitForText(returning, '#ended-reason', 'excluded');
+    await pressButton(teacher, '#end-meeting');
+    await pressButton(teacher, 'dialog button[value="end"]');
+    for (const page of [teacher, second]) await waitForText(page, '#ended-reason', 'ended the meeting');
+  });
+}

@@ -1,0 +1,90 @@
+// A production deployment and a home network, as two network namespaces joined by a veth pair.
+// `npm run test:network` runs the test in a new namespace, which becomes the servers' site.
+
+import assert from 'node:assert/strict';
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtempSync, openSync, readFileSync, rmSync } from 'node:fs';
+import { networkInterfaces, tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { findExecutable, waitUntil } from './browser.js';
+import { BINARY, createOperator } from './cluster.js';
+
+const CONTROLLER_ADDRESS = '192.0.2.1';
+const GATEWAY_ADDRESS = '192.0.2.2';
+export const FORWARDER_ADDRESSES = ['192.0.2.3', '192.0.2.4'];
+export const FORWARDER_IPV6_ADDRESSES = ['2001:db8::3', '2001:db8::4'];
+
+// The commands are constant text of the tests.
+export function runShell(script, commandPrefix = []) {
+  const [program, ...programArguments] = [...commandPrefix, 'sh', '-ec', script];
+  execFileSync(program, programArguments, { stdio: 'inherit' });
+}
+
+function stopWithTest(context, child) {
+  const exited = once(child, 'exit');
+  context.after(() => {
+    child.kill('SIGKILL');
+    return exited;
+  });
+  return child;
+}
+
+// Returns the command prefix that runs a program in the home network. The site's end of the link is named `site`.
+export async function createHomeNetwork(context) {
+  assert.deepEqual(networkInterfaces(), {}, 'the test needs an empty network namespace');
+  const holder = stopWithTest(context, spawn('unshare', ['--net', 'sh', '-c', 'echo; exec cat']));
+  await once(holder.stdout, 'data');
+  const homePrefix = [findExecutable('NSENTER', ['nsenter']), '--target', String(holder.pid), '--net'];
+  runShell(`
+    ip link set lo up
+    ip link add site type veth peer name home netns ${holder.pid}
+    ${[CONTROLLER_ADDRESS, GATEWAY_ADDRESS, ...FORWARDER_ADDRESSES].map((address) => `ip address add ${address}/24 dev site`).join('\n')}
+    ${FORWARDER_IPV6_ADDRESSES.map((address) => `ip address add ${address}/64 dev site nodad`).join('\n')}
+    ip link set site up
+    ip route add default dev site`);
+  runShell(
+    `ip link set lo up
+    ip address add 192.0.2.100/24 dev home
+    ip address add 2001:db8::100/64 dev home nodad
+    ip link set home up
+    ip route add default via ${CONTROLLER_ADDRESS}
+    ip route add default via ${FORWARDER_IPV6_ADDRESSES[0]}`,
+    homePrefix,
+  );
+  return homePrefix;
+}
+
+// Follows docs/deployment.md, with the default ports. publicAddresses has the forwarders' addresses for clients.
+export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES } = {}) {
+  const directory = mkdtempSync(join(tmpdir(), 'galemeet-site-'));
+  const configPath = join(directory, 'galemeet.yaml');
+  execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, '--public-host', GATEWAY_ADDRESS]);
+  // Browsers can saturate a small machine.
+  runShell(`sed -i 's/node_duration: .*/node_duration: 2s/' ${configPath}`);
+  const readinessURLs = [];
+  const startNode = (role, name, ...flags) => {
+    const metricsAddress = `127.0.0.1:${9900 + readinessURLs.length}`;
+    readinessURLs.push(`http://${metricsAddress}/readyz`);
+    const nodeArguments = [role, '--name', name, '--config', configPath, '--metrics-address', metricsAddress, ...flags];
+    const log = openSync(join(directory, 'nodes.log'), 'a');
+    return stopWithTest(context, spawn(BINARY, nodeArguments, { stdio: ['ignore', log, log], env: { ...process.env, GOMAXPROCS: '2' } }));
+  };
+  for (const index of [1, 2, 3]) {
+    startNode('global-controller', `global-${index}`, '--bootstrap', '--data-directory', join(directory, `global-${index}`));
+    startNode('zone-controller', `main-controller-${index}`);
+  }
+  startNode('gateway', 'gateway-1', '--zone', 'main', '--address', GATEWAY_ADDRESS, '--listen', `${GATEWAY_ADDRESS}:443`);
+  const forwarders = FORWARDER_ADDRESSES.map((address, index) => {
+    const mediaFlags = ['--media-address', mediaAddresses[index], '--public-address', publicAddresses[index]];
+    return startNode('forwarder', `forwarder-${index + 1}`, '--zone', 'main', '--address', address, ...mediaFlags);
+  });
+  context.after(() => rmSync(directory, { recursive: true }));
+  for (const url of readinessURLs) {
+    await waitUntil(`${url} is ready`, () => fetch(url).then((response) => response.ok, () => false)).catch((error) => {
+      throw new Error(`${error.message}:\n${readFileSync(join(directory, 'nodes.log'))}`);
+    });
+  }
+  const killForwarder = (address) => forwarders[publicAddresses.indexOf(address)].kill('SIGKILL');
+  return { ...createOperator(configPath, `https://${GATEWAY_ADDRESS}`), killForwarder };
+}
