@@ -41,8 +41,8 @@ type capacityEstimator struct {
 	// provenRate is the lower of the last two values of lowerBound. The bound is tested after every
 	// sample, so a single one is too often wrong.
 	provenRate rate
-	// recentSeconds is the serialization time that was measured since the last probe decision.
-	recentSeconds float32
+	// recent sums the samples since the last probe decision.
+	recent transfer
 
 	newestIndex, sampleCount uint8
 	samples                  [capacitySampleCount]capacitySample
@@ -52,21 +52,20 @@ func (e *capacityEstimator) reset(initial rate) {
 	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, provenRate: initial}
 }
 
-// addSample updates the estimate. noiseSeconds is the standard deviation of one train's duration.
-func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseSeconds float32) {
-	if sample.byteCount == 0 {
-		return
-	}
+// addSample updates the estimate, and reports whether it used the sample. noiseSeconds is the standard
+// deviation of one train's duration.
+func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseSeconds float32) bool {
 	sample.trainCount = max(sample.trainCount, 1)
-	if sample.byteCount < minSampleBytes && sample.seconds < noiseSeconds*minSampleDeviations*sample.trainCount {
-		return
+	if sample.byteCount == 0 || sample.byteCount < minSampleBytes && sample.seconds < noiseSeconds*minSampleDeviations*sample.trainCount {
+		return false
 	}
 	e.newestIndex = (e.newestIndex + 1) % capacitySampleCount
 	e.sampleCount = min(e.sampleCount+1, capacitySampleCount)
 	e.samples[e.newestIndex] = capacitySample{transfer: sample, milliseconds: uint32(now.Milliseconds())}
-	e.recentSeconds += sample.seconds
+	e.recent.add(sample)
 
 	window := e.selectWindow(noiseSeconds)
+	window.seconds = max(window.seconds, 0)
 	deviation := noiseSeconds * sqrt(window.trainCount)
 	lowerBound := clampRate(rate(window.byteCount / (window.seconds + boundDeviations*deviation)))
 	upperBound := clampRate(rate(window.byteCount / max(window.seconds-changeDeviations*deviation, 1e-6)))
@@ -80,6 +79,7 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	e.estimate, e.latest = max(latest, min(e.latest, e.estimate)), latest
 	lowerBound = min(lowerBound, e.estimate)
 	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound)
+	return true
 }
 
 // selectWindow returns the sum of the newest samples that are consistent with one capacity.
@@ -87,7 +87,7 @@ func (e *capacityEstimator) selectWindow(noiseSeconds float32) transfer {
 	newestTime := e.samples[e.newestIndex].milliseconds
 	var window transfer
 	// lowest and highest bound the seconds per byte.
-	lowest, highest := float32(0), float32(1)
+	lowest, highest := float32(-1), float32(1)
 	for age := range e.sampleCount {
 		sample := &e.samples[(e.newestIndex-age)%capacitySampleCount]
 		if newestTime-sample.milliseconds > uint32(capacityWindow/time.Millisecond) {

@@ -21,6 +21,9 @@ const (
 	minJitter     = 400 * time.Microsecond
 	jitterGain    = 32
 
+	// holdCarry is fitted to the exact mean of the maximum of n uniform delays, n/(n+1).
+	holdCarry = 0.87
+
 	// ownQueueShare is the least share of the bottleneck's time that a transport must use for a
 	// standing delay to be its own queue.
 	ownQueueShare = 0.7
@@ -67,6 +70,10 @@ type delayTracker struct {
 	ownQueueDelay, queueDelay time.Duration
 
 	jitter, previousIdleDelay time.Duration
+	// previousDeparture is when the previous packet would have left a bottleneck of the estimated
+	// capacity, on the sender's clock, and expectedHoldSeconds its mean wait for jittered predecessors.
+	previousDeparture   time.Duration
+	expectedHoldSeconds float32
 
 	// bursts holds the packets of the current report that followed another of their burst.
 	bursts transfer
@@ -113,7 +120,9 @@ func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32,
 }
 
 func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
-	spacing := transfer{byteCount: float32(ipBytes), seconds: toSeconds(arrival - d.previousArrival)}
+	serialization := capacity.getDurationOf(float32(ipBytes))
+	holdChange := d.updateExpectedHold(sendTime, serialization)
+	spacing := transfer{byteCount: float32(ipBytes), seconds: toSeconds(arrival-d.previousArrival) - holdChange}
 	// wait is how long the predecessor still occupied the bottleneck after this packet reached it.
 	wait := d.previousArrival - sendTime - d.floorDelay
 	isDelayed := wait > 3*d.jitter
@@ -135,12 +144,28 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 		return
 	}
 	d.delayedBursts, d.delayedGaps = transfer{}, transfer{}
-	idleDelay := arrival - sendTime - capacity.getDurationOf(float32(ipBytes))
+	idleDelay := arrival - sendTime - serialization
 	if d.previousIdleDelay != unknownDelay {
 		difference := min((idleDelay - d.previousIdleDelay).Abs(), 4*d.jitter)
 		d.jitter = max(d.jitter+(difference-d.jitter)/jitterGain, minJitter)
 	}
 	d.previousIdleDelay = idleDelay
+}
+
+// updateExpectedHold returns how much longer, on average and in seconds, jitter holds this packet
+// behind its predecessors than it held the previous one. Jitter does not reorder, so a packet that
+// follows closely waits for the slowest packet before it, and trains look longer than they are.
+//
+// For jitter uniform in [0, J] and a distance x from one predecessor, the mean hold is (J-x)³/6J².
+// Shortening x by holdCarry times the predecessor's hold extends that to longer trains within 2% of J.
+func (d *delayTracker) updateExpectedHold(sendTime, serialization time.Duration) float32 {
+	departure := max(sendTime, min(d.previousDeparture, sendTime+pauseQueueDelay)) + serialization
+	distance := max(departure-d.previousDeparture, serialization)
+	d.previousDeparture = departure
+	jitterRange, previousHold := 3*toSeconds(d.jitter), d.expectedHoldSeconds
+	overlap := max(jitterRange-toSeconds(distance)+holdCarry*min(previousHold, jitterRange/2), 0)
+	d.expectedHoldSeconds = overlap * overlap * overlap / (6 * jitterRange * jitterRange)
+	return d.expectedHoldSeconds - previousHold
 }
 
 // finishReport ends a report with at least one received packet, and returns its capacity sample.

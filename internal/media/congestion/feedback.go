@@ -80,6 +80,7 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.counters.ReceivedPackets += uint64(r.receivedCount)
 	c.counters.LostPackets += uint64(r.lostCount)
+	hasSample := false
 	if r.receivedCount > 0 {
 		// A sample includes the time that the receiver held the feedback, so decreases count more.
 		sample := max(now-c.delay.previousSendTime-c.delay.getLastOwnDelay(), 0)
@@ -89,7 +90,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 			c.roundTripTime += (sample - c.roundTripTime) / 16
 		}
 
-		c.capacity.addSample(now, c.delay.finishReport(now), c.delay.getSpacingNoise())
+		hasSample = c.capacity.addSample(now, c.delay.finishReport(now), c.delay.getSpacingNoise())
 		c.observeReport(r)
 	}
 	c.updateCeiling(now, r)
@@ -100,6 +101,10 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	if c.estimate*keepShare < c.allocatedRate {
 		c.recoveryEnd = now + recoveryDuration
 	}
-	// Pacing follows an unconfirmed decrease, because a wrong one only delays a few packets.
-	c.pacer.setEstimate(min(c.estimate, c.capacity.latest), c.delay.ownQueueDelay)
+	pacedEstimate := c.estimate
+	if hasSample {
+		// Pacing follows an unconfirmed decrease until the next feedback. A wrong one delays few packets.
+		pacedEstimate = min(c.estimate, c.capacity.latest)
+	}
+	c.pacer.setEstimate(pacedEstimate, c.delay.ownQueueDelay)
 }

@@ -93,7 +93,7 @@ func (c *Controller) SendBudget(now time.Duration) int {
 // NextSendTime returns when a sender with a backlog should send its next burst. It is after now.
 func (c *Controller) NextSendTime(now time.Duration) time.Duration {
 	// Waiting for less than a full burst leaves room for a late timer.
-	missingBytes := c.pacer.getBurstBytes()*3/4 - c.pacer.getBudgetBytes(now)
+	missingBytes := max(c.pacer.getBurstBytes()*3/4, minBurstBytes-1) - c.pacer.getBudgetBytes(now)
 	wait := max(c.pacer.pacingRate.getDurationOf(missingBytes), time.Millisecond)
 	if c.isInFlightLimitReached() {
 		wait = max(wait, burstDuration)

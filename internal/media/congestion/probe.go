@@ -11,6 +11,13 @@ const (
 	// it adds if the capacity has not risen. The smallest queue holds 50 ms.
 	probeDuration = 30 * time.Millisecond
 
+	// On a link with jitter a probe lasts probeDeviations times the noise, up to twice probeDuration.
+	probeDeviations = 9
+
+	// No probe is needed if the media's bursts since the last one were measuredDeviations times longer
+	// than their noise.
+	measuredDeviations = 16
+
 	// minProbeBytes is two padding packets: one spacing. maxProbeBytes proves any useful rate.
 	minProbeBytes = 600
 	maxProbeBytes = 12_000
@@ -61,14 +68,16 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() || now < p.nextTime && !isRising {
 		return 0
 	}
-	isMeasured := c.capacity.recentSeconds > 2*toSeconds(probeDuration) && !isRising
-	c.capacity.recentSeconds = 0
+	noiseSeconds, recent := c.delay.getSpacingNoise(), c.capacity.recent
+	isMeasured := recent.seconds > measuredDeviations*noiseSeconds*sqrt(max(recent.trainCount, 1)) && !isRising
+	c.capacity.recent = transfer{}
 	p.nextTime, p.lastEstimate = now+c.drawJittered(probeInterval), c.capacity.estimate
 	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate
 	if isMeasured || isProven || c.delay.ownQueueDelay > probeDuration {
 		return 0
 	}
-	return clampProbeBytes(min(c.capacity.lowerBound, 2*c.demandRate).getBytesIn(probeDuration))
+	probeSeconds := min(max(probeDeviations*noiseSeconds, toSeconds(probeDuration)), 2*toSeconds(probeDuration))
+	return clampProbeBytes(float32(min(c.capacity.lowerBound, 2*c.demandRate)) * probeSeconds)
 }
 
 // takePaddingBytes returns the bytes that have accrued at paddingRate since the last padding.

@@ -158,9 +158,17 @@ func (r *run) addMeeting(descriptions []Viewer, tracker *providergroup.Tracker) 
 
 // step serves every viewer when the speaker has a new picture, and otherwise only those that are due.
 func (m *meeting) step(now time.Duration) {
-	isPictureDue := false
-	for index, s := range m.sources {
-		isPictureDue = s.capture(now) && index == 0 || isPictureDue
+	isPictureDue := m.sources[0].capture(now)
+	for index, s := range m.sources[1:] {
+		if !s.capture(now) {
+			continue
+		}
+		for viewerIndex, v := range m.viewers {
+			if v.isJoined && index < v.description.Layout.ThumbnailCount {
+				v.nextSend = min(v.nextSend, now+coalescingDelay)
+				m.wakeTimes[viewerIndex] = min(m.wakeTimes[viewerIndex], v.nextSend)
+			}
+		}
 	}
 	for index, wakeTime := range m.wakeTimes {
 		if v := m.viewers[index]; now >= wakeTime || isPictureDue && now >= v.description.JoinTime {

@@ -14,6 +14,10 @@ import (
 const (
 	paddingIPBytes = 255 + packetOverheadBytes
 
+	// coalescingDelay is how long audio and thumbnails wait for the speaker's next picture. This is a
+	// lightly loaded forwarder, whose short bursts are the hardest to measure.
+	coalescingDelay = 12 * time.Millisecond
+
 	// maxBacklog is the age of an unsent picture at which a tile skips to the next keyframe.
 	maxBacklog = 600 * time.Millisecond
 
@@ -214,7 +218,10 @@ func (v *viewer) sendBurst(now time.Duration) {
 		budget -= v.sendMediaPacket(now, &v.cursors[oldest])
 	}
 	v.nextSend = now + congestion.UpdateInterval
-	for probeBytes := v.controller.TakeProbeBytes(now); probeBytes > paddingIPBytes/2; probeBytes -= paddingIPBytes {
+	if v.run.scenario.HasAudio {
+		v.nextSend = v.nextAudio + coalescingDelay
+	}
+	for probeBytes := v.controller.TakeProbeBytes(now); probeBytes > 0; probeBytes -= paddingIPBytes {
 		v.sendPacket(now, paddingIPBytes)
 		if v.description.IsOnSharedLink {
 			v.run.getSharedSecond(now).PaddingKbps += v.run.toKbpsPerSharedViewer(paddingIPBytes)
