@@ -63,6 +63,10 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 	if message.Delta != nil {
 		e.applyDelta(now, message.Delta)
 	}
+	if message.Acknowledgement != nil && message.Acknowledgement.RosterVersion > e.meeting.rosterVersion {
+		// The delta was lost with an earlier acknowledgement, and no later one may reveal the gap.
+		e.requestSnapshot()
+	}
 	if isJoinAnswer {
 		e.emitEvent(now, JoinedEvent{Joined: message.Joined, Resumed: wasMember})
 	}

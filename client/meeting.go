@@ -56,10 +56,7 @@ func (e *Engine) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
 		return
 	}
 	if delta.FromVersion != m.rosterVersion {
-		if !m.isResyncPending {
-			m.isResyncPending = true
-			e.sendMessage(&signaling.ClientMessage{Resync: &signaling.Empty{}})
-		}
+		e.requestSnapshot()
 		return
 	}
 	for _, id := range delta.Removed {
@@ -73,6 +70,13 @@ func (e *Engine) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
 	}
 	m.rosterVersion = delta.Version
 	e.emitEvent(now, RosterEvent{Version: delta.Version, Delta: delta})
+}
+
+func (e *Engine) requestSnapshot() {
+	if !e.meeting.isResyncPending {
+		e.meeting.isResyncPending = true
+		e.sendMessage(&signaling.ClientMessage{Resync: &signaling.Empty{}})
+	}
 }
 
 func (m *meetingState) removeMember(id string) {

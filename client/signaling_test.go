@@ -141,6 +141,7 @@ func TestSendOneRosterRequestAtATimeAndRepeatIt(t *testing.T) {
 	require.Equal(t, first, h.takeMessage())
 
 	acknowledgement := &signaling.ServerMessage{RequestID: changeID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: 11}}
+	acknowledgement.Delta = &signaling.RosterDelta{FromVersion: 10, Version: 11}
 	h.receive(acknowledgement)
 	h.receive(acknowledgement)
 	require.Equal(t, leaveID, h.takeMessage().RequestID)
@@ -153,6 +154,13 @@ func TestSendOneRosterRequestAtATimeAndRepeatIt(t *testing.T) {
 	}, ended[:2])
 	require.Len(t, ended, 3)
 	require.Equal(t, ClosedEvent{}, h.events[len(h.events)-1])
+}
+
+func TestResynchronizeIfAcknowledgementIsAheadOfRoster(t *testing.T) {
+	h := startMember(t)
+	h.engine.Change(h.now, signaling.Change{Hand: new(true)})
+	h.receive(&signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: 11}})
+	require.NotNil(t, h.takeMessage().Resync)
 }
 
 func TestStayJoinedAfterForbiddenRequest(t *testing.T) {
