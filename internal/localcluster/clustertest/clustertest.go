@@ -22,8 +22,15 @@ func BuildBinary(t testing.TB) string {
 	if path := os.Getenv("GALEMEET_TEST_BINARY"); path != "" {
 		return path
 	}
+	return BuildVersion(t, "test")
+}
+
+// BuildVersion returns the path of a new galemeet executable that reports version.
+func BuildVersion(t testing.TB, version string) string {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "galemeet")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "github.com/galewood-learning/galemeet/cmd/galemeet").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "-ldflags", "-X main.releaseVersion="+version,
+		"github.com/galewood-learning/galemeet/cmd/galemeet").CombinedOutput()
 	require.NoError(t, err, "go build: %s", output)
 	return path
 }

@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+func TestUpgradeRotateAndRollBackDuringClass(t *testing.T) {
+	t.Parallel()
+	cluster := testCluster{Cluster: clustertest.Start(t, localcluster.Options{
+		PlainHTTP: true,
+		Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
+	})}
+	var err error
+	cluster.keyring, err = auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	require.NoError(t, err)
+	sources := signaling.MemberState{Camera: true, Microphone: true}
+	teacher := cluster.joinMeeting(t, "class", signaling.RoleTeacher, client.Config{Senders: sources, State: sources})
+	student := cluster.joinMeeting(t, "class", signaling.RoleStudent, client.Config{SlotLayers: []uint32{0}, AudioSlotCount: 1})
+	teacher.startPublishing(t)
+	require.NoError(t, student.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
+	student.waitForMedia(t, 1)
+	initialRoster := student.GetRoster()
+
+	restartAll := func(binary string) {
+		for _, process := range cluster.Processes {
+			process.SetBinary(binary)
+			require.True(t, process.Terminate(stepTimeout), "%s drains", process.Name)
+			require.NoError(t, process.Start())
+			require.NoError(t, process.WaitUntilReady(createStepContext(t)))
+			student.waitForMedia(t, 1)
+		}
+		// A request that is acknowledged shows that the session is still in the durable roster.
+		for _, member := range []*testMember{teacher, student} {
+			require.NoError(t, member.Change(createStepContext(t), signaling.Change{Hand: new(false)}))
+			require.Equal(t, initialRoster.Members, member.GetRoster().Members)
+		}
+	}
+	require.NoError(t, pki.RenewCertificates(cluster.SecretsDirectory))
+	require.NoError(t, pki.RotateTokenKeys(cluster.SecretsDirectory))
+	restartAll(clustertest.BuildVersion(t, "next"))
+	restartAll(clustertest.BuildBinary(t))
+}
