@@ -1,4 +1,4 @@
-.PHONY: build test test-go test-browser test-tools lint lint-web typecheck generate
+.PHONY: build test test-go test-browser test-network test-tools lint lint-web typecheck generate
 
 PACKAGES ?= ./...
 BINARY := $(CURDIR)/bin/galemeet
@@ -13,6 +13,11 @@ test-go: build test-tools
 
 test-browser: build test-tools web/node_modules
 	cd web && npm test
+
+# Browsers behind a firewall, NAT, IPv6 and a rate limit. It needs Linux with user namespaces.
+test-network: build web/node_modules
+	tools/install-test-tools network
+	cd web && PATH="$$PATH:/usr/sbin" npm run test:network
 
 test-tools:
 	tools/install-test-tools
