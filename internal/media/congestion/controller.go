@@ -34,7 +34,7 @@ const (
 
 	// keepShare and raiseShare are the shares of the capacity up to which layers are kept and added.
 	// The rest absorbs keyframes, retransmissions and measurement error.
-	keepShare  = 0.95
+	keepShare  = 0.96
 	raiseShare = 0.885
 
 	// boundShare is the share of the capacity's lower bound up to which layers are added.
@@ -46,7 +46,11 @@ const (
 	recoveryShare    = 0.89
 
 	// pauseQueueDelay is the queueing delay above which a tile that awaits a downshift stops.
+	// marginalPauseQueueDelay replaces it if the link still carries collapseShare of the old rate,
+	// because the old layer then lasts until the keyframe without a freeze.
 	pauseQueueDelay = 120 * time.Millisecond
+	marginalPauseQueueDelay = 300 * time.Millisecond
+	collapseShare = 0.85
 
 	// skipQueueDelay is the queueing delay at which pictures are no longer useful in a conversation.
 	skipQueueDelay = 400 * time.Millisecond
@@ -83,6 +87,8 @@ type Controller struct {
 	allocatedRate, demandRate rate
 	// roundTripTime excludes the transport's own queue.
 	roundTripTime time.Duration
+	// isCollapsed means that the overload before recoveryEnd was below collapseShare.
+	isCollapsed bool
 	recoveryEnd   time.Duration
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
 	unansweredSince time.Duration
@@ -169,7 +175,11 @@ func (c *Controller) QueueDelay() time.Duration { return c.delay.ownQueueDelay }
 // picture boundary instead of continuing on the old layer. backlog is how long that tile's oldest
 // unsent packet has waited at the sender.
 func (c *Controller) ShouldPause(backlog time.Duration) bool {
-	return c.shared.IsOverloaded || c.delay.ownQueueDelay+backlog > pauseQueueDelay
+	limit := marginalPauseQueueDelay
+	if c.isCollapsed {
+		limit = pauseQueueDelay
+	}
+	return c.shared.IsOverloaded || c.delay.ownQueueDelay+backlog > limit
 }
 
 // ShouldSkip reports whether a tile should skip to the next keyframe, because a congested link makes

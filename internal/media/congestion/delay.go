@@ -109,7 +109,11 @@ func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32,
 		d.reset()
 	}
 	if d.hasPrevious && arrival < d.previousArrival {
-		return // Reordered: the predecessor has not delayed this packet.
+		// This packet overtook its predecessor, whose spacing therefore includes this packet's time.
+		if sendTime-d.previousSendTime <= burstGap {
+			d.bursts.byteCount += float32(ipBytes)
+		}
+		return
 	}
 	d.reportMinDelay = min(d.reportMinDelay, delay)
 	d.floorDelay = min(d.floorDelay, delay)
@@ -121,6 +125,7 @@ func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32,
 
 func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
 	serialization := capacity.getDurationOf(float32(ipBytes))
+	isIdle := d.previousDeparture <= sendTime
 	holdChange := d.updateExpectedHold(sendTime, serialization)
 	spacing := transfer{byteCount: float32(ipBytes), seconds: toSeconds(arrival-d.previousArrival) - holdChange}
 	// wait is how long the predecessor still occupied the bottleneck after this packet reached it.
@@ -144,6 +149,9 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 		return
 	}
 	d.delayedBursts, d.delayedGaps = transfer{}, transfer{}
+	if !isIdle {
+		return
+	}
 	idleDelay := arrival - sendTime - serialization
 	if d.previousIdleDelay != unknownDelay {
 		difference := min((idleDelay - d.previousIdleDelay).Abs(), 4*d.jitter)

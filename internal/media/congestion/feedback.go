@@ -99,6 +99,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		c.estimate = min(c.estimate, c.ceiling.limit)
 	}
 	if c.estimate*keepShare < c.allocatedRate {
+		c.isCollapsed = c.isCollapsed && now < c.recoveryEnd || c.estimate < c.allocatedRate*collapseShare
 		c.recoveryEnd = now + recoveryDuration
 	}
 	pacedEstimate := c.estimate

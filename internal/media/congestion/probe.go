@@ -12,11 +12,11 @@ const (
 	probeDuration = 30 * time.Millisecond
 
 	// On a link with jitter a probe lasts probeDeviations times the noise, up to twice probeDuration.
-	probeDeviations = 9
+	probeDeviations = 8
 
 	// No probe is needed if the media's bursts since the last one were measuredDeviations times longer
 	// than their noise.
-	measuredDeviations = 16
+	measuredDeviations = 12
 
 	// minProbeBytes is two padding packets: one spacing. maxProbeBytes proves any useful rate.
 	minProbeBytes = 600
