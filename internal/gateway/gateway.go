@@ -67,7 +67,8 @@ type gateway struct {
 	service     *service
 	events      *eventlog.Worker
 
-	workers sync.WaitGroup
+	workers      sync.WaitGroup
+	servingMutex sync.Mutex
 	// stopWatch ends the current incarnation's watch. Only membership events use it.
 	stopWatch context.CancelFunc
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -53,6 +54,8 @@ func listenPublicly(cluster *config.Cluster, options *Options) (net.Listener, er
 		}
 		// WebSockets need HTTP/1.1. A client keeps its connection for a lesson, so session tickets save nothing.
 		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true}
+		var gate socket.HandshakeGate
+		tlsConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, gate.WaitForTurn() }
 		scheme, wrapListener = "https", func(listener net.Listener) net.Listener { return tls.NewListener(listener, tlsConfig) }
 	}
 	// WebSocket pings detect dead peers, so TCP keepalives are redundant.

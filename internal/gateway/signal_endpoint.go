@@ -32,9 +32,9 @@ func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		e.metrics.ObserveRefusal(signaling.CodeInvalidRequest)
 		return
 	}
-	// The lease is checked after the hub has the socket, so an expiry cannot miss it.
+	// The state is checked after the hub has the socket, so closeAll cannot miss it.
 	switch {
-	case e.isDraining.Load() || !e.router.cluster.holdsLease():
+	case e.isDraining.Load() || !e.router.cluster.isServing.Load():
 		e.closeSocket(client, errNotServing)
 	case e.hub.GetCount() > e.maxConnectionCount:
 		e.closeSocket(client, errTooManyConnections)

@@ -15,10 +15,10 @@ import (
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
-	// maxMissedHeartbeatCount ends a stream after about the silence that a directly connected
-	// client tolerates. Intervals are counted, not timed, so that a process that was paused
-	// does not blame its peer.
-	maxMissedHeartbeatCount = 5
+	// maxMissedHeartbeatCount ends a stream across a partition after 2 s. The failure of the
+	// peer itself is reported sooner, by the global leader. Intervals are counted, not timed,
+	// so that a process that was paused does not suspect its peer.
+	maxMissedHeartbeatCount = 10
 	// maxQueuedBytes bounds the memory for a peer that reads too slowly.
 	maxQueuedBytes = 256 << 20
 )

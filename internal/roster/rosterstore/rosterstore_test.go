@@ -1,0 +1,125 @@
+package rosterstore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/storetest"
+)
+
+const meetingID = "math"
+
+func startStore(t *testing.T, options Options) *Store {
+	client := storetest.StartMember(t).GetClient()
+	committer := store.NewCommitter(client, store.CommitterOptions{})
+	t.Cleanup(committer.Close)
+	return New(client, committer, options)
+}
+
+func loadState(s *Store, ownerEpoch uint64) (state roster.State, err error) {
+	done := make(chan struct{})
+	s.Load(meetingID, ownerEpoch, func(loaded roster.State, loadErr error) { state, err = loaded, loadErr; close(done) })
+	<-done
+	return state, err
+}
+
+func attemptCommit(s *Store, ownerEpoch uint64, commit *roster.Commit) (status roster.CommitStatus, version uint64) {
+	done := make(chan struct{})
+	s.Commit(meetingID, ownerEpoch, commit, func(newStatus roster.CommitStatus, newVersion uint64) {
+		status, version = newStatus, newVersion
+		close(done)
+	})
+	<-done
+	return status, version
+}
+
+func makeJoin(r *roster.Roster, participantID, sessionID string, role signaling.Role) *roster.Request {
+	member := signaling.Member{Index: r.ReserveIndex(), Name: "Name", Role: role, MemberState: signaling.MemberState{Microphone: true, Camera: true, Screen: true}}
+	return &roster.Request{Origin: roster.Origin{ParticipantID: participantID, SessionID: sessionID, ConnectionSequence: 3}, ID: 1,
+		Join: &roster.Join{Member: member, SlotLayers: []uint32{2, 0}, HasMedia: true}}
+}
+
+func makeModeration(action signaling.Action, participantID string) *roster.Request {
+	return &roster.Request{OperatorID: "test", Moderate: &signaling.Moderate{Action: action, ParticipantID: participantID, Policy: signaling.AbsenceMute}}
+}
+
+// commitEach gives each request its own commit at wallTime.
+func commitEach(t *testing.T, s *Store, r *roster.Roster, ownerEpoch uint64, wallTime time.Time, requests ...*roster.Request) {
+	for _, request := range requests {
+		require.Nil(t, r.Submit(0, request))
+		status, version := attemptCommit(s, ownerEpoch, r.BeginCommit(wallTime))
+		require.Nil(t, r.FinishCommit(0, status, version).Outcomes[0].Err)
+	}
+}
+
+func TestNewOwnerLoadsEveryFieldAndFencesOldOwner(t *testing.T) {
+	s := startStore(t, Options{})
+	oldEpoch := storetest.SetOwner(t, s.client, meetingID, "old")
+	r := roster.New(roster.State{}, roster.Options{}, 0)
+	commitEach(t, s, r, oldEpoch, time.Now(),
+		makeJoin(r, "teacher", "1", signaling.RoleTeacher), makeJoin(r, "a", "1", signaling.RoleStudent), makeJoin(r, "a", "2", signaling.RoleStudent),
+		makeJoin(r, "b", "1", signaling.RoleStudent), makeModeration(signaling.ActionBan, "b"), makeModeration(signaling.ActionMuteAll, ""),
+		makeModeration(signaling.ActionAllowToSpeak, "a"), makeModeration(signaling.ActionLock, ""), makeModeration(signaling.ActionEnableLobby, ""),
+		makeModeration(signaling.ActionDisableChat, ""), makeModeration(signaling.ActionSetTeacherAbsence, ""),
+		&roster.Request{Origin: roster.Origin{ParticipantID: "a", SessionID: "2", ConnectionSequence: 4}, ID: 2, Change: &signaling.Change{Hand: new(true)}})
+
+	newEpoch := storetest.SetOwner(t, s.client, meetingID, "new")
+	state, err := loadState(s, newEpoch)
+	require.NoError(t, err)
+	require.Equal(t, []*roster.Participant{r.FindParticipant("a"), r.FindParticipant("b"), r.FindParticipant("teacher")}, state.Participants)
+	require.Equal(t, r.GetSnapshot(), roster.New(state, roster.Options{}, 0).GetSnapshot())
+	require.Equal(t, roster.Head{Settings: r.GetSettings(), IndexLimit: 65, LastHandOrder: 1, Version: r.GetVersion()}, state.Head)
+
+	_, err = loadState(s, oldEpoch)
+	require.ErrorIs(t, err, ErrOwnerChanged)
+	for _, commit := range []*roster.Commit{{ExpectedVersion: state.Version}, {ExpectedVersion: state.Version, IsRetry: true, Head: &roster.Head{}}} {
+		status, _ := attemptCommit(s, oldEpoch, commit)
+		require.Equal(t, roster.StatusOwnerChanged, status)
+	}
+}
+
+func TestRetryFindsVersionOfAppliedAttempt(t *testing.T) {
+	s := startStore(t, Options{})
+	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
+	commit := &roster.Commit{Head: &roster.Head{IndexLimit: 1}}
+	_, firstVersion := attemptCommit(s, ownerEpoch, commit)
+	storetest.SetOwner(t, s.client, "another-meeting", "owner")
+	commit.IsRetry = true
+	status, version := attemptCommit(s, ownerEpoch, commit)
+	require.Equal(t, roster.StatusApplied, status)
+	require.Equal(t, firstVersion, version)
+}
+
+func TestEventsStayUntilConfirmedOrExpired(t *testing.T) {
+	s, now := startStore(t, Options{Retention: 3 * time.Hour, HasOutbox: true}), time.Now()
+	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
+	r := roster.New(roster.State{}, roster.Options{}, 0)
+	commitEach(t, s, r, ownerEpoch, now.Add(-5*time.Hour), makeJoin(r, "a", "1", signaling.RoleStudent), makeModeration(signaling.ActionMuteAll, ""))
+	commitEach(t, s, r, ownerEpoch, now.Add(-time.Hour), makeModeration(signaling.ActionRemove, "a"))
+
+	logged, err := s.ReadLog(t.Context(), meetingID, now)
+	require.NoError(t, err)
+	require.Len(t, logged, 2, "mute_all is beyond the retention time")
+	require.Equal(t, StoredEvent{MeetingID: meetingID, RosterVersion: r.GetVersion(), Index: 1, Event: roster.Event{
+		Kind: roster.EventLeft, UnixMs: now.Add(-time.Hour).UnixMilli(), JoinUnixMs: now.Add(-5 * time.Hour).UnixMilli(),
+		ParticipantID: "a", Name: "Name", Role: signaling.RoleStudent, Detail: "removed",
+	}}, logged[1])
+	for _, expectedCount := range []int{1, 0} {
+		deletedCount, err := s.DeleteExpired(t.Context(), now)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, deletedCount)
+	}
+
+	queued, keys, err := s.ReadOutbox(t.Context(), 2)
+	require.NoError(t, err)
+	require.Equal(t, []roster.EventKind{roster.EventJoined, roster.EventModerated}, []roster.EventKind{queued[0].Kind, queued[1].Kind})
+	require.NoError(t, s.ConfirmOutbox(t.Context(), keys))
+	queued, _, err = s.ReadOutbox(t.Context(), 10)
+	require.NoError(t, err)
+	require.Equal(t, logged, queued)
+}

@@ -1,0 +1,41 @@
+package rostertest
+
+import (
+	"fmt"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// Replica is the roster that a client derives from a snapshot and deltas.
+type Replica struct {
+	Version  uint64
+	Members  map[string]signaling.Member
+	Settings signaling.Settings
+}
+
+// NewReplica returns the roster of snapshot.
+func NewReplica(snapshot *signaling.RosterSnapshot) Replica {
+	replica := Replica{Version: snapshot.Version, Members: map[string]signaling.Member{}, Settings: snapshot.Settings}
+	for _, member := range snapshot.Members {
+		replica.Members[member.ID] = member
+	}
+	return replica
+}
+
+// ApplyDelta fails if delta does not start at the replica's version.
+func (r *Replica) ApplyDelta(delta *signaling.RosterDelta) error {
+	if delta.FromVersion != r.Version || delta.Version < r.Version {
+		return fmt.Errorf("delta from version %d to %d does not continue version %d", delta.FromVersion, delta.Version, r.Version)
+	}
+	r.Version = delta.Version
+	for _, participantID := range delta.Removed {
+		delete(r.Members, participantID)
+	}
+	for _, member := range delta.Updated {
+		r.Members[member.ID] = member
+	}
+	if delta.Settings != nil {
+		r.Settings = *delta.Settings
+	}
+	return nil
+}
