@@ -1,12 +1,22 @@
 package placement
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
+// journal/overflow-trigger.md has the measurements behind these values.
 const (
-	// demandWindow is the period over which a zone's growth rate is measured. A
-	// shorter one reacts sooner and mistakes more bursts for storms.
-	demandWindow         = 20 * time.Second
+	// A zone's growth rate is the highest over all windows between these lengths.
+	minDemandWindow      = 15 * time.Second
+	maxDemandWindow      = time.Minute
 	demandSampleInterval = time.Second
+	// Classes start at random, so a growth of n classes has a standard deviation of
+	// sqrt(n). Discounting noiseDeviationCount of them keeps a burst in a small zone
+	// from passing for a storm, and costs a large zone nothing.
+	noiseDeviationCount = 1.2
+	// accelerationFactor allows for a storm whose rate is still rising.
+	accelerationFactor = 1.6
 )
 
 type demandSample struct {
@@ -19,19 +29,21 @@ func (z *Zone) recordDemand(now time.Duration) {
 		return
 	}
 	z.demandHistory = append(z.demandHistory, demandSample{now, z.demandKbps})
-	for len(z.demandHistory) > 1 && now-z.demandHistory[1].at >= demandWindow {
+	for len(z.demandHistory) > 1 && now-z.demandHistory[1].at >= maxDemandWindow {
 		z.demandHistory = z.demandHistory[1:]
 	}
 }
 
-// projectDemandKbps extrapolates the zone's growth over lookahead.
-func (z *Zone) projectDemandKbps(now, lookahead time.Duration) int64 {
-	if len(z.demandHistory) == 0 {
-		return z.demandKbps
+// projectDemandKbps extrapolates the zone's growth over lookahead. classKbps is the load of a typical meeting.
+func (z *Zone) projectDemandKbps(now, lookahead time.Duration, classKbps float64) int64 {
+	var kbpsPerSecond float64
+	for _, sample := range z.demandHistory {
+		if growthKbps := float64(z.demandKbps - sample.kbps); growthKbps > 0 {
+			growthKbps -= noiseDeviationCount * math.Sqrt(growthKbps*classKbps)
+			kbpsPerSecond = max(kbpsPerSecond, growthKbps/max(now-sample.at, minDemandWindow).Seconds())
+		}
 	}
-	oldest := z.demandHistory[0]
-	growthKbps := max(0, z.demandKbps-oldest.kbps)
-	return z.demandKbps + scaleKbps(growthKbps, float64(lookahead)/float64(max(now-oldest.at, demandWindow)))
+	return z.demandKbps + int64(accelerationFactor*kbpsPerSecond*lookahead.Seconds())
 }
 
 // Forecast says how much overflow capacity the home zones need.
@@ -51,11 +63,12 @@ type Forecast struct {
 func (f *Fleet) ForecastOverflow(now, lookahead time.Duration) Forecast {
 	var forecast Forecast
 	var homeZoneCount int64
+	classKbps := typicalMemberCount * f.memberCost.estimateMemberKbps(0, 0)
 	for _, zone := range f.zones {
 		if zone.IsOverflow {
 			continue
 		}
-		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead)
+		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead, classKbps)
 		forecast.ShortfallKbps += max(0, projectedKbps-usableKbps)
 		forecast.RetentionKbps += max(0, projectedKbps-scaleKbps(usableKbps, comfortableShareOfUsable*comfortableShareOfUsable))
 		if usableKbps > 0 {

@@ -17,13 +17,15 @@ const (
 
 	// A forwarder is unbalanced above imbalanceFactor times its zone's mean
 	// utilization, but never below minUnbalancedUtilization, where a move gains nothing.
-	imbalanceFactor          = 1.1
-	minUnbalancedUtilization = 0.6
+	imbalanceFactor          = 1.13
+	minUnbalancedUtilization = 0.72
 	// minBalanceGain is the utilization by which a move must lower the fuller of two
 	// forwarders. It rules out a move that a later one would reverse.
-	minBalanceGain = 0.02
+	minBalanceGain = 0.03
 	// settlingTime is how long after its last growth a meeting may make an optional move.
 	settlingTime = 4 * time.Second
+	// endingShareOfPeak is the size below which a meeting is about to free its load anyway.
+	endingShareOfPeak = 0.7
 	// optionalMoveCooldown and urgentMoveCooldown separate the moves of one meeting.
 	optionalMoveCooldown = 10 * time.Minute
 	urgentMoveCooldown   = 15 * time.Second
@@ -156,7 +158,8 @@ func (m *Meeting) canMove(now, cooldown time.Duration) bool {
 
 // canMoveOptionally requires a settled meeting whose forwarders are healthy and have reported it.
 func (m *Meeting) canMoveOptionally(now time.Duration) bool {
-	if m.growth.MemberCount == 0 || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
+	isEnding := float64(m.growth.MemberCount) <= endingShareOfPeak*float64(m.growth.PeakMemberCount)
+	if isEnding || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
 		return false
 	}
 	return !slices.ContainsFunc(m.Shares, func(share *Share) bool {

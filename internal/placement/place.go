@@ -34,6 +34,9 @@ type Request struct {
 	// DeclaredSize is zero if the meeting declares none.
 	DeclaredSize    int
 	FirstMemberKbps int64
+	// IsCapacityDue says that a zone will be ready before imminent growth arrives, so
+	// that only present load can refuse the meeting.
+	IsCapacityDue bool
 }
 
 // PlaceMeeting adds a meeting. It returns ErrNoCapacity if the imminent growth of
@@ -49,7 +52,7 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 		preference = preference[:1]
 	}
 	f.updateLoad(meeting)
-	if !f.placeComfortably(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeTightly(meeting, preference, request.FirstMemberKbps) {
+	if !f.placeComfortably(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeTightly(meeting, preference, request) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
 	}
@@ -116,16 +119,18 @@ func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 
 // placeTightly places a new meeting on a fleet whose reservations leave no margin.
 // Many reservations are never used, so only imminent load can refuse the meeting.
-func (f *Fleet) placeTightly(meeting *Meeting, preference zonePreference, firstMemberKbps int64) bool {
+func (f *Fleet) placeTightly(meeting *Meeting, preference zonePreference, request Request) bool {
 	classKbps := int64(float64(min(meeting.growth.getExpectedSize(), typicalMemberCount)) * f.estimateMemberKbps(meeting))
 	query := search{fitHorizon: horizonImminent, rankHorizon: horizonReserved, maxUtilization: f.getUsableShare(), meeting: meeting}
-	if f.sumRoomKbps(preference, &query) < scaleKbps(classKbps, admissionShareOfTypicalSize) {
+	if request.IsCapacityDue {
+		query.fitHorizon = horizonPresent
+	} else if f.sumRoomKbps(preference, &query) < scaleKbps(classKbps, admissionShareOfTypicalSize) {
 		return false
 	}
 	query.kbps = classKbps
 	forwarder := f.findForwarder(preference, query)
 	if forwarder == nil {
-		query.kbps, query.rankHorizon, query.includesAvoided = firstMemberKbps, horizonImminent, true
+		query.kbps, query.rankHorizon, query.includesAvoided = request.FirstMemberKbps, horizonImminent, true
 		forwarder = f.findInZones(slices.Concat(preference...), &query)
 	}
 	if forwarder != nil {

@@ -1,6 +1,9 @@
 package provision
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// RegistrationTime is the time from the start of a zone's processes until it takes meetings.
@@ -131,6 +134,14 @@ func (m *Machine) GetLookahead() time.Duration {
 		bootTime = max(bootTime, zone.BootTime)
 	}
 	return bootTime + RegistrationTime
+}
+
+// IsZoneDue reports whether a starting zone is on schedule to take meetings within duration.
+func (m *Machine) IsZoneDue(now, duration time.Duration) bool {
+	return slices.ContainsFunc(m.zones, func(zone *zone) bool {
+		bootedAt := zone.expectedUntil - lateStartMargin - RegistrationTime
+		return zone.State == StateStarting && now+duration >= bootedAt && now < zone.expectedUntil
+	})
 }
 
 // AdvanceClock makes all decisions that are due. Call it every few hundred milliseconds.

@@ -19,6 +19,8 @@ const (
 	// Beyond it, new meetings are refused so that running ones keep their latency.
 	maxPendingWriteCount = 10_000
 	maxMeetingIDBytes    = 256
+	// dueZoneLeadTime is about how long the members of a new class take to arrive.
+	dueZoneLeadTime = 8 * time.Second
 	// A refusal's retry interval is uniform between the minimum and three times that,
 	// so that refused clients do not return together.
 	minOverloadRetryInterval    = 700 * time.Millisecond
@@ -82,6 +84,7 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	placed, err := l.fleet.PlaceMeeting(now, placement.Request{
 		MeetingID: request.MeetingId, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
 		DeclaredSize: int(declaredSize), FirstMemberKbps: int64(admission.ComputeCost(request.SlotLayers, 0).ExpectedKbps),
+		IsCapacityDue: l.overflow.IsZoneDue(now, dueZoneLeadTime),
 	})
 	if err != nil {
 		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for a new meeting"}
