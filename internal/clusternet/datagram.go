@@ -43,6 +43,17 @@ func (s *DatagramSocket) Receive(buffer []byte) (byteCount int, source netip.Add
 	}
 }
 
+// ReceiveQueued returns a datagram that has already arrived, or false. It must not
+// be mixed with Receive.
+func (s *DatagramSocket) ReceiveQueued(buffer []byte) (byteCount int, isReceived bool) {
+	for {
+		byteCount, source, isReceived := readQueuedDatagram(s.connection, buffer)
+		if !isReceived || !s.emulation.GetPath(source).DropInbound {
+			return byteCount, isReceived
+		}
+	}
+}
+
 // Send transmits one datagram. A failure is equivalent to packet loss, so it is not reported.
 func (s *DatagramSocket) Send(content []byte, destination netip.AddrPort) {
 	switch path := s.emulation.GetPath(destination.Addr()); {

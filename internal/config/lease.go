@@ -13,25 +13,30 @@ type Lease struct {
 	// NodeDuration is the least time from a node's failure to the move of its meetings.
 	// A node that stalls for longer pauses its media.
 	NodeDuration time.Duration `yaml:"node_duration"`
+	// GatewayDuration replaces NodeDuration for gateways if it is longer. A gateway carries no
+	// media, and an expiry closes all its WebSockets, which deepens the overload that caused it.
+	GatewayDuration time.Duration `yaml:"gateway_duration"`
 	// ZoneDuration is the same for a whole zone.
 	ZoneDuration time.Duration `yaml:"zone_duration"`
 }
 
 func getDefaultLease() Lease {
-	return Lease{NodeDuration: 400 * time.Millisecond, ZoneDuration: 10 * time.Second}
+	return Lease{NodeDuration: 400 * time.Millisecond, GatewayDuration: 1600 * time.Millisecond, ZoneDuration: 10 * time.Second}
 }
 
 func (l Lease) validate() error {
-	if l.NodeDuration < 100*time.Millisecond || l.ZoneDuration < 2*l.NodeDuration {
-		return fmt.Errorf("lease.node_duration is %v and lease.zone_duration is %v; expected at least 100ms, and twice node_duration",
-			l.NodeDuration, l.ZoneDuration)
+	if l.NodeDuration < 100*time.Millisecond || l.ZoneDuration < 2*max(l.NodeDuration, l.GatewayDuration) {
+		return fmt.Errorf("lease.node_duration is %v, gateway_duration %v and zone_duration %v; expected at least 100ms for the first, and twice the others for the last",
+			l.NodeDuration, l.GatewayDuration, l.ZoneDuration)
 	}
 	return nil
 }
 
 // GetLeaseConfig returns the parameters of the lease state machines.
 func (c *Cluster) GetLeaseConfig() lease.Config {
-	leaseConfig := lease.Config{NodeLeaseDuration: c.Lease.NodeDuration, ZoneLeaseDuration: c.Lease.ZoneDuration}
+	leaseConfig := lease.Config{
+		NodeLeaseDuration: c.Lease.NodeDuration, GatewayLeaseDuration: c.Lease.GatewayDuration, ZoneLeaseDuration: c.Lease.ZoneDuration,
+	}
 	for _, zone := range c.Zones {
 		if zone.Role == ZoneRoleOverflow {
 			leaseConfig.OverflowZones = append(leaseConfig.OverflowZones, zone.Name)

@@ -132,7 +132,7 @@ func (v *voterModel) apply(step input) reply {
 // requestGrant returns the length of the grant for a request sent now, or zero.
 func (v *voterModel) requestGrant() time.Duration {
 	v.requestCount++
-	request := lease.Message{Type: lease.ZoneRequest, Zone: holdingZone, Session: activeVersion, SentAt: v.requestCount, ViewVersion: activeVersion}
+	request := lease.Message{Type: lease.ZoneRequest, Zone: holdingZone, Session: activeVersion, SentAt: v.requestCount, Duration: leaseDuration, ViewVersion: activeVersion}
 	if !v.isZoneLease {
 		// The voter's own zone lease never limits the node lease.
 		for grantor := range voterCount {
@@ -168,6 +168,8 @@ func (v *voterModel) describe() string {
 type holderModel struct {
 	now    time.Duration
 	holder *lease.Holder
+	// grantExpiries mirrors the holder's private state, for describe.
+	grantExpiries [voterCount]time.Duration
 }
 
 // apply reports whether the lease is held.
@@ -179,15 +181,14 @@ func (h *holderModel) apply(step input) bool {
 		grant := h.holder.BuildRequest(h.now)
 		grant.Type, grant.SenderIndex, grant.Duration = lease.NodeGrant, int(step.sender), step.duration
 		h.holder.HandleResponse(grant)
+		h.grantExpiries[step.sender] = max(h.grantExpiries[step.sender], h.now+step.duration)
 	}
 	return h.holder.HoldsLease(h.now)
 }
 
 func (h *holderModel) describe() (description string) {
-	for voter := range voterCount {
-		for steps := range time.Duration(3) {
-			description += fmt.Sprint(h.holder.HasGrantFrom(voter, h.now+steps*timeStep))
-		}
+	for _, expiry := range append(h.grantExpiries[:], h.holder.GetExpiry()) {
+		description += fmt.Sprint(" ", max(0, expiry-h.now))
 	}
 	return description
 }

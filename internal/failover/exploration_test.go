@@ -47,7 +47,7 @@ func newExplorer(p protocol) *explorer {
 	e := &explorer{
 		holder: &automaton[*holderModel, bool]{
 			create: func() *holderModel {
-				return &holderModel{now: startTime, holder: lease.NewNodeHolder(votingZone, activeVersion)}
+				return &holderModel{now: startTime, holder: lease.NewNodeHolder(votingZone, activeVersion, leaseDuration)}
 			},
 			apply: (*holderModel).apply, describe: (*holderModel).describe,
 		},

@@ -66,7 +66,8 @@ type zoneState struct {
 type Machine struct {
 	zones      []*zoneState
 	zoneVoters []*controllerState
-	startedAt  time.Duration
+	// resumedAt is the start of the term or the end of the leader's last stall.
+	resumedAt, lastTickAt time.Duration
 	// version is that of the newest snapshot, or zero before the first.
 	version     uint64
 	zoneFences  map[string]uint64
@@ -85,7 +86,7 @@ type Machine struct {
 
 // NewMachine returns the state of a leader that has just been elected.
 func NewMachine(now time.Duration, config lease.Config) *Machine {
-	machine := &Machine{startedAt: now, nextReadAt: now, members: map[uint64]*memberState{}}
+	machine := &Machine{resumedAt: now, lastTickAt: now, nextReadAt: now, members: map[uint64]*memberState{}}
 	for _, name := range config.ListZones() {
 		zone := &zoneState{name: name}
 		for _, id := range lease.ListControllers(name) {
@@ -211,6 +212,10 @@ func (m *Machine) HandleReport(now time.Duration, id lease.ControllerID, round u
 // AdvanceClock returns the effects that are due. The caller invokes it after
 // every other method, and at least every 10 ms.
 func (m *Machine) AdvanceClock(now time.Duration) Effects {
+	if now-m.lastTickAt > idleQueryInterval {
+		m.resumedAt = now
+	}
+	m.lastTickAt = now
 	var effects Effects
 	var fence *Fence
 	unavailable := map[uint64]bool{}

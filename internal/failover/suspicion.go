@@ -117,12 +117,13 @@ func (s *suspicionState) delaysFences(now time.Duration, lateCount, activeCount 
 }
 
 // canZoneGrant reports whether a hold quorum of the zone's controllers is
-// reachable and grants leases. A new leader assumes so until reports are due.
+// reachable and grants leases. A leader that is new or has stalled keeps its
+// last knowledge until reports are due.
 func (m *Machine) canZoneGrant(now time.Duration, zone *zoneState) bool {
 	grantingCount := 0
 	for _, controller := range zone.controllers {
-		isAwaited := controller.report.BootID == 0 && now-m.startedAt < reportTimeout
-		if isAwaited || controller.hasFreshReport(now) && controller.report.CanGrant {
+		isCurrent := controller.hasFreshReport(now) || now-m.resumedAt < reportTimeout
+		if isCurrent && (controller.report.CanGrant || controller.report.BootID == 0) {
 			grantingCount++
 		}
 	}

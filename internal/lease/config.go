@@ -36,8 +36,11 @@ const (
 
 // Config holds the lease parameters. All nodes of a cluster use equal values.
 type Config struct {
-	// NodeLeaseDuration is the lower bound of a silent node's failover time.
+	// NodeLeaseDuration is the lower bound of a silent forwarder's failover time.
 	NodeLeaseDuration time.Duration
+	// GatewayLeaseDuration replaces NodeLeaseDuration for gateways if it is longer.
+	// All nodes renew at the same interval.
+	GatewayLeaseDuration time.Duration
 	// ZoneLeaseDuration is the lower bound of a lost zone's failover time.
 	ZoneLeaseDuration time.Duration
 	// HomeZones lists the zones whose controllers vote on zone leases.
@@ -56,6 +59,11 @@ type ControllerID struct {
 // GetNodeRenewalInterval returns the interval between node lease requests.
 func (c Config) GetNodeRenewalInterval() time.Duration {
 	return c.NodeLeaseDuration / nodeRenewalsPerLease
+}
+
+// GetMaxNodeLeaseDuration returns the longest node lease that a voter grants.
+func (c Config) GetMaxNodeLeaseDuration() time.Duration {
+	return max(c.NodeLeaseDuration, c.GatewayLeaseDuration)
 }
 
 // ListZones returns the home zones followed by the overflow zones.

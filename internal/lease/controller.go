@@ -37,7 +37,7 @@ func NewController(now time.Duration, config Config, id ControllerID, bootID uin
 	zoneVoters := config.ListZoneVoters()
 	controller := &Controller{
 		id: id, bootID: bootID, config: config,
-		nodeVoter:         newNodeVoter(now, id.Index, config.NodeLeaseDuration),
+		nodeVoter:         newNodeVoter(now, id.Index, config),
 		zoneHolder:        newZoneHolder(id.Zone, bootID, len(zoneVoters)),
 		lastZoneRequestAt: now - config.ZoneLeaseDuration,
 		nodeFencePeers:    map[ControllerID]bool{},
@@ -54,7 +54,7 @@ func NewController(now time.Duration, config Config, id ControllerID, bootID uin
 func (c *Controller) HandleMessage(now time.Duration, message Message) (response Message, hasResponse bool) {
 	switch {
 	case message.Type == NodeRequest && message.Zone == c.id.Zone:
-		return c.nodeVoter.handleRequest(now, message, c.getNodeGrantDuration(now))
+		return c.nodeVoter.handleRequest(now, message, min(message.Duration, c.getNodeGrantDuration(now)))
 	case message.Type == ZoneRequest && c.zoneVoter != nil:
 		return c.zoneVoter.handleRequest(now, message, c.hasZoneFences)
 	case message.Type == ZoneGrant:
@@ -63,13 +63,13 @@ func (c *Controller) HandleMessage(now time.Duration, message Message) (response
 	return Message{}, false
 }
 
-// getNodeGrantDuration returns the length of a node grant issued at now, which
+// getNodeGrantDuration returns the longest node grant at now, which
 // ends within the zone lease, or zero if the controller must not grant.
 func (c *Controller) getNodeGrantDuration(now time.Duration) time.Duration {
 	if !c.hasNodeFences || !c.zoneHolder.HoldsLease(now) {
 		return 0
 	}
-	return min(c.config.NodeLeaseDuration, subtractDriftMargin(c.zoneHolder.GetExpiry()-now))
+	return min(c.config.GetMaxNodeLeaseDuration(), subtractDriftMargin(c.zoneHolder.GetExpiry()-now))
 }
 
 // AdvanceClock must be called several times per node renewal interval. When

@@ -10,6 +10,7 @@ import (
 type Holder struct {
 	zone        string
 	session     uint64
+	duration    time.Duration
 	requestType MessageType
 	grantType   MessageType
 	// grantExpiries is indexed by voter. Each entry only increases.
@@ -20,10 +21,10 @@ type Holder struct {
 	isFenced bool
 }
 
-// NewNodeHolder returns the holder of a node lease, with no grant yet.
-func NewNodeHolder(zone string, incarnation uint64) *Holder {
+// NewNodeHolder returns the holder of a node lease of duration, with no grant yet.
+func NewNodeHolder(zone string, incarnation uint64, duration time.Duration) *Holder {
 	return &Holder{
-		zone: zone, session: incarnation, requestType: NodeRequest, grantType: NodeGrant,
+		zone: zone, session: incarnation, duration: duration, requestType: NodeRequest, grantType: NodeGrant,
 		grantExpiries: make([]time.Duration, ControllersPerZone),
 	}
 }
@@ -37,7 +38,7 @@ func newZoneHolder(zone string, bootID uint64, voterCount int) *Holder {
 
 // BuildRequest returns the renewal request to send to every voter.
 func (h *Holder) BuildRequest(now time.Duration) Message {
-	return Message{Type: h.requestType, Zone: h.zone, Session: h.session, SentAt: now, IsHolding: h.HoldsLease(now)}
+	return Message{Type: h.requestType, Zone: h.zone, Session: h.session, SentAt: now, Duration: h.duration, IsHolding: h.HoldsLease(now)}
 }
 
 // HandleResponse applies a grant or a fence notice. It ignores responses to
@@ -65,11 +66,6 @@ func (h *Holder) GetExpiry() time.Duration { return h.expiry }
 
 // HoldsLease reports whether a hold quorum of grants is valid at now.
 func (h *Holder) HoldsLease(now time.Duration) bool { return now < h.expiry }
-
-// HasGrantFrom reports whether the grant of the voter at voterIndex is valid at now.
-func (h *Holder) HasGrantFrom(voterIndex int, now time.Duration) bool {
-	return now < h.grantExpiries[voterIndex]
-}
 
 // IsFenced reports whether a voter has announced that this session is fenced.
 func (h *Holder) IsFenced() bool { return h.isFenced }

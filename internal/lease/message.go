@@ -39,7 +39,8 @@ type Message struct {
 	// SenderIndex is the voter index in a response, and the holder's controller
 	// index in a ZoneRequest.
 	SenderIndex int
-	// Duration is the length of a grant, counted from SentAt.
+	// Duration is the length of a grant, counted from SentAt, or the length that
+	// a NodeRequest asks for.
 	Duration time.Duration
 	// ViewVersion is, in a ZoneRequest, the version of the holder's [View].
 	ViewVersion uint64

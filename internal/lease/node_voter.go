@@ -27,6 +27,17 @@ type nodeRecord struct {
 	// granted but whose holder had no lease, or zero. It detects a node that
 	// can send but not receive.
 	unleasedSince time.Duration
+	// leaseDuration is what the node asks for, or zero before the first request.
+	leaseDuration time.Duration
+}
+
+// scaleInterval converts an interval of record's node to the equivalent for a
+// node with the shortest lease, which the failure detector is calibrated for.
+func (v *nodeVoter) scaleInterval(record *nodeRecord, interval time.Duration) time.Duration {
+	if record.leaseDuration <= v.leaseDuration {
+		return interval
+	}
+	return time.Duration(float64(interval) * float64(v.leaseDuration) / float64(record.leaseDuration))
 }
 
 type complaintKey struct{ reporter, suspect uint64 }
@@ -46,11 +57,12 @@ type nodeVoter struct {
 	detector        failureDetector
 }
 
-func newNodeVoter(now time.Duration, index int, leaseDuration time.Duration) *nodeVoter {
+func newNodeVoter(now time.Duration, index int, config Config) *nodeVoter {
+	leaseDuration := config.NodeLeaseDuration
 	return &nodeVoter{
 		index:           index,
 		leaseDuration:   leaseDuration,
-		bootGrantExpiry: now + AddDriftMargin(leaseDuration),
+		bootGrantExpiry: now + AddDriftMargin(config.GetMaxNodeLeaseDuration()),
 		nodes:           map[uint64]*nodeRecord{},
 		complaints:      map[complaintKey]complaintRecord{},
 		detector:        failureDetector{leaseDuration: leaseDuration, lastTickAt: now},
@@ -65,7 +77,7 @@ func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDurat
 		return Message{}, false
 	}
 	if record != nil && record.lastSentAt != 0 {
-		v.detector.observeGap(now - record.heardAt)
+		v.detector.observeGap(v.scaleInterval(record, now-record.heardAt))
 	}
 	if v.view.IsFenced(request.Session) {
 		if record != nil {
@@ -77,7 +89,7 @@ func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDurat
 		record = &nodeRecord{}
 		v.nodes[request.Session] = record
 	}
-	record.lastSentAt, record.heardAt = request.SentAt, now
+	record.lastSentAt, record.heardAt, record.leaseDuration = request.SentAt, now, request.Duration
 	v.recordComplaints(now, request)
 	if request.IsHolding || grantDuration <= 0 {
 		record.unleasedSince = 0
@@ -120,7 +132,7 @@ func (v *nodeVoter) applyView(now time.Duration, view View) {
 func (v *nodeVoter) advanceClock(now time.Duration) {
 	v.detector.advanceClock(now)
 	for incarnation, record := range v.nodes {
-		if now-record.heardAt > maxGapLeases*v.leaseDuration && now >= record.grantExpiry && v.view.IsFenced(incarnation) {
+		if v.scaleInterval(record, now-record.heardAt) > maxGapLeases*v.leaseDuration && now >= record.grantExpiry && v.view.IsFenced(incarnation) {
 			delete(v.nodes, incarnation)
 		}
 	}
@@ -147,6 +159,7 @@ func (v *nodeVoter) fillReport(now time.Duration, report *Report) {
 			// A holder that is starting or resuming needs a round trip of its own.
 			silence = max(silence, v.detector.getSilence(now, record.unleasedSince)-v.leaseDuration)
 		}
+		silence = v.scaleInterval(record, silence)
 		if float64(silence) >= lateShare*float64(timeout) {
 			report.Suspicions = append(report.Suspicions, Suspicion{Incarnation: incarnation, IsOverdue: silence >= timeout})
 		}

@@ -9,8 +9,6 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/netip"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,12 +56,13 @@ type Event struct {
 	Incarnation uint64
 }
 
-// Options configures a Membership. The callbacks are optional. They run on the
-// goroutine of Run, so one that blocks delays the lease's renewal.
+// Options configures a Membership. The callbacks are optional. CollectLoad and
+// OnEvent run on the goroutine of Run, and do not delay the lease's renewal.
 type Options struct {
 	// Registration describes the node. Its RequestId is ignored.
 	Registration *clusterpb.RegisterNodeRequest
-	// HasProgress is called before each renewal, which is skipped if it returns false.
+	// HasProgress is called before each renewal, which is skipped if it returns
+	// false. It must not block.
 	HasProgress func() bool
 	// CollectLoad is called every LoadReportInterval while the lease is held.
 	CollectLoad func() *clusterpb.LoadReport
@@ -75,6 +74,7 @@ type Options struct {
 type Membership struct {
 	environment     *node.Environment
 	options         Options
+	leaseDuration   time.Duration
 	renewalInterval time.Duration
 	voterAddresses  []netip.AddrPort
 	eventCounter    *prometheus.CounterVec
@@ -82,29 +82,30 @@ type Membership struct {
 	// expiry is the holder's expiry, or zero without a holder.
 	expiry      atomic.Int64
 	incarnation atomic.Uint64
-	// stateChanged wakes Run when a response acquires the lease or fences it.
-	stateChanged chan struct{}
-	// isLoadReportRequested is set by RequestLoadReport.
-	isLoadReportRequested atomic.Bool
+	// suspects is sent with the next renewal. A free entry is zero.
+	suspects           [lease.MaxSuspectCount]atomic.Uint64
+	loadReportRequests chan struct{}
 
-	mutex sync.Mutex
-	// holder is nil while the node is not registered.
-	holder *lease.Holder
-	// suspects is sent with the next renewal.
-	suspects []uint64
+	// Run sets these.
+	receiver                  *leasewire.Receiver
+	requestSender, loadSender *leasewire.Sender
 }
 
 // New returns the membership of the process of environment. Run starts it.
 func New(environment *node.Environment, options Options) *Membership {
-	metrics := promauto.With(environment.Metrics)
+	metrics, config := promauto.With(environment.Metrics), environment.Config.GetLeaseConfig()
 	membership := &Membership{
-		environment:     environment,
-		options:         options,
-		renewalInterval: environment.Config.GetLeaseConfig().GetNodeRenewalInterval(),
-		stateChanged:    make(chan struct{}, 1),
+		environment:        environment,
+		options:            options,
+		leaseDuration:      config.NodeLeaseDuration,
+		renewalInterval:    config.GetNodeRenewalInterval(),
+		loadReportRequests: make(chan struct{}, 1),
 		eventCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "galemeet_lease_events_total", Help: "Registrations, acquisitions, expiries and fences of this node's lease.",
 		}, []string{"kind"}),
+	}
+	if options.Registration.GetNode().GetRole() == clusterpb.NodeRole_NODE_ROLE_GATEWAY {
+		membership.leaseDuration = config.GetMaxNodeLeaseDuration()
 	}
 	for _, id := range lease.ListControllers(environment.Zone) {
 		membership.voterAddresses = append(membership.voterAddresses, environment.Config.GetControllerAddress(id))
@@ -125,15 +126,20 @@ func (m *Membership) GetIncarnation() uint64 { return m.incarnation.Load() }
 // ReportSuspicion tells the global leader that this node cannot reach the node
 // with incarnation. Only a complaint that is repeated for seconds has an effect.
 func (m *Membership) ReportSuspicion(incarnation uint64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if len(m.suspects) < lease.MaxSuspectCount && !slices.Contains(m.suspects, incarnation) {
-		m.suspects = append(m.suspects, incarnation)
+	for index := range m.suspects {
+		if entry := &m.suspects[index]; entry.CompareAndSwap(0, incarnation) || entry.Load() == incarnation {
+			return
+		}
 	}
 }
 
-// RequestLoadReport makes the next renewal send a load report.
-func (m *Membership) RequestLoadReport() { m.isLoadReportRequested.Store(true) }
+// RequestLoadReport sends a load report soon. It does not block.
+func (m *Membership) RequestLoadReport() {
+	select {
+	case m.loadReportRequests <- struct{}{}:
+	default:
+	}
+}
 
 // Run keeps the node registered and leased until ctx is canceled, and then
 // returns nil. It fails if the global leader rejects the registration.
@@ -142,17 +148,15 @@ func (m *Membership) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open the lease socket: %w", err)
 	}
-	var receiver sync.WaitGroup
-	defer receiver.Wait()
 	defer socket.Close()
-	receiver.Go(func() { leasewire.ReceiveMessages(m.environment, socket, m.handleResponse) })
-	sender := leasewire.NewSender(m.environment, socket)
+	m.receiver = leasewire.NewReceiver(m.environment, socket)
+	m.requestSender, m.loadSender = leasewire.NewSender(m.environment, socket), leasewire.NewSender(m.environment, socket)
 	for {
 		incarnation, err := m.registerNode(ctx)
 		if incarnation == 0 {
 			return err
 		}
-		(&session{membership: m, sender: sender, incarnation: incarnation}).holdLease(ctx)
+		m.runSession(ctx, incarnation)
 	}
 }
 
@@ -179,22 +183,4 @@ func (m *Membership) registerNode(ctx context.Context) (uint64, error) {
 		retryInterval = min(2*retryInterval, maxRegistrationRetryInterval)
 	}
 	return 0, nil
-}
-
-func (m *Membership) handleResponse(response lease.Message, _ netip.AddrPort) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.holder == nil {
-		return
-	}
-	now := clock.ReadBootTime()
-	wasHolding := m.holder.HoldsLease(now)
-	m.holder.HandleResponse(response)
-	m.expiry.Store(int64(m.holder.GetExpiry()))
-	if m.holder.IsFenced() || !wasHolding && m.holder.HoldsLease(now) {
-		select {
-		case m.stateChanged <- struct{}{}:
-		default:
-		}
-	}
 }

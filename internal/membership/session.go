@@ -3,77 +3,89 @@ package membership
 import (
 	"context"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/lease"
-	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 )
 
-// LoadReportInterval is the interval between a node's load reports, rounded up
-// to a multiple of the renewal interval.
+// LoadReportInterval is the interval between a node's load reports.
 const LoadReportInterval = 500 * time.Millisecond
 
-// session is the state of one incarnation that only the goroutine of Run uses.
+// session is one incarnation. The goroutine of Run calls the node's callbacks, and
+// a second one renews the lease. They share no lock, so neither can delay the other.
 type session struct {
 	membership  *Membership
-	sender      *leasewire.Sender
 	incarnation uint64
+	// holder belongs to the renewing goroutine.
+	holder *lease.Holder
+	// stateChanged tells Run that isFenced is set or isHolding is outdated.
+	stateChanged chan struct{}
+	isFenced     atomic.Bool
 	// isHolding is the state that the last event announced.
-	isHolding        bool
-	nextLoadReportAt time.Duration
+	isHolding atomic.Bool
+	// grantedAt has the time of the last request that each voter granted.
+	grantedAt [lease.ControllersPerZone]atomic.Int64
 	// loadVoterIndex is the controller that got the last load report.
 	loadVoterIndex int
 }
 
-// holdLease renews the lease until the incarnation is fenced or ctx is canceled.
-func (s *session) holdLease(ctx context.Context) {
-	s.setHolder(lease.NewNodeHolder(s.membership.environment.Zone, s.incarnation), s.incarnation)
-	defer s.setHolder(nil, 0)
+// runSession holds the lease of incarnation until it is fenced or ctx is canceled.
+func (m *Membership) runSession(ctx context.Context, incarnation uint64) {
+	s := &session{
+		membership: m, incarnation: incarnation, stateChanged: make(chan struct{}, 1),
+		holder: lease.NewNodeHolder(m.environment.Zone, incarnation, m.leaseDuration),
+	}
+	m.incarnation.Store(incarnation)
 	s.emitEvent(Registered)
-	ticker := time.NewTicker(s.membership.renewalInterval)
+	renewalContext, stopRenewal := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() { s.renewLease(renewalContext) })
+	s.announceChanges(ctx)
+	stopRenewal()
+	renewal.Wait()
+	m.expiry.Store(0)
+	m.incarnation.Store(0)
+	if s.isFenced.Load() {
+		s.emitEvent(Fenced)
+	}
+}
+
+// announceChanges emits events and load reports until the incarnation is fenced or ctx is canceled.
+func (s *session) announceChanges(ctx context.Context) {
+	ticker := time.NewTicker(LoadReportInterval)
 	defer ticker.Stop()
-	s.sendRequest()
-	for s.announceState() {
-		s.sendLoadReportIfDue()
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.membership.stateChanged:
 		case <-ticker.C:
-			s.sendRequest()
+			s.sendLoadReport()
+		case <-s.membership.loadReportRequests:
+			s.sendLoadReport()
+		case <-s.stateChanged:
+			// The expiry is zero before isFenced is set, so Expired comes first.
+			isFenced := s.isFenced.Load()
+			s.announceLease(s.membership.HoldsLease())
+			if isFenced {
+				return
+			}
 		}
 	}
-	s.membership.incarnation.Store(0)
-	s.emitEvent(Fenced)
 }
 
-func (s *session) setHolder(holder *lease.Holder, incarnation uint64) {
-	m := s.membership
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.holder, m.suspects = holder, nil
-	m.expiry.Store(0)
-	m.incarnation.Store(incarnation)
-}
-
-// announceState emits Acquired or Expired after a change. It returns false if
-// the incarnation is fenced.
-func (s *session) announceState() bool {
-	m := s.membership
-	m.mutex.Lock()
-	isHolding, isFenced := m.holder.HoldsLease(clock.ReadBootTime()), m.holder.IsFenced()
-	m.mutex.Unlock()
-	switch {
-	case isHolding && !s.isHolding:
+func (s *session) announceLease(isHolding bool) {
+	switch wasHolding := s.isHolding.Swap(isHolding); {
+	case isHolding && !wasHolding:
 		s.emitEvent(Acquired)
-	case !isHolding && s.isHolding:
+		s.sendLoadReport()
+	case !isHolding && wasHolding:
 		s.emitEvent(Expired)
 	}
-	s.isHolding = isHolding
-	return !isFenced
 }
 
 func (s *session) emitEvent(kind EventKind) {
@@ -89,33 +101,17 @@ func (s *session) emitEvent(kind EventKind) {
 	}
 }
 
-func (s *session) sendRequest() {
+// sendLoadReport sends a report to one controller. The reports rotate over the
+// controllers that answer, so a controller that cannot reach the global leader
+// loses only a third of them.
+func (s *session) sendLoadReport() {
 	m := s.membership
-	if m.options.HasProgress != nil && !m.options.HasProgress() {
+	if m.options.CollectLoad == nil || !s.isHolding.Load() {
 		return
 	}
-	m.mutex.Lock()
-	request := m.holder.BuildRequest(clock.ReadBootTime())
-	request.Suspects, m.suspects = m.suspects, nil
-	m.mutex.Unlock()
-	s.sender.SendMessage(request, m.voterAddresses...)
-}
-
-// sendLoadReportIfDue sends a report to one controller. The reports rotate over
-// the controllers that answer, so a controller that cannot reach the global
-// leader delays only a third of them.
-func (s *session) sendLoadReportIfDue() {
-	m := s.membership
-	if m.options.CollectLoad == nil || !s.isHolding {
-		return
-	}
-	now := clock.ReadBootTime()
-	if !m.isLoadReportRequested.Swap(false) && now < s.nextLoadReportAt {
-		return
-	}
-	s.nextLoadReportAt = now + LoadReportInterval - m.renewalInterval/2
 	var fragments []lease.Message
 	report, err := proto.Marshal(m.options.CollectLoad())
+	now := clock.ReadBootTime()
 	if err == nil {
 		fragments, err = lease.SplitLoadReport(now, m.environment.Zone, s.incarnation, report)
 	}
@@ -123,20 +119,13 @@ func (s *session) sendLoadReportIfDue() {
 		m.environment.Logger.Error("load report was not sent", "error", err)
 		return
 	}
-	s.advanceLoadVoter(now)
-	for _, fragment := range fragments {
-		s.sender.SendMessage(fragment, m.voterAddresses[s.loadVoterIndex])
-	}
-}
-
-func (s *session) advanceLoadVoter(now time.Duration) {
-	m := s.membership
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	for range lease.ControllersPerZone {
 		s.loadVoterIndex = (s.loadVoterIndex + 1) % lease.ControllersPerZone
-		if m.holder.HasGrantFrom(s.loadVoterIndex, now) {
-			return
+		if now-time.Duration(s.grantedAt[s.loadVoterIndex].Load()) < m.leaseDuration {
+			break
 		}
+	}
+	for _, fragment := range fragments {
+		m.loadSender.SendMessage(fragment, m.voterAddresses[s.loadVoterIndex])
 	}
 }

@@ -62,19 +62,19 @@ func (c *cluster) scheduleRandomFaults() {
 	kinds := []fault{c.crashTargets, c.crashTargets, c.pauseTargets, c.isolateTargets, c.isolateTargets, c.degradeNetwork, c.stopStore, c.replaceLeader, c.drainNode}
 	c.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	kinds = kinds[:2+c.random.IntN(len(kinds)-1)]
+	// The scales are below a node lease, around it, below a zone lease and beyond it.
+	scales := []time.Duration{100 * time.Millisecond, time.Second, time.Second, 5 * time.Second, 25 * time.Second}[c.random.IntN(5):]
 	maxGap := c.chooseDuration(500*time.Millisecond, 4*time.Second)
 	end := startupPeriod + faultPeriod
 	for start := startupPeriod; start < end; start += c.chooseDuration(0, maxGap) {
-		// The scales are below a node lease, around it, below a zone lease and beyond it.
-		scale := chooseOne(c.random, []time.Duration{100 * time.Millisecond, time.Second, time.Second, 5 * time.Second, 20 * time.Second})
-		c.scheduleFault(start, min(c.chooseDuration(0, scale), end-start), chooseOne(c.random, kinds))
+		c.scheduleFault(start, min(c.chooseDuration(0, chooseOne(c.random, scales)), end-start), chooseOne(c.random, kinds))
 	}
 }
 
 // chooseTargets returns one node, some zone controllers, a global controller or a whole zone.
 func (c *cluster) chooseTargets() []*process {
 	voters := c.leaseConfig.ListZoneVoters()
-	switch c.random.IntN(10) {
+	switch c.random.IntN(11) {
 	case 0, 1:
 		return []*process{c.findBusyForwarder().process}
 	case 2, 3:
@@ -85,7 +85,7 @@ func (c *cluster) chooseTargets() []*process {
 		return []*process{c.controllers[chooseOne(c.random, voters)].process, c.controllers[chooseOne(c.random, voters)].process, c.findBusyForwarder().process}
 	case 7:
 		return []*process{chooseOne(c.random, c.globals).process}
-	case 8:
+	case 8, 9:
 		return c.listZoneProcesses(chooseOne(c.random, c.leaseConfig.HomeZones))
 	default:
 		return slices.DeleteFunc(slices.Clone(c.processes), func(candidate *process) bool { return candidate.zone == "" || c.random.IntN(2) == 0 })

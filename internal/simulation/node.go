@@ -46,6 +46,13 @@ func newNode(c *cluster, description *clusterpb.Node) *node {
 
 func (n *node) isGateway() bool { return n.description.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY }
 
+func (n *node) getLeaseDuration() time.Duration {
+	if n.isGateway() {
+		return n.cluster.leaseConfig.GetMaxNodeLeaseDuration()
+	}
+	return n.cluster.leaseConfig.NodeLeaseDuration
+}
+
 func (n *node) endSession() { n.session, n.requestID = nil, n.cluster.random.Uint64() }
 
 // holdsLease is true also for a paused node, which may resume at any moment.
@@ -63,7 +70,8 @@ func (n *node) registerIfNeeded() {
 			reply(func() {
 				if n.session == nil && n.requestID == requestID {
 					n.session = &session{
-						node: n, incarnation: incarnation, holder: lease.NewNodeHolder(n.zone, incarnation), assignments: map[string]*clusterpb.Assignment{},
+						node: n, incarnation: incarnation, holder: lease.NewNodeHolder(n.zone, incarnation, n.getLeaseDuration()),
+						assignments: map[string]*clusterpb.Assignment{},
 					}
 				}
 			})

@@ -14,6 +14,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/node"
 )
 
+// maxQueuedDatagramCount keeps a flood from delaying the next lease request.
+const maxQueuedDatagramCount = 4096
+
 // Sender sends authenticated lease messages. Each goroutine needs its own.
 type Sender struct {
 	socket *clusternet.DatagramSocket
@@ -39,27 +42,56 @@ func (s *Sender) SendMessage(message lease.Message, destinations ...netip.AddrPo
 	}
 }
 
-// ReceiveMessages calls handle for each authentic message until socket is closed,
-// and counts all other datagrams. A message's Payload is valid only during the
-// call. A process calls ReceiveMessages once.
-func ReceiveMessages(environment *node.Environment, socket *clusternet.DatagramSocket, handle func(lease.Message, netip.AddrPort)) {
-	droppedCounter := promauto.With(environment.Metrics).NewCounter(prometheus.CounterOpts{
-		Name: "galemeet_lease_dropped_datagrams_total", Help: "Malformed or unauthenticated lease datagrams.",
-	})
-	codec, buffer := lease.NewCodec(environment.Secrets.ClusterKey), make([]byte, lease.MaxDatagramBytes)
+// Receiver reads authentic lease messages, and counts all other datagrams. A
+// process has one. A message's Payload is valid only while it is handled.
+type Receiver struct {
+	socket         *clusternet.DatagramSocket
+	codec          *lease.Codec
+	buffer         []byte
+	droppedCounter prometheus.Counter
+}
+
+// NewReceiver returns a receiver that reads from socket.
+func NewReceiver(environment *node.Environment, socket *clusternet.DatagramSocket) *Receiver {
+	return &Receiver{
+		socket: socket, codec: lease.NewCodec(environment.Secrets.ClusterKey), buffer: make([]byte, lease.MaxDatagramBytes),
+		droppedCounter: promauto.With(environment.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "galemeet_lease_dropped_datagrams_total", Help: "Malformed or unauthenticated lease datagrams.",
+		}),
+	}
+}
+
+// HandleMessages calls handle for each message until the socket is closed.
+func (r *Receiver) HandleMessages(handle func(lease.Message, netip.AddrPort)) {
 	for {
-		byteCount, source, err := socket.Receive(buffer)
+		// Windows reports an oversized datagram as an error, with a length that fails to decode.
+		byteCount, source, err := r.socket.Receive(r.buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		var message lease.Message
-		if err == nil { // Windows reports an oversized datagram as an error.
-			message, err = codec.Decode(buffer[:byteCount])
+		if message, isValid := r.decodeDatagram(byteCount); isValid {
+			handle(message, source)
 		}
-		if err != nil {
-			droppedCounter.Inc()
-			continue
-		}
-		handle(message, source)
 	}
+}
+
+// HandleQueuedMessages calls handle for the messages that have arrived, without blocking.
+func (r *Receiver) HandleQueuedMessages(handle func(lease.Message)) {
+	for range maxQueuedDatagramCount {
+		byteCount, isReceived := r.socket.ReceiveQueued(r.buffer)
+		if !isReceived {
+			return
+		}
+		if message, isValid := r.decodeDatagram(byteCount); isValid {
+			handle(message)
+		}
+	}
+}
+
+func (r *Receiver) decodeDatagram(byteCount int) (lease.Message, bool) {
+	message, err := r.codec.Decode(r.buffer[:max(0, byteCount)])
+	if err != nil {
+		r.droppedCounter.Inc()
+	}
+	return message, err == nil
 }

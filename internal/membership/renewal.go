@@ -1,0 +1,80 @@
+package membership
+
+import (
+	"context"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+// firstPollInterval follows a request while the lease is about to expire or has
+// expired. The interval then doubles until the next request.
+const firstPollInterval = time.Millisecond
+
+// renewLease sends requests and reads their responses until ctx is canceled.
+//
+// It waits only on a timer, never on the socket. In a saturated process, a
+// goroutine that the network poller wakes queues behind all others for hundreds
+// of milliseconds, and one that a timer wakes runs next. With a healthy lease, the
+// responses wait until the next request, so a renewal costs one wakeup.
+func (s *session) renewLease(ctx context.Context) {
+	m := s.membership
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var nextRequestAt, pollInterval time.Duration
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		m.receiver.HandleQueuedMessages(s.handleResponse)
+		now := clock.ReadBootTime()
+		if now >= nextRequestAt {
+			nextRequestAt, pollInterval = now+m.renewalInterval, firstPollInterval
+			s.sendRequest()
+		}
+		if s.isHolding.Load() != m.HoldsLeaseAt(now) {
+			s.signalChange()
+		}
+		delay := nextRequestAt - now
+		if !m.HoldsLeaseAt(nextRequestAt + m.renewalInterval/2) {
+			delay, pollInterval = min(delay, pollInterval), 2*pollInterval
+		}
+		timer.Reset(delay)
+	}
+}
+
+func (s *session) sendRequest() {
+	m := s.membership
+	if m.options.HasProgress != nil && !m.options.HasProgress() {
+		return
+	}
+	request := s.holder.BuildRequest(clock.ReadBootTime())
+	for index := range m.suspects {
+		if suspect := m.suspects[index].Swap(0); suspect != 0 {
+			request.Suspects = append(request.Suspects, suspect)
+		}
+	}
+	m.requestSender.SendMessage(request, m.voterAddresses...)
+}
+
+func (s *session) handleResponse(response lease.Message) {
+	s.holder.HandleResponse(response)
+	s.membership.expiry.Store(int64(s.holder.GetExpiry()))
+	switch {
+	case s.holder.IsFenced():
+		s.isFenced.Store(true)
+		s.signalChange()
+	case response.Type == lease.NodeGrant && response.SenderIndex < lease.ControllersPerZone:
+		s.grantedAt[response.SenderIndex].Store(int64(response.SentAt))
+	}
+}
+
+func (s *session) signalChange() {
+	select {
+	case s.stateChanged <- struct{}{}:
+	default:
+	}
+}
