@@ -48,9 +48,9 @@ const (
 	// pauseQueueDelay is the queueing delay above which a tile that awaits a downshift stops.
 	// marginalPauseQueueDelay replaces it if the link still carries collapseShare of the old rate,
 	// because the old layer then lasts until the keyframe without a freeze.
-	pauseQueueDelay         = 120 * time.Millisecond
+	pauseQueueDelay = 120 * time.Millisecond
 	marginalPauseQueueDelay = 300 * time.Millisecond
-	collapseShare           = 0.85
+	collapseShare = 0.85
 
 	// skipQueueDelay is the queueing delay at which pictures are no longer useful in a conversation.
 	skipQueueDelay = 400 * time.Millisecond
@@ -71,8 +71,6 @@ type Config struct {
 	InitialKbps int
 	// Seed makes the probe timing of this transport differ from that of others.
 	Seed uint64
-	// UseDelayGradient selects the comparison estimator (journal/bandwidth-estimator.md).
-	UseDelayGradient bool
 }
 
 // Controller is the congestion controller of one transport. It is not safe for concurrent use.
@@ -91,15 +89,14 @@ type Controller struct {
 	roundTripTime time.Duration
 	// isCollapsed means that the overload before recoveryEnd was below collapseShare.
 	isCollapsed bool
-	recoveryEnd time.Duration
+	recoveryEnd   time.Duration
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
 	unansweredSince time.Duration
 	isUnanswered    bool
 	counters        Counters
 	shared          sharedPath
 
-	gradient *gradientEstimator
-	history  sendHistory
+	history sendHistory
 }
 
 // Counters are totals since the start of the transport.
@@ -126,9 +123,6 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	*c = Controller{estimate: initial, roundTripTime: initialRoundTripTime}
 	c.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	c.capacity.reset(initial)
-	if config.UseDelayGradient {
-		c.gradient = &gradientEstimator{estimate: initial}
-	}
 	c.delay.reset()
 	c.pacer.reset(now, initial)
 }
@@ -161,10 +155,6 @@ func (c *Controller) Limits(now time.Duration) allocation.Limits {
 		keep = min(keep, c.estimate*recoveryShare*c.capacity.estimate/c.capacity.lowerBound)
 	}
 	raise := c.getRaiseRate()
-	if c.gradient != nil {
-		// This estimate is a target rate, not a capacity.
-		keep, raise = c.estimate, c.estimate*0.95
-	}
 	if overdue := now - c.unansweredSince - feedbackTimeout; c.isUnanswered && overdue > 0 {
 		halvingCount := min(overdue/feedbackHalfLife+1, 16)
 		keep = min(keep, c.demandRate) / rate(int(1)<<halvingCount)

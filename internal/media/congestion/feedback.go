@@ -67,9 +67,6 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 		}
 		r.receivedCount++
 		r.receivedBytes += ipBytes
-		if c.gradient != nil {
-			c.gradient.addPacket(sendTime, status.Arrival)
-		}
 		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate)
 	}
 	sendSpan, arrivalSpan := c.delay.previousSendTime-previousSendTime, c.delay.previousArrival-previousArrival
@@ -100,12 +97,6 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.estimate = c.capacity.estimate
 	if c.ceiling.isActive() {
 		c.estimate = min(c.estimate, c.ceiling.limit)
-	}
-	if c.gradient != nil {
-		c.ceiling.limit, c.isCollapsed = 0, true
-		c.estimate = c.gradient.update(now, r, c.capacity.provenRate*boundShare)
-		c.pacer.setEstimate(c.estimate*2, 0)
-		return
 	}
 	if c.estimate*keepShare < c.allocatedRate {
 		c.isCollapsed = c.isCollapsed && now < c.recoveryEnd || c.estimate < c.allocatedRate*collapseShare

@@ -68,8 +68,6 @@ type Scenario struct {
 	// Meetings lists the viewers of each meeting. A meeting has as many sources as its largest layout.
 	Meetings [][]Viewer
 	HasAudio bool
-	// UseDelayGradient selects the comparison estimator.
-	UseDelayGradient bool
 	// KeyframeRequestLossRate is the share of keyframe requests that do not reach the publisher.
 	KeyframeRequestLossRate float64
 

@@ -83,7 +83,7 @@ func newViewer(r *run, description *Viewer, sources []*source) *viewer {
 		downlink: link.New(description.Downlink, r.random.Uint64()),
 		uplink:   link.New(description.Uplink, r.random.Uint64()),
 	}
-	v.controller.Reset(description.JoinTime, congestion.Config{InitialKbps: description.InitialKbps, Seed: r.random.Uint64(), UseDelayGradient: r.scenario.UseDelayGradient})
+	v.controller.Reset(description.JoinTime, congestion.Config{InitialKbps: description.InitialKbps, Seed: r.random.Uint64()})
 	for index, s := range sources[:1+description.Layout.ThumbnailCount] {
 		tile := allocation.Tile{Rates: nominalRates, Layer: allocation.Suspended}
 		if index == 0 {

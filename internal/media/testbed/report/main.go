@@ -23,7 +23,6 @@ func main() {
 	caseName := flag.String("case", "", "run only this case; "+providerCollapseName+" runs only if named")
 	hasCohorts := flag.Bool("cohorts", false, "add a row per cohort")
 	plotPath := flag.String("plot", "", "write the shared link's rates to this SVG file")
-	useGradient := flag.Bool("gradient", false, "use the delay-gradient estimator")
 	flag.Parse()
 
 	names, scenarios := selectScenarios(*caseName, *seed, *viewerCount)
@@ -34,7 +33,6 @@ func main() {
 	results := make([]testbed.Result, len(scenarios))
 	var group sync.WaitGroup
 	for index, scenario := range scenarios {
-		scenario.UseDelayGradient = *useGradient
 		group.Go(func() { results[index] = testbed.Run(scenario) })
 	}
 	group.Wait()
