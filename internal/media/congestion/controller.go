@@ -48,9 +48,9 @@ const (
 	// pauseQueueDelay is the queueing delay above which a tile that awaits a downshift stops.
 	// marginalPauseQueueDelay replaces it if the link still carries collapseShare of the old rate,
 	// because the old layer then lasts until the keyframe without a freeze.
-	pauseQueueDelay = 120 * time.Millisecond
+	pauseQueueDelay         = 120 * time.Millisecond
 	marginalPauseQueueDelay = 300 * time.Millisecond
-	collapseShare = 0.85
+	collapseShare           = 0.85
 
 	// skipQueueDelay is the queueing delay at which pictures are no longer useful in a conversation.
 	skipQueueDelay = 400 * time.Millisecond
@@ -89,7 +89,7 @@ type Controller struct {
 	roundTripTime time.Duration
 	// isCollapsed means that the overload before recoveryEnd was below collapseShare.
 	isCollapsed bool
-	recoveryEnd   time.Duration
+	recoveryEnd time.Duration
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
 	unansweredSince time.Duration
 	isUnanswered    bool

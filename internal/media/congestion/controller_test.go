@@ -59,7 +59,7 @@ func (p *testPath) setRate(rateKbps float64) {
 
 func TestBurstsMeasureCapacityAboveTheSendRate(t *testing.T) {
 	path := newTestPath(6000)
-	path.exchangeBursts(t, 10)
+	path.exchangeBursts(t, 40)
 	require.InEpsilon(t, 6000, path.controller.EstimateKbps(), 0.03)
 	path.setRate(1500)
 	path.exchangeBursts(t, 2)

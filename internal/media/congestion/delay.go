@@ -19,7 +19,8 @@ const (
 	// Jitter is the mean absolute difference between the delays of packets that did not queue.
 	initialJitter = 2 * time.Millisecond
 	minJitter     = 400 * time.Microsecond
-	jitterGain    = 32
+	// The mean covers jitterWindowCount differences. initialJitter counts as one of them.
+	jitterWindowCount = 32
 
 	// holdCarry is fitted to the exact mean of the maximum of n uniform delays, n/(n+1).
 	holdCarry = 0.87
@@ -70,6 +71,7 @@ type delayTracker struct {
 	ownQueueDelay, queueDelay time.Duration
 
 	jitter, previousIdleDelay time.Duration
+	jitterSampleCount         int32
 	// previousDeparture is when the previous packet would have left a bottleneck of the estimated
 	// capacity, on the sender's clock, and expectedHoldSeconds its mean wait for jittered predecessors.
 	previousDeparture   time.Duration
@@ -85,7 +87,7 @@ type delayTracker struct {
 func (d *delayTracker) reset() {
 	*d = delayTracker{
 		baseDelay: unknownDelay, nextBaseDelay: unknownDelay, floorDelay: unknownDelay,
-		reportMinDelay: unknownDelay, previousIdleDelay: unknownDelay, jitter: initialJitter,
+		reportMinDelay: unknownDelay, previousIdleDelay: unknownDelay, jitter: initialJitter, jitterSampleCount: 1,
 	}
 }
 
@@ -155,7 +157,8 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 	idleDelay := arrival - sendTime - serialization
 	if d.previousIdleDelay != unknownDelay {
 		difference := min((idleDelay - d.previousIdleDelay).Abs(), 4*d.jitter)
-		d.jitter = max(d.jitter+(difference-d.jitter)/jitterGain, minJitter)
+		d.jitterSampleCount = min(d.jitterSampleCount+1, jitterWindowCount)
+		d.jitter = max(d.jitter+(difference-d.jitter)/time.Duration(d.jitterSampleCount), minJitter)
 	}
 	d.previousIdleDelay = idleDelay
 }
