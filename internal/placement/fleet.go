@@ -29,7 +29,9 @@ const (
 )
 
 // ListPolicies returns every Policy.
-func ListPolicies() []Policy { return []Policy{PolicyReservations, PolicyLeastLoaded, PolicyTwoChoices} }
+func ListPolicies() []Policy {
+	return []Policy{PolicyReservations, PolicyLeastLoaded, PolicyTwoChoices}
+}
 
 // Options configures NewFleet.
 type Options struct {

@@ -67,6 +67,8 @@ type Leader struct {
 	pendingWriteCount int
 	joinCount         uint64
 	rebalancedAt      time.Duration
+
+	overloadStartedAt, overloadEndsAt time.Duration
 }
 
 // NewLeader starts a term. It takes ownership of state.

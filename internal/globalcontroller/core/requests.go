@@ -25,6 +25,12 @@ const (
 	// so that refused clients do not return together.
 	minOverloadRetryInterval    = 700 * time.Millisecond
 	minUnavailableRetryInterval = 200 * time.Millisecond
+	// While refusals for overload continue, the minimum grows by this fraction of their
+	// duration, up to a limit. Retries would otherwise load the gateways without bound.
+	overloadBackoffDivisor = 5
+	maxOverloadBackoff     = 4 * time.Second
+	// overloadEndTime is the time without a refusal after which an overload has ended.
+	overloadEndTime = 15 * time.Second
 )
 
 // Errors that a Reply receives.
@@ -51,7 +57,7 @@ func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMee
 		reply(nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound))
 	default:
 		if err := l.createMeeting(now, request, reply); err != nil {
-			reply(l.newRefusalResponse(err), nil)
+			reply(l.newRefusalResponse(now, err), nil)
 		}
 	}
 }
@@ -96,16 +102,25 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	return nil
 }
 
-func (l *Leader) newRefusalResponse(cause *signaling.Error) *clusterpb.AssignmentResponse {
+func (l *Leader) newRefusalResponse(now time.Duration, cause *signaling.Error) *clusterpb.AssignmentResponse {
 	refusal := &clusterpb.Refusal{Code: string(cause.Code), Message: cause.Message}
 	if cause.Code != signaling.CodeInvalidRequest {
 		minInterval := minUnavailableRetryInterval
 		if cause.Code == signaling.CodeOverloaded {
-			minInterval = minOverloadRetryInterval
+			minInterval = minOverloadRetryInterval + min(l.recordOverload(now)/overloadBackoffDivisor, maxOverloadBackoff)
 		}
 		refusal.RetryAfterMs = uint32(minInterval.Milliseconds() + l.random.Int64N(2*minInterval.Milliseconds()))
 	}
 	return &clusterpb.AssignmentResponse{Result: &clusterpb.AssignmentResponse_Refusal{Refusal: refusal}}
+}
+
+// recordOverload notes a refusal for overload and returns how long the overload has lasted.
+func (l *Leader) recordOverload(now time.Duration) time.Duration {
+	if now >= l.overloadEndsAt {
+		l.overloadStartedAt = now
+	}
+	l.overloadEndsAt = now + overloadEndTime
+	return now - l.overloadStartedAt
 }
 
 // findCommittedMeeting returns a meeting that has an assignment.
@@ -134,7 +149,7 @@ func (l *Leader) ExtendAssignment(now time.Duration, request *clusterpb.ExtendAs
 		IsRehoming: request.AdmissionClass == clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING,
 	})
 	if err != nil {
-		reply(l.newRefusalResponse(&signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for another member"}), nil)
+		reply(l.newRefusalResponse(now, &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for another member"}), nil)
 		return
 	}
 	l.commitMeeting(target, reply)

@@ -1,0 +1,222 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+const (
+	memberKbps    = 1000
+	forwarderKbps = 200 * memberKbps
+)
+
+// newTestFleet has home zones named zone-0, zone-1, ... with the given numbers of forwarders.
+func newTestFleet(forwarderCounts ...int) *Fleet {
+	fleet := NewFleet(0, Options{FailoverReserve: 0.1, Rebalancing: true})
+	for zoneIndex, count := range forwarderCounts {
+		zone := fleet.AddZone(fmt.Sprint("zone-", zoneIndex), false)
+		for range count {
+			fleet.AddForwarder(uint64(len(fleet.forwarders)+1), zone, forwarderKbps)
+		}
+	}
+	return fleet
+}
+
+func placeMeeting(t testing.TB, fleet *Fleet, declaredSize, memberCount int) *Meeting {
+	request := Request{MeetingID: fmt.Sprint("meeting-", len(fleet.meetings)), OriginZone: fleet.zones[0], DeclaredSize: declaredSize, FirstMemberKbps: memberKbps}
+	meeting, err := fleet.PlaceMeeting(fleet.now, request)
+	require.NoError(t, err)
+	fleet.SetMemberCount(fleet.now, meeting, memberCount)
+	return meeting
+}
+
+// reportLoad reports every meeting as being wholly on its last forwarder.
+func reportLoad(fleet *Fleet, forwarder *Forwarder, isShedding bool) {
+	report := Report{MeasuredAt: fleet.now, CapacityKbps: forwarderKbps, IsShedding: isShedding}
+	for _, share := range forwarder.shares {
+		if meeting := share.meeting; share == meeting.Shares[len(meeting.Shares)-1] {
+			kbps := int64(meeting.GetMemberCount()) * memberKbps
+			report.Meetings, report.CommittedKbps = append(report.Meetings, MeetingReport{meeting.ID, meeting.GetMemberCount(), kbps}), report.CommittedKbps+kbps
+		}
+	}
+	fleet.ApplyReport(fleet.now, forwarder, report)
+}
+
+// runMoves completes every move at once for duration, and returns their number.
+func runMoves(fleet *Fleet, duration time.Duration) (moveCount int) {
+	for end := fleet.now + duration; fleet.now < end; {
+		fleet.AdvanceClock(fleet.now + time.Second)
+		for _, zone := range fleet.zones {
+			for _, forwarder := range zone.forwarders {
+				reportLoad(fleet, forwarder, false)
+			}
+		}
+		for _, meeting := range fleet.PlanMoves(fleet.now) {
+			moveCount++
+			for _, share := range slices.Clone(meeting.Shares) {
+				if share.IsLeaving {
+					fleet.CompleteMove(fleet.now, share)
+				}
+			}
+		}
+	}
+	return moveCount
+}
+
+func TestBurstSpreadsEvenlyBeforeAnyReport(t *testing.T) {
+	fleet := newTestFleet(10)
+	for range 40 {
+		placeMeeting(t, fleet, 0, 1)
+	}
+	for _, forwarder := range fleet.forwarders {
+		require.Len(t, forwarder.shares, 4)
+	}
+}
+
+func TestReservationDecaysAndLateGrowthRenewsIt(t *testing.T) {
+	fleet := newTestFleet(1)
+	meeting := placeMeeting(t, fleet, 0, 2)
+	require.EqualValues(t, typicalMemberCount*memberKbps, meeting.load.Reserved)
+	fleet.AdvanceClock(time.Minute)
+	require.Equal(t, Load{2 * memberKbps, 2 * memberKbps, 2 * memberKbps}, fleet.forwarders[1].GetLoad())
+	fleet.SetMemberCount(time.Minute, meeting, 3)
+	require.EqualValues(t, typicalMemberCount*memberKbps, fleet.forwarders[1].GetLoad().Reserved)
+}
+
+func TestLeavesFreeCapacityBeforeTheNextReport(t *testing.T) {
+	fleet := newTestFleet(1)
+	meeting := placeMeeting(t, fleet, 0, 100)
+	runMoves(fleet, time.Minute)
+	fleet.SetMemberCount(fleet.now, meeting, 10)
+	require.EqualValues(t, 10*memberKbps, fleet.forwarders[1].GetLoad().Reserved)
+}
+
+func TestMeetingsSpillOnlyWhenOriginZoneFills(t *testing.T) {
+	fleet := newTestFleet(1, 1)
+	var zoneNames []string
+	for range 7 {
+		zoneNames = append(zoneNames, placeMeeting(t, fleet, 25, 25).GetZoneName())
+	}
+	require.Equal(t, append(slices.Repeat([]string{"zone-0"}, 6), "zone-1"), zoneNames)
+	_, err := fleet.PlaceMeeting(0, Request{MeetingID: "pinned", OriginZone: fleet.AddZone("empty", true), IsPinned: true, FirstMemberKbps: memberKbps})
+	require.ErrorIs(t, err, ErrNoCapacity)
+}
+
+func TestDeclaredAssemblySpansForwardersOfItsOriginZone(t *testing.T) {
+	fleet := newTestFleet(5, 5)
+	meeting := placeMeeting(t, fleet, 500, 1)
+	require.Len(t, meeting.Shares, 4)
+	var allottedKbps int64
+	for _, share := range meeting.Shares {
+		require.Same(t, fleet.zones[0], share.Forwarder.zone)
+		allottedKbps += share.AllottedKbps
+	}
+	require.InDelta(t, 500*memberKbps, allottedKbps, memberKbps)
+}
+
+func TestBalancingConvergesWithFewMoves(t *testing.T) {
+	fleet := newTestFleet(2)
+	for range 12 {
+		placeMeeting(t, fleet, 0, 0)
+	}
+	for _, meeting := range fleet.meetings {
+		fleet.SetMemberCount(0, meeting, map[uint64]int{1: 29, 2: 10}[meeting.Shares[0].Forwarder.Incarnation])
+	}
+	require.Equal(t, 2, runMoves(fleet, time.Minute))
+	require.Zero(t, runMoves(fleet, time.Hour))
+}
+
+func TestSheddingForwarderIsRelievedOncePerReportedEffect(t *testing.T) {
+	fleet := newTestFleet(2)
+	for range 8 {
+		placeMeeting(t, fleet, 0, 20)
+	}
+	runMoves(fleet, time.Minute)
+	reportLoad(fleet, fleet.forwarders[1], true)
+	require.Len(t, fleet.PlanMoves(fleet.now), 1)
+	require.Empty(t, fleet.PlanMoves(fleet.now+2*time.Second), "the report predates the move")
+	require.Same(t, fleet.forwarders[2], placeMeeting(t, fleet, 0, 1).Shares[0].Forwarder)
+}
+
+func TestLoadSumsStayConsistent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		fleet := newTestFleet(3, 2)
+		var meetings []*Meeting
+		drawMeeting := func(t *rapid.T) *Meeting {
+			index := rapid.IntRange(0, 20).Filter(func(index int) bool { return index < len(meetings) }).Draw(t, "meeting")
+			return meetings[index]
+		}
+		drawForwarder := func(t *rapid.T) *Forwarder {
+			zone := fleet.zones[rapid.IntRange(0, 1).Draw(t, "zone")]
+			return zone.forwarders[rapid.IntRange(0, len(zone.forwarders)-1).Draw(t, "forwarder")]
+		}
+		lastID := uint64(100)
+		t.Repeat(map[string]func(*rapid.T){
+			"place": func(t *rapid.T) {
+				lastID++
+				request := Request{MeetingID: fmt.Sprint(lastID), OriginZone: fleet.zones[0], DeclaredSize: rapid.IntRange(0, 600).Draw(t, "declared"), FirstMemberKbps: memberKbps}
+				if meeting, err := fleet.PlaceMeeting(fleet.now, request); err == nil {
+					meetings = append(meetings, meeting)
+				}
+			},
+			"resize": func(t *rapid.T) {
+				fleet.SetMemberCount(fleet.now, drawMeeting(t), rapid.IntRange(0, 300).Draw(t, "members"))
+			},
+			"extend": func(t *rapid.T) { _ = fleet.ExtendMeeting(fleet.now, drawMeeting(t), Extension{1, memberKbps, false}) },
+			"end": func(t *rapid.T) {
+				meeting := drawMeeting(t)
+				fleet.RemoveMeeting(meeting)
+				meetings = removeElement(meetings, meeting)
+			},
+			"report": func(t *rapid.T) { reportLoad(fleet, drawForwarder(t), rapid.Bool().Draw(t, "shedding")) },
+			"drain":  func(t *rapid.T) { drawForwarder(t).IsDraining = rapid.Bool().Draw(t, "draining") },
+			"crash": func(t *rapid.T) {
+				dead := drawForwarder(t)
+				fleet.RemoveForwarders([]uint64{dead.Incarnation})
+				lastID++
+				fleet.AddForwarder(lastID, dead.zone, forwarderKbps)
+				fleet.ServeUnservedMeetings()
+			},
+			"plan":   func(*rapid.T) { fleet.PlanMoves(fleet.now) },
+			"settle": func(*rapid.T) { runMoves(fleet, 5*time.Second) },
+			"":       func(t *rapid.T) { requireConsistentLoads(t, fleet) },
+		})
+	})
+}
+
+func requireConsistentLoads(t require.TestingT, fleet *Fleet) {
+	for _, forwarder := range fleet.forwarders {
+		load, leavingKbps := addKbps(Load{}, forwarder.unattributedKbps), int64(0)
+		for _, share := range forwarder.shares {
+			require.Same(t, share, share.meeting.FindShare(forwarder.Incarnation))
+			load.add(share.load, 1)
+			if share.IsLeaving {
+				leavingKbps += share.reportedKbps
+			}
+		}
+		require.Equal(t, load, forwarder.load)
+		require.Equal(t, leavingKbps, forwarder.leavingKbps)
+		require.True(t, 0 <= load.Present && load.Present <= load.Imminent && load.Imminent <= load.Reserved, "%+v", load)
+	}
+	var demandKbps int64
+	for _, meeting := range fleet.meetings {
+		demandKbps += meeting.load.Imminent
+		isServed := slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return !share.IsLeaving })
+		require.True(t, isServed || slices.Contains(fleet.unservedMeetings, meeting))
+	}
+	require.Equal(t, demandKbps, fleet.zones[0].demandKbps)
+}
+
+func BenchmarkPlaceMeeting(b *testing.B) {
+	fleet := newTestFleet(400, 400, 400, 400, 400, 400)
+	for b.Loop() {
+		meeting, _ := fleet.PlaceMeeting(0, Request{MeetingID: "meeting", OriginZone: fleet.zones[0], FirstMemberKbps: memberKbps})
+		fleet.RemoveMeeting(meeting)
+		fleet.AdvanceClock(0)
+	}
+}
