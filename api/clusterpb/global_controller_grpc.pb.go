@@ -27,6 +27,8 @@ const (
 	GlobalController_WatchAssignments_FullMethodName = "/galemeet.cluster.v1.GlobalController/WatchAssignments"
 	GlobalController_DrainIncarnation_FullMethodName = "/galemeet.cluster.v1.GlobalController/DrainIncarnation"
 	GlobalController_SetDrain_FullMethodName         = "/galemeet.cluster.v1.GlobalController/SetDrain"
+	GlobalController_SetSchedule_FullMethodName      = "/galemeet.cluster.v1.GlobalController/SetSchedule"
+	GlobalController_ListSchedules_FullMethodName    = "/galemeet.cluster.v1.GlobalController/ListSchedules"
 	GlobalController_GetStatus_FullMethodName        = "/galemeet.cluster.v1.GlobalController/GetStatus"
 )
 
@@ -57,6 +59,10 @@ type GlobalControllerClient interface {
 	DrainIncarnation(ctx context.Context, in *DrainIncarnationRequest, opts ...grpc.CallOption) (*DrainIncarnationResponse, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error)
+	// Stores, replaces or removes the announcement of a meeting.
+	SetSchedule(ctx context.Context, in *SetScheduleRequest, opts ...grpc.CallOption) (*SetScheduleResponse, error)
+	// Returns the announcements in order of their start.
+	ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error)
 	// Returns the leader's view of the fleet.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
@@ -158,6 +164,26 @@ func (c *globalControllerClient) SetDrain(ctx context.Context, in *SetDrainReque
 	return out, nil
 }
 
+func (c *globalControllerClient) SetSchedule(ctx context.Context, in *SetScheduleRequest, opts ...grpc.CallOption) (*SetScheduleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetScheduleResponse)
+	err := c.cc.Invoke(ctx, GlobalController_SetSchedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *globalControllerClient) ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSchedulesResponse)
+	err := c.cc.Invoke(ctx, GlobalController_ListSchedules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *globalControllerClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
@@ -195,6 +221,10 @@ type GlobalControllerServer interface {
 	DrainIncarnation(context.Context, *DrainIncarnationRequest) (*DrainIncarnationResponse, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error)
+	// Stores, replaces or removes the announcement of a meeting.
+	SetSchedule(context.Context, *SetScheduleRequest) (*SetScheduleResponse, error)
+	// Returns the announcements in order of their start.
+	ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error)
 	// Returns the leader's view of the fleet.
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
 	mustEmbedUnimplementedGlobalControllerServer()
@@ -230,6 +260,12 @@ func (UnimplementedGlobalControllerServer) DrainIncarnation(context.Context, *Dr
 }
 func (UnimplementedGlobalControllerServer) SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDrain not implemented")
+}
+func (UnimplementedGlobalControllerServer) SetSchedule(context.Context, *SetScheduleRequest) (*SetScheduleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetSchedule not implemented")
+}
+func (UnimplementedGlobalControllerServer) ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSchedules not implemented")
 }
 func (UnimplementedGlobalControllerServer) GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -392,6 +428,42 @@ func _GlobalController_SetDrain_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GlobalController_SetSchedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetScheduleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).SetSchedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_SetSchedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).SetSchedule(ctx, req.(*SetScheduleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _GlobalController_ListSchedules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSchedulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).ListSchedules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_ListSchedules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).ListSchedules(ctx, req.(*ListSchedulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GlobalController_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -444,6 +516,14 @@ var GlobalController_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetDrain",
 			Handler:    _GlobalController_SetDrain_Handler,
+		},
+		{
+			MethodName: "SetSchedule",
+			Handler:    _GlobalController_SetSchedule_Handler,
+		},
+		{
+			MethodName: "ListSchedules",
+			Handler:    _GlobalController_ListSchedules_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -151,7 +151,7 @@ func TestMeetingSurvivesLeaderChangeDrainAndForwarderCrash(t *testing.T) {
 	recovered := gateway.waitUntilMoved(drained)
 	require.NotEqual(t, getForwarderName(created), getForwarderName(recovered))
 
-	_, err = gateway.client.SetDrain(t.Context(), &clusterpb.SetDrainRequest{Target: &clusterpb.DrainTarget{Zone: "north"}, Draining: true})
+	_, err = gateway.client.RegisterNode(t.Context(), &clusterpb.RegisterNodeRequest{Node: recovered.Forwarders[0].Node, RequestId: "as-another-role"})
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 	require.Eventually(t, func() bool {
 		_, err := gateway.client.EndMeeting(t.Context(), &clusterpb.EndMeetingRequest{MeetingId: "math", Epoch: recovered.Epoch, OwnerEpoch: recovered.OwnerEpoch})

@@ -74,6 +74,13 @@ func encodeChange(change any, nodeKeys map[uint64]string) (store.Transaction, er
 			return newTransaction(key, clientv3.OpPut(key, "")), nil
 		}
 		return newTransaction(key, clientv3.OpDelete(key)), nil
+	case core.ScheduleChange:
+		key := store.SchedulePrefix + change.Schedule.MeetingId
+		if change.IsRemoved {
+			return newTransaction(key, clientv3.OpDelete(key)), nil
+		}
+		value, err := store.EncodeRecord(change.Schedule)
+		return newTransaction(key, clientv3.OpPut(key, value)), err
 	case provision.Transition:
 		key := store.OverflowPrefix + change.Zone
 		if change.State == provision.StateStopped {
@@ -119,6 +126,10 @@ func decodeState(entries map[string]store.Entry) (core.State, map[uint64]string,
 			state.Nodes, nodeKeys[registration.GetIncarnation()] = append(state.Nodes, registration), key
 		case strings.HasPrefix(key, store.DrainPrefix):
 			state.Drains = append(state.Drains, parseDrainKey(key))
+		case strings.HasPrefix(key, store.SchedulePrefix):
+			schedule := &clusterpb.Schedule{}
+			err = store.DecodeRecord(entry.Value, schedule)
+			state.Schedules = append(state.Schedules, schedule)
 		case strings.HasPrefix(key, store.OverflowPrefix):
 			var record clusterpb.OverflowRecord
 			err = store.DecodeRecord(entry.Value, &record)

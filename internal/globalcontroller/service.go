@@ -72,10 +72,10 @@ func convertError(err error) error {
 
 // The roles that may call each method.
 var (
-	gatewayRoles  = []pki.Role{pki.RoleGateway}
-	lookupRoles   = []pki.Role{pki.RoleGateway, pki.RoleOperator}
-	nodeRoles     = []pki.Role{pki.RoleGateway, pki.RoleForwarder}
-	operatorRoles = []pki.Role{pki.RoleOperator}
+	gatewayRoles = []pki.Role{pki.RoleGateway}
+	// apiRoles includes gateways, which serve the operator's HTTP API.
+	apiRoles  = []pki.Role{pki.RoleGateway, pki.RoleOperator}
+	nodeRoles = []pki.Role{pki.RoleGateway, pki.RoleForwarder}
 )
 
 func (r *replica) RegisterNode(ctx context.Context, request *clusterpb.RegisterNodeRequest) (*clusterpb.RegisterNodeResponse, error) {
@@ -105,7 +105,7 @@ type assignmentReply = func(*clusterpb.AssignmentResponse, error)
 func (r *replica) ResolveMeeting(ctx context.Context, request *clusterpb.ResolveMeetingRequest) (*clusterpb.AssignmentResponse, error) {
 	allowedRoles := gatewayRoles
 	if request.LookupOnly {
-		allowedRoles = lookupRoles
+		allowedRoles = apiRoles
 	}
 	response, err := callLeader(ctx, r, allowedRoles, func(now time.Duration, leader *core.Leader, reply assignmentReply) {
 		leader.ResolveMeeting(now, request, reply)
@@ -151,13 +151,25 @@ func (r *replica) DrainIncarnation(ctx context.Context, request *clusterpb.Drain
 
 func (r *replica) SetDrain(ctx context.Context, request *clusterpb.SetDrainRequest) (*clusterpb.SetDrainResponse, error) {
 	target := core.DrainTarget{NodeName: request.Target.GetNodeName(), Zone: request.Target.GetZone()}
-	return callLeader(ctx, r, operatorRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.SetDrainResponse, error)) {
+	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.SetDrainResponse, error)) {
 		leader.SetDrain(target, request.Draining, func(err error) { reply(&clusterpb.SetDrainResponse{}, err) })
 	})
 }
 
+func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetScheduleRequest) (*clusterpb.SetScheduleResponse, error) {
+	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.SetScheduleResponse, error)) {
+		leader.SetSchedule(time.Now(), request, func(err error) { reply(&clusterpb.SetScheduleResponse{}, err) })
+	})
+}
+
+func (r *replica) ListSchedules(ctx context.Context, _ *clusterpb.ListSchedulesRequest) (*clusterpb.ListSchedulesResponse, error) {
+	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.ListSchedulesResponse, error)) {
+		reply(&clusterpb.ListSchedulesResponse{Schedules: leader.ListSchedules()}, nil)
+	})
+}
+
 func (r *replica) GetStatus(ctx context.Context, request *clusterpb.GetStatusRequest) (*clusterpb.ClusterStatus, error) {
-	current, err := r.getTerm(ctx, lookupRoles...)
+	current, err := r.getTerm(ctx, apiRoles...)
 	if err != nil {
 		return nil, err
 	}

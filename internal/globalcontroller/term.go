@@ -76,7 +76,10 @@ func (r *replica) runTerm(ctx context.Context) error {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
 	for {
-		current.update(current.leader.AdvanceClock)
+		current.update(func(now time.Duration) {
+			current.leader.AdvanceSchedules(time.Now())
+			current.leader.AdvanceClock(now)
+		})
 		select {
 		case <-current.ctx.Done():
 			return context.Cause(current.ctx)

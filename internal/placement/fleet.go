@@ -69,6 +69,8 @@ type Zone struct {
 	IsOverflow bool
 	// IsExcluded keeps new load out of the zone and drains its forwarders.
 	IsExcluded bool
+	// ScheduledMemberCount is the size of the announced meetings that are about to start here.
+	ScheduledMemberCount int
 
 	forwarders []*Forwarder
 	// demandKbps is the imminent load of the meetings that originate here, wherever they run.

@@ -63,12 +63,13 @@ type Forecast struct {
 func (f *Fleet) ForecastOverflow(now, lookahead time.Duration) Forecast {
 	var forecast Forecast
 	var homeZoneCount int64
-	classKbps := typicalMemberCount * f.memberCost.estimateMemberKbps(0, 0)
+	memberKbps := f.memberCost.estimateMemberKbps(0, 0)
 	for _, zone := range f.zones {
 		if zone.IsOverflow {
 			continue
 		}
-		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead, classKbps)
+		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead, typicalMemberCount*memberKbps)
+		projectedKbps = max(projectedKbps, zone.demandKbps+int64(float64(zone.ScheduledMemberCount)*memberKbps))
 		forecast.ShortfallKbps += max(0, projectedKbps-usableKbps)
 		forecast.RetentionKbps += max(0, projectedKbps-scaleKbps(usableKbps, comfortableShareOfUsable*comfortableShareOfUsable))
 		if usableKbps > 0 {

@@ -31,6 +31,8 @@ const (
 	OverflowPrefix = ControlPrefix + "overflow/"
 	// DrainPrefix holds one key per node or zone that an operator drains.
 	DrainPrefix = ControlPrefix + "drains/"
+	// SchedulePrefix holds one key per announced meeting.
+	SchedulePrefix = ControlPrefix + "schedules/"
 	// RosterPrefix covers the keys that owner gateways write.
 	RosterPrefix = "r/"
 	// MemberCountPrefix holds each roster's member count as a decimal number. The

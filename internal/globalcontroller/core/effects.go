@@ -10,7 +10,7 @@ import (
 // Effects is what the caller must do.
 type Effects struct {
 	// Writes are independent of each other and may commit in any order, except that
-	// DrainChanges of one target must keep theirs.
+	// DrainChanges of one target and ScheduleChanges of one meeting must keep theirs.
 	Writes []Write
 	// Notifications must reach each gateway in order.
 	Notifications []Notification
@@ -31,8 +31,8 @@ type Notification struct {
 
 // Write is one transaction, to be guarded by the leader epoch.
 type Write struct {
-	// Change is an AssignmentChange, MeetingDeletion, NodeDeletion, DrainChange or
-	// provision.Transition.
+	// Change is an AssignmentChange, MeetingDeletion, NodeDeletion, DrainChange,
+	// ScheduleChange or provision.Transition.
 	Change       any
 	handleCommit func(now time.Duration, version uint64)
 }
@@ -59,6 +59,12 @@ type NodeDeletion struct {
 type DrainChange struct {
 	Target     DrainTarget
 	IsDraining bool
+}
+
+// ScheduleChange stores or deletes a meeting's schedule.
+type ScheduleChange struct {
+	Schedule  *clusterpb.Schedule
+	IsRemoved bool
 }
 
 // TakeEffects returns the effects of all calls since the last TakeEffects.

@@ -35,6 +35,7 @@ type State struct {
 	// Attendance is indexed by meeting ID. A missing entry is an empty roster.
 	Attendance map[string]placement.Attendance
 	Drains     []DrainTarget
+	Schedules  []*clusterpb.Schedule
 	// Overflow is indexed by zone name. A missing entry is a stopped zone.
 	Overflow map[string]provision.State
 }
@@ -61,6 +62,7 @@ type Leader struct {
 	// orphanedMeetings holds the meetings whose owner expired while no gateway was active.
 	orphanedMeetings []*meeting
 	drains           map[DrainTarget]bool
+	schedules        scheduleBook
 	unavailable      map[uint64]bool
 
 	effects           Effects
@@ -94,6 +96,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 	for _, target := range state.Drains {
 		leader.drains[target] = true
 	}
+	leader.schedules = newScheduleBook(state.Schedules)
 	leader.updateExclusions()
 	slices.SortFunc(state.Nodes, func(a, b *clusterpb.Node) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	for _, registration := range state.Nodes {

@@ -304,3 +304,28 @@ func TestRestartedNodeReplacesItsEarlierIncarnation(t *testing.T) {
 		require.Equal(t, []uint64{restarted}, listIncarnations(leader.createMeeting(fmt.Sprint("class-", index), 10)))
 	}
 }
+
+func TestScheduleStartsOverflowZoneAheadAndDeclaresSize(t *testing.T) {
+	leader := newTestLeader(t, 1)
+	leader.cluster.Zones = append(leader.cluster.Zones, config.Zone{Name: "spare", Role: config.ZoneRoleOverflow, Provisioner: config.Provisioner{BootTime: time.Minute}})
+	leader.startTerm()
+	start := time.Date(2030, 1, 7, 9, 0, 0, 0, time.UTC)
+	getSpareState := func(wallTime time.Time) string {
+		leader.AdvanceSchedules(wallTime)
+		leader.advance(time.Second)
+		return leader.GetStatus(false).Zones[2].State
+	}
+	schedule := &clusterpb.Schedule{MeetingId: "assembly", StartUnixMs: start.UnixMilli(), DeclaredSize: 300, OriginZone: "north"}
+	var late answer
+	leader.SetSchedule(start.Add(time.Hour), &clusterpb.SetScheduleRequest{Schedule: schedule}, late.receiveError)
+	require.ErrorIs(t, late.err, core.ErrInvalidRequest)
+	leader.SetSchedule(start.Add(-time.Hour), &clusterpb.SetScheduleRequest{Schedule: schedule}, func(err error) { require.NoError(t, err) })
+	leader.commitAll()
+
+	require.Equal(t, "stopped", getSpareState(start.Add(-10*time.Minute)))
+	require.Equal(t, "starting", getSpareState(start.Add(-6*time.Minute)))
+	require.EqualValues(t, 300, leader.createMeeting("assembly", 1).DeclaredSize)
+	require.Len(t, leader.ListSchedules(), 1)
+	getSpareState(start.Add(11 * time.Minute))
+	require.Empty(t, leader.ListSchedules())
+}

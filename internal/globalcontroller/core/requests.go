@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,8 +64,8 @@ func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMee
 }
 
 func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeetingRequest, reply Reply) *signaling.Error {
-	if id := request.MeetingId; id == "" || len(id) > maxMeetingIDBytes || strings.ContainsFunc(id, unicode.IsControl) {
-		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("meeting ID must have 1 to %d bytes and no control character", maxMeetingIDBytes)}
+	if err := validateMeetingID(request.MeetingId); err != nil {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
 	}
 	if slices.ContainsFunc(request.SlotLayers, func(layer uint32) bool { return layer >= signaling.LayerCount }) {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("slot_layers must be below %d", signaling.LayerCount)}
@@ -73,7 +74,8 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	if caller == nil || !caller.isGateway() {
 		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway is not registered"}
 	}
-	originZone := caller.registration.Zone
+	schedule := l.schedules.findDue(request.MeetingId)
+	originZone := cmp.Or(schedule.GetOriginZone(), caller.registration.Zone)
 	if request.PinnedZone != "" {
 		if originZone = request.PinnedZone; l.cluster.FindZone(originZone) == nil {
 			return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("pinned zone %q does not exist", originZone)}
@@ -86,7 +88,7 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	if owner == nil {
 		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "no gateway takes new meetings"}
 	}
-	declaredSize := min(request.DeclaredSize, signaling.MaxMeetingSize)
+	declaredSize := min(cmp.Or(request.DeclaredSize, schedule.GetDeclaredSize()), signaling.MaxMeetingSize)
 	placed, err := l.fleet.PlaceMeeting(now, placement.Request{
 		MeetingID: request.MeetingId, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
 		DeclaredSize: int(declaredSize), FirstMemberKbps: int64(admission.ComputeCost(request.SlotLayers, 0).ExpectedKbps),
@@ -99,6 +101,13 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	l.meetings[created.id] = created
 	created.setOwner(owner)
 	l.commitMeeting(created, reply)
+	return nil
+}
+
+func validateMeetingID(id string) error {
+	if id == "" || len(id) > maxMeetingIDBytes || strings.ContainsFunc(id, unicode.IsControl) {
+		return fmt.Errorf("meeting ID must have 1 to %d bytes and no control character", maxMeetingIDBytes)
+	}
 	return nil
 }
 
