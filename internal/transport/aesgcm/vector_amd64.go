@@ -20,7 +20,7 @@ type vectorKey struct {
 	// hashPowers is H^16 down to H^1. The assembly reads up to three blocks beyond it and
 	// multiplies them by zero, so it must not be the last field.
 	hashPowers [16]fieldElement
-	roundKeys  [11][16]byte
+	roundKeys  [11][16]byte //nolint:unused // The assembly reads and writes it.
 }
 
 func (k *vectorKey) expand(key *[KeyBytes]byte) {
