@@ -6,7 +6,7 @@ import (
 	"net/http"
 )
 
-//go:embed *.html *.css *.svg client page
+//go:embed *.html *.css *.svg client dashboard page
 var files embed.FS
 
 // contentSecurityPolicy allows only the embedded scripts. Clients may connect to any gateway.
@@ -30,3 +30,8 @@ func NewHandler() http.Handler {
 
 // GetMeetingLink returns the page that joins with token. A fragment is never sent to a server or logged.
 func GetMeetingLink(gatewayURL, token string) string { return gatewayURL + "/#token=" + token }
+
+// GetDashboardLink returns the operator's dashboard, signed in with a token for the HTTP API.
+func GetDashboardLink(gatewayURL, apiToken string) string {
+	return gatewayURL + "/dashboard.html#token=" + apiToken
+}

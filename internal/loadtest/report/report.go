@@ -45,6 +45,8 @@ type Report struct {
 	faults  []score.Fault
 	summary *score.Summary
 	traces  []sessionPlot
+	// isIncomplete means that the run was interrupted, or has not ended.
+	isIncomplete bool
 }
 
 // Metrics maps metric names to values. JSON has no infinity, so +Inf is the string "Infinity".
@@ -77,7 +79,7 @@ func Evaluate(directory string) (*Report, error) {
 		Scenario: plan.Scenario.Name, Description: plan.Scenario.Description, Seed: plan.Seed, Scale: plan.Scale,
 		Commit: manifest.Commit, Hardware: manifest.Hardware, StartTime: manifest.StartTime, Notes: manifest.Notes,
 		Invalidities: checks.ListInvalidities(summary), Metrics: summary.Metrics, Checks: checks.Results[:],
-		Diagnosis: diagnose(summary), plan: plan, faults: scorer.Faults, summary: summary,
+		Diagnosis: diagnose(summary), plan: plan, faults: scorer.Faults, summary: summary, isIncomplete: len(reader.IncompleteFiles) > 0,
 	}
 	for _, name := range reader.IncompleteFiles {
 		r.Invalidities = append(r.Invalidities, fmt.Sprintf("the history file %s is incomplete", name))

@@ -71,12 +71,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 	for _, note := range r.Notes {
 		fmt.Fprintf(&text, "note: %s\n", note)
 	}
-	writeColumns(&text, r.writeMetricRows)
-	r.writeViolations(&text)
-	writeColumns(&text, func(columns io.Writer) { writeFindings(columns, "NOT SMOOTH", r.Diagnosis.Reasons) })
-	if !r.Passed {
-		writeColumns(&text, r.writeCohortRows)
-		writeColumns(&text, func(columns io.Writer) { writeFindings(columns, "SLOWEST", r.Diagnosis.Slowest) })
+	// Records that were never written would show as freezes and violations.
+	if !r.isIncomplete {
+		r.writeResults(&text)
 	}
 	fmt.Fprintf(&text, "\n%s\n", r.GetVerdict())
 	for _, cause := range r.Invalidities {
@@ -84,6 +81,16 @@ func (r *Report) WriteTable(output io.Writer) error {
 	}
 	_, err := text.WriteTo(output)
 	return err
+}
+
+func (r *Report) writeResults(text *bytes.Buffer) {
+	writeColumns(text, r.writeMetricRows)
+	r.writeViolations(text)
+	writeColumns(text, func(columns io.Writer) { writeFindings(columns, "NOT SMOOTH", r.Diagnosis.Reasons) })
+	if !r.Passed {
+		writeColumns(text, r.writeCohortRows)
+		writeColumns(text, func(columns io.Writer) { writeFindings(columns, "SLOWEST", r.Diagnosis.Slowest) })
+	}
 }
 
 // WriteMetrics writes every metric that has samples, one per line.

@@ -1,0 +1,111 @@
+import assert from 'node:assert/strict';
+import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { formatRate } from '../dashboard/format.js';
+import { RateMeter } from '../dashboard/series.js';
+import { joinMeeting, launchChromium, openPage, waitUntil } from './support/browser.js';
+import { startCluster } from './support/cluster.js';
+import { createFleetStatus } from './support/fleet_status.js';
+
+// Most of the audience has no continuous media, so that the test fits two cores.
+const AUDIENCE_SIZE = 300;
+const ASSEMBLY = `
+name: assembly
+duration_s: 600
+cluster: {zones: [{name: local, role: home, forwarder_count: 2, origin_share: 1}]}
+media: {audio_kbps: 0}
+meeting_groups:
+- {name: assembly, meeting_count: 1, size: [${AUDIENCE_SIZE}, ${AUDIENCE_SIZE}, ${AUDIENCE_SIZE}], declared_size: ${AUDIENCE_SIZE}, publisher_share: 0,
+   media_mode: first_frame, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [6, 1]]}
+`;
+
+function waitForText(page, selector, pattern) {
+  let text = '';
+  return waitUntil(`${selector} matches ${pattern}`, async () => {
+    text = await page.$$eval(selector, (elements) => elements.map((element) => element.innerText).join('\n'));
+    return pattern.exec(text);
+  }).catch((error) => Promise.reject(new Error(`${error.message}; the last text was ${JSON.stringify(text)}`)));
+}
+
+test('the join rate spans several polls and restarts with a new leader', () => {
+  const meter = new RateMeter();
+  const rates = [0, 0, 600, 600, 600, 600].map((count, second) => meter.measureRate(1000 * second, count, 1));
+  assert.deepEqual(rates, [null, 0, 300, 200, 200, 0]);
+  assert.equal(meter.measureRate(6000, 5, 2), null);
+  assert.deepEqual([0, 950, 1309, 4.5e9].map(formatRate), ['0 kbit/s', '950 kbit/s', '1.31 Mbit/s', '4.5 Tbit/s']);
+});
+
+test('the dashboard shows a browser in an assembly of synthetic viewers', async (context) => {
+  const cluster = await startCluster(context);
+  const browser = await launchChromium(context);
+  const dashboard = await openPage(browser, cluster.dashboard_link);
+  await waitForText(dashboard, '#connection', /Live/);
+  let forwarderName = '';
+
+  await context.test('members, joins and zones follow the arrivals', async () => {
+    const directory = mkdtempSync(join(tmpdir(), 'galemeet-assembly-'));
+    writeFileSync(join(directory, 'assembly.yaml'), ASSEMBLY);
+    const gatewayFlags = cluster.gateway_urls.flatMap((url) => ['--gateway', `local=${url}`]);
+    cluster.startCommand('generate-load', join(directory, 'assembly.yaml'), '--history', join(directory, 'history'), ...gatewayFlags);
+    context.after(() => rmSync(directory, { recursive: true, force: true }));
+    await waitForText(dashboard, '#members', new RegExp(`${AUDIENCE_SIZE}\\s+in 1 meeting`));
+    await waitForText(dashboard, '#joins', /peak [1-9]/);
+    await waitForText(dashboard, '.zone', new RegExp(`local\\s+home\\s+running[^]*${AUDIENCE_SIZE} members.*2 forwarders · 2 gateways`));
+    await waitForText(dashboard, '#providers-message', /No provider network is congested/);
+  });
+
+  await context.test("a browser's link and layers are shown", async () => {
+    await joinMeeting(browser, cluster.createLink({ meeting: 'assembly-0', id: 'visitor', role: 'viewer', name: '<b>Visitor</b>' }));
+    await waitForText(dashboard, '#members', new RegExp(`${AUDIENCE_SIZE + 1}`));
+    await dashboard.type('#meeting-id', 'assembly-0');
+    await dashboard.waitForSelector('#meeting-options option[value="assembly-0"]');
+    await dashboard.type('#participant-id', 'visitor');
+    await dashboard.waitForSelector('#participant-options option[value="visitor"]');
+    [, forwarderName] = await waitForText(dashboard, '#inspector-message', /^<b>Visitor<\/b> \(viewer\): signaling through .*, media connected to (\S+)\./);
+    await waitForText(dashboard, '#tiles', /p0, camera\s+\d \(\w+\)\s+\d \(\w+\)/);
+    await waitForText(dashboard, '#estimate .value', /^[1-9].*bit\/s/);
+    await waitForText(dashboard, '#egress .value', /^[1-9].*bit\/s/);
+  });
+
+  await context.test('a failover is listed, and the browser is shown on the other forwarder', async () => {
+    process.kill(cluster.processes.find(({ name }) => name === forwarderName).pid, 'SIGKILL');
+    await waitForText(dashboard, '#events', new RegExp(`Failover of ${forwarderName}: 1 meeting, \\d+ members`));
+    await waitForText(dashboard, '#inspector-message', new RegExp(`media connected to (?!${forwarderName})`));
+  });
+
+  await context.test('a meeting token is refused, and an API token can be entered', async () => {
+    const page = await openPage(browser, `${cluster.gateway_urls[0]}/dashboard.html#token=${cluster.createToken({ id: 'student' })}`);
+    await waitForText(page, '#connection', /Token refused/);
+    assert.equal(await page.$eval('#fleet', (fleet) => fleet.hidden), true);
+    await page.type('#token', cluster.runCommand('token', '--api', 'operator'));
+    await Promise.all([page.waitForSelector('#fleet', { visible: true }), page.keyboard.press('Enter')]);
+  });
+
+  await context.test('2,400 forwarders, an overflow zone and provider groups add few elements', async () => {
+    const bodies = {
+      '/v1/status': createFleetStatus(),
+      '/v1/provider-groups': { groups: [{ name: 'AS64500', congested_viewer_count: 120, limited_viewer_count: 9800, fair_share_kbps: 380 }] },
+    };
+    const page = await openPage(browser, cluster.dashboard_link, async (newPage) => {
+      await newPage.setRequestInterception(true);
+      newPage.on('request', (request) => {
+        const body = bodies[new URL(request.url()).pathname];
+        return body ? request.respond({ body: JSON.stringify(body) }) : request.continue();
+      });
+    });
+    await waitForText(page, '#load', /on 2,400 forwarders/);
+    await waitForText(page, '.zone', /overflow-1\s+overflow\s+starting/);
+    await waitForText(page, '#providers', /AS64500\s+120\s+9,800\s+380 kbit\/s/);
+    await waitForText(page, '#busiest tr:first-child', /^zone-1-forwarder-7\s.*99%/);
+    assert.ok((await page.$$('*')).length < 500);
+    await page.hover('.zone svg');
+    await waitForText(page, '.zone .detail', /zone-1-forwarder-20\d \(active\)/);
+  });
+
+  await context.test('the page says when it is not live', async () => {
+    await cluster.stop();
+    await waitForText(dashboard, '#connection', /Not live/);
+  });
+});
