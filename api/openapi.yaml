@@ -179,6 +179,30 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/provider-groups:
+    get:
+      operationId: listProviderGroups
+      summary: List the provider networks whose viewers share a bottleneck, the largest first.
+      responses:
+        "200":
+          description: The groups that are congested or limited, summed over the fleet.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties:
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, congested_viewer_count, limited_viewer_count, fair_share_kbps]
+                      properties:
+                        name: {type: string, description: "The name in the network table, or an address prefix."}
+                        congested_viewer_count: {type: integer}
+                        limited_viewer_count: {type: integer}
+                        fair_share_kbps: {type: integer, description: The mean share of a limited viewer.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/drains/nodes/{node}:
     parameters: [{name: node, in: path, required: true, schema: {type: string}}]
     put:

@@ -41,11 +41,12 @@ type devOptions struct {
 
 // devSummary is the output of --json.
 type devSummary struct {
-	ConfigPath  string       `json:"config"`
-	GatewayURLs []string     `json:"gateway_urls"`
-	TeacherLink string       `json:"teacher_link"`
-	StudentLink string       `json:"student_link"`
-	Processes   []devProcess `json:"processes"`
+	ConfigPath    string       `json:"config"`
+	GatewayURLs   []string     `json:"gateway_urls"`
+	TeacherLink   string       `json:"teacher_link"`
+	StudentLink   string       `json:"student_link"`
+	DashboardLink string       `json:"dashboard_link"`
+	Processes     []devProcess `json:"processes"`
 }
 
 type devProcess struct {
@@ -141,6 +142,11 @@ func summarizeDevCluster(cluster *localcluster.Cluster, keyring *auth.Keyring) (
 		}
 		*link.target = web.GetMeetingLink(summary.GatewayURLs[0], token)
 	}
+	apiToken, err := keyring.IssueAPIToken("dashboard", time.Now().Add(devTokenLifetime))
+	if err != nil {
+		return nil, err
+	}
+	summary.DashboardLink = web.GetDashboardLink(summary.GatewayURLs[0], apiToken)
 	return summary, nil
 }
 
@@ -156,8 +162,11 @@ Join as the teacher:
 Join as a student:
   %s
 
+Watch the fleet:
+  %s
+
 For other galemeet commands:
   export GALEMEET_CONFIG=%s
-`, len(s.Processes), s.TeacherLink, s.StudentLink, s.ConfigPath)
+`, len(s.Processes), s.TeacherLink, s.StudentLink, s.DashboardLink, s.ConfigPath)
 	return err
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -161,7 +162,9 @@ func (g *gateway) serve(ctx context.Context, publicListener, controlListener net
 	})
 	controlServer := g.environment.Network.NewServer(pki.RoleGateway, pki.RoleOperator)
 	clusterpb.RegisterGatewayServer(controlServer, g.service)
-	publicServer := newPublicServer(g.newHandler(), g.environment.Logger, g.metrics.httpErrors)
+	providers := providerexchange.NewMonitor(g.environment)
+	defer providers.Close()
+	publicServer := newPublicServer(g.newHandler(providers), g.environment.Logger, g.metrics.httpErrors)
 
 	g.workers.Go(func() { stopWork(g.cluster.membership.Run(workContext)) })
 	g.workers.Go(func() { stopWork(controlServer.Serve(controlListener)) })
@@ -187,10 +190,10 @@ func (g *gateway) serve(ctx context.Context, publicListener, controlListener net
 	return failure
 }
 
-func (g *gateway) newHandler() http.Handler {
+func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(signaling.Path, g.endpoint)
-	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(g.environment.Config, g.router.keyring, g.options.PublicURL, g.leader, admin.NewClient(g.environment, g.rosters)))
+	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(g.environment.Config, g.router.keyring, g.options.PublicURL, g.leader, admin.NewClient(g.environment, g.rosters), providers))
 	mux.Handle("/", web.NewHandler())
 	return mux
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/providerexchange"
 )
 
 const (
@@ -50,6 +51,7 @@ type handler struct {
 	publicURL string
 	leader    clusterpb.GlobalControllerClient
 	meetings  *admin.Client
+	providers *providerexchange.Monitor
 	requests  chan struct{}
 }
 
@@ -69,8 +71,8 @@ type document struct {
 }
 
 // NewHandler returns the handler for the paths below PathPrefix. Meeting links start with publicURL.
-func NewHandler(cluster *config.Cluster, keyring *auth.Keyring, publicURL string, leader clusterpb.GlobalControllerClient, meetings *admin.Client) http.Handler {
-	h := &handler{cluster, keyring, publicURL, leader, meetings, make(chan struct{}, maxConcurrentRequestCount)}
+func NewHandler(cluster *config.Cluster, keyring *auth.Keyring, publicURL string, leader clusterpb.GlobalControllerClient, meetings *admin.Client, providers *providerexchange.Monitor) http.Handler {
+	h := &handler{cluster, keyring, publicURL, leader, meetings, providers, make(chan struct{}, maxConcurrentRequestCount)}
 	mux := http.NewServeMux()
 	for pattern, run := range h.listOperations() {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {

@@ -34,6 +34,7 @@ func (h *handler) listOperations() map[string]operation {
 		"GET /v1/meetings/{meeting_id}/audit":                         h.readAudit,
 
 		"GET /v1/status":                 h.getStatus,
+		"GET /v1/provider-groups":        h.listProviderGroups,
 		"PUT /v1/drains/nodes/{node}":    h.setDrain,
 		"DELETE /v1/drains/nodes/{node}": h.setDrain,
 		"PUT /v1/drains/zones/{zone}":    h.setDrain,
@@ -125,6 +126,11 @@ func (h *handler) readAudit(request *apiRequest) (any, error) {
 
 func (h *handler) getStatus(request *apiRequest) (any, error) {
 	return admin.CallLeader(request.Context(), h.leader.GetStatus, &clusterpb.GetStatusRequest{})
+}
+
+func (h *handler) listProviderGroups(request *apiRequest) (any, error) {
+	groups, err := h.providers.ListGroups(request.Context())
+	return map[string]any{"groups": groups}, err
 }
 
 func (h *handler) setDrain(request *apiRequest) (any, error) {

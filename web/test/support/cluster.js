@@ -20,7 +20,16 @@ export async function startCluster(context, extraArguments = []) {
   ]);
   const summary = JSON.parse(line);
   const killForwarder = (address) => process.kill(summary.processes.find((node) => node.address === address).pid, 'SIGKILL');
-  return { ...summary, ...createOperator(summary.config, summary.gateway_urls[0]), stop, killForwarder };
+  // Runs a command in the background until the test ends.
+  const startCommand = (...commandArguments) => {
+    const command = spawn(BINARY, [...commandArguments, '--config', summary.config], { stdio: ['ignore', 'ignore', 'inherit'] });
+    const commandExited = once(command, 'exit');
+    context.after(() => {
+      command.kill('SIGKILL');
+      return commandExited;
+    });
+  };
+  return { ...summary, ...createOperator(summary.config, summary.gateway_urls[0]), stop, startCommand, killForwarder };
 }
 
 export function createOperator(configPath, gatewayURL) {

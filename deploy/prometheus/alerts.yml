@@ -1,0 +1,104 @@
+# docs/monitoring.md describes the metrics. `promtool test rules alerts_test.yml` tests these rules.
+groups:
+  - name: galemeet
+    rules:
+      - alert: GalemeetNoLeader
+        expr: absent(galemeet_global_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No global controller leads. Joins and failovers have stopped; running media continues.
+          action: Restore a majority of the global controllers.
+
+      - alert: GalemeetZoneWithoutQuorum
+        expr: sum by (zone) (up{job="galemeet", role="zone-controller"}) < 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Zone {{ $labels.zone }} has fewer than 2 zone controllers, so its nodes cannot hold leases.
+          action: Restart its zone controllers. They need no disk.
+
+      - alert: GalemeetJoinsRefused
+        expr: sum by (code) (rate(galemeet_gateway_refusals_total{code=~"overloaded|unavailable|outcome_unknown"}[2m])) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Clients get the error {{ $labels.code }} more than once a second.
+          action: For overloaded, add forwarders or an overflow zone. Otherwise check the global controllers.
+
+      - alert: GalemeetOverflowStartFailed
+        expr: increase(galemeet_global_provisioner_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The command that starts or stops an overflow zone failed.
+          action: Read the leader's log for the command's error.
+
+      - alert: GalemeetControllerDown
+        expr: up{job="galemeet", role=~"global-controller|zone-controller"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.role }} at {{ $labels.instance }} is down. One more failure may cost a quorum.
+          action: Restart or replace it.
+
+      - alert: GalemeetRepeatedFailovers
+        expr: sum(increase(galemeet_global_expired_nodes_total[10m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5 forwarders or gateways were fenced in 10 minutes.
+          action: Unless this is a rolling restart, look for a common zone, host or network on the dashboard.
+
+      - alert: GalemeetLeaseExpiries
+        expr: increase(galemeet_lease_events_total{kind="expired"}[10m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: The lease of {{ $labels.instance }} expires repeatedly, and its media or signaling pauses each time.
+          action: Look for CPU starvation or packet loss between it and its zone controllers.
+
+      - alert: GalemeetZoneNearCapacity
+        expr: sum by (zone) (galemeet_global_zone_kbps{kind="present"}) / sum by (zone) (galemeet_global_zone_kbps{kind="capacity"}) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Zone {{ $labels.zone }} uses over 80% of its capacity.
+          action: Add forwarders. New meetings spill to other zones.
+
+      - alert: GalemeetSlowJoins
+        expr: histogram_quantile(0.99, sum by (le) (rate(galemeet_gateway_join_seconds_bucket{resume="false"}[2m]))) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The servers need over 500 ms for a join at p99.
+          action: If GalemeetSlowStore does not fire too, add gateways.
+
+      - alert: GalemeetSlowStore
+        expr: histogram_quantile(0.99, sum by (le) (rate(galemeet_gateway_commit_seconds_bucket[2m]))) > 0.25
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Roster commits need over 250 ms at p99.
+          action: Check the global controllers' disks and the network between them.
+
+      - alert: GalemeetForwarderShedding
+        expr: galemeet_forwarder_shedding_loops > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Forwarder {{ $labels.instance }} withholds enhancement layers, and its meetings have not moved.
+          action: Add capacity, or check that rebalancing is on.
+
+      - alert: GalemeetForwarderDropsPackets
+        expr: rate(galemeet_forwarder_socket_drops_total[2m]) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The kernel drops packets at the sockets of forwarder {{ $labels.instance }}.
+          action: Apply deploy/sysctl.conf, and check that nothing else uses its cores.
+
+      - alert: GalemeetHandshakesFail
+        expr: sum by (zone) (rate(galemeet_forwarder_failed_handshakes_total[5m])) > 0.1 * sum by (zone) (rate(galemeet_forwarder_handshakes_total[5m])) + 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 10% of the media handshakes in zone {{ $labels.zone }} fail.
+          action: Check the firewall's media ports and the forwarders' public addresses.
