@@ -1,4 +1,4 @@
-import { cloneTemplate, findElement, KeyedList, setText } from '../page/dom.js';
+import { cloneTemplate, findElement, KeyedList, setText, setVisible } from '../page/dom.js';
 import { computeShare, formatCount, formatPercent, formatQuantity, formatRate, sumValues } from './format.js';
 import { classifyLoad, setCell, setPath } from './widgets.js';
 
@@ -20,7 +20,7 @@ export function getLoadShare(forwarder) {
   return computeShare(forwarder.presentKbps, forwarder.capacityKbps);
 }
 
-/** One zone. All its bars are four SVG paths, so that the cost does not grow with the element count. */
+/** One zone. All its bars of one color are one SVG path, so that the element count is constant. */
 class ZoneCard {
   element = cloneTemplate('#zone-template');
   #svg = findElement('svg', SVGSVGElement, this.element);
@@ -55,14 +55,15 @@ class ZoneCard {
     setText('.role', zone.isOverflow ? 'overflow' : 'home', this.element);
     setCell(findElement('.badge', Element, this.element), { text: state, severity: STATE_SEVERITIES[state] ?? '' });
     setCell(findElement('.value', Element, this.element), { text: zone.capacityKbps > 0 ? formatPercent(share) : '', severity: classifyLoad(share) });
-    setText('.scale', forwarders.length > 0 ? `${formatPercent(axisLimit).replace('.0', '')} of a forwarder's capacity` : '', this.element);
-    setText('.empty', forwarders.length > 0 ? '' : 'No forwarder is registered', this.element);
+    setText('.scale', `${formatCount(100 * axisLimit)}% of a forwarder's capacity`, this.element);
+    setVisible('.bars', forwarders.length > 0, this.element);
     this.#summary = summarizeZone(zone, nodes, forwarders);
     this.#svg.ariaLabel = `Load of ${formatQuantity(forwarders.length, 'forwarder')}`;
     this.#svg.setAttribute('viewBox', `0 0 ${Math.max(MIN_SLOT_COUNT, forwarders.length)} 100`);
     const getHeight = (/** @type {NodeStatus} */ node, /** @type {number} */ kbps) => Math.max(0.015, computeShare(kbps, node.capacityKbps) / axisLimit);
     this.#drawBars('.reserved', (node) => getHeight(node, node.reservedKbps));
     this.#drawBars('.present', (node) => getHeight(node, node.presentKbps));
+    this.#drawBars('.full', (node) => (classifyLoad(getLoadShare(node)) === 'bad' ? getHeight(node, node.presentKbps) : 0));
     this.#drawBars('.draining', (node) => (node.state === 'draining' ? Math.max(0.08, getHeight(node, node.presentKbps)) : 0));
     this.#drawBars('.unavailable', (node) => Number(node.state === 'unavailable'));
     this.#renderDetail();
@@ -100,7 +101,7 @@ function describeForwarder(node) {
  * @param {NodeStatus[]} forwarders
  */
 function summarizeZone(zone, nodes, forwarders) {
-  if (nodes.length === 0) return zone.state === 'stopped' ? 'It starts before the home zones are full.' : '';
+  if (nodes.length === 0) return zone.state === 'stopped' ? 'It starts before the home zones are full.' : 'No node is registered.';
   const parts = [
     formatQuantity(sumValues(forwarders, (node) => node.memberCount), 'member'),
     `egress ${formatRate(sumValues(forwarders, (node) => node.measuredKbps))}`,

@@ -9,7 +9,7 @@ import { joinMeeting, launchChromium, openPage, waitUntil } from './support/brow
 import { startCluster } from './support/cluster.js';
 import { createFleetStatus } from './support/fleet_status.js';
 
-// Most of the audience has no continuous media, so that the test fits two cores.
+// The synthetic viewers pause after their first picture, so that the test fits two cores.
 const AUDIENCE_SIZE = 300;
 const ASSEMBLY = `
 name: assembly
@@ -57,10 +57,11 @@ test('the dashboard shows a browser in an assembly of synthetic viewers', async 
   });
 
   await context.test("a browser's link and layers are shown", async () => {
-    await joinMeeting(browser, cluster.createLink({ meeting: 'assembly-0', id: 'visitor', role: 'viewer', name: '<b>Visitor</b>' }));
-    await waitForText(dashboard, '#members', new RegExp(`${AUDIENCE_SIZE + 1}`));
-    await dashboard.type('#meeting-id', 'assembly-0');
-    await dashboard.waitForSelector('#meeting-options option[value="assembly-0"]');
+    await dashboard.focus('#meeting-id');
+    const meeting = await (await dashboard.waitForSelector('#meeting-options option')).evaluate((option) => option.value);
+    await joinMeeting(browser, cluster.createLink({ meeting, id: 'visitor', role: 'viewer', name: '<b>Visitor</b>' }));
+    await waitForText(dashboard, '#members', new RegExp(`${AUDIENCE_SIZE + 1}\\s+in 1 meeting`));
+    await dashboard.type('#meeting-id', meeting);
     await dashboard.type('#participant-id', 'visitor');
     await dashboard.waitForSelector('#participant-options option[value="visitor"]');
     [, forwarderName] = await waitForText(dashboard, '#inspector-message', /^<b>Visitor<\/b> \(viewer\): signaling through .*, media connected to (\S+)\./);
@@ -71,7 +72,7 @@ test('the dashboard shows a browser in an assembly of synthetic viewers', async 
 
   await context.test('a failover is listed, and the browser is shown on the other forwarder', async () => {
     process.kill(cluster.processes.find(({ name }) => name === forwarderName).pid, 'SIGKILL');
-    await waitForText(dashboard, '#events', new RegExp(`Failover of ${forwarderName}: 1 meeting, \\d+ members`));
+    await waitForText(dashboard, '#events', new RegExp(`Failover of ${forwarderName}: 1 meeting, \\d+ member`));
     await waitForText(dashboard, '#inspector-message', new RegExp(`media connected to (?!${forwarderName})`));
   });
 
