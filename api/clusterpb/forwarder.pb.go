@@ -127,6 +127,7 @@ type Command struct {
 	//	*Command_Release
 	//	*Command_Subscribe
 	//	*Command_CloseMeeting
+	//	*Command_HandOver
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -258,6 +259,15 @@ func (x *Command) GetCloseMeeting() *CloseMeeting {
 	return nil
 }
 
+func (x *Command) GetHandOver() *TransportKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_HandOver); ok {
+			return x.HandOver
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -286,6 +296,12 @@ type Command_CloseMeeting struct {
 	CloseMeeting *CloseMeeting `protobuf:"bytes,15,opt,name=close_meeting,json=closeMeeting,proto3,oneof"`
 }
 
+type Command_HandOver struct {
+	// The transport's successor is connected. Each tile stops before its next keyframe,
+	// at which the successor starts, so that the viewer's link never carries it twice.
+	HandOver *TransportKey `protobuf:"bytes,16,opt,name=hand_over,json=handOver,proto3,oneof"`
+}
+
 func (*Command_SyncMeeting) isCommand_Kind() {}
 
 func (*Command_Admit) isCommand_Kind() {}
@@ -297,6 +313,8 @@ func (*Command_Release) isCommand_Kind() {}
 func (*Command_Subscribe) isCommand_Kind() {}
 
 func (*Command_CloseMeeting) isCommand_Kind() {}
+
+func (*Command_HandOver) isCommand_Kind() {}
 
 // TransportKey names one admission within a meeting.
 type TransportKey struct {
@@ -565,8 +583,11 @@ type Admit struct {
 	Positions  []*SourcePosition    `protobuf:"bytes,6,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The last estimate of the viewer's downlink, or zero.
 	InitialEstimateKbps uint32 `protobuf:"varint,7,opt,name=initial_estimate_kbps,json=initialEstimateKbps,proto3" json:"initial_estimate_kbps,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Another transport delivers the tiles until hand_over. This one then replays nothing:
+	// it starts each tile at the first keyframe after its handshake.
+	IsSuccessor   bool `protobuf:"varint,8,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Admit) Reset() {
@@ -646,6 +667,13 @@ func (x *Admit) GetInitialEstimateKbps() uint32 {
 		return x.InitialEstimateKbps
 	}
 	return 0
+}
+
+func (x *Admit) GetIsSuccessor() bool {
+	if x != nil {
+		return x.IsSuccessor
+	}
+	return false
 }
 
 // TransportParameters is the result of the SDP negotiation. Downlink SSRCs follow
@@ -1640,7 +1668,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\v2\x1c.galemeet.cluster.v1.CommandR\bcommands\"@\n" +
 	"\n" +
 	"EventBatch\x122\n" +
-	"\x06events\x18\x01 \x03(\v2\x1a.galemeet.cluster.v1.EventR\x06events\"\xbc\x04\n" +
+	"\x06events\x18\x01 \x03(\v2\x1a.galemeet.cluster.v1.EventR\x06events\"\xfe\x04\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1656,7 +1684,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06commit\x18\f \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x06commit\x12=\n" +
 	"\arelease\x18\r \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\arelease\x12>\n" +
 	"\tsubscribe\x18\x0e \x01(\v2\x1e.galemeet.cluster.v1.SubscribeH\x00R\tsubscribe\x12H\n" +
-	"\rclose_meeting\x18\x0f \x01(\v2!.galemeet.cluster.v1.CloseMeetingH\x00R\fcloseMeetingB\x06\n" +
+	"\rclose_meeting\x18\x0f \x01(\v2!.galemeet.cluster.v1.CloseMeetingH\x00R\fcloseMeeting\x12@\n" +
+	"\thand_over\x18\x10 \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\bhandOverB\x06\n" +
 	"\x04kind\"T\n" +
 	"\fTransportKey\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12!\n" +
@@ -1679,7 +1708,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"microphone\x18\x03 \x01(\bR\n" +
 	"microphone\x12\x16\n" +
 	"\x06camera\x18\x04 \x01(\bR\x06camera\x12\x16\n" +
-	"\x06screen\x18\x05 \x01(\bR\x06screen\"\xa9\x03\n" +
+	"\x06screen\x18\x05 \x01(\bR\x06screen\"\xcc\x03\n" +
 	"\x05Admit\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12L\n" +
 	"\x0fadmission_class\x18\x02 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12\x1f\n" +
@@ -1690,7 +1719,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"parameters\x12/\n" +
 	"\x05tiles\x18\x05 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\x12A\n" +
 	"\tpositions\x18\x06 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\x122\n" +
-	"\x15initial_estimate_kbps\x18\a \x01(\rR\x13initialEstimateKbps\"\xcd\x04\n" +
+	"\x15initial_estimate_kbps\x18\a \x01(\rR\x13initialEstimateKbps\x12!\n" +
+	"\fis_successor\x18\b \x01(\bR\visSuccessor\"\xcd\x04\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -1815,39 +1845,40 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	3,  // 5: galemeet.cluster.v1.Command.release:type_name -> galemeet.cluster.v1.TransportKey
 	10, // 6: galemeet.cluster.v1.Command.subscribe:type_name -> galemeet.cluster.v1.Subscribe
 	13, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
-	22, // 8: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
-	6,  // 9: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
-	5,  // 10: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
-	3,  // 11: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 12: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
-	23, // 13: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	8,  // 14: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	11, // 15: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
-	12, // 16: galemeet.cluster.v1.Admit.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	9,  // 17: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
-	3,  // 18: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
-	11, // 19: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
-	12, // 20: galemeet.cluster.v1.Subscribe.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	24, // 21: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
-	15, // 22: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
-	16, // 23: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
-	18, // 24: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
-	19, // 25: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	20, // 26: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	21, // 27: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	3,  // 28: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	17, // 29: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 30: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 31: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	11, // 32: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 33: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 34: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 35: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	35, // [35:36] is the sub-list for method output_type
-	34, // [34:35] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	3,  // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.TransportKey
+	22, // 9: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
+	6,  // 10: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
+	5,  // 11: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
+	3,  // 12: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 13: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
+	23, // 14: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	8,  // 15: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
+	11, // 16: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
+	12, // 17: galemeet.cluster.v1.Admit.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	9,  // 18: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
+	3,  // 19: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
+	11, // 20: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
+	12, // 21: galemeet.cluster.v1.Subscribe.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	24, // 22: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	15, // 23: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
+	16, // 24: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
+	18, // 25: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
+	19, // 26: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
+	20, // 27: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	21, // 28: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	3,  // 29: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	17, // 30: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 31: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 32: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	11, // 33: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 34: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 35: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 36: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	36, // [36:37] is the sub-list for method output_type
+	35, // [35:36] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -1863,6 +1894,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Command_Release)(nil),
 		(*Command_Subscribe)(nil),
 		(*Command_CloseMeeting)(nil),
+		(*Command_HandOver)(nil),
 	}
 	file_galemeet_cluster_v1_forwarder_proto_msgTypes[14].OneofWrappers = []any{
 		(*Event_Refusal)(nil),

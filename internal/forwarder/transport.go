@@ -48,6 +48,8 @@ func (r *registry) executeTransportCommand(command *clusterpb.Command) *clusterp
 		return r.admitTransport(m, kind.Admit)
 	case *clusterpb.Command_Commit:
 		return r.commitTransport(m, convertToSessionKey(kind.Commit))
+	case *clusterpb.Command_HandOver:
+		return r.handOverTransport(m, convertToSessionKey(kind.HandOver))
 	case *clusterpb.Command_Subscribe:
 		return r.subscribeTransport(m, kind.Subscribe)
 	}
@@ -114,6 +116,7 @@ func (r *registry) startSession(m *meeting, key engine.SessionKey, added *transp
 		Credentials:         added.credentials,
 		Parameters:          added.parameters,
 		InitialEstimateKbps: int(admit.InitialEstimateKbps),
+		IsSuccessor:         admit.IsSuccessor,
 	})
 	r.setTiles(m, key, admit.Tiles, admit.Positions)
 }
@@ -144,6 +147,15 @@ func (r *registry) commitTransport(m *meeting, key engine.SessionKey) *clusterpb
 		transport.isCommitted = true
 		r.loops[transport.loopIndex].CommitSession(m.key, key)
 	}
+	return &clusterpb.Event{}
+}
+
+func (r *registry) handOverTransport(m *meeting, key engine.SessionKey) *clusterpb.Event {
+	transport := m.transports[key]
+	if transport == nil {
+		return refuseUnknownTransport(key)
+	}
+	r.loops[transport.loopIndex].HandOverSession(m.key, key)
 	return &clusterpb.Event{}
 }
 

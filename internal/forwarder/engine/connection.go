@@ -217,6 +217,9 @@ func (s *session) finishHandshake(result dtls.Result, err error) {
 	s.loop.counters.CompletedHandshakes++
 	s.sendContext, s.receiveContext = srtp.NewContext(result.LocalKey), srtp.NewContext(result.RemoteKey)
 	s.startBandwidthEstimation()
+	if s.config.IsSuccessor {
+		s.skipCachedKeyframes()
+	}
 	s.reportTransportState()
 	s.scheduleService(s.loop.now)
 	for _, datagram := range earlyDatagrams {

@@ -112,6 +112,8 @@ type SessionConfig struct {
 	Credentials         ice.Credentials
 	Parameters          *clusterpb.TransportParameters
 	InitialEstimateKbps int
+	// IsSuccessor is Admit.is_successor.
+	IsSuccessor bool
 }
 
 // GetAddress returns the address of the loop's socket.
@@ -161,6 +163,11 @@ func (l *Loop) RemoveSession(meetingKey relay.MeetingKey, key SessionKey) {
 // SetTiles replaces a viewer's subscriptions. The caller has validated them.
 func (l *Loop) SetTiles(meetingKey relay.MeetingKey, key SessionKey, tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
 	l.postSessionTask(meetingKey, key, func(s *session) { s.setTiles(tiles, positions) })
+}
+
+// HandOverSession stops each tile of a transport before its next keyframe.
+func (l *Loop) HandOverSession(meetingKey relay.MeetingKey, key SessionKey) {
+	l.postSessionTask(meetingKey, key, (*session).handOverTiles)
 }
 
 // DeliverRelayMessage queues a copy of an authenticated message from another forwarder.

@@ -14,6 +14,10 @@ import (
 // receives is kept. After it, no keyframe before the position is recent enough for a replay.
 const positionLifetime = 5 * time.Second
 
+// handOverMargin covers the relay that a keyframe may pass to reach the previous transport's
+// forwarder. A keyframe within it may be delivered twice; with no margin it could be delivered by neither.
+const handOverMargin = 20 * time.Millisecond
+
 // slot is one downlink RTP stream of a session.
 type slot struct {
 	session *session
@@ -104,6 +108,23 @@ func (s *session) applySubscriptions() {
 	s.assignAudioSlots()
 	s.nextAllocationTime = 0
 	s.scheduleService(s.loop.now)
+}
+
+func (s *session) handOverTiles() {
+	for index := range s.videoSlotCount {
+		s.slots[index].cursor.HandOver(s.loop.now)
+	}
+}
+
+// skipCachedKeyframes prevents replays of what the viewer's previous transport has delivered.
+func (s *session) skipCachedKeyframes() {
+	for _, slot := range s.viewing.tileSlots {
+		for _, stream := range slot.source.streams {
+			if start := stream.log.FindKeyframe(); start != nil && s.loop.now-start.ArrivalTime > handOverMargin {
+				slot.cursor.SkipThrough(stream.log.GetPosition(start))
+			}
+		}
+	}
 }
 
 // assignAudioSlots fills the audio slots with the loudest other members. A source keeps its slot while it stays among them.

@@ -229,6 +229,7 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 		SlotLayers:          t.member.SlotLayers,
 		Parameters:          t.request.Parameters,
 		InitialEstimateKbps: t.request.EstimateKbps,
+		IsSuccessor:         t.findPredecessor() != nil,
 	}
 	if t.id != 0 && t.member.subscription != nil {
 		admit.Tiles, admit.Positions = convertSubscription(t.member.subscription)

@@ -22,6 +22,9 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 	case *clusterpb.Event_TransportState:
 		if t := c.findTransport(f, kind.TransportState.Transport); t != nil {
 			t.hasKeys = kind.TransportState.Connected
+			if old := t.findPredecessor(); old != nil && t.hasKeys {
+				c.sendCommand(old.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_HandOver{HandOver: old.getKey()}})
+			}
 		}
 	case *clusterpb.Event_ViewerStatus:
 		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.state == stateActive {

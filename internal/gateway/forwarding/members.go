@@ -85,6 +85,11 @@ func (m *member) findNewestTransport() *transport {
 	return newest
 }
 
+// findPredecessor returns the earlier transport that still delivers the member's media, or nil.
+func (t *transport) findPredecessor() *transport {
+	return t.member.findTransport(func(other *transport) bool { return other.state == stateActive && other.hasKeys && other.id < t.id })
+}
+
 // AddMember registers a participant whose join is not committed yet, so that it can be admitted.
 func (c *Coordinator) AddMember(description Member) {
 	c.members[description.Index] = &member{Member: description, costKbps: int64(capacity.ComputeCost(description.SlotLayers, 0).ExpectedKbps)}

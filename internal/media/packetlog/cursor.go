@@ -46,6 +46,8 @@ type Cursor struct {
 	insidePicture bool
 	// viewerNeedsKeyframe is set by the viewer's own request, until a keyframe is sent.
 	viewerNeedsKeyframe bool
+	// handOverTime is the argument of HandOver, or zero.
+	handOverTime time.Duration
 
 	rewriter
 }
@@ -57,6 +59,13 @@ func (c *Cursor) Detach(position rtpheader.Position) {
 
 // SkipThrough makes the cursor start at no packet up to position, which the viewer received on another transport.
 func (c *Cursor) SkipThrough(position rtpheader.Position) { c.position = max(c.position, position) }
+
+// HandOver ends the cursor before the first keyframe that arrives after now, which another transport delivers.
+func (c *Cursor) HandOver(now time.Duration) { c.handOverTime = now }
+
+func (c *Cursor) isHandedOver(keyframeStart *Packet) bool {
+	return c.handOverTime != 0 && keyframeStart.ArrivalTime > c.handOverTime
+}
 
 // GetPosition returns the newest position that was sent or skipped.
 func (c *Cursor) GetPosition() rtpheader.Position { return c.position }
@@ -86,7 +95,7 @@ func (c *Cursor) NoteViewerRequest() { c.viewerNeedsKeyframe = true }
 func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe.Priority {
 	activeLayer := int8(activeLayerCount - 1)
 	switch {
-	case c.target == NoLayer || (c.log == newest && newest.keyframe >= c.next):
+	case c.target == NoLayer || c.handOverTime != 0 || (c.log == newest && newest.keyframe >= c.next):
 		return keyframe.PriorityNone
 	case c.log != newest || min(int8(c.layer), activeLayer) > c.target:
 		return keyframe.PriorityUrgent
@@ -110,7 +119,7 @@ func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int
 		return 0
 	}
 	start := log.FindKeyframe()
-	if start == nil || log.GetPosition(start) <= c.position || now-start.ArrivalTime > MaxReplayAge || !c.isReadyToLeave(now, log) {
+	if start == nil || c.isHandedOver(start) || log.GetPosition(start) <= c.position || now-start.ArrivalTime > MaxReplayAge || !c.isReadyToLeave(now, log) {
 		return 0
 	}
 	if now-start.ArrivalTime <= freshKeyframeAge {
@@ -224,7 +233,7 @@ func (c *Cursor) findNextPacket(now time.Duration) *Packet {
 
 // beginPicture applies the target layer at a keyframe. It returns false if the cursor must pause instead.
 func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
-	if c.target == NoLayer {
+	if c.target == NoLayer || packet.IsKeyframeStart() && c.isHandedOver(packet) {
 		return false
 	}
 	if packet.IsKeyframeStart() {

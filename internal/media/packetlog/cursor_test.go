@@ -248,3 +248,17 @@ func requireDecodable(t *rapid.T, outputs []Output) {
 		}
 	}
 }
+
+func TestHandedOverCursorEndsBeforeNextKeyframe(t *testing.T) {
+	sender := newTestSender(1)
+	cursor := startCursor(t, sender, 1)
+	sender.sendPicture(true)
+	cursor.HandOver(sender.now)
+	sender.sendPicture(false)
+	require.Equal(t, "011.011.", sender.readLayers(cursor))
+	for range 2 {
+		sender.sendPicture(true)
+		require.Empty(t, sender.readLayers(cursor))
+	}
+	require.Equal(t, keyframe.PriorityNone, cursor.GetKeyframePriority(sender.log, 3))
+}
