@@ -167,7 +167,7 @@ func (l *Loop) SetTiles(meetingKey relay.MeetingKey, key SessionKey, tiles []*cl
 
 // HandOverSession stops each tile of a transport before its next keyframe.
 func (l *Loop) HandOverSession(meetingKey relay.MeetingKey, key SessionKey) {
-	l.postSessionTask(meetingKey, key, (*session).handOverTiles)
+	l.postSessionTask(meetingKey, key, func(s *session) { s.setHandOverTime(l.now) })
 }
 
 // DeliverRelayMessage queues a copy of an authenticated message from another forwarder.

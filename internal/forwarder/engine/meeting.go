@@ -84,6 +84,7 @@ func (m *meeting) close() {
 func (m *meeting) runMaintenance() {
 	for _, session := range m.sessions {
 		session.checkSilence()
+		session.checkHandOver()
 	}
 	for _, stream := range m.streams {
 		stream.expireLinks()

@@ -88,7 +88,7 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		s.queueRetransmissions(packet)
 	case rtcppacket.KindKeyframeRequest:
 		if slot := s.findVideoSlot(packet.MediaSSRC); slot != nil {
-			slot.cursor.NoteViewerRequest()
+			slot.cursor.NoteViewerRequest(s.loop.now)
 		}
 	case rtcppacket.KindSenderReport:
 		for _, uplink := range s.getUplinks() {

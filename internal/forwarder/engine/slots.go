@@ -18,6 +18,9 @@ const positionLifetime = 5 * time.Second
 // forwarder. A keyframe within it may be delivered twice; with no margin it could be delivered by neither.
 const handOverMargin = 20 * time.Millisecond
 
+// handOverTimeout is far more than a client needs to get a keyframe of each tile and close the old transport.
+const handOverTimeout = 5 * time.Second
+
 // slot is one downlink RTP stream of a session.
 type slot struct {
 	session *session
@@ -43,6 +46,8 @@ type viewing struct {
 	// sheddingRank, in [0, 1), orders viewers for load shedding; the lowest loses a layer first.
 	sheddingRank float64
 	status       reportedStatus
+	// handOverTime is when the successor of the transport connected, or zero.
+	handOverTime time.Duration
 }
 
 type sourcePosition struct {
@@ -110,9 +115,18 @@ func (s *session) applySubscriptions() {
 	s.scheduleService(s.loop.now)
 }
 
-func (s *session) handOverTiles() {
+// setHandOverTime starts the hand-over of every tile or, with zero, ends it.
+func (s *session) setHandOverTime(handOverTime time.Duration) {
+	s.viewing.handOverTime = handOverTime
 	for index := range s.videoSlotCount {
-		s.slots[index].cursor.HandOver(s.loop.now)
+		s.slots[index].cursor.HandOver(handOverTime)
+	}
+}
+
+// checkHandOver resumes a transport that is still in use long after its hand-over, because its successor has failed.
+func (s *session) checkHandOver() {
+	if s.viewing.handOverTime != 0 && s.loop.now-s.viewing.handOverTime > handOverTimeout {
+		s.setHandOverTime(0)
 	}
 }
 

@@ -44,8 +44,8 @@ type Cursor struct {
 	target   int8
 	// insidePicture is true from the first packet of a picture until its marker.
 	insidePicture bool
-	// viewerNeedsKeyframe is set by the viewer's own request, until a keyframe is sent.
-	viewerNeedsKeyframe bool
+	// viewerPriority is that of the viewer's own request, until a keyframe is sent.
+	viewerPriority keyframe.Priority
 	// handOverTime is the argument of HandOver, or zero.
 	handOverTime time.Duration
 
@@ -60,7 +60,8 @@ func (c *Cursor) Detach(position rtpheader.Position) {
 // SkipThrough makes the cursor start at no packet up to position, which the viewer received on another transport.
 func (c *Cursor) SkipThrough(position rtpheader.Position) { c.position = max(c.position, position) }
 
-// HandOver ends the cursor before the first keyframe that arrives after now, which another transport delivers.
+// HandOver ends the cursor before the first keyframe that arrives after now, which another
+// transport delivers. A time of zero ends the hand-over.
 func (c *Cursor) HandOver(now time.Duration) { c.handOverTime = now }
 
 func (c *Cursor) isHandedOver(keyframeStart *Packet) bool {
@@ -87,8 +88,14 @@ func (c *Cursor) GetLayer() int {
 	return int(c.layer)
 }
 
-// NoteViewerRequest records that the viewer has asked for a keyframe.
-func (c *Cursor) NoteViewerRequest() { c.viewerNeedsKeyframe = true }
+// NoteViewerRequest records that the viewer has asked for a keyframe. Just after
+// the cursor's start that is urgent: a browser cannot repair a slot's first packets.
+func (c *Cursor) NoteViewerRequest(now time.Duration) {
+	c.viewerPriority = max(c.viewerPriority, keyframe.PriorityDeferred)
+	if c.current.firstIndex == 0 && now-c.startTime < time.Second {
+		c.viewerPriority = keyframe.PriorityUrgent
+	}
+}
 
 // GetKeyframePriority returns how urgently the cursor needs a keyframe from the
 // source's newest log, whose sender is sending activeLayerCount layers.
@@ -99,10 +106,10 @@ func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe
 		return keyframe.PriorityNone
 	case c.log != newest || min(int8(c.layer), activeLayer) > c.target:
 		return keyframe.PriorityUrgent
-	case int8(c.layer) < min(c.target, activeLayer) || c.viewerNeedsKeyframe:
-		return keyframe.PriorityDeferred
+	case int8(c.layer) < min(c.target, activeLayer):
+		return max(keyframe.PriorityDeferred, c.viewerPriority)
 	}
-	return keyframe.PriorityNone
+	return c.viewerPriority
 }
 
 // CanSeekKeyframe is a quick test that is false whenever SeekKeyframe would do nothing in the steady state.
@@ -237,7 +244,7 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 		return false
 	}
 	if packet.IsKeyframeStart() {
-		c.viewerNeedsKeyframe = false
+		c.viewerPriority = keyframe.PriorityNone
 		// The keyframe that the cursor started at keeps the layer that SeekKeyframe chose.
 		if c.hasSentInMapping() {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)
