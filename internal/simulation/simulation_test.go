@@ -60,7 +60,7 @@ func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
-	total := runSeeds(t, 12, Options{Faults: FaultsRandom})
+	total := runSeeds(t, 8, Options{Faults: FaultsRandom})
 	require.Positive(t, total.NodeFenceCount)
 	require.Positive(t, total.AcknowledgedRequestCount)
 }

@@ -1,0 +1,111 @@
+package gate
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestStartDecision(t *testing.T) {
+	var (
+		empty    = memberStatus{name: "empty"}
+		unused   = memberStatus{name: "unused", last: position{1, 3}, currentTerm: 1}
+		long     = memberStatus{name: "long", last: position{2, 90}, currentTerm: 7}
+		highest  = memberStatus{name: "highest", last: position{3, 50}, currentTerm: 3}
+		serving  = memberStatus{name: "serving", isRunning: true, hasLeader: true}
+		restored = memberStatus{name: "restored", last: position{2 << generationTermShift, 1}, currentTerm: 2 << generationTermShift}
+	)
+	for name, test := range map[string]struct {
+		// statuses starts with the deciding member's own.
+		statuses        []memberStatus
+		memberCount     int
+		allowsBootstrap bool
+		expected        decision
+		expectedError   string
+	}{
+		"leader":                 {[]memberStatus{highest, serving}, 3, true, decision{action: actionCopyAfterBarrier, source: serving}, ""},
+		"term precedes index":    {[]memberStatus{long, highest, empty}, 3, false, decision{actionCopyHighestLog, highest, 8}, ""},
+		"two of three":           {[]memberStatus{highest, highest}, 3, false, decision{}, "2 of the 3 required"},
+		"four of five":           {[]memberStatus{empty, long, long, highest}, 5, false, decision{actionCopyHighestLog, highest, 8}, ""},
+		"three of five":          {[]memberStatus{long, long, highest}, 5, false, decision{}, "3 of the 4 required"},
+		"two empty disks":        {[]memberStatus{empty, empty, highest}, 3, true, decision{}, "run galemeet restore"},
+		"restored":               {[]memberStatus{empty, empty, restored}, 3, false, decision{actionCopyHighestLog, restored, restored.currentTerm + 1}, ""},
+		"no bootstrap flag":      {[]memberStatus{empty, empty, empty}, 3, false, decision{}, "--bootstrap"},
+		"bootstrap":              {[]memberStatus{empty, unused, empty}, 3, true, decision{action: actionBootstrap}, ""},
+		"bootstrap, one missing": {[]memberStatus{empty, empty, empty, empty}, 5, true, decision{}, "bootstrap needs all 5"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			choice, err := decideStart(test.statuses[0], test.statuses[1:], test.memberCount, test.allowsBootstrap)
+			require.Equal(t, test.expected, choice)
+			if test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+		})
+	}
+}
+
+func TestLogEntriesAreKeptOnlyIfTheyContinueTheDatabase(t *testing.T) {
+	for base, expectedLast := range map[position]position{
+		{2, 4}: {2, 7}, {2, 6}: {2, 7}, {3, 9}: {3, 9}, {3, 6}: {3, 6}, {2, 3}: {2, 3},
+	} {
+		var state raftState
+		for index := uint64(5); index <= 7; index++ {
+			state.entries = append(state.entries, &raftpb.Entry{Term: new(uint64(2)), Index: new(index)})
+		}
+		state.advanceBase(base)
+		require.Equal(t, expectedLast, state.getLastPosition(), "base %v", base)
+	}
+}
+
+func TestCrashAtEachStepOfInstallLeavesOneCompleteDirectory(t *testing.T) {
+	for _, test := range []struct {
+		contents map[string]string
+		expected string
+	}{
+		{map[string]string{memberDirectory: "old", stagingDirectory: "new"}, "old"},
+		{map[string]string{replacedDirectory: "old", stagingDirectory: "new"}, "old"},
+		{map[string]string{replacedDirectory: "old", memberDirectory: "new"}, "new"},
+	} {
+		directory := dataDirectory(t.TempDir())
+		for subdirectory, content := range test.contents {
+			require.NoError(t, os.Mkdir(directory.getPath(subdirectory), directoryMode))
+			require.NoError(t, os.WriteFile(directory.getPath(subdirectory, "file"), []byte(content), fileMode))
+		}
+		require.NoError(t, directory.completeInterruptedInstall())
+		require.FileExists(t, directory.getPath(memberDirectory, "file"))
+		content, _ := os.ReadFile(directory.getPath(memberDirectory, "file"))
+		require.Equal(t, test.expected, string(content))
+		require.NoDirExists(t, directory.getPath(stagingDirectory))
+	}
+}
+
+// FuzzBackup expects that a backup is read back unchanged, and that any damage is reported.
+func FuzzBackup(f *testing.F) {
+	f.Add([]byte("database"), uint(0))
+	f.Add([]byte("database"), uint(20))
+	f.Add([]byte{}, uint(30))
+	f.Fuzz(func(t *testing.T, database []byte, offset uint) {
+		path := filepath.Join(t.TempDir(), "backup")
+		require.NoError(t, writeBackupFile(path, func(file io.Writer) error {
+			_, err := file.Write(database)
+			return err
+		}))
+		backup, err := os.ReadFile(path)
+		require.NoError(t, err)
+		var extracted bytes.Buffer
+		extract := func(content []byte) error {
+			return extractDatabase(&extracted, bytes.NewReader(content), int64(len(content)))
+		}
+		require.NoError(t, extract(backup))
+		require.Equal(t, string(database), extracted.String())
+		offset %= uint(len(backup))
+		require.Error(t, extract(backup[:offset]))
+		backup[offset] ^= 1
+		require.Error(t, extract(backup))
+	})
+}
