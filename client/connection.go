@@ -1,6 +1,7 @@
 package client
 
 import (
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,6 +19,9 @@ const (
 	// The first reconnection is immediate. Later ones wait a random share of a doubling interval.
 	minReconnectionDelay = 50 * time.Millisecond
 	maxReconnectionDelay = 800 * time.Millisecond
+	// uncertainJoinLifetime is how long a join that may have been applied is repeated under its IDs.
+	// Later the member can have expired and its meeting been deleted, and a repetition would apply twice.
+	uncertainJoinLifetime = 20 * time.Second
 )
 
 var errGatewaySilent = errors.New("client: the gateway sent no message in time")
@@ -31,6 +35,8 @@ type connectionState struct {
 	deadline time.Duration
 	// joinDeadline is never once a join was acknowledged.
 	joinDeadline time.Duration
+	// renewalTime is when a session that is not a member yet takes a new ID, or never.
+	renewalTime time.Duration
 	// lastError is the outcome of the last failed join attempt or connection.
 	lastError error
 	id        ConnectionID
@@ -103,6 +109,9 @@ func (e *Engine) handleConnectionError(now time.Duration, refusal *signaling.Err
 
 func (e *Engine) openConnection(now time.Duration) {
 	c := &e.connection
+	if now >= c.renewalTime {
+		e.sessionID, e.requests.join, c.renewalTime = cryptorand.Text(), nil, never
+	}
 	c.id++
 	c.isOpen = true
 	c.deadline = now + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout)
@@ -159,6 +168,11 @@ func (e *Engine) runConnectionTimers(now time.Duration) {
 
 // sendJoin sends the join, or the resume of a member, on the open connection.
 func (e *Engine) sendJoin(now time.Duration) {
+	if now >= e.connection.renewalTime {
+		// A gateway accepts one session ID per connection.
+		e.replaceConnection(now, errJoinUnanswered, 0)
+		return
+	}
 	if e.requests.join == nil {
 		e.requests.join = &request{id: e.allocateRequestID()}
 	}
@@ -182,7 +196,7 @@ func (e *Engine) sendJoin(now time.Duration) {
 // completeJoin records an acknowledged join or resume.
 func (e *Engine) completeJoin(request *signaling.Join, joined *signaling.Joined) {
 	c := &e.connection
-	c.isJoined, c.failureCount, c.joinDeadline = true, 0, never
+	c.isJoined, c.failureCount, c.joinDeadline, c.renewalTime = true, 0, never, never
 	e.meeting.memberIndex, e.meeting.isResyncPending = joined.MemberIndex, false
 	c.gatewayURLs, c.gatewayIndex = mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], joined.GatewayURLs, e.config.GatewayURLs), 0
 	if request.Resume {

@@ -43,7 +43,7 @@ func NewEngine(config Config, host Host, observer Observer) (*Engine, error) {
 		return nil, err
 	}
 	engine := &Engine{host: host, observer: observer, scheduledDeadline: never, sessionID: rand.Text(), config: config}
-	engine.connection = connectionState{gatewayURLs: config.GatewayURLs, deadline: never, joinDeadline: never}
+	engine.connection = connectionState{gatewayURLs: config.GatewayURLs, deadline: never, joinDeadline: never, renewalTime: never}
 	engine.media.offerDeadline = never
 	return engine, nil
 }
@@ -66,7 +66,8 @@ func (e *Engine) Close(now time.Duration) { e.closeSession(now, nil) }
 // IsClosed reports whether the session has ended.
 func (e *Engine) IsClosed() bool { return e.isClosed }
 
-// GetSessionID returns the random ID that all attempts of the session share.
+// GetSessionID returns the random ID that the attempts of the session share. It changes
+// only before the first acknowledgement, if the outcome of the join stays unknown for 20 s.
 func (e *Engine) GetSessionID() string { return e.sessionID }
 
 // HandleTimer runs everything that is due.

@@ -127,13 +127,18 @@ func (e *Engine) repeatOverdueJoin(now time.Duration) {
 	deadline := r.deadline
 	r.repeatCount++
 	if e.failAttempt(now, r, ErrNoAnswer, 0); e.connection.isOpen && !r.isInFlight {
-		e.sendJoin(now)
-		r.deadline = deadline
+		if e.sendJoin(now); r.isInFlight {
+			r.deadline = deadline
+		}
 	}
 }
 
 // failAttempt ends the attempt in flight, and permits the next one after delay.
 func (e *Engine) failAttempt(now time.Duration, r *request, cause error, delay time.Duration) {
+	if refusal, isRefusal := errors.AsType[*signaling.Error](cause); r.message.Join != nil && !r.message.Join.Resume &&
+		(!isRefusal || refusal.Code == signaling.CodeOutcomeUnknown) {
+		e.connection.renewalTime = min(e.connection.renewalTime, now+uncertainJoinLifetime)
+	}
 	r.isInFlight, r.deadline = false, now+delay
 	e.scheduleTimer(r.deadline)
 	e.emitEvent(now, AttemptEndedEvent{Request: r.message, Attempt: r.attemptCount, Err: cause})

@@ -81,6 +81,24 @@ func TestRepeatUnansweredJoinOnSameConnectionAndThenOnAnotherGateway(t *testing.
 	require.False(t, second.Join.Resume)
 }
 
+func TestRenewSessionIDOnlyIfJoinOutcomeStaysUnknown(t *testing.T) {
+	for code, isRenewed := range map[signaling.ErrorCode]bool{signaling.CodeOutcomeUnknown: true, signaling.CodeOverloaded: false} {
+		h := startEngine(t, Config{DisableMedia: true})
+		first := h.takeMessage()
+		for range 20 {
+			h.receive(&signaling.ServerMessage{RequestID: first.RequestID, Error: &signaling.Error{Code: code, RetryAfterMs: 1000}})
+			h.messages = nil
+			h.advanceTime(time.Second + time.Millisecond)
+		}
+		last := h.takeMessage()
+		require.Equal(t, isRenewed, last.Join.SessionID != first.Join.SessionID)
+		require.Equal(t, isRenewed, last.RequestID > first.RequestID)
+		require.Equal(t, isRenewed, last.Join.ConnectionSequence > first.Join.ConnectionSequence)
+		h.receive(buildJoined(last))
+		require.Len(t, filterEvents[JoinedEvent](h.events), 1)
+	}
+}
+
 func TestWaitInLobbyBeyondJoinTimeout(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Second})
 	join := h.takeMessage()
