@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -25,6 +26,8 @@ const (
 	statusInterval = 250 * time.Millisecond
 	// workerGCPercent makes collections, which delay the loops, rare.
 	workerGCPercent = 400
+	// maxHugePageBytes exceeds the heap of the largest worker.
+	maxHugePageBytes = 8 << 30
 )
 
 // workerConfig is the first line of a worker's input. The second is the start time, and the end
@@ -45,6 +48,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(&config); err != nil {
 		return fmt.Errorf("read the worker's configuration: %w", err)
 	}
+	hugepages.AdviseHeap(int(min(config.MemoryLimitBytes, maxHugePageBytes)))
 	worker, err := newWorkerGenerator(config)
 	if err != nil {
 		return err
