@@ -27,8 +27,12 @@ type delayedConnection struct {
 	net.Conn
 	getDelay delayFunc
 
-	// incoming belongs to the goroutine that calls Read.
+	// incoming, isReadAhead and deliveryTime belong to the goroutine that calls Read.
 	incoming []streamChunk
+	// isReadAhead makes Read return data at once. The caller then waits for deliveryTime, which is
+	// that of the latest data. This halves the system calls and wake-ups per message.
+	isReadAhead  bool
+	deliveryTime time.Time
 	// interrupt ends the wait of a Read that has already received the end of the stream.
 	interrupt chan struct{}
 
@@ -79,7 +83,7 @@ func (c *delayedConnection) prepareRead() (wakeTime time.Time, isDeliverable boo
 	}
 	if len(c.incoming) > 0 && !c.isDisconnected {
 		deliveryTime := c.incoming[0].deliveryTime
-		if !now.Before(deliveryTime) {
+		if c.isReadAhead || !now.Before(deliveryTime) {
 			return wakeTime, true, nil
 		}
 		if wakeTime.IsZero() || deliveryTime.Before(wakeTime) {
@@ -112,6 +116,9 @@ func (c *delayedConnection) receiveChunk(scratch []byte) {
 
 func (c *delayedConnection) deliverChunk(buffer []byte) (int, error) {
 	chunk := &c.incoming[0]
+	if chunk.deliveryTime.After(c.deliveryTime) {
+		c.deliveryTime = chunk.deliveryTime
+	}
 	if chunk.err != nil {
 		return 0, chunk.err
 	}

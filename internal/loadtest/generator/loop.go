@@ -178,12 +178,12 @@ func (l *loop) scheduleTask(deadline time.Duration, task func(now time.Duration)
 	l.wheel.schedule(deadline, event{kind: eventTask, task: task})
 }
 
-// postTask runs task on the loop, at the time of the call, unless target has closed by then.
-// It is safe for concurrent use.
-func (l *loop) postTask(target *session, task func(now time.Duration)) {
+// postTask runs task on the loop at deadline, but not before the time of the call, unless target
+// has closed by then. It is safe for concurrent use.
+func (l *loop) postTask(target *session, deadline time.Duration, task func(now time.Duration)) {
 	l.inboxMutex.Lock()
 	defer l.inboxMutex.Unlock()
-	l.inbox = append(l.inbox, wheelEntry[event]{l.generator.readClock(), event{kind: eventTask, session: target, task: task}})
+	l.inbox = append(l.inbox, wheelEntry[event]{max(deadline, l.generator.readClock()), event{kind: eventTask, session: target, task: task}})
 }
 
 func (l *loop) scheduleNextArrival() {

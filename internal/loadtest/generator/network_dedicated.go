@@ -45,7 +45,7 @@ func (n *dedicatedNetwork) readDatagrams(destination *endpoint) {
 			continue
 		}
 		payload, remote := bytes.Clone(buffer[:byteCount]), netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
-		n.loop.postTask(nil, func(now time.Duration) {
+		n.loop.postTask(nil, 0, func(now time.Duration) {
 			n.loop.receiveDatagram(now, n.loop.forwarders[remote], destination, remote, payload)
 		})
 	}

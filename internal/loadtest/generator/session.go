@@ -186,8 +186,17 @@ func (s *session) leaveMeeting(now time.Duration) {
 		s.closeEngine(now)
 		return
 	}
+	if !s.isJoined {
+		// A retry that succeeded later would replace the participant's next session.
+		s.closeEngine(now)
+		return
+	}
 	s.engine.Leave(now)
-	s.scheduleTask(now+leaveTimeout, s.closeEngine)
+	deadline, sessions := now+leaveTimeout, s.plan.Participant.Sessions
+	if next := slices.Index(sessions, s.plan) + 1; next < len(sessions) {
+		deadline = min(deadline, sessions[next].Start)
+	}
+	s.scheduleTask(deadline, s.closeEngine)
 }
 
 func (s *session) closeEngine(now time.Duration) {
@@ -219,7 +228,7 @@ func (s *session) scheduleTask(deadline time.Duration, task func(now time.Durati
 }
 
 // PostTask implements client.Host.
-func (s *session) PostTask(task func(now time.Duration)) { s.loop.postTask(s, task) }
+func (s *session) PostTask(task func(now time.Duration)) { s.loop.postTask(s, 0, task) }
 
 // ScheduleTimer implements client.Host. A later deadline adds no wheel entry until the earlier one expires.
 func (s *session) ScheduleTimer(deadline time.Duration) {

@@ -26,6 +26,8 @@ type signalingConnection struct {
 	generator *Generator
 	// source is invalid if the system selects the source address.
 	source netip.Addr
+	// hasMessage belongs to the WebSocket's goroutine.
+	hasMessage bool
 
 	mutex            sync.Mutex
 	uplink, downlink scheduledLink
@@ -46,10 +48,10 @@ func (s *session) OpenConnection(id client.ConnectionID, gatewayURL string) {
 	s.connection = connection
 	connection.webSocket = client.OpenWebSocket(gatewayURL, httpClient,
 		func(message *signaling.ServerMessage, byteCount int) {
-			s.PostTask(func(now time.Duration) { s.handleMessage(now, id, message, byteCount) })
+			s.loop.postTask(s, connection.getDeliveryTime(), func(now time.Duration) { s.handleMessage(now, id, message, byteCount) })
 		},
 		func(err error) {
-			s.PostTask(func(now time.Duration) {
+			s.loop.postTask(s, connection.getCloseTime(), func(now time.Duration) {
 				if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 					s.loop.reportError(err)
 				}
@@ -84,6 +86,22 @@ func (s *session) handleMessage(now time.Duration, id client.ConnectionID, messa
 	}
 	s.messageBytes = byteCount
 	s.engine.HandleMessage(now, id, message)
+}
+
+// getDeliveryTime returns when the link delivers the message that was just read. After the
+// handshakes, the loop's timer wheel waits for that time in place of the socket.
+func (c *signalingConnection) getDeliveryTime() time.Duration {
+	c.socket.isReadAhead = true
+	c.hasMessage = true
+	return c.socket.deliveryTime.Sub(c.generator.start)
+}
+
+// getCloseTime returns when the link delivers the end of the stream, or 0 if it has already.
+func (c *signalingConnection) getCloseTime() time.Duration {
+	if !c.hasMessage {
+		return 0
+	}
+	return c.getDeliveryTime()
 }
 
 func (c *signalingConnection) getDelay(isUplink bool, byteCount int) time.Duration {
