@@ -4,8 +4,20 @@
 import { SOURCE_KINDS } from './sources.js';
 
 const AUDIO_SLOT_COUNT = 3;
-/** Chromium's VP9 encoder drops the upper spatial layers that these rates cannot carry. Indexed by layer count. */
-const CAMERA_MAX_BITRATES = [150_000, 150_000, 500_000, 1_200_000];
+const CUMULATIVE_LAYER_BITRATES = [150_000, 500_000, 1_200_000];
+const LAYER_COUNT = CUMULATIVE_LAYER_BITRATES.length;
+
+/**
+ * A lower maxBitrate alone saves nothing: Chromium pads up to the rate of its configured layers.
+ * @param {number} layerCount
+ */
+function getCameraEncoding(layerCount) {
+  return {
+    scalabilityMode: `L${layerCount}T1`,
+    scaleResolutionDownBy: 2 ** (LAYER_COUNT - layerCount),
+    maxBitrate: CUMULATIVE_LAYER_BITRATES[layerCount - 1],
+  };
+}
 
 /**
  * A browser that does not know scalabilityMode ignores it and sends one layer.
@@ -14,7 +26,7 @@ const CAMERA_MAX_BITRATES = [150_000, 150_000, 500_000, 1_200_000];
  */
 const ENCODINGS = {
   microphone: { maxBitrate: 32_000 },
-  camera: { scalabilityMode: 'L3T1', maxBitrate: CAMERA_MAX_BITRATES[3] },
+  camera: getCameraEncoding(LAYER_COUNT),
   screen: { maxBitrate: 500_000, maxFramerate: 10 },
 };
 
@@ -106,7 +118,9 @@ export class Transport {
       .then(async () => {
         if (!sender || this.peerConnection.signalingState === 'closed') return;
         const parameters = sender.getParameters();
-        parameters.encodings[0].maxBitrate = CAMERA_MAX_BITRATES[layerCount];
+        // Otherwise Chromium shrinks all layers at a low rate, and growing them again takes 7 s.
+        parameters.degradationPreference = 'maintain-resolution';
+        Object.assign(parameters.encodings[0], getCameraEncoding(Math.max(layerCount, 1)));
         await sender.setParameters(parameters);
       })
       .catch(reportError);
