@@ -21,7 +21,7 @@ const (
 	maxReconnectionDelay = 800 * time.Millisecond
 	// uncertainJoinLifetime is how long a join that may have been applied is repeated under its IDs.
 	// Later the member can have expired and its meeting been deleted, and a repetition would apply twice.
-	uncertainJoinLifetime = 20 * time.Second
+	uncertainJoinLifetime = 10 * time.Second
 )
 
 var errGatewaySilent = errors.New("client: the gateway sent no message in time")

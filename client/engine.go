@@ -67,7 +67,7 @@ func (e *Engine) Close(now time.Duration) { e.closeSession(now, nil) }
 func (e *Engine) IsClosed() bool { return e.isClosed }
 
 // GetSessionID returns the random ID that the attempts of the session share. It changes
-// only before the first acknowledgement, if the outcome of the join stays unknown for 20 s.
+// only before the first acknowledgement, if the outcome of the join stays unknown for 10 s.
 func (e *Engine) GetSessionID() string { return e.sessionID }
 
 // HandleTimer runs everything that is due.

@@ -112,7 +112,7 @@ type AudioFrame struct {
 type EncoderTarget struct {
 	// Connected is false while no transport can carry a picture.
 	Connected bool
-	// KeyframeRequired means that a new transport discards every picture before a keyframe.
+	// KeyframeRequired means that every picture before a keyframe is discarded: the transport is new, or its queue was dropped.
 	KeyframeRequired bool
 	// KeyframeRequested means that a forwarder has asked for a keyframe since the previous one.
 	KeyframeRequested bool
@@ -122,6 +122,6 @@ type EncoderTarget struct {
 	LayerCount int
 	// UplinkKbps is the estimated IP rate of the uplink, for all sources together.
 	UplinkKbps int
-	// QueueDelay is the time that the packets in the pacer need at UplinkKbps.
+	// QueueDelay is the time that the packets in the pacer need at UplinkKbps, or the age of the oldest if that is more.
 	QueueDelay time.Duration
 }

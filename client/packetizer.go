@@ -113,6 +113,32 @@ func (v *videoStream) peekQueue() *outgoingPacket {
 	return v.packets[v.sentCount]
 }
 
+func (v *videoStream) measureQueueAge(now time.Duration) time.Duration {
+	if packet := v.peekQueue(); packet != nil {
+		return now - packet.queueTime
+	}
+	return 0
+}
+
+// discardPicturesBefore removes all unstarted pictures if the first was queued before limit,
+// and returns their IP size. The stream then needs a keyframe.
+func (v *videoStream) discardPicturesBefore(limit time.Duration) (ipBytes int) {
+	start := v.sentCount
+	for start > 0 && start < len(v.packets) && !v.packets[start-1].marker {
+		start++
+	}
+	if start == len(v.packets) || v.packets[start].queueTime >= limit {
+		return 0
+	}
+	for _, packet := range v.packets[start:] {
+		ipBytes += len(packet.payload) + uplinkOverheadBytes
+		outgoingPackets.Put(packet)
+	}
+	clear(v.packets[start:])
+	v.packets, v.layerCount = v.packets[:start], 0
+	return ipBytes
+}
+
 // findSentPacket returns the packet with an RTP sequence number, or nil if the history lacks it.
 func (v *videoStream) findSentPacket(sequence uint16) *outgoingPacket {
 	if offset := int(sequence - uint16(v.firstIndex)); offset < v.sentCount {

@@ -15,6 +15,8 @@ const (
 	videoSourceCount = 2
 	// initialUplinkKbps admits all layers of one source. The first keyframe measures a slower uplink.
 	initialUplinkKbps = 1600
+	// maxQueueAge is the wait in the pacer after which a picture is useless to viewers and only delays a newer one.
+	maxQueueAge = time.Second
 	// maxQueuedBytes bounds the pacer's queue for an encoder that ignores EncoderTarget.QueueDelay.
 	maxQueuedBytes = 4 << 20
 )
@@ -91,12 +93,14 @@ func (e *Engine) GetEncoderTarget(now time.Duration, kind signaling.SourceKind) 
 		return target
 	}
 	sender := transport.getSender(now)
+	sender.discardStalePictures(now)
 	sender.allocateLayers(now)
 	stream := &sender.video[index]
 	target.KeyframeRequired, target.KeyframeRequested = stream.layerCount == 0, stream.isKeyframeRequested
 	target.LayerCount = max(int(sender.tiles[index].Layer), 0) + 1
 	target.UplinkKbps = sender.controller.EstimateKbps()
 	target.QueueDelay = time.Duration(sender.queuedBytes*8) * time.Millisecond / time.Duration(target.UplinkKbps)
+	target.QueueDelay = max(target.QueueDelay, stream.measureQueueAge(now))
 	return target
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,6 +100,24 @@ func TestDropUpperLayersWithoutFeedback(t *testing.T) {
 		h.advanceTime(33 * time.Millisecond)
 	}
 	require.Equal(t, 1, h.getCameraTarget().LayerCount)
+}
+
+func TestDiscardStalePicturesAndFinishStartedOne(t *testing.T) {
+	h, forwarder := startConnected(t)
+	// Without feedback, the limit on bytes in flight blocks the pacer.
+	require.NoError(t, h.publishPicture(buildTestPicture(true, 100_000)))
+	require.NoError(t, h.publishPicture(buildTestPicture(false, 100)))
+	h.advanceTime(maxQueueAge)
+	target := h.getCameraTarget()
+	require.Equal(t, maxQueueAge, target.QueueDelay)
+	require.False(t, target.KeyframeRequired)
+	h.advanceTime(time.Millisecond)
+	require.True(t, h.getCameraTarget().KeyframeRequired)
+
+	h.advanceTime(4 * time.Second)
+	packets := slices.DeleteFunc(forwarder.uplinkPackets, func(packet uplinkPacket) bool { return packet.PayloadType != vp9PayloadType })
+	require.Len(t, packets, SplitFrame(100_000, DefaultMaxPayloadBytes, true).PacketCount)
+	require.Zero(t, h.getCameraTarget().QueueDelay)
 }
 
 func TestMovePublishingToNewTransportAtKeyframe(t *testing.T) {

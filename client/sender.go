@@ -109,6 +109,13 @@ func (s *sender) publishPicture(now time.Duration, index int, picture *Picture) 
 	return nil
 }
 
+// discardStalePictures empties the queue of a stream whose oldest unstarted picture is too old.
+func (s *sender) discardStalePictures(now time.Duration) {
+	for index := range s.video {
+		s.queuedBytes -= s.video[index].discardPicturesBefore(now - maxQueueAge)
+	}
+}
+
 func (s *sender) publishAudio(now time.Duration, frame AudioFrame) {
 	s.audioKbps = (len(frame.Data) + uplinkOverheadBytes) * 8 * audioFramesPerSecond / 1000
 	s.audio.lastTimestamp, s.audio.lastTimestampTime = frame.Timestamp, now

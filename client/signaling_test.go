@@ -85,7 +85,7 @@ func TestRenewSessionIDOnlyIfJoinOutcomeStaysUnknown(t *testing.T) {
 	for code, isRenewed := range map[signaling.ErrorCode]bool{signaling.CodeOutcomeUnknown: true, signaling.CodeOverloaded: false} {
 		h := startEngine(t, Config{DisableMedia: true})
 		first := h.takeMessage()
-		for range 20 {
+		for range 10 {
 			h.receive(&signaling.ServerMessage{RequestID: first.RequestID, Error: &signaling.Error{Code: code, RetryAfterMs: 1000}})
 			h.messages = nil
 			h.advanceTime(time.Second + time.Millisecond)
