@@ -39,12 +39,16 @@ type testGateway struct {
 	assignments map[string]*clusterpb.Assignment
 }
 
-func startCluster(t *testing.T, zones ...localcluster.Zone) (*localcluster.Cluster, *testGateway) {
-	cluster := clustertest.Start(t, localcluster.Options{Zones: zones, Configure: func(settings *config.Cluster) {
+func startProcesses(t *testing.T, zones ...localcluster.Zone) *localcluster.Cluster {
+	return clustertest.Start(t, localcluster.Options{Zones: zones, PlainHTTP: true, Configure: func(settings *config.Cluster) {
 		settings.Lease.NodeDuration = 3 * time.Second
 		settings.Forwarder.EgressLimitMbps = 200
 		settings.Placement.OverflowIdleTimeout = time.Second
 	}})
+}
+
+func startCluster(t *testing.T, zones ...localcluster.Zone) (*localcluster.Cluster, *testGateway) {
+	cluster := startProcesses(t, zones...)
 	identity := node.Identity{Role: pki.RoleGateway, Name: "test-gateway", Zone: "north", Address: cluster.SelectZone("north")[0].Address}
 	environment, err := node.NewEnvironment(identity, cluster.Config, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)

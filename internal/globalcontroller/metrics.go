@@ -12,7 +12,7 @@ const metricPrefix = "galemeet_global_"
 type metrics struct {
 	commitDuration      prometheus.Histogram
 	refusals            *prometheus.CounterVec
-	moves               prometheus.Counter
+	moves               *prometheus.CounterVec
 	expiredNodes        prometheus.Counter
 	provisionerFailures prometheus.Counter
 }
@@ -30,7 +30,9 @@ func newMetrics(registry *prometheus.Registry, getTerm func() *term) *metrics {
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "refusals_total", Help: "Refused placement requests.",
 		}, []string{"request", "code"}),
-		moves:               newCounter("moves_total", "Planned moves that started."),
+		moves: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "moves_total", Help: "Planned moves that started.",
+		}, []string{"reason"}),
 		expiredNodes:        newCounter("expired_nodes_total", "Forwarders and gateways that were failed over."),
 		provisionerFailures: newCounter("provisioner_failures_total", "Failed starts and stops of overflow zones."),
 	}

@@ -150,8 +150,9 @@ func (t *term) update(change func(now time.Duration)) {
 	for _, action := range effects.ZoneActions {
 		t.tasks.Go(func() { t.runZoneAction(action) })
 	}
-	if effects.MoveCount > 0 {
-		t.replica.metrics.moves.Add(float64(effects.MoveCount))
+	for _, move := range effects.Moves {
+		t.replica.metrics.moves.WithLabelValues(string(move.Reason)).Inc()
+		t.replica.environment.Logger.Info("planned move started", "meeting", move.MeetingID, "reason", move.Reason, "leaving", move.LeavingNames)
 	}
 }
 

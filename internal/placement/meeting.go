@@ -10,6 +10,8 @@ type Meeting struct {
 	ID string
 	// Shares has at most one entry per forwarder. Only the Fleet modifies it.
 	Shares []*Share
+	// MoveReason is that of the latest planned move.
+	MoveReason MoveReason
 
 	originZone *Zone
 	growth     growthModel

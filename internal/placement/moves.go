@@ -36,6 +36,17 @@ const (
 	reliefObservationTime = 1500 * time.Millisecond
 )
 
+// MoveReason says why a planned move started.
+type MoveReason string
+
+// The reasons, in order of precedence.
+const (
+	MoveReasonDrain         MoveReason = "drain"
+	MoveReasonHot           MoveReason = "hot"
+	MoveReasonConsolidation MoveReason = "consolidation"
+	MoveReasonBalance       MoveReason = "balance"
+)
+
 // PlanMoves starts planned moves and returns the meetings whose shares changed. A
 // move marks shares as leaving and allots their load elsewhere; CompleteMove ends it.
 // In order of precedence, it empties draining forwarders, relieves hot ones,
@@ -78,7 +89,7 @@ func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
 				continue
 			}
 			for _, share := range slices.Clone(forwarder.shares) {
-				if !share.IsLeaving && forwarder.leavingKbps < maxLeavingKbps && f.moveShare(share, 1) {
+				if !share.IsLeaving && forwarder.leavingKbps < maxLeavingKbps && f.moveShare(share, MoveReasonDrain, 1) {
 					moved = append(moved, share.meeting)
 				}
 			}
@@ -98,23 +109,23 @@ func (f *Fleet) getBalanceCeiling(zone *Zone) float64 {
 }
 
 // moveShare starts the move of one share, if its load fits elsewhere.
-func (f *Fleet) moveShare(share *Share, maxUtilization float64) bool {
+func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float64) bool {
 	meeting, kbps := share.meeting, max(share.load.Imminent, 1)
 	share.IsLeaving = true // Excludes its forwarder from the search.
 	isAllotted := f.allotDisplacedLoad(meeting, kbps, maxUtilization)
 	share.IsLeaving = false
 	if isAllotted {
-		f.startMove(meeting, share)
+		f.startMove(meeting, reason, share)
 	}
 	return isAllotted
 }
 
-func (f *Fleet) startMove(meeting *Meeting, leavingShares ...*Share) {
+func (f *Fleet) startMove(meeting *Meeting, reason MoveReason, leavingShares ...*Share) {
 	for _, share := range leavingShares {
 		share.markLeaving()
 		share.Forwarder.relievedAt = f.now
 	}
-	meeting.moveCount, meeting.movedAt = meeting.moveCount+1, f.now
+	meeting.moveCount, meeting.movedAt, meeting.MoveReason = meeting.moveCount+1, f.now, reason
 	f.updateLoad(meeting)
 }
 
@@ -144,7 +155,7 @@ func (f *Fleet) relieveForwarder(forwarder *Forwarder, excessKbps int64) []*Meet
 			break
 		}
 		kbps := share.load.Present
-		if kbps > 0 && share.meeting.canMove(f.now, urgentMoveCooldown) && f.moveShare(share, f.getUsableShare()) {
+		if kbps > 0 && share.meeting.canMove(f.now, urgentMoveCooldown) && f.moveShare(share, MoveReasonHot, f.getUsableShare()) {
 			excessKbps -= kbps
 			moved = append(moved, share.meeting)
 		}
@@ -201,15 +212,15 @@ func (f *Fleet) consolidateMeeting(meeting *Meeting, ceilings map[*Zone]float64)
 	if target == nil {
 		return false
 	}
-	f.moveMeeting(meeting, target)
+	f.moveMeeting(meeting, MoveReasonConsolidation, target)
 	return true
 }
 
 // moveMeeting starts the move of all of a meeting's members to target.
-func (f *Fleet) moveMeeting(meeting *Meeting, target *Forwarder) {
+func (f *Fleet) moveMeeting(meeting *Meeting, reason MoveReason, target *Forwarder) {
 	leavingShares := slices.DeleteFunc(slices.Clone(meeting.Shares), func(share *Share) bool { return share.Forwarder == target })
 	f.attachShare(meeting, target, 0).AllottedKbps = meeting.load.Imminent
-	f.startMove(meeting, leavingShares...)
+	f.startMove(meeting, reason, leavingShares...)
 }
 
 // balanceForwarder moves one small meeting to the emptiest forwarder of the zone:
@@ -236,7 +247,7 @@ func (f *Fleet) balanceForwarder(source *Forwarder) *Meeting {
 		}
 	}
 	if best != nil {
-		f.moveMeeting(best, target)
+		f.moveMeeting(best, MoveReasonBalance, target)
 	}
 	return best
 }

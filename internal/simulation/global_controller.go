@@ -86,7 +86,7 @@ func (t *term) update(change func(now time.Duration)) {
 	change(now)
 	t.applyFailoverEffects(now, t.failover.AdvanceClock(now))
 	effects := t.leader.TakeEffects()
-	c.result.PlannedMoveCount += effects.MoveCount
+	c.result.PlannedMoveCount += len(effects.Moves)
 	for _, write := range effects.Writes {
 		var version uint64
 		t.commit(func() { version = c.store.commitChange(write.Change) }, func(now time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/provision"
 )
 
@@ -18,8 +19,16 @@ type Effects struct {
 	AreGatewaysChanged bool
 	// ZoneActions are calls of the provisioner. See CompleteZoneAction.
 	ZoneActions []provision.Action
-	// MoveCount is the number of planned moves that started.
-	MoveCount int
+	// Moves are the planned moves that started, for logs and metrics.
+	Moves []Move
+}
+
+// Move describes the start of a planned move.
+type Move struct {
+	MeetingID string
+	Reason    placement.MoveReason
+	// LeavingNames are the forwarders that the meeting leaves.
+	LeavingNames []string
 }
 
 // Notification tells a gateway of a committed assignment that it owns, or no longer owns.

@@ -129,6 +129,14 @@ func (l *Leader) commitPlacements(placements []*placement.Meeting) {
 }
 
 func (l *Leader) commitMoves(placements []*placement.Meeting) {
-	l.effects.MoveCount += len(placements)
+	for _, moved := range placements {
+		move := Move{MeetingID: moved.ID, Reason: moved.MoveReason}
+		for _, share := range moved.Shares {
+			if share.IsLeaving {
+				move.LeavingNames = append(move.LeavingNames, l.nodes[share.Forwarder.Incarnation].registration.Name)
+			}
+		}
+		l.effects.Moves = append(l.effects.Moves, move)
+	}
 	l.commitPlacements(placements)
 }
