@@ -20,6 +20,8 @@ import { SOURCE_KINDS } from './sources.js';
 
 const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
 const LEAVE_TIMEOUT_MS = 2000;
+/** After this time an unacknowledged join may have been applied and have expired, so a repetition needs a new session. */
+const UNCERTAIN_JOIN_LIFETIME_MS = 20_000;
 
 /**
  * One participant's stay in a meeting. Its events are:
@@ -38,7 +40,8 @@ export class MeetingSession extends EventTarget {
   lobby = { count: 0 };
 
   #options;
-  #sessionID = crypto.randomUUID();
+  #sessionID = '';
+  #sessionStartTime = -Infinity;
   #participantID = '';
   #roster = new Roster();
   #isResyncPending = false;
@@ -202,6 +205,10 @@ export class MeetingSession extends EventTarget {
 
   /** @param {number} connectionSequence */
   #createJoin(connectionSequence) {
+    if (!this.#participantID && performance.now() - this.#sessionStartTime > UNCERTAIN_JOIN_LIFETIME_MS) {
+      this.#sessionID = crypto.randomUUID();
+      this.#sessionStartTime = performance.now();
+    }
     const join = {
       token: this.#options.token,
       session_id: this.#sessionID,

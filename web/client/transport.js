@@ -2,6 +2,7 @@
 /** @import { SourceKind } from './sources.js' */
 
 import { SOURCE_KINDS } from './sources.js';
+import { startLipSync } from './synchronization.js';
 
 const AUDIO_SLOT_COUNT = 3;
 const CUMULATIVE_LAYER_BITRATES = [150_000, 500_000, 1_200_000];
@@ -42,6 +43,7 @@ export class Transport {
   #senders = new Map();
   #audioReceivers;
   #videoReceivers;
+  #stopLipSync;
   #layerUpdate = Promise.resolve();
 
   /**
@@ -56,6 +58,7 @@ export class Transport {
     }
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
+    this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
   }
 
   /**
@@ -120,7 +123,10 @@ export class Transport {
         const parameters = sender.getParameters();
         // Otherwise Chromium shrinks all layers at a low rate, and growing them again takes 7 s.
         parameters.degradationPreference = 'maintain-resolution';
-        Object.assign(parameters.encodings[0], getCameraEncoding(Math.max(layerCount, 1)));
+        const [encoding] = parameters.encodings;
+        // A single layer at the top rate would be paused for every viewer with a narrow link.
+        const maxLayerCount = 'scalabilityMode' in encoding ? LAYER_COUNT : LAYER_COUNT - 1;
+        Object.assign(encoding, getCameraEncoding(Math.min(Math.max(layerCount, 1), maxLayerCount)));
         await sender.setParameters(parameters);
       })
       .catch(reportError);
@@ -142,6 +148,7 @@ export class Transport {
   }
 
   close() {
+    this.#stopLipSync();
     this.peerConnection.close();
   }
 }
