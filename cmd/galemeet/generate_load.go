@@ -52,6 +52,7 @@ func newGenerateLoadCommand() *cobra.Command {
 	flags.IntVar(&cluster.Shard.Index, "shard-index", 0, "this machine's shard, from 0")
 	flags.TimeVar(&cluster.StartTime, "start-time", time.Time{}, timeFormats, "time 0 of the scenario in RFC 3339 format, equal for all shards (default: in 3 s)")
 	flags.DurationVar(&cluster.ClockTolerance, "clock-tolerance", 10*time.Millisecond, "largest difference between the shards' clocks")
+	flags.BoolVar(&cluster.SkipStoreLog, "skip-store-log", false, "do not follow the store from shard 0; fewer promises can then be checked")
 	cobra.CheckErr(command.MarkFlagRequired("gateway"))
 	cobra.CheckErr(command.MarkFlagRequired("history"))
 	return command

@@ -57,7 +57,10 @@ type run struct {
 	cores    coreAssignment
 	// cluster is nil for an external cluster.
 	cluster *localcluster.Cluster
-	workers *workerPool
+	// settings and secretsDirectory let a generator reach the cluster.
+	settings         generator.Settings
+	secretsDirectory string
+	workers          *workerPool
 	// start is time 0 of the plan. It is set before any task starts.
 	start time.Time
 	// tasks has the goroutines that end with the workers.

@@ -28,7 +28,7 @@ link_changes:
 // RunDemo runs one period of synthetic classes after another on cluster, until ctx ends.
 func RunDemo(ctx context.Context, cluster *localcluster.Cluster) error {
 	for period := 1; ctx.Err() == nil; period++ {
-		options, err := newInProcessOptions(cluster, scenario.Source{FileName: "demo", Text: demoScenario}, uint64(period))
+		options, err := newInProcessOptions(getLocalSettings(cluster), cluster.SecretsDirectory, scenario.Source{FileName: "demo", Text: demoScenario}, uint64(period))
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ const defaultStartDelay = 3 * time.Second
 
 // ExternalCluster describes an existing cluster and this machine's part in driving it.
 type ExternalCluster struct {
-	// Config names the directory with the token keys and the authority's certificate.
+	// Config names the secrets directory and the store's members.
 	Config *config.Cluster
 	// GatewayURLs has the base URLs of each zone's gateways.
 	GatewayURLs map[string][]string
@@ -28,6 +28,8 @@ type ExternalCluster struct {
 	StartTime time.Time
 	// ClockTolerance bounds the difference between the machines' clocks.
 	ClockTolerance time.Duration
+	// SkipStoreLog stops shard 0 from following the store, which needs the operator's certificate.
+	SkipStoreLog bool
 }
 
 func (c *ExternalCluster) validate(plan *scenario.Plan) error {
@@ -55,7 +57,7 @@ func Generate(ctx context.Context, options Options, cluster ExternalCluster) err
 	if err := cluster.validate(r.plan); err != nil {
 		return err
 	}
-	r.manifest.IsExternalCluster, r.manifest.ClockTolerance = true, cluster.ClockTolerance
+	r.manifest.IsExternalCluster, r.manifest.ClockTolerance = cluster.SkipStoreLog, cluster.ClockTolerance
 	if err := r.createHistory("shard-" + strconv.Itoa(cluster.Shard.Index)); err != nil {
 		return err
 	}
@@ -66,11 +68,12 @@ func (r *run) driveExternalCluster(ctx context.Context, cluster ExternalCluster)
 	if cluster.StartTime.IsZero() {
 		cluster.StartTime = time.Now().Add(defaultStartDelay).Truncate(time.Millisecond)
 	}
-	settings := generator.Settings{
+	r.secretsDirectory = cluster.Config.ResolvePath(cluster.Config.SecretsDirectory)
+	r.settings = generator.Settings{
 		Shard: cluster.Shard, GatewayURLs: cluster.GatewayURLs,
 		MeetingIDPrefix: "bench-" + strconv.FormatInt(cluster.StartTime.UnixMilli(), 36) + "-",
 	}
-	if r.workers, err = r.startWorkers(ctx, settings, cluster.Config.ResolvePath(cluster.Config.SecretsDirectory)); err != nil {
+	if r.workers, err = r.startWorkers(ctx); err != nil {
 		return err
 	}
 	defer r.workers.stop()
@@ -81,7 +84,27 @@ func (r *run) driveExternalCluster(ctx context.Context, cluster ExternalCluster)
 		return err
 	}
 	r.printProgress("Shard %d of %d starts at %s", cluster.Shard.Index, cluster.Shard.Count, cluster.StartTime.Format(time.RFC3339Nano))
-	return r.runWorkers(ctx)
+	if cluster.Shard.Index > 0 || cluster.SkipStoreLog {
+		return r.runWorkers(ctx)
+	}
+	storeClient, disconnect, err := connectToStore(ctx, cluster.Config)
+	if err != nil {
+		return err
+	}
+	defer disconnect()
+	r.recordControllers(cluster.Config)
+	overflowRequests := make(chan overflowRequest, maxPendingOverflowRequestCount)
+	return r.recordStoreLog(ctx, storeClient, func() error {
+		err := r.runWorkers(ctx,
+			func(ctx context.Context) { r.followRegistrations(ctx, storeClient) },
+			func(ctx context.Context) { r.followOverflowZones(ctx, storeClient, overflowRequests) },
+			func(ctx context.Context) { r.probeOverflowZones(ctx, overflowRequests) })
+		if err == nil && cluster.Shard.Count > 1 {
+			// The log must include the last commit that a client of another shard saw.
+			r.sleepUntil(ctx, r.plan.Scenario.Duration+generator.JoinGracePeriod+cluster.ClockTolerance)
+		}
+		return err
+	})
 }
 
 // RecordFault adds to the history in directory that the scenario's fault with faultIndex was

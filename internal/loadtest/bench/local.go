@@ -34,16 +34,16 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 	if err := r.saveStaleDisks(); err != nil {
 		return err
 	}
-	settings := getLocalSettings(r.cluster)
+	r.settings, r.secretsDirectory = getLocalSettings(r.cluster), r.cluster.SecretsDirectory
 	for _, forwarder := range r.cluster.SelectRole(pki.RoleForwarder) {
-		settings.ForwarderNames = append(settings.ForwarderNames, forwarder.Name)
+		r.settings.ForwarderNames = append(r.settings.ForwarderNames, forwarder.Name)
 	}
 	var err error
-	if r.workers, err = r.startWorkers(ctx, settings, r.cluster.SecretsDirectory); err != nil {
+	if r.workers, err = r.startWorkers(ctx); err != nil {
 		return err
 	}
 	defer r.workers.stop()
-	storeClient, disconnect, err := r.connectToStore(ctx)
+	storeClient, disconnect, err := connectToStore(ctx, r.cluster.Config)
 	if err != nil {
 		return err
 	}

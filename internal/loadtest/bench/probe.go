@@ -3,17 +3,13 @@ package bench
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"strconv"
 	"sync/atomic"
 	"time"
 
-	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
-	"github.com/galewood-learning/galemeet/internal/localcluster"
-	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 const (
@@ -56,18 +52,15 @@ func (r *run) probeOverflowZones(ctx context.Context, requests <-chan overflowRe
 
 // probeZone starts meetings that are pinned to zone until one renders a picture.
 func (r *run) probeZone(ctx context.Context, zone string, requestIndex int) error {
-	options, err := newInProcessOptions(r.cluster, scenario.Source{FileName: "overflow probe", Text: probeScenario}, 1)
+	options, err := newInProcessOptions(r.settings, r.secretsDirectory, scenario.Source{FileName: "overflow probe", Text: probeScenario}, 1)
 	if err != nil {
 		return err
 	}
 	var hasRendered atomic.Bool
 	options.PinnedZone = zone
-	// No probe can succeed before the zone's first process runs.
-	for len(filterProcesses(r.cluster.SelectZone(zone), isActive)) == 0 && sleepFor(ctx, targetPollInterval) {
-	}
 	for attempt := 0; ctx.Err() == nil && !hasRendered.Load(); attempt++ {
 		probeContext, cancel := context.WithCancel(ctx)
-		options.MeetingIDPrefix = "overflow-" + strconv.Itoa(requestIndex) + "-" + strconv.Itoa(attempt) + "-"
+		options.MeetingIDPrefix = r.settings.MeetingIDPrefix + "overflow-" + strconv.Itoa(requestIndex) + "-" + strconv.Itoa(attempt) + "-"
 		options.OnPicture = func() {
 			if !hasRendered.Swap(true) {
 				r.writer.WriteRun(&history.OverflowEvent{At: r.readClock(), Zone: zone, Step: history.OverflowProbeRendered})
@@ -97,11 +90,7 @@ func runProbe(ctx context.Context, cancel context.CancelFunc, options generator.
 }
 
 // newInProcessOptions returns the options of a generator in this process that records nothing.
-func newInProcessOptions(cluster *localcluster.Cluster, source scenario.Source, seed uint64) (options generator.Options, err error) {
-	options = generator.Options{Settings: getLocalSettings(cluster), RootCAs: cluster.RootCAs}
-	if options.Plan, err = (history.Manifest{Scenario: source, Seed: seed, Scale: 1}).BuildPlan(); err != nil {
-		return options, err
-	}
-	options.Keyring, err = auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
-	return options, err
+func newInProcessOptions(settings generator.Settings, secretsDirectory string, source scenario.Source, seed uint64) (generator.Options, error) {
+	return newGeneratorOptions(generator.Settings{GatewayURLs: settings.GatewayURLs, IsLoopback: settings.IsLoopback},
+		secretsDirectory, history.Manifest{Scenario: source, Seed: seed, Scale: 1})
 }

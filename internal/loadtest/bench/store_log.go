@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/storelog"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -18,8 +20,8 @@ import (
 const storeTimeout = 30 * time.Second
 
 // connectToStore returns an operator's client that has completed a read.
-func (r *run) connectToStore(ctx context.Context) (client *store.Client, disconnect func(), err error) {
-	environment, err := node.NewEnvironment(node.Identity{Role: pki.RoleOperator}, r.cluster.Config, nil, slog.New(slog.DiscardHandler))
+func connectToStore(ctx context.Context, cluster *config.Cluster) (client *store.Client, disconnect func(), err error) {
+	environment, err := node.NewEnvironment(node.Identity{Role: pki.RoleOperator}, cluster, nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -43,7 +45,7 @@ func (r *run) recordStoreLog(ctx context.Context, client *store.Client, action f
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	recorder, err := storelog.Start(ctx, client, r.plan, writer, r.readClock)
+	recorder, err := storelog.Start(ctx, client, prefixMeetingIDs(r.plan, r.settings.MeetingIDPrefix), writer, r.readClock)
 	if err != nil {
 		return fmt.Errorf("follow the store: %w", err)
 	}
@@ -57,4 +59,16 @@ func (r *run) recordStoreLog(ctx context.Context, client *store.Client, action f
 		r.reportError(fmt.Errorf("read the store at the end of the run: %w", err))
 	}
 	return nil
+}
+
+// prefixMeetingIDs returns a plan whose meetings have the IDs under which the cluster knows them.
+func prefixMeetingIDs(plan *scenario.Plan, prefix string) *scenario.Plan {
+	prefixed := *plan
+	prefixed.Meetings = nil
+	for _, meeting := range plan.Meetings {
+		renamed := *meeting
+		renamed.ID = prefix + meeting.ID
+		prefixed.Meetings = append(prefixed.Meetings, &renamed)
+	}
+	return &prefixed
 }

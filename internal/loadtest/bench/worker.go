@@ -89,17 +89,23 @@ func newWorkerGenerator(config workerConfig) (*generator.Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := generator.Options{Settings: config.Settings}
-	if options.Plan, err = manifest.BuildPlan(); err != nil {
-		return nil, err
-	}
-	if options.Keyring, err = auth.LoadKeyring(filepath.Join(config.SecretsDirectory, pki.TokenKeysFile)); err != nil {
-		return nil, err
-	}
-	if options.RootCAs, err = loadGatewayRoots(config.SecretsDirectory, config.Settings.IsLoopback); err != nil {
+	options, err := newGeneratorOptions(config.Settings, config.SecretsDirectory, manifest)
+	if err != nil {
 		return nil, err
 	}
 	return generator.New(options)
+}
+
+func newGeneratorOptions(settings generator.Settings, secretsDirectory string, manifest history.Manifest) (options generator.Options, err error) {
+	options.Settings = settings
+	if options.Plan, err = manifest.BuildPlan(); err != nil {
+		return options, err
+	}
+	if options.Keyring, err = auth.LoadKeyring(filepath.Join(secretsDirectory, pki.TokenKeysFile)); err != nil {
+		return options, err
+	}
+	options.RootCAs, err = loadGatewayRoots(secretsDirectory, settings.IsLoopback)
+	return options, err
 }
 
 // loadGatewayRoots returns the cluster's authority and, unless the cluster is local, the system's.

@@ -57,7 +57,8 @@ func planWorkers(descriptorCount, neededLoopCount, openFileLimit, coreCount int)
 }
 
 // startWorkers returns when every worker is ready for the start time.
-func (r *run) startWorkers(ctx context.Context, settings generator.Settings, secretsDirectory string) (_ *workerPool, err error) {
+func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
+	settings := r.settings
 	participants := generator.ListParticipants(r.plan, settings.Shard)
 	descriptorCount, coreCount := len(participants), len(r.cores.harness)
 	if !settings.IsLoopback || runtime.GOOS != "linux" {
@@ -80,7 +81,7 @@ func (r *run) startWorkers(ctx context.Context, settings generator.Settings, sec
 	for index := range settings.Worker.Count {
 		settings.Worker.Index = index
 		worker, err := r.startWorker(workerConfig{
-			Settings: settings, SecretsDirectory: secretsDirectory, MemoryLimitBytes: readMemoryBytes() / 2 / int64(settings.Worker.Count),
+			Settings: settings, SecretsDirectory: r.secretsDirectory, MemoryLimitBytes: readMemoryBytes() / 2 / int64(settings.Worker.Count),
 		}, processorCount)
 		if err != nil {
 			return nil, fmt.Errorf("start worker %d: %w", index, err)

@@ -24,8 +24,8 @@ import (
 const (
 	// mediaGracePeriod lets the pictures that were captured at the end of the plan arrive.
 	mediaGracePeriod = 600 * time.Millisecond
-	// joinGracePeriod lets a join that started at the end of the plan finish.
-	joinGracePeriod = 5 * time.Second
+	// JoinGracePeriod lets a join that started at the end of the plan finish.
+	JoinGracePeriod = 5 * time.Second
 )
 
 // Part selects one of Count parts. The zero value selects everything.

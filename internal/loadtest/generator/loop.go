@@ -212,7 +212,7 @@ func (l *loop) finishJoinedSessions(now time.Duration) {
 	l.writeSamples(now)
 	l.meter.isFinished = true
 	for running := range l.sessions {
-		if admissionDeadline := running.plan.Start + joinGracePeriod; !running.isJoined && admissionDeadline > now {
+		if admissionDeadline := running.plan.Start + JoinGracePeriod; !running.isJoined && admissionDeadline > now {
 			running.scheduleTask(admissionDeadline, running.closeEngine)
 		} else {
 			running.closeEngine(now)
