@@ -356,6 +356,18 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 			loadForwarder(f, historytest.FirstForwarder, 20)
 			f.GetSession(viewer).LinkSamples = []history.LinkSample{{Interval: makePeriod(20, 21), Downlink: history.LinkCounters{LostPacketCount: 3}}}
 		}},
+		{name: "viewer is not admitted yet", edit: func(f *fixture) {
+			session := f.GetSession(viewer)
+			refusal := history.Attempt{RequestID: session.Attempts[0].RequestID, End: time.Second, Outcome: history.OutcomeRefused, Code: signaling.CodeOverloaded}
+			session.Attempts[0].End = 20 * time.Second
+			session.Attempts = slices.Insert(session.Attempts, 0, refusal)
+			session.Attempts[1].Start = 19 * time.Second
+			f.DropPictures(viewer, 0, makePeriod(0, 21))
+			f.Manifest.ForwarderCoreCount = 1
+			for index := range f.Run.NodeSamples {
+				f.Run.NodeSamples[index].CPUTime = time.Second
+			}
+		}},
 		{name: "only enhancement is shed", edit: func(f *fixture) {
 			f.SetLayer(viewer, 0, makePeriod(20, 25), 0)
 			loadForwarder(f, historytest.FirstForwarder, 20)

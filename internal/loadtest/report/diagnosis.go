@@ -89,10 +89,7 @@ func describeReason(session *score.SessionScore, reason score.Reason) Example {
 	}
 	switch reason {
 	case score.ReasonNotAdmitted:
-		if session.IsAdmitted {
-			return describeDuration(session.ID, session.AdmittedAt-session.Start, "")
-		}
-		return describeDuration(session.ID, score.Never, "")
+		return describeDuration(session.ID, session.JoinDuration, "")
 	case score.ReasonLateFirstPicture:
 		return describeDuration(session.ID, session.FirstFrame, "")
 	case score.ReasonLongMainFreeze:

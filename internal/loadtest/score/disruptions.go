@@ -39,7 +39,7 @@ func (v *viewer) getMainTime() intervals {
 // measureFaultFreeze returns the total main-tile freeze from the fault until recovery. A viewer
 // that is still frozen when its main tile ends, after the exclusion, has never recovered.
 func (v *viewer) measureFaultFreeze(fault Fault) (freeze time.Duration, isMeasured bool) {
-	mainTime := v.getMainTime().Intersect(makeInterval(fault.At, Never))
+	mainTime := v.getMainTime().Intersect(makeInterval(max(fault.At, v.admittedAt), Never))
 	if len(mainTime) == 0 || mainTime[0].Start > fault.Exclusion.End {
 		return 0, false
 	}
@@ -145,6 +145,10 @@ type UnexplainedFreeze struct {
 func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 	var unexplained []UnexplainedFreeze
 	for _, freeze := range freezes {
+		// The promise covers admitted viewers. A late admission is a refusal, not a lost base layer.
+		if freeze.Start = max(freeze.Start, v.admittedAt+changeExclusion); freeze.GetDuration() < freezeThreshold {
+			continue
+		}
 		source := v.meeting.findViewer(freeze.Source)
 		// An exclusion may hide the start of the gap, and with it the loss that caused it.
 		period := makeInterval(freeze.Start-changeExclusion-time.Second, freeze.End)

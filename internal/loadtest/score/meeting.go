@@ -22,8 +22,10 @@ type SessionScore struct {
 	// Reasons is empty if the session is smooth.
 	Reasons []Reason
 	Quality
+	// IsAdmitted means admitted within the deadline; any other session counts as refused.
 	IsAdmitted bool
-	AdmittedAt time.Duration
+	// JoinDuration is the time from arrival to acknowledgement, or Never.
+	JoinDuration time.Duration
 	// FirstFrame is the time from join to first frame; it is 0 if no main tile was due.
 	FirstFrame time.Duration
 	// FaultFreeze is the longest of the session's fault freezes.
@@ -62,7 +64,7 @@ func (t *Tally) addSession(v *viewer) {
 	quality, freezes := v.measureQuality(Never, &t.pictureDelays)
 	session := SessionScore{
 		Session: v.Session.Session, Quality: quality, Reasons: v.listReasons(quality, Never),
-		IsAdmitted: v.isAdmitted, AdmittedAt: v.admittedAt, IsFaulted: len(v.faults) > 0,
+		IsAdmitted: v.isAdmittedOnTime(), JoinDuration: Never, IsFaulted: len(v.faults) > 0,
 	}
 	mode := v.Participant.Meeting.Group.MediaMode
 	if duration, isMeasured := v.measureFirstFrame(); isMeasured && mode != scenario.MediaNone {
@@ -81,13 +83,14 @@ func (t *Tally) addSession(v *viewer) {
 		}
 	}
 	if v.isAdmitted {
+		session.JoinDuration = v.admittedAt - v.Start
 		present := makeInterval(v.admittedAt, v.GetActualEnd())
 		t.getSeries(SeriesAdmittedSessions).addInterval(present, time.Second, 1)
 		if session.IsSmooth() && mode == scenario.MediaFull && quality.TileTime > 0 {
 			t.getSeries(SeriesSmoothViewers).addInterval(present, time.Second, 1)
 		}
 	}
-	if horizon := t.scorer.findFirstEvent(); horizon != Never && v.isAdmitted && v.admittedAt < horizon {
+	if horizon := t.scorer.findFirstEvent(); horizon != Never && session.IsAdmitted && v.admittedAt < horizon {
 		earlyQuality, _ := v.measureQuality(horizon, &history.Histogram{})
 		t.addOutcome("admitted_smooth_session_share_before_event", len(v.listReasons(earlyQuality, horizon)) == 0)
 	}
@@ -126,8 +129,8 @@ func (t *Tally) addJoin(v *viewer) {
 	if v.isAdmitted {
 		t.addDuration("join_acknowledgement", v.admittedAt-v.Start)
 	}
-	if v.meeting.viewers[0].isAdmitted {
-		t.addOutcome("admission_share_for_members_of_active_classes", v.isAdmitted)
+	if v.meeting.viewers[0].isAdmittedOnTime() {
+		t.addOutcome("admission_share_for_members_of_active_classes", v.isAdmittedOnTime())
 	}
 	for _, attempt := range v.Attempts {
 		if attempt.Operation == history.OperationJoin && attempt.Outcome == history.OutcomeRefused {

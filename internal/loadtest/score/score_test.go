@@ -259,8 +259,9 @@ func TestRefusalMetrics(t *testing.T) {
 	f.GetSession(4).Attempts[0].End += 5 * time.Second
 	metrics := summarize(f).Metrics
 	require.InDelta(t, 2.0/6, metrics["refused_session_share"], 1e-9)
-	require.InDelta(t, 5, metrics["admitted_session_count"], 0)
+	require.InDelta(t, 4, metrics["admitted_session_count"], 0)
+	require.InDelta(t, 1, metrics["admitted_smooth_session_share"], 0)
 	require.InDelta(t, 1, metrics["unanswered_join_count"], 0)
 	require.InDelta(t, 40, metrics["explicit_refusal_p99_ms"], 1e-9)
-	require.InDelta(t, 5.0/6, metrics["admission_share_for_members_of_active_classes"], 1e-9)
+	require.InDelta(t, 4.0/6, metrics["admission_share_for_members_of_active_classes"], 1e-9)
 }
