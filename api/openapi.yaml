@@ -168,6 +168,44 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Events"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/schedules:
+    get:
+      operationId: listSchedules
+      summary: List the scheduled meetings.
+      responses:
+        "200":
+          description: The schedules in order of their start.
+          content:
+            application/json:
+              schema: {type: object, properties: {schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schedules/{meeting_id}:
+    parameters: [{$ref: "#/components/parameters/MeetingID"}]
+    put:
+      operationId: setSchedule
+      summary: Create or replace a schedule. It reserves capacity, and starts overflow zones, ahead of the meeting.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Schedule"}
+      responses:
+        "200":
+          description: The schedule is stored until 10 minutes after its start.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Schedule"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSchedule
+      summary: Remove a schedule, if there is one.
+      responses: &emptyResponses
+        "200":
+          description: The request is stored.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus
@@ -208,13 +246,7 @@ paths:
     put:
       operationId: drainNode
       summary: Start to move all meetings off a forwarder or gateway. getStatus shows the progress.
-      responses: &emptyResponses
-        "200":
-          description: The request is stored.
-          content:
-            application/json:
-              schema: {type: object}
-        default: {$ref: "#/components/responses/Error"}
+      responses: *emptyResponses
     delete:
       operationId: undrainNode
       summary: Return a node to service.
@@ -271,6 +303,15 @@ components:
     ID: {type: string, pattern: "^[A-Za-z0-9][-A-Za-z0-9_.:@+=]{0,127}$"}
     Role: {enum: [teacher, student, viewer], default: student}
     EndReason: {enum: [left, expired, replaced, removed, banned, meeting_ended]}
+    Schedule:
+      type: object
+      additionalProperties: false
+      required: [start_time, declared_size, zone]
+      properties:
+        meeting_id: {$ref: "#/components/schemas/ID", readOnly: true}
+        start_time: {type: string, format: date-time}
+        declared_size: {type: integer, minimum: 1, maximum: 5000}
+        zone: {type: string, description: A home zone.}
     Member:
       type: object
       required: [id, index, role]

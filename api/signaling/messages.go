@@ -10,10 +10,11 @@ const (
 	// Subprotocol names the version of this protocol in the WebSocket handshake.
 	Subprotocol = "galemeet.v1"
 
-	// HeartbeatInterval is the longest time between two messages from a gateway.
-	HeartbeatInterval = 400 * time.Millisecond
+	// HeartbeatInterval is the longest time between two messages from a gateway. Heartbeats
+	// are most of an idle connection's cost (journal/gateway-overload.md).
+	HeartbeatInterval = time.Second
 	// HeartbeatTimeout is the silence after which a client tries another gateway.
-	HeartbeatTimeout = time.Second
+	HeartbeatTimeout = 2 * time.Second
 
 	// MaxClientMessageBytes leaves room for a browser's offer with MaxVideoSlotCount slots.
 	MaxClientMessageBytes = 256 << 10

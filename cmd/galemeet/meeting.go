@@ -31,7 +31,7 @@ type meetingFlags struct {
 }
 
 func newMeetingCommand() *cobra.Command {
-	command := &cobra.Command{Use: "meeting", Short: "List, inspect and moderate meetings, and export their attendance"}
+	command := &cobra.Command{Use: "meeting", Short: "List, inspect, schedule and moderate meetings, and export their attendance"}
 	flags := &meetingFlags{configPath: addConfigFlag(command)}
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	command.AddCommand(
@@ -61,6 +61,7 @@ func newMeetingCommand() *cobra.Command {
 			return err
 		}),
 	)
+	command.AddCommand(newScheduleCommands(flags)...)
 	return command
 }
 

@@ -46,9 +46,15 @@ func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Req
 
 func (e *signalEndpoint) serveSocket(client *socket.Socket) {
 	upstream, err := e.awaitJoin(client)
-	if upstream != nil {
-		err = relayMessages(client, upstream)
+	if upstream == nil {
+		e.finishSocket(client, err)
+		return
 	}
+	// Parsing the join has grown this goroutine's stack. A new one starts small.
+	go func() { e.finishSocket(client, relayMessages(client, upstream)) }()
+}
+
+func (e *signalEndpoint) finishSocket(client *socket.Socket, err error) {
 	if errors.Is(err, socket.ErrTooManyMessages) {
 		e.closeSocket(client, &signaling.Error{Code: signaling.CodeRateLimited, Message: err.Error()})
 	}

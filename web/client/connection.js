@@ -2,7 +2,7 @@
 
 const SIGNALING_PATH = '/v1/signal';
 const SUBPROTOCOL = 'galemeet.v1';
-const HEARTBEAT_TIMEOUT_MS = 1000;
+const HEARTBEAT_TIMEOUT_MS = 2000;
 /** Covers the TCP and TLS handshakes and the first message on a slow link. */
 const CONNECT_TIMEOUT_MS = 5000;
 const LIVENESS_INTERVAL_MS = 100;

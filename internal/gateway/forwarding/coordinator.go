@@ -44,8 +44,8 @@ type Effects struct {
 	// Admissions has the results of calls of Acquire that returned nothing.
 	Admissions []AdmissionResult
 	Messages   []MemberMessage
-	// Speaker is the index of a new dominant speaker, or zero.
-	Speaker uint32
+	// Speakers has the member index of each new dominant speaker.
+	Speakers []uint32
 	// Extension is answered with HandleExtension.
 	Extension *clusterpb.ExtendAssignmentRequest
 	// Stopped has leaving forwarders that have closed the meeting, for ConfirmStopped.

@@ -36,7 +36,7 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		}
 	case *clusterpb.Event_Speaker:
 		if m := c.members[kind.Speaker.MemberIndex]; m != nil && m.isCommitted {
-			c.effects.Speaker = m.Index
+			c.effects.Speakers = append(c.effects.Speakers, m.Index)
 		}
 	}
 }

@@ -33,6 +33,10 @@ func (h *handler) listOperations() map[string]operation {
 		"GET /v1/meetings/{meeting_id}/attendance.csv":                h.exportAttendance,
 		"GET /v1/meetings/{meeting_id}/audit":                         h.readAudit,
 
+		"GET /v1/schedules":                 h.listSchedules,
+		"PUT /v1/schedules/{meeting_id}":    h.setSchedule,
+		"DELETE /v1/schedules/{meeting_id}": h.deleteSchedule,
+
 		"GET /v1/status":                 h.getStatus,
 		"GET /v1/provider-groups":        h.listProviderGroups,
 		"PUT /v1/drains/nodes/{node}":    h.setDrain,
@@ -122,6 +126,24 @@ func (h *handler) exportAttendance(request *apiRequest) (any, error) {
 func (h *handler) readAudit(request *apiRequest) (any, error) {
 	events, err := h.meetings.ReadAudit(request.Context(), request.getMeetingID())
 	return map[string]any{"events": events}, err
+}
+
+func (h *handler) listSchedules(request *apiRequest) (any, error) {
+	schedules, err := h.meetings.ListSchedules(request.Context())
+	return map[string]any{"schedules": schedules}, err
+}
+
+func (h *handler) setSchedule(request *apiRequest) (any, error) {
+	var schedule admin.Schedule
+	if err := request.decodeBody(&schedule); err != nil {
+		return nil, err
+	}
+	schedule.MeetingID = request.getMeetingID()
+	return schedule, h.meetings.SetSchedule(request.Context(), schedule)
+}
+
+func (h *handler) deleteSchedule(request *apiRequest) (any, error) {
+	return struct{}{}, h.meetings.DeleteSchedule(request.Context(), request.getMeetingID())
 }
 
 func (h *handler) getStatus(request *apiRequest) (any, error) {

@@ -103,8 +103,8 @@ func (m *Meeting) performEffects(effects *forwarding.Effects) {
 			}
 		}
 	}
-	if effects.Speaker != 0 {
-		m.announceSpeaker(effects.Speaker)
+	for _, index := range effects.Speakers {
+		m.announceSpeaker(index)
 	}
 	if effects.Extension != nil {
 		go m.extendAssignment(effects.Extension)

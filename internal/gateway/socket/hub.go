@@ -18,6 +18,8 @@ import (
 const (
 	// sweepInterval is the resolution of heartbeats. It spreads them over time.
 	sweepInterval = 25 * time.Millisecond
+	// firstHeartbeatDelay is short, because a client repeats an unanswered join when it gets a heartbeat.
+	firstHeartbeatDelay = 525 * time.Millisecond
 	// pingInterval is also the ping's timeout, so a vanished client is noticed within twice this time.
 	pingInterval = 10 * time.Second
 )
@@ -41,7 +43,7 @@ func NewHub() *Hub { return &Hub{startTime: time.Now()} }
 // The caller reads from the socket until that fails, and then closes it.
 func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket, error) {
 	// Any site may embed the client. A join is authorized by its token, never by a cookie.
-	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{signaling.Subprotocol}, InsecureSkipVerify: true})
+	connection, err := websocket.Accept(smallBufferWriter{writer}, request, &websocket.AcceptOptions{Subprotocols: []string{signaling.Subprotocol}, InsecureSkipVerify: true})
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +53,7 @@ func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket
 		return nil, err
 	}
 	connection.SetReadLimit(signaling.MaxClientMessageBytes)
-	s := &Socket{hub: h, connection: connection, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
+	s := &Socket{hub: h, connection: connection, heartbeatDelay: firstHeartbeatDelay, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
 	s.outbox = serial.NewQueue(s.write)
 	now := h.sweepTime.Load()
 	s.lastSendTime.Store(now)
@@ -102,7 +104,8 @@ func (h *Hub) sweep(now time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, s := range h.sockets {
-		if now-time.Duration(s.lastSendTime.Load()) > signaling.HeartbeatInterval-sweepInterval {
+		if now-time.Duration(s.lastSendTime.Load()) > s.heartbeatDelay {
+			s.heartbeatDelay = signaling.HeartbeatInterval - sweepInterval
 			s.Send(heartbeatPayload)
 		}
 		if now >= s.nextPingTime {

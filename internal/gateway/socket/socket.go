@@ -36,9 +36,9 @@ type Socket struct {
 	isClosed    atomic.Bool
 	// lastSendTime is a time.Duration of the hub's clock, in the resolution of its sweeps.
 	lastSendTime atomic.Int64
-	// index and nextPingTime are guarded by hub.mutex.
-	index        int
-	nextPingTime time.Duration
+	// The remaining fields are guarded by hub.mutex.
+	index                        int
+	heartbeatDelay, nextPingTime time.Duration
 }
 
 type outboundItem struct {

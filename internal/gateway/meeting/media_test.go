@@ -1,0 +1,230 @@
+package meeting
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func assignLeavingForwarder(incarnation uint64) *clusterpb.AssignedForwarder {
+	assigned := assignForwarder(incarnation)
+	assigned.Leaving = true
+	return assigned
+}
+
+func (c *fakeCluster) addMemberWithoutMedia(participantID string) *participant {
+	p := c.newParticipant(participantID, signaling.RoleStudent)
+	p.join.Offer = nil
+	require.Equal(c.t, uint64(1), p.sendJoin().Joined.Forwarder)
+	return p
+}
+
+func TestFailoverRehomesPublishersFirstAndPacesViewers(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		viewers := make([]*participant, 150)
+		for index := range viewers {
+			viewers[index] = c.newParticipant(fmt.Sprint("viewer-", index), signaling.RoleViewer)
+			viewers[index].connect(c.owner)
+		}
+		teacher, absent, listener := c.addTeacher(), c.addStudent("absent"), c.addMemberWithoutMedia("listener")
+		absent.upstream.Detach()
+		countRehomed := func() (count int) {
+			for _, viewer := range viewers {
+				if viewer.findRehome() != nil {
+					count++
+				}
+			}
+			return count
+		}
+
+		c.setForwarders(assignForwarder(2))
+		c.advance(time.Millisecond)
+		require.Equal(t, &signaling.Rehome{TransportID: 1}, teacher.findRehome())
+		require.Less(t, countRehomed(), len(viewers))
+		c.advance(50 * time.Millisecond)
+		require.Equal(t, len(viewers), countRehomed())
+
+		require.Equal(t, uint64(2), teacher.offerTransport().Answer.Forwarder)
+		require.Equal(t, uint32(2), c.forwarders[2].publishers[0].Transport.TransportId)
+		require.Equal(t, uint64(2), listener.findLast(func(m *signaling.ServerMessage) bool { return m.Reservation != nil }).Reservation.Forwarder)
+		absent.resume()
+		require.NotNil(t, absent.findRehome(), "a member that was disconnected is told when it resumes")
+	})
+}
+
+func TestJoinSurvivesFailureOfAdmittingForwarder(t *testing.T) {
+	for _, delay := range []time.Duration{0, commitLatency / 2} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			c.update(func() { c.forwarders[1].isSilent = delay == 0 })
+			student := c.newParticipant("a", signaling.RoleStudent)
+			student.connect(c.owner)
+			c.advance(delay)
+			c.setForwarders(assignForwarder(2))
+			c.advance(stepDuration)
+			require.Equal(t, uint64(2), student.findAnswer().Answer.Forwarder)
+		})
+	}
+}
+
+func TestCommittedJoinIsNeverReportedAsRefused(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		student := c.newParticipant("a", signaling.RoleStudent)
+		student.connect(c.owner)
+		c.advance(commitLatency / 2)
+		c.setForwarders()
+		c.advance(stepDuration)
+		require.Contains(t, c.readStoredRoster().Members, "a")
+		require.Equal(t, signaling.CodeOutcomeUnknown, student.findErrorCode())
+	})
+}
+
+func TestSilentForwarderIsReportedAndJoinGetsError(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		c.addTeacher()
+		c.update(func() { c.forwarders[1].isSilent = true })
+		student := c.newParticipant("a", signaling.RoleStudent)
+		student.sendJoin()
+		c.advance(4 * time.Second)
+		require.Equal(t, signaling.CodeUnavailable, student.findErrorCode())
+		require.Contains(t, c.suspects, uint64(1))
+		require.Zero(t, c.extensionCount, "silence is not a lack of capacity")
+	})
+}
+
+func TestOnlyCorrelatedSilenceReportsForwarder(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		for index, student := range []*participant{c.addStudent("a"), c.addStudent("b"), c.addStudent("c")} {
+			require.Empty(t, c.suspects, "after %d reports", index)
+			student.notify(signaling.ClientMessage{ReportSilence: &student.transport})
+			c.advance(tickInterval)
+		}
+		require.Contains(t, c.suspects, uint64(1))
+	})
+}
+
+func TestFullForwarderExtendsAssignmentOrRefuses(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher := c.addTeacher()
+		c.update(func() { c.forwarders[1].capacity = 1 })
+		students := []*participant{c.newParticipant("a", signaling.RoleStudent), c.newParticipant("b", signaling.RoleStudent)}
+		for _, student := range students {
+			student.connect(c.owner)
+			c.advance(time.Millisecond)
+			require.Equal(t, signaling.CodeOverloaded, student.findErrorCode())
+		}
+		require.Equal(t, 1, c.extensionCount, "a refusal also answers the next join")
+		require.Len(t, c.readStoredRoster().Members, 1)
+
+		c.advance(stepDuration)
+		c.update(func() { c.spareForwarder = 2 })
+		require.Equal(t, uint64(2), students[0].sendJoin().Answer.Forwarder)
+		require.Len(t, teacher.findLast(func(m *signaling.ServerMessage) bool { return m.Assignment != nil }).Assignment.Forwarders, 2)
+		require.Len(t, c.forwarders[2].publishers, 1)
+	})
+}
+
+func TestPlannedMoveEndsAlthoughOneClientIgnoresIt(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, stuck := c.addTeacher(), c.addStudent("stuck")
+		c.addMemberWithoutMedia("listener")
+		oldTransport := teacher.transport
+		c.setForwarders(assignLeavingForwarder(1), assignForwarder(2))
+		c.advance(stepDuration)
+		require.Equal(t, &signaling.Rehome{TransportID: 1, Planned: true}, teacher.findRehome())
+		require.Equal(t, uint64(2), teacher.offerTransport().Answer.Forwarder)
+		require.Len(t, c.forwarders[1].publishers, 2, "both transports publish during the move")
+		teacher.notify(signaling.ClientMessage{CloseTransport: &oldTransport})
+		c.advance(stepDuration)
+		require.Equal(t, map[transportKey]bool{stuck.getTransportKey(): true}, c.forwarders[1].transports)
+
+		c.advance(5 * time.Second)
+		require.True(t, c.forwarders[1].isClosed)
+		require.Len(t, c.assignment.Forwarders, 1)
+		require.False(t, stuck.findRehome().Planned)
+		require.Len(t, c.forwarders[2].transports, 2)
+	})
+}
+
+func TestMemberKeepsLeavingForwarderWhileNoOtherHasCapacity(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		student := c.addStudent("a")
+		c.setForwarders(assignLeavingForwarder(1))
+		for range 10 {
+			require.Equal(t, signaling.CodeOverloaded, student.offerTransport().Error.Code)
+			c.advance(2 * time.Second)
+		}
+		require.True(t, c.forwarders[1].transports[student.getTransportKey()])
+	})
+}
+
+func TestTakeoverLeavesMediaUninterrupted(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student, listener := c.addTeacher(), c.addStudent("a"), c.addMemberWithoutMedia("listener")
+		forwarder := c.forwarders[1]
+		c.update(func() {
+			forwarder.lowestPublisherCount = 1
+			forwarder.transports[transportKey{99, 1}] = true
+		})
+		c.replaceOwner()
+		require.Equal(t, signaling.CodeOutcomeUnknown, teacher.findErrorCode())
+		for _, member := range []*participant{teacher, student, listener} {
+			require.NotNil(t, member.resume().Joined)
+			require.Nil(t, member.findRehome())
+		}
+		require.Equal(t, 1, forwarder.lowestPublisherCount)
+		require.Len(t, forwarder.transports, 3, "only the admission without a member is released")
+
+		teacher.request(signaling.ClientMessage{Change: &signaling.Change{Microphone: new(true)}})
+		require.True(t, forwarder.publishers[0].Microphone)
+	})
+}
+
+func TestStreamResetRepairsLostCommands(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, leaver, viewer, lost := c.addTeacher(), c.addStudent("leaver"), c.addStudent("viewer"), c.addStudent("lost")
+		forwarder := c.forwarders[1]
+		c.update(func() { forwarder.isSilent = true })
+		leaver.request(leave)
+		viewer.notify(signaling.ClientMessage{Subscribe: &signaling.Subscribe{Tiles: []signaling.Tile{{SourceID: signaling.MakeSourceID(teacher.index, signaling.SourceCamera)}}}})
+		teacher.request(signaling.ClientMessage{Change: &signaling.Change{Screen: new(true)}})
+		c.update(func() {
+			forwarder.isSilent = false
+			delete(forwarder.transports, lost.getTransportKey())
+		})
+		c.owner.HandleStreamReset(1)
+		c.advance(stepDuration)
+
+		require.Equal(t, map[transportKey]bool{teacher.getTransportKey(): true, viewer.getTransportKey(): true}, forwarder.transports)
+		require.Len(t, forwarder.tiles[viewer.getTransportKey()], 1)
+		require.True(t, forwarder.publishers[0].Screen)
+		require.NotNil(t, lost.findRehome())
+		require.Nil(t, viewer.findRehome())
+	})
+}
+
+func TestForwarderReportsReachClientsAlsoAfterResume(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("a")
+		teacher.upstream.Detach()
+		key := &clusterpb.TransportKey{MemberIndex: teacher.index, TransportId: 1}
+		for _, event := range []*clusterpb.Event{
+			{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: student.index}}},
+			{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: teacher.index}}},
+			{Kind: &clusterpb.Event_LayerDemand{LayerDemand: &clusterpb.LayerDemand{Transport: key, SourceId: 5, LayerCount: 2}}},
+			{Kind: &clusterpb.Event_ViewerStatus{ViewerStatus: &clusterpb.ViewerStatus{Transport: key, SuspendedSourceIds: []uint32{9}}}},
+		} {
+			c.owner.HandleForwarderEvent(1, event)
+		}
+		c.advance(stepDuration)
+		expectedSpeaker := &signaling.Speaker{Current: teacher.index, Previous: student.index}
+		require.Equal(t, expectedSpeaker, teacher.resume().Speaker)
+		require.Equal(t, expectedSpeaker, student.findLast(func(m *signaling.ServerMessage) bool { return m.Speaker != nil }).Speaker)
+		require.Equal(t, []signaling.SourceID{9}, teacher.messages[1].ViewerStatus.Suspended)
+		require.Equal(t, &signaling.LayerDemand{SourceID: 5, LayerCount: 2}, teacher.messages[2].LayerDemand)
+	})
+}

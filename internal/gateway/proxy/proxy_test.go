@@ -1,0 +1,124 @@
+package proxy
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+// recorder is both a client's connection and a meeting's upstream. It records each call as a line.
+type recorder chan string
+
+func newRecorder() recorder               { return make(recorder, 8) }
+func (r recorder) Send(payload []byte)    { r <- string(payload) }
+func (r recorder) Close(payload []byte)   { r <- "close " + string(payload) }
+func (r recorder) Deliver(payload []byte) { r <- string(payload) }
+func (r recorder) Detach()                { r <- "detach" }
+
+type fakeOwner struct {
+	clusterpb.UnimplementedGatewayServer
+	// isSilent makes a stream exchange nothing, like a paused process.
+	isSilent    atomic.Bool
+	upstream    recorder
+	connections chan meeting.Connection
+}
+
+func (o *fakeOwner) Proxy(stream clusterpb.Gateway_ProxyServer) error {
+	if o.isSilent.Load() {
+		<-stream.Context().Done()
+		return nil
+	}
+	return Serve(stream.Context(), stream, func(_ context.Context, connection meeting.Connection, _ string, joinPayload []byte) Upstream {
+		if string(joinPayload) != "owned" {
+			return nil
+		}
+		o.connections <- connection
+		return o.upstream
+	})
+}
+
+var ownerNode = &clusterpb.Node{Incarnation: 1}
+
+func runWithOwner(t *testing.T, test func(*testing.T, *Pool, *fakeOwner)) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
+		owner := &fakeOwner{upstream: newRecorder(), connections: make(chan meeting.Connection, 8)}
+		clusterpb.RegisterGatewayServer(server, owner)
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		pool := NewPool("edge", func(string) (*grpc.ClientConn, error) {
+			return grpc.NewClient("passthrough:///owner", grpc.WithTransportCredentials(insecure.NewCredentials()),
+				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+		}, slog.New(slog.DiscardHandler))
+		defer pool.RetainLinks(nil)
+		test(t, pool, owner)
+	})
+}
+
+func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
+	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
+		_, err := pool.Open(t.Context(), ownerNode, newRecorder(), []byte("not owned"))
+		require.ErrorIs(t, err, ErrRejected)
+		first, second := newRecorder(), newRecorder()
+		firstUpstream, err := pool.Open(t.Context(), ownerNode, first, []byte("owned"))
+		require.NoError(t, err)
+		_, err = pool.Open(t.Context(), ownerNode, second, []byte("owned"))
+		require.NoError(t, err)
+		firstConnection, secondConnection := <-owner.connections, <-owner.connections
+
+		time.Sleep(time.Minute)
+		firstUpstream.Deliver([]byte("request"))
+		require.Equal(t, "request", <-owner.upstream)
+		firstConnection.Send([]byte("answer"))
+		secondConnection.Close([]byte("reason"))
+		require.Equal(t, []string{"answer", "close reason"}, []string{<-first, <-second})
+		firstUpstream.Detach()
+		require.Equal(t, "detach", <-owner.upstream)
+	})
+}
+
+func TestEndOfStreamClosesClientsAtBothEnds(t *testing.T) {
+	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
+		client := newRecorder()
+		_, err := pool.Open(t.Context(), ownerNode, client, []byte("owned"))
+		require.NoError(t, err)
+		pool.RetainLinks(nil)
+		require.Contains(t, <-client, `close {"error":{"code":"outcome_unknown"`)
+		require.Equal(t, "detach", <-owner.upstream)
+	})
+}
+
+func TestSilentOwnerLeavesOutcomeUnknownAndConnectionOpen(t *testing.T) {
+	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
+		owner.isSilent.Store(true)
+		client := newRecorder()
+		_, err := pool.Open(t.Context(), ownerNode, client, []byte("owned"))
+		require.ErrorIs(t, err, ErrUnanswered)
+		require.Empty(t, client)
+		owner.isSilent.Store(false)
+		_, err = pool.Open(t.Context(), ownerNode, client, []byte("owned"))
+		require.NoError(t, err)
+	})
+}
+
+func TestBroadcastBecomesOneFrame(t *testing.T) {
+	e, payload := newEndpoint(t.Context()), []byte("delta")
+	for connectionID := range uint64(3) {
+		e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, connectionID, payload, "")
+	}
+	e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, 0, []byte("other"), "")
+	require.Len(t, e.frames, 2)
+	require.Equal(t, []uint64{0, 1, 2}, e.frames[0].ConnectionIds)
+}
