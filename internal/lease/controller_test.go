@@ -201,13 +201,16 @@ func TestNodeThatNeverRenewsOrNeverReceivesBecomesOverdue(t *testing.T) {
 	require.Equal(t, []Suspicion{{Incarnation: firstNode, IsOverdue: true}, {Incarnation: secondNode, IsOverdue: true}}, zone.listSuspicions())
 }
 
-func TestObservedDelayRaisesTimeoutUntilItDecays(t *testing.T) {
+func TestRepeatedDelayRaisesTimeoutUntilItDecays(t *testing.T) {
 	zone := newTestZone()
 	holders := []*Holder{NewNodeHolder("north", firstNode, nodeLease), NewNodeHolder("north", secondNode, nodeLease)}
 	zone.advanceClock(time.Second, holders...)
 	baseTimeout := zone.controllers[0].GetSuspicionTimeout()
-	zone.advanceClock(600*time.Millisecond, holders[1])
-	zone.advanceClock(200*time.Millisecond, holders...)
+	for range 2 {
+		require.Equal(t, baseTimeout, zone.controllers[0].GetSuspicionTimeout())
+		zone.advanceClock(700*time.Millisecond, holders[1])
+		zone.advanceClock(200*time.Millisecond, holders...)
+	}
 	zone.advanceClock(500*time.Millisecond, holders[0])
 	require.Empty(t, zone.listSuspicions())
 	zone.advanceClock(20*time.Second, holders...)

@@ -14,23 +14,24 @@ const (
 	// interval, so that all nodes of a mass failure are late when the first
 	// becomes overdue.
 	lateShare = 2.0 / 3
-	// gapSafetyFactor multiplies the longest recent gap into a timeout.
+	// gapSafetyFactor multiplies the second-longest recent gap into a timeout.
 	gapSafetyFactor = 1.5
 	// maxGapLeases bounds, in lease durations, the gaps that raise the timeout.
 	// A longer gap is a fault, not scheduling delay.
 	maxGapLeases = 4
-	// gapHalfLife is the decay of the longest recent gap.
+	// gapHalfLife is the decay of the recent gaps.
 	gapHalfLife = 5 * time.Second
 )
 
 // failureDetector adapts the suspicion timeout to the scheduling and network
 // delay that a voter observes. It affects only liveness. On a healthy machine
-// the timeout stays at its base; on an overloaded one, the first long gap
-// protects all other nodes from a false fence.
+// the timeout stays at its base; on an overloaded one, two long gaps protect all
+// other nodes from a false fence. A single gap is more likely a fault of one node,
+// and must not delay the next failover.
 type failureDetector struct {
 	leaseDuration time.Duration
-	// longestGap is the decayed maximum of the observed gaps, as of lastTickAt.
-	longestGap time.Duration
+	// longestGap and secondGap are the two longest gaps, decayed as of lastTickAt.
+	longestGap, secondGap time.Duration
 	lastTickAt time.Duration
 	// silenceCountsFrom is the end of the voter's own last stall. Requests that
 	// arrived during a stall may still be in the socket's queue.
@@ -40,23 +41,23 @@ type failureDetector struct {
 // observeGap records the interval between two requests of a holder that is alive.
 func (d *failureDetector) observeGap(gap time.Duration) {
 	if gap <= maxGapLeases*d.leaseDuration {
-		d.longestGap = max(d.longestGap, gap)
+		d.longestGap, d.secondGap = max(d.longestGap, gap), max(d.secondGap, min(d.longestGap, gap))
 	}
 }
 
-// advanceClock decays the longest gap and detects a stall of the voter itself.
+// advanceClock decays the gaps and detects a stall of the voter itself.
 func (d *failureDetector) advanceClock(now time.Duration) {
 	elapsed := now - d.lastTickAt
 	d.lastTickAt = now
-	d.longestGap = time.Duration(float64(d.longestGap) * math.Exp2(-float64(elapsed)/float64(gapHalfLife)))
+	decay := math.Exp2(-float64(elapsed) / float64(gapHalfLife))
+	d.longestGap, d.secondGap = time.Duration(float64(d.longestGap)*decay), time.Duration(float64(d.secondGap)*decay)
 	if elapsed > d.leaseDuration/2 {
 		d.silenceCountsFrom = now
-		d.observeGap(elapsed)
 	}
 }
 
 func (d *failureDetector) getTimeout() time.Duration {
-	return time.Duration(max(baseTimeoutShare*float64(d.leaseDuration), gapSafetyFactor*float64(d.longestGap)))
+	return time.Duration(max(baseTimeoutShare*float64(d.leaseDuration), gapSafetyFactor*float64(d.secondGap)))
 }
 
 // getSilence returns how long a holder has been silent while the voter was running.

@@ -81,7 +81,7 @@ func TestAcknowledgedWritesSurviveSimultaneousCrashOfAllMembers(t *testing.T) {
 	s := startTestStore(t, 3)
 	for round := range 2 {
 		writeContext, stopWriter := context.WithCancel(s.ctx)
-		writerStopped := make(chan error)
+		writerStopped := make(chan struct{})
 		go func() {
 			for s.writeKey(writeContext) == nil {
 				continue
