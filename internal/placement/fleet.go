@@ -89,7 +89,9 @@ type Forwarder struct {
 
 	zone         *Zone
 	capacityKbps int64
-	shares       []*Share
+	// registeredKbps is the capacity of the healthy forwarder.
+	registeredKbps int64
+	shares         []*Share
 	// load is the sum over the shares that are not leaving, plus unattributedKbps.
 	load Load
 	// leavingKbps is the reported load of the leaving shares.
@@ -151,7 +153,7 @@ func (f *Fleet) FindZone(name string) *Zone {
 
 // AddForwarder adds an idle forwarder to zone.
 func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64) *Forwarder {
-	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1)}
+	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1), registeredKbps: capacityKbps}
 	f.forwarders[incarnation] = forwarder
 	zone.forwarders = append(zone.forwarders, forwarder)
 	return forwarder

@@ -32,6 +32,11 @@ const (
 
 	// sheddingReliefShare is the least load that leaves a forwarder that sheds layers.
 	sheddingReliefShare = 0.25
+	// A shedding forwarder below slowCapacityShare of its registered capacity has lost
+	// CPU. Its report cannot say how much, and each round of relief takes seconds, so
+	// slowReliefShare leaves at once.
+	slowCapacityShare = 0.8
+	slowReliefShare   = 0.6
 	// reliefObservationTime is how long a forwarder needs to show a move in its report.
 	reliefObservationTime = 1500 * time.Millisecond
 )
@@ -136,10 +141,14 @@ func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
 		return 0
 	}
 	excessKbps := forwarder.load.Present - scaleKbps(forwarder.capacityKbps, comfortableShareOfUsable*f.getUsableShare())
-	if isShedding {
+	switch {
+	case !isShedding:
+		return excessKbps
+	case forwarder.capacityKbps < scaleKbps(forwarder.registeredKbps, slowCapacityShare):
+		return max(excessKbps, scaleKbps(forwarder.load.Present, slowReliefShare))
+	default:
 		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare))
 	}
-	return excessKbps
 }
 
 // relieveForwarder moves at least excessKbps, starting with the meetings that have

@@ -1,13 +1,17 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
@@ -120,4 +124,44 @@ func TestFullQueueRefusesAndCloseFailsQueuedTransactions(t *testing.T) {
 	require.ErrorIs(t, committer.Submit(newPut("third", "v"), nil), store.ErrNotSubmitted)
 	committer.Close()
 	require.ErrorIs(t, queuedError, store.ErrNotSubmitted)
+}
+
+// BenchmarkCommit measures guarded writes by 512 concurrent writers to one member.
+func BenchmarkCommit(b *testing.B) {
+	const writerCount = 512
+	run := func(b *testing.B, newCommit func(*store.Client) func(store.Transaction) error) {
+		client := storetest.StartMember(b).GetClient()
+		guards, commit := store.GuardOwner("math", storetest.SetOwner(b, client, "math", "gateway")), newCommit(client)
+		var lastIndex atomic.Int64
+		var writers errgroup.Group
+		b.ResetTimer()
+		for range writerCount {
+			writers.Go(func() (err error) {
+				for index := lastIndex.Add(1); index <= int64(b.N) && err == nil; index = lastIndex.Add(1) {
+					err = commit(newPut(fmt.Sprint("k/", index), strings.Repeat("v", 100), guards...))
+				}
+				return err
+			})
+		}
+		require.NoError(b, writers.Wait())
+	}
+	b.Run("separate", func(b *testing.B) {
+		run(b, func(client *store.Client) func(store.Transaction) error {
+			return func(transaction store.Transaction) error {
+				return client.Attempt(b.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
+					_, err := etcd.Txn(ctx).If(transaction.Guards...).Then(transaction.Operations...).Commit()
+					return err
+				})
+			}
+		})
+	})
+	b.Run("grouped", func(b *testing.B) {
+		run(b, func(client *store.Client) func(store.Transaction) error {
+			committer := startCommitter(b, client, store.CommitterOptions{})
+			return func(transaction store.Transaction) error {
+				_, err := committer.Commit(b.Context(), transaction)
+				return err
+			}
+		})
+	})
 }
