@@ -45,9 +45,11 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 	r.load.CommittedKbps, r.load.MeasuredKbps, r.load.Utilization, r.load.Shedding = report.CommittedKbps, report.MeasuredKbps, 0, false
 	for _, loop := range r.loops {
 		statistics := loop.GetStatistics()
-		r.load.Utilization, r.load.Shedding = max(r.load.Utilization, statistics.Utilization), r.load.Shedding || statistics.Shedding
+		r.load.Utilization += statistics.Utilization / float64(len(r.loops))
+		r.load.Shedding = r.load.Shedding || statistics.Shedding
+		report.LoopUtilization = max(report.LoopUtilization, float32(statistics.Utilization))
 	}
-	report.CapacityKbps, report.LoopUtilization, report.Shedding = r.load.EstimateCapacityKbps(), float32(r.load.Utilization), r.load.Shedding
+	report.CapacityKbps, report.Shedding = r.load.EstimateCapacityKbps(), r.load.Shedding
 	return report
 }
 

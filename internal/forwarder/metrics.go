@@ -68,7 +68,7 @@ var (
 	meetingsMetric       = describeMetric("meetings", "Meetings on this forwarder.")
 	capacityMetric       = describeMetric("capacity_kbps", "The lower of the egress limit and the measured CPU capacity.")
 	committedMetric      = describeMetric("committed_kbps", "Expected egress of the admitted members.")
-	utilizationMetric    = describeMetric("loop_utilization", "Busy share of the busiest event loop.")
+	utilizationMetric    = describeMetric("loop_utilization", "Mean busy share of the event loops.")
 	tcpConnectionsMetric = describeMetric("tcp_connections", "Open connections of clients that use TCP.")
 	tcpRejectionsMetric  = describeMetric("tcp_rejections_total", "TCP connections refused for their number or their first frame.")
 	refusalsMetric       = describeMetric("refusals_total", "Admissions refused for capacity.")

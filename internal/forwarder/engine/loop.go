@@ -25,6 +25,8 @@ const (
 	maxReceiveBatchCount = 8
 	// maxSendDuration bounds the sending between two rounds of receiving.
 	maxSendDuration = time.Millisecond
+	// toleratedLateness is the ordinary delay of a service, for which the pacer leaves room.
+	toleratedLateness = 5 * time.Millisecond
 	// leasePollInterval is how soon sending resumes after the lease returns.
 	leasePollInterval = 10 * time.Millisecond
 	// stallTimeout is how long a loop may be overdue before the forwarder stops renewing its lease.
@@ -189,7 +191,7 @@ func (l *Loop) serviceDueSessions() bool {
 			l.governor.ObserveLateness(0)
 			return false
 		}
-		session.service()
+		session.service(l.wheel.measureLateness(l.now) - toleratedLateness)
 	}
 	l.governor.ObserveLateness(l.wheel.measureLateness(l.now))
 	return l.now >= l.egressResumeTime

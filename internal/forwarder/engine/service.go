@@ -1,10 +1,16 @@
 package engine
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
+
+// maxCreditedLateness bounds the burst that makes up for a late service.
+const maxCreditedLateness = 100 * time.Millisecond
 
 // service sends what one session has ready: audio, retransmissions, as much
 // video as its pacer allows, RTCP and probes. It then schedules the next service.
-func (s *session) service() {
+func (s *session) service(lateness time.Duration) {
 	if !s.isConnected() {
 		return
 	}
@@ -19,8 +25,13 @@ func (s *session) service() {
 
 	builder := &s.loop.builder
 	builder.startBurst(s, now)
-	budgetBytes := controller.SendBudget(now) - s.collectAudio() - s.collectRetransmissions()
-	s.collectVideo(budgetBytes)
+	budgetBytes := controller.SendBudget(now)
+	if budgetBytes > 0 && lateness > 0 {
+		// The pacer saves only a short burst. Without this credit, a late loop would send less
+		// per service, need more services, and fall further behind.
+		budgetBytes += int(min(lateness, maxCreditedLateness).Milliseconds()) * controller.EstimateKbps() / 8
+	}
+	s.collectVideo(budgetBytes - s.collectAudio() - s.collectRetransmissions())
 	builder.addRTCP()
 	builder.sendBurst()
 

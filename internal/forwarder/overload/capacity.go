@@ -6,6 +6,8 @@ const (
 	// Below minMeasuredLoopKbps or minMeasuredUtilization, fixed costs dominate and extrapolation is wrong.
 	minMeasuredLoopKbps    = 100_000
 	minMeasuredUtilization = 0.5
+	// batchingGain corrects the extrapolation: a fuller loop sleeps less and reads larger batches.
+	batchingGain = 1.05
 	// sheddingCapacityShare puts the capacity of a shedding forwarder below its load.
 	sheddingCapacityShare = 0.9
 )
@@ -17,7 +19,7 @@ type Load struct {
 	LimitKbps     uint64
 	CommittedKbps uint64
 	MeasuredKbps  uint64
-	// Utilization is that of the busiest loop.
+	// Utilization is the mean over the loops; admission keeps them balanced.
 	Utilization float64
 	Shedding    bool
 }
@@ -27,7 +29,7 @@ func (l Load) EstimateCapacityKbps() uint64 {
 	capacity := max(float64(l.LoopCount)*loopCapacityKbps, float64(l.CommittedKbps)/minMeasuredUtilization)
 	isMeasurable := l.Shedding || l.MeasuredKbps >= uint64(l.LoopCount)*minMeasuredLoopKbps
 	if isMeasurable && l.Utilization >= minMeasuredUtilization && l.CommittedKbps > 0 {
-		capacity = float64(l.CommittedKbps) / l.Utilization
+		capacity = batchingGain * float64(l.CommittedKbps) / l.Utilization
 		if l.Shedding {
 			capacity *= sheddingCapacityShare
 		}

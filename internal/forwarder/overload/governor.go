@@ -20,12 +20,13 @@ const (
 	// utilizationTime is the time constant of the smoothed utilization.
 	utilizationTime = time.Second
 
-	// overloadLateness is the standing service delay that counts as overload. A keyframe causes a passing one.
-	overloadLateness = 30 * time.Millisecond
+	// overloadLateness is the standing service delay that counts as overload. Keyframes and garbage
+	// collections cause passing ones, and a needless step costs viewers a layer for seconds.
+	overloadLateness = 80 * time.Millisecond
 	// overloadEgress and recoveryEgress are shares of the egress limit.
 	overloadEgress, recoveryEgress = 0.97, 0.88
 	paddingEgress                  = 0.7
-	recoveryUtilization            = 0.85
+	recoveryUtilization            = 0.92
 	// sheddingInterval lets one step take effect, which needs keyframes, before the next.
 	sheddingInterval = 700 * time.Millisecond
 	// sheddingStep and recoveryStep are shares of all enhancement layers.

@@ -26,7 +26,7 @@ func (l *testLoop) runFor(duration time.Duration, utilization float64, lateness 
 
 func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
 	for name, overload := range map[string]func(*testLoop, time.Duration){
-		"CPU":    func(l *testLoop, duration time.Duration) { l.runFor(duration, 1, 50*time.Millisecond, 0) },
+		"CPU":    func(l *testLoop, duration time.Duration) { l.runFor(duration, 1, 100*time.Millisecond, 0) },
 		"egress": func(l *testLoop, duration time.Duration) { l.runFor(duration, 0.1, 0, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,8 +72,8 @@ func TestEgressStaysBelowTheLimitInEverySecond(t *testing.T) {
 func TestCapacityIsMeasuredOnlyUnderRealLoad(t *testing.T) {
 	for expected, load := range map[uint64]Load{
 		2 * loopCapacityKbps: {LoopCount: 2, CommittedKbps: 5000, MeasuredKbps: 4000, Utilization: 0.9},
-		1_000_000:            {LoopCount: 1, CommittedKbps: 750_000, MeasuredKbps: 600_000, Utilization: 0.75},
-		45_000:               {LoopCount: 1, CommittedKbps: 50_000, MeasuredKbps: 40_000, Utilization: 1, Shedding: true},
+		1_050_000:            {LoopCount: 1, CommittedKbps: 750_000, MeasuredKbps: 600_000, Utilization: 0.75},
+		47_250:               {LoopCount: 1, CommittedKbps: 50_000, MeasuredKbps: 40_000, Utilization: 1, Shedding: true},
 		200_000:              {LoopCount: 1, LimitKbps: 200_000},
 	} {
 		require.Equal(t, expected, load.EstimateCapacityKbps())
