@@ -191,6 +191,7 @@ func (l *Loop) serviceDueSessions() bool {
 			l.governor.ObserveLateness(0)
 			return false
 		}
+		l.wheel.prefetchNextSessions()
 		session.service(l.wheel.measureLateness(l.now) - toleratedLateness)
 	}
 	l.governor.ObserveLateness(l.wheel.measureLateness(l.now))

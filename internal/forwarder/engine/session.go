@@ -50,8 +50,8 @@ type session struct {
 	rtcp            rtcpState
 	// publishing is nil if the client sends no media.
 	publishing *publishing
-	bandwidth  bandwidth
 	viewing    viewing
+	bandwidth  bandwidth
 	connection connection
 	config     SessionConfig
 }

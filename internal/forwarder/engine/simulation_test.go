@@ -235,11 +235,12 @@ func TestViewerWithTwentyFiveTilesNeedsLessThan64KiB(t *testing.T) {
 }
 
 // BenchmarkLoop measures everything but the kernel: feedback, allocation, planning, rewriting and encryption.
+// It has more viewers than one core can serve, so that their state is as cold as after the kernel's work.
 func BenchmarkLoop(b *testing.B) {
 	for _, workload := range []struct {
 		name                                      string
 		meetingCount, viewerCount, thumbnailCount int
-	}{{"lecture", 15, 100, 0}, {"class", 40, 25, 4}, {"gallery", 12, 25, 24}} {
+	}{{"lecture", 60, 100, 0}, {"class", 160, 25, 4}, {"gallery", 48, 25, 24}} {
 		b.Run(workload.name, func(b *testing.B) {
 			s := newSimulation(workload.meetingCount, workload.viewerCount, workload.thumbnailCount)
 			s.warmUp()

@@ -170,7 +170,8 @@ func (s *source) markUpdated(completedLayers uint8) {
 func (l *Loop) notifySubscribers() {
 	coalescedTime := l.now + l.governor.GetCoalescingDelay()
 	for _, source := range l.updatedSources {
-		for _, slot := range source.subscribers {
+		for index, slot := range source.subscribers {
+			prefetchSubscribers(source.subscribers[index:])
 			session, serviceTime := slot.session, coalescedTime
 			if slot == session.mainSlot && source.completedLayers>>max(slot.cursor.GetLayer(), 0)&1 != 0 {
 				serviceTime = l.now

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/prefetch"
 )
 
 const (
@@ -115,6 +116,13 @@ func (m *mapping) fillOutput(packet *Packet, index uint64, marker bool, output *
 		PictureIDOffset:    m.pictureIDOffset,
 		TemporalBaseOffset: m.temporalBaseOffset,
 		Marker:             marker,
+	}
+}
+
+// PrefetchHistory loads the history entry of the next packet into the CPU's cache.
+func (r *rewriter) PrefetchHistory() {
+	if r.history != nil {
+		prefetch.LoadSlice(r.history[r.nextIndex%historyLength:][:1])
 	}
 }
 

@@ -7,7 +7,9 @@ import (
 	"crypto/aes"
 	"encoding/binary"
 	"errors"
+	"math"
 
+	"github.com/galewood-learning/galemeet/internal/prefetch"
 	"github.com/galewood-learning/galemeet/internal/transport/aesgcm"
 )
 
@@ -62,6 +64,9 @@ func NewContext(master MasterKey) *Context {
 	context.rtcp.deriveFrom(master, rtcpKeyLabel)
 	return context
 }
+
+// PrefetchRTPKey loads the key of SealRTP and OpenRTP into the CPU's cache.
+func (c *Context) PrefetchRTPKey() { prefetch.LoadValue(&c.rtp, math.MaxUint16) }
 
 func (k *sessionKey) deriveFrom(master MasterKey, keyLabel byte) {
 	block, _ := aes.NewCipher(master.Key[:]) // The key size is constant and valid.

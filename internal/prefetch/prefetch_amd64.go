@@ -1,0 +1,6 @@
+package prefetch
+
+import "unsafe"
+
+//go:noescape
+func loadRange(start unsafe.Pointer, byteCount uintptr)
