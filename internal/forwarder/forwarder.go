@@ -48,6 +48,8 @@ type forwarder struct {
 	loops       []*engine.Loop
 	registry    *registry
 	providers   *providerexchange.Client
+	// usesHugePages belongs to the goroutine of the membership.
+	usesHugePages bool
 }
 
 // Run serves until ctx is canceled and the meetings have moved away, or until a socket fails.

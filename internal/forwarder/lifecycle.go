@@ -8,11 +8,17 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
 )
 
 const (
+	// From hugePageKbps on, the heap grows in huge pages, which spare the loops most TLB misses.
+	// An idle forwarder does without them, because they add megabytes to its memory.
+	hugePageKbps         = 100_000
+	hugePageBytesPerLoop = 256 << 20
+
 	drainPollInterval = 100 * time.Millisecond
 	// unleasedDrainTimeout ends a drain that cannot finish: without a lease no media flows, and failover takes over.
 	unleasedDrainTimeout = 2 * time.Second
@@ -29,11 +35,18 @@ func (f *forwarder) createMembership(controlAddress, relayAddress string) {
 			CapacityKbps:   f.registry.getCapacityKbps(),
 		}},
 		HasProgress: f.hasProgress,
-		CollectLoad: func() *clusterpb.LoadReport {
-			return &clusterpb.LoadReport{Forwarder: f.registry.collectLoad(time.Now())}
-		},
-		OnEvent: f.handleMembershipEvent,
+		CollectLoad: f.collectLoad,
+		OnEvent:     f.handleMembershipEvent,
 	})
+}
+
+func (f *forwarder) collectLoad() *clusterpb.LoadReport {
+	load := f.registry.collectLoad(time.Now())
+	if load.MeasuredKbps > hugePageKbps && !f.usesHugePages {
+		f.usesHugePages = true
+		go hugepages.AdviseHeap(len(f.loops) * hugePageBytesPerLoop)
+	}
+	return &clusterpb.LoadReport{Forwarder: load}
 }
 
 func (f *forwarder) hasProgress() bool {
