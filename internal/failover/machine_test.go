@@ -173,6 +173,17 @@ func TestComplaintsFenceOnlyANodeThatIsSingledOutPersistently(t *testing.T) {
 	}
 }
 
+func TestComplaintsThatAZonePartitionExplainsCauseNoFence(t *testing.T) {
+	c := newScriptedCluster()
+	healthyReports := c.reports
+	c.reports = [voterCount]lease.Report{}
+	c.advanceClock(3 * time.Second)
+	c.reports = healthyReports
+	c.reports[0].Complaints = []lease.Complaint{{Reporter: 1, Suspect: 4, Duration: singleComplaintDuration}}
+	c.advanceClock(3 * time.Second)
+	require.Empty(t, c.listFenced())
+}
+
 func TestRestartedVoterIsRecoveredOnlyByAReadThatBeganAfterItsReport(t *testing.T) {
 	machine, id := NewMachine(startTime, lease.Config{HomeZones: []string{votingZone}}), lease.ControllerID{Zone: votingZone}
 	effects := machine.AdvanceClock(startTime)

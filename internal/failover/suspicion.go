@@ -25,8 +25,12 @@ const (
 
 	// A node that renews its lease is fenced after sharedComplaintDuration of
 	// complaints by several nodes, or singleComplaintDuration of complaints by one.
-	sharedComplaintDuration = time.Second
+	// Both exceed reportTimeout, after which a partition of the zone is known.
+	sharedComplaintDuration = 2 * time.Second
 	singleComplaintDuration = 3 * time.Second
+	// partitionSettlingPeriod follows a zone's unavailability. Complaints by and
+	// about its nodes are ignored until then, because the zone's link explains them.
+	partitionSettlingPeriod = 5 * time.Second
 	// complaintFenceInterval separates a zone's fences on complaints, so that an
 	// overload cannot fence one node after another.
 	complaintFenceInterval = 10 * time.Second
@@ -41,6 +45,8 @@ type suspicionState struct {
 	// other is chosen before nextComplaintFenceAt.
 	complaintTarget      uint64
 	nextComplaintFenceAt time.Duration
+	// settledAt is partitionSettlingPeriod after the zone was last unavailable.
+	settledAt time.Duration
 }
 
 type voteCount struct{ late, overdue int }
@@ -56,6 +62,7 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 		unavailable[member.Incarnation] = true
 	}
 	if !m.canZoneGrant(now, zone) {
+		zone.suspicion.settledAt = now + partitionSettlingPeriod
 		for _, incarnation := range zone.active {
 			unavailable[incarnation] = true
 		}
@@ -199,7 +206,13 @@ func (m *Machine) listCredibleComplaints(now time.Duration) []lease.Complaint {
 	for _, complaint := range complaints {
 		suspectCounts[complaint.Reporter]++
 	}
-	return slices.DeleteFunc(complaints, func(complaint lease.Complaint) bool { return suspectCounts[complaint.Reporter] > 1 })
+	isSettled := func(incarnation uint64) bool {
+		zone := m.findZone(m.members[incarnation].Zone)
+		return zone != nil && now >= zone.suspicion.settledAt
+	}
+	return slices.DeleteFunc(complaints, func(complaint lease.Complaint) bool {
+		return suspectCounts[complaint.Reporter] > 1 || !isSettled(complaint.Reporter) || !isSettled(complaint.Suspect)
+	})
 }
 
 func (m *Machine) isActive(incarnation uint64) bool {
