@@ -21,7 +21,7 @@ import { SOURCE_KINDS } from './sources.js';
 const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
 const LEAVE_TIMEOUT_MS = 2000;
 /** After this time an unacknowledged join may have been applied and have expired, so a repetition needs a new session. */
-const UNCERTAIN_JOIN_LIFETIME_MS = 20_000;
+const UNCERTAIN_JOIN_LIFETIME_MS = 10_000;
 
 /**
  * One participant's stay in a meeting. Its events are:

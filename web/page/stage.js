@@ -45,6 +45,7 @@ export class Stage {
     this.#container.style.setProperty('--column-count', String(layout.main ? Math.max(layout.others.length, 1) : this.#getColumnCount(tiles.length)));
     this.#tiles.render(tiles, (element, tile) => this.#updateTile(element, tile, tile === layout.main));
     setPressed('#gallery', this.#view.mode === 'gallery');
+    setVisible('#empty-stage', tiles.length === 0 && this.#session.self !== undefined);
     setVisible('#paging', layout.pageCount > 1);
     setText('#page-number', `${layout.pageIndex + 1} / ${layout.pageCount}`);
   }
