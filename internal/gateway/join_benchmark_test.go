@@ -1,0 +1,179 @@
+package gateway_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+var (
+	joinRate     = flag.Int("joins.rate", 10_000, "joins per second of BenchmarkDurableJoins")
+	joinDuration = flag.Duration("joins.duration", 18*time.Second, "duration of BenchmarkDurableJoins")
+	interZoneRTT = flag.Duration("joins.rtt", 0, "round trip between the zones of BenchmarkDurableJoins")
+)
+
+// benchmarkJoin is one client's connection, as the owner gateway sees it through another gateway.
+type benchmarkJoin struct {
+	resolveOwner  func() (*clusterpb.Node, error)
+	payload       []byte
+	scheduledTime time.Time
+	answerOnce    sync.Once
+	answers       *sync.WaitGroup
+	latency       time.Duration
+	isAccepted    bool
+}
+
+func (j *benchmarkJoin) Close([]byte) { j.Send(nil) }
+
+func (j *benchmarkJoin) Send(payload []byte) {
+	j.answerOnce.Do(func() {
+		j.latency, j.isAccepted = time.Since(j.scheduledTime), bytes.Contains(payload, []byte(`"joined":`))
+		j.answers.Done()
+	})
+}
+
+// BenchmarkDurableJoins measures the control plane on real processes: placement, admission,
+// the roster commit and the deltas. It takes the place of the gateways that clients connect to,
+// so it omits their TLS and WebSockets. Arrivals are open-loop, and no join is retried.
+//
+//	go test ./internal/gateway -run '^$' -bench DurableJoins -benchtime 1x
+func BenchmarkDurableJoins(b *testing.B) {
+	var zones []localcluster.Zone
+	for _, name := range []string{"north", "south", "west"} {
+		zones = append(zones, localcluster.Zone{Name: name, ForwarderCount: 3, GatewayCount: 1})
+	}
+	cluster := clustertest.Start(b, localcluster.Options{Zones: zones, InterZoneRTT: *interZoneRTT})
+	environment, err := node.NewEnvironment(node.Identity{Role: pki.RoleGateway, Name: "benchmark", Zone: "north"}, cluster.Config, nil, slog.Default())
+	require.NoError(b, err)
+	defer environment.Close()
+	pool := proxy.NewPool("benchmark", func(address string) (*grpc.ClientConn, error) { return environment.Network.Dial(address, pki.RoleGateway) }, slog.New(slog.DiscardHandler))
+	defer pool.RetainLinks(nil)
+	joins := planJoins(b, environment)
+
+	usageBefore, startTime := sumUsage(cluster), time.Now()
+	var answers sync.WaitGroup
+	answers.Add(len(joins))
+	for index, join := range joins {
+		join.scheduledTime, join.answers = startTime.Add(time.Duration(index)*time.Second/time.Duration(*joinRate)), &answers
+		time.Sleep(time.Until(join.scheduledTime))
+		go func() {
+			owner, err := join.resolveOwner()
+			if err == nil {
+				_, err = pool.Open(b.Context(), owner, join, join.payload)
+			}
+			if err != nil {
+				join.Close(nil)
+			}
+		}()
+	}
+	answers.Wait()
+	elapsed := time.Since(startTime)
+
+	acceptedCount := reportLatencies(b, joins, elapsed)
+	for role, usage := range sumUsage(cluster) {
+		b.ReportMetric((usage.CPUTime-usageBefore[role].CPUTime).Seconds()/elapsed.Seconds(), string(role)+"-cores")
+		b.ReportMetric(float64(usage.ResidentBytes-usageBefore[role].ResidentBytes)/float64(acceptedCount), string(role)+"-B/member")
+	}
+	require.GreaterOrEqual(b, countStoredMembers(b, environment), acceptedCount, "every acknowledged join is in the store")
+}
+
+// planJoins returns the joins of classes of 10 to 38, in random order. They reserve no video, so
+// that nine forwarders admit them all.
+func planJoins(b *testing.B, environment *node.Environment) []*benchmarkJoin {
+	keyring, err := auth.LoadKeyring(filepath.Join(environment.Secrets.Directory, pki.TokenKeysFile))
+	require.NoError(b, err)
+	leader := clusterpb.NewGlobalControllerClient(environment.GlobalLeader)
+	clusterStatus, err := leader.GetStatus(b.Context(), &clusterpb.GetStatusRequest{})
+	require.NoError(b, err)
+	gateways := slices.DeleteFunc(clusterStatus.Nodes, func(entry *clusterpb.NodeStatus) bool { return entry.Node.Role != clusterpb.NodeRole_NODE_ROLE_GATEWAY })
+	var joins []*benchmarkJoin
+	for meetingIndex := 0; len(joins) < *joinRate*int(joinDuration.Seconds()); meetingIndex++ {
+		request := &clusterpb.ResolveMeetingRequest{
+			MeetingId: fmt.Sprint("class-", meetingIndex), GatewayIncarnation: gateways[meetingIndex%len(gateways)].Node.Incarnation,
+		}
+		resolveOwner := sync.OnceValues(func() (*clusterpb.Node, error) {
+			response, err := leader.ResolveMeeting(b.Context(), request)
+			if refusal := response.GetRefusal(); refusal != nil {
+				err = fmt.Errorf("refused: %s", refusal.Message)
+			}
+			return response.GetAssignment().GetOwner(), err
+		})
+		for range 10 + rand.N(15) + rand.N(15) {
+			token, err := keyring.IssueToken(auth.Claims{ParticipantID: fmt.Sprint("student-", len(joins)), MeetingID: request.MeetingId,
+				Role: signaling.RoleStudent, Name: "A Student's Name", ExpiresAt: time.Now().Add(time.Hour)})
+			require.NoError(b, err)
+			payload, err := json.Marshal(signaling.ClientMessage{RequestID: 1, Join: &signaling.Join{
+				Token: token, SessionID: fmt.Sprintf("%032x", rand.Uint64()), ConnectionSequence: 1}})
+			require.NoError(b, err)
+			joins = append(joins, &benchmarkJoin{resolveOwner: resolveOwner, payload: payload})
+		}
+	}
+	rand.Shuffle(len(joins), func(a, b int) { joins[a], joins[b] = joins[b], joins[a] })
+	return joins
+}
+
+func reportLatencies(b *testing.B, joins []*benchmarkJoin, elapsed time.Duration) (acceptedCount int) {
+	var accepted, refused []time.Duration
+	for _, join := range joins {
+		if join.isAccepted {
+			accepted = append(accepted, join.latency)
+		} else {
+			refused = append(refused, join.latency)
+		}
+	}
+	b.ReportMetric(0, "ns/op")
+	for name, latencies := range map[string][]time.Duration{"accepted": accepted, "refused": refused} {
+		slices.Sort(latencies)
+		b.ReportMetric(float64(len(latencies))/elapsed.Seconds(), name+"/s")
+		if len(latencies) > 0 {
+			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, name+"-p50-ms")
+			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, name+"-p99-ms")
+		}
+	}
+	return len(accepted)
+}
+
+func sumUsage(cluster *localcluster.Cluster) map[pki.Role]localcluster.Usage {
+	sums := map[pki.Role]localcluster.Usage{}
+	for _, process := range cluster.Processes {
+		usage, sum := process.ReadUsage(), sums[process.Role]
+		sums[process.Role] = localcluster.Usage{CPUTime: sum.CPUTime + usage.CPUTime, ResidentBytes: sum.ResidentBytes + usage.ResidentBytes}
+	}
+	return sums
+}
+
+func countStoredMembers(b *testing.B, environment *node.Environment) (memberCount int) {
+	storeClient, err := store.NewClusterClient(environment)
+	require.NoError(b, err)
+	defer storeClient.Close()
+	snapshot, err := storeClient.Read(b.Context(), store.MemberCountPrefix)
+	require.NoError(b, err)
+	for _, entry := range snapshot.Entries {
+		count, err := strconv.Atoi(string(entry.Value))
+		require.NoError(b, err)
+		memberCount += count
+	}
+	return memberCount
+}
