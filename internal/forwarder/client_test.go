@@ -60,11 +60,22 @@ type testClient struct {
 
 	isPublishing, isSpeaking, needsKeyframe bool
 	// lossInterval, if set, withholds every nth video packet until it is requested.
-	lossInterval         uint64
-	sentVideo            map[uint16]receivedPacket
-	pictureID            uint16
-	transportSequence    uint16
-	keyframeRequestTimes []time.Time
+	lossInterval uint64
+	// lostThroughIndex withholds the video packets up to this index in the same way.
+	lostThroughIndex uint64
+	// stoppedLayerCount is the number of top layers that are not sent.
+	stoppedLayerCount uint8
+	// extraPayloadBytes enlarges each video packet.
+	extraPayloadBytes int
+	withholdsFeedback bool
+	// largestDatagramBytes covers everything received, the handshake included.
+	largestDatagramBytes     int
+	receivedRTPCount         int
+	highestTransportSequence uint16
+	sentVideo                map[uint16]receivedPacket
+	pictureID                uint16
+	transportSequence        uint16
+	keyframeRequestTimes     []time.Time
 }
 
 func makeTile(slot, memberIndex, maxLayer uint32) *clusterpb.Tile {
@@ -185,7 +196,7 @@ func (c *testClient) sendRTP(header rtpheader.Header, payload []byte) {
 	header.SequenceNumber, header.TransportSequence = uint16(index), c.transportSequence
 	if header.SSRC == videoSSRC {
 		c.sentVideo[header.SequenceNumber] = receivedPacket{Header: header, payload: payload}
-		if c.lossInterval != 0 && index%c.lossInterval == 0 {
+		if c.lossInterval != 0 && index%c.lossInterval == 0 || index <= c.lostThroughIndex {
 			return
 		}
 	}
@@ -194,7 +205,7 @@ func (c *testClient) sendRTP(header rtpheader.Header, payload []byte) {
 
 // sendMedia sends feedback, audio and one picture whose layer n has n+1 packets. A payload ends with its sequence number.
 func (c *testClient) sendMedia() {
-	if c.recorder.HasPending() {
+	if c.recorder.HasPending() && !c.withholdsFeedback {
 		c.sendRTCP(c.recorder.AppendFeedback(nil, 7, 0))
 	}
 	timestamp := uint32(time.Since(c.startTime).Milliseconds() * 90)
@@ -205,7 +216,7 @@ func (c *testClient) sendMedia() {
 		return
 	}
 	c.pictureID++
-	for layer := range uint8(3) {
+	for layer := range 3 - c.stoppedLayerCount {
 		for part := range layer + 1 {
 			descriptor := vp9.Descriptor{
 				PictureID: c.pictureID, SpatialLayer: layer, StartOfFrame: part == 0, EndOfFrame: part == layer, InterPicturePredicted: !c.needsKeyframe,
@@ -213,9 +224,9 @@ func (c *testClient) sendMedia() {
 			if descriptor.IsKeyframeStart() {
 				descriptor.SpatialLayerCount = 3
 			}
-			payload := append(descriptor.Append(nil), make([]byte, 100+5*int(part))...)
+			payload := append(descriptor.Append(nil), make([]byte, 100+5*int(part)+c.extraPayloadBytes)...)
 			payload = binary.BigEndian.AppendUint16(payload, uint16(c.indexes[videoSSRC]+1))
-			c.sendRTP(rtpheader.Header{SSRC: videoSSRC, PayloadType: vp9Type, Timestamp: timestamp, Marker: part == 2}, payload)
+			c.sendRTP(rtpheader.Header{SSRC: videoSSRC, PayloadType: vp9Type, Timestamp: timestamp, Marker: part == 2-c.stoppedLayerCount}, payload)
 		}
 	}
 	c.needsKeyframe = false
@@ -223,6 +234,7 @@ func (c *testClient) sendMedia() {
 }
 
 func (c *testClient) handleDatagram(datagram []byte) {
+	c.largestDatagramBytes = max(c.largestDatagramBytes, len(datagram))
 	switch protocol := ice.ClassifyDatagram(datagram); {
 	case protocol == ice.ProtocolDTLS && c.opener == nil:
 		c.handshake.DeliverDatagram(datagram)
@@ -263,6 +275,8 @@ func (c *testClient) handleRTP(datagram []byte) {
 	if !assert.True(c.t, ok, "a downlink packet is authentic and new") {
 		return
 	}
+	c.receivedRTPCount++
+	c.highestTransportSequence = max(c.highestTransportSequence, packet.TransportSequence)
 	c.recorder.RecordPacket(time.Since(c.startTime), packet.TransportSequence)
 	var err error
 	if packet.payload, err = packet.ExtractPayload(plaintext); assert.NoError(c.t, err) && len(packet.payload) > 0 {

@@ -68,9 +68,8 @@ func (t *Trace) countOpportunitiesBefore(now time.Duration) int64 {
 		return 0
 	}
 	// The offset is in (0, period], because a period's last opportunity is at its end.
-	periodCount := (now - 1) / t.getPeriod()
-	index, _ := slices.BinarySearch(t.opportunities, now-periodCount*t.getPeriod())
-	return int64(periodCount)*int64(len(t.opportunities)) + int64(index)
+	index, _ := slices.BinarySearch(t.opportunities, (now-1)%t.getPeriod()+1)
+	return int64((now-1)/t.getPeriod())*int64(len(t.opportunities)) + int64(index)
 }
 
 func (t *Trace) getOpportunityTime(index int64) time.Duration {

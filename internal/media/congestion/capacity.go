@@ -14,8 +14,8 @@ const (
 	// boundDeviations is the distance of the lower bound from the estimate.
 	boundDeviations = 1.5
 
-	// A sample below minSampleBytes and below minSampleDeviations of noise per train adds more noise
-	// than information to a window.
+	// A sample below minSampleBytes adds more noise than information to a window, unless it took or
+	// should have taken minSampleDeviations of noise per train.
 	minSampleBytes      = 500
 	minSampleDeviations = 3
 
@@ -56,7 +56,8 @@ func (e *capacityEstimator) reset(initial rate) {
 // deviation of one train's duration.
 func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseSeconds float32) bool {
 	sample.trainCount = max(sample.trainCount, 1)
-	if sample.byteCount == 0 || sample.byteCount < minSampleBytes && sample.seconds < noiseSeconds*minSampleDeviations*sample.trainCount {
+	longerSeconds := max(sample.seconds, sample.byteCount/float32(e.estimate))
+	if sample.byteCount == 0 || sample.byteCount < minSampleBytes && longerSeconds < noiseSeconds*minSampleDeviations*sample.trainCount {
 		return false
 	}
 	e.newestIndex = (e.newestIndex + 1) % capacitySampleCount

@@ -23,10 +23,18 @@ const (
 	// explainedLossShare is the share of the capacity above which the offered rate explains loss.
 	explainedLossShare = 0.8
 
+	// At a queue that other flows fill, audio and one base layer are kept unless that rate too has
+	// severeLossShare of loss. Otherwise the smallest flow would yield to the larger ones.
+	minSharedLimitKbps = 280
+	severeLossShare    = 0.5
+
 	// If the capacity appears to rise by reboundGain within reboundWindow of an overload, a token
 	// bucket has refilled: real recoveries are rarely so soon.
 	reboundGain   = 1.3
 	reboundWindow = 3 * time.Second
+
+	// An overload of fewer than minOverloadSampleCount samples was a stall of the path or of a host.
+	minOverloadSampleCount = 2
 
 	// A ceiling stays only if bursts pass hiddenLimitGain times faster. Otherwise it came from noise,
 	// and the bursts measure the path well enough.
@@ -35,19 +43,25 @@ const (
 	// A ceiling is tested after a delay that grows by trialBackoff with each failure.
 	minTrialDelay = 700 * time.Millisecond
 	maxTrialDelay = 3 * time.Second
-	trialBackoff  = 1.5
+	// A trial at a shared queue delays the other flows too, so it is rarer.
+	maxSharedTrialDelay = 10 * time.Second
+	trialBackoff        = 2
 
 	// A trial pads the transport to a rate that starts at the ceiling and doubles every
-	// trialDoublingTime, up to trialHeadroom times the demand. It passes when it has been there long
+	// trialDoublingTime plus two round trips, up to trialHeadroom times the demand. It passes when it has been there long
 	// enough to empty a token bucket of maxBucketBytes, within bounds.
-	trialDoublingTime = 400 * time.Millisecond
+	trialDoublingTime = 300 * time.Millisecond
 	trialHeadroom     = 1.3
 	maxBucketBytes    = 64_000
 	minTrialHoldTime  = 250 * time.Millisecond
 	maxTrialHoldTime  = 1500 * time.Millisecond
 
-	// trialLossScore is the loss score at which a trial fails.
-	trialLossScore = 5
+	// trialLossScore is the loss score at which a trial fails, and trialQueueDelay the added delay.
+	trialLossScore  = 5
+	trialQueueDelay = 30 * time.Millisecond
+
+	// trialProvenShare of the rate at which a trial meets a shared queue had passed without delay.
+	trialProvenShare = 0.35
 
 	// trialMeasurementShare discounts the short measurement that follows a failed trial.
 	trialMeasurementShare = 0.95
@@ -71,9 +85,13 @@ type lossCeiling struct {
 	// overloadCapacity is the capacity of the latest overload, which is recent until reboundEnd.
 	overloadCapacity rate
 	reboundEnd       time.Duration
+	// overloadSampleCount is the number of capacity samples since that overload began.
+	overloadSampleCount int32
 
 	// trialStart is the start of the next or current trial.
 	trialStart, trialDelay time.Duration
+	// calmQueueDelay is the queueing delay before the trial.
+	calmQueueDelay time.Duration
 	// excess sums what was delivered after a trial failed, while isMeasuringTrial.
 	excess           transfer
 	isMeasuringTrial bool
@@ -87,39 +105,66 @@ func (c *Controller) getTrialRate(sendTime time.Duration) rate {
 	if !l.isActive() || sendTime < l.trialStart {
 		return 0
 	}
-	doublingCount := min(float64(sendTime-l.trialStart)/float64(trialDoublingTime), 10)
+	doublingCount := min(float64(sendTime-l.trialStart)/float64(trialDoublingTime+2*c.roundTripTime), 10)
 	return min(l.limit*rate(math.Exp2(doublingCount)), c.demandRate*trialHeadroom)
 }
 
-func (c *Controller) updateCeiling(now time.Duration, r report) {
+func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) {
 	l := &c.ceiling
 	if c.shared.IsCongested {
 		*l = lossCeiling{ignoreUntil: now}
 		return
 	}
-	c.detectTokenBucket(now)
-	l.peakCapacity = max(l.peakCapacity, c.capacity.estimate)
+	c.detectTokenBucket(now, hasSample)
+	l.peakCapacity = max(l.peakCapacity, c.capacity.provenRate)
 	if l.isActive() && now >= l.trialStart && l.peakCapacity < l.limit*hiddenLimitGain {
 		l.limit = 0
 	}
 	if r.firstSendTime < l.ignoreUntil {
-		c.measureFailedTrial(r)
+		if l.isMeasuringTrial {
+			l.excess.add(transfer{byteCount: float32(r.receivedBytes), seconds: toSeconds(r.arrivalSpan)})
+		}
 		return
 	}
+	if l.isMeasuringTrial {
+		l.finishTrialMeasurement()
+	}
 	c.updateLossScore(r)
+	if r.lastSendTime < l.trialStart {
+		l.calmQueueDelay = c.delay.queueDelay
+	}
 	duration := r.lastSendTime - l.runStart
 	switch trialRate := c.getTrialRate(r.lastSendTime); {
+	case c.capacity.latest < trialRate && l.peakCapacity < c.capacity.latest*reboundGain:
+		l.limit = 0 // The trial met the capacity that bursts showed all along.
 	case trialRate > c.allocatedRate && (l.score >= trialLossScore || c.capacity.latest < trialRate):
 		c.setCeiling(now, l.limit)
-		l.isMeasuringTrial, l.excess = true, transfer{}
+		l.isMeasuringTrial, l.excess = !c.delay.hasForeignQueue(), transfer{}
+	case trialRate > c.allocatedRate && c.delay.queueDelay > l.calmQueueDelay+trialQueueDelay+3*c.delay.jitter:
+		// Other flows fill this queue too, so the delivery rate would overstate the free capacity.
+		c.setCeiling(now, max(l.limit, trialRate*trialProvenShare))
 	case trialRate > 0 && c.hasTrialPassed(r.lastSendTime):
 		l.limit = 0
 	case l.score >= lossScoreThreshold && duration >= minLossDuration && r.lostCount > 0:
 		l.score, l.ignoreUntil = 0, now
-		if rateFromTransfer(l.runReceivedBytes+l.runLostBytes, duration) < c.capacity.estimate*explainedLossShare {
-			c.setCeiling(now, rateFromTransfer(l.runReceivedBytes, duration))
-		}
+		c.reactToLoss(now, duration)
 	}
+}
+
+// reactToLoss sets the ceiling to the delivery rate of the last duration, unless the capacity that
+// bursts have measured explains the loss.
+func (c *Controller) reactToLoss(now, duration time.Duration) {
+	l := &c.ceiling
+	offeredRate := rateFromTransfer(l.runReceivedBytes+l.runLostBytes, duration)
+	if offeredRate >= c.capacity.estimate*explainedLossShare {
+		return
+	}
+	limit := rateFromTransfer(l.runReceivedBytes, duration)
+	isAtFloor := l.isActive() && l.limit <= rateFromKbps(minSharedLimitKbps)
+	if c.delay.hasForeignQueue() && (!isAtFloor || limit > offeredRate*(1-severeLossShare)) {
+		limit = max(limit, rateFromKbps(minSharedLimitKbps))
+	}
+	c.setCeiling(now, limit)
 }
 
 // hasTrialPassed reports whether the trial had sent enough when the packets of sendTime left.
@@ -129,40 +174,48 @@ func (c *Controller) hasTrialPassed(sendTime time.Duration) bool {
 	return c.getTrialRate(sendTime-min(max(holdTime, minTrialHoldTime), maxTrialHoldTime)) >= fullRate
 }
 
-// measureFailedTrial raises the ceiling to the delivery rate of the packets that were in flight when
-// the trial failed. They met an empty bucket or a full queue, so the path sustains that rate.
-func (c *Controller) measureFailedTrial(r report) {
-	l := &c.ceiling
-	if !l.isMeasuringTrial || !l.isActive() {
-		return
-	}
-	l.excess.add(transfer{byteCount: float32(r.receivedBytes), seconds: toSeconds(r.arrivalSpan)})
-	if r.lastSendTime >= l.ignoreUntil-burstDuration && l.excess.seconds > 0 {
-		l.isMeasuringTrial = false
+// finishTrialMeasurement raises the ceiling to the delivery rate of the packets that were in flight
+// when the trial failed. They met an empty bucket or a full queue, so the path sustains that rate.
+func (l *lossCeiling) finishTrialMeasurement() {
+	l.isMeasuringTrial = false
+	if l.isActive() && l.excess.seconds > 0 {
 		l.limit = max(l.limit, clampRate(rate(l.excess.byteCount/l.excess.seconds)*trialMeasurementShare))
 	}
 }
 
 // detectTokenBucket sets the ceiling to a capacity that was measured during an overload, if bursts
 // pass faster again soon afterwards.
-func (c *Controller) detectTokenBucket(now time.Duration) {
+func (c *Controller) detectTokenBucket(now time.Duration, hasSample bool) {
 	l, capacity := &c.ceiling, c.capacity.estimate
 	switch {
 	case capacity < c.allocatedRate:
+		if now >= l.reboundEnd {
+			l.overloadSampleCount = 0
+		}
 		// The overload explains the loss of the packets in flight.
 		l.overloadCapacity, l.reboundEnd = capacity, now+reboundWindow
 		l.score, l.ignoreUntil, l.isMeasuringTrial = 0, now, false
 	case now >= l.reboundEnd:
 	case capacity > l.overloadCapacity*reboundGain:
 		l.reboundEnd = now
-		c.setCeiling(now, l.overloadCapacity)
+		if l.overloadSampleCount >= minOverloadSampleCount {
+			c.setCeiling(now, l.overloadCapacity)
+		}
 	case c.delay.ownQueueDelay > standingQueueDelay:
 		l.overloadCapacity = capacity
+	}
+	if hasSample && now < l.reboundEnd {
+		l.overloadSampleCount++
 	}
 }
 
 func (c *Controller) updateLossScore(r report) {
 	l := &c.ceiling
+	if r.lastSendTime-r.firstSendTime > minLossDuration {
+		// The loss was an outage, which says nothing about the rate that the path carries now.
+		l.score = 0
+		return
+	}
 	credit := float32(lossCreditWithoutQueue)
 	if c.delay.queueDelay > standingQueueDelay {
 		credit = lossCreditWithQueue
@@ -173,16 +226,22 @@ func (c *Controller) updateLossScore(r report) {
 		l.runReceivedBytes += float32(r.receivedBytes)
 		l.runLostBytes += float32(r.lostBytes)
 	}
-	l.score = max(l.score+float32(r.lostCount)-credit*float32(r.receivedCount), 0)
+	// The bounds keep one burst of loss from reaching the threshold or outlasting minLossDuration there.
+	change := min(float32(r.lostCount)-credit*float32(r.receivedCount), lossScoreThreshold/2)
+	l.score = min(max(l.score+change, 0), lossScoreThreshold)
 }
 
 // setCeiling sets the limit and schedules its trial with jittered exponential backoff.
 func (c *Controller) setCeiling(now time.Duration, limit rate) {
 	l := &c.ceiling
-	if now-l.trialStart > 4*maxTrialDelay {
+	if now-l.trialStart > maxSharedTrialDelay/2 {
 		l.trialDelay = 0
 	}
 	l.limit, l.peakCapacity, l.score, l.ignoreUntil = clampRate(limit), 0, 0, now
-	l.trialDelay = min(max(time.Duration(float64(l.trialDelay)*trialBackoff), minTrialDelay), maxTrialDelay)
+	maxDelay := maxTrialDelay
+	if c.delay.hasForeignQueue() {
+		maxDelay = maxSharedTrialDelay
+	}
+	l.trialDelay = min(max(l.trialDelay*trialBackoff, minTrialDelay), maxDelay)
 	l.trialStart = now + c.drawJittered(l.trialDelay)
 }

@@ -127,6 +127,17 @@ func TestMissingFeedbackLimitsBytesInFlightAndThenLayers(t *testing.T) {
 	require.Positive(t, controller.SendBudget(path.now))
 }
 
+// Without this, one lost feedback packet before a pause would suspend the tiles for ever.
+func TestOverdueFeedbackIsSolicitedWhileNoMediaFlows(t *testing.T) {
+	path := newTestPath(20000)
+	path.controller.SetRates(0, 1300)
+	path.exchangeBursts(t, 10)
+	require.Zero(t, path.controller.TakeProbeBytes(path.now))
+	path.sendBurst(1)
+	require.Positive(t, path.controller.TakeProbeBytes(path.now+feedbackTimeout/2))
+	require.Positive(t, path.controller.TakeProbeBytes(path.now+time.Minute))
+}
+
 func TestRetransmissionsAreBudgeted(t *testing.T) {
 	controller := New(0, Config{InitialKbps: 800})
 	controller.SetRates(600, 600)
@@ -137,8 +148,6 @@ func TestRetransmissionsAreBudgeted(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 250, allowedCount, 2)
-	controller.SetSharedControl(SharedControl{IsOverloaded: true})
-	require.False(t, controller.AllowRetransmission(time.Minute, testPacketBytes))
 }
 
 func TestProbesFlowOnlyWhileDemandIsUnmet(t *testing.T) {

@@ -102,6 +102,9 @@ func (d *delayTracker) getLastOwnDelay() time.Duration {
 	return d.previousArrival - d.previousSendTime - d.floorDelay
 }
 
+// hasForeignQueue reports whether other traffic, or a longer route, delays the packets.
+func (d *delayTracker) hasForeignQueue() bool { return d.floorDelay-d.baseDelay >= standingQueueDelay }
+
 // isCauseUndecided reports whether a standing delay needs a burst to decide its cause.
 func (d *delayTracker) isCauseUndecided() bool { return d.delayedGaps.trainCount >= 2 }
 

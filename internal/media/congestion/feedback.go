@@ -93,7 +93,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		hasSample = c.capacity.addSample(now, c.delay.finishReport(now), c.delay.getSpacingNoise())
 		c.observeReport(r)
 	}
-	c.updateCeiling(now, r)
+	c.updateCeiling(now, r, hasSample)
 	c.estimate = c.capacity.estimate
 	if c.ceiling.isActive() {
 		c.estimate = min(c.estimate, c.ceiling.limit)

@@ -105,7 +105,7 @@ func (c *Controller) NextSendTime(now time.Duration) time.Duration {
 // and if so charges it. The packet still needs OnPacketSent.
 func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
 	debtEnd := max(c.pacer.retransmissionDebtEnd, now)
-	if debtEnd-now > retransmissionWindow || c.shared.IsOverloaded {
+	if debtEnd-now > retransmissionWindow {
 		return false
 	}
 	c.pacer.retransmissionDebtEnd = debtEnd + (clampRate(min(c.estimate, 2*c.allocatedRate)) * retransmissionShare).getDurationOf(float32(ipBytes))

@@ -12,11 +12,15 @@ const (
 	probeDuration = 30 * time.Millisecond
 
 	// On a link with jitter a probe lasts probeDeviations times the noise, up to twice probeDuration.
+	// The interval stretches with it.
 	probeDeviations = 8
 
 	// No probe is needed if the media's bursts since the last one were measuredDeviations times longer
 	// than their noise.
 	measuredDeviations = 12
+
+	// paddingPacketBytes is the IP size of an RTP packet that holds only the largest padding.
+	paddingPacketBytes = 331
 
 	// minProbeBytes is two padding packets: one spacing. maxProbeBytes proves any useful rate.
 	minProbeBytes = 600
@@ -24,6 +28,11 @@ const (
 
 	// maxCauseProbeBytes bounds a probe into a standing delay. Faster media has such bursts itself.
 	maxCauseProbeBytes = 2000
+
+	// A receiver sends feedback only after a packet. While feedback is due and nothing else is sent,
+	// solicitationBytes go out every solicitationInterval, or a lost report would never be replaced.
+	solicitationBytes    = 100
+	solicitationInterval = 200 * time.Millisecond
 
 	// probeFollowUpGain is the rise of the estimate after which the next probe is due at once.
 	probeFollowUpGain = 1.3
@@ -53,6 +62,9 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 		c.prober.paddedUntil = now
 		probeBytes = c.takeTrainBytes(now)
 	}
+	if c.isUnanswered && now-c.pacer.lastSendTime >= solicitationInterval {
+		probeBytes = max(probeBytes, solicitationBytes)
+	}
 	c.counters.ProbeBytes += uint64(probeBytes)
 	return probeBytes
 }
@@ -71,23 +83,28 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	noiseSeconds, recent := c.delay.getSpacingNoise(), c.capacity.recent
 	isMeasured := recent.seconds > measuredDeviations*noiseSeconds*sqrt(max(recent.trainCount, 1)) && !isRising
 	c.capacity.recent = transfer{}
-	p.nextTime, p.lastEstimate = now+c.drawJittered(probeInterval), c.capacity.estimate
+	stretch := min(max(probeDeviations*noiseSeconds/toSeconds(probeDuration), 1), 2)
+	p.nextTime, p.lastEstimate = now+c.drawJittered(time.Duration(stretch*float32(probeInterval))), c.capacity.estimate
 	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate
-	if isMeasured || isProven || c.delay.ownQueueDelay > probeDuration {
+	// The queueing delay of a transport that has stopped sending is out of date.
+	isQueued := c.delay.ownQueueDelay > probeDuration && now-c.pacer.lastSendTime < probeInterval/2
+	if isMeasured || isProven || isQueued {
 		return 0
 	}
-	probeSeconds := min(max(probeDeviations*noiseSeconds, toSeconds(probeDuration)), 2*toSeconds(probeDuration))
-	return clampProbeBytes(float32(min(c.capacity.lowerBound, 2*c.demandRate)) * probeSeconds)
+	return clampProbeBytes(min(c.capacity.lowerBound, 2*c.demandRate).getBytesIn(probeDuration) * stretch)
 }
 
-// takePaddingBytes returns the bytes that have accrued at paddingRate since the last padding.
+// takePaddingBytes returns the whole padding packets that have accrued at paddingRate. The remainder
+// carries over, because a provider group derives the capacity from the rate that it asked for.
 func (c *Controller) takePaddingBytes(now time.Duration, paddingRate rate) int {
-	paddingBytes := paddingRate.getBytesIn(now - c.prober.paddedUntil)
-	if paddingBytes < minProbeBytes/2 {
+	accruedBytes := min(paddingRate.getBytesIn(now-c.prober.paddedUntil), maxProbeBytes)
+	packetCount := int(accruedBytes) / paddingPacketBytes
+	if packetCount == 0 {
 		return 0
 	}
-	c.prober.paddedUntil = now
-	return int(min(paddingBytes, maxProbeBytes))
+	c.prober.paddedUntil = now - paddingRate.getDurationOf(accruedBytes-float32(packetCount*paddingPacketBytes))
+	// Senders round up to whole packets.
+	return packetCount*paddingPacketBytes - paddingPacketBytes/2
 }
 
 func clampProbeBytes(byteCount float32) int {

@@ -28,8 +28,8 @@ type SharedControl struct {
 	PaddingKbps int
 	// IsCongested means that the coordinator reacts to the current loss, so the transport does not.
 	IsCongested bool
-	// IsOverloaded means that the bottleneck drops much of its traffic. Retransmissions stop, and
-	// tiles that await a downshift pause.
+	// IsOverloaded means that the bottleneck drops much of its traffic, so tiles that await a
+	// downshift pause.
 	IsOverloaded bool
 }
 

@@ -34,12 +34,12 @@ const (
 	measurementDuration = 200 * time.Millisecond
 
 	// targetLoad is the media's share of the measured capacity. The rest drains keyframes and ramps.
-	targetLoad = 0.88
+	targetLoad = 0.89
 
 	// Above overloadLossShare the share is cut to overloadLoad, because every viewer then needs a
 	// keyframe at once.
 	overloadLossShare = 0.1
-	overloadLoad      = 0.7
+	overloadLoad      = 0.55
 
 	// overloadDuration is the time that the members need to follow such a cut.
 	overloadDuration = 1100 * time.Millisecond
@@ -75,8 +75,11 @@ const (
 	// paddingLag is the mean time until a member applies the ramp: it does so on feedback.
 	paddingLag = 30 * time.Millisecond
 
-	// After maxIneffectiveCutCount cuts that did not drain the queue although nothing was lost, the
-	// delay is not the media's. The group then reacts only to overload for foreignDelayHold.
+	// After maxIneffectiveCutCount cuts that did not lower the delay to drainedQueueShare, with no more
+	// than randomLossShare of loss, the delay is not the media's. The group then reacts only to overload
+	// for foreignDelayHold.
+	drainedQueueShare      = 0.8
+	randomLossShare        = 0.05
 	maxIneffectiveCutCount = 2
 	foreignDelayHold       = 20 * time.Second
 )
@@ -244,13 +247,15 @@ func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
 		memberSeconds := max(m.arrivalSeconds, g.peakCount*float32(measurementDuration.Seconds())*g.getLimitedShare())
 		capacityKbps = m.receivedBytes * 8 / 1000 / memberSeconds
 	}
+	// The media alone exceeds the capacity, which no burst of keyframes explains for long.
+	isExceeded := lossShare > entryLossShare || capacityKbps < g.shareKbps && m.getQueueDelay() > 3*congestedQueueDelay
 	switch {
 	case lossShare > overloadLossShare && (isFirst || capacityKbps < g.shareKbps):
 		g.measuredKbps = capacityKbps * overloadLoad
 		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
 	case isFirst && fleet.LimitedCount >= minCongestedCount:
 		g.measuredKbps = float32(fleet.ShareSumKbps) / float32(fleet.LimitedCount)
-	case lossShare > entryLossShare || g.ineffectiveCutCount > 0:
+	case isExceeded || g.ineffectiveCutCount > 0:
 		g.measuredKbps = capacityKbps * targetLoad
 	case capacityKbps*targetLoad > g.measuredKbps*smoothingRange:
 		g.measuredKbps = capacityKbps * targetLoad
@@ -258,8 +263,10 @@ func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
 		g.measuredKbps += smoothingGain * (capacityKbps*targetLoad - g.measuredKbps)
 	}
 	g.measuredKbps = max(g.measuredKbps, minShareKbps)
-	// Only loss and a large raise are urgent. Any other correction waits for the fleet's mean, which has less noise.
-	if isFirst || lossShare > entryLossShare && g.measuredKbps < g.targetKbps || g.measuredKbps > g.targetKbps*urgentRaiseGain {
+	// Only an excess and a large raise are urgent. Any other correction waits for the fleet's mean, which has less noise.
+	if isFirst || isExceeded && g.measuredKbps < g.targetKbps {
+		g.setTarget(now, g.measuredKbps, restDuration)
+	} else if g.measuredKbps > g.targetKbps*urgentRaiseGain {
 		g.setTarget(now, g.measuredKbps, raiseDuration)
 	}
 }
@@ -282,16 +289,19 @@ func (g *group) continueRest(now time.Duration, fleet Summary) {
 	if g.agreementTime != 0 && now >= g.agreementTime {
 		g.adoptFleetShare(now, fleet)
 	}
+	if !g.isCongested() || g.congested.getQueueDelay() < time.Duration(float32(g.measurement.getQueueDelay())*drainedQueueShare) {
+		g.ineffectiveCutCount = 0
+	}
 	lossShare := g.congested.getLossShare() - g.usualLossShare
 	switch {
 	case g.isCongested() && lossShare > 2*overloadLossShare && now >= g.overloadEnd:
 		g.startEpisode(now)
-	case now < g.phaseEnd:
+	case now < g.phaseEnd || now < g.overloadEnd:
 	case !g.isCongested():
-		g.ineffectiveCutCount, g.maxDemandKbps = 0, 0
+		g.maxDemandKbps = 0
 		g.rampStart, g.rampEnd = now, now+time.Hour
 		g.setPhase(phaseRamping, now, 0)
-	case g.ineffectiveCutCount >= maxIneffectiveCutCount && (lossShare < entryLossShare || !g.congested.isOneQueue()):
+	case g.ineffectiveCutCount >= maxIneffectiveCutCount && (lossShare < randomLossShare || !g.congested.isOneQueue()):
 		g.phase, g.foreignDelayEnd = phaseIdle, now+foreignDelayHold
 	default:
 		g.ineffectiveCutCount++

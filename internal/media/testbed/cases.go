@@ -68,6 +68,7 @@ var Cases = []Case{
 	{"jitter", buildClasses(addImpairment(func(c *link.Config) { c.Jitter = 30 * time.Millisecond }))},
 	{"rtt-step", buildClasses(addImpairment(func(c *link.Config) { c.Delay += 50 * time.Millisecond }))},
 	{"reordering", buildClasses(addImpairment(func(c *link.Config) { c.ReorderRate, c.DuplicateRate = 0.02, 0.01 }))},
+	{"stalls", buildClasses(addStalls)},
 	{"tcp-download", buildClasses(func(random *rand.Rand, v *Viewer) {
 		v.Downlink.RateKbps = drawLogUniform(random, 3000, 10000)
 		v.Changes = []Change{{At: 15 * time.Second, HasCrossTraffic: true}}
@@ -147,6 +148,17 @@ func addSlowRamp(random *rand.Rand, v *Viewer) {
 	start := drawSeconds(random, 12, 16)
 	for step := range 10 {
 		v.Changes = append(v.Changes, SetRate(start+time.Duration(step)*4100*time.Millisecond, 3000*math.Pow(0.88, float64(step+1))))
+	}
+}
+
+// addStalls holds the downlink for 50 to 150 ms every few seconds, as a Wi-Fi channel scan does.
+func addStalls(random *rand.Rand, v *Viewer) {
+	delay := v.Downlink.Delay
+	for start := 12 * time.Second; start < time.Minute; start += drawSeconds(random, 2, 6) {
+		stall := drawSeconds(random, 0.05, 0.15)
+		v.Changes = append(v.Changes,
+			Change{At: start, Downlink: func(c *link.Config) { c.Delay = delay + stall }},
+			Change{At: start + pictureInterval, Downlink: func(c *link.Config) { c.Delay = delay }})
 	}
 }
 

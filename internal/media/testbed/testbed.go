@@ -74,6 +74,8 @@ type Scenario struct {
 	// SharedLink is ordered by time, and SharedQueue is the size of its queue.
 	SharedLink  []SharedPhase
 	SharedQueue time.Duration
+	// IsSharedCapacityTotal makes each KbpsPerViewer the capacity for all viewers together.
+	IsSharedCapacityTotal bool
 	// ForwarderCount is the number of forwarders, over which the meetings are spread. Zero means 1.
 	ForwarderCount int
 	// IsUncoordinated leaves the viewers out of provider groups.
@@ -181,6 +183,9 @@ func (r *run) updateSharedLink(now time.Duration) {
 	for _, phase := range r.scenario.SharedLink {
 		if phase.At <= now {
 			r.sharedKbps = phase.KbpsPerViewer
+			if r.scenario.IsSharedCapacityTotal {
+				r.sharedKbps /= float64(max(r.sharedViewerCount, 1))
+			}
 		}
 	}
 	if r.sharedKbps > 0 {
