@@ -26,6 +26,7 @@ const (
 	GlobalController_EndMeeting_FullMethodName       = "/galemeet.cluster.v1.GlobalController/EndMeeting"
 	GlobalController_WatchAssignments_FullMethodName = "/galemeet.cluster.v1.GlobalController/WatchAssignments"
 	GlobalController_DrainIncarnation_FullMethodName = "/galemeet.cluster.v1.GlobalController/DrainIncarnation"
+	GlobalController_RequestRelief_FullMethodName    = "/galemeet.cluster.v1.GlobalController/RequestRelief"
 	GlobalController_SetDrain_FullMethodName         = "/galemeet.cluster.v1.GlobalController/SetDrain"
 	GlobalController_SetSchedule_FullMethodName      = "/galemeet.cluster.v1.GlobalController/SetSchedule"
 	GlobalController_ListSchedules_FullMethodName    = "/galemeet.cluster.v1.GlobalController/ListSchedules"
@@ -57,6 +58,9 @@ type GlobalControllerClient interface {
 	// Moves all meetings off the calling node. The request is not stored: the node
 	// also sets the draining field of its load reports, which reaches a new leader.
 	DrainIncarnation(ctx context.Context, in *DrainIncarnationRequest, opts ...grpc.CallOption) (*DrainIncarnationResponse, error)
+	// Delivers the report of a forwarder that is shedding, ahead of the zone
+	// controllers' copy, so that its meetings move sooner.
+	RequestRelief(ctx context.Context, in *RequestReliefRequest, opts ...grpc.CallOption) (*RequestReliefResponse, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error)
 	// Stores, replaces or removes the announcement of a meeting.
@@ -154,6 +158,16 @@ func (c *globalControllerClient) DrainIncarnation(ctx context.Context, in *Drain
 	return out, nil
 }
 
+func (c *globalControllerClient) RequestRelief(ctx context.Context, in *RequestReliefRequest, opts ...grpc.CallOption) (*RequestReliefResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RequestReliefResponse)
+	err := c.cc.Invoke(ctx, GlobalController_RequestRelief_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *globalControllerClient) SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetDrainResponse)
@@ -219,6 +233,9 @@ type GlobalControllerServer interface {
 	// Moves all meetings off the calling node. The request is not stored: the node
 	// also sets the draining field of its load reports, which reaches a new leader.
 	DrainIncarnation(context.Context, *DrainIncarnationRequest) (*DrainIncarnationResponse, error)
+	// Delivers the report of a forwarder that is shedding, ahead of the zone
+	// controllers' copy, so that its meetings move sooner.
+	RequestRelief(context.Context, *RequestReliefRequest) (*RequestReliefResponse, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error)
 	// Stores, replaces or removes the announcement of a meeting.
@@ -257,6 +274,9 @@ func (UnimplementedGlobalControllerServer) WatchAssignments(*WatchAssignmentsReq
 }
 func (UnimplementedGlobalControllerServer) DrainIncarnation(context.Context, *DrainIncarnationRequest) (*DrainIncarnationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainIncarnation not implemented")
+}
+func (UnimplementedGlobalControllerServer) RequestRelief(context.Context, *RequestReliefRequest) (*RequestReliefResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RequestRelief not implemented")
 }
 func (UnimplementedGlobalControllerServer) SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDrain not implemented")
@@ -410,6 +430,24 @@ func _GlobalController_DrainIncarnation_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GlobalController_RequestRelief_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RequestReliefRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).RequestRelief(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_RequestRelief_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).RequestRelief(ctx, req.(*RequestReliefRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GlobalController_SetDrain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetDrainRequest)
 	if err := dec(in); err != nil {
@@ -512,6 +550,10 @@ var GlobalController_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DrainIncarnation",
 			Handler:    _GlobalController_DrainIncarnation_Handler,
+		},
+		{
+			MethodName: "RequestRelief",
+			Handler:    _GlobalController_RequestRelief_Handler,
 		},
 		{
 			MethodName: "SetDrain",

@@ -48,6 +48,7 @@ type forwarder struct {
 	loops       []*engine.Loop
 	registry    *registry
 	providers   *providerexchange.Client
+	relief      reliefRequester
 	// usesHugePages belongs to the goroutine of the membership.
 	usesHugePages bool
 }
@@ -115,6 +116,7 @@ func (f *forwarder) serve(ctx context.Context, sockets *ports, drainTimeout time
 	clusterpb.RegisterForwarderServer(server, &controlServer{registry: f.registry})
 	group.Go(func() error { return server.Serve(sockets.control) })
 	group.Go(f.receiveDatagrams)
+	group.Go(func() error { f.relief.run(serveContext, f.environment.GlobalLeader); return nil })
 	group.Go(func() error { f.providers.Run(serveContext); return nil })
 	group.Go(func() error { sockets.bridge.Run(serveContext); return nil })
 	group.Go(func() error { return f.Run(serveContext) })

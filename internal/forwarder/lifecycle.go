@@ -25,6 +25,7 @@ const (
 )
 
 func (f *forwarder) createMembership(controlAddress, relayAddress string) {
+	f.relief = make(reliefRequester, 1)
 	f.Membership = membership.New(f.environment, membership.Options{
 		Registration: &clusterpb.RegisterNodeRequest{Node: &clusterpb.Node{
 			Role:           clusterpb.NodeRole_NODE_ROLE_FORWARDER,
@@ -46,6 +47,7 @@ func (f *forwarder) collectLoad() *clusterpb.LoadReport {
 		f.usesHugePages = true
 		go hugepages.AdviseHeap(len(f.loops) * hugePageBytesPerLoop)
 	}
+	f.relief.offerLoad(load)
 	return &clusterpb.LoadReport{Forwarder: load}
 }
 

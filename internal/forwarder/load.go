@@ -47,9 +47,10 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 		statistics := loop.GetStatistics()
 		r.load.Utilization += statistics.Utilization / float64(len(r.loops))
 		r.load.Shedding = r.load.Shedding || statistics.Shedding
+		report.Shedding = report.Shedding || statistics.NeedsRelief
 		report.LoopUtilization = max(report.LoopUtilization, float32(statistics.Utilization))
 	}
-	report.CapacityKbps, report.Shedding = r.load.EstimateCapacityKbps(), r.load.Shedding
+	report.CapacityKbps = r.load.EstimateCapacityKbps()
 	return report
 }
 

@@ -72,7 +72,8 @@ func convertError(err error) error {
 
 // The roles that may call each method.
 var (
-	gatewayRoles = []pki.Role{pki.RoleGateway}
+	forwarderRoles = []pki.Role{pki.RoleForwarder}
+	gatewayRoles   = []pki.Role{pki.RoleGateway}
 	// apiRoles includes gateways, which serve the operator's HTTP API.
 	apiRoles  = []pki.Role{pki.RoleGateway, pki.RoleOperator}
 	nodeRoles = []pki.Role{pki.RoleGateway, pki.RoleForwarder}
@@ -146,6 +147,13 @@ func (r *replica) DrainIncarnation(ctx context.Context, request *clusterpb.Drain
 	return callLeader(ctx, r, nodeRoles, func(now time.Duration, leader *core.Leader, reply func(*clusterpb.DrainIncarnationResponse, error)) {
 		leader.DrainIncarnation(now, request.Incarnation)
 		reply(&clusterpb.DrainIncarnationResponse{}, nil)
+	})
+}
+
+func (r *replica) RequestRelief(ctx context.Context, request *clusterpb.RequestReliefRequest) (*clusterpb.RequestReliefResponse, error) {
+	return callLeader(ctx, r, forwarderRoles, func(now time.Duration, leader *core.Leader, reply func(*clusterpb.RequestReliefResponse, error)) {
+		leader.RelieveForwarder(now, request.Load)
+		reply(&clusterpb.RequestReliefResponse{}, nil)
 	})
 }
 

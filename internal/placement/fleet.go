@@ -89,9 +89,9 @@ type Forwarder struct {
 
 	zone         *Zone
 	capacityKbps int64
-	// registeredKbps is the capacity of the healthy forwarder.
-	registeredKbps int64
-	shares         []*Share
+	// baselineKbps is the mean capacity of the recent reports without shedding.
+	baselineKbps int64
+	shares       []*Share
 	// load is the sum over the shares that are not leaving, plus unattributedKbps.
 	load Load
 	// leavingKbps is the reported load of the leaving shares.
@@ -107,6 +107,8 @@ type Forwarder struct {
 	avoidedUntil time.Duration
 	// relievedAt is when a move last started or ended here. Earlier reports overstate the load.
 	relievedAt time.Duration
+	// overCapacity and overCeiling filter out a passing dip of the reported capacity.
+	overCapacity, overCeiling sustainedCondition
 }
 
 // Fleet is the global leader's model of all forwarders and meetings. It is not
@@ -153,7 +155,7 @@ func (f *Fleet) FindZone(name string) *Zone {
 
 // AddForwarder adds an idle forwarder to zone.
 func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64) *Forwarder {
-	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1), registeredKbps: capacityKbps}
+	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1), baselineKbps: capacityKbps}
 	f.forwarders[incarnation] = forwarder
 	zone.forwarders = append(zone.forwarders, forwarder)
 	return forwarder

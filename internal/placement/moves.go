@@ -32,11 +32,12 @@ const (
 
 	// sheddingReliefShare is the least load that leaves a forwarder that sheds layers.
 	sheddingReliefShare = 0.25
-	// A shedding forwarder below slowCapacityShare of its registered capacity has lost
-	// CPU. Its report cannot say how much, and each round of relief takes seconds, so
-	// slowReliefShare leaves at once.
-	slowCapacityShare = 0.8
-	slowReliefShare   = 0.6
+	// A shedding forwarder below slowCapacityShare of its baseline capacity has lost CPU.
+	// Its report cannot say how much, and a second round of relief would take seconds,
+	// so all of its meetings leave.
+	slowCapacityShare = 0.85
+	// sustainedTime is how long a forwarder that is not shedding must be hot or unbalanced.
+	sustainedTime = 3 * time.Second
 	// reliefObservationTime is how long a forwarder needs to show a move in its report.
 	reliefObservationTime = 1500 * time.Millisecond
 )
@@ -59,22 +60,21 @@ const (
 func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 	f.now = now
 	moved := f.PlanDrains(now)
-	if !f.options.Rebalancing || f.options.Policy != PolicyReservations {
+	if !f.isRebalancing() {
 		return moved
 	}
 	ceilings := make(map[*Zone]float64, len(f.zones))
 	for _, zone := range f.zones {
 		ceilings[zone] = f.getBalanceCeiling(zone)
 		for _, forwarder := range zone.forwarders {
-			if excessKbps := f.getExcessKbps(forwarder); excessKbps > 0 {
-				moved = append(moved, f.relieveForwarder(forwarder, excessKbps)...)
-			}
+			moved = append(moved, f.PlanRelief(now, forwarder)...)
 		}
 	}
 	optional := f.consolidateMeetings(ceilings)
 	for _, zone := range f.zones {
 		for _, forwarder := range zone.forwarders {
-			if len(optional) < maxOptionalMovesPerPass && forwarder.getUtilization() > ceilings[zone] {
+			isUnbalanced := forwarder.overCeiling.update(now, forwarder.getUtilization() > ceilings[zone])
+			if isUnbalanced && len(optional) < maxOptionalMovesPerPass {
 				if meeting := f.balanceForwarder(forwarder); meeting != nil {
 					optional = append(optional, meeting)
 				}
@@ -82,6 +82,24 @@ func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 		}
 	}
 	return append(moved, optional...)
+}
+
+func (f *Fleet) isRebalancing() bool {
+	return f.options.Rebalancing && f.options.Policy == PolicyReservations
+}
+
+// sustainedCondition tracks how long a condition has held.
+type sustainedCondition struct {
+	isTrue bool
+	since  time.Duration
+}
+
+// update reports whether the condition has held at every update for sustainedTime.
+func (c *sustainedCondition) update(now time.Duration, isTrue bool) bool {
+	if isTrue != c.isTrue {
+		c.isTrue, c.since = isTrue, now
+	}
+	return isTrue && now-c.since >= sustainedTime
 }
 
 // PlanDrains is the part of PlanMoves that empties draining forwarders.
@@ -137,26 +155,34 @@ func (f *Fleet) startMove(meeting *Meeting, reason MoveReason, leavingShares ...
 // getExcessKbps returns how much load must leave a hot forwarder, or zero.
 func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
 	isShedding := forwarder.isShedding && forwarder.leavingKbps == 0 && forwarder.reportedAt > forwarder.relievedAt+reliefObservationTime
-	if !forwarder.IsActive() || !isShedding && forwarder.load.Present <= forwarder.capacityKbps {
+	isOverCapacity := forwarder.overCapacity.update(f.now, forwarder.load.Present > forwarder.capacityKbps)
+	if !isShedding && !isOverCapacity {
 		return 0
 	}
 	excessKbps := forwarder.load.Present - scaleKbps(forwarder.capacityKbps, comfortableShareOfUsable*f.getUsableShare())
 	switch {
 	case !isShedding:
 		return excessKbps
-	case forwarder.capacityKbps < scaleKbps(forwarder.registeredKbps, slowCapacityShare):
-		return max(excessKbps, scaleKbps(forwarder.load.Present, slowReliefShare))
+	case forwarder.capacityKbps < scaleKbps(forwarder.baselineKbps, slowCapacityShare):
+		return forwarder.load.Present
 	default:
 		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare))
 	}
 }
 
-// relieveForwarder moves at least excessKbps, starting with the meetings that have
-// moved least and, among those, the largest.
-func (f *Fleet) relieveForwarder(forwarder *Forwarder, excessKbps int64) []*Meeting {
+// PlanRelief is the part of PlanMoves that relieves one forwarder if it is hot. It starts
+// with the meetings that have moved least. Among those, classes go before large
+// meetings, whose many publishers make a move costly, and larger ones go first.
+func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
+	f.now = now
+	excessKbps := f.getExcessKbps(forwarder)
+	if excessKbps <= 0 || !f.isRebalancing() {
+		return nil
+	}
 	shares := slices.Clone(forwarder.shares)
 	slices.SortStableFunc(shares, func(a, b *Share) int {
-		return cmp.Or(cmp.Compare(a.meeting.moveCount, b.meeting.moveCount), cmp.Compare(b.load.Present, a.load.Present))
+		return cmp.Or(cmp.Compare(a.meeting.moveCount, b.meeting.moveCount), cmp.Compare(a.meeting.getSizeClass(), b.meeting.getSizeClass()),
+			cmp.Compare(b.load.Present, a.load.Present))
 	})
 	var moved []*Meeting
 	for _, share := range shares {
@@ -171,6 +197,9 @@ func (f *Fleet) relieveForwarder(forwarder *Forwarder, excessKbps int64) []*Meet
 	}
 	return moved
 }
+
+// getSizeClass returns 0 for a class and 1 for a large meeting.
+func (m *Meeting) getSizeClass() int { return min(m.growth.MemberCount/(largeMeetingMemberCount+1), 1) }
 
 func (m *Meeting) canMove(now, cooldown time.Duration) bool {
 	return (m.moveCount == 0 || now-m.movedAt >= cooldown) && !m.isMoving()

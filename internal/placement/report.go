@@ -2,8 +2,12 @@ package placement
 
 import "time"
 
-// sheddingAvoidanceTime keeps load off a forwarder whose capacity may drop again.
-const sheddingAvoidanceTime = 30 * time.Second
+const (
+	// sheddingAvoidanceTime keeps load off a forwarder whose capacity may drop again.
+	sheddingAvoidanceTime = 30 * time.Second
+	// baselineReportCount is the memory of a forwarder's baseline capacity, about 10 s.
+	baselineReportCount = 20
+)
 
 // Report is a forwarder's load report.
 type Report struct {
@@ -37,6 +41,8 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, report Repo
 	}
 	if report.IsShedding {
 		forwarder.avoidedUntil = now + sheddingAvoidanceTime
+	} else {
+		forwarder.baselineKbps += (forwarder.capacityKbps - forwarder.baselineKbps) / baselineReportCount
 	}
 	unattributedKbps := forwarder.reportedKbps
 	for _, entry := range report.Meetings {

@@ -29,6 +29,8 @@ type Statistics struct {
 	Utilization float64
 	// Shedding reports that some viewers are denied enhancement layers because of overload.
 	Shedding bool
+	// NeedsRelief reports that the shedding is more than a passing one.
+	NeedsRelief bool
 }
 
 // GetStatistics returns the latest snapshot. The caller must not modify it.
@@ -42,5 +44,6 @@ func (l *Loop) publishStatistics() {
 		SessionCount: len(l.sessionsByFragment),
 		Utilization:  l.governor.GetUtilization(),
 		Shedding:     l.governor.IsShedding(),
+		NeedsRelief:  l.governor.NeedsRelief(),
 	})
 }

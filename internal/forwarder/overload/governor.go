@@ -109,5 +109,8 @@ func (g *Governor) IsBusy() bool { return g.utilization > busyUtilization }
 // IsShedding reports whether enhancement layers are withheld.
 func (g *Governor) IsShedding() bool { return g.shedShare > 0 }
 
+// NeedsRelief reports whether the overload has outlasted one shedding step, which a passing stall does not.
+func (g *Governor) NeedsRelief() bool { return g.shedShare > sheddingStep }
+
 // GetUtilization returns the smoothed share of time in which the loop was working or was denied the CPU.
 func (g *Governor) GetUtilization() float64 { return g.utilization }

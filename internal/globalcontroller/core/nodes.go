@@ -177,6 +177,14 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 	}
 }
 
+// RelieveForwarder records the current report of a shedding forwarder and starts its moves at once.
+func (l *Leader) RelieveForwarder(now time.Duration, load *clusterpb.ForwarderLoad) {
+	if reporter := l.nodes[load.GetIncarnation()]; reporter != nil && reporter.forwarder != nil {
+		l.fleet.ApplyReport(now, reporter.forwarder, convertReport(now, load))
+		l.commitMoves(l.fleet.PlanRelief(now, reporter.forwarder))
+	}
+}
+
 func convertReport(measuredAt time.Duration, load *clusterpb.ForwarderLoad) placement.Report {
 	report := placement.Report{
 		MeasuredAt: measuredAt, CapacityKbps: int64(load.CapacityKbps), CommittedKbps: int64(load.CommittedKbps),

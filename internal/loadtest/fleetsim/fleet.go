@@ -213,6 +213,7 @@ func (s *simulation) sendReports() {
 			loads[reporter.zone] = append(loads[reporter.zone], load)
 			if load.Shedding {
 				s.markChanged(reporter)
+				s.callLeader(func(leader *core.Leader) { leader.RelieveForwarder(s.now, load) })
 			}
 		}
 	}

@@ -1,0 +1,47 @@
+# Placement uses three load estimates and the rosters' member counts
+
+## Problem
+
+Reports are 2 to 10 s old, and a class is placed at its first member, when 96% of its load does not exist yet.
+
+## Policies
+
+Simulation with the real leader (`galemeet simulate --policy`), means of 20 seeds for `herding.yaml` and 4 for `join-storm.yaml`. The two baselines see only reports and make no moves. "Full" forwarders had to refuse a member, which splits a class.
+
+| Scenario | Policy | Full forwarders | Split small meetings | Peak / mean without admission limit |
+|---|---|---|---|---|
+| herding, 24 forwarders | least-loaded | 19.3 | 95.6% | 23.0 |
+| | two choices | 8.4 | 25.9% | 2.13 |
+| | reservations | 2.7 | 0.02% | 1.11 |
+| join-storm, 2,400 | least-loaded | 1,234 | 99.5% | 183 |
+| | two choices | 312 | 7.6% | 8.4 |
+| | reservations | 98 | 0.01% | 3.3 |
+
+No policy refused anyone: the forwarders' admission limit and the extension of assignments absorb even the worst herding, at the price of splitting almost every class. The 3.3 comes from undeclared lectures, which are larger than one forwarder, in lightly loaded zones.
+
+## Why one reservation is not enough
+
+The first plan was one number per forwarder: the report plus 25 members per new meeting. Arithmetic on two scenarios ruled it out before it was built. In `overload.yaml`, 395 members fit and classes average 24, so the prior must be at least 23 or running classes lose members. In `herding.yaml`, 215 meetings share room for 3,970 members, so it must be at most 18.5 or meetings are refused in a zone that ends 72% full. The difference is 100 tutoring sessions, and reports that are 8 s late do not reveal them in time.
+
+Two changes resolve it:
+
+- The leader follows each roster's member count in the store, which it hosts anyway. Gateway reports would have worked too, but need another protocol and are lost at a leader change.
+- Ranking keeps the generous reservation, where an underestimate piles classes onto one forwarder. Refusal uses the recent join rate, which forgets a tutoring session in about 3 s.
+
+`herding.yaml` then meets its simulated criteria on 100 of 100 seeds and `overload.yaml` on 97. The three failures admit 93 to 95% of the members of running classes, because the classes in flight happened to be large.
+
+## No index by load
+
+A linear scan of a 400-forwarder zone makes a placement cost 6.7 µs (`BenchmarkPlaceMeeting`, loaded machine), or 7% of a core at 10,000 placements per second. A heap would have to be reordered on every join.
+
+## Moves
+
+| Balance threshold | Moved of 90 in `period-change.yaml` | Worst peak / mean in `herding.yaml` (limit 1.25) |
+|---|---|---|
+| 60% and 1.10 times the mean | 45 | 1.16 |
+| 72% and 1.13 times, not for meetings that are emptying | 10.6 | 1.17 |
+| The same, sustained for 3 s | 3.4 | 1.13 |
+
+Simulation, 30 to 100 seeds. The first row moved classes that were about to end. On real processes it also refilled a restarted forwarder in a zone far below capacity, and each move risks a freeze on a narrow link.
+
+The first version relieved any forwarder that reported shedding by a quarter. On real processes one passing stall then moved two workshops off healthy forwarders, while a forwarder with half its CPU waited 3.7 s for its first move. A forwarder now asks only after a second shedding step, sends that report directly, and is emptied if its capacity has dropped.
