@@ -150,10 +150,8 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 		PayloadType: s.vp9PayloadType,
 		Marker:      output.Marker,
 		HasPadding:  datagramBytes > size.Bytes,
-		// Padding beyond the limit of RTP's own goes into the header.
-		Size: rtpheader.DownlinkBytes + max(datagramBytes-size.Bytes-rtpheader.MaxPaddingBytes+3, 0)&^3,
 	}
-	packetIndex, body := output.Index, datagram[header.Size:datagramBytes-srtp.TagBytes]
+	packetIndex, body := output.Index, datagram[rtpheader.DownlinkBytes:datagramBytes-srtp.TagBytes]
 	if size.Lane == retransmissionLane {
 		binary.BigEndian.PutUint16(body, uint16(output.Index))
 		body, packetIndex = body[rtxHeaderBytes:], slot.redirectToRTX(&header)
@@ -188,10 +186,7 @@ func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packet
 	header.SequenceNumber = uint16(packetIndex)
 	header.TransportSequence = s.bandwidth.controller.OnPacketSent(b.now, len(datagram)+ipOverheadBytes)
 	header.PutDownlink(datagram, ids)
-	if header.Size > rtpheader.DownlinkBytes {
-		rtpheader.ExtendDownlink(datagram[:header.Size])
-	}
-	s.sendContext.SealRTP(datagram[:len(datagram)-srtp.TagBytes], header.Size, packetIndex)
+	s.sendContext.SealRTP(datagram[:len(datagram)-srtp.TagBytes], rtpheader.DownlinkBytes, packetIndex)
 }
 
 // sendProbe follows the burst with padding-only packets of about ipBytes, on the first tile's RTX stream.
@@ -201,7 +196,7 @@ func (b *burstBuilder) sendProbe(ipBytes int) {
 		count := min(ipBytes/(probeDatagramBytes+ipOverheadBytes)+1, udp.MaxSegmentCount)
 		message := loop.reserveMessage(count * probeDatagramBytes)[:count*probeDatagramBytes]
 		for offset := 0; offset < len(message); offset += probeDatagramBytes {
-			datagram, header := message[offset:offset+probeDatagramBytes], rtpheader.Header{Size: rtpheader.DownlinkBytes, HasPadding: true}
+			datagram, header := message[offset:offset+probeDatagramBytes], rtpheader.Header{HasPadding: true}
 			rtpheader.PutPadding(datagram[rtpheader.DownlinkBytes : probeDatagramBytes-srtp.TagBytes])
 			b.sealRTP(datagram, &header, s.viewing.tileSlots[0].redirectToRTX(&header), false)
 		}

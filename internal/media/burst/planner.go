@@ -8,7 +8,7 @@ package burst
 const (
 	// MaxPacketCount bounds a burst, so that a run always fits one segmented message.
 	MaxPacketCount = 48
-	// maxPaddingBytes is the most padding of one packet in the first attempt at a plan.
+	// maxPaddingBytes is the limit of RTP padding in one packet.
 	maxPaddingBytes = 255
 	// maxRunBytes keeps a run below the 64 KiB of a UDP message.
 	maxRunBytes = 60000
@@ -59,12 +59,7 @@ func (p *Planner) PlanBurst(packets []Packet, messageCostBytes int) *Plan {
 	p.plan = Plan{Order: p.plan.Order[:0], Runs: p.plan.Runs[:0]}
 	p.sortPackets(packets)
 	long, short := p.long, p.short
-	runs := p.partitionPackets(packets, long, messageCostBytes, maxPaddingBytes)
-	// Each short packet needs a message to end, so fewer runs than short packets would save nothing.
-	if len(runs) == 2 && len(short) < 2 && messageCostBytes > maxPaddingBytes {
-		runs = p.partitionPackets(packets, long, messageCostBytes, messageCostBytes)
-	}
-	for _, run := range runs {
+	for _, run := range p.partitionPackets(packets, long, messageCostBytes) {
 		p.plan.Order = append(p.plan.Order, long[:run.PacketCount]...)
 		shortfall := run.SegmentBytes - packets[long[run.PacketCount-1]].Bytes
 		long = long[run.PacketCount:]
@@ -74,7 +69,7 @@ func (p *Planner) PlanBurst(packets []Packet, messageCostBytes int) *Plan {
 		}
 		p.appendRun(packets, run)
 	}
-	for _, run := range p.partitionPackets(packets, short, messageCostBytes, maxPaddingBytes) {
+	for _, run := range p.partitionPackets(packets, short, messageCostBytes) {
 		p.plan.Order, short = append(p.plan.Order, short[:run.PacketCount]...), short[run.PacketCount:]
 		p.appendRun(packets, run)
 	}
@@ -112,7 +107,7 @@ func (p *Planner) sortPackets(packets []Packet) {
 }
 
 // partitionPackets splits order into the runs with the least total cost, by dynamic programming.
-func (p *Planner) partitionPackets(packets []Packet, order []uint8, messageCostBytes, paddingLimit int) []Run {
+func (p *Planner) partitionPackets(packets []Packet, order []uint8, messageCostBytes int) []Run {
 	messageCost := messageCostBytes + 1
 	for end := 1; end <= len(order); end++ {
 		largest := packets[order[end-1]].Bytes
@@ -121,7 +116,7 @@ func (p *Planner) partitionPackets(packets []Packet, order []uint8, messageCostB
 		for start := end - 2; start >= 0; start-- {
 			size := packets[order[start]].Bytes
 			largest, smallest, totalBytes = max(largest, size), min(smallest, size), totalBytes+size
-			if largest-smallest > paddingLimit || largest*(end-start) > maxRunBytes {
+			if largest-smallest > maxPaddingBytes || largest*(end-start) > maxRunBytes {
 				break
 			}
 			if cost := p.costs[start] + messageCost + largest*(end-1-start) - totalBytes; cost < p.costs[end] {

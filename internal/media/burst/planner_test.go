@@ -21,13 +21,6 @@ func TestPictureWithThumbnailsAndAudioNeedsTwoMessages(t *testing.T) {
 	require.Zero(t, planner.PlanBurst(pictureWithThumbnails, 0).PaddingBytes)
 }
 
-func TestPictureWithOneAudioPacketNeedsOneMessageIfPaddingIsCheap(t *testing.T) {
-	var planner Planner
-	packets := []Packet{{Bytes: 128, Lane: 9, Short: true}, {Bytes: 670}, {Bytes: 778}, {Bytes: 777}, {Bytes: 1020}, {Bytes: 1020}}
-	require.Equal(t, []Run{{6, 1020}}, planner.PlanBurst(packets, 1000).Runs)
-	require.Len(t, planner.PlanBurst(packets, 500).Runs, 2)
-}
-
 func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
 	var planner Planner
 	rapid.Check(t, func(t *rapid.T) {
@@ -46,7 +39,7 @@ func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
 				require.GreaterOrEqual(t, index, nextIndexes[packet.Lane])
 				nextIndexes[packet.Lane] = index + 1
 				require.LessOrEqual(t, packet.Bytes, run.SegmentBytes)
-				require.True(t, position == run.PacketCount-1 || run.SegmentBytes-packet.Bytes <= 1000)
+				require.True(t, position == run.PacketCount-1 || run.SegmentBytes-packet.Bytes <= maxPaddingBytes)
 			}
 			order = order[run.PacketCount:]
 		}

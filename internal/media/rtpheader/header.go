@@ -1,5 +1,5 @@
 // Package rtpheader reads and writes RTP headers without allocation, including
-// the 32-byte layout of the packets that a forwarder sends to a viewer.
+// the fixed 32-byte layout of every packet that a forwarder sends to a viewer.
 package rtpheader
 
 import (
@@ -125,9 +125,6 @@ func (h *Header) parseExtensions(block []byte, oneByte bool, ids ExtensionIDs) e
 			end += int(block[1])
 		}
 		switch {
-		case id == 0 && len(block) >= 8 && binary.NativeEndian.Uint64(block) == 0:
-			block = block[8:]
-			continue
 		case id == 0:
 			block = block[1:]
 			continue
@@ -180,15 +177,6 @@ func (h *Header) PutDownlink(packet []byte, ids ExtensionIDs) {
 		binary.BigEndian.PutUint16(header[26:], h.Position.Generation())
 		binary.BigEndian.PutUint32(header[28:], h.Position.SequenceNumber())
 	}
-}
-
-// ExtendDownlink lengthens the header that PutDownlink wrote to fill header, whose
-// length is a multiple of 4, with extension padding (RFC 8285 section 4.1). It
-// pads a packet by more than the MaxPaddingBytes that can follow its payload.
-func ExtendDownlink(header []byte) {
-	const extensionStart = MinBytes + 4 + extensionHeading
-	clear(header[DownlinkBytes:])
-	binary.BigEndian.PutUint16(header[extensionStart-2:], uint16((len(header)-extensionStart)/4))
 }
 
 // AppendUplink appends a publisher's header of UplinkBytes, with the transport

@@ -38,20 +38,6 @@ func TestDownlinkPacketIsReadByPionAndByParse(t *testing.T) {
 	}
 }
 
-func TestExtendedDownlinkHeaderKeepsItsFields(t *testing.T) {
-	packet := append(make([]byte, DownlinkBytes+300), 'p', 1)
-	testHeader.PutDownlink(packet, testIDs)
-	ExtendDownlink(packet[:DownlinkBytes+300])
-
-	var reference rtp.Packet
-	require.NoError(t, reference.Unmarshal(packet))
-	require.Equal(t, "p", string(reference.Payload))
-	var parsed Header
-	require.NoError(t, parsed.Parse(packet, testIDs))
-	parsed.Size -= 300
-	require.Equal(t, testHeader, parsed)
-}
-
 func TestExtensionWithoutIDIsOmitted(t *testing.T) {
 	var parsed Header
 	require.NoError(t, parsed.Parse(testHeader.AppendUplink(nil, ExtensionIDs{AudioLevel: 1}), testIDs))
