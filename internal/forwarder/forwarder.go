@@ -49,8 +49,6 @@ type forwarder struct {
 	registry    *registry
 	providers   *providerexchange.Client
 	relief      reliefRequester
-	// usesHugePages belongs to the goroutine of the membership.
-	usesHugePages bool
 }
 
 // Run serves until ctx is canceled and the meetings have moved away, or until a socket fails.

@@ -8,17 +8,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
 )
 
 const (
-	// From hugePageKbps on, the heap grows in huge pages, which spare the loops most TLB misses.
-	// An idle forwarder does without them, because they add megabytes to its memory.
-	hugePageKbps         = 100_000
-	hugePageBytesPerLoop = 256 << 20
-
 	drainPollInterval = 100 * time.Millisecond
 	// unleasedDrainTimeout ends a drain that cannot finish: without a lease no media flows, and failover takes over.
 	unleasedDrainTimeout = 2 * time.Second
@@ -43,10 +37,6 @@ func (f *forwarder) createMembership(controlAddress, relayAddress string) {
 
 func (f *forwarder) collectLoad() *clusterpb.LoadReport {
 	load := f.registry.collectLoad(time.Now())
-	if load.MeasuredKbps > hugePageKbps && !f.usesHugePages {
-		f.usesHugePages = true
-		go hugepages.AdviseHeap(len(f.loops) * hugePageBytesPerLoop)
-	}
 	f.relief.offerLoad(load)
 	return &clusterpb.LoadReport{Forwarder: load}
 }
