@@ -183,18 +183,19 @@ func (l *Loop) serviceDueSessions() bool {
 	if !l.config.Host.HoldsLease() {
 		// flushBatch enforces the lease. This check keeps the cursors in place, so that a short lapse loses nothing.
 		l.egressResumeTime = l.now + leasePollInterval
+		l.governor.ObserveLateness(l.now, 0)
 		return false
 	}
 	for endTime := l.now + maxSendDuration; l.now < endTime && l.now >= l.egressResumeTime; {
 		session := l.wheel.popDueSession(l.now)
 		if session == nil {
-			l.governor.ObserveLateness(0)
+			l.governor.ObserveLateness(l.now, 0)
 			return false
 		}
 		l.wheel.prefetchNextSessions()
 		session.service(l.wheel.measureLateness(l.now) - toleratedLateness)
 	}
-	l.governor.ObserveLateness(l.wheel.measureLateness(l.now))
+	l.governor.ObserveLateness(l.now, l.wheel.measureLateness(l.now))
 	return l.now >= l.egressResumeTime
 }
 

@@ -44,10 +44,10 @@ func (s *session) service(lateness time.Duration) {
 		s.requestKeyframes()
 	}
 	if len(s.viewing.tileSlots) > 0 {
-		s.scheduleService(s.nextAllocationTime + tickDuration)
+		s.scheduleService(max(s.nextAllocationTime, now) + tickDuration)
 	}
 	if s.publishing != nil && s.publishing.feedbackTime != 0 {
-		s.scheduleService(s.publishing.feedbackTime)
+		s.scheduleService(max(s.publishing.feedbackTime, now+tickDuration))
 	}
 }
 

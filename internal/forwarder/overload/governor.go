@@ -20,9 +20,12 @@ const (
 	// utilizationTime is the time constant of the smoothed utilization.
 	utilizationTime = time.Second
 
-	// overloadLateness is the standing service delay that counts as overload. Keyframes and garbage
-	// collections cause passing ones, and a needless step costs viewers a layer for seconds.
+	// A loop is overloaded when its services stay overloadLateness late for overloadDuration. Keyframes and
+	// garbage collections cause passing delays, and a needless step costs viewers a layer for seconds.
 	overloadLateness = 80 * time.Millisecond
+	overloadDuration = 300 * time.Millisecond
+	// fullSheddingLateness is the lateness at which one step sheds every enhancement layer. Pictures are then too late to be shown.
+	fullSheddingLateness = 400 * time.Millisecond
 	// overloadEgress and recoveryEgress are shares of the egress limit.
 	overloadEgress, recoveryEgress = 0.97, 0.88
 	paddingEgress                  = 0.7
@@ -31,6 +34,8 @@ const (
 	sheddingInterval = 700 * time.Millisecond
 	// sheddingStep and recoveryStep are shares of all enhancement layers.
 	sheddingStep, recoveryStep = 0.12, 0.03
+	// reliefShare is above one step for the least standing lateness, and below two steps for egress.
+	reliefShare = 0.23
 )
 
 // Governor adapts one event loop to its load.
@@ -41,9 +46,13 @@ type Governor struct {
 	// shedShare is the share of enhancement layers that is withheld: 0.5 is every layer 2, and 1 also every layer 1.
 	shedShare    float64
 	lastStepTime time.Duration
+	// stepShare is the size of the last shedding step.
+	stepShare float64
+	// lateSince is when the services became later than overloadLateness, or zero if they are not.
+	lateSince time.Duration
 
 	// These cover the time since intervalStart.
-	intervalStart, idleTime, minLateness time.Duration
+	intervalStart, idleTime time.Duration
 }
 
 // NewGovernor returns the governor of a loop that starts at now.
@@ -57,8 +66,26 @@ func (g *Governor) ObserveWait(elapsed, requested time.Duration) {
 }
 
 // ObserveLateness records how long the next due viewer had waited at the end of a round of sending.
-func (g *Governor) ObserveLateness(lateness time.Duration) {
-	g.minLateness = min(g.minLateness, lateness)
+// Standing lateness sheds layers at once, in proportion to it.
+func (g *Governor) ObserveLateness(now, lateness time.Duration) {
+	switch {
+	case lateness <= overloadLateness:
+		g.lateSince = 0
+	case g.lateSince == 0:
+		g.lateSince = now
+	case now-g.lateSince >= overloadDuration:
+		g.shedLayers(now, float64(lateness)/float64(fullSheddingLateness))
+	}
+}
+
+// shedLayers starts a step of share. Within sheddingInterval of the last step, it only enlarges that step to share.
+func (g *Governor) shedLayers(now time.Duration, share float64) {
+	if now-g.lastStepTime >= sheddingInterval || g.stepShare == 0 {
+		g.lastStepTime, g.stepShare = now, 0
+	}
+	if share > g.stepShare {
+		g.shedShare, g.stepShare = min(g.shedShare+share-g.stepShare, 1), share
+	}
 }
 
 // Update closes a measurement interval. egressUtilization is EgressLimiter.GetUtilization.
@@ -73,20 +100,15 @@ func (g *Governor) Update(now time.Duration, egressUtilization float64) {
 	pressure := min(max((g.utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
 	g.coalescingDelay = minCoalescingDelay + time.Duration(pressure*float64(maxCoalescingDelay-minCoalescingDelay))
 
-	isLate := g.minLateness > overloadLateness && g.minLateness != math.MaxInt64
-	g.updateShedding(now, isLate || egressUtilization > overloadEgress)
-	g.intervalStart, g.idleTime, g.minLateness = now, 0, math.MaxInt64
-}
+	g.intervalStart, g.idleTime = now, 0
 
-func (g *Governor) updateShedding(now time.Duration, isOverloaded bool) {
 	switch {
-	case now-g.lastStepTime < sheddingInterval:
-	case isOverloaded:
-		g.shedShare, g.lastStepTime = min(g.shedShare+sheddingStep, 1), now
-	case g.shedShare > 0 && g.utilization < recoveryUtilization && g.egressUtilization < recoveryEgress:
+	case egressUtilization > overloadEgress:
+		g.shedLayers(now, sheddingStep)
+	case g.shedShare > 0 && now-g.lastStepTime >= sheddingInterval && g.utilization < recoveryUtilization && egressUtilization < recoveryEgress:
 		// The step grows with the spare capacity, so that a passing overload is soon forgotten.
-		spareShare := 1 - max(g.utilization, g.egressUtilization)
-		g.shedShare, g.lastStepTime = max(g.shedShare-max(recoveryStep, spareShare*spareShare/2), 0), now
+		spareShare := 1 - max(g.utilization, egressUtilization)
+		g.shedShare, g.stepShare, g.lastStepTime = max(g.shedShare-max(recoveryStep, spareShare*spareShare/2), 0), 0, now
 	}
 }
 
@@ -109,8 +131,8 @@ func (g *Governor) IsBusy() bool { return g.utilization > busyUtilization }
 // IsShedding reports whether enhancement layers are withheld.
 func (g *Governor) IsShedding() bool { return g.shedShare > 0 }
 
-// NeedsRelief reports whether the overload has outlasted one shedding step, which a passing stall does not.
-func (g *Governor) NeedsRelief() bool { return g.shedShare > sheddingStep }
+// NeedsRelief reports whether the overload has outlasted or exceeded the smallest shedding step.
+func (g *Governor) NeedsRelief() bool { return g.shedShare > reliefShare }
 
 // GetUtilization returns the smoothed share of time in which the loop was working or was denied the CPU.
 func (g *Governor) GetUtilization() float64 { return g.utilization }

@@ -19,7 +19,7 @@ func (l *testLoop) runFor(duration time.Duration, utilization float64, lateness 
 		l.now += testInterval
 		idleTime := time.Duration((1 - utilization) * float64(testInterval))
 		l.ObserveWait(idleTime, idleTime)
-		l.ObserveLateness(lateness)
+		l.ObserveLateness(l.now, lateness)
 		l.Update(l.now, egressUtilization)
 	}
 }
@@ -31,7 +31,7 @@ func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			loop := &testLoop{Governor: NewGovernor(0)}
-			overload(loop, 2*time.Second)
+			overload(loop, time.Second)
 			require.Equal(t, []int{1, 2}, []int{loop.GetLayerLimit(0), loop.GetLayerLimit(0.99)})
 			overload(loop, time.Minute)
 			require.Equal(t, []int{0, 0}, []int{loop.GetLayerLimit(0), loop.GetLayerLimit(0.99)})
@@ -40,6 +40,19 @@ func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
 			require.Equal(t, 2, loop.GetLayerLimit(0))
 		})
 	}
+}
+
+func TestSheddingIgnoresPassingStallAndFollowsGrowingLateness(t *testing.T) {
+	loop := &testLoop{Governor: NewGovernor(0)}
+	loop.runFor(2*testInterval, 1, time.Second, 0)
+	loop.runFor(testInterval, 0.5, 0, 0)
+	require.False(t, loop.IsShedding())
+
+	loop.runFor(3*testInterval, 1, fullSheddingLateness/2, 0)
+	require.Equal(t, 1, loop.GetLayerLimit(0.99))
+	require.True(t, loop.NeedsRelief())
+	loop.runFor(testInterval, 1, fullSheddingLateness, 0)
+	require.Equal(t, 0, loop.GetLayerLimit(0.99))
 }
 
 func TestBusyLoopCoalescesAndPadsWithoutShedding(t *testing.T) {
