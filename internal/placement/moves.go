@@ -138,16 +138,15 @@ func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float6
 	isAllotted := f.allotDisplacedLoad(meeting, kbps, maxUtilization)
 	share.IsLeaving = false
 	if isAllotted {
-		f.startMove(meeting, reason, share)
+		f.startMove(share, reason)
 	}
 	return isAllotted
 }
 
-func (f *Fleet) startMove(meeting *Meeting, reason MoveReason, leavingShares ...*Share) {
-	for _, share := range leavingShares {
-		share.markLeaving()
-		share.Forwarder.relievedAt = f.now
-	}
+func (f *Fleet) startMove(share *Share, reason MoveReason) {
+	share.markLeaving()
+	share.Forwarder.relievedAt = f.now
+	meeting := share.meeting
 	meeting.moveCount, meeting.movedAt, meeting.MoveReason = meeting.moveCount+1, f.now, reason
 	f.updateLoad(meeting)
 }
@@ -216,7 +215,7 @@ func (m *Meeting) canMoveOptionally(now time.Duration) bool {
 	}) && slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.reportedMemberCount > 0 })
 }
 
-// consolidateMeetings moves each split meeting that fits one forwarder onto one.
+// consolidateMeetings reunites the small meetings that span forwarders.
 func (f *Fleet) consolidateMeetings(ceilings map[*Zone]float64) []*Meeting {
 	var moved []*Meeting
 	f.splitMeetings = slices.DeleteFunc(f.splitMeetings, func(meeting *Meeting) bool {
@@ -230,35 +229,35 @@ func (f *Fleet) consolidateMeetings(ceilings map[*Zone]float64) []*Meeting {
 	return moved
 }
 
+// consolidateMeeting merges one share into another of the same meeting, so that the
+// members of the second stay where they are. It moves the smallest share that leaves
+// its target balanced, else the one that leaves its target emptiest.
 func (f *Fleet) consolidateMeeting(meeting *Meeting, ceilings map[*Zone]float64) bool {
-	// A forwarder that already carries most members moves the fewest of them.
-	var target *Forwarder
-	largestKbps := int64(-1)
-	for _, share := range meeting.Shares {
-		forwarder := share.Forwarder
-		resultKbps := forwarder.load.Imminent + forwarder.leavingKbps - share.load.Imminent + meeting.load.Imminent
-		if resultKbps <= scaleKbps(forwarder.capacityKbps, ceilings[forwarder.zone]) && share.load.Imminent > largestKbps {
-			target, largestKbps = forwarder, share.load.Imminent
+	var bestSource, bestTarget *Share
+	var bestExcess float64
+	for _, source := range meeting.Shares {
+		for _, target := range meeting.Shares {
+			query := search{kbps: source.load.Imminent, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare(), meeting: meeting, includesCurrent: true}
+			if source == target || !f.isEligible(target.Forwarder, &query) {
+				continue
+			}
+			excess := max(0, f.getRank(target.Forwarder, &query)-ceilings[target.Forwarder.zone])
+			if bestSource == nil || cmp.Or(cmp.Compare(excess, bestExcess), cmp.Compare(source.load.Imminent, bestSource.load.Imminent)) < 0 {
+				bestSource, bestTarget, bestExcess = source, target, excess
+			}
 		}
 	}
-	if target == nil {
-		zone := meeting.getZone()
-		target = f.findInZones([]*Zone{zone}, &search{
-			kbps: meeting.load.Imminent, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: ceilings[zone], meeting: meeting,
-		})
+	if bestSource != nil {
+		f.moveShareTo(bestSource, MoveReasonConsolidation, bestTarget.Forwarder)
 	}
-	if target == nil {
-		return false
-	}
-	f.moveMeeting(meeting, MoveReasonConsolidation, target)
-	return true
+	return bestSource != nil
 }
 
-// moveMeeting starts the move of all of a meeting's members to target.
-func (f *Fleet) moveMeeting(meeting *Meeting, reason MoveReason, target *Forwarder) {
-	leavingShares := slices.DeleteFunc(slices.Clone(meeting.Shares), func(share *Share) bool { return share.Forwarder == target })
-	f.attachShare(meeting, target, 0).AllottedKbps = meeting.load.Imminent
-	f.startMove(meeting, reason, leavingShares...)
+// moveShareTo starts the move of one share's members to forwarder.
+func (f *Fleet) moveShareTo(share *Share, reason MoveReason, forwarder *Forwarder) {
+	target := f.attachShare(share.meeting, forwarder, 0)
+	target.AllottedKbps = target.load.Imminent + share.load.Imminent
+	f.startMove(share, reason)
 }
 
 // balanceForwarder moves one small meeting to the emptiest forwarder of the zone:
@@ -285,7 +284,7 @@ func (f *Fleet) balanceForwarder(source *Forwarder) *Meeting {
 		}
 	}
 	if best != nil {
-		f.moveMeeting(best, MoveReasonBalance, target)
+		f.moveShareTo(best.Shares[0], MoveReasonBalance, target)
 	}
 	return best
 }
