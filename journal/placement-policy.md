@@ -30,6 +30,8 @@ Two changes resolve it:
 
 `herding.yaml` then meets its simulated criteria on 100 of 100 seeds and `overload.yaml` on 97. The three failures admit 93 to 95% of the members of running classes, because the classes in flight happened to be large.
 
+Ranking halfway between the two estimates, instead of by the reservation alone, cut the moves in `herding.yaml` from 13.8 to 11.1 (150 seeds) and in `join-storm.yaml` from 352 to 257 (2 seeds).
+
 ## No index by load
 
 A linear scan of a 400-forwarder zone makes a placement cost 6.7 µs (`BenchmarkPlaceMeeting`, loaded machine), or 7% of a core at 10,000 placements per second. A heap would have to be reordered on every join.
@@ -45,3 +47,5 @@ A linear scan of a 400-forwarder zone makes a placement cost 6.7 µs (`Benchmark
 Simulation, 30 to 100 seeds. The first row moved classes that were about to end. On real processes it also refilled a restarted forwarder in a zone far below capacity, and each move risks a freeze on a narrow link.
 
 The first version relieved any forwarder that reported shedding by a quarter. On real processes one passing stall then moved two workshops off healthy forwarders, while a forwarder with half its CPU waited 3.7 s for its first move. A forwarder now asks only after a second shedding step, sends that report directly, and is emptied if its capacity has dropped.
+
+Consolidation first moved a split class to a third forwarder when neither of its own had room. That moves every member and counts as two moves. Merging only into one of its own forwarders failed 3 of 150 seeds, until extensions ranked their target by imminent load: the unused reservations of tutoring sessions had hidden the emptiest forwarders.

@@ -52,8 +52,8 @@ type Load struct {
 	// Imminent adds the growth that recent joins predict for the next seconds. It
 	// decides refusals, moves and overflow, where an overestimate does harm.
 	Imminent int64
-	// Reserved adds all growth up to the declared or typical size. It ranks
-	// forwarders, where an underestimate does harm.
+	// Reserved adds all growth up to the declared or typical size. With Imminent,
+	// it ranks forwarders, where an underestimate does harm.
 	Reserved int64
 }
 

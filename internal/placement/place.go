@@ -52,7 +52,7 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 		preference = preference[:1]
 	}
 	f.updateLoad(meeting)
-	if !f.placeComfortably(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeTightly(meeting, preference, request) {
+	if !f.placeComfortably(meeting, preference, meeting.load.Reserved, horizonExpected) && !f.placeTightly(meeting, preference, request) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
 	}
@@ -65,7 +65,7 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 // spans several of that zone before it goes to another zone.
 func (f *Fleet) placeComfortably(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
 	query := search{
-		kbps: kbps, fitHorizon: selected, rankHorizon: horizonReserved, meeting: meeting, includesCurrent: true,
+		kbps: kbps, fitHorizon: selected, rankHorizon: horizonExpected, meeting: meeting, includesCurrent: true,
 		maxUtilization: comfortableShareOfUsable * f.getUsableShare(),
 	}
 	isLarge := max(meeting.growth.declaredSize, meeting.growth.MemberCount) > largeMeetingMemberCount
@@ -121,7 +121,7 @@ func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 // Many reservations are never used, so only imminent load can refuse the meeting.
 func (f *Fleet) placeTightly(meeting *Meeting, preference zonePreference, request Request) bool {
 	classKbps := int64(float64(min(meeting.growth.getExpectedSize(), typicalMemberCount)) * f.estimateMemberKbps(meeting))
-	query := search{fitHorizon: horizonImminent, rankHorizon: horizonReserved, maxUtilization: f.getUsableShare(), meeting: meeting}
+	query := search{fitHorizon: horizonImminent, rankHorizon: horizonExpected, maxUtilization: f.getUsableShare(), meeting: meeting}
 	if request.IsCapacityDue {
 		query.fitHorizon = horizonPresent
 	} else if f.sumRoomKbps(preference, &query) < scaleKbps(classKbps, admissionShareOfTypicalSize) {
@@ -171,7 +171,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 		growthKbps = 0
 	}
 	preference := f.getZonePreference(meeting.getZone())
-	query := search{kbps: requiredKbps + growthKbps, fitHorizon: horizonImminent, rankHorizon: horizonReserved, maxUtilization: f.getUsableShare(), meeting: meeting}
+	query := search{kbps: requiredKbps + growthKbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare(), meeting: meeting}
 	if meeting.growth.MemberCount > largeMeetingMemberCount {
 		// A large meeting stays in its zone for as long as a useful part fits there.
 		query.kbps = requiredKbps + growthKbps/minShareDivisor

@@ -2,13 +2,15 @@ package placement
 
 import "math"
 
-// horizon selects one field of a Load.
+// horizon selects how much of a Load's growth counts.
 type horizon int
 
 const (
 	horizonPresent horizon = iota
 	horizonImminent
-	horizonReserved
+	// horizonExpected is halfway between Imminent and Reserved, because a meeting that
+	// has stopped growing is as likely to be complete as to have slow members.
+	horizonExpected
 )
 
 func (l Load) get(selected horizon) int64 {
@@ -18,7 +20,7 @@ func (l Load) get(selected horizon) int64 {
 	case horizonImminent:
 		return l.Imminent
 	default:
-		return l.Reserved
+		return (l.Imminent + l.Reserved) / 2
 	}
 }
 
