@@ -5,9 +5,11 @@ import { assignSlots, getSourceKind } from './sources.js';
 import { Transport } from './transport.js';
 
 /** A slot's change of source has no event, so it is polled. */
-const POLL_INTERVAL_MS = 50;
+const POLL_INTERVAL_MS = 30;
 /** A planned move ends after this time even if a tile has no picture on the new transport. */
 const MOVE_TIMEOUT_MS = 2500;
+/** The next transport is prepared after the current one has started. */
+const SPARE_DELAY_MS = 2000;
 /** Leaves time for UDP to fail and for TCP to connect. */
 const CONNECT_TIMEOUT_MS = 10_000;
 
@@ -32,6 +34,8 @@ export class MediaConnection {
   transport = null;
   /** @type {Transport | null} The old transport of a planned move. */
   #replacedTransport = null;
+  /** @type {Transport | null} Has its offer ready, which takes 200 ms that a failover then saves. It has no traffic. */
+  #spareTransport = null;
   /** @type {Map<number, MediaStreamTrack>} */
   #videoTracks = new Map();
   /** @type {Map<SourceKind, MediaStreamTrack | null>} */
@@ -57,7 +61,8 @@ export class MediaConnection {
   close() {
     clearInterval(this.#pollTimer);
     for (const transport of this.#getTransports()) transport.close();
-    this.transport = this.#replacedTransport = null;
+    this.#spareTransport?.close();
+    this.transport = this.#replacedTransport = this.#spareTransport = null;
   }
 
   /**
@@ -99,12 +104,13 @@ export class MediaConnection {
 
   /** @returns {Promise<Offer>} The offer of a new transport, which becomes the newest. */
   async createOffer() {
-    const transport = new Transport(++this.#lastTransportID, this.#slotCount);
+    const transport = this.#spareTransport ?? this.#createTransport();
+    this.#spareTransport = null;
     this.transport = transport;
     this.#transportStartTime = performance.now();
     transport.peerConnection.onconnectionstatechange = () => this.#handleConnectionState(transport);
     await Promise.all([...this.#localTracks].map(([kind, track]) => transport.setTrack(kind, track)));
-    const sdp = await transport.createOffer();
+    const sdp = await transport.offerSDP;
     return { transport_id: transport.id, sdp, subscribe: { tiles: this.tiles }, estimate_kbps: this.estimateKbps };
   }
 
@@ -119,6 +125,10 @@ export class MediaConnection {
       this.suspendedSourceIDs = new Set(status.suspended);
     }
     if (demand && getSourceKind(demand.source_id) === 'camera') this.transport?.setCameraLayerCount(demand.layer_count);
+  }
+
+  #createTransport() {
+    return new Transport(++this.#lastTransportID, this.#slotCount);
   }
 
   #getTransports() {
@@ -206,6 +216,8 @@ export class MediaConnection {
     } else if (this.#replacedTransport) {
       const hasAllTiles = this.tiles.every((tile) => transport.getVideoTrack(tile.slot, tile.source_id));
       if (hasAllTiles || ageMs > MOVE_TIMEOUT_MS) this.#finishMove();
+    } else if (ageMs > SPARE_DELAY_MS) {
+      this.#spareTransport ??= this.#createTransport();
     }
   }
 

@@ -257,10 +257,12 @@ export class MeetingSession extends EventTarget {
   }
 
   /** @param {ServerMessage} message */
-  #updateRoster({ roster, delta, joined }) {
+  #updateRoster({ roster, delta, joined, acknowledgement }) {
     if (roster) this.#roster.applySnapshot(roster);
     if (roster || joined) this.#isResyncPending = false;
-    if (delta && !this.#roster.applyDelta(delta) && !this.#isResyncPending) {
+    const hasGap = delta !== undefined && !this.#roster.applyDelta(delta);
+    const isBehind = (acknowledgement?.roster_version ?? 0) > this.#roster.version;
+    if ((hasGap || isBehind) && !this.#isResyncPending) {
       this.#isResyncPending = true;
       this.#connection.send({ resync: {} });
     }

@@ -59,6 +59,7 @@ export class Transport {
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
+    this.offerSDP = this.#createOffer();
   }
 
   /**
@@ -84,7 +85,7 @@ export class Transport {
   }
 
   /** @returns {Promise<string>} The offer needs no candidates, because the forwarder is ICE-lite. */
-  async createOffer() {
+  async #createOffer() {
     const offer = await this.peerConnection.createOffer();
     await this.peerConnection.setLocalDescription(offer);
     return (offer.sdp ?? '').replaceAll(UNUSED_SDP_LINE, '');

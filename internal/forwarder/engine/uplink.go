@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
+	"github.com/galewood-learning/galemeet/internal/media/vp9"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
 
@@ -121,6 +122,9 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 		sequence, payload, expectedType = binary.BigEndian.Uint16(payload), payload[rtxHeaderBytes:], u.session.rtxPayloadType
 	} else if u.stream.source.audio {
 		expectedType = u.session.opusPayloadType
+	}
+	if !u.stream.source.audio {
+		payload = vp9.AddLayerIndexes(payload)
 	}
 	packet := packetlog.Packet{
 		Payload:      payload,

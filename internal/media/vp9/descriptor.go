@@ -4,6 +4,7 @@ package vp9
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // MaxSpatialLayerCount is the number of spatial layers that a descriptor can name.
@@ -191,4 +192,19 @@ func OffsetIndexes(payload []byte, pictureIDOffset uint16, temporalBaseOffset ui
 	if flags&(flagLayerIndexes|flagFlexible) == flagLayerIndexes {
 		payload[next+1] += temporalBaseOffset
 	}
+}
+
+// AddLayerIndexes gives a flexible-mode payload without layer indexes those of the base layer.
+// It works in place if payload has spare capacity, and returns any other payload unchanged.
+//
+// Chromium omits the indexes while it sends one layer, and adds layers without a keyframe.
+// Its receiver resolves references differently with and without indexes, so it would stall there.
+func AddLayerIndexes(payload []byte) []byte {
+	const pictureIDEnd = 3
+	if len(payload) < pictureIDEnd || payload[1]&flagLongPictureID == 0 ||
+		payload[0]&(flagPictureID|flagFlexible|flagLayerIndexes) != flagPictureID|flagFlexible {
+		return payload
+	}
+	payload[0] |= flagLayerIndexes
+	return slices.Insert(payload, pictureIDEnd, 0)
 }

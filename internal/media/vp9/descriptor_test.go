@@ -59,3 +59,14 @@ func FuzzParse(f *testing.F) {
 		require.Equal(t, payload[size:], rewritten[rewrittenSize:])
 	})
 }
+
+func TestAddLayerIndexesToChromiumsSingleLayerPayload(t *testing.T) {
+	payload := AddLayerIndexes([]byte{0xdc, 0xcf, 0xfc, 0x02, 0x87})
+	var reference codecs.VP9Packet
+	frame, err := reference.Unmarshal(payload)
+	require.NoError(t, err)
+	require.Equal(t, []byte{0x87}, frame)
+	require.True(t, reference.L)
+	require.Equal(t, []uint8{1}, reference.PDiff)
+	require.Equal(t, bytes.Clone(payload), AddLayerIndexes(payload))
+}
