@@ -21,6 +21,12 @@ const (
 	// DeferredInterval spaces deferred requests. Every viewer pays for each keyframe,
 	// and in a large meeting some viewer always waits for an upshift.
 	DeferredInterval = 950 * time.Millisecond
+	// sustainedInterval is the mean spacing of all keyframes that deferred requests
+	// maintain: after urgent ones, they wait longer. With budgetTolerance it allows 10
+	// keyframes in 10 s, and maxBudgetDebt bounds their wait to 1.5 s.
+	sustainedInterval = 1100 * time.Millisecond
+	budgetTolerance   = 500 * time.Millisecond
+	maxBudgetDebt     = 2 * time.Second
 	// senderInterval is the time after a keyframe in which Chromium discards a request.
 	senderInterval = 300 * time.Millisecond
 	// requestLifetime ends a request whose requester has stopped repeating it.
@@ -35,6 +41,8 @@ type Coalescer struct {
 	expiryTimes [PriorityUrgent + 1]time.Duration
 	// earliestSendTimes holds the time from which a request of each Priority may be sent.
 	earliestSendTimes [PriorityUrgent + 1]time.Duration
+	// budgetTime is when the next keyframe is due at one per sustainedInterval.
+	budgetTime time.Duration
 }
 
 // RequestKeyframe records that a viewer needs a keyframe.
@@ -47,7 +55,8 @@ func (c *Coalescer) ObserveKeyframe(now time.Duration) {
 	clear(c.expiryTimes[:])
 	requestTime := max(c.earliestSendTimes[PriorityUrgent]-UrgentInterval, now-senderInterval/2)
 	c.earliestSendTimes[PriorityUrgent] = max(c.earliestSendTimes[PriorityUrgent], now+senderInterval)
-	c.earliestSendTimes[PriorityDeferred] = requestTime + DeferredInterval
+	c.budgetTime = min(max(c.budgetTime, now)+sustainedInterval, now+maxBudgetDebt)
+	c.earliestSendTimes[PriorityDeferred] = max(requestTime+DeferredInterval, c.budgetTime-budgetTolerance)
 }
 
 // GetPendingPriority returns the highest priority among the pending requests.

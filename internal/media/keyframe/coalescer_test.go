@@ -36,3 +36,19 @@ func TestLostRequestIsRetriedAndEndsWithTheKeyframe(t *testing.T) {
 func TestAbandonedRequestExpires(t *testing.T) {
 	require.Equal(t, []time.Duration{0}, collectRequestTimes(PriorityUrgent, 100*time.Millisecond, 1))
 }
+
+func TestDeferredRequestsCompensateForUrgentOnes(t *testing.T) {
+	var coalescer Coalescer
+	keyframeCount := 0
+	for now := time.Duration(0); now < time.Minute; now += 10 * time.Millisecond {
+		coalescer.RequestKeyframe(now, PriorityDeferred)
+		if now%(4*time.Second) == 0 {
+			coalescer.RequestKeyframe(now, PriorityUrgent)
+		}
+		if coalescer.PollRequest(now) {
+			coalescer.ObserveKeyframe(now)
+			keyframeCount++
+		}
+	}
+	require.Less(t, keyframeCount, 60)
+}
