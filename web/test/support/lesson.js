@@ -96,4 +96,12 @@ export async function runLesson(context, cluster, browser, expectedProtocol) {
     await pressButton(teacher, 'dialog button[value="end"]');
     for (const page of [teacher, second]) await waitForText(page, '#ended-reason', 'ended the meeting');
   });
+
+  await context.test('the attendance export lists everyone, and no name is a formula', async () => {
+    const csv = await waitUntil('the export has all three', () => {
+      const text = cluster.runCommand('meeting', 'attendance', 'biology');
+      return ['teacher', 'first', 'second'].every((id) => text.includes(`${id},`)) && text;
+    });
+    assert.ok(csv.includes(`'${MARKUP_NAME}`), csv);
+  });
 }
