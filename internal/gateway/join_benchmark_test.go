@@ -68,7 +68,9 @@ func BenchmarkDurableJoins(b *testing.B) {
 	environment, err := node.NewEnvironment(node.Identity{Role: pki.RoleGateway, Name: "benchmark", Zone: "north"}, cluster.Config, nil, slog.Default())
 	require.NoError(b, err)
 	defer environment.Close()
-	pool := proxy.NewPool("benchmark", func(address string) (*grpc.ClientConn, error) { return environment.Network.Dial(address, pki.RoleGateway) }, slog.New(slog.DiscardHandler))
+	pool := proxy.NewPool("benchmark", func(address string) (*grpc.ClientConn, error) {
+		return environment.Network.Dial(address, pki.RoleGateway)
+	}, slog.New(slog.DiscardHandler))
 	defer pool.RetainLinks(nil)
 	joins := planJoins(b, environment)
 

@@ -32,7 +32,7 @@ type failureDetector struct {
 	leaseDuration time.Duration
 	// longestGap and secondGap are the two longest gaps, decayed as of lastTickAt.
 	longestGap, secondGap time.Duration
-	lastTickAt time.Duration
+	lastTickAt            time.Duration
 	// silenceCountsFrom is the end of the voter's own last stall. Requests that
 	// arrived during a stall may still be in the socket's queue.
 	silenceCountsFrom time.Duration
