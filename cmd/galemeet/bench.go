@@ -32,6 +32,7 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	addRunFlags(command, &values.options)
 	flags.StringVar(&values.options.ReportPath, "report", "", "JSON report; the HTML report is written beside it (default: report.json in the history directory)")
+	flags.StringVar((*string)(&values.options.PlacementPolicy), "policy", "", "placement policy, for comparisons: least-loaded or two-choices (default: reservations)")
 	flags.BoolVar(&values.findCapacity, "find-capacity", false, "search the largest passing scale, without egress limits, starting at --scale")
 	return command
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/report"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
 const (
@@ -42,6 +43,8 @@ type Options struct {
 	Progress io.Writer
 	// IgnoreEgressLimits removes the scenario's forwarder egress limit.
 	IgnoreEgressLimits bool
+	// PlacementPolicy, if set, replaces the local cluster's default.
+	PlacementPolicy placement.Policy
 	// ProfileWorkers writes a CPU profile of each worker process to the logs.
 	ProfileWorkers bool
 	// Configure, if set, adjusts the local cluster before it starts.

@@ -84,6 +84,7 @@ func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflow
 		ControlCPUs: r.cores.control, GetForwarderCPUs: r.cores.getForwarderCPUs,
 		Configure: func(cluster *config.Cluster) {
 			cluster.Forwarder.EgressLimitMbps, cluster.Placement.Rebalancing = planned.ForwarderEgressLimitMbps, planned.Rebalancing
+			cluster.Placement.Policy = cmp.Or(r.PlacementPolicy, cluster.Placement.Policy)
 		},
 		OnOverflowRequest: func(zone string) {
 			select {
