@@ -90,7 +90,7 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 func newRun(options Options) (_ *run, err error) {
 	r := &run{Options: options, manifest: history.Manifest{
 		Scenario: options.Scenario.Source, Seed: options.Seed, Scale: options.Scale,
-		Commit: findCommit(), Hardware: describeHardware(), IgnoresEgressLimits: options.IgnoreEgressLimits,
+		Commit: FindCommit(), Hardware: DescribeHardware(), IgnoresEgressLimits: options.IgnoreEgressLimits,
 	}}
 	if r.plan, err = r.manifest.BuildPlan(); err != nil {
 		return nil, err

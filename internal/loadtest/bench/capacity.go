@@ -22,7 +22,7 @@ const (
 // the report of the largest passing run, or of the smallest run if none passes.
 func FindCapacity(ctx context.Context, options Options) (*report.Report, error) {
 	reports := map[float64]*report.Report{}
-	passing, failing, err := searchScale(options.Scale, func(scale float64) (bool, error) {
+	passing, failing, err := SearchScale(options.Scale, func(scale float64) (bool, error) {
 		trial := options
 		trial.Scale, trial.IgnoreEgressLimits, trial.ReportPath = scale, true, ""
 		trial.HistoryDirectory = filepath.Join(options.HistoryDirectory, fmt.Sprintf("scale-%g", scale))
@@ -45,9 +45,9 @@ func FindCapacity(ctx context.Context, options Options) (*report.Report, error) 
 	return result, options.writeReport(result)
 }
 
-// searchScale doubles or halves the scale until it has a passing and a failing one, and then
+// SearchScale doubles or halves the scale until it has a passing and a failing one, and then
 // bisects their ratio. A result is 0 if no such scale was found.
-func searchScale(scale float64, passes func(scale float64) (bool, error)) (passing, failing float64, err error) {
+func SearchScale(scale float64, passes func(scale float64) (bool, error)) (passing, failing float64, err error) {
 	for stepCount := 0; ; stepCount++ {
 		hasPassed, err := passes(scale)
 		if err != nil {

@@ -61,7 +61,7 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 
 // pinHarness assigns the cores and moves this process to the harness's. The result undoes that.
 func (r *run) pinHarness() (unpin func()) {
-	available := listPinnableCPUs()
+	available := ListPinnableCPUs()
 	r.cores = assignCores(r.plan.Scenario.Cluster, available)
 	r.manifest.ForwarderCoreCount, r.manifest.ControlCoreCount = len(r.cores.forwarders), len(r.cores.control)
 	if r.cores.note != "" {
@@ -72,8 +72,8 @@ func (r *run) pinHarness() (unpin func()) {
 	if r.cores.harness == nil || r.cores.forwarders == nil || r.cores.control == nil {
 		return func() {}
 	}
-	pinThisProcess(r.cores.harness)
-	return func() { pinThisProcess(available) }
+	PinThisProcess(r.cores.harness)
+	return func() { PinThisProcess(available) }
 }
 
 func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflowRequest) (err error) {

@@ -37,13 +37,13 @@ func TestWorkersStayWithinTheDescriptorLimitAndTheCores(t *testing.T) {
 
 func TestCapacitySearchBracketsTheLargestPassingScale(t *testing.T) {
 	for _, capacity := range []float64{0.07, 1, 5.3, 40} {
-		passing, failing, err := searchScale(1, func(scale float64) (bool, error) { return scale <= capacity, nil })
+		passing, failing, err := SearchScale(1, func(scale float64) (bool, error) { return scale <= capacity, nil })
 		require.NoError(t, err)
 		require.LessOrEqual(t, passing, capacity)
 		require.Greater(t, failing, capacity)
 		require.LessOrEqual(t, failing/passing, capacityResolution)
 	}
-	passing, failing, err := searchScale(1, func(float64) (bool, error) { return false, nil })
+	passing, failing, err := SearchScale(1, func(float64) (bool, error) { return false, nil })
 	require.NoError(t, err)
 	require.Zero(t, passing)
 	require.Positive(t, failing)

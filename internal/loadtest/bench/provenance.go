@@ -11,9 +11,9 @@ import (
 	"strings"
 )
 
-// findCommit returns the commit of this binary. go run and go test embed none, and build from the
+// FindCommit returns the commit of this binary. go run and go test embed none, and build from the
 // working directory, so that is the fallback.
-func findCommit() string {
+func FindCommit() string {
 	settings := map[string]string{}
 	if buildInfo, isKnown := debug.ReadBuildInfo(); isKnown {
 		for _, setting := range buildInfo.Settings {
@@ -48,7 +48,8 @@ func readMemoryBytes() int64 {
 	return kibibytes << 10
 }
 
-func describeHardware() string {
+// DescribeHardware names the CPUs, the memory, the platform and the Go version.
+func DescribeHardware() string {
 	parts := []string{fmt.Sprintf("%d CPUs", runtime.NumCPU())}
 	if model := readProcField("/proc/cpuinfo", "model name"); model != "" {
 		parts[0] += " (" + model + ")"

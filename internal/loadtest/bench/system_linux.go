@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listPinnableCPUs returns the CPUs on which this process may run.
-func listPinnableCPUs() []int {
+// ListPinnableCPUs returns the CPUs on which this process may run.
+func ListPinnableCPUs() []int {
 	var affinity unix.CPUSet
 	if unix.SchedGetaffinity(0, &affinity) != nil {
 		return nil
@@ -24,8 +24,8 @@ func listPinnableCPUs() []int {
 	return cpus
 }
 
-// pinThisProcess moves every thread of this process to cpus. New threads inherit the affinity.
-func pinThisProcess(cpus []int) {
+// PinThisProcess moves every thread of this process to cpus. New threads inherit the affinity.
+func PinThisProcess(cpus []int) {
 	var affinity unix.CPUSet
 	for _, cpu := range cpus {
 		affinity.Set(cpu)

@@ -7,10 +7,11 @@ import (
 	"time"
 )
 
-// listPinnableCPUs returns nothing, because CPU pinning needs Linux.
-func listPinnableCPUs() []int { return nil }
+// ListPinnableCPUs returns nothing, because CPU pinning needs Linux.
+func ListPinnableCPUs() []int { return nil }
 
-func pinThisProcess([]int) {}
+// PinThisProcess does nothing.
+func PinThisProcess([]int) {}
 
 func readPreciseCPUTime(int) (time.Duration, error) {
 	return 0, errors.New("the cpu_throttle fault needs Linux")

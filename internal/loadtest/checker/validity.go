@@ -59,14 +59,7 @@ func (c *Checker) ListInvalidities(summary *score.Summary) []string {
 		causes = append(causes, fmt.Sprintf("%d sessions recorded no %s", count, missing))
 	}
 	slices.Sort(causes)
-	if delay, isMeasured := summary.Metrics["generator_scheduling_delay_p99_ms"]; !isMeasured {
-		causes = append(causes, "the generator recorded no scheduling delays")
-	} else if delay > maxSchedulingDelayMs {
-		causes = append(causes, fmt.Sprintf("the generator's scheduling delay is %.1f ms at p99, above %d ms", delay, maxSchedulingDelayMs))
-	}
-	if dropCount := summary.Metrics["generator_socket_drop_count"]; dropCount > 0 {
-		causes = append(causes, fmt.Sprintf("the generator's sockets dropped %.0f packets", dropCount))
-	}
+	causes = append(causes, ListGeneratorInvalidities(summary)...)
 	for index, fault := range c.scorer.Plan.Scenario.Faults {
 		if !slices.ContainsFunc(c.scorer.Faults, func(injected score.Fault) bool {
 			return injected.Index == index && (len(injected.Nodes) > 0 || fault.Type == scenario.FaultDelayLoadReports)
@@ -76,6 +69,19 @@ func (c *Checker) ListInvalidities(summary *score.Summary) []string {
 	}
 	for _, failure := range c.scorer.Run.HarnessErrors[:min(len(c.scorer.Run.HarnessErrors), maxExampleCount)] {
 		causes = append(causes, fmt.Sprintf("the harness failed at %.1f s: %s", failure.At.Seconds(), failure.Message))
+	}
+	return causes
+}
+
+// ListGeneratorInvalidities returns the signs that the load generator was overloaded.
+func ListGeneratorInvalidities(summary *score.Summary) (causes []string) {
+	if delay, isMeasured := summary.Metrics["generator_scheduling_delay_p99_ms"]; !isMeasured {
+		causes = append(causes, "the generator recorded no scheduling delays")
+	} else if delay > maxSchedulingDelayMs {
+		causes = append(causes, fmt.Sprintf("the generator's scheduling delay is %.1f ms at p99, above %d ms", delay, maxSchedulingDelayMs))
+	}
+	if dropCount := summary.Metrics["generator_socket_drop_count"]; dropCount > 0 {
+		causes = append(causes, fmt.Sprintf("the generator's sockets dropped %.0f packets", dropCount))
 	}
 	return causes
 }

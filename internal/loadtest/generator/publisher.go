@@ -21,14 +21,21 @@ type publisher struct {
 	captureTask func(now time.Duration)
 }
 
+// NewEncoderConfig returns the encoder settings of a scenario's media section.
+func NewEncoderConfig(media *scenario.Media) synthetic.Config {
+	return synthetic.Config{
+		CumulativeLayerKbps: media.CumulativeLayerKbps, FrameRate: media.FrameRate, MaxPayloadBytes: media.MaxPayloadBytes,
+		FrameSizeVariation: media.FrameSizeVariation, KeyframeSizeRatio: media.KeyframeSizeRatio,
+		PeriodicKeyframeInterval: media.PeriodicKeyframeInterval, MinKeyframeInterval: media.MinKeyframeInterval,
+		AudioKbps: media.AudioKbps,
+	}
+}
+
 func (s *session) startPublisher(senders signaling.MemberState) {
 	if media := &s.loop.plan.Scenario.Media; senders != (signaling.MemberState{}) && s.getMediaMode() != scenario.MediaNone {
-		s.encoder = synthetic.NewEncoder(synthetic.Config{
-			CumulativeLayerKbps: media.CumulativeLayerKbps, FrameRate: media.FrameRate, MaxPayloadBytes: media.MaxPayloadBytes,
-			FrameSizeVariation: media.FrameSizeVariation, KeyframeSizeRatio: media.KeyframeSizeRatio,
-			PeriodicKeyframeInterval: media.PeriodicKeyframeInterval, MinKeyframeInterval: media.MinKeyframeInterval,
-			AudioKbps: media.AudioKbps, PauseWhenUnwatched: s.getMediaMode() == scenario.MediaFirstFrame,
-		}, s.seed)
+		config := NewEncoderConfig(media)
+		config.PauseWhenUnwatched = s.getMediaMode() == scenario.MediaFirstFrame
+		s.encoder = synthetic.NewEncoder(config, s.seed)
 		s.captureTask = s.capturePicture
 	}
 	for _, interval := range s.plan.Participant.Camera.Intersect(s.plan.Interval) {
