@@ -1,0 +1,170 @@
+package promisecheck
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+type processList = []*localcluster.Process
+
+// faultTarget selects processes when a fault starts.
+type faultTarget struct {
+	name            string
+	selectProcesses func(*run) processList
+	// isRedundant means that the service must recover while the fault lasts.
+	isRedundant bool
+}
+
+// faultAction starts a fault and returns the function that ends it.
+type faultAction struct {
+	name   string
+	inject func(*run, processList) (heal func())
+}
+
+type fault struct {
+	action faultAction
+	target faultTarget
+}
+
+func (f fault) String() string { return f.action.name + ":" + f.target.name }
+
+var faultTargets = []faultTarget{
+	{"forwarder", func(r *run) processList { return r.findServer(func(s *session) string { return s.forwarder }) }, true},
+	{"owner", (*run).findOwner, true},
+	{"gateway", func(r *run) processList { return r.pickProcess(r.SelectRole(pki.RoleGateway)) }, true},
+	{"leader", (*run).findLeader, true},
+	{"store-member", func(r *run) processList { return r.pickProcess(r.SelectRole(pki.RoleGlobalController)) }, true},
+	{"zone-controller", func(r *run) processList { return r.pickProcess(r.selectZoneControllers()) }, true},
+	{"zone", func(r *run) processList { return r.SelectZone(r.findOwner()[0].Zone) }, true},
+	{"zone-controllers", (*run).selectZoneControllers, false},
+	{"store", func(r *run) processList { return r.SelectRole(pki.RoleGlobalController) }, false},
+	{"gateways", func(r *run) processList { return r.SelectRole(pki.RoleGateway) }, false},
+	{"forwarders", func(r *run) processList { return r.SelectRole(pki.RoleForwarder) }, false},
+	{"all", func(r *run) processList { return r.Processes }, false},
+}
+
+var faultActions = []faultAction{
+	{"kill", func(r *run, targets processList) func() { return r.killProcesses(targets, nil) }},
+	{"empty-disk", func(r *run, targets processList) func() {
+		return r.killProcesses(targets, (*localcluster.Process).EraseDisk)
+	}},
+	{"stale-disk", func(r *run, targets processList) func() {
+		return r.killProcesses(targets, (*localcluster.Process).RestoreSavedDisk)
+	}},
+	{"pause", func(r *run, targets processList) func() {
+		r.applyToProcesses(targets, (*localcluster.Process).Pause)
+		return func() { r.applyToProcesses(targets, (*localcluster.Process).Resume) }
+	}},
+	{"terminate", func(r *run, targets processList) func() {
+		for _, target := range targets {
+			r.terminations.Go(func() { target.Terminate(5 * time.Second) })
+		}
+		return func() {
+			r.terminations.Wait()
+			r.applyToProcesses(targets, (*localcluster.Process).Start)
+		}
+	}},
+	createPartitionAction("isolate", localcluster.DirectionBoth),
+	createPartitionAction("drop-inbound", localcluster.DirectionInbound),
+	createPartitionAction("drop-outbound", localcluster.DirectionOutbound),
+	createPartitionAction("cut-from-store", localcluster.DirectionBoth, pki.RoleGlobalController),
+	createPartitionAction("cut-from-gateways", localcluster.DirectionBoth, pki.RoleGateway),
+	createPartitionAction("cut-from-forwarders", localcluster.DirectionBoth, pki.RoleForwarder),
+	createPartitionAction("cut-from-voters", localcluster.DirectionBoth, pki.RoleZoneController),
+}
+
+// createPartitionAction separates the targets from the other processes with peerRoles, or from all others.
+func createPartitionAction(name string, direction localcluster.Direction, peerRoles ...pki.Role) faultAction {
+	return faultAction{name, func(r *run, targets processList) func() {
+		return r.Partition(targets, r.Select(func(peer *localcluster.Process) bool {
+			return !slices.Contains(targets, peer) && (peerRoles == nil || slices.Contains(peerRoles, peer.Role))
+		}), direction)
+	}}
+}
+
+func (r *run) applyToProcesses(targets processList, action func(*localcluster.Process) error) {
+	var err error
+	for _, target := range targets {
+		err = errors.Join(err, action(target))
+	}
+	require.NoError(r.t, err)
+}
+
+// killProcesses damages at most one disk between two recoveries, which is what three replicas tolerate.
+func (r *run) killProcesses(targets processList, damageDisk func(*localcluster.Process) error) (restart func()) {
+	localcluster.KillAll(targets)
+	members := slices.DeleteFunc(slices.Clone(targets), func(target *localcluster.Process) bool { return target.DataDirectory == "" })
+	if damageDisk != nil && len(members) > 0 && !r.hasDamagedDisk {
+		r.hasDamagedDisk = true
+		r.applyToProcesses(r.pickProcess(members), damageDisk)
+	}
+	return func() { r.applyToProcesses(targets, (*localcluster.Process).Start) }
+}
+
+func (r *run) pickProcess(candidates processList) processList {
+	return processList{candidates[r.random.IntN(len(candidates))]}
+}
+
+// findServer returns a node that serves the teacher of the first meeting.
+func (r *run) findServer(getName func(*session) string) (found processList) {
+	w := r.workloads[0]
+	w.runLocked(func() {
+		for _, s := range w.sessions {
+			if s.participantID == teacherID && getName(s) != "" {
+				found = processList{r.Find(getName(s))}
+			}
+		}
+	})
+	return found
+}
+
+func (r *run) findOwner() processList {
+	return r.findServer(func(s *session) string { return s.ownerGateway })
+}
+
+func (r *run) findLeader() processList {
+	if leader := r.FindGlobalLeader(); leader != nil {
+		return processList{leader}
+	}
+	return r.pickProcess(r.SelectRole(pki.RoleGlobalController))
+}
+
+// selectZoneControllers returns those of the zone of the first meeting's owner.
+func (r *run) selectZoneControllers() processList {
+	zone := r.findOwner()[0].Zone
+	return r.Select(func(process *localcluster.Process) bool {
+		return process.Zone == zone && process.Role == pki.RoleZoneController
+	})
+}
+
+// restoreBackup replaces the store with a backup that is some seconds old, as docs/deployment.md describes.
+func (r *run) restoreBackup() {
+	runCommand := func(arguments ...string) {
+		output, err := exec.CommandContext(r.t.Context(), r.binary, append(arguments, "--config", r.ConfigPath)...).CombinedOutput()
+		require.NoError(r.t, err, "galemeet %v: %s", arguments, output)
+	}
+	path, members := filepath.Join(r.t.TempDir(), "backup"), r.SelectRole(pki.RoleGlobalController)
+	r.loss.backupTime = readClock()
+	runCommand("backup", path)
+	time.Sleep(3 * time.Second)
+	localcluster.KillAll(members)
+	r.loss.firstVersion = (r.workloads[0].readHighestVersion()>>generationShift + 1) << generationShift
+	runCommand("restore", path, "--name", members[0].Name, "--data-directory", members[0].DataDirectory)
+	r.applyToProcesses(members, (*localcluster.Process).Start)
+}
+
+// generationShift is the position of the cluster generation in a version.
+const generationShift = 40
+
+func (m *meeting) readHighestVersion() (version uint64) {
+	m.runLocked(func() { version = m.highestVersion })
+	return version
+}

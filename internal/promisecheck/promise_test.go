@@ -1,0 +1,250 @@
+package promisecheck
+
+import (
+	"context"
+	"crypto/tls"
+	"flag"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+var (
+	seedFlag       = flag.Uint64("seed", 1, "seed of the workload and of the faults")
+	faultCountFlag = flag.Int("faults", 0, "number of random faults, followed by a restore; it selects the long run")
+	scriptFlag     = flag.String("script", "", `steps of a long run, such as "kill:owner+pause:leader,isolate:zone,restore"`)
+	logsFlag       = flag.String("logs", "", "directory that receives a copy of the nodes' logs")
+)
+
+const (
+	defaultScript = "kill:forwarder+kill:owner,empty-disk:all"
+	restoreStep   = "restore"
+	// recoveryTimeout is far above any expected duration, so that a loaded machine fails no test.
+	recoveryTimeout = 60 * time.Second
+	// maxExposure bounds the time without a fault in which a mute or a removal takes effect.
+	maxExposure = 5 * time.Second
+)
+
+type testCluster struct {
+	*localcluster.Cluster
+	binary     string
+	keyring    *auth.Keyring
+	httpClient *http.Client
+}
+
+// run is one execution of a script. Only the test's goroutine uses it.
+type run struct {
+	*testCluster
+	t         *testing.T
+	random    *rand.Rand
+	workloads []*workload
+	// faultPeriods has the time from each injection to the recovery.
+	faultPeriods   [][2]time.Duration
+	terminations   sync.WaitGroup
+	hasDamagedDisk bool
+	loss           dataLoss
+}
+
+func TestKeepPromisesDuringFaults(t *testing.T) {
+	r := &run{t: t, random: rand.New(rand.NewPCG(*seedFlag, 0))}
+	script, isLong := r.buildScript()
+	r.testCluster = startCluster(t, isLong)
+	meetingCount := 2
+	if isLong {
+		meetingCount = 6
+	}
+	t.Logf("the clock starts at %s", processStartTime.Format(time.StampMilli))
+	defer r.checkRecords()
+	defer r.startWorkloads(meetingCount)()
+	r.waitUntil("start", (*workload).findMissingService)
+	r.applyToProcesses(r.SelectRole(pki.RoleGlobalController), (*localcluster.Process).SaveDisk)
+	for step := range strings.SplitSeq(script, ",") {
+		time.Sleep(r.drawDuration(2 * time.Second))
+		r.runStep(step)
+	}
+	for _, w := range r.workloads {
+		w.runLocked(func() { w.isEnding = true })
+	}
+	if isLong {
+		r.waitUntil("departure", (*workload).findRemainingMember)
+	}
+}
+
+func (r *run) buildScript() (script string, isLong bool) {
+	if *scriptFlag != "" {
+		return *scriptFlag, true
+	}
+	if *faultCountFlag == 0 {
+		return defaultScript, false
+	}
+	drawFault := func() string {
+		return fault{faultActions[r.random.IntN(len(faultActions))], faultTargets[r.random.IntN(len(faultTargets))]}.String()
+	}
+	for range *faultCountFlag {
+		if script += drawFault(); r.random.IntN(2) == 0 {
+			script += "+" + drawFault()
+		}
+		script += ","
+	}
+	return script + restoreStep, true
+}
+
+func (r *run) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(r.random.Int64N(int64(limit)))
+}
+
+func startCluster(t *testing.T, isLong bool) *testCluster {
+	options := localcluster.Options{Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond }}
+	if isLong {
+		options = localcluster.Options{InterZoneRTT: 20 * time.Millisecond}
+		for _, name := range []string{"north", "south", "west"} {
+			options.Zones = append(options.Zones, localcluster.Zone{Name: name, ForwarderCount: 2, GatewayCount: 2})
+		}
+	}
+	cluster := &testCluster{binary: clustertest.BuildBinary(t)}
+	t.Setenv("GALEMEET_TEST_BINARY", cluster.binary)
+	cluster.Cluster = clustertest.Start(t, options)
+	cluster.httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: cluster.RootCAs}}}
+	var err error
+	cluster.keyring, err = auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	require.NoError(t, err)
+	if *logsFlag != "" {
+		t.Cleanup(func() { require.NoError(t, os.CopyFS(*logsFlag, os.DirFS(filepath.Dir(cluster.Processes[0].LogPath)))) })
+	}
+	return cluster
+}
+
+func (r *run) startWorkloads(meetingCount int) (stop func()) {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var goroutines sync.WaitGroup
+	for number := range uint32(meetingCount) {
+		w := &workload{meeting: newMeeting(number), cluster: r.testCluster, random: rand.New(rand.NewPCG(*seedFlag, uint64(number)+1)), current: map[string]*session{}}
+		r.workloads = append(r.workloads, w)
+		goroutines.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(pictureInterval) {
+				w.runLocked(func() { w.runStep(readClock()) })
+			}
+			for _, s := range w.sessions {
+				w.runLocked(s.closeEngine)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		goroutines.Wait()
+	}
+}
+
+func (r *run) parseFault(description string) fault {
+	actionName, targetName, _ := strings.Cut(description, ":")
+	actionIndex := slices.IndexFunc(faultActions, func(action faultAction) bool { return action.name == actionName })
+	targetIndex := slices.IndexFunc(faultTargets, func(target faultTarget) bool { return target.name == targetName })
+	require.True(r.t, actionIndex >= 0 && targetIndex >= 0, "fault %q is unknown", description)
+	return fault{faultActions[actionIndex], faultTargets[targetIndex]}
+}
+
+func (r *run) runStep(step string) {
+	startTime := readClock()
+	if step == restoreStep {
+		r.restoreBackup()
+	} else {
+		r.injectFaults(step)
+	}
+	r.waitUntil("recovery from "+step, (*workload).findMissingService)
+	ctx, cancel := context.WithTimeout(r.t.Context(), recoveryTimeout)
+	defer cancel()
+	r.applyToProcesses(r.Processes, func(process *localcluster.Process) error { return process.WaitUntilReady(ctx) })
+	r.faultPeriods, r.hasDamagedDisk = append(r.faultPeriods, [2]time.Duration{startTime, readClock()}), false
+}
+
+// injectFaults starts the overlapping faults of one step, and ends them.
+func (r *run) injectFaults(step string) {
+	var faults []fault
+	var heals []func()
+	for description := range strings.SplitSeq(step, "+") {
+		current := r.parseFault(description)
+		targets := current.target.selectProcesses(r)
+		r.t.Logf("%v: %v, first of %d targets: %s", readClock().Round(time.Millisecond), current, len(targets), targets[0].Name)
+		faults, heals = append(faults, current), append(heals, current.action.inject(r, targets))
+		time.Sleep(r.drawDuration(time.Second))
+	}
+	// Short faults end during the detection or the failover, and long ones outlast the member timeout.
+	limits := []time.Duration{time.Second, 3 * time.Second, 8 * time.Second, 24 * time.Second}
+	if len(r.workloads) <= 2 {
+		limits = limits[:2]
+	}
+	duration := r.drawDuration(limits[r.random.IntN(len(limits))])
+	isStopped := slices.Contains([]string{"kill", "empty-disk", "stale-disk", "pause"}, faults[0].action.name)
+	switch {
+	case len(faults) == 1 && faults[0].target.isRedundant && (duration > time.Second || *scriptFlag != ""):
+		r.waitUntil("failover during "+step, (*workload).findMissingService)
+	case len(faults) == 1 && faults[0].target.name == "store" && isStopped:
+		time.Sleep(duration)
+		r.waitUntil("media and refusals during "+step, (*workload).findMissingRefusal)
+	default:
+		time.Sleep(duration)
+	}
+	for _, heal := range slices.Backward(heals) {
+		heal()
+	}
+}
+
+// waitUntil fails the test unless findMissing returns nothing for every meeting within recoveryTimeout.
+func (r *run) waitUntil(description string, findMissing func(*workload, time.Duration) string) {
+	since := readClock()
+	for _, w := range r.workloads {
+		for {
+			var missing string
+			if w.runLocked(func() { missing = findMissing(w, since) }); missing == "" {
+				break
+			}
+			if readClock() > since+recoveryTimeout {
+				r.t.Errorf("no %s between %v and %v: %s", description, since, readClock(), missing)
+				return
+			}
+			time.Sleep(pictureInterval)
+		}
+	}
+	r.t.Logf("%v: %s took %v", since.Round(time.Millisecond), description, (readClock() - since).Round(time.Millisecond))
+}
+
+func (r *run) getFaultFreeDuration(start, end time.Duration) time.Duration {
+	duration := end - start
+	for _, period := range r.faultPeriods {
+		duration -= max(0, min(end, period[1])-max(start, period[0]))
+	}
+	return duration
+}
+
+func (r *run) checkRecords() {
+	for _, w := range r.workloads {
+		w.runLocked(func() {
+			w.checkRosters(r.loss)
+			if exposure, cause := w.measureExposure(r.getFaultFreeDuration); exposure > maxExposure {
+				w.reportViolation("moderation not enforced", "media flowed for %v after %+v at %v", exposure, *cause.message.Moderate, cause.endTime)
+			}
+			exposure, cause := w.measureExposure(func(start, end time.Duration) time.Duration { return end - start })
+			if cause != nil {
+				r.t.Logf("%s: longest exposure %v, after %+v at %v", w.id, exposure, *cause.message.Moderate, cause.endTime)
+			}
+			r.t.Logf("%s: %d sessions, %d requests, %d roster versions, %d epochs, %d packets", w.id, len(w.sessions), len(w.requests), len(w.rosters), len(w.assignments), w.packetCount)
+			for kind, description := range w.violations {
+				r.t.Errorf("%s: %s: %s", w.id, kind, description)
+			}
+		})
+	}
+}
