@@ -39,7 +39,7 @@ func (c *Checker) checkAnswers(session *history.Session) {
 		// A dead gateway or link cannot answer.
 		waiting := scenario.Interval{Start: attempt.Start, End: attempt.Start + score.JoinDeadline}
 		if !slices.ContainsFunc(listOutages(session), waiting.Overlaps) && !slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool {
-			return fault.AffectsControlPlane && fault.Active.Overlaps(waiting)
+			return fault.SignalingOutage.Overlaps(waiting)
 		}) {
 			c.reportViolation(CheckExplicitAnswer, attempt.Start, describeSession(session.ID), "the join got neither an acceptance nor an error code within %v", score.JoinDeadline)
 		}

@@ -319,6 +319,11 @@ func TestMissingAnswerIsReported(t *testing.T) {
 			f.InjectFault(0, "north-gateway-1")
 			timeOut(f)
 		}},
+		{name: "join times out after the gateway has resumed", sections: "faults: [{at_s: 0, type: pause, target: gateway_with_most_meetings, duration_s: 0.001}]",
+			check: CheckExplicitAnswer, message: "neither an acceptance nor an error code", edit: func(f *fixture) {
+				f.InjectFault(0, "north-gateway-1")
+				timeOut(f)
+			}},
 		{name: "retry is answered in time", edit: prependAttempt(history.Attempt{})},
 		{name: "refusal has no code", check: CheckExplicitAnswer, message: "without an error code", edit: prependAttempt(history.Attempt{Outcome: history.OutcomeRefused})},
 		{name: "fourth redirect", check: CheckExplicitAnswer, message: "redirected 4 times", edit: func(f *fixture) { f.GetSession(viewer).Attempts[0].RedirectCount = 4 }},
@@ -356,6 +361,16 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 			loadForwarder(f, historytest.FirstForwarder, 20)
 			f.GetSession(viewer).LinkSamples = []history.LinkSample{{Interval: makePeriod(20, 21), Downlink: history.LinkCounters{LostPacketCount: 3}}}
 		}},
+		{name: "access link lost packets only before the freeze", check: CheckBaseLayer, message: "was loaded", edit: func(f *fixture) {
+			freeze(f)
+			loadForwarder(f, historytest.FirstForwarder, 20)
+			f.GetSession(viewer).LinkSamples = []history.LinkSample{{Interval: makePeriod(18, 19), Downlink: history.LinkCounters{LostPacketCount: 3}}}
+		}},
+		{name: "freeze is too long for random loss", check: CheckBaseLayer, message: "was loaded", edit: func(f *fixture) {
+			f.DropPictures(viewer, 1, makePeriod(20, 23))
+			loadForwarder(f, historytest.FirstForwarder, 20)
+			f.GetSession(viewer).LinkSamples = []history.LinkSample{{Interval: makePeriod(0, 40), Downlink: history.LinkCounters{LostPacketCount: 3}}}
+		}},
 		{name: "viewer is not admitted yet", edit: func(f *fixture) {
 			session := f.GetSession(viewer)
 			refusal := history.Attempt{RequestID: session.Attempts[0].RequestID, End: time.Second, Outcome: history.OutcomeRefused, Code: signaling.CodeOverloaded}
@@ -389,6 +404,10 @@ func TestSlowDownshiftIsReported(t *testing.T) {
 		{name: "tiles are suspended explicitly", sections: belowBaseRate, edit: func(*fixture) {}},
 		{name: "tiles stop without a suspension", sections: belowBaseRate, check: CheckLayerFit, message: "never", edit: func(f *fixture) { f.GetSession(viewer).Suspensions = nil }},
 		{name: "change is inside a fault exclusion", sections: reduction + "\nfaults: [{at_s: 9, type: kill, target: forwarder_with_most_viewers}]", edit: func(f *fixture) {
+			f.InjectFault(0, historytest.FirstForwarder.Name)
+			f.SetLayer(viewer, 0, makePeriod(10, 13), 2)
+		}},
+		{name: "change precedes a fault", sections: reduction + "\nfaults: [{at_s: 11, type: kill, target: forwarder_with_most_viewers}]", check: CheckLayerFit, message: "3050 ms", edit: func(f *fixture) {
 			f.InjectFault(0, historytest.FirstForwarder.Name)
 			f.SetLayer(viewer, 0, makePeriod(10, 13), 2)
 		}},

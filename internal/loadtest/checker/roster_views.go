@@ -113,13 +113,11 @@ func (c *Checker) checkConvergence(meeting *history.Meeting, writes []rosterWrit
 }
 
 // subtractRecovery returns the longest part of outdated in which the member could have been updated:
-// outside its link's outages and outside the faults of nodes other than forwarders.
+// outside its link's outages and outside those of gateways.
 func (c *Checker) subtractRecovery(session *history.Session, outdated scenario.Interval) time.Duration {
 	excluded := listOutages(session)
 	for _, fault := range c.scorer.Faults {
-		if fault.AffectsControlPlane {
-			excluded = append(excluded, fault.Active)
-		}
+		excluded = append(excluded, fault.SignalingOutage)
 	}
 	var longest time.Duration
 	for _, part := range (scenario.Intervals{outdated}).Subtract(scenario.MergeIntervals(excluded...)) {

@@ -17,6 +17,8 @@ const (
 	maxMoveDuration = 10 * time.Second
 	// congestedQueueDelay is the delay in an access link's queue that explains a freeze.
 	congestedQueueDelay = 100 * time.Millisecond
+	// maxLossFreeze is the longest freeze that random loss explains: failed repairs, then a keyframe request.
+	maxLossFreeze = 2 * time.Second
 )
 
 // getMainTime returns the time in which some main tile is due and in the reference allocation.
@@ -150,13 +152,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			continue
 		}
 		source := v.meeting.findViewer(freeze.Source)
-		// An exclusion may hide the start of the gap, and with it the loss that caused it.
-		period := makeInterval(freeze.Start-changeExclusion-time.Second, freeze.End)
-		isImpaired := func(counters history.LinkCounters) bool {
-			return counters.LostPacketCount+counters.DroppedPacketCount > 0 || counters.MaxQueueDelay >= congestedQueueDelay
-		}
-		if slices.ContainsFunc(v.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && isImpaired(sample.Downlink) }) ||
-			slices.ContainsFunc(source.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && isImpaired(sample.Uplink) }) ||
+		if v.isExplainedByLinks(source, freeze.Interval) ||
 			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.widen().Contains(freeze.Start) && m.widen().Contains(freeze.End) }) {
 			continue
 		}
@@ -169,4 +165,27 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 		unexplained = append(unexplained, UnexplainedFreeze{freeze, v.ID, forwarders})
 	}
 	return unexplained
+}
+
+// isExplainedByLinks reports whether a queue on the access links, or a random loss at the start of a
+// short freeze, can have caused it. Most home links lose a packet every few seconds.
+func (v *viewer) isExplainedByLinks(source *viewer, freeze interval) bool {
+	hasSample := func(period interval, matches func(history.LinkCounters) bool) bool {
+		return slices.ContainsFunc(v.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Downlink) }) ||
+			slices.ContainsFunc(source.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Uplink) })
+	}
+	// An exclusion may hide the start of the gap, and with it the cause.
+	earliestStart := freeze.Start - changeExclusion - time.Second
+	if hasSample(makeInterval(earliestStart, freeze.End), func(counters history.LinkCounters) bool {
+		return counters.DroppedPacketCount > 0 || counters.MaxQueueDelay >= congestedQueueDelay
+	}) {
+		return true
+	}
+	onset := makeInterval(earliestStart, freeze.Start+renderDeadline)
+	for _, current := range v.pictures[source.ID].selectCaptured(makeInterval(earliestStart, freeze.Start+1)) {
+		if current.isRendered {
+			onset.Start = current.capturedAt
+		}
+	}
+	return freeze.GetDuration() <= maxLossFreeze && hasSample(onset, func(counters history.LinkCounters) bool { return counters.LostPacketCount > 0 })
 }

@@ -75,8 +75,9 @@ type Fault struct {
 	Exclusion scenario.Interval
 	// Active lasts until both the exclusion and the fault's own duration have ended.
 	Active scenario.Interval
-	// AffectsControlPlane means that the fault can interrupt a gateway or a controller.
-	AffectsControlPlane bool
+	// SignalingOutage is empty unless a gateway is among the targets. It ends when they return, or with
+	// the exclusion if other gateways can take over.
+	SignalingOutage scenario.Interval
 }
 
 // NewScorer prepares the scoring of a run.
@@ -92,13 +93,16 @@ func NewScorer(manifest history.Manifest, plan *scenario.Plan, run *history.Run)
 		}
 		scheduled := plan.Scenario.Faults[fault.Index]
 		exclusion := makeInterval(fault.At, fault.At+plan.Scenario.FaultExclusion)
-		s.Faults = append(s.Faults, Fault{
+		injected := Fault{
 			Fault: fault, Type: scheduled.Type, Exclusion: exclusion,
 			Active: makeInterval(fault.At, max(exclusion.End, fault.At+getOutageDuration(scheduled))),
-			AffectsControlPlane: scheduled.Type != scenario.FaultDelayLoadReports && slices.ContainsFunc(run.Nodes, func(node history.Node) bool {
-				return node.Role != history.RoleForwarder && slices.Contains(fault.Nodes, node.Name)
-			}),
-		})
+		}
+		if scheduled.Type != scenario.FaultDelayLoadReports && slices.ContainsFunc(run.Nodes, func(node history.Node) bool {
+			return node.Role == history.RoleGateway && slices.Contains(fault.Nodes, node.Name)
+		}) {
+			injected.SignalingOutage = makeInterval(fault.At, fault.At+getSignalingOutageDuration(scheduled, plan.Scenario.FaultExclusion))
+		}
+		s.Faults = append(s.Faults, injected)
 	}
 	sortByTime(s.Faults, func(fault Fault) time.Duration { return fault.At })
 	for _, provider := range plan.Providers {
@@ -125,4 +129,15 @@ func getOutageDuration(fault scenario.Fault) time.Duration {
 		return Never / 2
 	}
 	return *fault.RestartAfter + JoinDeadline
+}
+
+func getSignalingOutageDuration(fault scenario.Fault, exclusion time.Duration) time.Duration {
+	if duration := getOutageDuration(fault); duration > 0 {
+		return duration
+	}
+	// A restarted zone serves no earlier than its fence has expired.
+	if fault.RestartAfter != nil && fault.Target.Kind != scenario.TargetZone {
+		return min(*fault.RestartAfter, exclusion)
+	}
+	return exclusion
 }

@@ -43,11 +43,8 @@ func (v *viewer) measureShifts() []Shift {
 			hold.End = min(hold.End, steps[index+1].at)
 		}
 		shift, isCounted := v.newShift(hold.Start-1, hold)
-		if !isCounted {
-			continue
-		}
-		shift.Duration = v.findCompletion(shift, hold, steps[index].value)
-		if !v.isInFaultExclusion(makeInterval(shift.At, shift.At+min(shift.Duration, ShiftDeadline))) {
+		if isCounted {
+			shift.Duration = v.findCompletion(shift, hold, steps[index].value)
 			shifts = append(shifts, shift)
 		}
 	}
@@ -55,7 +52,7 @@ func (v *viewer) measureShifts() []Shift {
 		for _, change := range v.link.shared.changes {
 			hold := makeInterval(change.End, min(v.End, change.holdEnd))
 			shift, isCounted := v.newShift(change.Start-1, hold)
-			if isCounted && change.isReduction && !v.isInFaultExclusion(makeInterval(shift.At, shift.At+ShiftDeadline)) {
+			if isCounted && change.isReduction {
 				shift.IsDown, shift.IsShared = true, true
 				shift.readyTimes = slices.DeleteFunc(v.listCandidateTimes(makeInterval(hold.Start, min(hold.End, hold.Start+maxSharedShift))), func(at time.Duration) bool {
 					return !v.rendersReference(at)
@@ -69,7 +66,7 @@ func (v *viewer) measureShifts() []Shift {
 
 // newShift describes the change from the capacity at time before to the capacity during hold.
 func (v *viewer) newShift(before time.Duration, hold interval) (shift Shift, isCounted bool) {
-	if hold.GetDuration() < sustainedChange || hold.Start < v.admittedAt {
+	if hold.GetDuration() < sustainedChange || hold.Start < v.admittedAt || v.isInFaultExclusion(hold.Start) {
 		return Shift{}, false
 	}
 	shift = Shift{Session: v.ID, At: hold.Start, FromKbps: v.link.getLowestDownlinkKbps(before, 0), ToKbps: v.link.getLowestDownlinkKbps(hold.Start, 0)}
@@ -80,10 +77,9 @@ func (v *viewer) newShift(before time.Duration, hold interval) (shift Shift, isC
 	return shift, isAltered && shift.ToKbps > 0
 }
 
-// isInFaultExclusion reports whether a fault exclusion of the viewer touches period.
-func (v *viewer) isInFaultExclusion(period interval) bool {
-	period.End++
-	return slices.ContainsFunc(v.faults, func(fault Fault) bool { return fault.Exclusion.Overlaps(period) })
+// isInFaultExclusion reports whether at is inside a fault exclusion of the viewer.
+func (v *viewer) isInFaultExclusion(at time.Duration) bool {
+	return slices.ContainsFunc(v.faults, func(fault Fault) bool { return fault.Exclusion.Contains(at) })
 }
 
 func (v *viewer) findCompletion(shift Shift, hold interval, capacityKbps float64) time.Duration {
@@ -119,8 +115,8 @@ func (v *viewer) listCandidateTimes(period interval) []time.Duration {
 	return times
 }
 
-// isStarting reports whether the tile is still within the exclusion of its subscription change.
-func (s *span) isStarting(at time.Duration) bool { return at < s.getChangeTime()+changeExclusion }
+// isStarting reports whether the tile's source is not admitted yet, and so captures nothing.
+func (s *span) isStarting(at time.Duration) bool { return at < s.getChangeTime() }
 
 // fitsCapacity reports whether the nominal rate of the layers selected after at is within
 // capacityKbps. A silent tile costs its base layer, unless it is suspended or only starting.
