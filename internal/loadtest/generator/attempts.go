@@ -18,6 +18,8 @@ type attemptLog struct {
 	rosterRequestCount int
 	// droppedRequestID is the request whose next acknowledgement is discarded, or 0.
 	droppedRequestID uint64
+	// droppedAttempt is the latest attempt whose acknowledgement was discarded.
+	droppedAttempt history.Attempt
 }
 
 func getOperation(request *signaling.ClientMessage) history.Operation {
@@ -62,8 +64,10 @@ func (s *session) takeAttempt(requestID uint64) (attempt history.Attempt, isOpen
 func (s *session) observeAttemptEnd(now time.Duration, ended client.AttemptEndedEvent) {
 	attempt, isOpen := s.takeAttempt(ended.Request.RequestID)
 	if !isOpen {
-		// dropAcknowledgement has recorded the attempt.
-		return
+		// dropAcknowledgement has recorded the attempt, but the answer to an earlier one can still complete it.
+		if attempt = s.droppedAttempt; ended.Err != nil {
+			return
+		}
 	}
 	attempt.End = now
 	if refusal, isRefused := errors.AsType[*signaling.Error](ended.Err); isRefused {
@@ -81,6 +85,7 @@ func (s *session) dropAcknowledgement(now time.Duration, message *signaling.Serv
 	}
 	s.droppedRequestID = 0
 	if attempt, isOpen := s.takeAttempt(message.RequestID); isOpen {
+		s.droppedAttempt = attempt
 		attempt.End, attempt.Outcome = now, history.OutcomeDropped
 		if message.Joined != nil {
 			attempt.RosterVersion, attempt.MemberIndex = message.Joined.RosterVersion, message.Joined.MemberIndex
