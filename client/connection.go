@@ -94,6 +94,10 @@ func (e *Engine) isCurrentConnection(connection ConnectionID) bool {
 
 func (e *Engine) handleConnectionError(now time.Duration, refusal *signaling.Error) {
 	if refusal.Code == signaling.CodeOutcomeUnknown {
+		if c := &e.connection; refusal.SameGateway && c.isJoined {
+			// This cancels the step to the next gateway.
+			c.gatewayIndex += len(c.gatewayURLs) - 1
+		}
 		e.replaceConnection(now, refusal, 0)
 		return
 	}

@@ -248,7 +248,9 @@ type Assignment struct {
 	Forwarders []*AssignedForwarder `protobuf:"bytes,6,rep,name=forwarders,proto3" json:"forwarders,omitempty"`
 	OriginZone string               `protobuf:"bytes,7,opt,name=origin_zone,json=originZone,proto3" json:"origin_zone,omitempty"`
 	// Expected member count, or zero if none was declared.
-	DeclaredSize  uint32 `protobuf:"varint,8,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
+	DeclaredSize uint32 `protobuf:"varint,8,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
+	// The commit of this epoch created the meeting, with an empty roster.
+	IsCreation    bool `protobuf:"varint,15,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *Assignment) GetDeclaredSize() uint32 {
 		return x.DeclaredSize
 	}
 	return 0
+}
+
+func (x *Assignment) GetIsCreation() bool {
+	if x != nil {
+		return x.IsCreation
+	}
+	return false
 }
 
 type AssignedForwarder struct {
@@ -748,7 +757,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\rrelay_address\x18\x06 \x01(\tR\frelayAddress\x12\x1d\n" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
-	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\"\xb5\x02\n" +
+	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\"\xd6\x02\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -763,7 +772,9 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"forwarders\x12\x1f\n" +
 	"\vorigin_zone\x18\a \x01(\tR\n" +
 	"originZone\x12#\n" +
-	"\rdeclared_size\x18\b \x01(\rR\fdeclaredSize\"\x81\x01\n" +
+	"\rdeclared_size\x18\b \x01(\rR\fdeclaredSize\x12\x1f\n" +
+	"\vis_creation\x18\x0f \x01(\bR\n" +
+	"isCreation\"\x81\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +

@@ -48,6 +48,9 @@ type Error struct {
 	Message string    `json:"message"`
 	// RetryAfterMs includes jitter. It is zero if a retry cannot succeed.
 	RetryAfterMs uint32 `json:"retry_after_ms,omitempty"`
+	// SameGateway, on an error that ends the connection, says that only the meeting's owner
+	// has changed. The client reconnects to this gateway, because the next may be the failed one.
+	SameGateway bool `json:"same_gateway,omitempty"`
 }
 
 func (e *Error) Error() string {

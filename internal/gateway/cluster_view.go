@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -26,8 +25,6 @@ const (
 type clusterView struct {
 	zone       string
 	membership *membership.Membership
-	// isServing is set while the lease is held, and for leaseGracePeriod after its expiry.
-	isServing atomic.Bool
 
 	mutex sync.Mutex
 	// lastContactTime is that of the leader's last message. availableSince starts the

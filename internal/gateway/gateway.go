@@ -68,8 +68,7 @@ type gateway struct {
 	service     *service
 	events      *eventlog.Worker
 
-	workers      sync.WaitGroup
-	servingMutex sync.Mutex
+	workers sync.WaitGroup
 	// stopWatch ends the current incarnation's watch. Only membership events use it.
 	stopWatch context.CancelFunc
 }

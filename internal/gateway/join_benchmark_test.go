@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -31,6 +32,7 @@ import (
 var (
 	joinRate     = flag.Int("joins.rate", 10_000, "joins per second of BenchmarkDurableJoins")
 	joinDuration = flag.Duration("joins.duration", 18*time.Second, "duration of BenchmarkDurableJoins")
+	memberSpread = flag.Float64("joins.spread", 1, "share of the duration over which one class arrives; with 1, all classes start in the first seconds")
 	interZoneRTT = flag.Duration("joins.rtt", 0, "round trip between the zones of BenchmarkDurableJoins")
 )
 
@@ -38,6 +40,7 @@ var (
 type benchmarkJoin struct {
 	resolveOwner  func() (*clusterpb.Node, error)
 	payload       []byte
+	arrivalOrder  float64
 	scheduledTime time.Time
 	answerOnce    sync.Once
 	answers       *sync.WaitGroup
@@ -122,6 +125,7 @@ func planJoins(b *testing.B, environment *node.Environment) []*benchmarkJoin {
 			}
 			return response.GetAssignment().GetOwner(), err
 		})
+		meetingOrder := (1 - *memberSpread) * rand.Float64()
 		for range 10 + rand.N(15) + rand.N(15) {
 			token, err := keyring.IssueToken(auth.Claims{ParticipantID: fmt.Sprint("student-", len(joins)), MeetingID: request.MeetingId,
 				Role: signaling.RoleStudent, Name: "A Student's Name", ExpiresAt: time.Now().Add(time.Hour)})
@@ -129,10 +133,10 @@ func planJoins(b *testing.B, environment *node.Environment) []*benchmarkJoin {
 			payload, err := json.Marshal(signaling.ClientMessage{RequestID: 1, Join: &signaling.Join{
 				Token: token, SessionID: fmt.Sprintf("%032x", rand.Uint64()), ConnectionSequence: 1}})
 			require.NoError(b, err)
-			joins = append(joins, &benchmarkJoin{resolveOwner: resolveOwner, payload: payload})
+			joins = append(joins, &benchmarkJoin{resolveOwner: resolveOwner, payload: payload, arrivalOrder: meetingOrder + *memberSpread*rand.Float64()})
 		}
 	}
-	rand.Shuffle(len(joins), func(a, b int) { joins[a], joins[b] = joins[b], joins[a] })
+	slices.SortFunc(joins, func(a, b *benchmarkJoin) int { return cmp.Compare(a.arrivalOrder, b.arrivalOrder) })
 	return joins
 }
 

@@ -14,10 +14,6 @@ import (
 const (
 	// pollInterval paces the watch's reconnections and the checks of a drain.
 	pollInterval = 20 * time.Millisecond
-	// leaseGracePeriod is how long clients stay after the lease has expired. Closing thousands of
-	// connections for one late renewal causes the load that makes the next one late. Safety does
-	// not depend on it: the store and the forwarders check the owner epoch.
-	leaseGracePeriod = 400 * time.Millisecond
 	// closeTimeout lets clients receive the request to reconnect before the process exits.
 	closeTimeout = time.Second
 	// maintenanceInterval separates the sweeps for unused links and routes.
@@ -33,28 +29,20 @@ func (g *gateway) handleMembershipEvent(ctx context.Context, event membership.Ev
 		watchContext, g.stopWatch = context.WithCancel(ctx)
 		g.workers.Go(func() { g.watchAssignments(watchContext, event.Incarnation) })
 	case membership.Acquired:
-		g.setServing(func() bool { return true })
+		g.publishStatus()
 	case membership.Expired:
-		time.AfterFunc(leaseGracePeriod, func() { g.setServing(g.cluster.holdsLease) })
+		// The meetings may get another owner now, and the clients must look for it.
+		g.publishStatus()
+		g.endpoint.closeAll()
+		g.service.closeStreams()
 	case membership.Fenced:
-		g.setServing(func() bool { return false })
 		g.stopWatch()
 		g.registry.setIncarnation(0)
 	}
 }
 
-// setServing opens or closes the gateway for clients. It calls decide under the lock, so
-// that the timer of an expiry cannot overwrite the effect of a later event.
-func (g *gateway) setServing(decide func() bool) {
-	g.servingMutex.Lock()
-	defer g.servingMutex.Unlock()
-	isServing := decide()
-	if wasServing := g.cluster.isServing.Swap(isServing); wasServing && !isServing {
-		// The meetings may have another owner now, and the clients must look for it.
-		g.endpoint.closeAll()
-		g.service.closeStreams()
-	}
-	g.environment.SetStatus(node.Status{Ready: isServing && !g.endpoint.isDraining.Load(), PublicURL: g.options.PublicURL})
+func (g *gateway) publishStatus() {
+	g.environment.SetStatus(node.Status{Ready: g.endpoint.isServing(), PublicURL: g.options.PublicURL})
 }
 
 func (g *gateway) collectLoad() *clusterpb.LoadReport {
@@ -115,7 +103,7 @@ func (g *gateway) runMaintenance(ctx context.Context) {
 // drain hands the meetings to other gateways, and then sends the remaining clients away.
 func (g *gateway) drain() {
 	g.endpoint.isDraining.Store(true)
-	g.setServing(g.cluster.isServing.Load)
+	g.publishStatus()
 	g.cluster.membership.RequestLoadReport()
 	ctx, cancel := context.WithTimeout(context.Background(), g.options.DrainTimeout)
 	defer cancel()

@@ -15,6 +15,9 @@ type registry struct {
 	// incarnation is zero while the gateway may own nothing.
 	incarnation uint64
 	meetings    map[string]*meeting.Meeting
+	// maxRemovedEpoch is the highest owner epoch that was removed from meetings. A delayed
+	// assignment up to it may name a meeting that has run here, whatever its IsCreation says.
+	maxRemovedEpoch uint64
 }
 
 func newRegistry(services *meeting.Services) *registry {
@@ -56,12 +59,12 @@ func (r *registry) applyAssignment(assignment *clusterpb.Assignment) *meeting.Me
 		if assignment.OwnerEpoch <= owned.GetOwnerEpoch() {
 			return owned
 		}
-		delete(r.meetings, assignment.MeetingId)
+		r.deleteMeeting(owned)
 	}
 	if r.incarnation == 0 || assignment.Owner.GetIncarnation() != r.incarnation {
 		return nil
 	}
-	owned = meeting.Start(r.services, assignment, r.removeMeeting)
+	owned = meeting.Start(r.services, assignment, assignment.IsCreation && assignment.OwnerEpoch > r.maxRemovedEpoch, r.removeMeeting)
 	r.meetings[assignment.MeetingId] = owned
 	return owned
 }
@@ -86,6 +89,12 @@ func (r *registry) removeMeeting(stopped *meeting.Meeting) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.meetings[stopped.GetID()] == stopped {
-		delete(r.meetings, stopped.GetID())
+		r.deleteMeeting(stopped)
 	}
+}
+
+// deleteMeeting requires r.mutex.
+func (r *registry) deleteMeeting(owned *meeting.Meeting) {
+	delete(r.meetings, owned.GetID())
+	r.maxRemovedEpoch = max(r.maxRemovedEpoch, owned.GetOwnerEpoch())
 }

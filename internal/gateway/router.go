@@ -152,7 +152,7 @@ func (r *router) attachProxied(ctx context.Context, connection meeting.Connectio
 // findOwnedMeeting returns nil unless this gateway serves the meeting. Another gateway can
 // learn of a new assignment before the owner's watch delivers it.
 func (r *router) findOwnedMeeting(ctx context.Context, meetingID string) *meeting.Meeting {
-	if !r.cluster.isServing.Load() {
+	if !r.cluster.holdsLease() {
 		return nil
 	}
 	if owned := r.registry.findMeeting(meetingID); owned != nil {

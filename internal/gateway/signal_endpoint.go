@@ -14,6 +14,7 @@ import (
 
 var (
 	errNotServing         = &signaling.Error{Code: signaling.CodeUnavailable, Message: "this gateway is not serving; use another one", RetryAfterMs: 1}
+	errStoppedServing     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "this gateway has stopped serving; use another one and repeat any unanswered request"}
 	errTooManyConnections = &signaling.Error{Code: signaling.CodeOverloaded, Message: "this gateway has reached its connection limit"}
 )
 
@@ -26,6 +27,10 @@ type signalEndpoint struct {
 	isDraining         atomic.Bool
 }
 
+func (e *signalEndpoint) isServing() bool {
+	return !e.isDraining.Load() && e.router.cluster.holdsLease()
+}
+
 func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	client, err := e.hub.Accept(writer, request)
 	if err != nil {
@@ -34,7 +39,7 @@ func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	}
 	// The state is checked after the hub has the socket, so closeAll cannot miss it.
 	switch {
-	case e.isDraining.Load() || !e.router.cluster.isServing.Load():
+	case !e.isServing():
 		e.closeSocket(client, errNotServing)
 	case e.hub.GetCount() > e.maxConnectionCount:
 		e.closeSocket(client, errTooManyConnections)
@@ -104,5 +109,5 @@ func (e *signalEndpoint) closeSocket(client *socket.Socket, refusal *signaling.E
 
 // closeAll tells every client to resume at another gateway.
 func (e *signalEndpoint) closeAll() {
-	e.hub.CloseAll(func() []byte { return meeting.EncodeError(0, meeting.ErrReconnect) })
+	e.hub.CloseAll(func() []byte { return meeting.EncodeError(0, errStoppedServing) })
 }

@@ -16,6 +16,8 @@ export class SignalingError extends Error {
     this.code = body.code;
     /** Zero if a retry cannot succeed. */
     this.retryAfterMs = body.retry_after_ms ?? 0;
+    /** Only the meeting's owner has changed, so the next connection goes to the same gateway. */
+    this.sameGateway = body.same_gateway ?? false;
   }
 }
 
@@ -161,8 +163,8 @@ export class GatewayConnection {
 
   /** @param {SignalingError | null} error */
   #reconnect(error) {
+    if (!error?.sameGateway || !this.#isJoined) this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#gatewayURLs.length;
     this.#closeSocket();
-    this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#gatewayURLs.length;
     const backoffMs = Math.min(50 * 2 ** this.#failureCount++, MAX_RECONNECT_DELAY_MS) * Math.random();
     this.#reconnectTimer = setTimeout(() => this.#connect(), error?.retryAfterMs ?? backoffMs);
     this.#listener.onInterrupted(error);

@@ -33,7 +33,7 @@
 /** @typedef {{transport_id: number, sdp: string, forwarder: number}} Answer */
 /** @typedef {{transport_id: number, forwarder: number}} TransportReference */
 /** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string}[] | null}} Assignment */
-/** @typedef {{code: string, message: string, retry_after_ms?: number}} ErrorBody */
+/** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean}} ErrorBody */
 
 /**
  * @typedef {object} ServerMessage

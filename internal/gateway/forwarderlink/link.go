@@ -18,6 +18,11 @@ const (
 	// maxQueueLength bounds the memory for a forwarder that does not read. Beyond it the
 	// queue is discarded, and the meetings synchronize again.
 	maxQueueLength = 100_000
+	// silenceWindow covers two of a meeting's periodic reports of silence.
+	silenceWindow = time.Second
+	// minSilentMeetingCount keeps one classroom without UDP, or its dishonest clients, from
+	// having a forwarder fenced.
+	minSilentMeetingCount = 2
 )
 
 var errQueueFull = errors.New("the forwarder does not read its commands")
@@ -40,8 +45,9 @@ type channel struct {
 	link      *link
 	meetingID string
 	handler   Handler
-	// isReset is guarded by link.mutex.
-	isReset bool
+	// The remaining fields are guarded by link.mutex.
+	isReset     bool
+	silenceTime time.Time
 }
 
 func (l *link) openChannel(meetingID string, handler Handler) *channel {
@@ -73,6 +79,19 @@ func (c *channel) Send(command *clusterpb.Command) {
 	case l.wakeups <- struct{}{}:
 	default:
 	}
+}
+
+func (c *channel) ReportSilence() bool {
+	c.link.mutex.Lock()
+	defer c.link.mutex.Unlock()
+	c.silenceTime = time.Now()
+	silentCount := 0
+	for _, other := range c.link.channels {
+		if c.silenceTime.Sub(other.silenceTime) <= silenceWindow {
+			silentCount++
+		}
+	}
+	return silentCount >= minSilentMeetingCount && 2*silentCount > len(c.link.channels)
 }
 
 func (c *channel) Resume() {

@@ -52,6 +52,8 @@ type Effects struct {
 	Stopped []uint64
 	// Suspects has forwarders that do not answer.
 	Suspects []uint64
+	// Silent has forwarders from which most of the meeting's clients receive nothing.
+	Silent []uint64
 	// WakeTime, if not zero, is when Flush has more to do.
 	WakeTime time.Duration
 }

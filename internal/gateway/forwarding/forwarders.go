@@ -225,7 +225,7 @@ func (c *Coordinator) checkForwarder(now time.Duration, f *forwarder) {
 		f.isSuspect = true
 		c.effects.Suspects = append(c.effects.Suspects, f.incarnation)
 	case f.isSilent(now):
-		c.effects.Suspects = append(c.effects.Suspects, f.incarnation)
+		c.effects.Silent = append(c.effects.Silent, f.incarnation)
 	}
 }
 

@@ -2,16 +2,11 @@ package forwarding
 
 import "time"
 
-const (
-	// silenceWindow is how long a client's report of silence counts.
-	silenceWindow = 2 * time.Second
-	// minSilentCount keeps the links of a few homes, or a few dishonest clients, from
-	// being taken for a failed forwarder.
-	minSilentCount = 3
-)
+// silenceWindow is how long a client's report of silence counts.
+const silenceWindow = 2 * time.Second
 
 // ReportSilence records that a client receives nothing on a transport. If that holds for
-// most of the meeting's transports on one forwarder, the forwarder is reported.
+// most of the meeting's transports on one forwarder, it appears in Effects.Silent.
 func (c *Coordinator) ReportSilence(now time.Duration, index uint32, transportID uint16) {
 	t := c.members[index].findTransport(func(t *transport) bool { return t.id == transportID && t.state == stateActive })
 	if t != nil {
@@ -29,5 +24,5 @@ func (f *forwarder) isSilent(now time.Duration) bool {
 			silentCount++
 		}
 	}
-	return silentCount >= minSilentCount && 2*silentCount > len(f.transports)
+	return 2*silentCount > len(f.transports)
 }

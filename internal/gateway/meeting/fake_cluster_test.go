@@ -128,7 +128,7 @@ func (c *fakeCluster) startOwner() (previous *Meeting) {
 		Logger: slog.New(slog.DiscardHandler), ReadClock: func() time.Duration { return time.Since(c.startTime) },
 	}
 	c.update(func() {
-		previous, c.owner = c.owner, Start(services, c.commitAssignment(true, c.assignment.Forwarders), func(*Meeting) {})
+		previous, c.owner = c.owner, Start(services, c.commitAssignment(true, c.assignment.Forwarders), c.owner == nil, func(*Meeting) {})
 	})
 	return previous
 }
@@ -234,8 +234,9 @@ func (c *fakeCluster) OpenChannel(node *clusterpb.Node, _ string, handler forwar
 	return f
 }
 
-func (f *fakeForwarder) Resume() {}
-func (f *fakeForwarder) Close()  {}
+func (f *fakeForwarder) ReportSilence() bool { return true }
+func (f *fakeForwarder) Resume()             {}
+func (f *fakeForwarder) Close()              {}
 
 func (f *fakeForwarder) Send(command *clusterpb.Command) {
 	f.cluster.update(func() {

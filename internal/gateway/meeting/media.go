@@ -115,6 +115,11 @@ func (m *Meeting) performEffects(effects *forwarding.Effects) {
 	for _, incarnation := range effects.Suspects {
 		m.services.Cluster.ReportSuspicion(incarnation)
 	}
+	for _, incarnation := range effects.Silent {
+		if channel := m.channels[incarnation]; channel != nil && channel.ReportSilence() {
+			m.services.Cluster.ReportSuspicion(incarnation)
+		}
+	}
 	if effects.WakeTime != 0 {
 		m.requestWake(effects.WakeTime)
 	}

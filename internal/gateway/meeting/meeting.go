@@ -64,9 +64,10 @@ type Meeting struct {
 	wakeTime time.Duration
 }
 
-// Start loads the roster of a meeting that assignment gives to this gateway.
+// Start loads the roster of a meeting that assignment gives to this gateway. With isNew, the
+// roster is known to be empty, which saves the first join a round trip to the store.
 // onStop is called once, when the meeting has stopped for any reason.
-func Start(services *Services, assignment *clusterpb.Assignment, onStop func(*Meeting)) *Meeting {
+func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onStop func(*Meeting)) *Meeting {
 	m := &Meeting{
 		services:   services,
 		id:         assignment.MeetingId,
@@ -81,7 +82,11 @@ func Start(services *Services, assignment *clusterpb.Assignment, onStop func(*Me
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tasks = serial.NewQueue(m.runTasks)
-	m.post(m.loadRoster)
+	if isNew {
+		m.post(func() { m.restoreState(roster.State{}) })
+	} else {
+		m.post(m.loadRoster)
+	}
 	m.postAfter(tickInterval, m.tick)
 	return m
 }

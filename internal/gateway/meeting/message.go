@@ -30,8 +30,8 @@ var retryIntervalsMs = map[signaling.ErrorCode]uint32{
 	signaling.CodeOutcomeUnknown: 100,
 }
 
-// ErrReconnect ends a connection whose session may continue on another one.
-var ErrReconnect = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the gateway no longer serves this connection; reconnect and repeat any unanswered request"}
+// ErrReconnect ends a connection whose meeting has another owner now, or soon.
+var ErrReconnect = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting changes its owner; reconnect and repeat any unanswered request", SameGateway: true}
 
 // Message is a valid client message.
 type Message struct {
@@ -156,7 +156,9 @@ func AddRetryInterval(err *signaling.Error) *signaling.Error {
 	if meanMs == 0 || err.RetryAfterMs != 0 {
 		return err
 	}
-	return &signaling.Error{Code: err.Code, Message: err.Message, RetryAfterMs: meanMs/2 + rand.N(meanMs)}
+	completed := *err
+	completed.RetryAfterMs = meanMs/2 + rand.N(meanMs)
+	return &completed
 }
 
 // EncodeError returns the payload that refuses a request, or with a requestID of zero ends a connection.

@@ -101,7 +101,7 @@ func (l *Leader) writeAssignment(target *meeting) {
 func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 	assignment := &clusterpb.Assignment{
 		MeetingId: target.id, Zone: target.placement.GetZoneName(), Owner: target.owner.registration,
-		OriginZone: target.originZone, DeclaredSize: target.declaredSize,
+		OriginZone: target.originZone, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
 	}
 	for _, share := range target.placement.Shares {
 		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{
