@@ -61,13 +61,13 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 	settings := r.settings
 	participants := generator.ListParticipants(r.plan, settings.Shard)
 	descriptorCount, coreCount := len(participants), len(r.cores.harness)
-	if !settings.IsLoopback || runtime.GOOS != "linux" {
+	if !settings.UsesSharedSockets() {
 		descriptorCount *= 2
 	}
 	if coreCount == 0 {
 		coreCount = runtime.NumCPU()
 	}
-	settings.Worker.Count, settings.LoopCount = planWorkers(descriptorCount, generator.EstimateLoopCount(participants), getOpenFileLimit(), coreCount)
+	settings.Worker.Count, settings.LoopCount = planWorkers(descriptorCount, settings.EstimateLoopCount(participants), getOpenFileLimit(), coreCount)
 	settings.HistoryDirectory = r.HistoryDirectory
 	settings.SharedMemoryPath = filepath.Join(r.HistoryDirectory, "shared-queues")
 	pool := &workerPool{sharedMemoryPath: settings.SharedMemoryPath}

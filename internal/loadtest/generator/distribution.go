@@ -17,6 +17,10 @@ const (
 	publisherCost = 600
 	mainTileCost  = 300
 	thumbnailCost = 30
+	// membersPerCost accounts for the roster deltas of a large meeting.
+	membersPerCost = 20
+	// dedicatedSocketFactor is the cost of a socket per client, relative to shared sockets.
+	dedicatedSocketFactor = 4
 	// loopCapacity loads a loop to about a third of a core, which leaves room for bursts.
 	loopCapacity = 100_000
 )
@@ -33,13 +37,18 @@ func ListParticipants(plan *scenario.Plan, shard Part) []*scenario.Participant {
 }
 
 // EstimateLoopCount returns how many event loops the participants need, given enough cores.
-func EstimateLoopCount(participants []*scenario.Participant) int {
-	return max(1, int(math.Ceil(float64(estimateCost(participants))/loopCapacity)))
+func (s Settings) EstimateLoopCount(participants []*scenario.Participant) int {
+	cost := estimateCost(participants)
+	if !s.UsesSharedSockets() {
+		cost *= dedicatedSocketFactor
+	}
+	return max(1, int(math.Ceil(float64(cost)/loopCapacity)))
 }
 
 func estimateCost(participants []*scenario.Participant) int {
 	cost := sessionCost * len(participants)
 	for _, participant := range participants {
+		cost += len(participant.Meeting.Members) / membersPerCost
 		if meeting := participant.Meeting; meeting.Group.MediaMode == scenario.MediaFull {
 			cost += mainTileCost + thumbnailCost*min(participant.Layout.ThumbnailCount, len(meeting.Publishers)-1)
 			if len(participant.Camera) > 0 {

@@ -58,6 +58,9 @@ type Settings struct {
 	HistoryDirectory string
 }
 
+// UsesSharedSockets reports whether each client has its planned 127.x address in place of its own socket.
+func (s Settings) UsesSharedSockets() bool { return s.IsLoopback && hasLoopbackRange }
+
 // Options configures New.
 type Options struct {
 	Settings

@@ -84,7 +84,7 @@ func newLoop(generator *Generator, name string, participants []*scenario.Partici
 	}
 	slices.SortStableFunc(l.arrivals, func(a, b *scenario.Session) int { return cmp.Compare(a.Start, b.Start) })
 	l.meter.initialize(len(l.plan.Providers))
-	if generator.options.IsLoopback && hasLoopbackRange {
+	if generator.options.UsesSharedSockets() {
 		if l.network, err = newSharedNetwork(l, participants); err != nil {
 			return nil, err
 		}

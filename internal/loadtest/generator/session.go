@@ -141,7 +141,7 @@ func (s *session) orderGatewayURLs() []string {
 
 // moveToAddress replaces the session's local address.
 func (s *session) moveToAddress(address netip.Addr) (err error) {
-	if s.loop.generator.options.IsLoopback && hasLoopbackRange {
+	if s.loop.generator.options.UsesSharedSockets() {
 		s.sourceAddress = address
 	}
 	s.closeEndpoint()
