@@ -152,19 +152,19 @@ func (r *run) restoreBackup() {
 		require.NoError(r.t, err, "galemeet %v: %s", arguments, output)
 	}
 	path, members := filepath.Join(r.t.TempDir(), "backup"), r.SelectRole(pki.RoleGlobalController)
-	r.loss.backupTime = readClock()
+	loss := dataLoss{backupTime: readClock()}
 	runCommand("backup", path)
 	time.Sleep(3 * time.Second)
 	localcluster.KillAll(members)
-	r.loss.firstVersion = (r.workloads[0].readHighestVersion()>>generationShift + 1) << generationShift
+	for _, w := range r.workloads {
+		w.runLocked(func() {
+			loss.firstVersion = (w.highestVersion>>generationShift + 1) << generationShift
+			w.loss = loss
+		})
+	}
 	runCommand("restore", path, "--name", members[0].Name, "--data-directory", members[0].DataDirectory)
 	r.applyToProcesses(members, (*localcluster.Process).Start)
 }
 
 // generationShift is the position of the cluster generation in a version.
 const generationShift = 40
-
-func (m *meeting) readHighestVersion() (version uint64) {
-	m.runLocked(func() { version = m.highestVersion })
-	return version
-}

@@ -91,7 +91,9 @@ func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
 		return
 	}
 	m := s.meeting
-	m.packetCount++
+	if m.packetCount++; key.publisher.forwarder != s.forwarder {
+		m.relayedPacketCount++
+	}
 	received.lastCaptureTime = max(received.lastCaptureTime, frame.CaptureTime)
 	if m.isStale(packet.Forwarder, frame.CaptureTime) {
 		m.reportViolation("stale forwarder", "%v received a packet captured at %v from forwarder %d at %v", s, frame.CaptureTime, packet.Forwarder, now)
@@ -148,4 +150,10 @@ func (m *meeting) measureExposure(getDuration func(start, end time.Duration) tim
 
 func (r *request) endsSession(s *session) bool {
 	return r.version > s.join.version && r.isAction(s.participantID, signaling.ActionRemove, signaling.ActionBan)
+}
+
+func (m *meeting) checkExposure(getFaultFreeDuration func(start, end time.Duration) time.Duration) {
+	if exposure, cause := m.measureExposure(getFaultFreeDuration); exposure > maxExposure {
+		m.reportViolation("moderation not enforced", "media flowed for %v after %+v at %v", exposure, *cause.message.Moderate, cause.endTime)
+	}
 }

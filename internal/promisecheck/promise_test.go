@@ -3,6 +3,7 @@ package promisecheck
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"net/http"
@@ -27,7 +28,8 @@ var (
 	seedFlag       = flag.Uint64("seed", 1, "seed of the workload and of the faults")
 	faultCountFlag = flag.Int("faults", 0, "number of random faults, followed by a restore; it selects the long run")
 	scriptFlag     = flag.String("script", "", `steps of a long run, such as "kill:owner+pause:leader,isolate:zone,restore"`)
-	logsFlag       = flag.String("logs", "", "directory that receives a copy of the nodes' logs")
+	relaysFlag     = flag.Bool("relays", false, "make the forwarders of a long run so small that every meeting spans several")
+	logsFlag       = flag.String("logs", "", "directory that receives the nodes' logs and the clients' traces")
 )
 
 const (
@@ -55,16 +57,17 @@ type run struct {
 	// faultPeriods has the time from each injection to the recovery.
 	faultPeriods   [][2]time.Duration
 	terminations   sync.WaitGroup
+	isLong         bool
 	hasDamagedDisk bool
-	loss           dataLoss
 }
 
 func TestKeepPromisesDuringFaults(t *testing.T) {
 	r := &run{t: t, random: rand.New(rand.NewPCG(*seedFlag, 0))}
 	script, isLong := r.buildScript()
+	r.isLong = isLong
 	r.testCluster = startCluster(t, isLong)
 	meetingCount := 2
-	if isLong {
+	if isLong && !*relaysFlag {
 		meetingCount = 6
 	}
 	t.Logf("the clock starts at %s", processStartTime.Format(time.StampMilli))
@@ -111,8 +114,12 @@ func startCluster(t *testing.T, isLong bool) *testCluster {
 	options := localcluster.Options{Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond }}
 	if isLong {
 		options = localcluster.Options{InterZoneRTT: 20 * time.Millisecond}
+		forwarderCount := 2
+		if *relaysFlag {
+			forwarderCount, options.Configure = 4, func(c *config.Cluster) { c.Forwarder.EgressLimitMbps = 8 }
+		}
 		for _, name := range []string{"north", "south", "west"} {
-			options.Zones = append(options.Zones, localcluster.Zone{Name: name, ForwarderCount: 2, GatewayCount: 2})
+			options.Zones = append(options.Zones, localcluster.Zone{Name: name, ForwarderCount: forwarderCount, GatewayCount: 2})
 		}
 	}
 	cluster := &testCluster{binary: clustertest.BuildBinary(t)}
@@ -184,7 +191,7 @@ func (r *run) injectFaults(step string) {
 	}
 	// Short faults end during the detection or the failover, and long ones outlast the member timeout.
 	limits := []time.Duration{time.Second, 3 * time.Second, 8 * time.Second, 24 * time.Second}
-	if len(r.workloads) <= 2 {
+	if !r.isLong {
 		limits = limits[:2]
 	}
 	duration := r.drawDuration(limits[r.random.IntN(len(limits))])
@@ -233,15 +240,17 @@ func (r *run) getFaultFreeDuration(start, end time.Duration) time.Duration {
 func (r *run) checkRecords() {
 	for _, w := range r.workloads {
 		w.runLocked(func() {
-			w.checkRosters(r.loss)
-			if exposure, cause := w.measureExposure(r.getFaultFreeDuration); exposure > maxExposure {
-				w.reportViolation("moderation not enforced", "media flowed for %v after %+v at %v", exposure, *cause.message.Moderate, cause.endTime)
+			if *logsFlag != "" {
+				require.NoError(r.t, errors.Join(os.MkdirAll(*logsFlag, 0o755), os.WriteFile(filepath.Join(*logsFlag, w.id+".trace"), w.trace, 0o644)))
 			}
+			w.checkRosters()
+			w.checkExposure(r.getFaultFreeDuration)
 			exposure, cause := w.measureExposure(func(start, end time.Duration) time.Duration { return end - start })
 			if cause != nil {
 				r.t.Logf("%s: longest exposure %v, after %+v at %v", w.id, exposure, *cause.message.Moderate, cause.endTime)
 			}
-			r.t.Logf("%s: %d sessions, %d requests, %d roster versions, %d epochs, %d packets", w.id, len(w.sessions), len(w.requests), len(w.rosters), len(w.assignments), w.packetCount)
+			r.t.Logf("%s: %d sessions, %d requests, %d roster versions, %d epochs, %d packets (%d relayed)",
+				w.id, len(w.sessions), len(w.requests), len(w.rosters), len(w.assignments), w.packetCount, w.relayedPacketCount)
 			for kind, description := range w.violations {
 				r.t.Errorf("%s: %s: %s", w.id, kind, description)
 			}

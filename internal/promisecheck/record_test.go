@@ -1,8 +1,10 @@
 package promisecheck
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -25,9 +27,12 @@ type meeting struct {
 	rosters        map[uint64]*roster
 	assignments    map[uint64]*assignment
 	highestVersion uint64
+	loss           dataLoss
+	// trace has one line for each signaling message and client event.
+	trace []byte
 	// violations has the first description of each kind.
-	violations  map[string]string
-	packetCount int
+	violations                      map[string]string
+	packetCount, relayedPacketCount int
 }
 
 // request is a join, leave, change or moderation, with all its attempts.
@@ -43,8 +48,12 @@ type request struct {
 	uncertainCount int
 }
 
-func (r *request) isUncertain() bool { return r.version == 0 && r.uncertainCount > 0 }
-func (r *request) mayApply() bool    { return r.version != 0 || r.uncertainCount > 0 }
+// isUncertain includes a request that was acknowledged after a restore, because it may also have applied before.
+func (r *request) isUncertain() bool {
+	return r.version == 0 && r.uncertainCount > 0 || r.session.meeting.loss.isRestored(r.version)
+}
+
+func (r *request) mayApply() bool { return r.version != 0 || r.uncertainCount > 0 }
 
 func (r *request) isAction(participantID string, actions ...signaling.Action) bool {
 	moderate := r.message.Moderate
@@ -82,7 +91,16 @@ func (m *meeting) reportViolation(kind, format string, arguments ...any) {
 	}
 }
 
+// omittedValues matches the long values that a trace leaves out.
+var omittedValues = regexp.MustCompile(`"(sdp|token)":"[^"]*"`)
+
+func (s *session) traceValue(label string, value any) {
+	encoded, _ := json.Marshal(value) // Messages and events are encodable.
+	s.meeting.trace = fmt.Appendf(s.meeting.trace, "%.3f %s#%d %s %s\n", readClock().Seconds(), s.participantID, s.number, label, omittedValues.ReplaceAll(encoded, nil))
+}
+
 func (s *session) recordRequest(message *signaling.ClientMessage) {
+	s.traceValue("sent", message)
 	if message.Leave == nil && message.Change == nil && message.Moderate == nil && (message.Join == nil || message.Join.Resume) {
 		return
 	}
@@ -94,6 +112,7 @@ func (s *session) recordRequest(message *signaling.ClientMessage) {
 }
 
 func (s *session) recordMessage(message *signaling.ServerMessage) {
+	s.traceValue("received", message)
 	if message.Assignment != nil {
 		s.recordAssignment(message.Assignment)
 	}
@@ -117,7 +136,7 @@ func (s *session) recordMessage(message *signaling.ServerMessage) {
 }
 
 func (s *session) recordAcknowledgement(answered *request, version uint64) {
-	if answered.version != 0 && answered.version != version {
+	if answered.version != 0 && answered.version != version && !s.meeting.loss.isRestored(version) {
 		s.meeting.reportViolation("applied twice", "%v: request %d has versions %d and %d", s, answered.message.RequestID, answered.version, version)
 	}
 	if version <= answered.priorVersion {

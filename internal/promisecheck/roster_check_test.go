@@ -62,7 +62,8 @@ func (r register) permitsValue(value bool, version uint64, seenTime time.Duratio
 }
 
 // checkRosters compares every roster that a member saw with the requests and their answers.
-func (m *meeting) checkRosters(loss dataLoss) {
+func (m *meeting) checkRosters() {
+	loss := m.loss
 	rosters := slices.SortedFunc(maps.Values(m.rosters), func(a, b *roster) int { return cmp.Compare(a.version, b.version) })
 	rosters = slices.DeleteFunc(rosters, func(seen *roster) bool { return loss.isRestored(seen.version) })
 	lock := m.buildActionRegister("", signaling.ActionLock, signaling.ActionUnlock)
@@ -158,7 +159,7 @@ func (m *meeting) checkAdmission(s *session, lock register) {
 func (m *meeting) checkUnacknowledgedMembers(rosters []*roster) {
 	explainedIndexes, uncertainCounts := map[uint32]bool{}, map[string]int{}
 	for _, join := range m.requests {
-		if join == join.session.join {
+		if join == join.session.join && !join.isUncertain() {
 			explainedIndexes[join.session.memberIndex] = true
 		} else if join.message.Join != nil && join.isUncertain() {
 			uncertainCounts[join.session.participantID]++

@@ -108,6 +108,7 @@ func (s *session) OpenConnection(connection client.ConnectionID, gatewayURL stri
 	if s.hasEnded() {
 		return
 	}
+	s.traceValue("opened", gatewayURL)
 	var opened *client.WebSocket
 	opened = client.OpenWebSocket(gatewayURL, s.httpClient,
 		func(message *signaling.ServerMessage, _ int) {
@@ -147,6 +148,7 @@ func (s *session) SendMessage(_ client.ConnectionID, message *signaling.ClientMe
 // CloseConnection implements client.Host.
 func (s *session) CloseConnection(client.ConnectionID) {
 	if s.webSocket != nil {
+		s.traceValue("closed", nil)
 		s.webSocket.Close()
 		s.webSocket = nil
 	}
@@ -170,6 +172,7 @@ func (s *session) ObserveEvent(now time.Duration, event client.Event) {
 			s.forwarderNames[forwarder.Incarnation] = forwarder.Name
 		}
 	case client.TransportEvent:
+		s.traceValue("transport", fmt.Sprint(event))
 		if event.State == client.TransportConnecting {
 			s.forwarder = s.forwarderNames[event.Forwarder]
 		}

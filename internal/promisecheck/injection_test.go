@@ -1,0 +1,123 @@
+package promisecheck
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+)
+
+// exampleRecord has a teacher that joined at version 1 and a student that joined at version 2.
+type exampleRecord struct {
+	*meeting
+	teacher, student *session
+}
+
+func newExampleRecord() *exampleRecord {
+	e := &exampleRecord{meeting: newMeeting(0)}
+	e.teacher, e.student = e.joinSession(teacherID, signaling.RoleTeacher, 1), e.joinSession(steadyID, signaling.RoleStudent, 2)
+	e.showAssignment(1, 7)
+	return e
+}
+
+func (e *exampleRecord) joinSession(id string, role signaling.Role, version uint64) *session {
+	s := e.addSession(id, role)
+	s.recordRequest(&signaling.ClientMessage{RequestID: 1, Join: &signaling.Join{}})
+	s.recordMessage(&signaling.ServerMessage{RequestID: 1, Joined: &signaling.Joined{RosterVersion: version, MemberIndex: s.number + 1}})
+	return s
+}
+
+func (e *exampleRecord) acknowledgeRequest(s *session, message signaling.ClientMessage, version uint64) {
+	message.RequestID = 100 + version
+	s.recordRequest(&message)
+	s.recordMessage(&signaling.ServerMessage{RequestID: message.RequestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: version}})
+}
+
+func (e *exampleRecord) acknowledgeAction(action signaling.Action, participantID string) {
+	e.acknowledgeRequest(e.teacher, signaling.ClientMessage{Moderate: &signaling.Moderate{Action: action, ParticipantID: participantID}}, 3)
+}
+
+func (e *exampleRecord) showRoster(version uint64, members ...*session) {
+	snapshot := &signaling.RosterSnapshot{Version: version}
+	for _, s := range members {
+		snapshot.Members = append(snapshot.Members, signaling.Member{ID: s.participantID, Index: s.number + 1, Role: s.role, MemberState: signaling.MemberState{Camera: true}})
+	}
+	e.teacher.recordMessage(&signaling.ServerMessage{Roster: snapshot})
+}
+
+func (e *exampleRecord) showAssignment(epoch, forwarder uint64) {
+	e.teacher.recordAssignment(&signaling.Assignment{Epoch: epoch, Forwarders: []signaling.Forwarder{{Incarnation: forwarder}}})
+}
+
+// receivePicture gives the teacher a packet from forwarder 7 with the student's source ID.
+func (e *exampleRecord) receivePicture(frame stamp) {
+	frame.Kind, frame.CaptureTime = signaling.SourceCamera, readClock()+time.Minute
+	packet := &client.Packet{Data: frame.encodeFrame(), Forwarder: 7, SourceID: signaling.MakeSourceID(2, frame.Kind), EndOfPicture: true}
+	e.teacher.ObserveArrival(0, packet)
+	e.teacher.DeliverPacket(0, packet)
+}
+
+func TestReportInjectedViolations(t *testing.T) {
+	picture := stamp{SessionNumber: 1, Number: 1}
+	for expected, inject := range map[string]func(*exampleRecord){
+		"version decreased": func(e *exampleRecord) { e.showRoster(2, e.teacher, e.student); e.showRoster(1, e.teacher) },
+		"rosters differ":    func(e *exampleRecord) { e.showRoster(2, e.teacher, e.student); e.showRoster(2, e.teacher) },
+		"lost member":       func(e *exampleRecord) { e.showRoster(3, e.teacher) },
+		"unexpected member": func(e *exampleRecord) { e.showRoster(1, e.teacher, e.student) },
+		"not linearizable":  func(e *exampleRecord) { e.joinSession(guestID, signaling.RoleStudent, 2) },
+		"member without a join": func(e *exampleRecord) {
+			e.showRoster(3, e.teacher, e.student, e.addSession(guestID, signaling.RoleStudent))
+		},
+		"wrong camera": func(e *exampleRecord) {
+			e.acknowledgeRequest(e.student, signaling.ClientMessage{Change: &signaling.Change{Camera: new(false)}}, 3)
+			e.showRoster(3, e.teacher, e.student)
+		},
+		"wrong permission": func(e *exampleRecord) {
+			e.acknowledgeAction(signaling.ActionMute, steadyID)
+			e.showRoster(3, e.teacher, e.student)
+		},
+		"wrong lock": func(e *exampleRecord) {
+			e.acknowledgeAction(signaling.ActionLock, "")
+			e.showRoster(3, e.teacher, e.student)
+		},
+		"lock not enforced": func(e *exampleRecord) {
+			e.acknowledgeAction(signaling.ActionLock, "")
+			e.joinSession(guestID, signaling.RoleStudent, 4)
+		},
+		"ban not enforced": func(e *exampleRecord) {
+			e.acknowledgeAction(signaling.ActionBan, guestID)
+			e.joinSession(guestID, signaling.RoleStudent, 4)
+		},
+		"eviction":         func(e *exampleRecord) { e.student.endCause = &signaling.Error{Code: signaling.CodeSessionEnded} },
+		"two assignments":  func(e *exampleRecord) { e.showAssignment(1, 8) },
+		"epoch decreased":  func(e *exampleRecord) { e.showAssignment(2, 7); e.showAssignment(1, 7) },
+		"stale forwarder":  func(e *exampleRecord) { e.showAssignment(2, 8); e.receivePicture(picture) },
+		"out of order":     func(e *exampleRecord) { e.receivePicture(picture); e.receivePicture(picture) },
+		"foreign packet":   func(e *exampleRecord) { e.receivePicture(stamp{MeetingNumber: 1}) },
+		"wrong source":     func(e *exampleRecord) { e.receivePicture(stamp{SessionNumber: 0}) },
+		"forbidden source": func(e *exampleRecord) { e.student.role = signaling.RoleViewer; e.receivePicture(picture) },
+		"switch without a keyframe": func(e *exampleRecord) {
+			e.receivePicture(picture)
+			e.receivePicture(stamp{SessionNumber: 1, Number: 2, Layer: 1})
+		},
+		"moderation not enforced": func(e *exampleRecord) {
+			e.acknowledgeAction(signaling.ActionRemove, steadyID)
+			e.receivePicture(picture)
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			e := newExampleRecord()
+			e.checkRosters()
+			require.Empty(t, e.violations)
+			inject(e)
+			e.checkRosters()
+			e.checkExposure(new(run).getFaultFreeDuration)
+			require.Contains(t, slices.Collect(maps.Keys(e.violations)), expected)
+		})
+	}
+}
