@@ -1,7 +1,6 @@
 package client
 
 import (
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -114,7 +113,7 @@ func (e *Engine) handleConnectionError(now time.Duration, refusal *signaling.Err
 func (e *Engine) openConnection(now time.Duration) {
 	c := &e.connection
 	if now >= c.renewalTime {
-		e.sessionID, e.requests.join, c.renewalTime = cryptorand.Text(), nil, never
+		e.sessionID, e.requests.join, c.renewalTime = signaling.RenewSessionID(e.sessionID), nil, never
 	}
 	c.id++
 	c.isOpen = true

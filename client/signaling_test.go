@@ -91,7 +91,7 @@ func TestRenewSessionIDOnlyIfJoinOutcomeStaysUnknown(t *testing.T) {
 			h.advanceTime(time.Second + time.Millisecond)
 		}
 		last := h.takeMessage()
-		require.Equal(t, isRenewed, last.Join.SessionID != first.Join.SessionID)
+		require.Equal(t, isRenewed, signaling.IsRenewalOf(last.Join.SessionID, first.Join.SessionID))
 		require.Equal(t, isRenewed, last.RequestID > first.RequestID)
 		require.Equal(t, isRenewed, last.Join.ConnectionSequence > first.Join.ConnectionSequence)
 		h.receive(buildJoined(last))

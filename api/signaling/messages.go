@@ -83,7 +83,7 @@ type Empty struct{}
 type Join struct {
 	Token string `json:"token"`
 	// SessionID is random, and constant from the first join attempt until the member leaves.
-	// A new session of the same participant replaces the old one.
+	// A new session of the same participant replaces the old one. See RenewSessionID.
 	SessionID string `json:"session_id"`
 	// ConnectionSequence increases with each WebSocket of the session. The gateway
 	// ignores requests from a lower one.

@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -63,8 +64,9 @@ func (r *router) parseJoin(payload []byte) (*joinRequest, uint64, *signaling.Err
 	return &joinRequest{message: message, payload: payload, claims: claims, isExpired: err != nil}, message.RequestID, nil
 }
 
-// attach gives connection to the meeting of join. It blocks for at most routeTimeout.
-func (r *router) attach(connection meeting.Connection, join *joinRequest) (proxy.Upstream, *signaling.Error) {
+// attach gives connection to the meeting of join. It blocks for at most routeTimeout, and
+// stops when a heartbeat finds that the client has gone.
+func (r *router) attach(connection *socket.Socket, join *joinRequest) (proxy.Upstream, *signaling.Error) {
 	ctx, cancel := context.WithTimeout(context.Background(), routeTimeout)
 	defer cancel()
 	// knownOwner is tried first, and again while the global leader is unreachable.
@@ -84,7 +86,7 @@ func (r *router) attach(connection meeting.Connection, join *joinRequest) (proxy
 		case errors.As(err, &refusal) && !mayBeApplied && refusal.Code != signaling.CodeUnavailable:
 			return nil, refusal
 		case attempt == 0 && knownOwner != nil:
-		case clock.Sleep(ctx, routeRetryInterval):
+		case clock.Sleep(ctx, routeRetryInterval) && !connection.IsClosed():
 		case mayBeApplied:
 			return nil, errOwnerSilent
 		case refusal != nil:

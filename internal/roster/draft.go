@@ -151,6 +151,9 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if ended := participant.FindEndedSession(origin.SessionID); ended != nil {
 		return ended.EndReason.ToError()
 	}
+	if participant.hasRenewalOf(origin.SessionID) {
+		return ReasonReplaced.ToError()
+	}
 	if participant != nil && participant.IsBanned {
 		return ReasonBanned.ToError()
 	}

@@ -138,6 +138,20 @@ func TestDelayedRequestsCannotUndoNewerOnes(t *testing.T) {
 	require.Greater(t, w.ReserveIndex(), secondSession.Join.Member.Index)
 }
 
+func TestAbandonedJoinCannotReplaceRenewedSession(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	abandoned, renewed := w.makeJoin("a", signaling.RoleStudent), w.makeJoin("a", signaling.RoleStudent)
+	renewed.SessionID = signaling.RenewSessionID(signaling.RenewSessionID(abandoned.SessionID))
+	w.requireCode("", renewed)
+	w.takeOver()
+	w.requireCode(signaling.CodeSessionReplaced, abandoned)
+
+	w.requireCode("", &roster.Request{Origin: renewed.Origin, ID: renewed.ID + 1, Leave: true})
+	w.requireCode(signaling.CodeSessionReplaced, abandoned)
+	renewed.SessionID = signaling.RenewSessionID(renewed.SessionID)
+	w.requireCode("", renewed)
+}
+
 func TestTimedOutCommitIsResolvedByGuardedRetry(t *testing.T) {
 	for _, isFirstAttemptApplied := range []bool{false, true} {
 		w := newWriter(t, roster.Options{})

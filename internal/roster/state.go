@@ -120,6 +120,12 @@ func (p *Participant) FindEndedSession(sessionID string) *Session {
 	return &p.EndedSessions[index]
 }
 
+// hasRenewalOf reports whether the client of sessionID has given that session up for a later one. p may be nil.
+func (p *Participant) hasRenewalOf(sessionID string) bool {
+	isRenewal := func(session Session) bool { return signaling.IsRenewalOf(session.ID, sessionID) }
+	return p != nil && (isRenewal(p.Session) || slices.ContainsFunc(p.EndedSessions, isRenewal))
+}
+
 // SetVersion records the commit that wrote p. Until that version is known, the fields
 // that refer to the commit are zero, also in the store.
 func (p *Participant) SetVersion(version uint64) {

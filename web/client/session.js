@@ -206,7 +206,8 @@ export class MeetingSession extends EventTarget {
   /** @param {number} connectionSequence */
   #createJoin(connectionSequence) {
     if (!this.#participantID && performance.now() - this.#sessionStartTime > UNCERTAIN_JOIN_LIFETIME_MS) {
-      this.#sessionID = crypto.randomUUID();
+      // The higher suffix keeps a delayed join of the earlier ID from replacing this session.
+      this.#sessionID = `${this.#sessionID.split('+')[0] || crypto.randomUUID()}+${connectionSequence}`;
       this.#sessionStartTime = performance.now();
     }
     const join = {
