@@ -2,11 +2,16 @@ package engine
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 )
 
-// maxCreditedLateness bounds the burst that makes up for a late service.
-const maxCreditedLateness = 100 * time.Millisecond
+const (
+	// maxCreditedLateness bounds the burst that makes up for a late service.
+	maxCreditedLateness = 100 * time.Millisecond
+	// priorityBacklog is the backlog from which tiles are served by priority instead of equally.
+	priorityBacklog = 120 * time.Millisecond
+)
 
 // service sends what one session has ready: audio, retransmissions, as much
 // video as its pacer allows, RTCP and probes. It then schedules the next service.
@@ -18,6 +23,7 @@ func (s *session) service(lateness time.Duration) {
 	isAllocationDue := now >= s.nextAllocationTime
 	if isAllocationDue {
 		s.allocateLayers()
+		s.detectBacklog()
 		// Cursors also pause and resume as time passes, with no new packet.
 		s.readySlots = 1<<len(s.slots) - 1
 	}
@@ -80,15 +86,19 @@ func (s *session) collectRetransmissions() (ipBytes int) {
 	return ipBytes
 }
 
-// collectVideo takes one packet from each ready tile in turn, so that one tile's
+// collectVideo takes one packet from each eligible tile in turn, so that one tile's
 // keyframe does not delay the others. Tiles with a backlog stay in readySlots.
 func (s *session) collectVideo(budgetBytes int) {
 	builder := &s.loop.builder
 	for s.readySlots != 0 {
+		eligible := s.readySlots
+		if s.isBacklogged {
+			eligible = s.selectSlotsByPriority()
+		}
 		// The turn continues after the slot that was served last, also across services.
-		remaining := s.readySlots &^ (1<<s.nextSlotIndex - 1)
+		remaining := eligible &^ (1<<s.nextSlotIndex - 1)
 		if remaining == 0 {
-			remaining = s.readySlots
+			remaining = eligible
 		}
 		slot := &s.slots[bits.TrailingZeros64(remaining)]
 		if !slot.cursor.HasBacklog() {
@@ -105,4 +115,25 @@ func (s *session) collectVideo(budgetBytes int) {
 		budgetBytes -= ipBytes
 		s.nextSlotIndex = slot.index + 1
 	}
+}
+
+func (s *session) detectBacklog() {
+	s.isBacklogged = s.readySlots != 0 && slices.ContainsFunc(s.viewing.tileSlots, func(tile *slot) bool {
+		return tile.cursor.MeasureBacklog(s.loop.now) > priorityBacklog
+	})
+}
+
+// selectSlotsByPriority returns the ready slots less all base-layer tiles but the first. Served
+// equally, every tile of a gallery would be late, pause, and restart with a keyframe, again and again.
+func (s *session) selectSlotsByPriority() uint64 {
+	selected, hasBaseTile := s.readySlots, false
+	for _, tile := range s.viewing.tileSlots {
+		if bit := uint64(1) << tile.index; selected&bit != 0 && tile.cursor.GetLayer() == 0 {
+			if hasBaseTile {
+				selected &^= bit
+			}
+			hasBaseTile = true
+		}
+	}
+	return selected
 }

@@ -36,6 +36,8 @@ type session struct {
 	sendContext *srtp.Context
 	address     netip.AddrPort
 
+	// isBacklogged means that some tile was far behind its log at the last allocation.
+	isBacklogged bool
 	// nextSlotIndex is where the round-robin over video slots continues.
 	nextSlotIndex                                   uint8
 	extensionIDs                                    rtpheader.ExtensionIDs
