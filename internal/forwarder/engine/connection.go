@@ -19,6 +19,8 @@ const (
 	// handshakeBurstCount. It leaves about half of the core to media during a join storm.
 	handshakeInterval   = 1250 * time.Microsecond
 	handshakeBurstCount = 16
+	// lateHandshakeFactor slows handshakes while the admitted viewers are served late.
+	lateHandshakeFactor = 4
 	// maxEarlyDatagramCount holds a first keyframe. The client has keys half a round trip before the forwarder.
 	maxEarlyDatagramCount = 64
 	// maxAddressCount bounds the addresses from which one session is accepted.
@@ -168,13 +170,16 @@ func (s *session) selectAddress(address netip.AddrPort) {
 }
 
 func (l *Loop) startHandshakes() {
-	queue := &l.handshakes
+	queue, interval := &l.handshakes, handshakeInterval
+	if l.governor.IsLate() {
+		interval *= lateHandshakeFactor
+	}
 	queue.nextStartTime = max(queue.nextStartTime, l.now-handshakeBurstCount*handshakeInterval)
 	for len(queue.waiting) > 0 && queue.nextStartTime <= l.now {
 		s := queue.waiting[0]
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
 		if !s.isClosed {
-			queue.nextStartTime += handshakeInterval
+			queue.nextStartTime += interval
 			s.startHandshake()
 		}
 	}

@@ -29,6 +29,8 @@ const (
 	toleratedLateness = 5 * time.Millisecond
 	// leasePollInterval is how soon sending resumes after the lease returns.
 	leasePollInterval = 10 * time.Millisecond
+	// sheddingPassInterval limits the passes over all viewers while the shed share grows.
+	sheddingPassInterval = 100 * time.Millisecond
 	// stallTimeout is how long a loop may be overdue before the forwarder stops renewing its lease.
 	stallTimeout = 500 * time.Millisecond
 )
@@ -59,6 +61,7 @@ type Loop struct {
 	polledStreams       []*stream
 	nextPollTime        time.Duration
 	nextMaintenanceTime time.Duration
+	nextSheddingTime    time.Duration
 
 	batch          sendBatch
 	builder        burstBuilder
@@ -195,8 +198,28 @@ func (l *Loop) serviceDueSessions() bool {
 		l.wheel.prefetchNextSessions()
 		session.service(l.wheel.measureLateness(l.now) - toleratedLateness)
 	}
-	l.governor.ObserveLateness(l.now, l.wheel.measureLateness(l.now))
-	return l.now >= l.egressResumeTime
+	isEgressLimited := l.now < l.egressResumeTime
+	if isEgressLimited {
+		l.governor.ObserveEgressWait()
+	}
+	if l.governor.ObserveLateness(l.now, l.wheel.measureLateness(l.now)) {
+		l.applyShedding()
+	}
+	return !isEgressLimited
+}
+
+// applyShedding asks for the keyframes of the downshifts now, not at each viewer's next service, which is late.
+func (l *Loop) applyShedding() {
+	if l.now < l.nextSheddingTime {
+		return
+	}
+	l.nextSheddingTime = l.now + sheddingPassInterval
+	for _, session := range l.sessionsByFragment {
+		if session.isConnected() {
+			session.allocateLayers()
+			session.requestKeyframes()
+		}
+	}
 }
 
 func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {

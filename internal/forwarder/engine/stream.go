@@ -162,7 +162,7 @@ func (l *Loop) pollStreams() {
 	remaining := l.polledStreams[:0]
 	for _, stream := range l.polledStreams {
 		if stream.uplink != nil {
-			stream.uplink.queueRequests()
+			stream.uplink.sendRequests()
 		} else {
 			stream.sendUpstreamRequests()
 		}

@@ -43,7 +43,7 @@ type uplink struct {
 	mediaWindow, rtxWindow srtp.ReplayWindow
 	reportedLayerCount     int
 
-	// These wait for the session's next RTCP packet.
+	// These go into the session's next RTCP packet.
 	lostSequences    []uint32
 	needsKeyframe    bool
 	senderReportTime time.Duration
@@ -152,8 +152,8 @@ func (s *session) scheduleFeedback(feedbackTime time.Duration) {
 	}
 }
 
-// queueRequests moves the stream's due repair and keyframe requests to the session's next RTCP packet.
-func (u *uplink) queueRequests() {
+// sendRequests sends the stream's due repair and keyframe requests to the publisher.
+func (u *uplink) sendRequests() {
 	now := u.session.loop.now
 	u.lostSequences = u.stream.log.AppendRepairRequests(u.lostSequences, now)
 	u.lostSequences = u.lostSequences[:min(len(u.lostSequences), maxNACKCount)]
@@ -161,8 +161,13 @@ func (u *uplink) queueRequests() {
 	if !u.stream.log.IsEmpty() && u.stream.keyframes.PollRequest(now) {
 		u.needsKeyframe = true
 	}
-	if u.needsKeyframe || len(u.lostSequences) > 0 {
-		u.session.scheduleFeedback(now)
+	if (u.needsKeyframe || len(u.lostSequences) > 0) && u.session.isConnected() {
+		// Every viewer of the source waits for this, so it does not queue behind their services.
+		u.session.publishing.feedbackTime = now
+		builder := &u.session.loop.builder
+		builder.startBurst(u.session, now)
+		builder.addRTCP()
+		builder.sendBurst()
 	}
 }
 

@@ -49,7 +49,8 @@ type Governor struct {
 	// stepShare is the size of the last shedding step.
 	stepShare float64
 	// lateSince is when the services became later than overloadLateness, or zero if they are not.
-	lateSince time.Duration
+	lateSince  time.Duration
+	starvation starvationDetector
 
 	// These cover the time since intervalStart.
 	intervalStart, idleTime time.Duration
@@ -67,8 +68,12 @@ func (g *Governor) ObserveWait(elapsed, requested time.Duration) {
 
 // ObserveLateness records how long the next due viewer had waited at the end of a round of sending.
 // Standing lateness sheds layers at once, in proportion to it.
-func (g *Governor) ObserveLateness(now, lateness time.Duration) {
+// The result reports whether more layers are shed than before.
+func (g *Governor) ObserveLateness(now, lateness time.Duration) bool {
+	previousShare := g.shedShare
 	switch {
+	case g.starvation.observeRound(now, lateness):
+		g.shedLayers(now, 1)
 	case lateness <= overloadLateness:
 		g.lateSince = 0
 	case g.lateSince == 0:
@@ -76,7 +81,14 @@ func (g *Governor) ObserveLateness(now, lateness time.Duration) {
 	case now-g.lateSince >= overloadDuration:
 		g.shedLayers(now, float64(lateness)/float64(fullSheddingLateness))
 	}
+	return g.shedShare > previousShare
 }
+
+// ObserveEgressWait records that the egress limit holds the loop back. Such waits are no lack of CPU.
+func (g *Governor) ObserveEgressWait() { g.starvation = starvationDetector{} }
+
+// IsLate reports whether the services are so late that other work should wait.
+func (g *Governor) IsLate() bool { return g.starvation.lateSince != 0 }
 
 // shedLayers starts a step of share. Within sheddingInterval of the last step, it only enlarges that step to share.
 func (g *Governor) shedLayers(now time.Duration, share float64) {

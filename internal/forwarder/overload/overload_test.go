@@ -16,10 +16,12 @@ type testLoop struct {
 
 func (l *testLoop) runFor(duration time.Duration, utilization float64, lateness time.Duration, egressUtilization float64) {
 	for end := l.now + duration; l.now < end; {
-		l.now += testInterval
+		for range testInterval / time.Millisecond {
+			l.now += time.Millisecond
+			l.ObserveLateness(l.now, lateness)
+		}
 		idleTime := time.Duration((1 - utilization) * float64(testInterval))
 		l.ObserveWait(idleTime, idleTime)
-		l.ObserveLateness(l.now, lateness)
 		l.Update(l.now, egressUtilization)
 	}
 }
@@ -44,7 +46,7 @@ func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
 
 func TestSheddingIgnoresPassingStallAndFollowsGrowingLateness(t *testing.T) {
 	loop := &testLoop{Governor: NewGovernor(0)}
-	loop.runFor(2*testInterval, 1, time.Second, 0)
+	loop.runFor(testInterval, 1, time.Second, 0)
 	loop.runFor(testInterval, 0.5, 0, 0)
 	require.False(t, loop.IsShedding())
 
@@ -53,6 +55,18 @@ func TestSheddingIgnoresPassingStallAndFollowsGrowingLateness(t *testing.T) {
 	require.True(t, loop.NeedsRelief())
 	loop.runFor(testInterval, 1, fullSheddingLateness, 0)
 	require.Equal(t, 0, loop.GetLayerLimit(0.99))
+}
+
+func TestRepeatedStallsShedEverythingSoonerThanOneLongStall(t *testing.T) {
+	governor := NewGovernor(0)
+	require.False(t, governor.ObserveLateness(time.Second, 50*time.Millisecond))
+	require.False(t, governor.ObserveLateness(time.Second+200*time.Millisecond, 250*time.Millisecond))
+	require.False(t, governor.ObserveLateness(time.Second+201*time.Millisecond, 0))
+
+	for elapsed := time.Duration(0); elapsed <= starvationDuration; elapsed += 10 * time.Millisecond {
+		require.Equal(t, elapsed == starvationDuration, governor.ObserveLateness(2*time.Second+elapsed, 50*time.Millisecond))
+	}
+	require.Equal(t, 0, governor.GetLayerLimit(0.99))
 }
 
 func TestBusyLoopCoalescesAndPadsWithoutShedding(t *testing.T) {
