@@ -110,13 +110,26 @@ func TestMeetingsSpillOnlyWhenOriginZoneFills(t *testing.T) {
 func TestDeclaredAssemblySpansForwardersOfItsOriginZone(t *testing.T) {
 	fleet := newTestFleet(5, 5)
 	meeting := placeMeeting(t, fleet, 500, 1)
-	require.Len(t, meeting.Shares, 4)
+	require.Len(t, meeting.Shares, 5)
 	var allottedKbps int64
 	for _, share := range meeting.Shares {
 		require.Same(t, fleet.zones[0], share.Forwarder.zone)
 		allottedKbps += share.AllottedKbps
 	}
 	require.InDelta(t, 500*memberKbps, allottedKbps, memberKbps)
+}
+
+func TestGrowingAssemblySpreadsBeforeItsForwarderFills(t *testing.T) {
+	fleet := newTestFleet(5)
+	meeting := placeMeeting(t, fleet, 0, 1)
+	for memberCount := 2; memberCount <= 400; memberCount++ {
+		fleet.SetMemberCount(fleet.now+100*time.Millisecond, meeting, memberCount)
+		fleet.ExtendGrowingMeetings()
+		require.True(t, memberCount > 90 || len(meeting.Shares) == 1, "%d members fit one forwarder", memberCount)
+		for _, forwarder := range fleet.forwarders {
+			require.LessOrEqual(t, forwarder.getUtilization(), maxSpreadUtilization)
+		}
+	}
 }
 
 func TestBalancingConvergesWithFewMoves(t *testing.T) {
@@ -182,6 +195,7 @@ func TestLoadSumsStayConsistent(t *testing.T) {
 				fleet.AddForwarder(lastID, dead.zone, forwarderKbps)
 				fleet.ServeUnservedMeetings()
 			},
+			"spread": func(*rapid.T) { fleet.ExtendGrowingMeetings() },
 			"plan":   func(*rapid.T) { fleet.PlanMoves(fleet.now) },
 			"settle": func(*rapid.T) { runMoves(fleet, 5*time.Second) },
 			"":       func(t *rapid.T) { requireConsistentLoads(t, fleet) },

@@ -68,6 +68,10 @@ func (m *Meeting) FindShare(incarnation uint64) *Share {
 	return nil
 }
 
+func (m *Meeting) isLarge() bool {
+	return max(m.growth.declaredSize, m.growth.MemberCount) > largeMeetingMemberCount
+}
+
 func (m *Meeting) isMoving() bool {
 	return slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.IsLeaving })
 }

@@ -10,6 +10,10 @@ const (
 	// comfortableShareOfUsable is the fill above which another zone is preferred.
 	// The gap absorbs meetings that outgrow their reservation, without a split.
 	comfortableShareOfUsable = 0.9
+	// maxSpreadUtilization is how much of a forwarder one large meeting takes while
+	// others have room. Its viewers all get a keyframe of six pictures' size at the same
+	// moment, and the time to send that burst grows with this share.
+	maxSpreadUtilization = 0.6
 	// minShareDivisor sets the smallest part of a spanning meeting, as a fraction of
 	// the load to place. Smaller parts cost more in relays than they gain.
 	minShareDivisor = 16
@@ -60,21 +64,26 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	return meeting, nil
 }
 
-// placeComfortably allots kbps where it leaves a margin. It keeps the load on one
-// forwarder of the preferred zone if it can. Load that is large for one forwarder
+// placeComfortably allots kbps where it leaves a margin. It prefers one of the
+// meeting's forwarders, then one forwarder of the preferred zone. Load that is large for one forwarder
 // spans several of that zone before it goes to another zone.
 func (f *Fleet) placeComfortably(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
 	query := search{
 		kbps: kbps, fitHorizon: selected, rankHorizon: horizonExpected, meeting: meeting, includesCurrent: true,
-		maxUtilization: comfortableShareOfUsable * f.getUsableShare(),
+		maxUtilization: comfortableShareOfUsable * f.getUsableShare(), isSpread: meeting.isLarge(),
 	}
-	isLarge := max(meeting.growth.declaredSize, meeting.growth.MemberCount) > largeMeetingMemberCount
+	for _, share := range meeting.Shares {
+		if f.isEligible(share.Forwarder, &query) {
+			share.AllottedKbps += kbps
+			return true
+		}
+	}
 	for index, zones := range preference {
 		if forwarder := f.findInZones(zones, &query); forwarder != nil {
 			f.attachShare(meeting, forwarder, kbps)
 			return true
 		}
-		if isLarge && f.spanForwarders(preference[:index+1], query) {
+		if meeting.isLarge() && f.spanForwarders(preference[:index+1], query) {
 			return true
 		}
 	}
@@ -196,6 +205,44 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 	return nil
 }
 
+// ExtendGrowingMeetings allots more to each large meeting that is about to outgrow its
+// allotments, before any forwarder is full. It returns the meetings whose owner must
+// learn of that.
+func (f *Fleet) ExtendGrowingMeetings() []*Meeting {
+	if f.options.Policy != PolicyReservations {
+		return nil
+	}
+	var extended []*Meeting
+	for _, meeting := range f.growingMeetings {
+		if meeting.isLarge() && !meeting.isRemoved && meeting.unservedKbps == 0 && f.allotGrowth(meeting) && len(meeting.Shares) > 1 {
+			extended = append(extended, meeting)
+		}
+	}
+	return extended
+}
+
+func (f *Fleet) allotGrowth(meeting *Meeting) bool {
+	missingKbps := meeting.load.Imminent
+	for _, share := range meeting.Shares {
+		if !share.IsLeaving {
+			share.AllottedKbps = max(share.AllottedKbps, share.reportedKbps)
+			missingKbps -= share.AllottedKbps
+		}
+	}
+	if missingKbps <= 0 || meeting.growth.getRecentJoinCount(f.now) < 1 {
+		return false
+	}
+	// Steps in proportion to the size keep the number of new epochs logarithmic.
+	preference := f.getZonePreference(meeting.getZone())
+	for _, divisor := range []int64{extensionGrowthDivisor, minShareDivisor} {
+		if f.placeComfortably(meeting, preference, missingKbps+meeting.load.Present/divisor, horizonImminent) {
+			f.updateLoad(meeting)
+			return true
+		}
+	}
+	return false
+}
+
 // closeAllotments limits each share to its present load, so that further members go to a new share.
 func (m *Meeting) closeAllotments() {
 	for _, share := range m.Shares {
@@ -237,19 +284,10 @@ const unboundedUtilization = 1000
 // allotDisplacedLoad finds room for members who must leave their forwarder, up to
 // maxUtilization. It prefers a margin, then one forwarder, then several.
 func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization float64) bool {
-	preference := f.getZonePreference(meeting.getZone())
-	query := search{kbps: kbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, meeting: meeting, includesCurrent: true}
-	query.maxUtilization = comfortableShareOfUsable * f.getUsableShare()
-	for _, share := range meeting.Shares {
-		if f.isEligible(share.Forwarder, &query) {
-			share.AllottedKbps += kbps
-			return true
-		}
-	}
-	if f.placeComfortably(meeting, preference, kbps, horizonImminent) {
+	if f.placeComfortably(meeting, f.getZonePreference(meeting.getZone()), kbps, horizonImminent) {
 		return true
 	}
-	query.fitHorizon, query.maxUtilization = horizonPresent, maxUtilization
+	query := search{kbps: kbps, fitHorizon: horizonPresent, rankHorizon: horizonImminent, maxUtilization: maxUtilization, meeting: meeting, includesCurrent: true}
 	if forwarder := f.findInZones(f.zones, &query); forwarder != nil {
 		f.attachShare(meeting, forwarder, kbps)
 		return true

@@ -38,6 +38,8 @@ type search struct {
 	includesCurrent bool
 	// includesAvoided accepts a forwarder that recently shed layers.
 	includesAvoided bool
+	// isSpread limits the meeting's allotment on each forwarder to maxSpreadUtilization.
+	isSpread bool
 }
 
 // getLoadKbps returns the forwarder's load as the policy knows it.
@@ -50,7 +52,15 @@ func (f *Fleet) getLoadKbps(forwarder *Forwarder, selected horizon) int64 {
 
 // getRoomKbps returns how much load the forwarder can take within the search's limit.
 func (f *Fleet) getRoomKbps(forwarder *Forwarder, query *search) int64 {
-	return scaleKbps(forwarder.capacityKbps, query.maxUtilization) - f.getLoadKbps(forwarder, query.fitHorizon)
+	roomKbps := scaleKbps(forwarder.capacityKbps, query.maxUtilization) - f.getLoadKbps(forwarder, query.fitHorizon)
+	if !query.isSpread {
+		return roomKbps
+	}
+	limitKbps := scaleKbps(forwarder.capacityKbps, maxSpreadUtilization)
+	if share := query.meeting.FindShare(forwarder.Incarnation); share != nil {
+		limitKbps -= share.AllottedKbps
+	}
+	return min(roomKbps, limitKbps)
 }
 
 func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {

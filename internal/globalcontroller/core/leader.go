@@ -113,6 +113,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 func (l *Leader) AdvanceClock(now time.Duration) {
 	l.fleet.AdvanceClock(now)
 	l.commitPlacements(l.fleet.ServeUnservedMeetings())
+	l.commitPlacements(l.fleet.ExtendGrowingMeetings())
 	l.assignOrphanedMeetings()
 	l.drainGateways()
 	if now-l.rebalancedAt >= rebalancingInterval {
