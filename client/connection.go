@@ -21,6 +21,9 @@ const (
 	// uncertainJoinLifetime is how long a join that may have been applied is repeated under its IDs.
 	// Later the member can have expired and its meeting been deleted, and a repetition would apply twice.
 	uncertainJoinLifetime = 10 * time.Second
+	// unavailableGatewayTimeout is how long a gateway may fail to reach the meeting's owner or the store
+	// before the next one is tried. A member that stayed on a partitioned gateway would expire.
+	unavailableGatewayTimeout = 2 * time.Second
 )
 
 var errGatewaySilent = errors.New("client: the gateway sent no message in time")
@@ -32,6 +35,8 @@ type connectionState struct {
 	gatewayIndex int
 	// deadline is the silence timeout while isOpen, and otherwise the time of the next connection.
 	deadline time.Duration
+	// openTime is when the last connection was opened.
+	openTime time.Duration
 	// joinDeadline is never once a join was acknowledged.
 	joinDeadline time.Duration
 	// renewalTime is when a session that is not a member yet takes a new ID, or never.
@@ -105,9 +110,16 @@ func (e *Engine) handleConnectionError(now time.Duration, refusal *signaling.Err
 	}
 	if refusal.RetryAfterMs == 0 {
 		e.closeSession(now, refusal)
-	} else if !e.isClosed {
+	} else if !e.isClosed && e.connection.isOpen {
 		e.replaceConnection(now, refusal, getRetryDelay(refusal))
 	}
+}
+
+// isGatewayCutOff reports whether the refusal of a join suggests that another gateway may succeed.
+func (e *Engine) isGatewayCutOff(now time.Duration, refusal *signaling.Error) bool {
+	c := &e.connection
+	isUnavailable := refusal.Code == signaling.CodeUnavailable || refusal.Code == signaling.CodeOutcomeUnknown
+	return isUnavailable && c.isOpen && len(c.gatewayURLs) > 1 && now >= c.openTime+unavailableGatewayTimeout
 }
 
 func (e *Engine) openConnection(now time.Duration) {
@@ -116,7 +128,7 @@ func (e *Engine) openConnection(now time.Duration) {
 		e.sessionID, e.requests.join, c.renewalTime = signaling.RenewSessionID(e.sessionID), nil, never
 	}
 	c.id++
-	c.isOpen = true
+	c.isOpen, c.openTime = true, now
 	c.deadline = now + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout)
 	e.scheduleTimer(c.deadline)
 	e.host.OpenConnection(c.id, c.gatewayURLs[c.gatewayIndex])

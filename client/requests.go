@@ -209,6 +209,9 @@ func (e *Engine) handleRefusal(now time.Duration, r *request, refusal *signaling
 			e.connection.lastError = refusal
 		}
 		e.failAttempt(now, r, refusal, getRetryDelay(refusal))
+		if sent.Join != nil && e.isGatewayCutOff(now, refusal) {
+			e.replaceConnection(now, refusal, 0)
+		}
 		return
 	}
 	e.finishRequest(now, r, 0, refusal)

@@ -49,6 +49,19 @@ func TestKeepRetryIntervalWhenRefusalEndsConnection(t *testing.T) {
 	require.Equal(t, []string{"https://first", "https://second"}, h.openedURLs)
 }
 
+func TestLeaveGatewayThatStaysUnavailable(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	refusal := &signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Error: &signaling.Error{Code: signaling.CodeUnavailable, RetryAfterMs: 1000}}
+	for range 2 {
+		h.receive(refusal)
+		h.advanceTime(time.Second)
+	}
+	require.Equal(t, []string{"https://first"}, h.openedURLs)
+	h.receive(refusal)
+	h.advanceTime(time.Second)
+	require.Equal(t, []string{"https://first", "https://second"}, h.openedURLs)
+}
+
 func TestCloseOnFinalRefusal(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true})
 	refusal := &signaling.Error{Code: signaling.CodeTokenExpired}
@@ -90,7 +103,8 @@ func TestRenewSessionIDOnlyIfJoinOutcomeStaysUnknown(t *testing.T) {
 			h.messages = nil
 			h.advanceTime(time.Second + time.Millisecond)
 		}
-		last := h.takeMessage()
+		h.advanceTime(maxReconnectionDelay)
+		last := h.messages[len(h.messages)-1]
 		require.Equal(t, isRenewed, signaling.IsRenewalOf(last.Join.SessionID, first.Join.SessionID))
 		require.Equal(t, isRenewed, last.RequestID > first.RequestID)
 		require.Equal(t, isRenewed, last.Join.ConnectionSequence > first.Join.ConnectionSequence)
