@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"runtime"
@@ -30,7 +31,9 @@ type addressPlan struct {
 
 func reserveAddresses() (*addressPlan, error) {
 	var lastError error
-	for index := 1; index <= maxClusterCount; index++ {
+	// The order is random, because the nodes of a killed supervisor keep their ports for a moment.
+	for _, offset := range rand.Perm(maxClusterCount) {
+		index := offset + 1
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+index*portsPerCluster))
 		if err == nil {
 			return &addressPlan{listener: listener, clusterIndex: index, portCount: 1}, nil

@@ -110,7 +110,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 		}
 		for _, process := range processes {
 			if err := process.WaitUntilReady(ctx); err != nil {
-				return nil, err
+				return nil, errors.Join(err, cluster.GetUnexpectedExits())
 			}
 		}
 	}
