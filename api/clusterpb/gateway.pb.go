@@ -132,9 +132,11 @@ type ProxyFrame struct {
 	ConnectionIds []uint64 `protobuf:"varint,2,rep,packed,name=connection_ids,json=connectionIds,proto3" json:"connection_ids,omitempty"`
 	Payload       []byte   `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// KIND_OPEN: the caller's node name.
-	GatewayName   string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GatewayName string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
+	// KIND_OPEN: the time since the client connected.
+	ConnectionAgeMs uint32 `protobuf:"varint,5,opt,name=connection_age_ms,json=connectionAgeMs,proto3" json:"connection_age_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProxyFrame) Reset() {
@@ -193,6 +195,13 @@ func (x *ProxyFrame) GetGatewayName() string {
 		return x.GatewayName
 	}
 	return ""
+}
+
+func (x *ProxyFrame) GetConnectionAgeMs() uint32 {
+	if x != nil {
+		return x.ConnectionAgeMs
+	}
+	return 0
 }
 
 // MeetingCall is meeting.Call.
@@ -301,13 +310,14 @@ const file_galemeet_cluster_v1_gateway_proto_rawDesc = "" +
 	"!galemeet/cluster/v1/gateway.proto\x12\x13galemeet.cluster.v1\"E\n" +
 	"\n" +
 	"ProxyBatch\x127\n" +
-	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\"\x85\x02\n" +
+	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\"\xb1\x02\n" +
 	"\n" +
 	"ProxyFrame\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.galemeet.cluster.v1.ProxyFrame.KindR\x04kind\x12%\n" +
 	"\x0econnection_ids\x18\x02 \x03(\x04R\rconnectionIds\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12!\n" +
-	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\"Y\n" +
+	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12*\n" +
+	"\x11connection_age_ms\x18\x05 \x01(\rR\x0fconnectionAgeMs\"Y\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_MESSAGE\x10\x00\x12\r\n" +
 	"\tKIND_OPEN\x10\x01\x12\x0f\n" +

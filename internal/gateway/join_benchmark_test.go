@@ -86,7 +86,7 @@ func BenchmarkDurableJoins(b *testing.B) {
 		go func() {
 			owner, err := join.resolveOwner()
 			if err == nil {
-				_, err = pool.Open(b.Context(), owner, join, join.payload)
+				_, err = pool.Open(b.Context(), owner, join, join.payload, 0)
 			}
 			if err != nil {
 				join.Close(nil)

@@ -11,7 +11,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
-	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -44,6 +43,7 @@ type joinRequest struct {
 	message *meeting.Message
 	payload []byte
 	claims  auth.Claims
+	source  meeting.Source
 	// isExpired allows only a session that is in the roster, which the owner decides.
 	isExpired bool
 }
@@ -64,11 +64,8 @@ func (r *router) parseJoin(payload []byte) (*joinRequest, uint64, *signaling.Err
 	return &joinRequest{message: message, payload: payload, claims: claims, isExpired: err != nil}, message.RequestID, nil
 }
 
-// attach gives connection to the meeting of join. It blocks for at most routeTimeout, and
-// stops when a heartbeat finds that the client has gone.
-func (r *router) attach(connection *socket.Socket, join *joinRequest) (proxy.Upstream, *signaling.Error) {
-	ctx, cancel := context.WithTimeout(context.Background(), routeTimeout)
-	defer cancel()
+// attach gives connection to the meeting of join. It tries until ctx ends.
+func (r *router) attach(ctx context.Context, connection meeting.Connection, join *joinRequest) (proxy.Upstream, *signaling.Error) {
 	// knownOwner is tried first, and again while the global leader is unreachable.
 	knownOwner := r.resolver.findRoute(join.claims.MeetingID)
 	mayBeApplied := false
@@ -86,7 +83,7 @@ func (r *router) attach(connection *socket.Socket, join *joinRequest) (proxy.Ups
 		case errors.As(err, &refusal) && !mayBeApplied && refusal.Code != signaling.CodeUnavailable:
 			return nil, refusal
 		case attempt == 0 && knownOwner != nil:
-		case clock.Sleep(ctx, routeRetryInterval) && !connection.IsClosed():
+		case clock.Sleep(ctx, routeRetryInterval):
 		case mayBeApplied:
 			return nil, errOwnerSilent
 		case refusal != nil:
@@ -116,21 +113,21 @@ func (r *router) attemptAttach(ctx context.Context, connection meeting.Connectio
 		}
 	}
 	if owned != nil {
-		return attachLocally(owned, connection, r.gatewayName, join)
+		return attachLocally(owned, connection, join)
 	}
 	if owner.Name == r.gatewayName {
 		// An earlier incarnation of this gateway is still to be replaced.
 		return nil, errNotAttached
 	}
-	upstream, err := r.proxies.Open(ctx, owner, connection, join.payload)
+	upstream, err := r.proxies.Open(ctx, owner, connection, join.payload, clock.ReadBootTime()-join.source.OpenTime)
 	if err == nil {
 		r.resolver.setRoute(meetingID, owner)
 	}
 	return upstream, err
 }
 
-func attachLocally(owned *meeting.Meeting, connection meeting.Connection, gatewayName string, join *joinRequest) (proxy.Upstream, error) {
-	if client := owned.Attach(connection, gatewayName, join.claims, join.message); client != nil {
+func attachLocally(owned *meeting.Meeting, connection meeting.Connection, join *joinRequest) (proxy.Upstream, error) {
+	if client := owned.Attach(connection, join.source, join.claims, join.message); client != nil {
 		return client, nil
 	}
 	return nil, errNotAttached
@@ -138,16 +135,17 @@ func attachLocally(owned *meeting.Meeting, connection meeting.Connection, gatewa
 
 // attachProxied implements proxy.AttachFunc. It verifies the token again, so that an owner
 // depends on no other gateway's checks.
-func (r *router) attachProxied(ctx context.Context, connection meeting.Connection, gatewayName string, joinPayload []byte) proxy.Upstream {
-	join, _, refusal := r.parseJoin(joinPayload)
+func (r *router) attachProxied(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) proxy.Upstream {
+	join, _, refusal := r.parseJoin(open.Payload)
 	if refusal != nil {
 		return nil
 	}
+	join.source = meeting.Source{GatewayName: open.GatewayName, OpenTime: clock.ReadBootTime() - time.Duration(open.ConnectionAgeMs)*time.Millisecond}
 	owned := r.findOwnedMeeting(ctx, join.claims.MeetingID)
 	if owned == nil {
 		return nil
 	}
-	upstream, _ := attachLocally(owned, connection, gatewayName, join)
+	upstream, _ := attachLocally(owned, connection, join)
 	return upstream
 }
 

@@ -1,14 +1,11 @@
 package gateway
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"sync/atomic"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
-	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 )
 
@@ -45,60 +42,7 @@ func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		e.closeSocket(client, errTooManyConnections)
 	default:
 		// Returning frees the request, and the stack that the TLS handshake has grown.
-		go e.serveSocket(client)
-	}
-}
-
-func (e *signalEndpoint) serveSocket(client *socket.Socket) {
-	upstream, err := e.awaitJoin(client)
-	if upstream == nil {
-		e.finishSocket(client, err)
-		return
-	}
-	// Parsing the join has grown this goroutine's stack. A new one starts small.
-	go func() { e.finishSocket(client, relayMessages(client, upstream)) }()
-}
-
-func (e *signalEndpoint) finishSocket(client *socket.Socket, err error) {
-	if errors.Is(err, socket.ErrTooManyMessages) {
-		e.closeSocket(client, &signaling.Error{Code: signaling.CodeRateLimited, Message: err.Error()})
-	}
-	client.Close(nil)
-}
-
-// awaitJoin reads joins until a meeting takes the connection.
-func (e *signalEndpoint) awaitJoin(client *socket.Socket) (proxy.Upstream, error) {
-	for {
-		ctx, cancel := context.WithTimeout(context.Background(), meeting.UnjoinedTimeout)
-		payload, err := client.Read(ctx)
-		cancel()
-		if err != nil || client.IsClosed() {
-			return nil, err
-		}
-		join, requestID, refusal := e.router.parseJoin(payload)
-		if refusal == nil {
-			var upstream proxy.Upstream
-			if upstream, refusal = e.router.attach(client, join); refusal == nil {
-				return upstream, nil
-			}
-		}
-		e.metrics.ObserveRefusal(refusal.Code)
-		if join == nil {
-			client.Close(meeting.EncodeError(requestID, refusal))
-			return nil, nil
-		}
-		client.Send(meeting.EncodeError(requestID, refusal))
-	}
-}
-
-func relayMessages(client *socket.Socket, upstream proxy.Upstream) error {
-	defer upstream.Detach()
-	for {
-		payload, err := client.Read(context.Background())
-		if err != nil || client.IsClosed() {
-			return err
-		}
-		upstream.Deliver(payload)
+		go runRelay(e, client)
 	}
 }
 

@@ -64,7 +64,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 		version:   state.Version,
 		head:      state.Head,
 		records:   make(map[string]*list.Element, len(state.Participants)),
-		lastIndex: state.Head.IndexLimit,
+		lastIndex: max(state.Head.IndexLimit, getFirstIndex(state.Version)),
 		presence:  newPresence(),
 	}
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
@@ -72,6 +72,13 @@ func New(state State, options Options, now time.Duration) *Roster {
 		r.putRecord(now, participant)
 	}
 	return r
+}
+
+// getFirstIndex gives each cluster generation its own range of member indexes. Clients
+// remember the sources of members that a restore of the store has lost.
+func getFirstIndex(version uint64) uint32 {
+	const indexesPerGeneration, rangeCount = 1 << 20, 512
+	return uint32(max(version>>generationShift, 1)-1) % rangeCount * indexesPerGeneration
 }
 
 // GetVersion returns the committed version, which is zero before the first commit.

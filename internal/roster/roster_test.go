@@ -208,6 +208,18 @@ func TestMemberExpiresOnlyAfterFullTimeoutOfAvailability(t *testing.T) {
 	require.Nil(t, w.BeginCommit(time.Time{}), "a takeover restarts the timeouts")
 }
 
+func TestRestoredRosterDoesNotReuseIndexesOfLostMembers(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	w.addMembers(signaling.RoleStudent, "a")
+	backup, _ := w.store.ReadState()
+	var lostIndex uint32
+	for range signaling.MaxMeetingSize {
+		lostIndex = w.ReserveIndex()
+	}
+	backup.Version += 1 << 40
+	require.Greater(t, roster.New(backup, roster.Options{}, 0).ReserveIndex(), lostIndex)
+}
+
 func TestRefuseJoinBeyondSizeLimit(t *testing.T) {
 	w := newWriter(t, roster.Options{MaxMemberCount: 2})
 	for _, participantID := range []string{"a", "b", "c"} {

@@ -17,11 +17,18 @@ var (
 	errRosterMissing = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the roster cannot be loaded"}
 )
 
+// Source says where and when a client connected.
+type Source struct {
+	GatewayName string
+	// OpenTime is on the clock of Services.ReadClock.
+	OpenTime time.Duration
+}
+
 // Client is one connection at the meeting's owner.
 type Client struct {
-	meeting     *Meeting
-	connection  Connection
-	gatewayName string
+	meeting    *Meeting
+	connection Connection
+	source     Source
 	// claims and origin come from the first join, and hold for the whole connection.
 	claims auth.Claims
 	origin roster.Origin
@@ -44,18 +51,17 @@ type Client struct {
 }
 
 // Attach gives the meeting a connection whose first message, join, had a token with claims.
-// gatewayName names the gateway that the client is connected to. Attach returns nil if
-// the meeting no longer takes connections; the caller then looks for its owner again.
-func (m *Meeting) Attach(connection Connection, gatewayName string, claims auth.Claims, join *Message) *Client {
+// It returns nil if the meeting no longer takes connections; the caller then looks for its owner again.
+func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claims, join *Message) *Client {
 	if m.isRejecting.Load() {
 		return nil
 	}
 	client := &Client{
-		meeting:     m,
-		connection:  connection,
-		gatewayName: gatewayName,
-		claims:      claims,
-		origin:      roster.Origin{ParticipantID: claims.ParticipantID, SessionID: join.Join.SessionID, ConnectionSequence: join.Join.ConnectionSequence},
+		meeting:    m,
+		connection: connection,
+		source:     source,
+		claims:     claims,
+		origin:     roster.Origin{ParticipantID: claims.ParticipantID, SessionID: join.Join.SessionID, ConnectionSequence: join.Join.ConnectionSequence},
 	}
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() {
@@ -64,6 +70,9 @@ func (m *Meeting) Attach(connection Connection, gatewayName string, claims auth.
 			return
 		}
 		m.clients[client], m.unjoined[client] = struct{}{}, struct{}{}
+		if newest := m.newestClients[claims.ParticipantID]; newest == nil || newest.source.OpenTime <= source.OpenTime {
+			m.newestClients[claims.ParticipantID] = client
+		}
 		m.handleMessage(client, join)
 	})
 	return client
@@ -160,6 +169,9 @@ func (m *Meeting) removeClient(client *Client) {
 	client.isClosed = true
 	delete(m.clients, client)
 	delete(m.unjoined, client)
+	if m.newestClients[client.origin.ParticipantID] == client {
+		delete(m.newestClients, client.origin.ParticipantID)
+	}
 	if s := client.session; s != nil {
 		m.disconnectSession(s)
 	}

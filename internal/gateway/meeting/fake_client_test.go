@@ -51,6 +51,8 @@ type participant struct {
 	join       signaling.Join
 	connection *fakeConnection
 	upstream   *Client
+	// connectionAge is how long the next join waits in its gateway.
+	connectionAge time.Duration
 
 	lastRequestID uint64
 	// messages has what the current connection has received, up to the last call of receive.
@@ -101,7 +103,7 @@ func (p *participant) connect(owner *Meeting) {
 	message, err := ParseMessage(encodeRequest(signaling.ClientMessage{RequestID: p.lastRequestID, Join: &p.join}))
 	require.Nil(p.cluster.t, err)
 	p.connection, p.messages = &fakeConnection{}, nil
-	p.upstream = owner.Attach(p.connection, "edge", p.claims, message)
+	p.upstream = owner.Attach(p.connection, Source{"edge", time.Since(p.cluster.startTime) - p.connectionAge}, p.claims, message)
 }
 
 // sendJoin joins on a new connection and returns the answer.

@@ -71,7 +71,12 @@ func (m *Meeting) bindClient(s *session, client *Client) *signaling.Error {
 	}
 	if previous != nil && previous != client {
 		m.unbindClient(s)
-		m.closeClient(previous, errNewerConnection)
+		// An equal sequence is one WebSocket that reached the meeting on two paths. Either may be the live one.
+		reason := ErrReconnect
+		if previous.origin.ConnectionSequence < client.origin.ConnectionSequence {
+			reason = errNewerConnection
+		}
+		m.closeClient(previous, reason)
 	}
 	s.client, client.session = client, s
 	return nil
@@ -113,6 +118,11 @@ func (m *Meeting) advanceJoin(s *session) {
 // prepareSession reports whether the new session s may be admitted, and gives it an index.
 // Otherwise its join is refused or waits in the lobby.
 func (m *Meeting) prepareSession(s *session) bool {
+	if newest := m.newestClients[s.key.participantID]; newest != nil && newest.origin.SessionID != s.key.sessionID {
+		// This join may be a delayed one whose client has gone. A live client reconnects, and is then the newest.
+		m.closeClient(s.client, ErrReconnect)
+		return false
+	}
 	description := describeJoin(s)
 	err := m.roster.CheckJoin(s.client.origin, description)
 	if err == roster.ErrWaiting {
@@ -176,7 +186,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 			RosterVersion: participant.Session.JoinVersion,
 			ParticipantID: participant.ID,
 			MemberIndex:   s.index,
-			Gateway:       client.gatewayName,
+			Gateway:       client.source.GatewayName,
 			OwnerGateway:  m.services.GatewayName,
 			GatewayURLs:   m.services.Cluster.GetGatewayURLs(),
 		},

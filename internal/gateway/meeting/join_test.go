@@ -75,6 +75,31 @@ func TestDelayedConnectionCannotDisplaceNewerOne(t *testing.T) {
 	})
 }
 
+func TestDelayedJoinOfOlderConnectionCannotEvictSession(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		current, delayed := c.addStudent("a"), c.newParticipant("a", signaling.RoleStudent)
+		delayed.join.SessionID, delayed.connectionAge = "before-reload", 2*time.Second
+		delayed.sendJoin()
+		require.Equal(t, signaling.CodeOutcomeUnknown, delayed.findErrorCode())
+		require.Empty(t, current.findErrorCode())
+
+		delayed.connectionAge = 0
+		require.NotNil(t, delayed.sendJoin().Joined, "a client that is alive reconnects and wins")
+	})
+}
+
+func TestConnectionAttachedTwiceDoesNotEndSession(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		live := c.addStudent("a")
+		duplicate := *live
+		duplicate.join.ConnectionSequence--
+		duplicate.sendJoin()
+		duplicate.upstream.Detach()
+		require.Equal(t, signaling.CodeOutcomeUnknown, live.findErrorCode())
+		require.NotNil(t, live.resume().Joined)
+	})
+}
+
 func TestNewSessionReplacesOldOne(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		first, second := c.addStudent("a"), c.newParticipant("a", signaling.RoleStudent)

@@ -28,10 +28,6 @@ func (m *Meeting) enterLobby(s *session) {
 	m.releaseIndex(s)
 	m.endJoinCount(s)
 	if other := l.byParticipant[s.key.participantID]; other != s {
-		if other != nil && signaling.IsRenewalOf(other.key.sessionID, s.key.sessionID) {
-			m.refuseJoin(client, roster.ReasonReplaced.ToError())
-			return
-		}
 		if other != nil {
 			m.refuseJoin(other.client, roster.ReasonReplaced.ToError())
 		}

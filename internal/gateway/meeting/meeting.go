@@ -55,11 +55,13 @@ type Meeting struct {
 
 	// clients has every attached client, and unjoined those that are not joined.
 	clients, unjoined map[*Client]struct{}
-	sessions          sessionTable
-	broadcast         broadcastState
-	lobby             lobbyState
-	ending            endingState
-	limiter           identityLimiter
+	// newestClients has each participant's most recently opened connection.
+	newestClients map[string]*Client
+	sessions      sessionTable
+	broadcast     broadcastState
+	lobby         lobbyState
+	ending        endingState
+	limiter       identityLimiter
 	// wakeTime is that of the earliest timer that requestWake started, or zero.
 	wakeTime time.Duration
 }
@@ -79,6 +81,8 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 		clients:    map[*Client]struct{}{},
 		unjoined:   map[*Client]struct{}{},
 		sessions:   newSessionTable(),
+
+		newestClients: map[string]*Client{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tasks = serial.NewQueue(m.runTasks)

@@ -108,7 +108,7 @@ func (m *Meeting) describeParticipant(participantID string) *ParticipantDescript
 		Member: participant.Member, Connected: downlink.IsConnected, EstimateKbps: downlink.Status.GetEstimateKbps(), Tiles: []TileDescription{},
 	}
 	if client := m.sessions.findClient(participant.Index); client != nil {
-		description.Gateway = client.gatewayName
+		description.Gateway = client.source.GatewayName
 	}
 	for _, assigned := range m.assignment.Forwarders {
 		if assigned.Node.Incarnation == downlink.Forwarder {

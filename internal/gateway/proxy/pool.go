@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -69,13 +70,18 @@ type remoteClient struct {
 // Open passes connection, whose join message is joinPayload, to owner and waits for its
 // decision. From then on the owner's messages go to connection, which is closed if the
 // stream ends. The error is ErrRejected or ErrUnanswered.
-func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, connection meeting.Connection, joinPayload []byte) (Upstream, error) {
+func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, connection meeting.Connection, joinPayload []byte, connectionAge time.Duration) (Upstream, error) {
 	l := p.getLink(owner)
 	client := l.addClient(connection)
 	if client == nil {
 		return nil, ErrRejected
 	}
-	l.queueFrame(clusterpb.ProxyFrame_KIND_OPEN, client.id, joinPayload, p.gatewayName)
+	l.mutex.Lock()
+	l.appendFrame(&clusterpb.ProxyFrame{
+		Kind: clusterpb.ProxyFrame_KIND_OPEN, ConnectionIds: []uint64{client.id}, Payload: joinPayload,
+		GatewayName: p.gatewayName, ConnectionAgeMs: uint32(connectionAge.Milliseconds()),
+	})
+	l.mutex.Unlock()
 	select {
 	case err := <-client.answers:
 		if err != nil {
@@ -195,7 +201,7 @@ func (c *remoteClient) answer(err error) {
 }
 
 func (c *remoteClient) Deliver(payload []byte) {
-	c.link.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, c.id, payload, "")
+	c.link.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, c.id, payload)
 }
 
 func (c *remoteClient) Detach() {
@@ -203,6 +209,6 @@ func (c *remoteClient) Detach() {
 	defer c.link.tableMutex.Unlock()
 	if c.link.clients[c.id] != nil {
 		delete(c.link.clients, c.id)
-		c.link.queueFrame(clusterpb.ProxyFrame_KIND_CLOSE, c.id, nil, "")
+		c.link.queueFrame(clusterpb.ProxyFrame_KIND_CLOSE, c.id, nil)
 	}
 }

@@ -40,8 +40,8 @@ func (o *fakeOwner) Proxy(stream clusterpb.Gateway_ProxyServer) error {
 		<-stream.Context().Done()
 		return nil
 	}
-	return Serve(stream.Context(), stream, func(_ context.Context, connection meeting.Connection, _ string, joinPayload []byte) Upstream {
-		if string(joinPayload) != "owned" {
+	return Serve(stream.Context(), stream, func(_ context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) Upstream {
+		if string(open.Payload) != "owned" {
 			return nil
 		}
 		o.connections <- connection
@@ -69,12 +69,12 @@ func runWithOwner(t *testing.T, test func(*testing.T, *Pool, *fakeOwner)) {
 
 func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
-		_, err := pool.Open(t.Context(), ownerNode, newRecorder(), []byte("not owned"))
+		_, err := pool.Open(t.Context(), ownerNode, newRecorder(), []byte("not owned"), 0)
 		require.ErrorIs(t, err, ErrRejected)
 		first, second := newRecorder(), newRecorder()
-		firstUpstream, err := pool.Open(t.Context(), ownerNode, first, []byte("owned"))
+		firstUpstream, err := pool.Open(t.Context(), ownerNode, first, []byte("owned"), 0)
 		require.NoError(t, err)
-		_, err = pool.Open(t.Context(), ownerNode, second, []byte("owned"))
+		_, err = pool.Open(t.Context(), ownerNode, second, []byte("owned"), 0)
 		require.NoError(t, err)
 		firstConnection, secondConnection := <-owner.connections, <-owner.connections
 
@@ -92,7 +92,7 @@ func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
 func TestEndOfStreamClosesClientsAtBothEnds(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
 		client := newRecorder()
-		_, err := pool.Open(t.Context(), ownerNode, client, []byte("owned"))
+		_, err := pool.Open(t.Context(), ownerNode, client, []byte("owned"), 0)
 		require.NoError(t, err)
 		pool.RetainLinks(nil)
 		require.Contains(t, <-client, `close {"error":{"code":"outcome_unknown"`)
@@ -104,11 +104,11 @@ func TestSilentOwnerLeavesOutcomeUnknownAndConnectionOpen(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
 		owner.isSilent.Store(true)
 		client := newRecorder()
-		_, err := pool.Open(t.Context(), ownerNode, client, []byte("owned"))
+		_, err := pool.Open(t.Context(), ownerNode, client, []byte("owned"), 0)
 		require.ErrorIs(t, err, ErrUnanswered)
 		require.Empty(t, client)
 		owner.isSilent.Store(false)
-		_, err = pool.Open(t.Context(), ownerNode, client, []byte("owned"))
+		_, err = pool.Open(t.Context(), ownerNode, client, []byte("owned"), 0)
 		require.NoError(t, err)
 	})
 }
@@ -116,9 +116,9 @@ func TestSilentOwnerLeavesOutcomeUnknownAndConnectionOpen(t *testing.T) {
 func TestBroadcastBecomesOneFrame(t *testing.T) {
 	e, payload := newEndpoint(t.Context()), []byte("delta")
 	for connectionID := range uint64(3) {
-		e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, connectionID, payload, "")
+		e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, connectionID, payload)
 	}
-	e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, 0, []byte("other"), "")
+	e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, 0, []byte("other"))
 	require.Len(t, e.frames, 2)
 	require.Equal(t, []uint64{0, 1, 2}, e.frames[0].ConnectionIds)
 }

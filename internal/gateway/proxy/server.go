@@ -8,9 +8,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
-// AttachFunc gives connection, whose client is connected to the gateway with gatewayName,
-// to the meeting of joinPayload. It returns nil if this gateway does not own that meeting. It may block.
-type AttachFunc func(ctx context.Context, connection meeting.Connection, gatewayName string, joinPayload []byte) Upstream
+// AttachFunc gives connection to the meeting that the join in its KIND_OPEN frame names.
+// It returns nil if this gateway does not own that meeting. It may block.
+type AttachFunc func(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) Upstream
 
 type server struct {
 	*endpoint
@@ -61,30 +61,30 @@ func (s *server) handleFrame(frame *clusterpb.ProxyFrame, connectionID uint64) {
 }
 
 func (s *server) openConnection(connectionID uint64, frame *clusterpb.ProxyFrame) {
-	upstream := s.attach(s.ctx, proxiedConnection{s, connectionID}, frame.GatewayName, frame.Payload)
+	upstream := s.attach(s.ctx, proxiedConnection{s, connectionID}, frame)
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
 	_, isOpen := s.upstreams[connectionID]
 	switch {
 	case upstream == nil:
 		delete(s.upstreams, connectionID)
-		s.queueFrame(clusterpb.ProxyFrame_KIND_REJECT, connectionID, nil, "")
+		s.queueFrame(clusterpb.ProxyFrame_KIND_REJECT, connectionID, nil)
 	case isOpen:
 		s.upstreams[connectionID] = upstream
 		// The caller forwards nothing before this frame, so no message finds a nil upstream.
-		s.queueFrame(clusterpb.ProxyFrame_KIND_ACCEPT, connectionID, nil, "")
+		s.queueFrame(clusterpb.ProxyFrame_KIND_ACCEPT, connectionID, nil)
 	default:
 		upstream.Detach()
 	}
 }
 
 func (c proxiedConnection) Send(payload []byte) {
-	c.server.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, c.id, payload, "")
+	c.server.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, c.id, payload)
 }
 
 func (c proxiedConnection) Close(lastPayload []byte) {
 	c.server.tableMutex.Lock()
 	defer c.server.tableMutex.Unlock()
 	delete(c.server.upstreams, c.id)
-	c.server.queueFrame(clusterpb.ProxyFrame_KIND_CLOSE, c.id, lastPayload, "")
+	c.server.queueFrame(clusterpb.ProxyFrame_KIND_CLOSE, c.id, lastPayload)
 }

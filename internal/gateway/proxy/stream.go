@@ -56,7 +56,7 @@ func newEndpoint(ctx context.Context) *endpoint {
 }
 
 // queueFrame does not block. Consecutive messages with the same payload slice become one frame.
-func (e *endpoint) queueFrame(kind clusterpb.ProxyFrame_Kind, connectionID uint64, payload []byte, gatewayName string) {
+func (e *endpoint) queueFrame(kind clusterpb.ProxyFrame_Kind, connectionID uint64, payload []byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if count := len(e.frames); count > 0 && kind == clusterpb.ProxyFrame_KIND_MESSAGE {
@@ -65,11 +65,16 @@ func (e *endpoint) queueFrame(kind clusterpb.ProxyFrame_Kind, connectionID uint6
 			return
 		}
 	}
-	if e.queuedBytes += len(payload); e.queuedBytes > maxQueuedBytes {
+	e.appendFrame(&clusterpb.ProxyFrame{Kind: kind, ConnectionIds: []uint64{connectionID}, Payload: payload})
+}
+
+// appendFrame requires e.mutex.
+func (e *endpoint) appendFrame(frame *clusterpb.ProxyFrame) {
+	if e.queuedBytes += len(frame.Payload); e.queuedBytes > maxQueuedBytes {
 		e.abort(errPeerSlow)
 		return
 	}
-	e.frames = append(e.frames, &clusterpb.ProxyFrame{Kind: kind, ConnectionIds: []uint64{connectionID}, Payload: payload, GatewayName: gatewayName})
+	e.frames = append(e.frames, frame)
 	e.wakeSender()
 }
 

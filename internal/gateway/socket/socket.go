@@ -46,9 +46,9 @@ type outboundItem struct {
 	isLast  bool
 }
 
-// Read returns the next message. Only one goroutine may call it. If ctx ends, the socket closes.
-func (s *Socket) Read(ctx context.Context) ([]byte, error) {
-	_, payload, err := s.connection.Read(ctx)
+// Read returns the next message. Only one goroutine may call it.
+func (s *Socket) Read() ([]byte, error) {
+	_, payload, err := s.connection.Read(context.Background())
 	if err == nil && !s.limiter.AllowN(time.Now(), 1+len(payload)/messageUnitBytes) {
 		return nil, ErrTooManyMessages
 	}

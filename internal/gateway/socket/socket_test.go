@@ -81,7 +81,7 @@ func TestReadEnforcesSizeAndRateLimits(t *testing.T) {
 		}()
 		var err error
 		for err == nil {
-			_, err = s.Read(t.Context())
+			_, err = s.Read()
 		}
 		require.ErrorIs(t, err, expectedError)
 		s.abort()

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/gateway/socket"
+)
+
+// maxHeldMessageCount exceeds the repeats of a join within routeTimeout.
+const maxHeldMessageCount = 8
+
+var errTooManyMessages = &signaling.Error{Code: signaling.CodeRateLimited, Message: socket.ErrTooManyMessages.Error()}
+
+// relay passes one client's messages to its meeting. It keeps reading while a join looks
+// for the meeting's owner, so that the join ends with the connection. A join that outlived
+// its connection could replace the session that the client has started elsewhere since.
+type relay struct {
+	endpoint *signalEndpoint
+	client   *socket.Socket
+	openTime time.Duration
+	// idleTimer closes a connection that no meeting has taken.
+	idleTimer *time.Timer
+
+	mutex sync.Mutex
+	// upstream is nil until a meeting takes the connection.
+	upstream proxy.Upstream
+	// cancelJoin is not nil while a join looks for its meeting. heldPayloads arrive meanwhile.
+	cancelJoin   context.CancelFunc
+	heldPayloads [][]byte
+}
+
+// runRelay returns when the connection has ended.
+func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
+	r := &relay{endpoint: endpoint, client: client, openTime: clock.ReadBootTime()}
+	r.idleTimer = time.AfterFunc(meeting.UnjoinedTimeout, func() { client.Close(nil) })
+	payload, err := client.Read()
+	for ; err == nil && !client.IsClosed(); payload, err = client.Read() {
+		r.handlePayload(payload)
+	}
+	if errors.Is(err, socket.ErrTooManyMessages) {
+		endpoint.closeSocket(client, errTooManyMessages)
+	}
+	client.Close(nil)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.idleTimer.Stop()
+	if r.cancelJoin != nil {
+		r.cancelJoin()
+	} else if r.upstream != nil {
+		r.upstream.Detach()
+	}
+}
+
+func (r *relay) handlePayload(payload []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.upstream != nil:
+		r.upstream.Deliver(payload)
+	case r.cancelJoin == nil:
+		r.idleTimer.Stop()
+		ctx, cancel := context.WithTimeout(context.Background(), routeTimeout)
+		r.cancelJoin = cancel
+		go r.routeJoin(ctx, payload)
+	case len(r.heldPayloads) < maxHeldMessageCount:
+		r.heldPayloads = append(r.heldPayloads, payload)
+	default:
+		r.endpoint.closeSocket(r.client, errTooManyMessages)
+	}
+}
+
+func (r *relay) routeJoin(ctx context.Context, payload []byte) {
+	var upstream proxy.Upstream
+	join, requestID, refusal := r.endpoint.router.parseJoin(payload)
+	if refusal == nil {
+		join.source = meeting.Source{GatewayName: r.endpoint.router.gatewayName, OpenTime: r.openTime}
+		upstream, refusal = r.endpoint.router.attach(ctx, r.client, join)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	heldPayloads := r.heldPayloads
+	r.cancelJoin()
+	r.cancelJoin, r.heldPayloads = nil, nil
+	switch {
+	case refusal == nil && r.client.IsClosed():
+		upstream.Detach()
+	case refusal == nil:
+		r.upstream = upstream
+		for _, held := range heldPayloads {
+			upstream.Deliver(held)
+		}
+	case join == nil:
+		r.endpoint.metrics.ObserveRefusal(refusal.Code)
+		r.client.Close(meeting.EncodeError(requestID, refusal))
+	case !r.client.IsClosed():
+		// The refusal also answers the held repeats, which have the same request ID.
+		r.endpoint.metrics.ObserveRefusal(refusal.Code)
+		r.client.Send(meeting.EncodeError(requestID, refusal))
+		r.idleTimer.Reset(meeting.UnjoinedTimeout)
+	}
+}
