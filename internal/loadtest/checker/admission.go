@@ -13,6 +13,8 @@ import (
 const (
 	maxRedirectCount = 3
 	overflowDeadline = time.Minute
+	// reconnectionSlack covers a client's longest connection timeout after its link has recovered.
+	reconnectionSlack = 10 * time.Second
 )
 
 // capacityRefusal is an attempt that was refused with the code for overload.
@@ -42,6 +44,18 @@ func (c *Checker) checkAnswers(session *history.Session) {
 			return fault.SignalingOutage.Overlaps(waiting)
 		}) {
 			c.reportViolation(CheckExplicitAnswer, attempt.Start, describeSession(session.ID), "the join got neither an acceptance nor an error code within %v", score.JoinDeadline)
+		}
+	}
+}
+
+// checkEvictions runs the part of check 2 that the store's log cannot show: an evicted client closes its
+// connection, so its later expiry looks legitimate. No scenario has a moderator or two sessions of one
+// participant at once, so only an outage of the session's own link permits an eviction.
+func (c *Checker) checkEvictions(session *history.Session) {
+	for _, eviction := range session.Evictions {
+		period := scenario.Interval{Start: eviction.At - reconnectionSlack, End: eviction.At}
+		if eviction.Code != signaling.CodeSessionEnded || !slices.ContainsFunc(listOutages(session), period.Overlaps) {
+			c.reportViolation(CheckDurability, eviction.At, describeSession(session.ID), "the acknowledged session was evicted with code %q", eviction.Code)
 		}
 	}
 }

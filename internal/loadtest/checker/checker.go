@@ -100,6 +100,7 @@ func (c *Checker) CheckMeeting(meeting *history.Meeting, tally *score.Tally) {
 		c.checkOrder(session)
 		c.checkSwitches(meeting, session)
 		c.checkAnswers(session)
+		c.checkEvictions(session)
 	}
 	c.coverage.addMeeting(meeting)
 }

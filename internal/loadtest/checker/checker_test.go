@@ -300,6 +300,20 @@ func TestSwitchWithoutKeyframeIsReported(t *testing.T) {
 	})
 }
 
+func TestEvictionIsReported(t *testing.T) {
+	const outage = "link_changes: [{type: step, at_s: 10, hold_s: 20, downlink_kbps: 0}]"
+	evict := func(code signaling.ErrorCode) func(*fixture) {
+		return func(f *fixture) {
+			f.GetSession(viewer).Evictions = []history.Eviction{{At: 31 * time.Second, Code: code}}
+		}
+	}
+	runInjections(t, []injection{
+		{name: "expiry on a working link", check: CheckDurability, message: "was evicted", edit: evict(signaling.CodeSessionEnded)},
+		{name: "expiry after an outage", sections: outage, edit: evict(signaling.CodeSessionEnded)},
+		{name: "replacement without a newer session", sections: outage, check: CheckDurability, message: "session_replaced", edit: evict(signaling.CodeSessionReplaced)},
+	})
+}
+
 func TestMissingAnswerIsReported(t *testing.T) {
 	prependAttempt := func(attempt history.Attempt) func(*fixture) {
 		return func(f *fixture) {
