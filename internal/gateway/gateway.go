@@ -132,7 +132,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		cluster:     g.cluster,
 		registry:    g.registry,
 		resolver:    newResolver(g.leader),
-		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), environment.Logger),
+		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), g.cluster.ReportSuspicion, environment.Logger),
 	}
 	g.endpoint = &signalEndpoint{hub: socket.NewHub(), router: g.router, metrics: g.metrics, maxConnectionCount: environment.Config.Gateway.MaxConnectionCount}
 	g.service = &service{router: g.router}

@@ -71,9 +71,10 @@ func BenchmarkDurableJoins(b *testing.B) {
 	environment, err := node.NewEnvironment(node.Identity{Role: pki.RoleGateway, Name: "benchmark", Zone: "north"}, cluster.Config, nil, slog.Default())
 	require.NoError(b, err)
 	defer environment.Close()
-	pool := proxy.NewPool("benchmark", func(address string) (*grpc.ClientConn, error) {
+	dial := func(address string) (*grpc.ClientConn, error) {
 		return environment.Network.Dial(address, pki.RoleGateway)
-	}, slog.New(slog.DiscardHandler))
+	}
+	pool := proxy.NewPool("benchmark", dial, func(uint64) {}, slog.New(slog.DiscardHandler))
 	defer pool.RetainLinks(nil)
 	joins := planJoins(b, environment)
 

@@ -32,17 +32,19 @@ type Upstream interface {
 
 // Pool has a gateway's streams to owner gateways. It is safe for concurrent use.
 type Pool struct {
-	gatewayName string
-	dial        func(address string) (*grpc.ClientConn, error)
-	logger      *slog.Logger
+	gatewayName     string
+	dial            func(address string) (*grpc.ClientConn, error)
+	reportSuspicion func(incarnation uint64)
+	logger          *slog.Logger
 
 	mutex sync.Mutex
 	links map[uint64]*link
 }
 
-// NewPool returns the pool of the gateway with gatewayName.
-func NewPool(gatewayName string, dial func(address string) (*grpc.ClientConn, error), logger *slog.Logger) *Pool {
-	return &Pool{gatewayName: gatewayName, dial: dial, logger: logger, links: map[uint64]*link{}}
+// NewPool returns the pool of the gateway with gatewayName. It calls reportSuspicion
+// while an owner is unreachable, which may hold its lease and would otherwise keep its meetings.
+func NewPool(gatewayName string, dial func(address string) (*grpc.ClientConn, error), reportSuspicion func(incarnation uint64), logger *slog.Logger) *Pool {
+	return &Pool{gatewayName: gatewayName, dial: dial, reportSuspicion: reportSuspicion, logger: logger, links: map[uint64]*link{}}
 }
 
 type link struct {
@@ -111,10 +113,14 @@ func (p *Pool) getLink(owner *clusterpb.Node) *link {
 	defer p.mutex.Unlock()
 	l := p.links[owner.Incarnation]
 	if l == nil || l.ctx.Err() != nil {
-		l = &link{endpoint: newEndpoint(context.Background()), clients: map[uint64]*remoteClient{}}
+		reportOwner := func() { p.reportSuspicion(owner.Incarnation) }
+		l = &link{endpoint: newEndpoint(context.Background(), reportOwner), clients: map[uint64]*remoteClient{}}
 		p.links[owner.Incarnation] = l
 		go func() {
 			l.abort(l.run(p.dial, owner.ControlAddress))
+			if !l.hasStream.Load() {
+				reportOwner()
+			}
 			if l.closeClients() > 0 {
 				p.logger.Info("proxy stream ended", "gateway", owner.Name, "error", context.Cause(l.ctx))
 			}

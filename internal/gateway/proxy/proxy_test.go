@@ -30,9 +30,10 @@ func (r recorder) Detach()                { r <- "detach" }
 type fakeOwner struct {
 	clusterpb.UnimplementedGatewayServer
 	// isSilent makes a stream exchange nothing, like a paused process.
-	isSilent    atomic.Bool
-	upstream    recorder
-	connections chan meeting.Connection
+	isSilent       atomic.Bool
+	suspicionCount atomic.Int32
+	upstream       recorder
+	connections    chan meeting.Connection
 }
 
 func (o *fakeOwner) Proxy(stream clusterpb.Gateway_ProxyServer) error {
@@ -61,7 +62,7 @@ func runWithOwner(t *testing.T, test func(*testing.T, *Pool, *fakeOwner)) {
 		pool := NewPool("edge", func(string) (*grpc.ClientConn, error) {
 			return grpc.NewClient("passthrough:///owner", grpc.WithTransportCredentials(insecure.NewCredentials()),
 				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
-		}, slog.New(slog.DiscardHandler))
+		}, func(uint64) { owner.suspicionCount.Add(1) }, slog.New(slog.DiscardHandler))
 		defer pool.RetainLinks(nil)
 		test(t, pool, owner)
 	})
@@ -79,6 +80,7 @@ func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
 		firstConnection, secondConnection := <-owner.connections, <-owner.connections
 
 		time.Sleep(time.Minute)
+		require.Zero(t, owner.suspicionCount.Load())
 		firstUpstream.Deliver([]byte("request"))
 		require.Equal(t, "request", <-owner.upstream)
 		firstConnection.Send([]byte("answer"))
@@ -107,6 +109,7 @@ func TestSilentOwnerLeavesOutcomeUnknownAndConnectionOpen(t *testing.T) {
 		_, err := pool.Open(t.Context(), ownerNode, client, []byte("owned"), 0)
 		require.ErrorIs(t, err, ErrUnanswered)
 		require.Empty(t, client)
+		require.Positive(t, owner.suspicionCount.Load())
 		owner.isSilent.Store(false)
 		_, err = pool.Open(t.Context(), ownerNode, client, []byte("owned"), 0)
 		require.NoError(t, err)
@@ -114,7 +117,7 @@ func TestSilentOwnerLeavesOutcomeUnknownAndConnectionOpen(t *testing.T) {
 }
 
 func TestBroadcastBecomesOneFrame(t *testing.T) {
-	e, payload := newEndpoint(t.Context()), []byte("delta")
+	e, payload := newEndpoint(t.Context(), func() {}), []byte("delta")
 	for connectionID := range uint64(3) {
 		e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, connectionID, payload)
 	}

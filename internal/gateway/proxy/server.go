@@ -28,7 +28,8 @@ type proxiedConnection struct {
 
 // Serve runs the owner's end of stream, until the stream or ctx ends.
 func Serve(ctx context.Context, stream clusterpb.Gateway_ProxyServer, attach AttachFunc) error {
-	s := &server{endpoint: newEndpoint(ctx), attach: attach, upstreams: map[uint64]Upstream{}}
+	// A silent caller needs no report: its clients can use another gateway.
+	s := &server{endpoint: newEndpoint(ctx, func() {}), attach: attach, upstreams: map[uint64]Upstream{}}
 	err := s.exchangeFrames(stream, s.handleFrame)
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()

@@ -19,6 +19,9 @@ const (
 	// peer itself is reported sooner, by the global leader. Intervals are counted, not timed,
 	// so that a process that was paused does not suspect its peer.
 	maxMissedHeartbeatCount = 10
+	// lateHeartbeatCount is the silence from which the peer is reported as unreachable. Only
+	// reports that continue for seconds replace a gateway.
+	lateHeartbeatCount = 2
 	// maxQueuedBytes bounds the memory for a peer that reads too slowly.
 	maxQueuedBytes = 256 << 20
 )
@@ -48,10 +51,11 @@ type endpoint struct {
 }
 
 // newEndpoint returns an endpoint that ends with ctx, or when nothing is received in time.
-func newEndpoint(ctx context.Context) *endpoint {
+// It calls reportSilence repeatedly while the peer's heartbeats are late.
+func newEndpoint(ctx context.Context, reportSilence func()) *endpoint {
 	e := &endpoint{wakeups: make(chan struct{}, 1)}
 	e.ctx, e.abort = context.WithCancelCause(ctx)
-	go e.monitorPeer()
+	go e.monitorPeer(reportSilence)
 	return e
 }
 
@@ -87,7 +91,7 @@ func (e *endpoint) wakeSender() {
 	}
 }
 
-func (e *endpoint) monitorPeer() {
+func (e *endpoint) monitorPeer(reportSilence func()) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	for {
@@ -95,7 +99,11 @@ func (e *endpoint) monitorPeer() {
 		case <-e.ctx.Done():
 			return
 		case <-ticker.C:
-			if e.missedHeartbeatCount.Add(1) > maxMissedHeartbeatCount {
+			missedCount := e.missedHeartbeatCount.Add(1)
+			if missedCount > lateHeartbeatCount {
+				reportSilence()
+			}
+			if missedCount > maxMissedHeartbeatCount {
 				e.abort(errPeerSilent)
 			}
 			e.wakeSender()
