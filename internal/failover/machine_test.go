@@ -31,7 +31,7 @@ func newScriptedCluster() *scriptedCluster {
 		c.reports[index] = lease.Report{BootID: 1, IsRecovered: true, CanGrant: true}
 	}
 	c.electLeader()
-	c.advanceClock(time.Second)
+	c.advanceClock(partitionSettlingPeriod)
 	return c
 }
 
@@ -162,6 +162,7 @@ func TestComplaintsFenceOnlyANodeThatIsSingledOutPersistently(t *testing.T) {
 		"one persistent":             {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}}, []uint64{4}},
 		"two brief":                  {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: brief}, {Reporter: 2, Suspect: 4, Duration: brief}}, []uint64{4}},
 		"reporter reaches nobody":    {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}, {Reporter: 1, Suspect: 5, Duration: brief}}, nil},
+		"reporter names itself":      {[]lease.Complaint{{Reporter: 1, Suspect: 1, Duration: persistent}, {Reporter: 1, Suspect: 5, Duration: persistent}}, []uint64{1}},
 		"two suspects, one per 10 s": {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}, {Reporter: 2, Suspect: 5, Duration: persistent}}, []uint64{4}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -180,6 +181,14 @@ func TestComplaintsThatAZonePartitionExplainsCauseNoFence(t *testing.T) {
 	c.advanceClock(3 * time.Second)
 	c.reports = healthyReports
 	c.reports[0].Complaints = []lease.Complaint{{Reporter: 1, Suspect: 4, Duration: singleComplaintDuration}}
+	c.advanceClock(3 * time.Second)
+	require.Empty(t, c.listFenced())
+}
+
+func TestNewLeaderIgnoresComplaintsThatTheElectionExplains(t *testing.T) {
+	c := newScriptedCluster()
+	c.electLeader()
+	c.reports[0].Complaints = []lease.Complaint{{Reporter: 1, Suspect: 1, Duration: time.Minute}}
 	c.advanceClock(3 * time.Second)
 	require.Empty(t, c.listFenced())
 }

@@ -16,7 +16,8 @@ const (
 	// massFenceDelay is how long a mass suspicion may last without a fence.
 	// Moving a zone costs more than a pause of this length.
 	massFenceDelay = 4 * time.Second
-	// massRecoveryPeriod prolongs a mass suspicion, because nodes resume one by one.
+	// massRecoveryPeriod prolongs a mass suspicion, or a pause of the whole zone,
+	// because nodes resume one by one.
 	massRecoveryPeriod = time.Second
 
 	// zoneStartupPeriod protects nodes that register before the other zones
@@ -28,8 +29,8 @@ const (
 	// Both exceed reportTimeout, after which a partition of the zone is known.
 	sharedComplaintDuration = 2 * time.Second
 	singleComplaintDuration = 3 * time.Second
-	// partitionSettlingPeriod follows a zone's unavailability. Complaints by and
-	// about its nodes are ignored until then, because the zone's link explains them.
+	// partitionSettlingPeriod follows a zone's unavailability and the leader's start
+	// or stall. Those explain complaints, which are ignored until it has passed.
 	partitionSettlingPeriod = 5 * time.Second
 	// complaintFenceInterval separates a zone's fences on complaints, so that an
 	// overload cannot fence one node after another.
@@ -45,8 +46,8 @@ type suspicionState struct {
 	// other is chosen before nextComplaintFenceAt.
 	complaintTarget      uint64
 	nextComplaintFenceAt time.Duration
-	// settledAt is partitionSettlingPeriod after the zone was last unavailable.
-	settledAt time.Duration
+	// unavailableAt is when the zone was last unreachable or unable to grant.
+	unavailableAt time.Duration
 }
 
 type voteCount struct{ late, overdue int }
@@ -62,7 +63,7 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 		unavailable[member.Incarnation] = true
 	}
 	if !m.canZoneGrant(now, zone) {
-		zone.suspicion.settledAt = now + partitionSettlingPeriod
+		zone.suspicion.unavailableAt = now
 		for _, incarnation := range zone.active {
 			unavailable[incarnation] = true
 		}
@@ -120,7 +121,7 @@ func (s *suspicionState) delaysFences(now time.Duration, lateCount, activeCount 
 		}
 		s.massEndsAt = now + massRecoveryPeriod
 	}
-	return now < s.massEndsAt && now < s.fenceDelayEndsAt
+	return now < s.massEndsAt && now < s.fenceDelayEndsAt || now-s.unavailableAt < massRecoveryPeriod
 }
 
 // canZoneGrant reports whether a hold quorum of the zone's controllers is
@@ -182,7 +183,8 @@ func (m *Machine) chooseComplaintTarget(now time.Duration, zone *zoneState) uint
 
 // listCredibleComplaints returns the longest complaint of each reporter that is
 // active and names a single active suspect. A node that cannot reach several
-// others is probably the faulty one.
+// others is probably the faulty one. A complaint of a node about itself, which
+// means that it cannot reach the leader, is always credible.
 func (m *Machine) listCredibleComplaints(now time.Duration) []lease.Complaint {
 	var complaints []lease.Complaint
 	for _, zone := range m.zones {
@@ -208,10 +210,11 @@ func (m *Machine) listCredibleComplaints(now time.Duration) []lease.Complaint {
 	}
 	isSettled := func(incarnation uint64) bool {
 		zone := m.findZone(m.members[incarnation].Zone)
-		return zone != nil && now >= zone.suspicion.settledAt
+		return zone != nil && now-max(zone.suspicion.unavailableAt, m.resumedAt) >= partitionSettlingPeriod
 	}
 	return slices.DeleteFunc(complaints, func(complaint lease.Complaint) bool {
-		return suspectCounts[complaint.Reporter] > 1 || !isSettled(complaint.Reporter) || !isSettled(complaint.Suspect)
+		isAmbiguous := suspectCounts[complaint.Reporter] > 1 && complaint.Reporter != complaint.Suspect
+		return isAmbiguous || !isSettled(complaint.Reporter) || !isSettled(complaint.Suspect)
 	})
 }
 

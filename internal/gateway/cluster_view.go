@@ -56,6 +56,16 @@ func (v *clusterView) noteLeaderContact() {
 	v.lastContactTime = now
 }
 
+// reportLeaderSilence names this gateway as a suspect if it has lost the global leader. That
+// travels through the zone controllers: if a leader works, it moves this gateway's meetings.
+func (v *clusterView) reportLeaderSilence(incarnation uint64) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if clock.ReadBootTime()-v.lastContactTime > 2*leaderSilenceTimeout {
+		v.membership.ReportSuspicion(incarnation)
+	}
+}
+
 func (v *clusterView) GetGatewayURLs() []string {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -60,6 +60,7 @@ func (g *gateway) watchAssignments(ctx context.Context, incarnation uint64) {
 	for ctx.Err() == nil {
 		err := g.receiveAssignments(ctx, incarnation)
 		g.environment.Logger.Debug("assignment watch ended", "error", err)
+		g.cluster.reportLeaderSilence(incarnation)
 		clock.Sleep(ctx, pollInterval)
 	}
 }

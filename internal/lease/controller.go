@@ -76,7 +76,8 @@ func (c *Controller) getNodeGrantDuration(now time.Duration) time.Duration {
 // isDue is true, the caller sends request to every zone lease voter, itself included.
 func (c *Controller) AdvanceClock(now time.Duration) (request Message, isDue bool) {
 	c.nodeVoter.advanceClock(now)
-	interval := c.config.ZoneLeaseDuration / zoneRenewalsPerLease
+	renewalInterval := c.config.ZoneLeaseDuration / zoneRenewalsPerLease
+	interval := renewalInterval
 	if c.zoneHolder.GetExpiry()-now < c.config.ZoneLeaseDuration-2*interval {
 		// A renewal has failed, so retry as often as a node does.
 		interval = min(interval, c.config.GetNodeRenewalInterval())
@@ -86,6 +87,9 @@ func (c *Controller) AdvanceClock(now time.Duration) (request Message, isDue boo
 	}
 	c.lastZoneRequestAt = now
 	request = c.zoneHolder.BuildRequest(now)
+	// A holder whose grants get lost asks for less and less. The voters then find
+	// it overdue, and their last grants end soon after its lease does.
+	request.Duration = min(c.config.ZoneLeaseDuration, max(0, c.zoneHolder.GetExpiry()-now)+2*renewalInterval)
 	request.SenderIndex, request.ViewVersion = c.id.Index, c.nodeVoter.view.Version
 	return request, true
 }

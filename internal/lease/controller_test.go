@@ -29,8 +29,8 @@ type testZone struct {
 	now         time.Duration
 	controllers [ControllersPerZone]*Controller
 	lastBootID  uint64
-	// dropsZoneRequests cuts the controllers off from the zone lease voters.
-	dropsZoneRequests bool
+	// dropsZoneRequests and dropsZoneGrants cut the controllers off from the zone lease voters.
+	dropsZoneRequests, dropsZoneGrants bool
 }
 
 func newTestZone() *testZone {
@@ -38,7 +38,7 @@ func newTestZone() *testZone {
 	for index := range z.controllers {
 		z.restartController(index).ApplyView(z.now, activeView, z.lastBootID)
 	}
-	z.advanceClock(tickInterval)
+	z.advanceClock(time.Second)
 	return z
 }
 
@@ -55,7 +55,9 @@ func (z *testZone) advanceClock(duration time.Duration, holders ...*Holder) {
 		for _, controller := range z.controllers {
 			if request, isDue := controller.AdvanceClock(z.now); isDue && !z.dropsZoneRequests {
 				for _, grant := range z.collectResponses(request) {
-					controller.HandleMessage(z.now, grant)
+					if !z.dropsZoneGrants {
+						controller.HandleMessage(z.now, grant)
+					}
 				}
 			}
 		}
@@ -158,12 +160,22 @@ func TestRestartedVoterGrantsOnlyAfterBothPeersAndAssumesLongestGrant(t *testing
 
 func TestNodeLeaseNeverOutlastsZoneLease(t *testing.T) {
 	zone, holder := newTestZone(), NewNodeHolder("north", firstNode, gatewayLease)
-	zoneExpiry := zone.now + zoneLease
+	zoneExpiry := zone.controllers[0].zoneHolder.GetExpiry()
 	zone.dropsZoneRequests = true
 	zone.advanceClock(2*zoneLease, holder)
 	require.InDelta(t, zoneExpiry, holder.GetExpiry(), float64(tickInterval))
 	require.Less(t, holder.GetExpiry(), zoneExpiry)
 	require.True(t, zone.controllers[0].BuildReport(zone.now).Zones[0].IsOverdue)
+}
+
+func TestZoneThatReceivesNoGrantsIsOverdueAndItsGrantsEndSoon(t *testing.T) {
+	zone := newTestZone()
+	zone.dropsZoneGrants = true
+	zone.advanceClock(zoneLease)
+	zone.controllers[0].ApplyView(zone.now, View{ZoneFences: map[string]uint64{"north": fencedView.Version}}, 0)
+	status := zone.controllers[0].BuildReport(zone.now).Zones[0]
+	require.True(t, status.IsOverdue)
+	require.Less(t, status.FencedGrantRemaining, zoneLease/4)
 }
 
 func TestFencedZoneResumesOnceItsControllersHaveTheNewView(t *testing.T) {

@@ -40,7 +40,7 @@ type Message struct {
 	// index in a ZoneRequest.
 	SenderIndex int
 	// Duration is the length of a grant, counted from SentAt, or the length that
-	// a NodeRequest asks for.
+	// a request asks for.
 	Duration time.Duration
 	// ViewVersion is, in a ZoneRequest, the version of the holder's [View].
 	ViewVersion uint64

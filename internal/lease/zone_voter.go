@@ -24,7 +24,9 @@ type zoneRecord struct {
 	grantExpiry time.Duration
 	// fencedGrantExpiry is grantExpiry as of the last increase of fenceVersion.
 	fencedGrantExpiry time.Duration
-	heardAt           [ControllersPerZone]time.Duration
+	// heardAt is each controller's last request, backdated by how much less than
+	// a full lease it asked for. That detects a zone that can send but not receive.
+	heardAt [ControllersPerZone]time.Duration
 	// sessions is ordered from the oldest boot to the newest.
 	sessions []zoneSession
 }
@@ -53,12 +55,16 @@ func (v *zoneVoter) handleRequest(now time.Duration, request Message, canGrant b
 		if record.name != request.Zone || request.SenderIndex >= ControllersPerZone || !record.acceptSequence(request) {
 			continue
 		}
-		record.heardAt[request.SenderIndex] = now
+		duration, renewedAt := min(request.Duration, v.leaseDuration), now
+		if canGrant {
+			renewedAt -= v.leaseDuration - duration
+		}
+		record.heardAt[request.SenderIndex] = max(record.heardAt[request.SenderIndex], renewedAt)
 		if !canGrant || request.ViewVersion < record.fenceVersion {
 			return Message{}, false
 		}
-		record.grantExpiry = max(record.grantExpiry, now+AddDriftMargin(v.leaseDuration))
-		return buildResponse(request, ZoneGrant, v.index, v.leaseDuration), true
+		record.grantExpiry = max(record.grantExpiry, now+AddDriftMargin(duration))
+		return buildResponse(request, ZoneGrant, v.index, duration), true
 	}
 	return Message{}, false
 }

@@ -125,6 +125,7 @@ func (m *Membership) GetIncarnation() uint64 { return m.incarnation.Load() }
 
 // ReportSuspicion tells the global leader that this node cannot reach the node
 // with incarnation. Only a complaint that is repeated for seconds has an effect.
+// A node that cannot reach the global leader names its own incarnation.
 func (m *Membership) ReportSuspicion(incarnation uint64) {
 	for index := range m.suspects {
 		if entry := &m.suspects[index]; entry.CompareAndSwap(0, incarnation) || entry.Load() == incarnation {

@@ -20,6 +20,8 @@ const (
 	FaultsForwarderCrash
 	// FaultsZoneCrash kills every process of one zone that carries a meeting.
 	FaultsZoneCrash
+	// FaultsZoneInboundLoss drops everything that is sent into one zone that carries a meeting.
+	FaultsZoneInboundLoss
 	// FaultsShortPartitions cuts a zone off for 3 s, and later all its nodes from
 	// their controllers for 2 s. It also restarts one zone controller.
 	FaultsShortPartitions
@@ -38,6 +40,10 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 		c.scheduleFault(start, faultPeriod/2, func(time.Duration) func() { return crashProcesses(c.findBusyForwarder().process) })
 	case FaultsZoneCrash:
 		c.scheduleFault(start, faultPeriod*2/3, func(time.Duration) func() { return crashProcesses(c.listZoneProcesses(c.findBusyForwarder().zone)...) })
+	case FaultsZoneInboundLoss:
+		c.scheduleFault(start, 13*time.Second, func(time.Duration) func() {
+			return c.isolateProcesses(c.listZoneProcesses(c.findBusyForwarder().zone), true, false)
+		})
 	case FaultsShortPartitions:
 		var nodes []*process
 		for _, member := range c.nodes[:forwardersPerZone+gatewaysPerZone] {

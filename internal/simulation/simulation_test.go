@@ -85,6 +85,10 @@ func TestCrashedZoneIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
 	require.Less(t, slices.Max(total.FailoverTimes), 11*time.Second)
 }
 
+func TestZoneThatCanOnlySendIsFenced(t *testing.T) {
+	require.Positive(t, runSeeds(t, 1, Options{Faults: FaultsZoneInboundLoss, HomeZoneCount: 3}).ZoneFenceCount)
+}
+
 func TestSeedDeterminesTheRun(t *testing.T) {
 	first, err := Run(Options{Seed: 7, HomeZoneCount: 2})
 	require.NoError(t, err)
