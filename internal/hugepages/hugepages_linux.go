@@ -2,6 +2,8 @@ package hugepages
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,8 +12,12 @@ import (
 // no memory, but the heap then grows in steps of 2 MB. Call it once, early. It reports whether the
 // kernel accepted the request.
 func AdviseHeap(byteCount int) bool {
+	// Unlike make, a Builder never clears its memory, which would touch every page.
+	var reservation strings.Builder
+	reservation.Grow(byteCount)
+	reservation.WriteByte(0)
 	// The advice is a property of the address range, which the runtime keeps mapped and reuses.
-	err := unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE)
+	err := unix.Madvise(unsafe.Slice(unsafe.StringData(reservation.String()), byteCount), unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
 	return err == nil
 }
