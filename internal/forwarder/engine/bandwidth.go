@@ -13,7 +13,11 @@ import (
 
 const (
 	// audioSlotKbps is the IP rate of one Opus stream of 32 kbps.
-	audioSlotKbps = 64
+	audioSlotKbps = 63
+	// audioActivityWindow is the time since its last packet for which an audio source counts as speaking.
+	audioActivityWindow = 100 * time.Millisecond
+	// extraSpeakerGain is the weight of one allocation in the mean number of further speakers.
+	extraSpeakerGain = 1.0 / 16
 	// replayWindow is the link time that base-layer replays may take at once. Tiles beyond it wait for a new keyframe.
 	replayWindow = 250 * time.Millisecond
 	// paddingHeadroom is how far the estimate must exceed the allocated rate before packets are padded.
@@ -24,6 +28,8 @@ const (
 type bandwidth struct {
 	// hasSpareCapacity permits padding that only saves CPU.
 	hasSpareCapacity bool
+	// extraSpeakerCount is the smoothed number of simultaneous speakers beyond the first.
+	extraSpeakerCount float32
 	// replayEndTime advances by twice the link time of each replay.
 	replayEndTime time.Duration
 	member        providergroup.Member
@@ -91,7 +97,7 @@ func (s *session) allocateLayers() {
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
 		backlog := slot.cursor.MeasureBacklog(now)
-		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(backlog) || backlog > 0 && controller.ShouldSkip(backlog) {
+		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(backlog) || backlog > 0 && controller.ObserveBacklog(now, backlog) {
 			slot.cursor.Pause()
 		}
 		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && tiles[index].Rates.TopLayer != allocation.Suspended {
@@ -106,13 +112,21 @@ func (s *session) allocateLayers() {
 	}
 }
 
-func (s *session) estimateAudioKbps() (kbps int) {
+// estimateAudioKbps counts one speaker in full and smooths the others. A slot keeps its source for a
+// while after a change of speaker, and a short interjection is not worth a layer switch.
+func (s *session) estimateAudioKbps() int {
+	assignedCount, activeCount := 0, 0
 	for index := s.videoSlotCount; index < len(s.slots); index++ {
-		if s.slots[index].source != nil {
-			kbps += audioSlotKbps
+		if slot := &s.slots[index]; slot.source != nil {
+			assignedCount++
+			if s.loop.now-slot.cursor.GetLastArrivalTime() < audioActivityWindow {
+				activeCount++
+			}
 		}
 	}
-	return kbps
+	extra := &s.bandwidth.extraSpeakerCount
+	*extra += (float32(max(activeCount-1, 0)) - *extra) * extraSpeakerGain
+	return int((float32(min(assignedCount, 1)) + *extra) * audioSlotKbps)
 }
 
 // getReplayBudget returns the size of the largest base-layer replay that may start now.

@@ -9,7 +9,7 @@ const (
 	capacityWindow      = 1500 * time.Millisecond
 
 	// changeDeviations is the half-width of the confidence intervals that detect a change.
-	changeDeviations = 2.0
+	changeDeviations = 2.5
 
 	// boundDeviations is the distance of the lower bound from the estimate.
 	boundDeviations = 1.5
@@ -18,6 +18,11 @@ const (
 	// should have taken minSampleDeviations of noise per train.
 	minSampleBytes      = 500
 	minSampleDeviations = 3
+
+	// With no queue, a fall to more than marginalShare of the estimate is followed by only marginalDecay
+	// per sample. Jitter has outliers that small samples mistake for one, and a real overload queues.
+	marginalShare = 0.72
+	marginalDecay = 0.97
 
 	// modelError is the relative error of a sample that averaging does not remove.
 	modelError = 0.02
@@ -53,8 +58,9 @@ func (e *capacityEstimator) reset(initial rate) {
 }
 
 // addSample updates the estimate, and reports whether it used the sample. noiseSeconds is the standard
-// deviation of one train's duration.
-func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseSeconds float32) bool {
+// deviation of one train's duration, and isOverloadLikely that the transport's own queue stands, loses packets
+// or has just overflowed.
+func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseSeconds float32, isOverloadLikely bool) bool {
 	sample.trainCount = max(sample.trainCount, 1)
 	longerSeconds := max(sample.seconds, sample.byteCount/float32(e.estimate))
 	if sample.byteCount == 0 || sample.byteCount < minSampleBytes && longerSeconds < noiseSeconds*minSampleDeviations*sample.trainCount {
@@ -77,7 +83,11 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 		latest = min(e.estimate, upperBound)
 		lowerBound = max(lowerBound, min(e.lowerBound, latest))
 	}
-	e.estimate, e.latest = max(latest, min(e.latest, e.estimate)), latest
+	confirmed := max(latest, min(e.latest, e.estimate))
+	if !isOverloadLikely && confirmed > e.estimate*marginalShare {
+		confirmed = max(confirmed, e.estimate*marginalDecay)
+	}
+	e.estimate, e.latest = confirmed, latest
 	lowerBound = min(lowerBound, e.estimate)
 	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound)
 	return true

@@ -25,8 +25,7 @@ const (
 
 	// At a queue that other flows fill, audio and one base layer are kept unless that rate too has
 	// severeLossShare of loss. Otherwise the smallest flow would yield to the larger ones.
-	minSharedLimitKbps = 280
-	severeLossShare    = 0.5
+	severeLossShare = 0.5
 
 	// If the capacity appears to rise by reboundGain within reboundWindow of an overload, a token
 	// bucket has refilled: real recoveries are rarely so soon.
@@ -160,9 +159,9 @@ func (c *Controller) reactToLoss(now, duration time.Duration) {
 		return
 	}
 	limit := rateFromTransfer(l.runReceivedBytes, duration)
-	isAtFloor := l.isActive() && l.limit <= rateFromKbps(minSharedLimitKbps)
+	isAtFloor := l.isActive() && l.limit <= rateFromKbps(oneTileKbps)
 	if c.delay.hasForeignQueue() && (!isAtFloor || limit > offeredRate*(1-severeLossShare)) {
-		limit = max(limit, rateFromKbps(minSharedLimitKbps))
+		limit = max(limit, rateFromKbps(oneTileKbps))
 	}
 	c.setCeiling(now, limit)
 }

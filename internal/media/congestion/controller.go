@@ -32,6 +32,9 @@ const (
 	MinKbps = 50
 	MaxKbps = 50_000
 
+	// oneTileKbps carries audio and one base layer.
+	oneTileKbps = 280
+
 	// keepShare and raiseShare are the shares of the capacity up to which layers are kept and added.
 	// The rest absorbs keyframes, retransmissions and measurement error.
 	keepShare  = 0.96
@@ -52,8 +55,13 @@ const (
 	marginalPauseQueueDelay = 300 * time.Millisecond
 	collapseShare           = 0.85
 
-	// skipQueueDelay is the queueing delay at which pictures are no longer useful in a conversation.
-	skipQueueDelay = 400 * time.Millisecond
+	// lateQueueDelay is the queueing delay at which pictures are no longer useful in a conversation.
+	lateQueueDelay = 400 * time.Millisecond
+
+	// For sheddingDuration after such a delay, layers may use sheddingShare of the capacity, but no
+	// less than audio and one base layer.
+	sheddingDuration = 500 * time.Millisecond
+	sheddingShare    = 0.7
 
 	// After feedbackTimeout without feedback, the estimate halves every feedbackHalfLife. A shorter
 	// timeout mistakes a burst of lost feedback packets for an outage.
@@ -88,8 +96,8 @@ type Controller struct {
 	// roundTripTime excludes the transport's own queue.
 	roundTripTime time.Duration
 	// isCollapsed means that the overload before recoveryEnd was below collapseShare.
-	isCollapsed bool
-	recoveryEnd time.Duration
+	isCollapsed              bool
+	recoveryEnd, sheddingEnd time.Duration
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
 	unansweredSince time.Duration
 	isUnanswered    bool
@@ -155,12 +163,20 @@ func (c *Controller) Limits(now time.Duration) allocation.Limits {
 		keep = min(keep, c.estimate*recoveryShare*c.capacity.estimate/c.capacity.lowerBound)
 	}
 	raise := c.getRaiseRate()
+	if now < c.sheddingEnd {
+		keep = min(keep, max(c.estimate*sheddingShare, rateFromKbps(oneTileKbps)))
+	}
 	if overdue := now - c.unansweredSince - feedbackTimeout; c.isUnanswered && overdue > 0 {
 		halvingCount := min(overdue/feedbackHalfLife+1, 16)
 		keep = min(keep, c.demandRate) / rate(int(1)<<halvingCount)
 		raise = 0
 	}
-	return allocation.NewLimits(keep.toKbps(), raise.toKbps())
+	limits := allocation.NewLimits(keep.toKbps(), raise.toKbps())
+	if now < c.recoveryEnd {
+		// An enhancement layer that does not fit delays the downshift, so the doubt goes against it.
+		limits.EnhancementKeepKbps, limits.EnhancementRaiseKbps = (c.capacity.lowerBound * keepShare).toKbps(), 0
+	}
+	return limits
 }
 
 func (c *Controller) getRaiseRate() rate {
@@ -182,10 +198,22 @@ func (c *Controller) ShouldPause(backlog time.Duration) bool {
 	return c.shared.IsOverloaded || c.delay.ownQueueDelay+backlog > limit
 }
 
-// ShouldSkip reports whether a tile should skip to the next keyframe, because a congested link makes
-// its pictures too late to be shown. backlog is as for ShouldPause.
-func (c *Controller) ShouldSkip(backlog time.Duration) bool {
-	return c.delay.ownQueueDelay+backlog > skipQueueDelay && c.estimate < 2*c.allocatedRate
+// ObserveBacklog reports whether a tile should skip to the next keyframe, because its pictures would
+// be too late to be shown. backlog is as for ShouldPause.
+//
+// A tile skips only just after a collapse of the capacity. At other times the keyframe would add to
+// the backlog, and many tiles could repeat that for ever. Instead, Limits falls for a while, so that
+// the tiles of lowest priority make room.
+func (c *Controller) ObserveBacklog(now, backlog time.Duration) (shouldSkip bool) {
+	isPaced := (c.pacer.budgetBytes <= 0 || c.isInFlightLimitReached()) && c.estimate < 2*c.allocatedRate
+	if !isPaced || c.delay.ownQueueDelay+backlog <= lateQueueDelay {
+		return false
+	}
+	if c.isCollapsed && now < c.recoveryEnd+recoveryDuration {
+		return true
+	}
+	c.sheddingEnd = now + sheddingDuration
+	return false
 }
 
 // RoundTripTime returns the smoothed round-trip time, including queueing.

@@ -79,7 +79,7 @@ func TestSingleSlowBurstDoesNotLowerTheEstimate(t *testing.T) {
 func TestEstimateSurvivesWrapOfSequenceNumbersAndClocks(t *testing.T) {
 	path := newTestPath(2000)
 	path.clockOffset = twcc.ReferenceTimePeriod - path.now - time.Minute
-	path.exchangeBursts(t, 5)
+	path.exchangeBursts(t, 20)
 	for range 12_000 {
 		path.exchangeBursts(t, 1)
 		require.InEpsilon(t, 2000, path.controller.EstimateKbps(), 0.05)
@@ -136,6 +136,22 @@ func TestOverdueFeedbackIsSolicitedWhileNoMediaFlows(t *testing.T) {
 	path.sendBurst(1)
 	require.Positive(t, path.controller.TakeProbeBytes(path.now+feedbackTimeout/2))
 	require.Positive(t, path.controller.TakeProbeBytes(path.now+time.Minute))
+}
+
+func TestLateBacklogShedsLayersAndSkipsOnlyAfterCollapse(t *testing.T) {
+	path := newTestPath(2000)
+	controller := path.controller
+	controller.SetRates(1700, 1700)
+	path.exchangeBursts(t, 40)
+	require.False(t, controller.ObserveBacklog(path.now, lateQueueDelay/2))
+	require.Greater(t, controller.Limits(path.now).KeepKbps, 1700)
+	require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
+	require.Less(t, controller.Limits(path.now).KeepKbps, 1500)
+	require.Greater(t, controller.Limits(path.now+sheddingDuration).KeepKbps, 1700)
+
+	path.setRate(1000)
+	path.exchangeBursts(t, 2)
+	require.True(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
 }
 
 func TestRetransmissionsAreBudgeted(t *testing.T) {

@@ -90,7 +90,9 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 			c.roundTripTime += (sample - c.roundTripTime) / 16
 		}
 
-		hasSample = c.capacity.addSample(now, c.delay.finishReport(now), c.delay.getSpacingNoise())
+		serialized := c.delay.finishReport(now)
+		isOverloadLikely := c.delay.ownQueueDelay > standingQueueDelay || r.lostCount > 1 || now < c.ceiling.reboundEnd
+		hasSample = c.capacity.addSample(now, serialized, c.delay.getSpacingNoise(), isOverloadLikely)
 		c.observeReport(r)
 	}
 	c.updateCeiling(now, r, hasSample)

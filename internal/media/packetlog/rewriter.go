@@ -126,6 +126,9 @@ func (r *rewriter) PrefetchHistory() {
 	}
 }
 
+// GetLastArrivalTime returns when the packet that the slot sent last had reached the forwarder.
+func (r *rewriter) GetLastArrivalTime() time.Duration { return r.lastArrivalTime }
+
 // GetSentCount returns the number of packets that the slot has sent.
 func (r *rewriter) GetSentCount() uint64 { return r.nextIndex }
 

@@ -78,6 +78,8 @@ const (
 	// After maxIneffectiveCutCount cuts that did not lower the delay to drainedQueueShare, with no more
 	// than randomLossShare of loss, the delay is not the media's. The group then reacts only to overload
 	// for foreignDelayHold.
+	// The last cut goes to decisiveLoad, so that a capacity that keeps falling is not mistaken for this.
+	decisiveLoad           = 0.72
 	drainedQueueShare      = 0.8
 	randomLossShare        = 0.05
 	maxIneffectiveCutCount = 2
@@ -255,6 +257,8 @@ func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
 		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
 	case isFirst && fleet.LimitedCount >= minCongestedCount:
 		g.measuredKbps = float32(fleet.ShareSumKbps) / float32(fleet.LimitedCount)
+	case g.ineffectiveCutCount == maxIneffectiveCutCount:
+		g.measuredKbps = capacityKbps * decisiveLoad
 	case isExceeded || g.ineffectiveCutCount > 0:
 		g.measuredKbps = capacityKbps * targetLoad
 	case capacityKbps*targetLoad > g.measuredKbps*smoothingRange:

@@ -45,6 +45,7 @@ type Case struct {
 // link classes and a mix of layouts for a minute.
 var Cases = []Case{
 	{"steady", buildClasses(func(*rand.Rand, *Viewer) {})},
+	{"narrow", buildClasses(func(random *rand.Rand, v *Viewer) { v.Downlink.RateKbps = drawLogUniform(random, 275, 1000) })},
 	{"steps", buildClasses(addRandomSteps)},
 	{"steps-deep-queue", buildClasses(func(random *rand.Rand, v *Viewer) {
 		v.Downlink.QueueDuration = time.Second
@@ -61,6 +62,11 @@ var Cases = []Case{
 	{"steps-lost-keyframe-request", func(seed uint64, viewerCount int) Scenario {
 		scenario := buildClasses(addRandomSteps)(seed, viewerCount)
 		scenario.KeyframeRequestLossRate = 0.1
+		return scenario
+	}},
+	{"steps-frequent-keyframes", func(seed uint64, viewerCount int) Scenario {
+		scenario := buildClasses(addRandomSteps)(seed, viewerCount)
+		scenario.KeyframeInterval = time.Second
 		return scenario
 	}},
 	{"slow-ramp", buildClasses(addSlowRamp)},

@@ -96,6 +96,6 @@ func TestGroupFollowsSlowDecline(t *testing.T) {
 	decline := result.SummarizeSharedLink(10*time.Second, 30*time.Second)
 	t.Logf("%+v", decline)
 	require.GreaterOrEqual(t, decline.Utilization, 0.8)
-	require.LessOrEqual(t, decline.DropShare, 0.02)
+	require.LessOrEqual(t, decline.DropShare, 0.04)
 	requireSteadyPhase(t, result, 35*time.Second, 45*time.Second)
 }

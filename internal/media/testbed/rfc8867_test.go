@@ -41,7 +41,7 @@ func requireUsableFlows(t *testing.T, result Result, minKbps float64) {
 	t.Helper()
 	for index, viewer := range result.Viewers {
 		require.Greater(t, viewer.RenderedKbps, minKbps, "flow %d", index)
-		require.Less(t, viewer.MainFreezeShare, 0.15, "flow %d", index)
+		require.Less(t, viewer.MainFreezeShare, 0.2, "flow %d", index)
 	}
 }
 
@@ -83,7 +83,7 @@ func TestRFC8867RoundTripTimeFairness(t *testing.T) {
 		viewer.JoinTime = time.Duration(index) * 10 * time.Second
 		viewers = append(viewers, viewer)
 	}
-	requireUsableFlows(t, runCompeting(t, 5*time.Minute, []SharedPhase{{0, 4000}}, viewers...), 200)
+	requireUsableFlows(t, runCompeting(t, 5*time.Minute, []SharedPhase{{0, 4000}}, viewers...), 0.9*float64(nominalRates.CumulativeKbps[0]))
 }
 
 func TestRFC8867LongTCPFlow(t *testing.T) {

@@ -21,8 +21,10 @@ const (
 	audioIPBytes  = 80 + packetOverheadBytes
 	audioKbps     = audioIPBytes * 8 * 50 / 1000
 
-	// keyframeRepayPictures is the number of pictures that shrink to compensate for a keyframe.
-	keyframeRepayPictures = 14
+	// keyframeRepayPictures is the time constant with which pictures shrink to compensate for a
+	// keyframe, to no less than minDeltaShare.
+	keyframeRepayPictures = 15
+	minDeltaShare         = 0.3
 )
 
 // The forwarder's keyframe request policy and the publisher's round trip.
@@ -92,7 +94,7 @@ func (s *source) capture(now time.Duration) bool {
 	*picture = sourcePicture{captureTime: s.nextCapture, isKeyframe: s.keyframeDue != 0 && now >= s.keyframeDue}
 	s.pictureCount++
 	s.nextCapture += pictureInterval
-	scale := 1 - min(s.debtPictures, float64(keyframeSizeRatio-1)/keyframeRepayPictures)
+	scale := max(1-s.debtPictures/keyframeRepayPictures, minDeltaShare)
 	if picture.isKeyframe {
 		scale, s.keyframeDue = keyframeSizeRatio, 0
 		s.keyframeCount++

@@ -68,6 +68,8 @@ type Scenario struct {
 	// Meetings lists the viewers of each meeting. A meeting has as many sources as its largest layout.
 	Meetings [][]Viewer
 	HasAudio bool
+	// KeyframeInterval, if positive, is how often other viewers make every source send a keyframe.
+	KeyframeInterval time.Duration
 	// KeyframeRequestLossRate is the share of keyframe requests that do not reach the publisher.
 	KeyframeRequestLossRate float64
 
@@ -135,7 +137,7 @@ func Run(scenario Scenario) Result {
 			r.tickGroups(now)
 		}
 		for _, m := range r.meetings {
-			m.step(now)
+			m.step(now, scenario.KeyframeInterval)
 		}
 	}
 	return r.collectResult()
@@ -159,7 +161,12 @@ func (r *run) addMeeting(descriptions []Viewer, tracker *providergroup.Tracker) 
 }
 
 // step serves every viewer when the speaker has a new picture, and otherwise only those that are due.
-func (m *meeting) step(now time.Duration) {
+func (m *meeting) step(now, keyframeInterval time.Duration) {
+	if keyframeInterval > 0 {
+		for _, s := range m.sources {
+			s.requestKeyframe(now, keyframeInterval)
+		}
+	}
 	isPictureDue := m.sources[0].capture(now)
 	for index, s := range m.sources[1:] {
 		if !s.capture(now) {

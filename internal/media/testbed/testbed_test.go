@@ -29,7 +29,7 @@ func runCase(t *testing.T, name string) Summary {
 }
 
 func TestLayersFollowCapacitySteps(t *testing.T) {
-	for _, name := range []string{"steps", "steps-deep-queue", "steps-lost-feedback", "steps-lost-keyframe-request", "slow-ramp"} {
+	for _, name := range []string{"steps", "steps-deep-queue", "steps-lost-feedback", "steps-lost-keyframe-request", "steps-frequent-keyframes", "slow-ramp"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			summary := runCase(t, name)
@@ -53,7 +53,7 @@ func TestLayersFollowStepsBehindTokenBucket(t *testing.T) {
 }
 
 func TestImpairmentsWithoutCongestionCauseNoLastingDownshift(t *testing.T) {
-	for _, name := range []string{"steady", "random-loss", "jitter", "rtt-step", "reordering", "stalls"} {
+	for _, name := range []string{"steady", "narrow", "random-loss", "jitter", "rtt-step", "reordering", "stalls"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			summary := runCase(t, name)

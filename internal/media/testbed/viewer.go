@@ -66,6 +66,7 @@ type viewer struct {
 	member          providergroup.Member
 	tiles           []allocation.Tile
 	cursors         []cursor
+	turn            int
 	retransmissions []retransmission
 	// nextSend is the time of the next burst apart from those for new pictures.
 	nextSend, nextAudio, nextAllocation time.Duration
@@ -199,23 +200,18 @@ func (v *viewer) sendBurst(now time.Duration) {
 	}
 	budget := v.controller.SendBudget(now)
 	budget -= v.sendRetransmissions(now)
-	for {
-		// The oldest picture goes first.
-		oldest := -1
-		for index := range v.cursors {
-			if v.preparePicture(now, index) &&
-				(oldest < 0 || v.cursors[index].picture.captureTime < v.cursors[oldest].picture.captureTime) {
-				oldest = index
-			}
-		}
-		if oldest < 0 {
-			break
-		}
-		if budget <= 0 {
+	// The tiles take turns, one packet each.
+	for idleCount := 0; idleCount < len(v.cursors); v.turn = (v.turn + 1) % len(v.cursors) {
+		switch {
+		case !v.preparePicture(now, v.turn):
+			idleCount++
+		case budget <= 0:
 			v.nextSend = v.controller.NextSendTime(now)
 			return
+		default:
+			idleCount = 0
+			budget -= v.sendMediaPacket(now, &v.cursors[v.turn])
 		}
-		budget -= v.sendMediaPacket(now, &v.cursors[oldest])
 	}
 	v.nextSend = now + congestion.UpdateInterval
 	if v.run.scenario.HasAudio {
@@ -241,7 +237,7 @@ func (v *viewer) preparePicture(now time.Duration, index int) bool {
 		picture := c.source.getPicture(c.pictureIndex)
 		backlog := now - picture.captureTime
 		switch {
-		case v.controller.ShouldSkip(backlog) || backlog > maxBacklog || target == allocation.Suspended,
+		case v.controller.ObserveBacklog(now, backlog) || backlog > maxBacklog || target == allocation.Suspended,
 			target < c.layer && !picture.isKeyframe && v.controller.ShouldPause(backlog):
 			c.layer = allocation.Suspended
 		case picture.isKeyframe:
