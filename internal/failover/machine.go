@@ -64,8 +64,9 @@ type zoneState struct {
 
 // Machine is the failover state of one term of the global leader.
 type Machine struct {
-	zones      []*zoneState
-	zoneVoters []*controllerState
+	zones             []*zoneState
+	zoneVoters        []*controllerState
+	zoneLeaseDuration time.Duration
 	// resumedAt is the start of the term or the end of the leader's last stall.
 	resumedAt, lastTickAt time.Duration
 	// version is that of the newest snapshot, or zero before the first.
@@ -73,6 +74,8 @@ type Machine struct {
 	zoneFences  map[string]uint64
 	members     map[uint64]*memberState
 	unavailable map[uint64]bool
+	// quarantines is indexed by node name.
+	quarantines map[string]quarantine
 	round       uint64
 
 	// storeRequest is the request in flight, or nil.
@@ -86,7 +89,10 @@ type Machine struct {
 
 // NewMachine returns the state of a leader that has just been elected.
 func NewMachine(now time.Duration, config lease.Config) *Machine {
-	machine := &Machine{resumedAt: now, lastTickAt: now, nextReadAt: now, members: map[uint64]*memberState{}}
+	machine := &Machine{
+		zoneLeaseDuration: config.ZoneLeaseDuration, resumedAt: now, lastTickAt: now, nextReadAt: now,
+		members: map[uint64]*memberState{}, quarantines: map[string]quarantine{},
+	}
 	for _, name := range config.ListZones() {
 		zone := &zoneState{name: name}
 		for _, id := range lease.ListControllers(name) {
@@ -225,6 +231,7 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 			fence = zoneDecision
 		}
 	}
+	m.excludeQuarantined(now, unavailable)
 	if m.unavailable == nil || !maps.Equal(unavailable, m.unavailable) {
 		m.unavailable, effects.Unavailable = unavailable, unavailable
 	}

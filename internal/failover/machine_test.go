@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ type scriptedCluster struct {
 func newScriptedCluster() *scriptedCluster {
 	c := &scriptedCluster{now: startTime, snapshot: Snapshot{Version: 8}}
 	for incarnation := range uint64(8) {
-		c.snapshot.Members = append(c.snapshot.Members, Member{Incarnation: incarnation + 1, Zone: votingZone})
+		c.snapshot.Members = append(c.snapshot.Members, Member{Incarnation: incarnation + 1, Zone: votingZone, Name: fmt.Sprint(incarnation + 1)})
 	}
 	for index := range c.reports {
 		c.reports[index] = lease.Report{BootID: 1, IsRecovered: true, CanGrant: true}
@@ -36,7 +37,7 @@ func newScriptedCluster() *scriptedCluster {
 }
 
 func (c *scriptedCluster) electLeader() {
-	c.machine = NewMachine(c.now, lease.Config{HomeZones: []string{votingZone}})
+	c.machine = NewMachine(c.now, lease.Config{ZoneLeaseDuration: 10 * time.Second, HomeZones: []string{votingZone}})
 }
 
 func (c *scriptedCluster) advanceClock(duration time.Duration) {
@@ -171,6 +172,21 @@ func TestComplaintsFenceOnlyANodeThatIsSingledOutPersistently(t *testing.T) {
 			c.advanceClock(5 * time.Second)
 			require.Equal(t, test.expectedFenced, c.listFenced())
 		})
+	}
+}
+
+func TestNodeFencedOnComplaintsGetsNoMeetingsForAnIncreasingTime(t *testing.T) {
+	c := newScriptedCluster()
+	incarnation := uint64(4)
+	for _, duration := range []time.Duration{minQuarantine, 2 * minQuarantine} {
+		c.reports[0].Complaints = []lease.Complaint{{Reporter: 1, Suspect: incarnation, Duration: singleComplaintDuration}}
+		c.advanceClock(time.Second)
+		incarnation = c.snapshot.Version + 1
+		c.snapshot.Members = append(c.snapshot.Members, Member{Incarnation: incarnation, Zone: votingZone, Name: "4"})
+		c.advanceClock(duration - 2*time.Second)
+		require.Equal(t, map[uint64]bool{incarnation: true}, c.unavailable)
+		c.advanceClock(2 * time.Second)
+		require.Empty(t, c.unavailable)
 	}
 }
 

@@ -63,3 +63,12 @@ func (m *Machine) canRecover(controller *controllerState) bool {
 func (c *controllerState) hasFreshReport(now time.Duration) bool {
 	return c.report.BootID != 0 && now-time.Duration(c.reportRound) < reportTimeout
 }
+
+func countFreshReports(now time.Duration, controllers []*controllerState) (count int) {
+	for _, controller := range controllers {
+		if controller.hasFreshReport(now) {
+			count++
+		}
+	}
+	return count
+}

@@ -48,6 +48,8 @@ type suspicionState struct {
 	nextComplaintFenceAt time.Duration
 	// unavailableAt is when the zone was last unreachable or unable to grant.
 	unavailableAt time.Duration
+	// reachableAt is when a hold quorum of the zone's controllers last answered the leader.
+	reachableAt time.Duration
 }
 
 type voteCount struct{ late, overdue int }
@@ -67,6 +69,9 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 		for _, incarnation := range zone.active {
 			unavailable[incarnation] = true
 		}
+	}
+	if countFreshReports(now, zone.controllers) >= lease.GetHoldQuorum(lease.ControllersPerZone) {
+		zone.suspicion.reachableAt = now
 	}
 	if m.needsZoneFence(now, zone) {
 		return &Fence{Incarnations: zone.active, Zone: zone.name}
@@ -138,9 +143,9 @@ func (m *Machine) canZoneGrant(now time.Duration, zone *zoneState) bool {
 	return grantingCount >= lease.GetHoldQuorum(lease.ControllersPerZone)
 }
 
-// needsZoneFence reports whether a fence quorum finds the zone overdue while it
-// has members that only a zone fence can expire. A zone fence in progress is
-// never replaced, because that would restart its wait.
+// needsZoneFence reports whether a fence quorum finds the zone overdue, or the
+// leader has long been cut off from it, while it has members that only a zone fence
+// can expire. A zone fence in progress is never replaced, because that would restart its wait.
 func (m *Machine) needsZoneFence(now time.Duration, zone *zoneState) bool {
 	if zone.fence != nil || len(zone.active)+len(zone.pending) == 0 {
 		return false
@@ -152,7 +157,10 @@ func (m *Machine) needsZoneFence(now time.Duration, zone *zoneState) bool {
 			overdueCount++
 		}
 	}
-	if overdueCount < lease.GetFenceQuorum(len(m.zoneVoters)) {
+	quorum := lease.GetFenceQuorum(len(m.zoneVoters))
+	// A zone that keeps its lease but has lost the leader can neither admit anyone nor fail over.
+	isCutOff := now-max(zone.suspicion.reachableAt, m.resumedAt) > m.zoneLeaseDuration && countFreshReports(now, m.zoneVoters) >= quorum
+	if overdueCount < quorum && !isCutOff {
 		return false
 	}
 	return len(zone.pending) > 0 || now-m.members[zone.active[0]].knownSince >= zoneStartupPeriod
@@ -173,6 +181,9 @@ func (m *Machine) chooseComplaintTarget(now time.Duration, zone *zoneState) uint
 		}
 		if now >= state.nextComplaintFenceAt {
 			state.complaintTarget, state.nextComplaintFenceAt = complaint.Suspect, now+complaintFenceInterval
+			if complaint.Reporter != complaint.Suspect {
+				m.startQuarantine(now, m.members[complaint.Suspect].Name)
+			}
 		}
 		if state.complaintTarget == complaint.Suspect {
 			return complaint.Suspect

@@ -15,6 +15,9 @@ type Member struct {
 	// Incarnation is the version at which the registration was committed.
 	Incarnation uint64
 	Zone        string
+	// Name is the same for all incarnations of a node.
+	Name      string
+	IsGateway bool
 	// FencedVersion is zero while the member is active. Otherwise it is at least
 	// the version of the fence's commit and at most the snapshot's version.
 	FencedVersion uint64

@@ -126,7 +126,10 @@ func decodeSnapshot(version uint64, pairs []*mvccpb.KeyValue) (failover.Snapshot
 			if err != nil {
 				return failover.Snapshot{}, fmt.Errorf("store key %q: %w", key, err)
 			}
-			snapshot.Members = append(snapshot.Members, failover.Member{Incarnation: registration.Incarnation, Zone: registration.Zone})
+			snapshot.Members = append(snapshot.Members, failover.Member{
+				Incarnation: registration.Incarnation, Zone: registration.Zone, Name: registration.Name,
+				IsGateway: registration.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY,
+			})
 		}
 	}
 	for index := range snapshot.Members {

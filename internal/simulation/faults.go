@@ -22,6 +22,8 @@ const (
 	FaultsZoneCrash
 	// FaultsZoneInboundLoss drops everything that is sent into one zone that carries a meeting.
 	FaultsZoneInboundLoss
+	// FaultsZoneLosesStore cuts one zone that carries a meeting off from the store and the global controllers only.
+	FaultsZoneLosesStore
 	// FaultsShortPartitions cuts a zone off for 3 s, and later all its nodes from
 	// their controllers for 2 s. It also restarts one zone controller.
 	FaultsShortPartitions
@@ -44,6 +46,8 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 		c.scheduleFault(start, 13*time.Second, func(time.Duration) func() {
 			return c.isolateProcesses(c.listZoneProcesses(c.findBusyForwarder().zone), true, false)
 		})
+	case FaultsZoneLosesStore:
+		c.scheduleFault(start, 25*time.Second, c.cutZoneFromStore)
 	case FaultsShortPartitions:
 		var nodes []*process
 		for _, member := range c.nodes[:forwardersPerZone+gatewaysPerZone] {
@@ -65,7 +69,7 @@ func (c *cluster) scheduleFault(start, duration time.Duration, inject fault) {
 // scheduleRandomFaults draws a subset of the kinds for each seed, so that rare
 // combinations of a few kinds occur more often than under one uniform mix.
 func (c *cluster) scheduleRandomFaults() {
-	kinds := []fault{c.crashTargets, c.crashTargets, c.pauseTargets, c.isolateTargets, c.isolateTargets, c.degradeNetwork, c.stopStore, c.replaceLeader, c.drainNode}
+	kinds := []fault{c.crashTargets, c.crashTargets, c.pauseTargets, c.isolateTargets, c.isolateTargets, c.degradeNetwork, c.stopStore, c.cutZoneFromStore, c.replaceLeader, c.drainNode}
 	c.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	kinds = kinds[:2+c.random.IntN(len(kinds)-1)]
 	// The scales are below a node lease, around it, below a zone lease and beyond it.
@@ -139,6 +143,16 @@ func (c *cluster) isolateProcesses(targets []*process, dropsInbound, dropsOutbou
 	return c.network.addImpairment(&impairment{lossRate: 1, matches: func(source, destination *process) bool {
 		isSourceInside, isDestinationInside := slices.Contains(targets, source), slices.Contains(targets, destination)
 		return isSourceInside != isDestinationInside && (isSourceInside && dropsOutbound || isDestinationInside && dropsInbound)
+	}})
+}
+
+func (c *cluster) cutZoneFromStore(time.Duration) func() {
+	zone := c.findBusyForwarder().zone
+	isStoreSide := func(candidate *process) bool {
+		return candidate == c.store.process || slices.ContainsFunc(c.globals, func(replica *globalController) bool { return replica.process == candidate })
+	}
+	return c.network.addImpairment(&impairment{lossRate: 1, matches: func(source, destination *process) bool {
+		return source.zone == zone && isStoreSide(destination) || destination.zone == zone && isStoreSide(source)
 	}})
 }
 

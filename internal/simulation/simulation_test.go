@@ -89,6 +89,10 @@ func TestZoneThatCanOnlySendIsFenced(t *testing.T) {
 	require.Positive(t, runSeeds(t, 1, Options{Faults: FaultsZoneInboundLoss, HomeZoneCount: 3}).ZoneFenceCount)
 }
 
+func TestZoneThatLosesOnlyTheStoreIsFenced(t *testing.T) {
+	require.Positive(t, runSeeds(t, 1, Options{Faults: FaultsZoneLosesStore, HomeZoneCount: 3}).ZoneFenceCount)
+}
+
 func TestSeedDeterminesTheRun(t *testing.T) {
 	first, err := Run(Options{Seed: 7, HomeZoneCount: 2})
 	require.NoError(t, err)

@@ -1,0 +1,55 @@
+package failover
+
+import "time"
+
+// A node that was fenced on complaints can register again at once, as the emptiest
+// of its zone. Its name gets no meetings for minQuarantine, which doubles up to
+// maxQuarantine each time that it is fenced again soon afterwards.
+const (
+	minQuarantine = 30 * time.Second
+	maxQuarantine = 8 * time.Minute
+)
+
+// quarantine is not stored: a new leader gives the node another chance.
+type quarantine struct {
+	duration, endsAt time.Duration
+}
+
+func (m *Machine) startQuarantine(now time.Duration, name string) {
+	duration := minQuarantine
+	if previous, exists := m.quarantines[name]; exists {
+		duration = min(2*previous.duration, maxQuarantine)
+	}
+	m.quarantines[name] = quarantine{duration: duration, endsAt: now + duration}
+}
+
+// excludeQuarantined adds the quarantined members to unavailable, unless no
+// other member of their role is available.
+func (m *Machine) excludeQuarantined(now time.Duration, unavailable map[uint64]bool) {
+	hasQuarantine := false
+	for name, entry := range m.quarantines {
+		if now > entry.endsAt+maxQuarantine {
+			delete(m.quarantines, name)
+		}
+		hasQuarantine = hasQuarantine || now < entry.endsAt
+	}
+	if !hasQuarantine {
+		return
+	}
+	var quarantined []*memberState
+	hasAlternative := map[bool]bool{}
+	for _, member := range m.members {
+		switch {
+		case member.FencedVersion != 0 || unavailable[member.Incarnation]:
+		case now < m.quarantines[member.Name].endsAt:
+			quarantined = append(quarantined, member)
+		default:
+			hasAlternative[member.IsGateway] = true
+		}
+	}
+	for _, member := range quarantined {
+		if hasAlternative[member.IsGateway] {
+			unavailable[member.Incarnation] = true
+		}
+	}
+}
