@@ -119,8 +119,9 @@ func (g *Governor) Update(now time.Duration, egressUtilization float64) {
 		g.shedLayers(now, sheddingStep)
 	case g.shedShare > 0 && now-g.lastStepTime >= sheddingInterval && g.utilization < recoveryUtilization && egressUtilization < recoveryEgress:
 		// The step grows with the spare capacity, so that a passing overload is soon forgotten.
-		spareShare := 1 - max(g.utilization, egressUtilization)
-		g.shedShare, g.stepShare, g.lastStepTime = max(g.shedShare-max(recoveryStep, spareShare*spareShare/2), 0), 0, now
+		// Restoring every layer about doubles the CPU, but multiplies the egress several times.
+		step := max(recoveryStep, min(1-g.utilization, (1-egressUtilization)*(1-egressUtilization)/2))
+		g.shedShare, g.stepShare, g.lastStepTime = max(g.shedShare-step, 0), 0, now
 	}
 }
 

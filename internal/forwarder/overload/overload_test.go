@@ -64,7 +64,7 @@ func TestRepeatedStallsShedEverythingSoonerThanOneLongStall(t *testing.T) {
 	require.False(t, governor.ObserveLateness(time.Second+201*time.Millisecond, 0))
 
 	for elapsed := time.Duration(0); elapsed <= starvationDuration; elapsed += 10 * time.Millisecond {
-		require.Equal(t, elapsed == starvationDuration, governor.ObserveLateness(2*time.Second+elapsed, 50*time.Millisecond))
+		require.Equal(t, elapsed == starvationDuration, governor.ObserveLateness(2*time.Second+elapsed, 50*time.Millisecond+elapsed))
 	}
 	require.Equal(t, 0, governor.GetLayerLimit(0.99))
 }

@@ -8,8 +8,10 @@ const (
 	// and has spent starvationShare of that time in rounds longer than stallDuration.
 	starvationLateness = 30 * time.Millisecond
 	starvationDuration = 120 * time.Millisecond
-	starvationShare    = 0.6
-	stallDuration      = 4 * time.Millisecond
+	// starvedLateness must also be reached: the keyframes of a nearly full loop cause less.
+	starvedLateness = 110 * time.Millisecond
+	starvationShare = 0.6
+	stallDuration   = 4 * time.Millisecond
 )
 
 type starvationDetector struct {
@@ -34,5 +36,6 @@ func (d *starvationDetector) observeRound(now, lateness time.Duration) (isStarve
 	}
 	d.lastRoundTime = now
 	duration := now - d.lateSince
-	return d.stallCount >= minStallCount && duration >= starvationDuration && float64(d.stalledTime) > starvationShare*float64(duration)
+	return lateness >= starvedLateness && d.stallCount >= minStallCount && duration >= starvationDuration &&
+		float64(d.stalledTime) > starvationShare*float64(duration)
 }

@@ -5,6 +5,8 @@
 // streams and adds RTP padding so that similar packets share a message.
 package burst
 
+import "slices"
+
 const (
 	// MaxPacketCount bounds a burst, so that a run always fits one segmented message.
 	MaxPacketCount = 48
@@ -128,7 +130,7 @@ func (p *Planner) partitionPackets(packets []Packet, order []uint8, messageCostB
 	for end := len(order); end > 0; end -= p.lastRuns[end].PacketCount {
 		runCount++
 	}
-	p.runs = append(p.runs[:0], make([]Run, runCount)...)
+	p.runs = slices.Grow(p.runs[:0], runCount)[:runCount]
 	for end := len(order); end > 0; end -= p.lastRuns[end].PacketCount {
 		runCount--
 		p.runs[runCount] = p.lastRuns[end]
