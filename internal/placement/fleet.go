@@ -13,6 +13,10 @@ import (
 	"time"
 )
 
+// maxDecayCountPerCall bounds the time of one AdvanceClock to a few milliseconds. It
+// covers one storm. In a larger one, reservations decay in turns, and later.
+const maxDecayCountPerCall = 10_000
+
 // Policy selects what a Fleet knows about load.
 type Policy string
 
@@ -118,7 +122,7 @@ type Fleet struct {
 	zones      []*Zone
 	forwarders map[uint64]*Forwarder
 	meetings   map[string]*Meeting
-	// growingMeetings holds every meeting whose load changes with time alone.
+	// growingMeetings queues every meeting whose load changes with time alone.
 	growingMeetings []*Meeting
 	// splitMeetings holds every meeting that has more than one share.
 	splitMeetings []*Meeting
@@ -196,13 +200,15 @@ func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 // AdvanceClock lets reservations decay. Call it every few hundred milliseconds.
 func (f *Fleet) AdvanceClock(now time.Duration) {
 	f.now = now
-	f.growingMeetings = slices.DeleteFunc(f.growingMeetings, func(meeting *Meeting) bool {
-		if !meeting.isRemoved {
+	count := min(len(f.growingMeetings), maxDecayCountPerCall)
+	due := f.growingMeetings[:count]
+	f.growingMeetings = f.growingMeetings[count:]
+	for _, meeting := range due {
+		if meeting.isListedAsGrowing = false; !meeting.isRemoved {
 			f.updateLoad(meeting)
+			f.listAsGrowing(meeting)
 		}
-		meeting.isListedAsGrowing = !meeting.isRemoved && meeting.growth.isActive(now)
-		return !meeting.isListedAsGrowing
-	})
+	}
 	for _, zone := range f.zones {
 		zone.recordDemand(now)
 	}
