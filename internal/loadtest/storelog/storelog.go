@@ -54,18 +54,22 @@ func Start(ctx context.Context, client *store.Client, plan *scenario.Plan, write
 	return recorder, nil
 }
 
-// Finish reads the store linearizably, records every change up to that read and then
-// the read itself, and stops the recorder.
+// Finish records every change so far, stops following, and then records a linearizable read.
+// In that order no change is recorded before an older snapshot, however long the read takes.
 func (r *Recorder) Finish(ctx context.Context) error {
 	defer r.Stop()
+	latest, err := r.client.Read(ctx, store.GenerationKey)
+	if err != nil {
+		return err
+	}
+	if err := r.waitForVersion(ctx, latest.Version); err != nil {
+		return err
+	}
+	r.Stop()
 	snapshot, err := r.client.Read(ctx, "")
 	if err != nil {
 		return err
 	}
-	if err := r.waitForVersion(ctx, snapshot.Version); err != nil {
-		return err
-	}
-	r.Stop()
 	return r.recordEntries(snapshot.Entries, true)
 }
 
