@@ -43,26 +43,23 @@ func (s *DatagramSocket) Receive(buffer []byte) (byteCount int, source netip.Add
 	}
 }
 
-// ReceiveQueued returns a datagram that has already arrived, or false. It must not
-// be mixed with Receive.
-func (s *DatagramSocket) ReceiveQueued(buffer []byte) (byteCount int, isReceived bool) {
-	for {
-		byteCount, source, isReceived := readQueuedDatagram(s.connection, buffer)
-		if !isReceived || !s.emulation.GetPath(source).DropInbound {
-			return byteCount, isReceived
-		}
-	}
-}
-
 // Send transmits one datagram. A failure is equivalent to packet loss, so it is not reported.
 func (s *DatagramSocket) Send(content []byte, destination netip.AddrPort) {
-	switch path := s.emulation.GetPath(destination.Addr()); {
+	sendDatagram(s.connection, s.emulation, content, destination)
+}
+
+type datagramWriter interface {
+	WriteToUDPAddrPort(content []byte, destination netip.AddrPort) (int, error)
+}
+
+func sendDatagram(connection datagramWriter, emulation *Emulation, content []byte, destination netip.AddrPort) {
+	switch path := emulation.GetPath(destination.Addr()); {
 	case path.DropOutbound:
 	case path.OutboundDelay > 0:
 		delayedContent := bytes.Clone(content)
-		time.AfterFunc(path.OutboundDelay, func() { _, _ = s.connection.WriteToUDPAddrPort(delayedContent, destination) })
+		time.AfterFunc(path.OutboundDelay, func() { _, _ = connection.WriteToUDPAddrPort(delayedContent, destination) })
 	default:
-		_, _ = s.connection.WriteToUDPAddrPort(content, destination)
+		_, _ = connection.WriteToUDPAddrPort(content, destination)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	// tickInterval bounds the delay between a lease's expiry and its failover.
-	tickInterval = 5 * time.Millisecond
+	tickInterval = 10 * time.Millisecond
 	// storeTimeout ends a store request that a lost Raft proposal would block for seconds.
 	storeTimeout = 2 * time.Second
 )

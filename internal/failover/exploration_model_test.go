@@ -132,7 +132,7 @@ func (v *voterModel) apply(step input) reply {
 // requestGrant returns the length of the grant for a request sent now, or zero.
 func (v *voterModel) requestGrant() time.Duration {
 	v.requestCount++
-	request := lease.Message{Type: lease.ZoneRequest, Zone: holdingZone, Session: activeVersion, SentAt: v.requestCount, Duration: leaseDuration, ViewVersion: activeVersion}
+	request := lease.Message{Type: lease.ZoneRequest, Zone: holdingZone, Session: activeVersion, SentAt: v.now + v.requestCount, Duration: leaseDuration, ViewVersion: activeVersion}
 	if !v.isZoneLease {
 		// The voter's own zone lease never limits the node lease.
 		for grantor := range voterCount {

@@ -117,6 +117,18 @@ func TestResponsesToAnotherIncarnationAndReplayedRequestsAreIgnored(t *testing.T
 	require.Empty(t, zone.collectResponses(request))
 }
 
+func TestVoterShedsDelayedRequestsOnlyIfSeveralNodesHaveThem(t *testing.T) {
+	zone := newTestZone()
+	first, second := NewNodeHolder("north", firstNode, nodeLease), NewNodeHolder("north", secondNode, nodeLease)
+	zone.advanceClock(time.Second, first, second)
+	sentAt := zone.now
+	zone.advanceClock(300 * time.Millisecond)
+	require.NotEmpty(t, zone.collectResponses(first.BuildRequest(sentAt+1)))
+	require.NotEmpty(t, zone.collectResponses(first.BuildRequest(sentAt+2)))
+	require.Empty(t, zone.collectResponses(second.BuildRequest(sentAt+1)))
+	require.NotEmpty(t, zone.collectResponses(first.BuildRequest(zone.now)))
+}
+
 func TestFenceEndsLeaseAndReportsLastGrant(t *testing.T) {
 	zone, holder := newTestZone(), NewNodeHolder("north", firstNode, nodeLease)
 	zone.advanceClock(2 * time.Second)

@@ -10,6 +10,9 @@ const (
 	// firstRequestLeases is the additional time, in lease durations, that a node
 	// has for its first request: its registration response may still be in transit.
 	firstRequestLeases = 5
+	// transitRiseDivisor lets a node's usual transit time rise by this fraction of
+	// the elapsed time, which absorbs drift and, slowly, a step of its clock.
+	transitRiseDivisor = 10
 	// complaintTimeout ends a complaint that its reporter has not repeated.
 	complaintTimeout = 2 * time.Second
 )
@@ -27,8 +30,37 @@ type nodeRecord struct {
 	// granted but whose holder had no lease, or zero. It detects a node that
 	// can send but not receive.
 	unleasedSince time.Duration
+	// minTransit is the lowest recent difference of arrival and SentAt. It includes
+	// the offset of the two clocks, so only a request's excess over it has a meaning.
+	minTransit time.Duration
 	// leaseDuration is what the node asks for, or zero before the first request.
 	leaseDuration time.Duration
+}
+
+// recordRequest returns how much longer than usual request was in transit.
+func (r *nodeRecord) recordRequest(now time.Duration, request Message) (delay time.Duration) {
+	transit := now - request.SentAt
+	if r.lastSentAt == 0 {
+		r.minTransit = transit
+	}
+	r.minTransit = min(transit, r.minTransit+(request.SentAt-r.lastSentAt)/transitRiseDivisor)
+	r.lastSentAt, r.heardAt, r.leaseDuration = request.SentAt, now, request.Duration
+	return transit - r.minTransit
+}
+
+// isBacklogged reports whether this request and the previous one, of another node,
+// both spent half a lease in transit. For a single node, the cause may be a step of
+// its clock, and it must still get grants.
+func (v *nodeVoter) isBacklogged(record *nodeRecord, delay time.Duration) bool {
+	previous := v.lastDelayed
+	if v.lastDelayed = nil; delay > v.leaseDuration/2 {
+		v.lastDelayed = record
+	}
+	if v.lastDelayed == nil || previous == nil || previous == record {
+		return false
+	}
+	v.detector.observeGap(delay)
+	return v.scaleInterval(record, delay) > v.leaseDuration/2
 }
 
 // scaleInterval converts an interval of record's node to the equivalent for a
@@ -55,6 +87,8 @@ type nodeVoter struct {
 	nodes           map[uint64]*nodeRecord
 	complaints      map[complaintKey]complaintRecord
 	detector        failureDetector
+	// lastDelayed is the sender of the previous request if that was delayed, else nil.
+	lastDelayed *nodeRecord
 }
 
 func newNodeVoter(now time.Duration, index int, config Config) *nodeVoter {
@@ -89,7 +123,11 @@ func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDurat
 		record = &nodeRecord{}
 		v.nodes[request.Session] = record
 	}
-	record.lastSentAt, record.heardAt, record.leaseDuration = request.SentAt, now, request.Duration
+	if v.isBacklogged(record, record.recordRequest(now, request)) {
+		// The grant would come too late. Sending none is cheaper, and so lets an
+		// overloaded voter reach the current requests in its socket's queue.
+		grantDuration = 0
+	}
 	v.recordComplaints(now, request)
 	if request.IsHolding || grantDuration <= 0 {
 		record.unleasedSince = 0

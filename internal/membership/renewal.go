@@ -8,48 +8,53 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
-// firstPollInterval follows a request while the lease is about to expire or has
-// expired. The interval then doubles until the next request.
-const firstPollInterval = time.Millisecond
+// earlyPollDelay follows the first request after a lease has come close to its
+// expiry. Later requests get no extra poll: if a whole zone were short of CPU, the
+// extra wakeups would keep it so.
+const earlyPollDelay = 5 * time.Millisecond
 
 // renewLease sends requests and reads their responses until ctx is canceled.
 //
 // It waits only on a timer, never on the socket. In a saturated process, a
 // goroutine that the network poller wakes queues behind all others for hundreds
-// of milliseconds, and one that a timer wakes runs next. With a healthy lease, the
-// responses wait until the next request, so a renewal costs one wakeup.
+// of milliseconds, and one that a timer wakes runs next. The responses normally
+// wait until the next request, so a renewal costs one wakeup.
 func (s *session) renewLease(ctx context.Context) {
 	m := s.membership
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var nextRequestAt, pollInterval time.Duration
+	var nextRequestAt time.Duration
+	hasPolledEarly := false
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 		}
-		m.receiver.HandleQueuedMessages(s.handleResponse)
+		m.receiver.HandleQueuedMessages(m.socket, s.handleResponse)
 		now := clock.ReadBootTime()
+		isSent := false
 		if now >= nextRequestAt {
-			nextRequestAt, pollInterval = now+m.renewalInterval, firstPollInterval
-			s.sendRequest()
+			nextRequestAt, isSent = now+m.renewalInterval, s.sendRequest()
 		}
 		if s.isHolding.Load() != m.HoldsLeaseAt(now) {
 			s.signalChange()
 		}
 		delay := nextRequestAt - now
-		if !m.HoldsLeaseAt(nextRequestAt + m.renewalInterval/2) {
-			delay, pollInterval = min(delay, pollInterval), 2*pollInterval
+		if m.HoldsLeaseAt(nextRequestAt + m.renewalInterval/2) {
+			hasPolledEarly = false
+		} else if isSent && !hasPolledEarly {
+			delay, hasPolledEarly = earlyPollDelay, true
 		}
 		timer.Reset(delay)
 	}
 }
 
-func (s *session) sendRequest() {
+// sendRequest reports false if the node makes no progress.
+func (s *session) sendRequest() bool {
 	m := s.membership
 	if m.options.HasProgress != nil && !m.options.HasProgress() {
-		return
+		return false
 	}
 	request := s.holder.BuildRequest(clock.ReadBootTime())
 	for index := range m.suspects {
@@ -58,6 +63,7 @@ func (s *session) sendRequest() {
 		}
 	}
 	m.requestSender.SendMessage(request, m.voterAddresses...)
+	return true
 }
 
 func (s *session) handleResponse(response lease.Message) {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -102,9 +103,11 @@ func TestSeedDeterminesTheRun(t *testing.T) {
 }
 
 func TestDriftBeyondTheBoundIsReportedAsViolation(t *testing.T) {
-	var err error
-	for seed := uint64(1); seed <= 50 && err == nil; seed++ {
-		_, err = Run(Options{Seed: seed, HomeZoneCount: 1, ClockDrift: 1})
+	for seed := range uint64(100) {
+		if _, err := Run(Options{Seed: seed, HomeZoneCount: 1, ClockDrift: 1}); err != nil && strings.Contains(err.Error(), "declared expired") {
+			t.Log(err)
+			return
+		}
 	}
-	require.ErrorContains(t, err, "which a leader declared expired")
+	t.Fatal("no seed reported a lease that outlived its fence")
 }

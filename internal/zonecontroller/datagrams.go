@@ -11,7 +11,7 @@ import (
 // receiveDatagrams serves the lease socket until it is closed.
 func (c *zoneController) receiveDatagrams() {
 	sender := leasewire.NewSender(c.environment, c.socket)
-	leasewire.NewReceiver(c.environment, c.socket).HandleMessages(func(message lease.Message, source netip.AddrPort) {
+	leasewire.NewReceiver(c.environment).HandleMessages(c.socket, func(message lease.Message, source netip.AddrPort) {
 		if response, hasResponse := c.handleMessage(message); hasResponse {
 			c.metrics.responseCounter.Inc()
 			sender.SendMessage(response, source)

@@ -17,16 +17,21 @@ import (
 // maxQueuedDatagramCount keeps a flood from delaying the next lease request.
 const maxQueuedDatagramCount = 4096
 
+// Socket is a clusternet.DatagramSocket or clusternet.PolledSocket.
+type Socket interface {
+	Send(content []byte, destination netip.AddrPort)
+}
+
 // Sender sends authenticated lease messages. Each goroutine needs its own.
 type Sender struct {
-	socket *clusternet.DatagramSocket
+	socket Socket
 	codec  *lease.Codec
 	buffer []byte
 	logger *slog.Logger
 }
 
 // NewSender returns a sender that writes to socket.
-func NewSender(environment *node.Environment, socket *clusternet.DatagramSocket) *Sender {
+func NewSender(environment *node.Environment, socket Socket) *Sender {
 	return &Sender{socket: socket, codec: lease.NewCodec(environment.Secrets.ClusterKey), logger: environment.Logger}
 }
 
@@ -45,16 +50,15 @@ func (s *Sender) SendMessage(message lease.Message, destinations ...netip.AddrPo
 // Receiver reads authentic lease messages, and counts all other datagrams. A
 // process has one. A message's Payload is valid only while it is handled.
 type Receiver struct {
-	socket         *clusternet.DatagramSocket
 	codec          *lease.Codec
 	buffer         []byte
 	droppedCounter prometheus.Counter
 }
 
-// NewReceiver returns a receiver that reads from socket.
-func NewReceiver(environment *node.Environment, socket *clusternet.DatagramSocket) *Receiver {
+// NewReceiver returns the receiver of environment's process.
+func NewReceiver(environment *node.Environment) *Receiver {
 	return &Receiver{
-		socket: socket, codec: lease.NewCodec(environment.Secrets.ClusterKey), buffer: make([]byte, lease.MaxDatagramBytes),
+		codec: lease.NewCodec(environment.Secrets.ClusterKey), buffer: make([]byte, lease.MaxDatagramBytes),
 		droppedCounter: promauto.With(environment.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "galemeet_lease_dropped_datagrams_total", Help: "Malformed or unauthenticated lease datagrams.",
 		}),
@@ -62,10 +66,10 @@ func NewReceiver(environment *node.Environment, socket *clusternet.DatagramSocke
 }
 
 // HandleMessages calls handle for each message until the socket is closed.
-func (r *Receiver) HandleMessages(handle func(lease.Message, netip.AddrPort)) {
+func (r *Receiver) HandleMessages(socket *clusternet.DatagramSocket, handle func(lease.Message, netip.AddrPort)) {
 	for {
 		// Windows reports an oversized datagram as an error, with a length that fails to decode.
-		byteCount, source, err := r.socket.Receive(r.buffer)
+		byteCount, source, err := socket.Receive(r.buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -76,9 +80,9 @@ func (r *Receiver) HandleMessages(handle func(lease.Message, netip.AddrPort)) {
 }
 
 // HandleQueuedMessages calls handle for the messages that have arrived, without blocking.
-func (r *Receiver) HandleQueuedMessages(handle func(lease.Message)) {
+func (r *Receiver) HandleQueuedMessages(socket *clusternet.PolledSocket, handle func(lease.Message)) {
 	for range maxQueuedDatagramCount {
-		byteCount, isReceived := r.socket.ReceiveQueued(r.buffer)
+		byteCount, isReceived := socket.ReceiveQueued(r.buffer)
 		if !isReceived {
 			return
 		}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// conditionPollInterval is the delay with which emulated conditions reach Raft.
-	conditionPollInterval = 10 * time.Millisecond
+	conditionPollInterval = 50 * time.Millisecond
 	// closeDelay exceeds the one-way delay between emulated zones.
 	closeDelay = 200 * time.Millisecond
 )
