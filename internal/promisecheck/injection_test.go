@@ -16,6 +16,7 @@ import (
 type exampleRecord struct {
 	*meeting
 	teacher, student *session
+	transportID      uint16
 }
 
 func newExampleRecord() *exampleRecord {
@@ -57,7 +58,7 @@ func (e *exampleRecord) showAssignment(epoch, forwarder uint64) {
 // receivePicture gives the teacher a packet from forwarder 7 with the student's source ID.
 func (e *exampleRecord) receivePicture(frame stamp) {
 	frame.Kind, frame.CaptureTime = signaling.SourceCamera, readClock()+time.Minute
-	packet := &client.Packet{Data: frame.encodeFrame(), Forwarder: 7, SourceID: signaling.MakeSourceID(2, frame.Kind), EndOfPicture: true}
+	packet := &client.Packet{Data: frame.encodeFrame(), Forwarder: 7, TransportID: e.transportID, SourceID: signaling.MakeSourceID(2, frame.Kind), EndOfPicture: true}
 	e.teacher.ObserveArrival(0, packet)
 	e.teacher.DeliverPacket(0, packet)
 }
@@ -101,6 +102,11 @@ func TestReportInjectedViolations(t *testing.T) {
 		"foreign packet":   func(e *exampleRecord) { e.receivePicture(stamp{MeetingNumber: 1}) },
 		"wrong source":     func(e *exampleRecord) { e.receivePicture(stamp{SessionNumber: 0}) },
 		"forbidden source": func(e *exampleRecord) { e.student.role = signaling.RoleViewer; e.receivePicture(picture) },
+		"replay after re-homing": func(e *exampleRecord) {
+			e.receivePicture(stamp{SessionNumber: 1, Number: 2})
+			e.teacher.transportCount, e.transportID = 1, 2
+			e.receivePicture(picture)
+		},
 		"switch without a keyframe": func(e *exampleRecord) {
 			e.receivePicture(picture)
 			e.receivePicture(stamp{SessionNumber: 1, Number: 2, Layer: 1})

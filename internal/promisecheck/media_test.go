@@ -39,6 +39,8 @@ type streamKey struct {
 type stream struct {
 	// lastPacket is the last delivered packet, and lastPicture the last one that ended a picture.
 	lastPacket, lastPicture stamp
+	// transportID is that of lastPacket.
+	transportID uint16
 	// lastCaptureTime is that of the newest packet that arrived, before the client's filter.
 	lastCaptureTime time.Duration
 }
@@ -99,6 +101,10 @@ func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
 		m.reportViolation("stale forwarder", "%v received a packet captured at %v from forwarder %d at %v", s, frame.CaptureTime, packet.Forwarder, now)
 	}
 	isAudio := frame.Kind == signaling.SourceMicrophone
+	// A browser would display these pictures again. Only the Go client can discard them by their position.
+	if !isAudio && !packet.Retransmission && s.transportCount == 1 && packet.TransportID > received.transportID && frame.Number < received.lastPicture.Number {
+		m.reportViolation("replay after re-homing", "%v (no positions: %v) got picture %d of %v after %d at %v", s, s.lacksPositions(), frame.Number, key.publisher, received.lastPicture.Number, now)
+	}
 	if key.publisher.role == signaling.RoleViewer || isAudio && key.publisher.participantID == mutedID {
 		m.reportViolation("forbidden source", "%v received kind %d of %v at %v", s, frame.Kind, key.publisher, now)
 	}
@@ -117,7 +123,7 @@ func (s *session) DeliverPacket(now time.Duration, packet *client.Packet) {
 	if !slices.Contains(m.assignments[s.epoch].forwarders, packet.Forwarder) {
 		m.reportViolation("accepted stale packet", "%v accepted a packet of forwarder %d in epoch %d", s, packet.Forwarder, s.epoch)
 	}
-	received.lastPacket = frame
+	received.lastPacket, received.transportID = frame, packet.TransportID
 	if !packet.EndOfPicture {
 		return
 	}

@@ -111,7 +111,9 @@ func (r *run) drawDuration(limit time.Duration) time.Duration {
 }
 
 func startCluster(t *testing.T, isLong bool) *testCluster {
-	options := localcluster.Options{Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond }}
+	options := localcluster.Options{Configure: func(c *config.Cluster) {
+		c.Lease.NodeDuration, c.Lease.ZoneDuration = 1500*time.Millisecond, 5*time.Second
+	}}
 	if isLong {
 		options = localcluster.Options{InterZoneRTT: 20 * time.Millisecond}
 		forwarderCount := 2
