@@ -37,7 +37,7 @@ type fault struct {
 func (f fault) String() string { return f.action.name + ":" + f.target.name }
 
 var faultTargets = []faultTarget{
-	{"forwarder", func(r *run) processList { return r.findServer(func(s *session) string { return s.forwarder }) }, true},
+	{"forwarder", (*run).findForwarder, true},
 	{"owner", (*run).findOwner, true},
 	{"gateway", func(r *run) processList { return r.pickProcess(r.SelectRole(pki.RoleGateway)) }, true},
 	{"leader", (*run).findLeader, true},
@@ -126,6 +126,10 @@ func (r *run) findServer(getName func(*session) string) (found processList) {
 	return found
 }
 
+func (r *run) findForwarder() processList {
+	return r.findServer(func(s *session) string { return s.forwarder })
+}
+
 func (r *run) findOwner() processList {
 	return r.findServer(func(s *session) string { return s.ownerGateway })
 }
@@ -154,6 +158,8 @@ func (r *run) restoreBackup() {
 	path, members := filepath.Join(r.t.TempDir(), "backup"), r.SelectRole(pki.RoleGlobalController)
 	loss := dataLoss{backupTime: readClock()}
 	runCommand("backup", path)
+	// The failover makes the backup's assignments outdated, as the workload does its rosters.
+	r.killProcesses(r.findForwarder(), nil)()
 	time.Sleep(3 * time.Second)
 	localcluster.KillAll(members)
 	for _, w := range r.workloads {
