@@ -48,6 +48,9 @@ const (
 	recoveryDuration = time.Second
 	recoveryShare    = 0.89
 
+	// largeFallShare is the share of the previous estimate below which the capacity has changed.
+	largeFallShare = 0.75
+
 	// pauseQueueDelay is the queueing delay above which a tile that awaits a downshift stops.
 	// marginalPauseQueueDelay replaces it if the link still carries collapseShare of the old rate,
 	// because the old layer then lasts until the keyframe without a freeze.
@@ -96,8 +99,8 @@ type Controller struct {
 	// roundTripTime excludes the transport's own queue.
 	roundTripTime time.Duration
 	// isCollapsed means that the overload before recoveryEnd was below collapseShare.
-	isCollapsed              bool
-	recoveryEnd, sheddingEnd time.Duration
+	isCollapsed                            bool
+	recoveryEnd, largeFallEnd, sheddingEnd time.Duration
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
 	unansweredSince time.Duration
 	isUnanswered    bool

@@ -96,18 +96,28 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		c.observeReport(r)
 	}
 	c.updateCeiling(now, r, hasSample)
-	c.estimate = c.capacity.estimate
+	estimate := c.capacity.estimate
 	if c.ceiling.isActive() {
-		c.estimate = min(c.estimate, c.ceiling.limit)
+		estimate = min(estimate, c.ceiling.limit)
 	}
-	if c.estimate*keepShare < c.allocatedRate {
-		c.isCollapsed = c.isCollapsed && now < c.recoveryEnd || c.estimate < c.allocatedRate*collapseShare
-		c.recoveryEnd = now + recoveryDuration
-	}
+	c.setEstimate(now, estimate)
 	pacedEstimate := c.estimate
 	if hasSample {
 		// Pacing follows an unconfirmed decrease until the next feedback. A wrong one delays few packets.
 		pacedEstimate = min(c.estimate, c.capacity.latest)
 	}
 	c.pacer.setEstimate(pacedEstimate, c.delay.ownQueueDelay)
+}
+
+// setEstimate starts a recovery if the allocated rate no longer fits. Just after a large fall it does
+// so with more margin, because a rate that barely exceeds the capacity takes seconds to show a queue.
+func (c *Controller) setEstimate(now time.Duration, estimate rate) {
+	if estimate < c.estimate*largeFallShare {
+		c.largeFallEnd = now + recoveryDuration
+	}
+	c.estimate = estimate
+	if estimate*keepShare < c.allocatedRate || now < c.largeFallEnd && estimate*recoveryShare < c.allocatedRate {
+		c.isCollapsed = c.isCollapsed && now < c.recoveryEnd || estimate < c.allocatedRate*collapseShare
+		c.recoveryEnd = now + recoveryDuration
+	}
 }

@@ -14,6 +14,8 @@ const (
 	// A group becomes limited when entryShare of its local members, and minCongestedCount members in
 	// the fleet, are congested, and they have entryLossShare more loss than usual or entryQueueDelay.
 	// Delay alone may be a longer route.
+	// Unless the loss is heavy, that must last entryDuration.
+	entryDuration     = 800 * time.Millisecond
 	entryShare        = 0.3
 	minCongestedCount = 12
 	entryLossShare    = 0.02
@@ -108,6 +110,8 @@ type group struct {
 	phaseEnd time.Duration
 	// episode counts the starts of phaseMeasuring. firstEpisode is the one that left phaseIdle.
 	episode, firstEpisode uint32
+	// harmedSince is the last time in phaseIdle at which the conditions for entry did not hold.
+	harmedSince time.Duration
 	// agreementTime is when the fleet's share is adopted, or 0 if it has been.
 	agreementTime time.Duration
 
@@ -138,7 +142,9 @@ type group struct {
 
 func (g *group) addObservation(m *Member, o congestion.Observation) {
 	isCongested := o.QueueDelay >= congestedQueueDelay
-	if isCongested && (g.phase == phaseMeasuring || g.phase == phaseResting && g.isCongested()) {
+	isInEpisode := g.phase == phaseMeasuring || g.phase == phaseResting && g.isCongested()
+	// A member whose own link may be the cause must at least have the group's delay.
+	if delay := g.congested.getQueueDelay(); isCongested && isInEpisode && (o.HasSpareCapacity || (o.QueueDelay-delay).Abs() < delay/3) {
 		m.episode = g.episode
 	}
 	m.observedEpisode = g.episode
@@ -193,14 +199,28 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 }
 
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
-	congestedCount := countMembers(g.congested.sendSeconds)
-	if g.congested.sendSeconds <= entryShare*g.allSeconds {
-		return false
+	isWidespread := g.congested.sendSeconds > entryShare*g.allSeconds
+	if !isWidespread || !g.isHarmed(now) {
+		g.harmedSince = now
+		return isWidespread && g.isLimitedElsewhere(now, fleet)
 	}
-	if fleet.LimitedCount >= minCongestedCount && now >= g.foreignDelayEnd {
-		return true
+	isLasting := now-g.harmedSince >= entryDuration || g.congested.getLossShare() > overloadLossShare/2
+	congestedCount := max(countMembers(g.congested.sendSeconds), fleet.CongestedCount)
+	return g.isLimitedElsewhere(now, fleet) || congestedCount >= minCongestedCount && isLasting && g.congested.isOneQueue()
+}
+
+func (g *group) isLimitedElsewhere(now time.Duration, fleet Summary) bool {
+	return fleet.LimitedCount >= minCongestedCount && now >= g.foreignDelayEnd
+}
+
+// isEntryConfirmed reports whether the signals that started the first episode have lasted through it.
+// Downloads that start together overflow their own queues for only a round trip.
+func (g *group) isEntryConfirmed(now time.Duration, fleet Summary) bool {
+	if g.measurement.arrivalSeconds <= 0 || g.isLimitedElsewhere(now, fleet) {
+		return g.measurement.arrivalSeconds > 0
 	}
-	return max(congestedCount, fleet.CongestedCount) >= minCongestedCount && g.congested.isOneQueue() && g.isHarmed(now)
+	isLasting := now-g.harmedSince >= entryDuration || g.congested.getLossShare() > 2*overloadLossShare
+	return isLasting && g.congested.isOneQueue() && g.isHarmed(now)
 }
 
 // isHarmed reports whether the congested members have loss or a delay that video cannot tolerate.
@@ -236,10 +256,11 @@ func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
 	isFirst := g.shareKbps == 0
 	g.setPhase(phaseResting, now, restDuration)
 	g.agreementTime = now + restDuration
+	if isFirst && !g.isEntryConfirmed(now, fleet) {
+		g.phase = phaseIdle
+		return
+	}
 	if m.arrivalSeconds <= 0 {
-		if isFirst {
-			g.phase = phaseIdle
-		}
 		return
 	}
 	lossShare := max(m.getLossShare()-g.usualLossShare, 0)

@@ -69,12 +69,26 @@ var Cases = []Case{
 		scenario.KeyframeInterval = time.Second
 		return scenario
 	}},
+	{"steps-long-rtt", buildClasses(func(random *rand.Rand, v *Viewer) {
+		v.Downlink.Delay, v.Uplink.Delay = 100*time.Millisecond, 100*time.Millisecond
+		addRandomSteps(random, v)
+	})},
 	{"slow-ramp", buildClasses(addSlowRamp)},
 	{"random-loss", buildClasses(addImpairment(func(c *link.Config) { c.LossRate, c.MeanLossBurstPackets = 0.03, 2 }))},
 	{"jitter", buildClasses(addImpairment(func(c *link.Config) { c.Jitter = 30 * time.Millisecond }))},
 	{"rtt-step", buildClasses(addImpairment(func(c *link.Config) { c.Delay += 50 * time.Millisecond }))},
 	{"reordering", buildClasses(addImpairment(func(c *link.Config) { c.ReorderRate, c.DuplicateRate = 0.02, 0.01 }))},
 	{"stalls", buildClasses(addStalls)},
+	{"simultaneous-downloads", buildClasses(func(random *rand.Rand, v *Viewer) {
+		if v.Cohort != "fiber" {
+			addRandomSteps(random, v)
+			return
+		}
+		v.Downlink.RateKbps = drawLogUniform(random, 20000, 60000)
+		for start := 10 * time.Second; start < time.Minute; start += 20 * time.Second {
+			v.Changes = append(v.Changes, Change{At: start, HasCrossTraffic: true}, Change{At: start + 10*time.Second})
+		}
+	})},
 	{"tcp-download", buildClasses(func(random *rand.Rand, v *Viewer) {
 		v.Downlink.RateKbps = drawLogUniform(random, 3000, 10000)
 		v.Changes = []Change{{At: 15 * time.Second, HasCrossTraffic: true}}

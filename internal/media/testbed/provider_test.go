@@ -99,3 +99,9 @@ func TestGroupFollowsSlowDecline(t *testing.T) {
 	require.LessOrEqual(t, decline.DropShare, 0.04)
 	requireSteadyPhase(t, result, 35*time.Second, 45*time.Second)
 }
+
+func TestSimultaneousDownloadsOnOwnLinksDoNotLimitGroup(t *testing.T) {
+	t.Parallel()
+	result := Run(findCase(t, "simultaneous-downloads").Build(1, 60))
+	require.GreaterOrEqual(t, result.Summarize("fiber").EnhancementRatio, 0.99)
+}

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,21 +16,22 @@ import (
 
 const caseViewerCount = 30
 
+func findCase(t *testing.T, name string) Case {
+	t.Helper()
+	index := slices.IndexFunc(Cases, func(c Case) bool { return c.Name == name })
+	require.NotEqual(t, -1, index, "unknown case %q", name)
+	return Cases[index]
+}
+
 func runCase(t *testing.T, name string) Summary {
 	t.Helper()
-	for _, c := range Cases {
-		if c.Name == name {
-			summary := Run(c.Build(1, caseViewerCount)).Summarize("")
-			t.Logf("%+v", summary)
-			return summary
-		}
-	}
-	require.FailNow(t, "unknown case", name)
-	return Summary{}
+	summary := Run(findCase(t, name).Build(1, caseViewerCount)).Summarize("")
+	t.Logf("%+v", summary)
+	return summary
 }
 
 func TestLayersFollowCapacitySteps(t *testing.T) {
-	for _, name := range []string{"steps", "steps-deep-queue", "steps-lost-feedback", "steps-lost-keyframe-request", "steps-frequent-keyframes", "slow-ramp"} {
+	for _, name := range []string{"steps", "steps-deep-queue", "steps-lost-feedback", "steps-lost-keyframe-request", "steps-frequent-keyframes", "steps-long-rtt", "slow-ramp"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			summary := runCase(t, name)
@@ -71,7 +73,7 @@ func TestViewerBesideDownloadKeepsUsableShare(t *testing.T) {
 }
 
 func TestResultDependsOnlyOnScenario(t *testing.T) {
-	scenario := Cases[1].Build(1, 5)
+	scenario := findCase(t, "steps").Build(1, 5)
 	require.Equal(t, Run(scenario), Run(scenario))
 }
 
