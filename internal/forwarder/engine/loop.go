@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
@@ -99,7 +100,7 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 		sessionsByFragment: map[string]*session{},
 		wheel:              timerWheel{tick: convertToTick(now)},
 		ended:              make(chan struct{}),
-		governor:           overload.NewGovernor(now),
+		governor:           overload.NewGovernor(now, clock.ReadProcessCPUTime),
 	}
 	l.progressDeadline.Store(int64(now + stallTimeout))
 	l.statistics.Store(&Statistics{})

@@ -56,9 +56,9 @@ type Governor struct {
 	intervalStart, idleTime time.Duration
 }
 
-// NewGovernor returns the governor of a loop that starts at now.
-func NewGovernor(now time.Duration) Governor {
-	return Governor{coalescingDelay: minCoalescingDelay, intervalStart: now}
+// NewGovernor returns the governor of a loop that starts at now. readCPUTime returns the CPU time of the process.
+func NewGovernor(now time.Duration, readCPUTime func() time.Duration) Governor {
+	return Governor{coalescingDelay: minCoalescingDelay, intervalStart: now, starvation: starvationDetector{readCPUTime: readCPUTime}}
 }
 
 // ObserveWait records that the loop waited for elapsed, having asked for at most requested.
@@ -85,7 +85,7 @@ func (g *Governor) ObserveLateness(now, lateness time.Duration) bool {
 }
 
 // ObserveEgressWait records that the egress limit holds the loop back. Such waits are no lack of CPU.
-func (g *Governor) ObserveEgressWait() { g.starvation = starvationDetector{} }
+func (g *Governor) ObserveEgressWait() { g.starvation.lateSince = 0 }
 
 // IsLate reports whether the services are so late that other work should wait.
 func (g *Governor) IsLate() bool { return g.starvation.lateSince != 0 }

@@ -14,6 +14,13 @@ type testLoop struct {
 	now time.Duration
 }
 
+// newTestLoop returns a loop whose process uses coreCount cores.
+func newTestLoop(coreCount float64) *testLoop {
+	loop := &testLoop{}
+	loop.Governor = NewGovernor(0, func() time.Duration { return time.Duration(coreCount * float64(loop.now)) })
+	return loop
+}
+
 func (l *testLoop) runFor(duration time.Duration, utilization float64, lateness time.Duration, egressUtilization float64) {
 	for end := l.now + duration; l.now < end; {
 		for range testInterval / time.Millisecond {
@@ -32,7 +39,7 @@ func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
 		"egress": func(l *testLoop, duration time.Duration) { l.runFor(duration, 0.1, 0, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := &testLoop{Governor: NewGovernor(0)}
+			loop := newTestLoop(1)
 			overload(loop, time.Second)
 			require.Equal(t, []int{1, 2}, []int{loop.GetLayerLimit(0), loop.GetLayerLimit(0.99)})
 			overload(loop, time.Minute)
@@ -45,7 +52,7 @@ func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
 }
 
 func TestSheddingIgnoresPassingStallAndFollowsGrowingLateness(t *testing.T) {
-	loop := &testLoop{Governor: NewGovernor(0)}
+	loop := newTestLoop(1)
 	loop.runFor(testInterval, 1, time.Second, 0)
 	loop.runFor(testInterval, 0.5, 0, 0)
 	require.False(t, loop.IsShedding())
@@ -57,20 +64,26 @@ func TestSheddingIgnoresPassingStallAndFollowsGrowingLateness(t *testing.T) {
 	require.Equal(t, 0, loop.GetLayerLimit(0.99))
 }
 
-func TestRepeatedStallsShedEverythingSoonerThanOneLongStall(t *testing.T) {
-	governor := NewGovernor(0)
-	require.False(t, governor.ObserveLateness(time.Second, 50*time.Millisecond))
-	require.False(t, governor.ObserveLateness(time.Second+200*time.Millisecond, 250*time.Millisecond))
-	require.False(t, governor.ObserveLateness(time.Second+201*time.Millisecond, 0))
-
-	for elapsed := time.Duration(0); elapsed <= starvationDuration; elapsed += 10 * time.Millisecond {
-		require.Equal(t, elapsed == starvationDuration, governor.ObserveLateness(2*time.Second+elapsed, 50*time.Millisecond+elapsed))
+func TestOnlyRepeatedStallsWithoutCPUShedEverythingAtOnce(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		coreCount     float64
+		roundDuration time.Duration
+		expectedLayer int
+	}{
+		"quota":              {0.3, 10 * time.Millisecond, 0},
+		"garbage collection": {1, 10 * time.Millisecond, 2},
+		"machine pause":      {0.1, 200 * time.Millisecond, 2},
+	} {
+		loop := newTestLoop(testCase.coreCount)
+		for loop.now = time.Second; loop.now <= 1200*time.Millisecond; loop.now += testCase.roundDuration {
+			loop.ObserveLateness(loop.now, 50*time.Millisecond)
+		}
+		require.Equal(t, testCase.expectedLayer, loop.GetLayerLimit(0.5), name)
 	}
-	require.Equal(t, 0, governor.GetLayerLimit(0.99))
 }
 
 func TestBusyLoopCoalescesAndPadsWithoutShedding(t *testing.T) {
-	loop := &testLoop{Governor: NewGovernor(0)}
+	loop := newTestLoop(1)
 	loop.runFor(5*time.Second, 0.05, 0, 0)
 	require.Equal(t, minCoalescingDelay, loop.GetCoalescingDelay())
 	require.False(t, loop.AllowsPadding())

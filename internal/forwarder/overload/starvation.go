@@ -2,40 +2,39 @@ package overload
 
 import "time"
 
+// A loop is starved if it stays late while its whole process gets much less than one core, as under
+// a quota. It will not catch up. The process's CPU time tells that from a keyframe burst, a garbage
+// collection or handshakes, and the number of stalls tells it from one pause of the machine.
 const (
-	// A late loop that stalls again and again has lost CPU to a quota or a neighbour, and will not catch
-	// up. It sheds every enhancement layer once it has been starvationLateness late for starvationDuration,
-	// and has spent starvationShare of that time in rounds longer than stallDuration.
-	starvationLateness = 30 * time.Millisecond
+	// lateThreshold starts a measurement, which must last starvationDuration.
+	lateThreshold      = 30 * time.Millisecond
 	starvationDuration = 120 * time.Millisecond
-	// starvedLateness must also be reached: the keyframes of a nearly full loop cause less.
-	starvedLateness = 110 * time.Millisecond
-	starvationShare = 0.6
-	stallDuration   = 4 * time.Millisecond
+	starvationCores    = 0.6
+	stallDuration      = 3 * time.Millisecond
+	minStallCount      = 6
 )
 
 type starvationDetector struct {
-	// lateSince is zero unless the last round was more than starvationLateness late.
+	readCPUTime func() time.Duration
+	// lateSince is zero unless the last round was more than lateThreshold late.
 	lateSince, lastRoundTime time.Duration
-	// stalledTime and stallCount cover the time since lateSince.
-	stalledTime time.Duration
-	stallCount  int
+	// startCPUTime was read at lateSince, and stallCount covers the time since.
+	startCPUTime time.Duration
+	stallCount   int
 }
 
 func (d *starvationDetector) observeRound(now, lateness time.Duration) (isStarved bool) {
-	const minStallCount = 3
 	switch {
-	case lateness <= starvationLateness:
-		*d = starvationDetector{}
+	case lateness <= lateThreshold:
+		d.lateSince = 0
 		return false
 	case d.lateSince == 0:
-		d.lateSince = now
+		d.lateSince, d.startCPUTime, d.stallCount = now, d.readCPUTime(), 0
 	case now-d.lastRoundTime > stallDuration:
-		d.stalledTime += now - d.lastRoundTime
 		d.stallCount++
 	}
 	d.lastRoundTime = now
 	duration := now - d.lateSince
-	return lateness >= starvedLateness && d.stallCount >= minStallCount && duration >= starvationDuration &&
-		float64(d.stalledTime) > starvationShare*float64(duration)
+	return d.stallCount >= minStallCount && duration >= starvationDuration &&
+		float64(d.readCPUTime()-d.startCPUTime) < starvationCores*float64(duration)
 }

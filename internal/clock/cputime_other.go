@@ -1,0 +1,8 @@
+//go:build !linux
+
+package clock
+
+import "time"
+
+// ReadProcessCPUTime advances as if the process always used one core. Only Linux has the real clock.
+func ReadProcessCPUTime() time.Duration { return ReadBootTime() }
