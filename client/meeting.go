@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -11,7 +12,10 @@ import (
 // meetingState is the session's replica of what the gateway announces.
 type meetingState struct {
 	// members is sorted by Index. Like assignment's epoch, rosterVersion never decreases.
-	members       []signaling.Member
+	members []signaling.Member
+	// idHashes has the hash of each member's ID, in the same order. A search by ID scans it, because
+	// comparing the strings of a large roster costs a cache miss each.
+	idHashes      []uint32
 	rosterVersion uint64
 	settings      signaling.Settings
 	assignment    *signaling.Assignment
@@ -47,6 +51,10 @@ func (e *Engine) applySnapshot(now time.Duration, snapshot *signaling.RosterSnap
 	m.rosterVersion, m.members = snapshot.Version, append(m.members[:0], snapshot.Members...)
 	m.settings = snapshot.Settings
 	slices.SortFunc(m.members, compareMembers)
+	m.idHashes = m.idHashes[:0]
+	for index := range m.members {
+		m.idHashes = append(m.idHashes, hashMemberID(m.members[index].ID))
+	}
 	e.emitEvent(now, RosterEvent{Version: snapshot.Version})
 }
 
@@ -79,10 +87,15 @@ func (e *Engine) requestSnapshot() {
 	}
 }
 
+var memberIDSeed = maphash.MakeSeed()
+
+func hashMemberID(id string) uint32 { return uint32(maphash.String(memberIDSeed, id)) }
+
 func (m *meetingState) removeMember(id string) {
-	for index := range m.members {
-		if m.members[index].ID == id {
-			m.members = slices.Delete(m.members, index, index+1)
+	expectedHash := hashMemberID(id)
+	for index, hash := range m.idHashes {
+		if hash == expectedHash && m.members[index].ID == id {
+			m.members, m.idHashes = slices.Delete(m.members, index, index+1), slices.Delete(m.idHashes, index, index+1)
 			return
 		}
 	}
@@ -96,7 +109,7 @@ func (m *meetingState) updateMember(member signaling.Member) {
 	// A new session of a participant replaces the old one under a new index.
 	m.removeMember(member.ID)
 	index, _ := slices.BinarySearchFunc(m.members, member, compareMembers)
-	m.members = slices.Insert(m.members, index, member)
+	m.members, m.idHashes = slices.Insert(m.members, index, member), slices.Insert(m.idHashes, index, hashMemberID(member.ID))
 }
 
 // applyAssignment fences every transport whose forwarder the assignment omits.
