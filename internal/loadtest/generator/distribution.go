@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -25,15 +26,17 @@ const (
 	loopCapacity = 100_000
 )
 
-// ListParticipants returns the participants of the shard's meetings.
+// ListParticipants returns the participants of the shard's meetings. Shards have nearly equal cost.
 func ListParticipants(plan *scenario.Plan, shard Part) []*scenario.Participant {
-	var participants []*scenario.Participant
-	for _, meeting := range plan.Meetings {
-		if meeting.Index%shard.getCount() == shard.Index {
-			participants = append(participants, meeting.Members...)
-		}
+	if shard.getCount() == 1 {
+		return plan.Participants
 	}
-	return participants
+	var meetings [][]*scenario.Participant
+	for _, meeting := range plan.Meetings {
+		meetings = append(meetings, meeting.Members)
+	}
+	slices.SortStableFunc(meetings, func(a, b []*scenario.Participant) int { return estimateCost(b) - estimateCost(a) })
+	return distributeChunks(slices.Values(meetings), shard.Count)[shard.Index]
 }
 
 // EstimateLoopCount returns how many event loops the participants need, given enough cores.
@@ -62,8 +65,13 @@ func estimateCost(participants []*scenario.Participant) int {
 // distributeParticipants divides participants into groupCount groups of nearly equal cost. Every
 // worker computes the same division.
 func distributeParticipants(participants []*scenario.Participant, groupCount int) [][]*scenario.Participant {
+	return distributeChunks(slices.Chunk(participants, chunkSize), groupCount)
+}
+
+// distributeChunks adds each chunk to the group that is cheapest so far.
+func distributeChunks(chunks iter.Seq[[]*scenario.Participant], groupCount int) [][]*scenario.Participant {
 	groups, costs := make([][]*scenario.Participant, groupCount), make([]int, groupCount)
-	for chunk := range slices.Chunk(participants, chunkSize) {
+	for chunk := range chunks {
 		cheapest := slices.Index(costs, slices.Min(costs))
 		groups[cheapest] = append(groups[cheapest], chunk...)
 		costs[cheapest] += estimateCost(chunk)

@@ -34,13 +34,16 @@ func buildTestPlan(t *testing.T) *scenario.Plan {
 
 func TestShardsAndLoopsDivideTheParticipantsEvenly(t *testing.T) {
 	const shardCount, loopCount = 3, 4
-	plan, counts := buildTestPlan(t), map[int]int{}
+	plan, counts, meetingShards := buildTestPlan(t), map[int]int{}, map[int]int{}
 	for shard := range shardCount {
 		participants := ListParticipants(plan, Part{shard, shardCount})
 		for _, group := range distributeParticipants(participants, loopCount) {
 			require.InEpsilon(t, estimateCost(participants)/loopCount, estimateCost(group), 0.2)
 			for _, participant := range group {
-				require.Equal(t, shard, participant.Meeting.Index%shardCount)
+				if previous, isSeen := meetingShards[participant.Meeting.Index]; isSeen {
+					require.Equal(t, previous, shard)
+				}
+				meetingShards[participant.Meeting.Index] = shard
 				counts[participant.Index]++
 			}
 		}
