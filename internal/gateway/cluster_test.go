@@ -82,35 +82,42 @@ type testCluster struct {
 	receiver         *webhookReceiver
 }
 
-func TestServeMeetingsOnRealCluster(t *testing.T) {
-	c := &testCluster{binary: clustertest.BuildBinary(t), receiver: &webhookReceiver{events: map[string]eventlog.Event{}}}
+func startCluster(t testing.TB, options localcluster.Options) *testCluster {
+	c := &testCluster{binary: clustertest.BuildBinary(t)}
 	t.Setenv("GALEMEET_TEST_BINARY", c.binary)
-	receiverServer, secretPath := httptest.NewServer(c.receiver), filepath.Join(t.TempDir(), "webhook.secret")
+	c.Cluster = clustertest.Start(t, options)
+	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.RootCAs}, DisableKeepAlives: true}}
+	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal"))
+	return c
+}
+
+func TestServeMeetingsOnRealCluster(t *testing.T) {
+	receiver := &webhookReceiver{events: map[string]eventlog.Event{}}
+	receiverServer, secretPath := httptest.NewServer(receiver), filepath.Join(t.TempDir(), "webhook.secret")
 	t.Cleanup(receiverServer.Close)
 	require.NoError(t, os.WriteFile(secretPath, []byte(webhookSecret+"\n"), 0o600))
-	c.Cluster = clustertest.Start(t, localcluster.Options{
+	c := startCluster(t, localcluster.Options{
 		Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 3}},
 		Configure: func(cluster *config.Cluster) {
 			cluster.Lease.NodeDuration = 1500 * time.Millisecond
 			cluster.Gateway.WebhookURL, cluster.Gateway.WebhookSecretFile = receiverServer.URL, secretPath
 		},
 	})
-	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.RootCAs}, DisableKeepAlives: true}}
-	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal"))
+	c.receiver = receiver
 
 	t.Run("ModerateAndExportAttendance", c.testModerateAndExportAttendance)
 	t.Run("ScheduleAndDrain", c.testScheduleAndDrain)
 	t.Run("KeepRosterThroughOutageOfStoreAndOwners", c.testKeepRosterThroughOutage)
 }
 
-func (c *testCluster) runCommand(t *testing.T, arguments ...string) string {
+func (c *testCluster) runCommand(t testing.TB, arguments ...string) string {
 	output, err := exec.CommandContext(t.Context(), c.binary, append(arguments, "--config", c.ConfigPath)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return string(output)
 }
 
 // callAPI repeats a request while the answer says that it can be retried.
-func (c *testCluster) callAPI(t *testing.T, expectedStatus int, method, path, body string) string {
+func (c *testCluster) callAPI(t testing.TB, expectedStatus int, method, path, body string) string {
 	for deadline := time.Now().Add(stepTimeout); ; time.Sleep(pollInterval) {
 		gateway := c.Select(func(p *localcluster.Process) bool { return p.Role == pki.RoleGateway && p.GetPID() != 0 })[0]
 		request, err := http.NewRequestWithContext(t.Context(), method, gateway.PublicURL+path, strings.NewReader(body))

@@ -58,8 +58,8 @@ func (j *benchmarkJoin) Send(payload []byte) {
 }
 
 // BenchmarkDurableJoins measures the control plane on real processes: placement, admission,
-// the roster commit and the deltas. It takes the place of the gateways that clients connect to,
-// so it omits their TLS and WebSockets. Arrivals are open-loop, and no join is retried.
+// the roster commit and the deltas. Its joins come from a benchmarkEdge,
+// so it omits the clients' TLS and WebSockets. Arrivals are open-loop, and no join is retried.
 //
 //	go test ./internal/gateway -run '^$' -bench DurableJoins -benchtime 1x
 func BenchmarkDurableJoins(b *testing.B) {
@@ -68,31 +68,15 @@ func BenchmarkDurableJoins(b *testing.B) {
 		zones = append(zones, localcluster.Zone{Name: name, ForwarderCount: 3, GatewayCount: 1})
 	}
 	cluster := clustertest.Start(b, localcluster.Options{Zones: zones, InterZoneRTT: *interZoneRTT})
-	environment, err := node.NewEnvironment(node.Identity{Role: pki.RoleGateway, Name: "benchmark", Zone: "north"}, cluster.Config, nil, slog.Default())
-	require.NoError(b, err)
-	defer environment.Close()
-	dial := func(address string) (*grpc.ClientConn, error) {
-		return environment.Network.Dial(address, pki.RoleGateway)
-	}
-	pool := proxy.NewPool("benchmark", dial, func(uint64) {}, slog.New(slog.DiscardHandler))
-	defer pool.RetainLinks(nil)
-	joins := planJoins(b, environment)
+	edge := newBenchmarkEdge(b, cluster)
+	joins := planStorm(edge)
 
 	usageBefore, startTime := sumUsage(cluster), time.Now()
 	var answers sync.WaitGroup
-	answers.Add(len(joins))
 	for index, join := range joins {
-		join.scheduledTime, join.answers = startTime.Add(time.Duration(index)*time.Second/time.Duration(*joinRate)), &answers
+		join.scheduledTime = startTime.Add(time.Duration(index) * time.Second / time.Duration(*joinRate))
 		time.Sleep(time.Until(join.scheduledTime))
-		go func() {
-			owner, err := join.resolveOwner()
-			if err == nil {
-				_, err = pool.Open(b.Context(), owner, join, join.payload, 0)
-			}
-			if err != nil {
-				join.Close(nil)
-			}
-		}()
+		edge.startJoin(join, &answers)
 	}
 	answers.Wait()
 	elapsed := time.Since(startTime)
@@ -102,43 +86,88 @@ func BenchmarkDurableJoins(b *testing.B) {
 		b.ReportMetric((usage.CPUTime-usageBefore[role].CPUTime).Seconds()/elapsed.Seconds(), string(role)+"-cores")
 		b.ReportMetric(float64(usage.ResidentBytes-usageBefore[role].ResidentBytes)/float64(acceptedCount), string(role)+"-B/member")
 	}
-	require.GreaterOrEqual(b, countStoredMembers(b, environment), acceptedCount, "every acknowledged join is in the store")
+	require.GreaterOrEqual(b, countStoredMembers(b, edge.environment), acceptedCount, "every acknowledged join is in the store")
 }
 
-// planJoins returns the joins of classes of 10 to 38, in random order. They reserve no video, so
-// that nine forwarders admit them all.
-func planJoins(b *testing.B, environment *node.Environment) []*benchmarkJoin {
-	keyring, err := auth.LoadKeyring(filepath.Join(environment.Secrets.Directory, pki.TokenKeysFile))
-	require.NoError(b, err)
-	leader := clusterpb.NewGlobalControllerClient(environment.GlobalLeader)
-	clusterStatus, err := leader.GetStatus(b.Context(), &clusterpb.GetStatusRequest{})
-	require.NoError(b, err)
-	gateways := slices.DeleteFunc(clusterStatus.Nodes, func(entry *clusterpb.NodeStatus) bool { return entry.Node.Role != clusterpb.NodeRole_NODE_ROLE_GATEWAY })
+// planStorm returns the joins of classes of 10 to 38, in order of arrival.
+func planStorm(edge *benchmarkEdge) []*benchmarkJoin {
 	var joins []*benchmarkJoin
 	for meetingIndex := 0; len(joins) < *joinRate*int(joinDuration.Seconds()); meetingIndex++ {
-		request := &clusterpb.ResolveMeetingRequest{
-			MeetingId: fmt.Sprint("class-", meetingIndex), GatewayIncarnation: gateways[meetingIndex%len(gateways)].Node.Incarnation,
-		}
-		resolveOwner := sync.OnceValues(func() (*clusterpb.Node, error) {
-			response, err := leader.ResolveMeeting(b.Context(), request)
-			if refusal := response.GetRefusal(); refusal != nil {
-				err = fmt.Errorf("refused: %s", refusal.Message)
-			}
-			return response.GetAssignment().GetOwner(), err
-		})
 		meetingOrder := (1 - *memberSpread) * rand.Float64()
-		for range 10 + rand.N(15) + rand.N(15) {
-			token, err := keyring.IssueToken(auth.Claims{ParticipantID: fmt.Sprint("student-", len(joins)), MeetingID: request.MeetingId,
-				Role: signaling.RoleStudent, Name: "A Student's Name", ExpiresAt: time.Now().Add(time.Hour)})
-			require.NoError(b, err)
-			payload, err := json.Marshal(signaling.ClientMessage{RequestID: 1, Join: &signaling.Join{
-				Token: token, SessionID: fmt.Sprintf("%032x", rand.Uint64()), ConnectionSequence: 1}})
-			require.NoError(b, err)
-			joins = append(joins, &benchmarkJoin{resolveOwner: resolveOwner, payload: payload, arrivalOrder: meetingOrder + *memberSpread*rand.Float64()})
+		for _, join := range edge.planMeeting(fmt.Sprint("class-", meetingIndex), meetingIndex, 10+rand.N(15)+rand.N(15)) {
+			join.arrivalOrder = meetingOrder + *memberSpread*rand.Float64()
+			joins = append(joins, join)
 		}
 	}
 	slices.SortFunc(joins, func(a, b *benchmarkJoin) int { return cmp.Compare(a.arrivalOrder, b.arrivalOrder) })
 	return joins
+}
+
+// benchmarkEdge takes the place of the gateways that clients connect to.
+type benchmarkEdge struct {
+	b           *testing.B
+	environment *node.Environment
+	keyring     *auth.Keyring
+	leader      clusterpb.GlobalControllerClient
+	gateways    []*clusterpb.NodeStatus
+	pool        *proxy.Pool
+}
+
+func newBenchmarkEdge(b *testing.B, cluster *localcluster.Cluster) *benchmarkEdge {
+	environment, err := node.NewEnvironment(node.Identity{Role: pki.RoleGateway, Name: "benchmark", Zone: "north"}, cluster.Config, nil, slog.Default())
+	require.NoError(b, err)
+	dial := func(address string) (*grpc.ClientConn, error) {
+		return environment.Network.Dial(address, pki.RoleGateway)
+	}
+	e := &benchmarkEdge{b: b, environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
+		pool: proxy.NewPool("benchmark", dial, func(uint64) {}, slog.New(slog.DiscardHandler))}
+	b.Cleanup(func() {
+		e.pool.RetainLinks(nil)
+		require.NoError(b, environment.Close())
+	})
+	e.keyring, err = auth.LoadKeyring(filepath.Join(environment.Secrets.Directory, pki.TokenKeysFile))
+	require.NoError(b, err)
+	clusterStatus, err := e.leader.GetStatus(b.Context(), &clusterpb.GetStatusRequest{})
+	require.NoError(b, err)
+	e.gateways = slices.DeleteFunc(clusterStatus.Nodes, func(entry *clusterpb.NodeStatus) bool { return entry.Node.Role != clusterpb.NodeRole_NODE_ROLE_GATEWAY })
+	return e
+}
+
+// planMeeting returns joins that reserve no video, so that a few forwarders admit them all.
+func (e *benchmarkEdge) planMeeting(meetingID string, gatewayIndex, memberCount int) []*benchmarkJoin {
+	request := &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, GatewayIncarnation: e.gateways[gatewayIndex%len(e.gateways)].Node.Incarnation}
+	resolveOwner := sync.OnceValues(func() (*clusterpb.Node, error) {
+		response, err := e.leader.ResolveMeeting(e.b.Context(), request)
+		if refusal := response.GetRefusal(); refusal != nil {
+			err = fmt.Errorf("refused: %s", refusal.Message)
+		}
+		return response.GetAssignment().GetOwner(), err
+	})
+	joins := make([]*benchmarkJoin, memberCount)
+	for index := range joins {
+		token, err := e.keyring.IssueToken(auth.Claims{ParticipantID: fmt.Sprint("student-", index), MeetingID: meetingID,
+			Role: signaling.RoleStudent, Name: "A Student's Name", ExpiresAt: time.Now().Add(time.Hour)})
+		require.NoError(e.b, err)
+		payload, err := json.Marshal(signaling.ClientMessage{RequestID: 1, Join: &signaling.Join{Token: token, SessionID: fmt.Sprintf("%032x", rand.Uint64()), ConnectionSequence: 1}})
+		require.NoError(e.b, err)
+		joins[index] = &benchmarkJoin{resolveOwner: resolveOwner, payload: payload}
+	}
+	return joins
+}
+
+// startJoin adds one task to answers, which ends with the join's answer.
+func (e *benchmarkEdge) startJoin(join *benchmarkJoin, answers *sync.WaitGroup) {
+	join.answers = answers
+	answers.Add(1)
+	go func() {
+		owner, err := join.resolveOwner()
+		if err == nil {
+			_, err = e.pool.Open(e.b.Context(), owner, join, join.payload, 0)
+		}
+		if err != nil {
+			join.Close(nil)
+		}
+	}()
 }
 
 func reportLatencies(b *testing.B, joins []*benchmarkJoin, elapsed time.Duration) (acceptedCount int) {
