@@ -8,6 +8,10 @@ const (
 	capacitySampleCount = 16
 	capacityWindow      = 1500 * time.Millisecond
 
+	// maxWindowSeconds bounds the serialization time in a window. A link that is nearly full supplies
+	// it quickly, and there a small fall of the capacity matters.
+	maxWindowSeconds = 0.5
+
 	// changeDeviations is the half-width of the confidence intervals that detect a change.
 	changeDeviations = 2.5
 
@@ -101,7 +105,7 @@ func (e *capacityEstimator) selectWindow(noiseSeconds float32) transfer {
 	lowest, highest := float32(-1), float32(1)
 	for age := range e.sampleCount {
 		sample := &e.samples[(e.newestIndex-age)%capacitySampleCount]
-		if newestTime-sample.milliseconds > uint32(capacityWindow/time.Millisecond) {
+		if newestTime-sample.milliseconds > uint32(capacityWindow/time.Millisecond) || window.seconds > maxWindowSeconds {
 			break
 		}
 		extended := window
