@@ -33,6 +33,7 @@ func newBenchCommand() *cobra.Command {
 	addRunFlags(command, &values.options)
 	flags.StringVar(&values.options.ReportPath, "report", "", "JSON report; the HTML report is written beside it (default: report.json in the history directory)")
 	flags.StringVar((*string)(&values.options.PlacementPolicy), "policy", "", "placement policy, for comparisons: least-loaded or two-choices (default: reservations)")
+	flags.BoolVar(&values.options.DisableProviderGroups, "no-provider-groups", false, "let each viewer back off on its own at a shared bottleneck, for comparisons")
 	flags.BoolVar(&values.findCapacity, "find-capacity", false, "search the largest passing scale, without egress limits, starting at --scale")
 	return command
 }

@@ -45,6 +45,8 @@ type Options struct {
 	IgnoreEgressLimits bool
 	// PlacementPolicy, if set, replaces the local cluster's default.
 	PlacementPolicy placement.Policy
+	// DisableProviderGroups makes each viewer back off on its own, for comparisons.
+	DisableProviderGroups bool
 	// ProfileWorkers writes a CPU profile of each worker process to the logs.
 	ProfileWorkers bool
 	// Configure, if set, adjusts the local cluster before it starts.

@@ -85,6 +85,7 @@ func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflow
 		Configure: func(cluster *config.Cluster) {
 			cluster.Forwarder.EgressLimitMbps, cluster.Placement.Rebalancing = planned.ForwarderEgressLimitMbps, planned.Rebalancing
 			cluster.Placement.Policy = cmp.Or(r.PlacementPolicy, cluster.Placement.Policy)
+			cluster.Forwarder.DisableProviderGroups = r.DisableProviderGroups
 		},
 		OnOverflowRequest: func(zone string) {
 			select {
