@@ -93,9 +93,11 @@ type Forwarder struct {
 
 	zone         *Zone
 	capacityKbps int64
-	// baselineKbps is the mean capacity of the recent reports without shedding.
-	baselineKbps int64
-	shares       []*Share
+	// cpuUtilization is that of the latest report. baselineKbps and baselineCPUUtilization
+	// are the means of the recent reports without shedding.
+	cpuUtilization, baselineCPUUtilization float64
+	baselineKbps                           int64
+	shares                                 []*Share
 	// load is the sum over the shares that are not leaving, plus unattributedKbps.
 	load Load
 	// leavingKbps is the reported load of the leaving shares.
@@ -107,6 +109,8 @@ type Forwarder struct {
 	// reportedAt is when the latest report was measured.
 	reportedAt time.Duration
 	isShedding bool
+	// sheddingSince is when the current run of reports with shedding began.
+	sheddingSince time.Duration
 	// avoidedUntil keeps new load off a forwarder that recently shed layers.
 	avoidedUntil time.Duration
 	// relievedAt is when a move last started or ended here. Earlier reports overstate the load.

@@ -144,16 +144,49 @@ func TestBalancingConvergesWithFewMoves(t *testing.T) {
 	require.Zero(t, runMoves(fleet, time.Hour))
 }
 
-func TestSheddingForwarderIsRelievedOncePerReportedEffect(t *testing.T) {
-	fleet := newTestFleet(2)
-	for range 8 {
-		placeMeeting(t, fleet, 0, 20)
+func TestReliefMatchesTheCauseOfShedding(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		measuredKbps      int64
+		cpuUtilization    float64
+		duration          time.Duration
+		expectedMoveCount int
+	}{
+		"passing stall":    {80 * memberKbps, 0.4, 3 * time.Second, 0},
+		"lasting stalls":   {80 * memberKbps, 0.4, sustainedSheddingTime, 4},
+		"lost CPU":         {80 * memberKbps, 0.9, 0, 4},
+		"saturated egress": {forwarderKbps, 0.4, 0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newTestFleet(3)
+			for range 12 {
+				placeMeeting(t, fleet, 0, 20)
+			}
+			runMoves(fleet, time.Minute)
+			shedding, moveCount := fleet.forwarders[1], 0
+			for end := fleet.now + testCase.duration; fleet.now <= end; fleet.now += time.Second {
+				report := Report{MeasuredAt: fleet.now, MeasuredKbps: testCase.measuredKbps, CPUUtilization: testCase.cpuUtilization, IsShedding: true}
+				for _, share := range shedding.shares {
+					report.Meetings = append(report.Meetings, MeetingReport{share.meeting.ID, 20, testCase.measuredKbps / 4})
+				}
+				fleet.ApplyReport(fleet.now, shedding, report)
+				moveCount += len(fleet.PlanMoves(fleet.now))
+			}
+			require.Equal(t, testCase.expectedMoveCount, moveCount)
+			require.Empty(t, fleet.PlanRelief(fleet.now+2*time.Second, shedding), "the report predates the moves")
+			require.NotSame(t, shedding, placeMeeting(t, fleet, 0, 1).Shares[0].Forwarder)
+		})
 	}
-	runMoves(fleet, time.Minute)
-	reportLoad(fleet, fleet.forwarders[1], true)
-	require.Len(t, fleet.PlanMoves(fleet.now), 1)
-	require.Empty(t, fleet.PlanMoves(fleet.now+2*time.Second), "the report predates the move")
-	require.Same(t, fleet.forwarders[2], placeMeeting(t, fleet, 0, 1).Shares[0].Forwarder)
+}
+
+func TestAssemblySharesItsLostForwarderEvenly(t *testing.T) {
+	fleet := newTestFleet(10)
+	meeting := placeMeeting(t, fleet, 1150, 1150)
+	fleet.AdvanceClock(time.Hour)
+	fleet.RemoveForwarders([]uint64{1})
+	require.Len(t, meeting.Shares, 9)
+	for _, forwarder := range fleet.forwarders {
+		require.Less(t, forwarder.getUtilization(), 1150.0/9/200+spreadUtilizationStep)
+	}
 }
 
 func TestLoadSumsStayConsistent(t *testing.T) {

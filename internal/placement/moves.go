@@ -32,10 +32,15 @@ const (
 
 	// sheddingReliefShare is the least load that leaves a forwarder that sheds layers.
 	sheddingReliefShare = 0.25
-	// A shedding forwarder below slowCapacityShare of its baseline capacity has lost CPU.
-	// Its report cannot say how much, and a second round of relief would take seconds,
-	// so all of its meetings leave.
-	slowCapacityShare = 0.85
+	// Shedding outlasts a passing stall by seconds. It starts moves at once only while
+	// the CPU or the egress is saturated, and otherwise after sustainedSheddingTime.
+	saturatedCPUUtilization = 0.75
+	saturatedEgressShare    = 0.85
+	sustainedSheddingTime   = 4 * time.Second
+	// A forwarder that sheds although its egress is not saturated, and whose CPU
+	// utilization was below healthyCPUUtilization, has lost CPU. Its report cannot say how
+	// much, and a second round of relief would take seconds, so all of its meetings leave.
+	healthyCPUUtilization = 0.6
 	// sustainedTime is how long a forwarder that is not shedding must be hot or unbalanced.
 	sustainedTime = 3 * time.Second
 	// reliefObservationTime is how long a forwarder needs to show a move in its report.
@@ -153,7 +158,9 @@ func (f *Fleet) startMove(share *Share, reason MoveReason) {
 
 // getExcessKbps returns how much load must leave a hot forwarder, or zero.
 func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
-	isShedding := forwarder.isShedding && forwarder.leavingKbps == 0 && forwarder.reportedAt > forwarder.relievedAt+reliefObservationTime
+	isEgressSaturated := forwarder.measuredKbps > scaleKbps(forwarder.baselineKbps, saturatedEgressShare)
+	isLasting := isEgressSaturated || forwarder.cpuUtilization > saturatedCPUUtilization || forwarder.reportedAt-forwarder.sheddingSince >= sustainedSheddingTime
+	isShedding := forwarder.isShedding && isLasting && forwarder.leavingKbps == 0 && forwarder.reportedAt > forwarder.relievedAt+reliefObservationTime
 	isOverCapacity := forwarder.overCapacity.update(f.now, forwarder.load.Present > forwarder.capacityKbps)
 	if !isShedding && !isOverCapacity {
 		return 0
@@ -162,7 +169,7 @@ func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
 	switch {
 	case !isShedding:
 		return excessKbps
-	case forwarder.capacityKbps < scaleKbps(forwarder.baselineKbps, slowCapacityShare):
+	case !isEgressSaturated && forwarder.baselineCPUUtilization < healthyCPUUtilization:
 		return forwarder.load.Present
 	default:
 		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare))

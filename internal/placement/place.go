@@ -14,6 +14,9 @@ const (
 	// others have room. Its viewers all get a keyframe of six pictures' size at the same
 	// moment, and the time to send that burst grows with this share.
 	maxSpreadUtilization = 0.6
+	// spreadUtilizationStep raises that limit until displaced members fit, so that all
+	// forwarders of the meeting take a part.
+	spreadUtilizationStep = 0.025
 	// minShareDivisor sets the smallest part of a spanning meeting, as a fraction of
 	// the load to place. Smaller parts cost more in relays than they gain.
 	minShareDivisor = 16
@@ -70,7 +73,10 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 func (f *Fleet) placeComfortably(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
 	query := search{
 		kbps: kbps, fitHorizon: selected, rankHorizon: horizonExpected, meeting: meeting, includesCurrent: true,
-		maxUtilization: comfortableShareOfUsable * f.getUsableShare(), isSpread: meeting.isLarge(),
+		maxUtilization: comfortableShareOfUsable * f.getUsableShare(),
+	}
+	if meeting.isLarge() {
+		query.spreadUtilization = maxSpreadUtilization
 	}
 	for _, share := range meeting.Shares {
 		if f.isEligible(share.Forwarder, &query) {
@@ -258,9 +264,6 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 	if meeting.unservedKbps == 0 {
 		return false
 	}
-	for _, share := range meeting.Shares {
-		share.AllottedKbps = max(share.AllottedKbps, share.load.Imminent)
-	}
 	isReplaced := f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1)
 	if !isReplaced {
 		// Some members may still fit. The forwarder's own counters decide.
@@ -284,10 +287,22 @@ const unboundedUtilization = 1000
 // allotDisplacedLoad finds room for members who must leave their forwarder, up to
 // maxUtilization. It prefers a margin, then one forwarder, then several.
 func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization float64) bool {
-	if f.placeComfortably(meeting, f.getZonePreference(meeting.getZone()), kbps, horizonImminent) {
+	preference := f.getZonePreference(meeting.getZone())
+	for _, share := range meeting.Shares {
+		if !share.IsLeaving {
+			share.AllottedKbps = share.load.Imminent
+		}
+	}
+	if f.placeComfortably(meeting, preference, kbps, horizonImminent) {
 		return true
 	}
 	query := search{kbps: kbps, fitHorizon: horizonPresent, rankHorizon: horizonImminent, maxUtilization: maxUtilization, meeting: meeting, includesCurrent: true}
+	for spread := maxSpreadUtilization; meeting.isLarge() && spread < maxUtilization; spread += spreadUtilizationStep {
+		spreadQuery := query
+		if spreadQuery.spreadUtilization = spread; f.spanForwarders(zonePreference{f.zones}, spreadQuery) {
+			return true
+		}
+	}
 	if forwarder := f.findInZones(f.zones, &query); forwarder != nil {
 		f.attachShare(meeting, forwarder, kbps)
 		return true

@@ -16,6 +16,8 @@ type Report struct {
 	CommittedKbps int64
 	MeasuredKbps  int64
 	IsShedding    bool
+	// CPUUtilization counts time in which the forwarder was denied the CPU as used.
+	CPUUtilization float64
 	// Meetings may list only some of the forwarder's meetings.
 	Meetings []MeetingReport
 }
@@ -34,7 +36,10 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, report Repo
 	if report.MeasuredAt < forwarder.reportedAt {
 		return
 	}
-	forwarder.reportedAt, forwarder.isShedding = report.MeasuredAt, report.IsShedding
+	if !forwarder.isShedding {
+		forwarder.sheddingSince = report.MeasuredAt
+	}
+	forwarder.reportedAt, forwarder.isShedding, forwarder.cpuUtilization = report.MeasuredAt, report.IsShedding, report.CPUUtilization
 	forwarder.reportedKbps, forwarder.measuredKbps = max(report.CommittedKbps, report.MeasuredKbps), report.MeasuredKbps
 	if report.CapacityKbps > 0 {
 		forwarder.capacityKbps = report.CapacityKbps
@@ -43,6 +48,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, report Repo
 		forwarder.avoidedUntil = now + sheddingAvoidanceTime
 	} else {
 		forwarder.baselineKbps += (forwarder.capacityKbps - forwarder.baselineKbps) / baselineReportCount
+		forwarder.baselineCPUUtilization += (report.CPUUtilization - forwarder.baselineCPUUtilization) / baselineReportCount
 	}
 	unattributedKbps := forwarder.reportedKbps
 	for _, entry := range report.Meetings {

@@ -38,8 +38,8 @@ type search struct {
 	includesCurrent bool
 	// includesAvoided accepts a forwarder that recently shed layers.
 	includesAvoided bool
-	// isSpread limits the meeting's allotment on each forwarder to maxSpreadUtilization.
-	isSpread bool
+	// spreadUtilization, unless zero, limits the meeting's own allotment on each forwarder.
+	spreadUtilization float64
 }
 
 // getLoadKbps returns the forwarder's load as the policy knows it.
@@ -53,10 +53,10 @@ func (f *Fleet) getLoadKbps(forwarder *Forwarder, selected horizon) int64 {
 // getRoomKbps returns how much load the forwarder can take within the search's limit.
 func (f *Fleet) getRoomKbps(forwarder *Forwarder, query *search) int64 {
 	roomKbps := scaleKbps(forwarder.capacityKbps, query.maxUtilization) - f.getLoadKbps(forwarder, query.fitHorizon)
-	if !query.isSpread {
+	if query.spreadUtilization == 0 {
 		return roomKbps
 	}
-	limitKbps := scaleKbps(forwarder.capacityKbps, maxSpreadUtilization)
+	limitKbps := scaleKbps(forwarder.capacityKbps, query.spreadUtilization)
 	if share := query.meeting.FindShare(forwarder.Incarnation); share != nil {
 		limitKbps -= share.AllottedKbps
 	}

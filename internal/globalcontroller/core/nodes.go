@@ -188,7 +188,8 @@ func (l *Leader) RelieveForwarder(now time.Duration, load *clusterpb.ForwarderLo
 func convertReport(measuredAt time.Duration, load *clusterpb.ForwarderLoad) placement.Report {
 	report := placement.Report{
 		MeasuredAt: measuredAt, CapacityKbps: int64(load.CapacityKbps), CommittedKbps: int64(load.CommittedKbps),
-		MeasuredKbps: int64(load.MeasuredKbps), IsShedding: load.Shedding, Meetings: make([]placement.MeetingReport, len(load.Meetings)),
+		MeasuredKbps: int64(load.MeasuredKbps), IsShedding: load.Shedding, CPUUtilization: float64(load.LoopUtilization),
+		Meetings: make([]placement.MeetingReport, len(load.Meetings)),
 	}
 	for index, entry := range load.Meetings {
 		report.Meetings[index] = placement.MeetingReport{

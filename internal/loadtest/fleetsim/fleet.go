@@ -230,11 +230,20 @@ func (s *simulation) sendReports() {
 	}
 }
 
+// getCPUCapacityKbps models a CPU that carries twice the egress limit unless it is throttled.
+func (f *forwarder) getCPUCapacityKbps() int64 {
+	if f.capacityKbps < int64(f.registration.CapacityKbps) {
+		return f.capacityKbps
+	}
+	return 2 * f.capacityKbps
+}
+
 func (f *forwarder) buildLoad() *clusterpb.ForwarderLoad {
 	load := &clusterpb.ForwarderLoad{
 		Incarnation: f.registration.Incarnation, CapacityKbps: uint64(f.capacityKbps), CommittedKbps: uint64(f.kbps),
 		MeasuredKbps: uint64(min(f.kbps, f.capacityKbps)), Shedding: f.kbps > f.capacityKbps, Draining: f.isTerminating,
-		Meetings: make([]*clusterpb.MeetingLoad, len(f.usages)),
+		LoopUtilization: min(1, float32(f.kbps)/float32(f.getCPUCapacityKbps())),
+		Meetings:        make([]*clusterpb.MeetingLoad, len(f.usages)),
 	}
 	for index, entry := range f.usages {
 		load.Meetings[index] = &clusterpb.MeetingLoad{MeetingId: entry.meeting.id, MemberCount: uint32(entry.memberCount), CommittedKbps: uint64(entry.kbps)}
