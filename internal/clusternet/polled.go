@@ -8,9 +8,9 @@ type PolledSocket struct {
 	emulation  *Emulation
 }
 
-// ListenPolled opens a UDP socket on a free port of this node's address.
-func (n *Network) ListenPolled() (*PolledSocket, error) {
-	socket, err := n.ListenDatagrams(0)
+// ListenPolled opens a UDP socket at this node's address. Port 0 selects a free port.
+func (n *Network) ListenPolled(port uint16) (*PolledSocket, error) {
+	socket, err := n.ListenDatagrams(port)
 	if err != nil {
 		return nil, err
 	}
@@ -22,11 +22,11 @@ func (n *Network) ListenPolled() (*PolledSocket, error) {
 }
 
 // ReceiveQueued returns a datagram that has already arrived, or false.
-func (s *PolledSocket) ReceiveQueued(buffer []byte) (byteCount int, isReceived bool) {
+func (s *PolledSocket) ReceiveQueued(buffer []byte) (byteCount int, source netip.AddrPort, isReceived bool) {
 	for {
 		byteCount, source, isReceived := s.connection.readQueued(buffer)
-		if !isReceived || !s.emulation.GetPath(source).DropInbound {
-			return byteCount, isReceived
+		if !isReceived || !s.emulation.GetPath(source.Addr()).DropInbound {
+			return byteCount, source, isReceived
 		}
 	}
 }

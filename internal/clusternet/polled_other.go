@@ -15,10 +15,10 @@ func detachFromPoller(connection *net.UDPConn) (*polledConnection, error) {
 	return &polledConnection{connection}, nil
 }
 
-func (c *polledConnection) readQueued(buffer []byte) (byteCount int, source netip.Addr, isReceived bool) {
+func (c *polledConnection) readQueued(buffer []byte) (byteCount int, source netip.AddrPort, isReceived bool) {
 	if c.SetReadDeadline(time.Now().Add(time.Millisecond)) != nil {
-		return 0, netip.Addr{}, false
+		return 0, netip.AddrPort{}, false
 	}
 	byteCount, sender, err := c.ReadFromUDPAddrPort(buffer)
-	return byteCount, sender.Addr(), err == nil
+	return byteCount, sender, err == nil
 }

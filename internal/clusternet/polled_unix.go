@@ -51,7 +51,7 @@ func (c *polledConnection) WriteToUDPAddrPort(content []byte, destination netip.
 	return len(content), errors.Join(err, controlError)
 }
 
-func (c *polledConnection) readQueued(buffer []byte) (byteCount int, source netip.Addr, isReceived bool) {
+func (c *polledConnection) readQueued(buffer []byte) (byteCount int, source netip.AddrPort, isReceived bool) {
 	var sender unix.Sockaddr
 	// If the socket is empty or closed, sender stays nil.
 	_ = c.raw.Control(func(descriptor uintptr) {
@@ -59,10 +59,10 @@ func (c *polledConnection) readQueued(buffer []byte) (byteCount int, source neti
 	})
 	switch sender := sender.(type) {
 	case *unix.SockaddrInet4:
-		return byteCount, netip.AddrFrom4(sender.Addr), true
+		return byteCount, netip.AddrPortFrom(netip.AddrFrom4(sender.Addr), uint16(sender.Port)), true
 	case *unix.SockaddrInet6:
-		return byteCount, netip.AddrFrom16(sender.Addr), true
+		return byteCount, netip.AddrPortFrom(netip.AddrFrom16(sender.Addr), uint16(sender.Port)), true
 	default:
-		return 0, netip.Addr{}, false
+		return 0, netip.AddrPort{}, false
 	}
 }

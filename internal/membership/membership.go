@@ -19,7 +19,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -88,7 +87,6 @@ type Membership struct {
 	loadReportRequests chan struct{}
 
 	// Run sets these.
-	socket                    *clusternet.PolledSocket
 	receiver                  *leasewire.Receiver
 	requestSender, loadSender *leasewire.Sender
 }
@@ -147,12 +145,12 @@ func (m *Membership) RequestLoadReport() {
 // Run keeps the node registered and leased until ctx is canceled, and then
 // returns nil. It fails if the global leader rejects the registration.
 func (m *Membership) Run(ctx context.Context) error {
-	socket, err := m.environment.Network.ListenPolled()
+	socket, err := m.environment.Network.ListenPolled(0)
 	if err != nil {
 		return fmt.Errorf("open the lease socket: %w", err)
 	}
 	defer socket.Close()
-	m.socket, m.receiver = socket, leasewire.NewReceiver(m.environment)
+	m.receiver = leasewire.NewReceiver(m.environment, socket)
 	m.requestSender, m.loadSender = leasewire.NewSender(m.environment, socket), leasewire.NewSender(m.environment, socket)
 	for {
 		incarnation, err := m.registerNode(ctx)

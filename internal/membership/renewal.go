@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -10,8 +11,8 @@ import (
 
 // earlyPollDelay follows the first request after a lease has come close to its
 // expiry. Later requests get no extra poll: if a whole zone were short of CPU, the
-// extra wakeups would keep it so.
-const earlyPollDelay = 5 * time.Millisecond
+// extra wakeups would keep it so. Voters poll their sockets every 10 ms.
+const earlyPollDelay = 15 * time.Millisecond
 
 // renewLease sends requests and reads their responses until ctx is canceled.
 //
@@ -31,7 +32,7 @@ func (s *session) renewLease(ctx context.Context) {
 			return
 		case <-timer.C:
 		}
-		m.receiver.HandleQueuedMessages(m.socket, s.handleResponse)
+		m.receiver.HandleQueuedMessages(s.handleResponse)
 		now := clock.ReadBootTime()
 		isSent := false
 		if now >= nextRequestAt {
@@ -66,7 +67,7 @@ func (s *session) sendRequest() bool {
 	return true
 }
 
-func (s *session) handleResponse(response lease.Message) {
+func (s *session) handleResponse(response lease.Message, _ netip.AddrPort) {
 	s.holder.HandleResponse(response)
 	s.membership.expiry.Store(int64(s.holder.GetExpiry()))
 	switch {

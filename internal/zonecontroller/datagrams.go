@@ -5,16 +5,15 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/lease"
-	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 )
 
-// receiveDatagrams serves the lease socket until it is closed.
-func (c *zoneController) receiveDatagrams() {
-	sender := leasewire.NewSender(c.environment, c.socket)
-	leasewire.NewReceiver(c.environment).HandleMessages(c.socket, func(message lease.Message, source netip.AddrPort) {
+// answerDatagrams handles the datagrams that have arrived since the last tick. A
+// wakeup for each of them would cost several times more than its processing.
+func (c *zoneController) answerDatagrams() {
+	c.receiver.HandleQueuedMessages(func(message lease.Message, source netip.AddrPort) {
 		if response, hasResponse := c.handleMessage(message); hasResponse {
 			c.metrics.responseCounter.Inc()
-			sender.SendMessage(response, source)
+			c.sender.SendMessage(response, source)
 		}
 	})
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
@@ -26,7 +25,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 )
 
-// tickInterval bounds the delay of a suspicion.
+// tickInterval bounds the delay of a grant and of a suspicion.
 const tickInterval = 10 * time.Millisecond
 
 // Options configures Run. The cluster file holds all settings of this role.
@@ -35,7 +34,8 @@ type Options struct{}
 type zoneController struct {
 	clusterpb.UnimplementedZoneControllerServer
 	environment *node.Environment
-	socket      *clusternet.DatagramSocket
+	receiver    *leasewire.Receiver
+	sender      *leasewire.Sender
 	metrics     *metrics
 
 	// mutex guards the fields below. The clock is read while it is held, so that
@@ -54,7 +54,7 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 	}
 	address := environment.Config.GetControllerAddress(id)
 	// Binding comes before the boot time is read: it proves that the previous boot has ended.
-	socket, err := environment.Network.ListenDatagrams(address.Port())
+	socket, err := environment.Network.ListenPolled(address.Port())
 	if err != nil {
 		return fmt.Errorf("listen for leases at %s: %w", address, err)
 	}
@@ -65,7 +65,8 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 	}
 	controller := &zoneController{
 		environment: environment,
-		socket:      socket,
+		receiver:    leasewire.NewReceiver(environment, socket),
+		sender:      leasewire.NewSender(environment, socket),
 		metrics:     newMetrics(environment.Metrics),
 		leases:      lease.NewController(clock.ReadBootTime(), environment.Config.GetLeaseConfig(), id, generateBootID()),
 		loads:       newLoadQueue(),
@@ -79,11 +80,9 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return controller.recoverFromPeers(groupContext) })
-	group.Go(func() error { controller.receiveDatagrams(); return nil })
 	group.Go(func() error { providers.Run(groupContext); return nil })
 	controller.runClock(groupContext)
 	server.Stop()
-	_ = socket.Close() // It ends receiveDatagrams.
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -106,18 +105,18 @@ func generateBootID() uint64 {
 	return binary.BigEndian.Uint64(random[:]) | 1
 }
 
-// runClock renews the zone lease, and publishes suspicions, loads and the
+// runClock answers datagrams, renews the zone lease, and publishes suspicions, loads and the
 // node's status, until ctx is canceled.
 func (c *zoneController) runClock(ctx context.Context) {
 	var zoneVoters []netip.AddrPort
 	for _, id := range c.environment.Config.GetLeaseConfig().ListZoneVoters() {
 		zoneVoters = append(zoneVoters, c.environment.Config.GetControllerAddress(id))
 	}
-	sender := leasewire.NewSender(c.environment, c.socket)
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var previous lease.Report
 	for {
+		c.answerDatagrams()
 		c.mutex.Lock()
 		now := clock.ReadBootTime()
 		request, isDue := c.leases.AdvanceClock(now)
@@ -127,7 +126,7 @@ func (c *zoneController) runClock(ctx context.Context) {
 		c.mutex.Unlock()
 
 		if isDue {
-			sender.SendMessage(request, zoneVoters...)
+			c.sender.SendMessage(request, zoneVoters...)
 		}
 		if report.CanGrant != previous.CanGrant {
 			c.environment.Logger.Info("voting state changed", "can_grant", report.CanGrant, "is_recovered", report.IsRecovered)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/clusternet"
@@ -20,6 +21,10 @@ import (
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
+
+// The ports lie below the ephemeral range, where any socket could take one while
+// its node is stopped, and above those of package localcluster.
+const firstPort, portCount = 29300, 3400
 
 // NewCluster writes the cluster file and secrets of a cluster with free loopback
 // addresses. The global controllers are named global-0, global-1 and so on, and
@@ -36,8 +41,12 @@ func NewCluster(t testing.TB, globalControllerCount int, homeZones ...string) *c
 		}
 	}()
 	findFreeAddress := func(address netip.Addr) string {
-		listener, err := net.Listen("tcp", netip.AddrPortFrom(address, 0).String())
-		require.NoError(t, err)
+		var listener net.Listener
+		for attempt := 0; listener == nil; attempt++ {
+			var err error
+			listener, err = net.Listen("tcp", netip.AddrPortFrom(address, uint16(firstPort+rand.N(portCount))).String())
+			require.True(t, err == nil || attempt < 100, "no free port: %v", err)
+		}
 		listeners = append(listeners, listener)
 		return listener.Addr().String()
 	}
@@ -93,7 +102,7 @@ func StartTask(t testing.TB, run func(context.Context) error) (stop func()) {
 	go func() { result <- run(ctx) }()
 	stop = sync.OnceFunc(func() {
 		cancel()
-		require.NoError(t, <-result)
+		assert.NoError(t, <-result)
 	})
 	t.Cleanup(stop)
 	return stop
