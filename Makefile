@@ -10,6 +10,7 @@ test: test-go test-browser
 
 test-go: build test-tools
 	GALEMEET_TEST_BINARY=$(BINARY) go test -race -timeout 20m $(PACKAGES)
+	cd peerbench && go test -race ./...
 
 test-browser: build test-tools web/node_modules
 	cd web && npm test
@@ -27,12 +28,14 @@ web/node_modules: web/package-lock.json | test-tools
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run --allow-parallel-runners $(PACKAGES)
+	cd peerbench && go tool -modfile=../tools/lint/go.mod golangci-lint run --allow-parallel-runners ./...
 
 lint-web: web/node_modules
 	cd web && npm run lint
 
 typecheck: web/node_modules
 	go vet ./...
+	cd peerbench && go vet ./...
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 	cd web && npm run typecheck
