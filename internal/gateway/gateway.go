@@ -80,7 +80,8 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
-	publicListener, err := listenPublicly(environment.Config, &options)
+	counters := newMetrics(environment.Metrics)
+	publicListener, err := listenPublicly(environment.Config, &options, counters.shedConnections.Inc)
 	if err != nil {
 		return err
 	}
@@ -98,21 +99,21 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	committer := store.NewCommitter(storeClient, store.CommitterOptions{})
 	defer committer.Close()
 
-	g := newGateway(environment, options, keyring, rosterstore.New(storeClient, committer, rosterstore.GetOptions(environment.Config)))
+	g := newGateway(environment, options, keyring, counters, rosterstore.New(storeClient, committer, rosterstore.GetOptions(environment.Config)))
 	if g.events, err = eventlog.NewWorker(environment, g.rosters); err != nil {
 		return err
 	}
 	return g.serve(ctx, publicListener, controlListener)
 }
 
-func newGateway(environment *node.Environment, options Options, keyring *auth.Keyring, rosters *rosterstore.Store) *gateway {
+func newGateway(environment *node.Environment, options Options, keyring *auth.Keyring, counters *metrics, rosters *rosterstore.Store) *gateway {
 	g := &gateway{
 		environment: environment,
 		options:     options,
 		leader:      clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
 		rosters:     rosters,
 		forwarders:  forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), environment.Logger),
-		metrics:     newMetrics(environment.Metrics),
+		metrics:     counters,
 		cluster:     &clusterView{zone: environment.Zone},
 	}
 	g.registry = newRegistry(&meeting.Services{

@@ -33,9 +33,9 @@ type metrics struct {
 	memberCount, pendingJoinCount atomic.Int64
 	joinCount                     atomic.Uint64
 
-	joinSeconds, commitSeconds *prometheus.HistogramVec
-	refusals, rehomes          *prometheus.CounterVec
-	httpErrors                 prometheus.Counter
+	joinSeconds, commitSeconds  *prometheus.HistogramVec
+	refusals, rehomes           *prometheus.CounterVec
+	httpErrors, shedConnections prometheus.Counter
 }
 
 func newMetrics(registry *prometheus.Registry) *metrics {
@@ -49,7 +49,9 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 			Name: "commit_seconds", Help: "Duration of attempts of roster commits.", Buckets: buckets}, []string{"status"}),
 		refusals:   factory.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total", Help: "Errors sent to clients."}, []string{"code"}),
 		rehomes:    factory.NewCounterVec(prometheus.CounterOpts{Name: "rehomes_total", Help: "Clients told to change their forwarder."}, []string{"planned"}),
-		httpErrors: factory.NewCounter(prometheus.CounterOpts{Name: "http_errors_total", Help: "Failed TLS handshakes and accepts."}),
+		httpErrors: factory.NewCounter(prometheus.CounterOpts{Name: "http_errors_total", Help: "Failed TLS handshakes and requests."}),
+		shedConnections: factory.NewCounter(prometheus.CounterOpts{
+			Name: "shed_connections_total", Help: "Connections closed or not accepted for lack of processor time or descriptors."}),
 	}
 	m.addGauge("members", "Members of the owned meetings.", func() int { return int(m.memberCount.Load()) })
 	m.addGauge("pending_joins", "Joins that are being admitted or committed.", func() int { return int(m.pendingJoinCount.Load()) })

@@ -30,7 +30,7 @@ const (
 )
 
 // listenPublicly opens the listener for clients, and completes options.PublicURL.
-func listenPublicly(cluster *config.Cluster, options *Options) (net.Listener, error) {
+func listenPublicly(cluster *config.Cluster, options *Options, reportShed func()) (net.Listener, error) {
 	host, _, err := net.SplitHostPort(options.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -54,8 +54,6 @@ func listenPublicly(cluster *config.Cluster, options *Options) (net.Listener, er
 		}
 		// WebSockets need HTTP/1.1. A client keeps its connection for a lesson, so session tickets save nothing.
 		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true}
-		var gate socket.HandshakeGate
-		tlsConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, gate.WaitForTurn() }
 		scheme, wrapListener = "https", func(listener net.Listener) net.Listener { return tls.NewListener(listener, tlsConfig) }
 	}
 	// WebSocket pings detect dead peers, so TCP keepalives are redundant.
@@ -64,7 +62,7 @@ func listenPublicly(cluster *config.Cluster, options *Options) (net.Listener, er
 		return nil, err
 	}
 	options.PublicURL = strings.TrimSuffix(cmp.Or(options.PublicURL, scheme+"://"+listener.Addr().String()), "/")
-	return wrapListener(listener), nil
+	return wrapListener(socket.NewGate(listener, reportShed)), nil
 }
 
 func newPublicServer(handler http.Handler, logger *slog.Logger, errorCounter prometheus.Counter) *http.Server {

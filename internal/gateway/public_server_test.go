@@ -20,7 +20,7 @@ func TestGatewayDoesNotStartWithoutTLSOutsideLoopback(t *testing.T) {
 		"--public-url is required":                 {ListenAddress: ":0"},
 		"load certificate":                         {ListenAddress: "127.0.0.1:0"},
 	} {
-		_, err := listenPublicly(cluster, &options)
+		_, err := listenPublicly(cluster, &options, func() {})
 		require.ErrorContains(t, err, expectedMessage)
 	}
 }

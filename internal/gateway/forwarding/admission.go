@@ -112,7 +112,7 @@ func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 	if previous != nil && previous.state == stateActive {
 		c.expireTransport(now, previous)
 	}
-	t.state, t.admission = stateActive, nil
+	t.state, t.admission, m.lossRequestID = stateActive, nil, 0
 	m.lastTransportID, m.HasMedia = max(m.lastTransportID, t.id), m.HasMedia || t.id != 0
 	c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_Commit{Commit: t.getKey()}})
 	c.updatePublisher(m)
@@ -229,11 +229,12 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 		SlotLayers:          t.member.SlotLayers,
 		Parameters:          t.request.Parameters,
 		InitialEstimateKbps: t.request.EstimateKbps,
-		IsSuccessor:         t.findPredecessor() != nil,
 	}
 	if t.id != 0 && t.member.subscription != nil {
 		admit.Tiles, admit.Positions = convertSubscription(t.member.subscription)
 	}
+	// A browser cannot read positions, so a replay could repeat pictures of its earlier transport.
+	admit.IsSuccessor = t.findPredecessor() != nil || (t.id > 1 && len(admit.Positions) == 0 && c.mayHaveSeenPublisher(t.member))
 	f.attachTransport(t)
 	t.state = stateAdmitting
 	t.requestID = c.sendRequest(f, &clusterpb.Command{Kind: &clusterpb.Command_Admit{Admit: admit}})

@@ -19,6 +19,9 @@ type member struct {
 	isMoveQueued        bool
 	// lastTransportID is the highest ID of any transport that was active.
 	lastTransportID uint16
+	// lossRequestID is the coordinator's lastRequestID when the member lost its last active
+	// transport. It is zero while it has one, or if this owner has not seen the loss.
+	lossRequestID uint64
 	// transports has at most two active transports, and at most one other.
 	transports []*transport
 	// subscription is nil until the client has sent one to this owner.
@@ -228,7 +231,11 @@ func (c *Coordinator) releaseTransport(t *transport) {
 // forgetTransport removes t without telling its forwarder.
 func (c *Coordinator) forgetTransport(t *transport) {
 	c.detachTransport(t)
+	wasActive := t.state == stateActive
 	t.state = stateReleased
+	if wasActive && t.member.findNewestTransport() == nil {
+		t.member.lossRequestID = c.lastRequestID
+	}
 	t.member.transports = slices.DeleteFunc(t.member.transports, func(other *transport) bool { return other == t })
 	delete(c.expiring, t)
 	c.updatePublisher(t.member)

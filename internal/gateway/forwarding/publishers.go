@@ -70,3 +70,17 @@ func (c *Coordinator) syncPublishers() {
 		}
 	}
 }
+
+// mayHaveSeenPublisher reports whether m can have received packets of a transport that still
+// publishes. That is false after the failure of a meeting's only forwarder.
+func (c *Coordinator) mayHaveSeenPublisher(m *member) bool {
+	for _, publisher := range c.publishers.members {
+		isEarlier := func(t *transport) bool {
+			return t.state == stateActive && (m.lossRequestID == 0 || t.requestID <= m.lossRequestID)
+		}
+		if m.isCommitted && publisher != m && publisher.findTransport(isEarlier) != nil {
+			return true
+		}
+	}
+	return false
+}

@@ -61,6 +61,7 @@ type fakeForwarder struct {
 	transports map[transportKey]bool
 	tiles      map[transportKey][]*clusterpb.Tile
 	publishers []*clusterpb.Publisher
+	lastAdmit  *clusterpb.Admit
 	// lowestPublisherCount is the shortest list since the test last set it.
 	lowestPublisherCount int
 }
@@ -263,7 +264,7 @@ func (f *fakeForwarder) applyCommand(command *clusterpb.Command) *clusterpb.Even
 			return &clusterpb.Event{Kind: &clusterpb.Event_Refusal{Refusal: &clusterpb.Refusal{Code: string(signaling.CodeOverloaded)}}}
 		}
 		key := convertKey(kind.Admit.Transport)
-		f.transports[key], f.tiles[key] = false, kind.Admit.Tiles
+		f.transports[key], f.tiles[key], f.lastAdmit = false, kind.Admit.Tiles, kind.Admit
 		return &clusterpb.Event{Kind: &clusterpb.Event_Admitted{Admitted: &clusterpb.Admitted{IceUfrag: fmt.Sprint(command.RequestId)}}}
 	case *clusterpb.Command_Commit:
 		state, _ := f.cluster.store.ReadState()

@@ -50,6 +50,8 @@ func TestFailoverRehomesPublishersFirstAndPacesViewers(t *testing.T) {
 		require.Equal(t, len(viewers), countRehomed())
 
 		require.Equal(t, uint64(2), teacher.offerTransport().Answer.Forwarder)
+		viewers[0].offerTransport()
+		require.False(t, c.forwarders[2].lastAdmit.IsSuccessor, "a new transport's pictures may be replayed")
 		require.Equal(t, uint32(2), c.forwarders[2].publishers[0].Transport.TransportId)
 		require.Equal(t, uint64(2), listener.findLast(func(m *signaling.ServerMessage) bool { return m.Reservation != nil }).Reservation.Forwarder)
 		absent.resume()
@@ -125,6 +127,10 @@ func TestFullForwarderExtendsAssignmentOrRefuses(t *testing.T) {
 		require.Equal(t, uint64(2), students[0].sendJoin().Answer.Forwarder)
 		require.Len(t, teacher.findLast(func(m *signaling.ServerMessage) bool { return m.Assignment != nil }).Assignment.Forwarders, 2)
 		require.Len(t, c.forwarders[2].publishers, 1)
+
+		c.setForwarders(assignForwarder(1), assignForwarder(3))
+		students[0].offerTransport()
+		require.True(t, c.forwarders[3].lastAdmit.IsSuccessor, "a client without positions gets no replay of a surviving publisher")
 	})
 }
 

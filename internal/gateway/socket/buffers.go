@@ -14,7 +14,7 @@ const (
 )
 
 // smallBufferWriter replaces the two 4 KiB buffers of net/http, which a WebSocket would
-// keep for a whole lesson and which were 40% of a connection's heap.
+// keep for a whole lesson and which were a third of its heap.
 type smallBufferWriter struct{ http.ResponseWriter }
 
 func (w smallBufferWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {

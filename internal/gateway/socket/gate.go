@@ -2,79 +2,108 @@ package socket
 
 import (
 	"errors"
+	"net"
 	"runtime"
 	"sync"
 	"time"
 )
 
 const (
-	// congestedDelay is the wait at which the gate serves the newest handshake first. In
+	// congestedDelay is the wait at which the gate serves the newest connection first. In
 	// arrival order, an overload would make every client wait until it has given up.
 	congestedDelay = 300 * time.Millisecond
-	// maxHandshakeDelay leaves a client time to finish before it tries another gateway.
-	maxHandshakeDelay = time.Second
+	// maxQueueDelay is about when a client gives up. Closing sooner only makes it retry sooner.
+	maxQueueDelay = 1800 * time.Millisecond
+	// maxQueueLength bounds the descriptors of waiting connections.
+	maxQueueLength = 8192
+	// acceptRetryInterval follows a failed accept, which normally means that no descriptor is free.
+	acceptRetryInterval = 50 * time.Millisecond
 )
 
-// ErrHandshakeShed ends a TLS handshake before its key exchange.
-var ErrHandshakeShed = errors.New("the gateway has no processor time for another TLS handshake")
-
-// HandshakeGate gives TLS handshakes a lower priority than all other work of the process.
+// Gate is a listener that gives new connections a lower priority than all other work of the process.
 //
-// The Go scheduler has no priorities, so a burst of handshakes delays heartbeats and lease
-// renewals. The connected clients then reconnect, which adds more handshakes. The gate
-// releases one handshake per turn of one goroutine that yields in between, so handshakes
-// get only the processor time that nothing else is waiting for. The zero value is ready.
-type HandshakeGate struct {
-	mutex sync.Mutex
-	// waiters is in order of arrival.
-	waiters       []handshakeWaiter
-	isDispatching bool
+// The Go scheduler has no priorities, so a burst of TLS handshakes delays heartbeats and lease
+// renewals. The connected clients then reconnect, which adds more handshakes. Accept yields
+// before it returns a connection, so handshakes get only the processor time that nothing else
+// is waiting for. A waiting connection has no goroutine and is not read, so shedding it is cheap.
+type Gate struct {
+	net.Listener
+	reportShed func()
+
+	mutex    sync.Mutex
+	hasInput *sync.Cond
+	// queue is in order of arrival.
+	queue    []queuedConnection
+	isClosed bool
 }
 
-type handshakeWaiter struct {
+type queuedConnection struct {
+	net.Conn
 	arrivalTime time.Time
-	result      chan error
 }
 
-// WaitForTurn blocks until the caller may start a handshake, or returns ErrHandshakeShed.
-func (g *HandshakeGate) WaitForTurn() error {
-	result := make(chan error, 1)
-	g.mutex.Lock()
-	g.waiters = append(g.waiters, handshakeWaiter{time.Now(), result})
-	if !g.isDispatching {
-		g.isDispatching = true
-		go g.dispatch()
-	}
-	g.mutex.Unlock()
-	return <-result
+// NewGate takes over listener. It calls reportShed for each connection that it closes
+// unserved, and for each failed accept.
+func NewGate(listener net.Listener, reportShed func()) *Gate {
+	g := &Gate{Listener: listener, reportShed: reportShed}
+	g.hasInput = sync.NewCond(&g.mutex)
+	go g.fillQueue()
+	return g
 }
 
-func (g *HandshakeGate) dispatch() {
+func (g *Gate) fillQueue() {
 	for {
-		runtime.Gosched()
-		if !g.releaseNext(time.Now()) {
+		connection, err := g.Listener.Accept()
+		g.mutex.Lock()
+		if err == nil {
+			g.queue = append(g.queue, queuedConnection{connection, time.Now()})
+		}
+		g.isClosed = errors.Is(err, net.ErrClosed)
+		g.shedOldest(time.Now())
+		g.hasInput.Signal()
+		g.mutex.Unlock()
+		if errors.Is(err, net.ErrClosed) {
 			return
+		}
+		if err != nil {
+			g.reportShed()
+			time.Sleep(acceptRetryInterval)
 		}
 	}
 }
 
-// releaseNext sheds the waiters that are too old and releases one other. It returns false if none was left.
-func (g *HandshakeGate) releaseNext(now time.Time) bool {
+// shedOldest requires g.mutex.
+func (g *Gate) shedOldest(now time.Time) {
+	for len(g.queue) > 0 && (g.isClosed || len(g.queue) > maxQueueLength || now.Sub(g.queue[0].arrivalTime) > maxQueueDelay) {
+		_ = g.takeConnection(0).Close()
+		g.reportShed()
+	}
+}
+
+// takeConnection removes the first or the last entry. It requires g.mutex.
+func (g *Gate) takeConnection(index int) net.Conn {
+	connection := g.queue[index].Conn
+	g.queue[index] = queuedConnection{}
+	if index == 0 {
+		g.queue = g.queue[1:]
+	} else {
+		g.queue = g.queue[:index]
+	}
+	return connection
+}
+
+// Accept implements net.Listener. Only one goroutine may call it.
+func (g *Gate) Accept() (net.Conn, error) {
+	runtime.Gosched()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for len(g.waiters) > 0 && now.Sub(g.waiters[0].arrivalTime) > maxHandshakeDelay {
-		g.waiters[0].result <- ErrHandshakeShed
-		g.waiters = g.waiters[1:]
+	for g.shedOldest(time.Now()); len(g.queue) == 0; g.hasInput.Wait() {
+		if g.isClosed {
+			return nil, net.ErrClosed
+		}
 	}
-	switch lastIndex := len(g.waiters) - 1; {
-	case lastIndex < 0:
-		g.waiters, g.isDispatching = nil, false
-	case now.Sub(g.waiters[0].arrivalTime) > congestedDelay:
-		g.waiters[lastIndex].result <- nil
-		g.waiters = g.waiters[:lastIndex]
-	default:
-		g.waiters[0].result <- nil
-		g.waiters = g.waiters[1:]
+	if time.Since(g.queue[0].arrivalTime) > congestedDelay {
+		return g.takeConnection(len(g.queue) - 1), nil
 	}
-	return g.isDispatching
+	return g.takeConnection(0), nil
 }

@@ -3,9 +3,13 @@ package socket
 import (
 	"bytes"
 	"context"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coder/websocket"
@@ -88,19 +92,48 @@ func TestReadEnforcesSizeAndRateLimits(t *testing.T) {
 	}
 }
 
-func TestCongestedGateServesNewestAndShedsOldest(t *testing.T) {
-	now := time.Now()
-	gate := &HandshakeGate{isDispatching: true}
-	var results []chan error
-	for _, delay := range []time.Duration{2 * maxHandshakeDelay, 2 * congestedDelay, congestedDelay / 2, 0} {
-		results = append(results, make(chan error, 1))
-		gate.waiters = append(gate.waiters, handshakeWaiter{now.Add(-delay), results[len(results)-1]})
-	}
-	require.True(t, gate.releaseNext(now))
-	require.Equal(t, []int{1, 0, 0, 1}, []int{len(results[0]), len(results[1]), len(results[2]), len(results[3])})
-	require.ErrorIs(t, <-results[0], ErrHandshakeShed)
-	require.NoError(t, <-results[3])
+// pipeListener hands out the connections that the test sends it.
+type pipeListener chan net.Conn
 
-	require.True(t, gate.releaseNext(now.Add(-2*congestedDelay)))
-	require.Len(t, results[1], 1, "without congestion the order is that of arrival")
+func (l pipeListener) Addr() net.Addr { return nil }
+func (l pipeListener) Close() error   { close(l); return nil }
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func TestCongestedGateServesNewestAndShedsOldest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shedCount atomic.Int32
+		listener := make(pipeListener)
+		gate := NewGate(listener, func() { shedCount.Add(1) })
+		addConnection := func(followingPause time.Duration) net.Conn {
+			connection, _ := net.Pipe()
+			listener <- connection
+			time.Sleep(followingPause)
+			return connection
+		}
+		requireNext := func(expected net.Conn) {
+			connection, err := gate.Accept()
+			require.NoError(t, err)
+			require.Same(t, expected, connection)
+		}
+		first, second := addConnection(time.Millisecond), addConnection(time.Millisecond)
+		requireNext(first)
+		requireNext(second)
+
+		expired, _, newest := addConnection(maxQueueDelay), addConnection(2*congestedDelay), addConnection(time.Millisecond)
+		requireNext(newest)
+		_, err := expired.Write([]byte{0})
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+
+		require.NoError(t, gate.Close())
+		synctest.Wait()
+		_, err = gate.Accept()
+		require.ErrorIs(t, err, net.ErrClosed)
+		require.EqualValues(t, 2, shedCount.Load())
+	})
 }
