@@ -8,7 +8,7 @@ The first run with 5,000 TLS joins per second admitted 2,121 of 60,325 participa
 
 ## Handshake gate
 
-One core for the gateway, the store and all controllers. 11,700 joins arrive in 5 s, about five times its capacity, and keep retrying. One run each; the generator's own delay was above its limit during the burst in all three.
+One core for the gateway, the store and all controllers. 11,700 joins arrive in 5 s, about five times its capacity, and keep retrying. One run each; the generator's own delay was above its limit during the burst in all three, and without a gate it ran out of descriptors at the end.
 
 | Design | Joined at 10, 15, 20 s | Goodput from 10 to 20 s |
 |---|---|---|
