@@ -47,8 +47,8 @@ const (
 	trialBackoff        = 2
 
 	// A trial pads the transport to a rate that starts at the ceiling and doubles every
-	// trialDoublingTime plus two round trips, up to trialHeadroom times the demand. It passes when it has been there long
-	// enough to empty a token bucket of maxBucketBytes, within bounds.
+	// trialDoublingTime plus two round trips, up to trialHeadroom times the demand. It passes when it
+	// has been there long enough to empty a token bucket of maxBucketBytes, within bounds.
 	trialDoublingTime = 300 * time.Millisecond
 	trialHeadroom     = 1.3
 	maxBucketBytes    = 64_000

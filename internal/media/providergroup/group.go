@@ -6,88 +6,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
 )
 
-const (
-	// congestedQueueDelay is the queueing delay at which a member counts as congested. It is above the
-	// jitter that remains in the minimum of a report, and far below the size of a provider's queue.
-	congestedQueueDelay = 15 * time.Millisecond
-
-	// A group becomes limited when entryShare of its local members, and minCongestedCount members in
-	// the fleet, are congested, and they have entryLossShare more loss than usual or entryQueueDelay.
-	// Delay alone may be a longer route.
-	// Unless the loss is heavy, that must last entryDuration.
-	entryDuration     = 800 * time.Millisecond
-	entryShare        = 0.3
-	minCongestedCount = 12
-	entryLossShare    = 0.02
-	entryQueueDelay   = 250 * time.Millisecond
-
-	// episodeShare is the share of the limited members that must be congested to start an episode.
-	episodeShare = 0.5
-
-	// signalDecay is the weight that the recent signals keep at each tick, and usualLossGain the
-	// weight of one tick in the loss that the group has without congestion.
-	signalDecay   = 0.5
-	usualLossGain = 0.01
-
-	// peakDecay lets the count of reporting members outlast an overload of a few seconds.
-	peakDecay = 0.995
-
-	// measurementDuration is the time at the start of an episode over which the capacity is measured.
-	measurementDuration = 200 * time.Millisecond
-
-	// targetLoad is the media's share of the measured capacity. The rest drains keyframes and ramps.
-	targetLoad = 0.89
-
-	// Above overloadLossShare the share is cut to overloadLoad, because every viewer then needs a
-	// keyframe at once.
-	overloadLossShare = 0.1
-	overloadLoad      = 0.55
-
-	// overloadDuration is the time that the members need to follow such a cut.
-	overloadDuration = 1100 * time.Millisecond
-
-	// shareDeadband is the relative error of the share that is not worth layer switches.
-	shareDeadband = 0.045
-
-	// A measurement without loss has the weight smoothingGain, unless it is smoothingRange times higher
-	// than the last. Keyframes disturb it, and every change of the share causes more keyframes.
-	smoothingGain  = 0.4
-	smoothingRange = 1.12
-
-	// urgentRaiseGain is the rise of the share that starts before the fleet has agreed on it.
-	urgentRaiseGain = 1.5
-
-	// minShareKbps is below any base layer. At this share the members' own controllers take over.
-	minShareKbps = 100
-
-	// restDuration lets the queue drain and the fleet agree on a measurement. settleDuration is the
-	// further time for the layer switches after a change of the share.
-	restDuration   = 500 * time.Millisecond
-	settleDuration = 500 * time.Millisecond
-
-	// raiseDuration spreads the keyframes of a raise.
-	raiseDuration = 800 * time.Millisecond
-
-	// The ramp rises by rampSlope of the share per second, which reaches an unchanged capacity gently.
-	// After rampKnee the capacity has changed, and rampAcceleration per second squared is added.
-	rampSlope        = 0.3
-	rampKnee         = 700 * time.Millisecond
-	rampAcceleration = 1.2
-
-	// paddingLag is the mean time until a member applies the ramp: it does so on feedback.
-	paddingLag = 30 * time.Millisecond
-
-	// After maxIneffectiveCutCount cuts that did not lower the delay to drainedQueueShare, with no more
-	// than randomLossShare of loss, the delay is not the media's. The group then reacts only to overload
-	// for foreignDelayHold.
-	// The last cut goes to decisiveLoad, so that a capacity that keeps falling is not mistaken for this.
-	decisiveLoad           = 0.72
-	drainedQueueShare      = 0.8
-	randomLossShare        = 0.05
-	maxIneffectiveCutCount = 2
-	foreignDelayHold       = 20 * time.Second
-)
-
 type phase uint8
 
 const (
@@ -198,40 +116,6 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 	g.calm.scale(signalDecay)
 }
 
-func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
-	isWidespread := g.congested.sendSeconds > entryShare*g.allSeconds
-	if !isWidespread || !g.isHarmed(now) {
-		g.harmedSince = now
-		return isWidespread && g.isLimitedElsewhere(now, fleet)
-	}
-	isLasting := now-g.harmedSince >= entryDuration || g.congested.getLossShare() > overloadLossShare/2
-	congestedCount := max(countMembers(g.congested.sendSeconds), fleet.CongestedCount)
-	return g.isLimitedElsewhere(now, fleet) || congestedCount >= minCongestedCount && isLasting && g.congested.isOneQueue()
-}
-
-func (g *group) isLimitedElsewhere(now time.Duration, fleet Summary) bool {
-	return fleet.LimitedCount >= minCongestedCount && now >= g.foreignDelayEnd
-}
-
-// isEntryConfirmed reports whether the signals that started the first episode have lasted through it.
-// Downloads that start together overflow their own queues for only a round trip.
-func (g *group) isEntryConfirmed(now time.Duration, fleet Summary) bool {
-	if g.measurement.arrivalSeconds <= 0 || g.isLimitedElsewhere(now, fleet) {
-		return g.measurement.arrivalSeconds > 0
-	}
-	isLasting := now-g.harmedSince >= entryDuration || g.congested.getLossShare() > 2*overloadLossShare
-	return isLasting && g.congested.isOneQueue() && g.isHarmed(now)
-}
-
-// isHarmed reports whether the congested members have loss or a delay that video cannot tolerate.
-func (g *group) isHarmed(now time.Duration) bool {
-	excessLossShare := g.congested.getLossShare() - g.usualLossShare
-	if now < g.foreignDelayEnd {
-		return excessLossShare > overloadLossShare
-	}
-	return excessLossShare > entryLossShare || g.congested.getQueueDelay() > entryQueueDelay
-}
-
 func (g *group) isCongested() bool { return g.congested.sendSeconds > episodeShare*g.limitedSeconds }
 
 // countMembers converts a decaying sum of observed time, just before its decay, to a member count.
@@ -248,52 +132,6 @@ func (g *group) startEpisode(now time.Duration) {
 
 func (g *group) setPhase(next phase, now, duration time.Duration) {
 	g.phase, g.phaseEnd = next, now+duration
-}
-
-// finishMeasurement derives the capacity per member from what was delivered while the queue stood.
-func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
-	m := &g.measurement
-	isFirst := g.shareKbps == 0
-	g.setPhase(phaseResting, now, restDuration)
-	g.agreementTime = now + restDuration
-	if isFirst && !g.isEntryConfirmed(now, fleet) {
-		g.phase = phaseIdle
-		return
-	}
-	if m.arrivalSeconds <= 0 {
-		return
-	}
-	lossShare := max(m.getLossShare()-g.usualLossShare, 0)
-	capacityKbps := (g.shareKbps*m.sendSeconds + m.rampKilobits) * (1 - lossShare) / m.arrivalSeconds
-	if isFirst || lossShare > overloadLossShare {
-		// Members that receive nothing report nothing, so the time of all of them is the divisor.
-		memberSeconds := max(m.arrivalSeconds, g.peakCount*float32(measurementDuration.Seconds())*g.getLimitedShare())
-		capacityKbps = m.receivedBytes * 8 / 1000 / memberSeconds
-	}
-	// The media alone exceeds the capacity, which no burst of keyframes explains for long.
-	isExceeded := lossShare > entryLossShare || capacityKbps < g.shareKbps && m.getQueueDelay() > 3*congestedQueueDelay
-	switch {
-	case lossShare > overloadLossShare && (isFirst || capacityKbps < g.shareKbps):
-		g.measuredKbps = capacityKbps * overloadLoad
-		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
-	case isFirst && fleet.LimitedCount >= minCongestedCount:
-		g.measuredKbps = float32(fleet.ShareSumKbps) / float32(fleet.LimitedCount)
-	case g.ineffectiveCutCount == maxIneffectiveCutCount:
-		g.measuredKbps = capacityKbps * decisiveLoad
-	case isExceeded || g.ineffectiveCutCount > 0:
-		g.measuredKbps = capacityKbps * targetLoad
-	case capacityKbps*targetLoad > g.measuredKbps*smoothingRange:
-		g.measuredKbps = capacityKbps * targetLoad
-	default:
-		g.measuredKbps += smoothingGain * (capacityKbps*targetLoad - g.measuredKbps)
-	}
-	g.measuredKbps = max(g.measuredKbps, minShareKbps)
-	// Only an excess and a large raise are urgent. Any other correction waits for the fleet's mean, which has less noise.
-	if isFirst || isExceeded && g.measuredKbps < g.targetKbps {
-		g.setTarget(now, g.measuredKbps, restDuration)
-	} else if g.measuredKbps > g.targetKbps*urgentRaiseGain {
-		g.setTarget(now, g.measuredKbps, raiseDuration)
-	}
 }
 
 func isWithin(value, reference, tolerance float32) bool {

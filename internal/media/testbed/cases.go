@@ -79,6 +79,14 @@ var Cases = []Case{
 	{"rtt-step", buildClasses(addImpairment(func(c *link.Config) { c.Delay += 50 * time.Millisecond }))},
 	{"reordering", buildClasses(addImpairment(func(c *link.Config) { c.ReorderRate, c.DuplicateRate = 0.02, 0.01 }))},
 	{"stalls", buildClasses(addStalls)},
+	{"steps-beside-download", buildClasses(func(random *rand.Rand, v *Viewer) {
+		v.Downlink.RateKbps, v.Downlink.QueueDuration = drawLogUniform(random, 5000, 10000), 50*time.Millisecond
+		addRandomSteps(random, v)
+		for index := range v.Changes {
+			v.Changes[index].HasCrossTraffic = true
+		}
+		v.Changes = append([]Change{{At: 10 * time.Second, HasCrossTraffic: true}}, v.Changes...)
+	})},
 	{"simultaneous-downloads", buildClasses(func(random *rand.Rand, v *Viewer) {
 		if v.Cohort != "fiber" {
 			addRandomSteps(random, v)

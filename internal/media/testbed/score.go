@@ -203,6 +203,9 @@ func (s *score) countFreeze(index int, captureTime time.Duration) {
 // trackCapacity updates the reference and starts timing a switch if the capacity has changed.
 func (s *score) trackCapacity(now time.Duration) {
 	kbps := s.viewer.downlink.Config().RateKbps
+	if s.viewer.downlink.CrossTrafficBytes() > 0 {
+		kbps /= 2 // The fair share beside one download.
+	}
 	if s.viewer.description.IsOnSharedLink {
 		kbps = min(kbps, s.viewer.run.sharedKbps)
 	}
@@ -267,7 +270,7 @@ func (s *score) isSwitchComplete(now time.Duration) bool {
 		}
 	}
 	// On a shared link only the group's total must fit.
-	return s.isPendingUp || s.viewer.description.IsOnSharedLink || float64(totalKbps) <= s.steps[len(s.steps)-1].kbps
+	return s.isPendingUp || s.viewer.description.IsOnSharedLink || float64(totalKbps) <= s.viewer.downlink.Config().RateKbps
 }
 
 func (s *score) finish(end time.Duration) ViewerResult {

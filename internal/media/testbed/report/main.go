@@ -75,9 +75,9 @@ func printViewers(names []string, results []testbed.Result, hasCohorts bool) {
 		}
 		for _, cohort := range cohorts {
 			s := result.Summarize(cohort)
-			fmt.Fprintf(table, "%s %s\t%.3f\t%.3f\t%d\t%.4f\t%.2f\t%.2f\t%.3f\t%.3f\t%.2f\t%.3f\t%.1f\t%.2f\t%.1f\t%.1f\n", names[index], cohort,
+			fmt.Fprintf(table, "%s %s\t%.3f\t%.3f\t%d\t%.4f\t%.2f\t%s\t%.3f\t%.3f\t%.2f\t%.3f\t%.1f\t%.2f\t%.1f\t%.1f\n", names[index], cohort,
 				s.SmoothShare, s.EnhancementRatio, s.DownshiftCount, s.DownshiftShareWithin2s, s.DownshiftMedian.Seconds(),
-				s.DownshiftMax.Seconds(), s.UpshiftShareWithin2s, s.UpshiftShareWithin5s, s.UpshiftMedian.Seconds(), s.StartupShareWithin2s,
+				formatSeconds(s.DownshiftMax), s.UpshiftShareWithin2s, s.UpshiftShareWithin5s, s.UpshiftMedian.Seconds(), s.StartupShareWithin2s,
 				s.ReversalsPerMinuteP95, s.DownswitchesPerViewer, s.ProbeKbps, result.KeyframesPerSourceMinute)
 		}
 	}
@@ -96,4 +96,11 @@ func printSharedLink(names []string, results []testbed.Result, phases []testbed.
 		}
 	}
 	table.Flush()
+}
+
+func formatSeconds(duration time.Duration) string {
+	if duration == testbed.NeverCompleted {
+		return "never"
+	}
+	return fmt.Sprintf("%.2f", duration.Seconds())
 }

@@ -1,0 +1,59 @@
+package providergroup
+
+import "time"
+
+// finishMeasurement ends phaseMeasuring and sets the share if that is urgent. Any other correction
+// waits for the fleet's mean, which has less noise.
+func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
+	isFirst := g.shareKbps == 0
+	g.setPhase(phaseResting, now, restDuration)
+	g.agreementTime = now + restDuration
+	if isFirst && !g.isEntryConfirmed(now, fleet) {
+		g.phase = phaseIdle
+		return
+	}
+	if g.measurement.arrivalSeconds <= 0 {
+		return
+	}
+	isExceeded := g.updateMeasuredShare(now, fleet, isFirst)
+	if isFirst || isExceeded && g.measuredKbps < g.targetKbps {
+		g.setTarget(now, g.measuredKbps, restDuration)
+	} else if g.measuredKbps > g.targetKbps*urgentRaiseGain {
+		g.setTarget(now, g.measuredKbps, raiseDuration)
+	}
+}
+
+// measureCapacity returns the capacity per member, from what was delivered while the queue stood.
+//
+// It scales the share and the ramp by the delivered part, because the rate of a few local meetings
+// differs from the share by their dither. Without a share, or in overload, it uses the rate itself.
+func (g *group) measureCapacity(isFirst bool) (capacityKbps, lossShare float32) {
+	m := &g.measurement
+	lossShare = max(m.getLossShare()-g.usualLossShare, 0)
+	if isFirst || lossShare > overloadLossShare {
+		// Members that receive nothing report nothing, so the time of all of them is the divisor.
+		memberSeconds := max(m.arrivalSeconds, g.peakCount*float32(measurementDuration.Seconds())*g.getLimitedShare())
+		return m.receivedBytes * 8 / 1000 / memberSeconds, lossShare
+	}
+	return (g.shareKbps*m.sendSeconds + m.rampKilobits) * (1 - lossShare) / m.arrivalSeconds, lossShare
+}
+
+// updateMeasuredShare sets measuredKbps, and reports whether the media alone exceeds the capacity.
+func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bool) (isExceeded bool) {
+	capacityKbps, lossShare := g.measureCapacity(isFirst)
+	isExceeded = lossShare > entryLossShare || capacityKbps < g.shareKbps && g.measurement.getQueueDelay() > 3*congestedQueueDelay
+	shareKbps := capacityKbps * targetLoad
+	switch {
+	case lossShare > overloadLossShare && (isFirst || capacityKbps < g.shareKbps):
+		shareKbps = capacityKbps * overloadLoad
+		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
+	case isFirst && fleet.LimitedCount >= minCongestedCount:
+		shareKbps = float32(fleet.ShareSumKbps) / float32(fleet.LimitedCount)
+	case g.ineffectiveCutCount == maxIneffectiveCutCount:
+		shareKbps = capacityKbps * decisiveLoad
+	case !isExceeded && g.ineffectiveCutCount == 0 && shareKbps <= g.measuredKbps*smoothingRange:
+		shareKbps = g.measuredKbps + smoothingGain*(shareKbps-g.measuredKbps)
+	}
+	g.measuredKbps = max(shareKbps, minShareKbps)
+	return isExceeded
+}
