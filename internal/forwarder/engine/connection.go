@@ -223,7 +223,7 @@ func (s *session) finishHandshake(result dtls.Result, err error) {
 	s.sendContext, s.receiveContext = srtp.NewContext(result.LocalKey), srtp.NewContext(result.RemoteKey)
 	s.startBandwidthEstimation()
 	if s.config.IsSuccessor {
-		s.skipCachedKeyframes()
+		s.viewing.successionTime = s.loop.now
 	}
 	s.reportTransportState()
 	s.scheduleService(s.loop.now)

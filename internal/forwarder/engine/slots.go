@@ -48,6 +48,8 @@ type viewing struct {
 	status       reportedStatus
 	// handOverTime is when the successor of the transport connected, or zero.
 	handOverTime time.Duration
+	// successionTime is when the transport connected if it is a successor, or zero.
+	successionTime time.Duration
 }
 
 type sourcePosition struct {
@@ -130,14 +132,11 @@ func (s *session) checkHandOver() {
 	}
 }
 
-// skipCachedKeyframes prevents replays of what the viewer's previous transport has delivered.
-func (s *session) skipCachedKeyframes() {
-	for _, slot := range s.viewing.tileSlots {
-		for _, stream := range slot.source.streams {
-			if start := stream.log.FindKeyframe(); start != nil && s.loop.now-start.ArrivalTime > handOverMargin {
-				slot.cursor.SkipThrough(stream.log.GetPosition(start))
-			}
-		}
+// skipEarlierKeyframe prevents a replay of what the viewer's previous transport has delivered.
+// A relay can supply such a keyframe after the handshake.
+func (s *slot) skipEarlierKeyframe(log *packetlog.Log) {
+	if start := log.FindKeyframe(); start != nil && start.ArrivalTime+handOverMargin < s.session.viewing.successionTime {
+		s.cursor.SkipThrough(log.GetPosition(start))
 	}
 }
 
@@ -206,6 +205,7 @@ func (s *slot) seekNewestStream(now time.Duration) {
 		if s.source.audio {
 			s.cursor.SeekNewest(now, stream.log)
 		} else if s.cursor.CanSeekKeyframe(stream.log) {
+			s.skipEarlierKeyframe(stream.log)
 			bandwidth := &s.session.bandwidth
 			bandwidth.chargeReplay(now, s.cursor.SeekKeyframe(now, stream.log, bandwidth.getReplayBudget(now)))
 		}
