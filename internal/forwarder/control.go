@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,6 +21,9 @@ const (
 
 // eventQueue holds the events for one control stream. Adding never blocks.
 type eventQueue struct {
+	// streamNumber increases with each stream that the forwarder accepts.
+	streamNumber uint64
+
 	mutex  sync.Mutex
 	events []*clusterpb.Event
 	// isClosed means that the stream has ended or overflowed; events are discarded.
@@ -27,7 +31,9 @@ type eventQueue struct {
 	signal   chan struct{}
 }
 
-func newEventQueue() *eventQueue { return &eventQueue{signal: make(chan struct{}, 1)} }
+func newEventQueue(streamNumber uint64) *eventQueue {
+	return &eventQueue{streamNumber: streamNumber, signal: make(chan struct{}, 1)}
+}
 
 func (q *eventQueue) addEvent(event *clusterpb.Event) {
 	q.mutex.Lock()
@@ -62,12 +68,13 @@ func (q *eventQueue) close() {
 // controlServer serves the gateways' command streams.
 type controlServer struct {
 	clusterpb.UnimplementedForwarderServer
-	registry *registry
+	registry    *registry
+	streamCount atomic.Uint64
 }
 
 // Control implements clusterpb.ForwarderServer.
 func (c *controlServer) Control(stream clusterpb.Forwarder_ControlServer) error {
-	queue := newEventQueue()
+	queue := newEventQueue(c.streamCount.Add(1))
 	defer queue.close()
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- c.receiveCommands(stream, queue) }()
@@ -93,7 +100,10 @@ func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer
 			return err
 		}
 		for _, command := range batch.Commands {
-			c.registry.executeCommand(command, queue)
+			if !c.registry.executeCommand(command, queue) {
+				// If the gateway still uses this stream, it opens another and synchronizes.
+				return status.Error(codes.Aborted, "a newer stream of the same owner has commanded the meeting")
+			}
 		}
 	}
 }

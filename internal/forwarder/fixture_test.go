@@ -60,7 +60,7 @@ func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKb
 	datagrams, err := clusternet.New(loopback, nil, nil).ListenDatagrams(0)
 	require.NoError(t, err)
 
-	f := &testForwarder{t: t, queue: newEventQueue(), epochs: epochs{10, 10}}
+	f := &testForwarder{t: t, queue: newEventQueue(2), epochs: epochs{assignment: 10, owner: 10}}
 	f.node = &clusterpb.Node{Incarnation: incarnation, RelayAddress: datagrams.GetAddress().String()}
 	f.relaySocket = newRelaySocket(datagrams, []byte("cluster key"), f.HoldsLease)
 	loops := engine.NewLoops(engine.Config{Host: f, Certificate: certificate, MaxPaddingShare: 0.09}, sockets)

@@ -34,7 +34,7 @@ func (m *meeting) emitEvent(event *clusterpb.Event) {
 	m.events.Load().addEvent(event)
 }
 
-func (r *registry) syncMeeting(command *clusterpb.Command, sync *clusterpb.SyncMeeting, queue *eventQueue, sendAnswer func(*clusterpb.Event)) {
+func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.SyncMeeting, queue *eventQueue, sendAnswer func(*clusterpb.Event)) {
 	var others []*clusterpb.Node
 	for _, assigned := range sync.GetAssignment().GetForwarders() {
 		if assigned.GetNode().GetIncarnation() != r.incarnation {
@@ -42,11 +42,11 @@ func (r *registry) syncMeeting(command *clusterpb.Command, sync *clusterpb.SyncM
 		}
 	}
 	if len(others) == len(sync.GetAssignment().GetForwarders()) {
-		r.closeMeeting(command, func() {})
-		sendAnswer(newRefusal(signaling.CodeUnavailable, "the assignment with epoch %d omits incarnation %d", command.Epoch, r.incarnation))
+		r.closeMeeting(meetingID, sender, func() {})
+		sendAnswer(newRefusal(signaling.CodeUnavailable, "the assignment with epoch %d omits incarnation %d", sender.assignment, r.incarnation))
 		return
 	}
-	m := r.ensureMeeting(command)
+	m := r.ensureMeeting(meetingID, sender)
 	m.events.Store(queue)
 	m.otherForwarders = nil
 	for _, node := range others {
@@ -65,18 +65,18 @@ func (r *registry) syncMeeting(command *clusterpb.Command, sync *clusterpb.SyncM
 	r.syncLoops(m, sync.Roster != nil)
 }
 
-func (r *registry) ensureMeeting(command *clusterpb.Command) *meeting {
-	if r.meetings[command.MeetingId] == nil {
-		delete(r.closedMeetings, command.MeetingId)
-		r.meetings[command.MeetingId] = &meeting{
-			id:          command.MeetingId,
-			key:         relay.ComputeMeetingKey(command.MeetingId),
-			epochs:      epochs{command.Epoch, command.OwnerEpoch},
+func (r *registry) ensureMeeting(meetingID string, sender epochs) *meeting {
+	if r.meetings[meetingID] == nil {
+		delete(r.closedMeetings, meetingID)
+		r.meetings[meetingID] = &meeting{
+			id:          meetingID,
+			key:         relay.ComputeMeetingKey(meetingID),
+			epochs:      sender,
 			transports:  map[engine.SessionKey]*transport{},
 			loopIndexes: []int{r.ledger.AddMeeting()},
 		}
 	}
-	return r.meetings[command.MeetingId]
+	return r.meetings[meetingID]
 }
 
 // reconcileTransports releases the admissions that a new owner's roster does not back, and lists the rest.

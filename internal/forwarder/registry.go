@@ -51,8 +51,12 @@ type registry struct {
 	refusalCount uint64
 }
 
-// epochs is the newest pair that a meeting's commands have carried.
-type epochs struct{ assignment, owner uint64 }
+// epochs orders the senders of a meeting's commands.
+type epochs struct {
+	assignment, owner uint64
+	// stream orders the control streams of one owner. An abandoned stream can still deliver buffered commands.
+	stream uint64
+}
 
 type closedMeeting struct {
 	epochs
@@ -81,8 +85,9 @@ func newRefusal(code signaling.ErrorCode, format string, arguments ...any) *clus
 	return &clusterpb.Event{Kind: &clusterpb.Event_Refusal{Refusal: refusal}}
 }
 
-// executeCommand applies one command and answers it on queue.
-func (r *registry) executeCommand(command *clusterpb.Command, queue *eventQueue) {
+// executeCommand applies one command and answers it on queue. It returns false,
+// and does neither, if a newer stream of the same owner has replaced that of queue.
+func (r *registry) executeCommand(command *clusterpb.Command, queue *eventQueue) bool {
 	sendAnswer := func(answer *clusterpb.Event) {
 		if command.RequestId != 0 {
 			answer.MeetingId, answer.RequestId = command.MeetingId, command.RequestId
@@ -91,44 +96,52 @@ func (r *registry) executeCommand(command *clusterpb.Command, queue *eventQueue)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if refusal := r.checkEpochs(command); refusal != nil {
+	sender, newest := epochs{command.Epoch, command.OwnerEpoch, queue.streamNumber}, r.findNewestEpochs(command.MeetingId)
+	if sender.owner == newest.owner && sender.stream < newest.stream {
+		return false
+	}
+	if refusal := r.checkEpochs(command, newest); refusal != nil {
 		sendAnswer(refusal)
-		return
+		return true
+	}
+	if meeting := r.meetings[command.MeetingId]; meeting != nil {
+		meeting.epochs = sender
 	}
 	switch kind := command.Kind.(type) {
 	case *clusterpb.Command_CloseMeeting:
-		r.closeMeeting(command, func() { sendAnswer(&clusterpb.Event{}) })
+		r.closeMeeting(command.MeetingId, sender, func() { sendAnswer(&clusterpb.Event{}) })
 	case *clusterpb.Command_SyncMeeting:
-		r.syncMeeting(command, kind.SyncMeeting, queue, sendAnswer)
+		r.syncMeeting(command.MeetingId, sender, kind.SyncMeeting, queue, sendAnswer)
 	default:
 		sendAnswer(r.executeTransportCommand(command))
 	}
+	return true
+}
+
+func (r *registry) findNewestEpochs(meetingID string) epochs {
+	if meeting := r.meetings[meetingID]; meeting != nil {
+		return meeting.epochs
+	}
+	return r.closedMeetings[meetingID].epochs
 }
 
 // checkEpochs refuses a command for another incarnation or from a superseded assignment or owner.
-func (r *registry) checkEpochs(command *clusterpb.Command) *clusterpb.Event {
+func (r *registry) checkEpochs(command *clusterpb.Command, newest epochs) *clusterpb.Event {
 	if r.incarnation == 0 || command.ForwarderIncarnation != r.incarnation {
 		return newRefusal(signaling.CodeUnavailable, "the command is for forwarder incarnation %d; this is %d",
 			command.ForwarderIncarnation, r.incarnation)
-	}
-	newest, meeting := r.closedMeetings[command.MeetingId].epochs, r.meetings[command.MeetingId]
-	if meeting != nil {
-		newest = meeting.epochs
 	}
 	if command.Epoch < newest.assignment || command.OwnerEpoch < newest.owner {
 		return newRefusal(signaling.CodeUnavailable, "the command has epoch %d and owner epoch %d; the forwarder has seen %d and %d",
 			command.Epoch, command.OwnerEpoch, newest.assignment, newest.owner)
 	}
-	if meeting != nil {
-		meeting.epochs = epochs{command.Epoch, command.OwnerEpoch}
-	}
 	return nil
 }
 
 // closeMeeting calls onClosed once no loop can send another packet of the meeting.
-func (r *registry) closeMeeting(command *clusterpb.Command, onClosed func()) {
-	r.closedMeetings[command.MeetingId] = closedMeeting{epochs{command.Epoch, command.OwnerEpoch}, time.Now()}
-	r.removeMeeting(command.MeetingId, onClosed)
+func (r *registry) closeMeeting(meetingID string, sender epochs, onClosed func()) {
+	r.closedMeetings[meetingID] = closedMeeting{sender, time.Now()}
+	r.removeMeeting(meetingID, onClosed)
 }
 
 // removeMeeting asks every loop even if the meeting is unknown, because an earlier close may still be queued there.

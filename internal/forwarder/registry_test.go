@@ -25,18 +25,33 @@ func TestStaleCommandsAreRefusedAlsoAfterClose(t *testing.T) {
 	f := startTestForwarder(t, 1, 1, 0)
 	requireRefusal(t, f.reserve(1, runningClass), signaling.CodeUnavailable, "not been synchronized")
 	syncAll([]*testForwarder{f})
-	for _, stale := range []epochs{{9, 10}, {10, 9}} {
+	for _, stale := range []epochs{{assignment: 9, owner: 10}, {assignment: 10, owner: 9}} {
 		f.epochs = stale
 		requireRefusal(t, f.reserve(1, runningClass), signaling.CodeUnavailable, "has seen 10 and 10")
 		requireRefusal(t, f.executeClose(), signaling.CodeUnavailable, "has seen 10 and 10")
 	}
-	f.epochs = epochs{11, 10}
+	f.epochs = epochs{assignment: 11, owner: 10}
 	require.Nil(t, f.executeClose().GetRefusal())
-	f.epochs = epochs{10, 10}
+	f.epochs = epochs{assignment: 10, owner: 10}
 	requireRefusal(t, f.executeSync(&clusterpb.SyncMeeting{}), signaling.CodeUnavailable, "has seen 11 and 10")
 
-	f.epochs, f.node.Incarnation = epochs{11, 10}, 2
+	f.epochs, f.node.Incarnation = epochs{assignment: 11, owner: 10}, 2
 	requireRefusal(t, f.executeSync(&clusterpb.SyncMeeting{}), signaling.CodeUnavailable, "incarnation 2")
+}
+
+func TestBufferedCommandOfAnAbandonedStreamIsNotApplied(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 0)
+	syncAll([]*testForwarder{f})
+	command := &clusterpb.Command{
+		MeetingId: testMeetingID, Epoch: 10, OwnerEpoch: 10, ForwarderIncarnation: 1, Kind: &clusterpb.Command_CloseMeeting{},
+	}
+	olderStream := newEventQueue(f.queue.streamNumber - 1)
+	require.False(t, f.registry.executeCommand(command, olderStream))
+	require.Equal(t, 1, f.registry.countMeetings())
+
+	command.OwnerEpoch++
+	require.True(t, f.registry.executeCommand(command, olderStream), "a new owner may have opened its stream earlier")
+	require.Zero(t, f.registry.countMeetings())
 }
 
 func TestFailoverReserveIsLeftToRehoming(t *testing.T) {
