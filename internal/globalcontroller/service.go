@@ -31,11 +31,20 @@ func (r *replica) getTerm(ctx context.Context, allowedRoles ...pki.Role) (*term,
 	return nil, errNotLeader
 }
 
+// getServingTerm is getTerm for the calls that read or change assignments.
+func (r *replica) getServingTerm(ctx context.Context, allowedRoles ...pki.Role) (*term, error) {
+	current, err := r.getTerm(ctx, allowedRoles...)
+	if err == nil && current.restoreHold.Load() != nil {
+		return nil, status.Error(codes.Unavailable, "the store was restored, and the earlier generation's leases have not expired yet")
+	}
+	return current, err
+}
+
 // callLeader passes a request to the core and waits for its reply.
 func callLeader[Response any](ctx context.Context, self *replica, allowedRoles []pki.Role,
 	call func(now time.Duration, leader *core.Leader, reply func(*Response, error)),
 ) (*Response, error) {
-	current, err := self.getTerm(ctx, allowedRoles...)
+	current, err := self.getServingTerm(ctx, allowedRoles...)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +145,7 @@ func (r *replica) EndMeeting(ctx context.Context, request *clusterpb.EndMeetingR
 }
 
 func (r *replica) WatchAssignments(request *clusterpb.WatchAssignmentsRequest, stream grpc.ServerStreamingServer[clusterpb.AssignmentUpdate]) error {
-	current, err := r.getTerm(stream.Context(), gatewayRoles...)
+	current, err := r.getServingTerm(stream.Context(), gatewayRoles...)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -43,6 +44,8 @@ type term struct {
 	committer *store.Committer
 	driver    *failover.Driver
 	tasks     sync.WaitGroup
+	// restoreHold is nil once the term serves assignments. The mutex protects its fields.
+	restoreHold atomic.Pointer[restoreHold]
 
 	mutex  sync.Mutex
 	leader *core.Leader
@@ -77,8 +80,10 @@ func (r *replica) runTerm(ctx context.Context) error {
 	defer ticker.Stop()
 	for {
 		current.update(func(now time.Duration) {
-			current.leader.AdvanceSchedules(time.Now())
-			current.leader.AdvanceClock(now)
+			if !current.advanceRestoreHold(now) {
+				current.leader.AdvanceSchedules(time.Now())
+				current.leader.AdvanceClock(now)
+			}
 		})
 		select {
 		case <-current.ctx.Done():
@@ -118,6 +123,7 @@ func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[stri
 		return nil, err
 	}
 	state.Attendance, t.nodeKeys = attendance, nodeKeys
+	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes))
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.Config, random, state)
 	return func(meetingID string, memberCount int) {
@@ -142,6 +148,9 @@ func (t *term) update(change func(now time.Duration)) {
 		return
 	}
 	change(clock.ReadBootTime())
+	if t.restoreHold.Load() != nil {
+		return
+	}
 	effects := t.leader.TakeEffects()
 	for _, write := range effects.Writes {
 		t.submitWrite(write)
@@ -197,7 +206,11 @@ func (t *term) expireNodes(incarnations []uint64) {
 	t.replica.metrics.expiredNodes.Add(float64(len(incarnations)))
 	t.update(func(now time.Duration) {
 		t.events.addFailover(t.leader, incarnations)
-		t.leader.ExpireNodes(now, incarnations)
+		if hold := t.restoreHold.Load(); hold != nil {
+			hold.addExpired(now, incarnations)
+		} else {
+			t.leader.ExpireNodes(now, incarnations)
+		}
 	})
 }
 
