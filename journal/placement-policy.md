@@ -19,6 +19,8 @@ Simulation with the real leader (`galemeet simulate --policy`), means of 20 seed
 
 No policy refused anyone: the forwarders' admission limit and the extension of assignments absorb even the worst herding, at the price of splitting almost every class. The 3.3 comes from undeclared lectures, which are larger than one forwarder, in lightly loaded zones.
 
+On real processes (`galemeet bench --policy`; `herding.yaml` with `media_mode: none`, seed 9, one run each on 4 shared cores), the policies split 95.7%, 24.5% and 0% of the small meetings, as simulated. The first and last runs were invalid for timing, on which this figure does not depend.
+
 ## Why one reservation is not enough
 
 The first plan was one number per forwarder: the report plus 25 members per new meeting. Arithmetic on two scenarios ruled it out before it was built. In `overload.yaml`, 395 members fit and classes average 24, so the prior must be at least 23 or running classes lose members. In `herding.yaml`, 215 meetings share room for 3,970 members, so it must be at most 18.5 or meetings are refused in a zone that ends 72% full. The difference is 100 tutoring sessions, and reports that are 8 s late do not reveal them in time.
@@ -30,7 +32,7 @@ Two changes resolve it:
 
 `herding.yaml` then meets its simulated criteria on 100 of 100 seeds and `overload.yaml` on 97. The three failures admit 93 to 95% of the members of running classes, because the classes in flight happened to be large.
 
-Ranking halfway between the two estimates, instead of by the reservation alone, cut the moves in `herding.yaml` from 13.8 to 11.1 (150 seeds) and in `join-storm.yaml` from 352 to 257 (2 seeds).
+Ranking halfway between the two estimates, instead of by the reservation alone, cut the moves in `herding.yaml` from 13.8 to 11.1 (150 seeds) and in `join-storm.yaml` from 352 to 257 (2 seeds). Using that midpoint also to decide whether a meeting fits its origin zone was a mistake: at `--scale 1.3`, where one zone is over-full, it caused 1,399 moves and split 2.2% of the small meetings, against 488 and 0.4% with the whole reservation. Pausing optional moves during a storm did not lower their number (1,344 before); it only keeps their handshakes out of the storm.
 
 ## No index by load
 
@@ -46,6 +48,17 @@ A linear scan of a 400-forwarder zone makes a placement cost 6.7 µs (`Benchmark
 
 Simulation, 30 to 100 seeds. The first row moved classes that were about to end. On real processes it also refilled a restarted forwarder in a zone far below capacity, and each move risks a freeze on a narrow link.
 
-The first version relieved any forwarder that reported shedding by a quarter. On real processes one passing stall then moved two workshops off healthy forwarders, while a forwarder with half its CPU waited 3.7 s for its first move. A forwarder now asks only after a second shedding step, sends that report directly, and is emptied if its capacity has dropped.
+The first version relieved any forwarder that reported shedding by a quarter. On real processes one passing stall then moved two workshops off healthy forwarders, while a forwarder with half its CPU waited 3.7 s for its first move. A forwarder now asks only after a second shedding step, sends that report directly, and is emptied if it has lost CPU. Judging that by its reported capacity failed, because the capacity follows a smoothed utilization and had not dropped yet.
 
 Consolidation first moved a split class to a third forwarder when neither of its own had room. That moves every member and counts as two moves. Merging only into one of its own forwarders failed 3 of 150 seeds, until extensions ranked their target by imminent load: the unused reservations of tutoring sessions had hidden the emptiest forwarders.
+
+## Large meetings
+
+An assembly first filled each forwarder to its admission limit and was extended on refusal. All its viewers get each keyframe at the same moment, so a forwarder at 90% of its egress needed about 200 ms per keyframe and shed layers. A large meeting now takes 60% of a forwarder and is extended ahead of its growth. `assembly.yaml` on real processes, seed 12, one run per row; every run was invalid for the generator's delay during the arrivals, and other parts of the system changed between them.
+
+| Design | Smooth | Moves for shedding | Fullest forwarder after the crash |
+|---|---|---|---|
+| Extend on refusal | 92.6% | 3 | not recorded |
+| 60%, and the lost share goes to the forwarders with the most room | 97.2%, 97.1% | 0, 1 | 515 of 600 Mbit/s |
+
+In the simulated `join-storm.yaml`, the same rule cut the forwarders that refuse a member from 105 to 3, because undeclared lectures no longer fill the forwarders of their neighbors.

@@ -211,10 +211,11 @@ func (m *Meeting) canMove(now, cooldown time.Duration) bool {
 	return (m.moveCount == 0 || now-m.movedAt >= cooldown) && !m.isMoving()
 }
 
-// canMoveOptionally requires a settled meeting whose forwarders are healthy and have reported it.
+// canMoveOptionally requires a settled meeting whose forwarders are healthy and have
+// reported it. In a storm, handshakes are scarce and a pause in growth means little.
 func (m *Meeting) canMoveOptionally(now time.Duration) bool {
 	isEnding := float64(m.growth.MemberCount) <= endingShareOfPeak*float64(m.growth.PeakMemberCount)
-	if isEnding || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
+	if isEnding || m.originZone.isInStorm(now) || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
 		return false
 	}
 	return !slices.ContainsFunc(m.Shares, func(share *Share) bool {

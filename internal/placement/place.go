@@ -59,7 +59,7 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 		preference = preference[:1]
 	}
 	f.updateLoad(meeting)
-	if !f.placeComfortably(meeting, preference, meeting.load.Reserved, horizonExpected) && !f.placeTightly(meeting, preference, request) {
+	if !f.placeComfortably(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeTightly(meeting, preference, request) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
 	}
@@ -274,7 +274,8 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 		}
 	}
 	if isReplaced {
-		meeting.unservedKbps = 0
+		// A failover counts as a move, so that the rebalancing after it selects other meetings.
+		meeting.unservedKbps, meeting.moveCount, meeting.movedAt = 0, meeting.moveCount+1, f.now
 	}
 	f.updateLoad(meeting)
 	f.listIfUnserved(meeting)

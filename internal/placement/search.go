@@ -11,6 +11,7 @@ const (
 	// horizonExpected is halfway between Imminent and Reserved, because a meeting that
 	// has stopped growing is as likely to be complete as to have slow members.
 	horizonExpected
+	horizonReserved
 )
 
 func (l Load) get(selected horizon) int64 {
@@ -19,8 +20,10 @@ func (l Load) get(selected horizon) int64 {
 		return l.Present
 	case horizonImminent:
 		return l.Imminent
-	default:
+	case horizonExpected:
 		return (l.Imminent + l.Reserved) / 2
+	default:
+		return l.Reserved
 	}
 }
 
