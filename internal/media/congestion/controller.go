@@ -55,7 +55,7 @@ const (
 	// marginalPauseQueueDelay replaces it if the link still carries collapseShare of the old rate,
 	// because the old layer then lasts until the keyframe without a freeze.
 	pauseQueueDelay         = 120 * time.Millisecond
-	marginalPauseQueueDelay = 300 * time.Millisecond
+	marginalPauseQueueDelay = 550 * time.Millisecond
 	collapseShare           = 0.85
 
 	// lateQueueDelay is the queueing delay at which pictures are no longer useful in a conversation.
