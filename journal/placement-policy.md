@@ -48,7 +48,7 @@ A linear scan of a 400-forwarder zone makes a placement cost 6.7 µs (`Benchmark
 
 Simulation, 30 to 100 seeds. The first row moved classes that were about to end. On real processes it also refilled a restarted forwarder in a zone far below capacity, and each move risks a freeze on a narrow link.
 
-The first version relieved any forwarder that reported shedding by a quarter. On real processes one passing stall then moved two workshops off healthy forwarders, while a forwarder with half its CPU waited 3.7 s for its first move. A forwarder now asks only after a second shedding step, sends that report directly, and is emptied if it has lost CPU. Judging that by its reported capacity failed, because the capacity follows a smoothed utilization and had not dropped yet.
+The first version relieved any forwarder that reported shedding by a quarter. On real processes one passing stall then moved two workshops off healthy forwarders, while a forwarder with half its CPU waited 3.7 s for its first move. A forwarder now asks only after a second shedding step, sends that report directly, and is emptied if it has lost CPU. Judging that by its reported capacity failed, because the capacity follows a smoothed utilization and had not dropped yet. Emptying any forwarder that shed for 4 s started a cascade in `hot-forwarder.yaml`: two forwarders that had just received meetings were still recovering their layers, and were emptied onto the rest.
 
 Consolidation first moved a split class to a third forwarder when neither of its own had room. That moves every member and counts as two moves. Merging only into one of its own forwarders failed 3 of 150 seeds, until extensions ranked their target by imminent load: the unused reservations of tutoring sessions had hidden the emptiest forwarders.
 

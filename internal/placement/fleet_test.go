@@ -152,7 +152,7 @@ func TestReliefMatchesTheCauseOfShedding(t *testing.T) {
 		expectedMoveCount int
 	}{
 		"passing stall":    {80 * memberKbps, 0.4, 3 * time.Second, 0},
-		"lasting stalls":   {80 * memberKbps, 0.4, sustainedSheddingTime, 4},
+		"lasting stalls":   {80 * memberKbps, 0.4, sustainedSheddingTime, 1},
 		"lost CPU":         {80 * memberKbps, 0.9, 0, 4},
 		"saturated egress": {forwarderKbps, 0.4, 0, 1},
 	} {

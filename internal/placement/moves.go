@@ -36,9 +36,9 @@ const (
 	// the CPU or the egress is saturated, and otherwise after sustainedSheddingTime.
 	saturatedCPUUtilization = 0.75
 	saturatedEgressShare    = 0.85
-	sustainedSheddingTime   = 4 * time.Second
-	// A forwarder that sheds although its egress is not saturated, and whose CPU
-	// utilization was below healthyCPUUtilization, has lost CPU. Its report cannot say how
+	sustainedSheddingTime   = 10 * time.Second
+	// A shedding forwarder whose CPU is saturated, although its utilization
+	// was below healthyCPUUtilization, has lost CPU. Its report cannot say how
 	// much, and a second round of relief would take seconds, so all of its meetings leave.
 	healthyCPUUtilization = 0.6
 	// sustainedTime is how long a forwarder that is not shedding must be hot or unbalanced.
@@ -159,7 +159,8 @@ func (f *Fleet) startMove(share *Share, reason MoveReason) {
 // getExcessKbps returns how much load must leave a hot forwarder, or zero.
 func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
 	isEgressSaturated := forwarder.measuredKbps > scaleKbps(forwarder.baselineKbps, saturatedEgressShare)
-	isLasting := isEgressSaturated || forwarder.cpuUtilization > saturatedCPUUtilization || forwarder.reportedAt-forwarder.sheddingSince >= sustainedSheddingTime
+	isCPUSaturated := forwarder.cpuUtilization > saturatedCPUUtilization
+	isLasting := isEgressSaturated || isCPUSaturated || forwarder.reportedAt-forwarder.sheddingSince >= sustainedSheddingTime
 	isShedding := forwarder.isShedding && isLasting && forwarder.leavingKbps == 0 && forwarder.reportedAt > forwarder.relievedAt+reliefObservationTime
 	isOverCapacity := forwarder.overCapacity.update(f.now, forwarder.load.Present > forwarder.capacityKbps)
 	if !isShedding && !isOverCapacity {
@@ -169,7 +170,7 @@ func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
 	switch {
 	case !isShedding:
 		return excessKbps
-	case !isEgressSaturated && forwarder.baselineCPUUtilization < healthyCPUUtilization:
+	case isCPUSaturated && forwarder.baselineCPUUtilization < healthyCPUUtilization:
 		return forwarder.load.Present
 	default:
 		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare))
