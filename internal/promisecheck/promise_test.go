@@ -65,6 +65,7 @@ func TestKeepPromisesDuringFaults(t *testing.T) {
 	r := &run{t: t, random: rand.New(rand.NewPCG(*seedFlag, 0))}
 	script, isLong := r.buildScript()
 	r.isLong = isLong
+	require.NotContains(t, script, restoreStep+",", "restore must be the last step, because rosters are not compared with the requests after it")
 	r.testCluster = startCluster(t, isLong)
 	meetingCount := 2
 	if isLong && !*relaysFlag {

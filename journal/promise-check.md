@@ -1,0 +1,84 @@
+# The independent promise check
+
+The check was made by a model that wrote none of the servers. Figures are from real processes on one 32-vCPU AMD EPYC VM shared with other work, mostly at idle priority with a load average of 40 to 250. That stretches every race, which helped; it also makes the durations upper bounds.
+
+## Method
+
+`internal/promisecheck` imports nothing from `internal/loadtest` and reads no server state. It hosts the Go client's engine, records every signaling message and every packet before and after the client's filter, and rebuilds the rosters from the messages. Each frame names its meeting, its publisher and its capture time.
+
+Each meeting has a teacher who mutes, removes, bans and locks, and seven others who change state, leave, vanish and rejoin. All meetings use the same participant IDs. Clients are uncooperative: a viewer and a muted student publish the loudest audio, and a removed member keeps its transport for 8 s. Half of the clients send no source positions, as a browser does.
+
+A fault is one of 12 actions on one of 12 targets, alone or in pairs: kill, kill with an empty or stale disk, pause, SIGTERM, and partitions in one or both directions from everything or from one role. A single fault of a redundant target must be survived while it lasts. The last step restores a backup that is 3 s old.
+
+```sh
+go test ./internal/promisecheck -v -timeout 30m -args -faults 40 -seed 2 -logs DIRECTORY
+go test ./internal/promisecheck -v -timeout 30m -args -faults 40 -seed 3 -relays
+go test ./internal/promisecheck -v -args -script kill:owner+pause:leader,restore
+```
+
+| Promise | Checked as |
+|---|---|
+| Saved only once acknowledged; survives any crash | Every roster that anyone saw has exactly the acknowledged joins, leaves, camera changes, mutes, bans and locks up to its version. A refused request has no effect, and one with an unknown outcome at most one. Versions follow real time. Nobody is evicted |
+| Same roster | Equal versions are equal, none decreases, deltas have no gap, and everyone catches up after each fault. Members who vanish expire |
+| One assignment; no stale forwarder | One set per epoch, and no packet captured after any client saw its forwarder omitted |
+| Order and switches | Increasing frame numbers, layer changes only across a keyframe, and no replay of shown pictures on a new transport |
+| Explicit refusal | With the store down, media continues and requests get a retryable error |
+| Teacher controls | No banned or locked-out join. No packet of a viewer or a muted member. No packet to or from a removed member after 5 s without a fault |
+| Isolation | A packet comes from the same meeting, and from the member that its source ID names |
+| Restore | Members from before the backup stay, and versions and epochs still increase |
+
+`TestReportInjectedViolations` shows that 22 kinds of violation are reported. Promises 4 and 5 need emulated links and load, so they were checked with two new scenarios, `unstable-links.yaml` and `relay-faults.yaml`. A killed process keeps its page cache, so this check does not lose unsynced writes.
+
+## Findings
+
+| # | Fault | What clients saw | Cause | Fix |
+|---|---|---|---|---|
+| 1 | Gateways killed and restarted | An acknowledged member was evicted with `session_replaced` on its newest connection | One WebSocket reached the owner twice, and the late attempt replaced the live one | An equal connection sequence asks for a reconnection |
+| 2 | All nodes killed | A new session was replaced by the participant's abandoned one | A gateway worked through the buffered joins of a closed socket for up to 10 s | A close cancels the join, and an older connection cannot replace a newer session |
+| 3 | Owner cut off from the other gateways | Connected teachers expired after 15 s | Nobody reported the owner, and clients stayed on a gateway that kept refusing them | Gateways report it (7 s). The Go client tries the next gateway |
+| 4 | A zone sends but does not receive | No service for as long as the fault lasted | Its renewal requests arrived, so it was never overdue | A holder that keeps asking without holding is fenced (12 s) |
+| 5 | Owner, or its zone, cut off from the store only | No join, mute or ban for as long as the fault lasted | The lease does not depend on the store | The gateway names itself as a suspect (7 s; 21 s for a zone) |
+| 6 | Forwarder cut off from the gateways only | Recovery after 17 s, 24 s, or not within 60 s | It was fenced, registered again as the emptiest forwarder, and got the next meetings | Its name is quarantined (2.5 s) |
+| 7 | Forwarder of a split meeting killed | A client without positions got up to 8 pictures again | The new forwarder replayed a cached keyframe | A re-homed transport without positions starts only at a keyframe newer than its handshake. Skipping the cache once, at the handshake, failed in 3 of 4 runs: a relay supplies the old keyframe later |
+| 8 | Restore of a backup from before a failover, in 2 of 13 restores | Packets of a forwarder that the newest epoch omits, captured within 0.1 s of it | The restored assignment was served under the new generation before the old leases had expired | A new generation serves nothing until they have |
+| 9 | From reading: restore | | Member indexes above the backup's limit were issued again | Each generation has its own range |
+| 10 | From reading: a control stream is replaced | | A buffered command of the old stream can follow the new stream's, with equal epochs | The forwarder refuses the old stream's commands |
+| 11 | `unstable-links.yaml` | 6 of 139 downshifts took 2.1 to 4.9 s | Two competed with a TCP flow. One waited for a speaker announcement during a gateway's failover. At an RTT of 195 ms, tiles stayed suspended on an empty queue. A token bucket hid two, of which one exceeds its capacity by 2 kbps | Open. The estimator has changed since, and the scenario has not been run again |
+
+A mute or a removal is acknowledged when it is durable, not when the forwarder applies it. While the owner could not reach the forwarder, a removed member's media flowed until the failover, for up to 5.3 s.
+
+No run showed a lost or doubled roster write, two contents for one version, a forbidden source or a packet of another meeting. Most defects needed a partition from one role only, or a retry that overtook its first attempt.
+
+After the fixes (commit 552b5ab), 7 runs with 30 random steps, 26 kills of split meetings' forwarders and 7 restores had no violation. A restore now takes 6 to 9 s. Finding 8 appeared in about one restore in seven, so that is weak evidence for its fix; findings 9 and 10 have no reproduction here. `relay-faults.yaml` met its criteria after fixes 1 to 6, in a run that was invalid by a generator delay of 10.5 ms.
+
+An eighth run restored three times. The recorder knows only one window of lost writes and reported the others as violations, so it now refuses such a script. The second of those restores took 28 s, for a cause that was not examined.
+
+Wrong guesses: two "wrong camera" reports and one "applied twice" were the recorder's. A request that is in flight during a restore applies before it, is lost, and applies again.
+
+## The checker's readings
+
+| Reading | Verdict | Why |
+|---|---|---|
+| Tiles are scored from the schedule | Kept | "Exclusions come only from the schedule." It is the stricter option: a late announcement counts against the servers |
+| Check 10 omits a change that a fault interrupts | Made strict | The text omits only changes inside a fault exclusion |
+| Check 10 does not require a tile to render in its first 2 s | Made strict | "Every reference tile renders." The subscription exclusion belongs to the conditions of smoothness, not to check 10 |
+| A session admitted after its deadline counts only as refused | Kept, with a caveat | The format defines refused as "not admitted within 5 s, retries included", and a client that gave up at 5 s would give the same figures. The reading also lowers `admitted_session_count`, which has a minimum, and check 9 still covers these sessions. It was chosen after a result: in one overload run the share before the event is 0.992 with it and 0.947 without |
+| Time before admission counts neither for check 9 nor as fault freeze | Kept | Check 9 is about "an admitted viewer", and a fault affects those with its target "on their media path". The wait counts as a refusal |
+| A tile whose reference rises through other tiles' changes gets the subscription exclusion | Kept | The exclusion is "for the affected tiles", and the change comes from the schedule. Tiles whose reference stays get none |
+| Check 9 is blind on links that lose packets | Made strict | Any loss within 3 s excused a freeze of any length, and a cable link at 0.4% loses a packet almost every second. Loss now explains only a freeze of up to 2 s that starts with it |
+| Checks 3 and 8 excuse any control node's fault for all of `fault_exclusion_ms` | Made strict | That was 14 s even for one zone controller. Now only a gateway's fault counts, while it lasts |
+| An eviction breaks no check | Made strict | The evicted client disconnects, so its expiry looked legitimate. `relay-faults.yaml` had 3 evictions and 0 violations |
+
+Eleven recorded runs of the given scenarios were scored before and after the changes to checks 3, 8, 9 and 10, and no verdict changed. Check 9 still knows CPU load only for pinned or throttled forwarders.
+
+## Where the synthetic client is easier than a browser
+
+| Difference | Effect |
+|---|---|
+| It reads source positions, sends them when it re-homes, and discards duplicates by them | Check 6 at the delivery interface says little about a browser. This hid finding 7 |
+| It re-homes in one round trip plus DTLS, with no new `RTCPeerConnection`, candidate gathering or decoder start | A browser's fault freeze and first frame are longer |
+| A publisher starts at 1,600 kbps with all layers, and keeps its estimate across transports | A browser ramps up, so top layers return later |
+| Its offer has one codec per section; Chromium's recorded offer has 20 kB. It sends no receiver reports | Gateways and forwarders spend somewhat less CPU |
+| Only the speaker sends audio, and signaling bypasses the link's queue | Both are as the format specifies. A suspension notice reaches a real congested client later |
+| It drops a tile at the scheduled end of its camera, before the roster says so | A slow roster costs no thumbnail time |
+| Packets that are queued when a link slows down keep their old delivery times | A downshift looks faster by at most that backlog |
