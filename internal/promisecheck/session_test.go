@@ -196,10 +196,11 @@ func (s *session) ObserveEvent(now time.Duration, event client.Event) {
 		}
 	case client.TransportEvent:
 		s.traceValue("transport", fmt.Sprint(event))
-		if event.State == client.TransportConnecting {
+		switch event.State {
+		case client.TransportConnecting:
 			s.forwarder = s.forwarderNames[event.Forwarder]
 			s.transportCount++
-		} else if event.State == client.TransportClosed {
+		case client.TransportClosed:
 			s.transportCount--
 		}
 	case client.AttemptEndedEvent:
