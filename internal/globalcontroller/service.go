@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 const maxRequestIDBytes = 128
@@ -145,7 +146,11 @@ func (r *replica) EndMeeting(ctx context.Context, request *clusterpb.EndMeetingR
 }
 
 func (r *replica) WatchAssignments(request *clusterpb.WatchAssignmentsRequest, stream grpc.ServerStreamingServer[clusterpb.AssignmentUpdate]) error {
-	current, err := r.getServingTerm(stream.Context(), gatewayRoles...)
+	current, err := r.getTerm(stream.Context(), gatewayRoles...)
+	// A gateway of the new generation owns nothing during a restore hold. Without a stream, it would consider itself cut off.
+	if err == nil && store.GetGeneration(request.GatewayIncarnation) < store.GetGeneration(current.epoch) {
+		current, err = r.getServingTerm(stream.Context(), gatewayRoles...)
+	}
 	if err != nil {
 		return err
 	}
