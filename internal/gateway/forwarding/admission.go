@@ -232,8 +232,6 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 	}
 	if t.id != 0 && t.member.subscription != nil {
 		admit.Tiles, admit.Positions = convertSubscription(t.member.subscription)
-		// A browser sends no positions, so a cached keyframe may precede what its last transport delivered.
-		admit.IsSuccessor = admit.IsSuccessor || t.id > 1 && len(admit.Positions) == 0
 	}
 	// A browser cannot read positions, so a replay could repeat pictures of its earlier transport.
 	admit.IsSuccessor = t.findPredecessor() != nil || (t.id > 1 && len(admit.Positions) == 0 && c.mayHaveSeenPublisher(t.member))
