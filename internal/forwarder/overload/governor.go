@@ -27,13 +27,14 @@ const (
 	// fullSheddingLateness is the lateness at which one step sheds every enhancement layer. Pictures are then too late to be shown.
 	fullSheddingLateness = 400 * time.Millisecond
 	// overloadEgress and recoveryEgress are shares of the egress limit.
-	overloadEgress, recoveryEgress = 0.97, 0.88
+	overloadEgress, recoveryEgress = 0.97, 0.93
 	paddingEgress                  = 0.7
 	recoveryUtilization            = 0.92
 	// sheddingInterval lets one step take effect, which needs keyframes, before the next.
 	sheddingInterval = 700 * time.Millisecond
 	// sheddingStep and recoveryStep are shares of all enhancement layers.
 	sheddingStep, recoveryStep = 0.12, 0.03
+	maxRecoveryStep            = 0.5
 	// reliefShare is above one step for the least standing lateness, and below two steps for egress.
 	reliefShare = 0.23
 )
@@ -119,8 +120,8 @@ func (g *Governor) Update(now time.Duration, egressUtilization float64) {
 		g.shedLayers(now, sheddingStep)
 	case g.shedShare > 0 && now-g.lastStepTime >= sheddingInterval && g.utilization < recoveryUtilization && egressUtilization < recoveryEgress:
 		// The step grows with the spare capacity, so that a passing overload is soon forgotten.
-		// Restoring every layer about doubles the CPU, but multiplies the egress several times.
-		step := max(recoveryStep, min(1-g.utilization, (1-egressUtilization)*(1-egressUtilization)/2))
+		// Restoring every layer at most doubles the CPU, and admission has reserved the egress for it.
+		step := max(recoveryStep, min(1-g.utilization, 1.5*(overloadEgress-egressUtilization), maxRecoveryStep))
 		g.shedShare, g.stepShare, g.lastStepTime = max(g.shedShare-step, 0), 0, now
 	}
 }

@@ -44,7 +44,7 @@ func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
 			require.Equal(t, []int{1, 2}, []int{loop.GetLayerLimit(0), loop.GetLayerLimit(0.99)})
 			overload(loop, time.Minute)
 			require.Equal(t, []int{0, 0}, []int{loop.GetLayerLimit(0), loop.GetLayerLimit(0.99)})
-			loop.runFor(15*time.Second, 0.3, 0, 0.3)
+			loop.runFor(4*time.Second, 0.3, 0, 0.8)
 			require.False(t, loop.IsShedding())
 			require.Equal(t, 2, loop.GetLayerLimit(0))
 		})
