@@ -82,6 +82,7 @@ func newForwarder(
 		Host:            f,
 		Certificate:     certificate,
 		Egress:          overload.NewEgressLimiter(limitKbps),
+		Cores:           engine.ListPermittedCores(),
 		MaxPaddingShare: environment.Config.Forwarder.MaxPaddingShare,
 	}
 	if !environment.Config.Forwarder.DisableProviderGroups {

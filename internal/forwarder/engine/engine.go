@@ -48,6 +48,8 @@ type Config struct {
 	Egress *overload.EgressLimiter
 	// MaxPaddingShare is the most padding that may be added to save system call work, as a share of a viewer's bytes.
 	MaxPaddingShare float64
+	// Cores lists the CPUs of the process. If there is one per loop, a busy loop binds itself to its own.
+	Cores []int
 	// Providers coordinates the viewers of one provider network. With nil, each viewer backs off on its own.
 	Providers ProviderExchange
 }

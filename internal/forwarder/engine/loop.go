@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"net/netip"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +74,8 @@ type Loop struct {
 	providerGroups providerGroups
 	// egressResumeTime is when the egress limit and the lease allow the next service.
 	egressResumeTime time.Duration
+	// isBound is true while the goroutine of Run is locked to a thread on the loop's own core.
+	isBound bool
 	// rebindingBudget is the number of trial decryptions left in this maintenance interval.
 	rebindingBudget int
 
@@ -113,6 +114,7 @@ func (l *Loop) HasProgress() bool { return readClock() < time.Duration(l.progres
 // Run serves the loop's socket until ctx ends or the socket fails.
 func (l *Loop) Run(ctx context.Context) error {
 	defer close(l.ended)
+	defer l.unbindCore()
 	defer context.AfterFunc(ctx, l.socket.Wake)()
 	defer l.handshakes.group.Wait()
 	defer func() {
@@ -226,8 +228,7 @@ func (l *Loop) applyShedding() {
 func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 	if hasDueSessions || receivedCount >= maxReceiveBatchCount*udp.BatchSize {
 		l.progressDeadline.Store(int64(l.now + stallTimeout))
-		// The lease, the control streams and the handshakes may share this processor.
-		runtime.Gosched()
+		l.yieldProcessor()
 		return
 	}
 	wakeTime := max(l.wheel.findNextTime(l.nextMaintenanceTime), l.egressResumeTime)
@@ -239,9 +240,9 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 	}
 	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
 	startTime := readClock()
-	if l.governor.IsBusy() && receivedCount > 0 {
+	if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
 		wakeTime = startTime + pollInterval
-		time.Sleep(pollInterval)
+		l.sleepForPollInterval()
 	} else if wakeTime > startTime {
 		l.socket.Wait(wakeTime - startTime)
 	}
@@ -255,6 +256,7 @@ func (l *Loop) runMaintenance() {
 	}
 	l.rebindingBudget = maxRebindingTrialCount
 	l.governor.Update(l.now, l.config.Egress.GetUtilization(l.now))
+	l.updateBinding()
 	for _, meeting := range l.meetings {
 		meeting.runMaintenance()
 	}
