@@ -3,13 +3,14 @@ package config
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/galewood-learning/galemeet/internal/yamlfile"
 )
 
 // FileName is the default name of the cluster file.
@@ -92,12 +93,23 @@ func Load(path string) (*Cluster, error) {
 // Parse decodes and validates the content of a cluster file.
 func Parse(content []byte) (*Cluster, error) {
 	cluster := NewCluster()
+	if err := cluster.decode(content); err != nil {
+		return nil, yamlfile.AddWhitespaceHint(err, content)
+	}
+	return cluster, yamlfile.AddWhitespaceHint(cluster.Validate(), content)
+}
+
+func (c *Cluster) decode(content []byte) error {
+	root, err := yamlfile.ParseDocument(content)
+	if err != nil {
+		return err
+	}
+	if err := checkSchema(root, "", reflect.TypeFor[Cluster]()); err != nil {
+		return err
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(cluster); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	return cluster, cluster.Validate()
+	return decoder.Decode(c)
 }
 
 // Write stores the cluster file at path.

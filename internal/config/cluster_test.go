@@ -37,13 +37,21 @@ func TestParseReturnsWrittenCluster(t *testing.T) {
 func TestParseNamesCauseOfError(t *testing.T) {
 	_, content := writeClusterFile(t)
 	for _, testCase := range []struct{ old, replacement, expectedError string }{
-		{"global_controllers:", "global_controller:", "field global_controller not found"},
+		{"global_controllers:", "global_controller:", "line 2: global_controller: unknown key; expected one of secrets_directory, global_controllers"},
 		{"role: home", "role: hom", `zones[0].role is "hom"`},
 		{"192.0.2.1:7100", "controller.example:7100", `zones[0].controllers[0].address is "controller.example:7100"`},
 		{"192.0.2.1:7001", "192.0.2.1:7000", "repeats the address 192.0.2.1:7000"},
 		{"zone: south", "zone: east", `global_controllers[1].zone is "east"`},
 		{"name: global-2", "name: ../global", `name "../global" must be`},
-		{"zone_duration: 10s", "zone_duration: 10", "cannot unmarshal !!int `10` into time.Duration"},
+		{"zone_duration: 10s", "zone_duration: 10", `lease.zone_duration: expected a duration with a unit of ms, s, m or h, got "10"`},
+		{"count: 50000", "count: '50000'", `gateway.max_connection_count: expected a number, got the quoted string "50000"`},
+		{"    member_timeout", "\tmember_timeout", "is indented with a tab"},
+		{"    member_timeout", "\u00a0\u00a0member_timeout", "has a no-break space"},
+		{"member_timeout: ", "member_timeout:\u00a0", "has a no-break space"},
+		{"role: home", "role: home\u00a0", "has a no-break space"},
+		{"role: home", "role: [home]", "zones[0].role: expected a string, got a list of length 1"},
+		{"lease:", "---\nlease:", "expected one YAML document, found a second"},
+		{"lease:", "gateway: {}\nlease:", `mapping key "gateway" already defined`},
 	} {
 		require.Contains(t, content, testCase.old)
 		_, err := Parse([]byte(strings.Replace(content, testCase.old, testCase.replacement, 1)))

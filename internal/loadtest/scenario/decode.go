@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/galewood-learning/galemeet/internal/yamlfile"
 )
 
 const (
@@ -81,13 +83,6 @@ func (d *decoder) isPresent(path string) bool {
 	return isPresent
 }
 
-func joinPath(parent, key string) string {
-	if parent == "" {
-		return key
-	}
-	return parent + "." + key
-}
-
 func indexPath(parent string, index int) string { return parent + "[" + strconv.Itoa(index) + "]" }
 
 func (d *decoder) decodeValue(node *yaml.Node, path string, tag fieldTag, value reflect.Value) {
@@ -108,16 +103,16 @@ func (d *decoder) decodeValue(node *yaml.Node, path string, tag fieldTag, value 
 		*target = d.decodeString(node, path)
 	case *bool:
 		if node.ShortTag() != "!!bool" || node.Decode(target) != nil {
-			d.fail(path, "expected true or false, got %s", describeNode(node))
+			d.fail(path, "expected true or false, got %s", yamlfile.DescribeNode(node))
 		}
 	case *uint64:
 		if node.ShortTag() != "!!int" || node.Decode(target) != nil {
-			d.fail(path, "expected a non-negative integer, got %s", describeNode(node))
+			d.fail(path, "expected a non-negative integer, got %s", yamlfile.DescribeNode(node))
 		}
 	case *int:
 		number := d.decodeNumber(node, path, tag)
 		if number != math.Trunc(number) {
-			d.fail(path, "expected an integer, got %s", describeNode(node))
+			d.fail(path, "expected an integer, got %s", yamlfile.DescribeNode(node))
 		}
 		*target = int(number)
 	case *float64:
@@ -155,11 +150,11 @@ func (d *decoder) decodeComposite(node *yaml.Node, path string, tag fieldTag, va
 		d.visitMapping(node, path, func(key string, child *yaml.Node) {
 			element := reflect.New(value.Type().Elem()).Elem()
 			element.FieldByName("Name").SetString(key)
-			d.decodeValue(child, joinPath(path, key), tag, element)
+			d.decodeValue(child, yamlfile.JoinPath(path, key), tag, element)
 			value.Set(reflect.Append(value, element))
 		})
 	case node.Kind != yaml.SequenceNode:
-		d.fail(path, "expected a list, got %s", describeNode(node))
+		d.fail(path, "expected a list, got %s", yamlfile.DescribeNode(node))
 	default:
 		value.Set(reflect.MakeSlice(value.Type(), len(node.Content), len(node.Content)))
 		for index, child := range node.Content {
@@ -173,17 +168,17 @@ func (d *decoder) decodeStruct(node *yaml.Node, path string, value reflect.Value
 	d.visitMapping(node, path, func(key string, child *yaml.Node) {
 		index := slices.IndexFunc(fields, func(field taggedField) bool { return field.tag.key == key })
 		if index < 0 {
-			d.fail(joinPath(path, key), "unknown field; expected one of %s", strings.Join(listKeys(fields), ", "))
+			d.fail(yamlfile.JoinPath(path, key), "unknown field; expected one of %s", strings.Join(listKeys(fields), ", "))
 			return
 		}
-		d.decodeValue(child, joinPath(path, key), fields[index].tag, fields[index].value)
+		d.decodeValue(child, yamlfile.JoinPath(path, key), fields[index].tag, fields[index].value)
 	})
 }
 
 // visitMapping calls visit for each entry of a mapping, in file order. It expands merge keys (<<).
 func (d *decoder) visitMapping(node *yaml.Node, path string, visit func(key string, child *yaml.Node)) {
 	if node.Kind != yaml.MappingNode {
-		d.fail(path, "expected a mapping of keys to values, got %s", describeNode(node))
+		d.fail(path, "expected a mapping of keys to values, got %s", yamlfile.DescribeNode(node))
 		return
 	}
 	d.keys[path] = []string{}
@@ -194,7 +189,7 @@ func (d *decoder) visitMapping(node *yaml.Node, path string, visit func(key stri
 			entries = append(entries, child.Alias.Content...)
 			continue
 		}
-		childPath := joinPath(path, key.Value)
+		childPath := yamlfile.JoinPath(path, key.Value)
 		firstLine, isDuplicate := d.lines[childPath]
 		if isDuplicate && index >= len(node.Content) {
 			continue // An explicit key overrides a merged one.
@@ -213,7 +208,7 @@ func (d *decoder) checkRequired(path string, tag fieldTag, value reflect.Value) 
 	switch value.Kind() {
 	case reflect.Struct:
 		for _, field := range listFields(value) {
-			fieldPath := joinPath(path, field.tag.key)
+			fieldPath := yamlfile.JoinPath(path, field.tag.key)
 			if d.isPresent(fieldPath) {
 				d.checkRequired(fieldPath, field.tag, field.value)
 			} else if field.tag.has("required") {
@@ -227,7 +222,7 @@ func (d *decoder) checkRequired(path string, tag fieldTag, value reflect.Value) 
 		for index := range value.Len() {
 			elementPath := indexPath(path, index)
 			if tag.has("named") {
-				elementPath = joinPath(path, value.Index(index).FieldByName("Name").String())
+				elementPath = yamlfile.JoinPath(path, value.Index(index).FieldByName("Name").String())
 			}
 			d.checkRequired(elementPath, tag, value.Index(index))
 		}
@@ -259,7 +254,7 @@ func listKeys(fields []taggedField) []string {
 
 func (d *decoder) decodeString(node *yaml.Node, path string) string {
 	if node.Kind != yaml.ScalarNode || node.ShortTag() == "!!null" {
-		d.fail(path, "expected a string, got %s", describeNode(node))
+		d.fail(path, "expected a string, got %s", yamlfile.DescribeNode(node))
 	}
 	return node.Value
 }
@@ -269,7 +264,7 @@ func (d *decoder) decodeNumber(node *yaml.Node, path string, tag fieldTag) float
 	isNumeric := node.ShortTag() == "!!int" || node.ShortTag() == "!!float"
 	switch {
 	case !isNumeric || node.Decode(&number) != nil || math.IsNaN(number):
-		d.fail(path, "expected a number, got %s", describeNode(node))
+		d.fail(path, "expected a number, got %s", yamlfile.DescribeNode(node))
 	case len(node.Value) > 1 && node.Value[0] == '0' && node.Value[1] >= '0' && node.Value[1] <= '9':
 		d.fail(path, "%s is ambiguous, because YAML reads a leading zero as octal; remove the zero", node.Value)
 	case number < 0:
@@ -292,7 +287,7 @@ func (d *decoder) decodeRange(node *yaml.Node, path string, tag fieldTag) Range 
 		return Range{number, number}
 	}
 	if len(node.Content) != 2 {
-		d.fail(path, "expected a number or [min, max], got %s", describeNode(node))
+		d.fail(path, "expected a number or [min, max], got %s", yamlfile.DescribeNode(node))
 		return Range{}
 	}
 	bounds := Range{d.decodeNumber(node.Content[0], path, tag), d.decodeNumber(node.Content[1], path, tag)}
@@ -304,7 +299,7 @@ func (d *decoder) decodeRange(node *yaml.Node, path string, tag fieldTag) Range 
 
 func (d *decoder) decodeCurvePoint(node *yaml.Node, path string, tag fieldTag) CurvePoint {
 	if node.Kind != yaml.SequenceNode || len(node.Content) != 2 {
-		d.fail(path, "expected [time_s, value], got %s", describeNode(node))
+		d.fail(path, "expected [time_s, value], got %s", yamlfile.DescribeNode(node))
 		return CurvePoint{}
 	}
 	return CurvePoint{
@@ -320,19 +315,4 @@ func convertDuration(number float64, key string) time.Duration {
 		unit = time.Millisecond
 	}
 	return time.Duration(math.Round(number * float64(unit)))
-}
-
-func describeNode(node *yaml.Node) string {
-	switch {
-	case node.Kind == yaml.MappingNode:
-		return "a mapping"
-	case node.Kind == yaml.SequenceNode:
-		return fmt.Sprintf("a list of length %d", len(node.Content))
-	case node.ShortTag() == "!!null":
-		return "no value"
-	case node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0:
-		return fmt.Sprintf("the quoted string %.60q", node.Value)
-	default:
-		return fmt.Sprintf("%.60q", node.Value)
-	}
 }

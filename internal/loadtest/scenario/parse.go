@@ -1,21 +1,17 @@
 package scenario
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
-	"strings"
 
-	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+	"github.com/galewood-learning/galemeet/internal/yamlfile"
 	"github.com/galewood-learning/galemeet/scenarios"
 )
 
@@ -59,7 +55,7 @@ func parse(source Source, readTraceFile func(name string) (string, error)) (*Sce
 	defaultLayouts := scenario.Layouts
 	d, err := decodeDocument(source.FileName, []byte(source.Text), scenario)
 	if err != nil {
-		return nil, err
+		return nil, yamlfile.AddWhitespaceHint(err, []byte(source.Text))
 	}
 	d.checkRequired("", fieldTag{}, reflect.ValueOf(scenario).Elem())
 	if d.err != nil {
@@ -81,34 +77,13 @@ func parse(source Source, readTraceFile func(name string) (string, error)) (*Sce
 
 // decodeDocument overrides the fields of scenario that text defines.
 func decodeDocument(fileName string, text []byte, scenario *Scenario) (*decoder, error) {
-	parser := yaml.NewDecoder(bytes.NewReader(text))
-	var document, extraDocument yaml.Node
-	if err := parser.Decode(&document); errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%s: the file contains no scenario", fileName)
-	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w%s", fileName, err, describeInvisibleCharacter(text))
-	}
-	if err := parser.Decode(&extraDocument); err != nil && !errors.Is(err, io.EOF) {
+	root, err := yamlfile.ParseDocument(text)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", fileName, err)
-	} else if err == nil && extraDocument.Content[0].ShortTag() != "!!null" {
-		return nil, &FieldError{FileName: fileName, Line: extraDocument.Line, Cause: "a scenario file holds one YAML document, found a second"}
 	}
 	d := newDecoder(fileName)
-	d.decodeValue(document.Content[0], "", fieldTag{}, reflect.ValueOf(scenario).Elem())
+	d.decodeValue(root, "", fieldTag{}, reflect.ValueOf(scenario).Elem())
 	return d, d.err
-}
-
-// describeInvisibleCharacter names a likely cause of a syntax error that an editor does not show.
-func describeInvisibleCharacter(text []byte) string {
-	for index, line := range strings.Split(string(text), "\n") {
-		if strings.HasPrefix(strings.TrimLeft(line, " "), "\t") {
-			return fmt.Sprintf(" (line %d is indented with a tab; YAML requires spaces)", index+1)
-		}
-		if strings.Contains(line, "\u00a0") {
-			return fmt.Sprintf(" (line %d has a no-break space; YAML requires ordinary spaces)", index+1)
-		}
-	}
-	return ""
 }
 
 func (s *Scenario) findLayout(name string) *Layout {

@@ -94,7 +94,7 @@ func TestInvalidScenarioNamesLineKeyAndCause(t *testing.T) {
 		replace("[10, 20, 30]", "[30, 20, 10]"):                                               "test.yaml:7: meeting_groups[0].size: expected [min, mode, max]",
 		replace("speaker_with_strip", "cinema"):                                               `layout_shares.cinema: unknown value "cinema"`,
 		replace("[10, 1]]", "[10, 0.5]]"):                                                     "the last cumulative share must be 1",
-		"":                                                                                    "contains no scenario",
+		"":                                                                                    "contains no YAML document",
 		minimalText + "faults: [{at_s: 5, type: pause, target: control_nodes}]":               "faults[0].duration_s: is required by type pause",
 		minimalText + "faults: [{at_s: 5, type: kill, target: 'zone:east'}]":                  `one of the names north, got "zone:east"`,
 		minimalText + "faults: [{at_s: 5, type: kill, target: control_nodes, delay_ms: 5}]":   "faults[0].delay_ms: does not apply to type kill",

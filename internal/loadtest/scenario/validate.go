@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+	"github.com/galewood-learning/galemeet/internal/yamlfile"
 )
 
 const (
@@ -88,7 +89,7 @@ func (v *validator) validate() {
 	}
 	for _, entry := range s.PassCriteria {
 		if _, err := parseCriterion(entry); err != nil {
-			v.fail(joinPath("pass_criteria", entry.Name), "%v", err)
+			v.fail(yamlfile.JoinPath("pass_criteria", entry.Name), "%v", err)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/yamlfile"
 )
 
 // checkKeys checks the keys of the mapping at path against the rule of its type.
@@ -15,12 +17,12 @@ func (v *validator) checkKeys(path, typeName string, rules map[string]keyRule) {
 	accepted := slices.Concat(required, strings.Fields(rules[typeName].optional))
 	for _, key := range v.keys[path] {
 		if key != "type" && !slices.Contains(accepted, key) {
-			v.fail(joinPath(path, key), "does not apply to type %s; expected one of %s", typeName, strings.Join(accepted, ", "))
+			v.fail(yamlfile.JoinPath(path, key), "does not apply to type %s; expected one of %s", typeName, strings.Join(accepted, ", "))
 		}
 	}
 	for _, key := range required {
-		if !v.isPresent(joinPath(path, key)) {
-			v.fail(joinPath(path, key), "is required by type %s", typeName)
+		if !v.isPresent(yamlfile.JoinPath(path, key)) {
+			v.fail(yamlfile.JoinPath(path, key), "is required by type %s", typeName)
 		}
 	}
 }
