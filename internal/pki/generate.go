@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -28,6 +29,9 @@ const (
 // Generate creates directory with a new authority, all certificates and the symmetric keys.
 // The public certificate is valid for publicHosts. Generate never overwrites a directory.
 func Generate(directory string, publicHosts []string) error {
+	if err := validatePublicHosts(publicHosts); err != nil {
+		return err
+	}
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return fmt.Errorf("create secrets directory: %w", err)
 	}
@@ -47,6 +51,17 @@ func Generate(directory string, publicHosts []string) error {
 		writeSecretFile(filepath.Join(directory, clusterKeyFile), []byte(generateHexKey()+"\n")),
 		writeSecretFile(filepath.Join(directory, TokenKeysFile), []byte(generateTokenKeyLine()+generateTokenKeyLine())),
 	)
+}
+
+var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9-]+(\.[A-Za-z0-9-]+)*$`)
+
+func validatePublicHosts(publicHosts []string) error {
+	for _, host := range publicHosts {
+		if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
+			return fmt.Errorf("public host %q is neither an IP address nor an ASCII DNS name, such as meet.example.org", host)
+		}
+	}
+	return nil
 }
 
 // RenewCertificates replaces the certificate and key of every role, using the authority in directory.
@@ -131,13 +146,4 @@ func writeCertificate(directory, name string, template *x509.Certificate, issuer
 		writeSecretFile(basePath+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})),
 		writeSecretFile(basePath+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})),
 	)
-}
-
-// writeSecretFile replaces the file atomically, because running nodes reload it.
-func writeSecretFile(path string, content []byte) error {
-	temporaryPath := path + ".new"
-	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, path)
 }

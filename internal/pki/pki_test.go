@@ -22,6 +22,14 @@ func TestGenerateNeverOverwritesSecrets(t *testing.T) {
 	require.ErrorIs(t, Generate(generateSecrets(t), nil), os.ErrExist)
 }
 
+func TestInvalidPublicHostCreatesNothing(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "secrets")
+	for _, hosts := range [][]string{{"https://meet.example.org"}, {"meet.example.org:443"}, {"localhost", "müller.example"}} {
+		require.ErrorContains(t, Generate(directory, hosts), "public host")
+	}
+	require.NoError(t, Generate(directory, []string{"*.example.org", "2001:db8::1"}))
+}
+
 func TestReloadRenewedCertificateButNotMismatchedFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := generateSecrets(t)

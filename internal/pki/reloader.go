@@ -29,6 +29,10 @@ func NewCertificateReloader(certificateFile, keyFile string) (*CertificateReload
 // GetCertificate implements tls.Config.GetCertificate. While the files are
 // inconsistent, as between the replacement of one and the other, the last certificate stays.
 func (r *CertificateReloader) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return r.getCurrent(), nil
+}
+
+func (r *CertificateReloader) getCurrent() *tls.Certificate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.loadTime) > reloadInterval {
@@ -36,7 +40,7 @@ func (r *CertificateReloader) GetCertificate(*tls.ClientHelloInfo) (*tls.Certifi
 			slog.Warn("keeping the previous certificate", "error", err)
 		}
 	}
-	return r.certificate, nil
+	return r.certificate
 }
 
 func (r *CertificateReloader) load() error {

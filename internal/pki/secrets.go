@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // Role is the common name of an internal certificate, and the name of its files.
@@ -91,6 +92,11 @@ func LoadAuthorities(directory string) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("%s has no PEM certificate", path)
 	}
 	return pool, nil
+}
+
+// GetCertificateExpiry returns when the role's current certificate expires.
+func (s *Secrets) GetCertificateExpiry() time.Time {
+	return s.certificate.getCurrent().Leaf.NotAfter
 }
 
 // NewTLSConfig returns the mutual TLS configuration for either end of an internal connection.

@@ -1,0 +1,27 @@
+package pki
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// writeSecretFile replaces the file atomically, because running nodes reload it. A replaced file
+// keeps its owner, so that nodes that run as another user can read what root has rotated.
+func writeSecretFile(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	var ownerError error
+	if replaced, err := os.Stat(path); err == nil {
+		ownerError = copyOwner(file, replaced)
+	}
+	_, writeError := file.Write(content)
+	if err := errors.Join(ownerError, writeError, file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return os.Rename(file.Name(), path)
+}

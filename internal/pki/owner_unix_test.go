@@ -1,0 +1,37 @@
+//go:build unix
+
+package pki
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRotationKeepsOwnerAndMode(t *testing.T) {
+	directory := generateSecrets(t)
+	// Only root can give files to another user.
+	expectedUserID := os.Getuid()
+	if expectedUserID == 0 {
+		expectedUserID = 65534
+	}
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Chown(path, expectedUserID, -1))
+	}
+	require.NoError(t, RenewCertificates(directory))
+	require.NoError(t, RotateTokenKeys(directory))
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, len(paths))
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.EqualValues(t, expectedUserID, info.Sys().(*syscall.Stat_t).Uid, path)
+		require.EqualValues(t, 0o600, info.Mode(), path)
+	}
+}
