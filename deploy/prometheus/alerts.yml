@@ -102,3 +102,10 @@ groups:
         annotations:
           summary: Over 10% of the media handshakes in zone {{ $labels.zone }} fail.
           action: Check the firewall's media ports and the forwarders' public addresses.
+
+      - alert: GalemeetCertificateExpires
+        expr: min by (role) (galemeet_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of a {{ $labels.role }} expires within 30 days. Other nodes then refuse its connections.
+          action: Run galemeet rotate certificates, and copy the files to the nodes.

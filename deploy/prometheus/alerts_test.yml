@@ -42,7 +42,8 @@ tests:
       - {series: 'galemeet_forwarder_socket_drops_total', values: 0+6000x10}
       - {series: 'galemeet_forwarder_handshakes_total{zone="north"}', values: 0+600x10}
       - {series: 'galemeet_forwarder_failed_handshakes_total{zone="north"}', values: 0+300x10}
+      - {series: 'galemeet_certificate_expiry_timestamp_seconds{role="gateway"}', values: 86400x10}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 13}]
+        exp_samples: [{labels: '{}', value: 14}]

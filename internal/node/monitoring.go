@@ -8,6 +8,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
@@ -20,6 +21,10 @@ func (e *Environment) ServeMonitoring(address string) (io.Closer, error) {
 		return nil, fmt.Errorf("listen on the metrics address: %w", err)
 	}
 	e.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	e.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "galemeet_certificate_expiry_timestamp_seconds",
+		Help: "When the node's certificate for connections between nodes expires, as a Unix time.",
+	}, func() float64 { return float64(e.Secrets.GetCertificateExpiry().Unix()) }))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
