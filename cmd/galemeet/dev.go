@@ -90,7 +90,10 @@ func runDev(ctx context.Context, output io.Writer, options devOptions) (err erro
 	cluster, err := localcluster.Start(startContext, localcluster.Options{
 		Directory: options.directory,
 		Zones:     []localcluster.Zone{{Name: "local", ForwarderCount: options.forwarderCount, GatewayCount: 2}},
-		Configure: func(cluster *config.Cluster) { cluster.Lease.NodeDuration = options.nodeLease },
+		Configure: func(cluster *config.Cluster) {
+			cluster.Lease.NodeDuration = options.nodeLease
+			cluster.Lease.ZoneDuration = max(cluster.Lease.ZoneDuration, 2*options.nodeLease)
+		},
 		PlainHTTP: true,
 	})
 	if err != nil {

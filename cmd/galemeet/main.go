@@ -18,6 +18,16 @@ func registerCommand(constructor func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, constructor)
 }
 
+// newCommandGroup returns a command that only has subcommands. An unknown one is an error.
+func newCommandGroup(name, summary string) *cobra.Command {
+	return &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "galemeet",

@@ -31,7 +31,7 @@ type meetingFlags struct {
 }
 
 func newMeetingCommand() *cobra.Command {
-	command := &cobra.Command{Use: "meeting", Short: "List, inspect, schedule and moderate meetings, and export their attendance"}
+	command := newCommandGroup("meeting", "List, inspect, schedule and moderate meetings, and export their attendance")
 	flags := &meetingFlags{configPath: addConfigFlag(command)}
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	command.AddCommand(

@@ -12,7 +12,7 @@ import (
 func init() { registerCommand(newRotateCommand) }
 
 func newRotateCommand() *cobra.Command {
-	rotate := &cobra.Command{Use: "rotate", Short: "Replace certificates or token keys; running nodes reload them"}
+	rotate := newCommandGroup("rotate", "Replace certificates or token keys; running nodes reload them")
 	configPath := addConfigFlag(rotate)
 	addSubcommand := func(name, summary string, replaceSecrets func(directory string) error) {
 		rotate.AddCommand(&cobra.Command{

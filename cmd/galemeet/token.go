@@ -3,9 +3,9 @@ package main
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,8 +57,10 @@ func newTokenCommand() *cobra.Command {
 	flags.BoolVar(&options.asJSON, "json", false, "print JSON")
 	command.MarkFlagsOneRequired("meeting", "api")
 	command.MarkFlagsRequiredTogether("meeting", "participant")
-	command.MarkFlagsMutuallyExclusive("api", "meeting")
-	command.MarkFlagsMutuallyExclusive("api", "link")
+	// An API token permits every operation, so a flag that seems to restrict it is an error.
+	for _, name := range []string{"meeting", "role", "name", "size", "zone", "lobby", "link"} {
+		command.MarkFlagsMutuallyExclusive("api", name)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		output, err := issueToken(*configPath, options)
 		if err != nil {
@@ -74,8 +76,13 @@ func newTokenCommand() *cobra.Command {
 }
 
 func issueToken(configPath string, options tokenFlags) (output tokenOutput, err error) {
-	if options.lifetime <= 0 {
-		return output, errors.New("--lifetime must be positive")
+	if options.lifetime < time.Second {
+		return output, fmt.Errorf("--lifetime is %v; expected at least 1s", options.lifetime)
+	}
+	if options.gatewayURL != "" {
+		if err := config.ValidatePublicURL("--link", options.gatewayURL); err != nil {
+			return output, err
+		}
 	}
 	cluster, err := config.Load(configPath)
 	if err != nil {
@@ -96,7 +103,7 @@ func issueToken(configPath string, options tokenFlags) (output tokenOutput, err 
 	options.claims.ExpiresAt = output.ExpiresAt
 	output.Token, err = keyring.IssueToken(options.claims)
 	if options.gatewayURL != "" {
-		output.Link = web.GetMeetingLink(options.gatewayURL, output.Token)
+		output.Link = web.GetMeetingLink(strings.TrimSuffix(options.gatewayURL, "/"), output.Token)
 	}
 	return output, err
 }

@@ -80,7 +80,7 @@ func NewCluster() *Cluster {
 func Load(path string) (*Cluster, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read cluster file: %w", err)
+		return nil, fmt.Errorf("read cluster file (--config or GALEMEET_CONFIG names it): %w", err)
 	}
 	cluster, err := Parse(content)
 	if err != nil {

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+)
+
+// executeCommand runs a command line in this process. No argument may contain a space.
+func executeCommand(t *testing.T, commandLine string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(strings.Fields(commandLine))
+	root.SetOut(&output)
+	err := root.ExecuteContext(t.Context())
+	return output.String(), err
+}
+
+// initializeCluster changes to a new directory with a cluster file and secrets.
+func initializeCluster(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("GALEMEET_CONFIG", config.FileName)
+	_, err := executeCommand(t, "init . --zone main=127.0.0.1")
+	require.NoError(t, err)
+}
+
+func TestNoNodeStartsWithoutItsSecrets(t *testing.T) {
+	for role, flags := range map[string]string{
+		"global-controller": "--name global-1 --bootstrap --data-directory data",
+		"zone-controller":   "--name main-controller-1",
+		"forwarder":         "--name forwarder-1 --zone main --address 127.0.0.1",
+		"gateway":           "--name gateway-1 --zone main --address 127.0.0.1 --listen 127.0.0.1:0 --control-port 0",
+	} {
+		fileNames := []string{"ca.crt", "cluster.key", role + ".crt", role + ".key"}
+		if role == "gateway" {
+			fileNames = append(fileNames, "token.keys", "public.crt", "public.key")
+		}
+		for _, fileName := range fileNames {
+			t.Run(role+"/"+fileName, func(t *testing.T) {
+				initializeCluster(t)
+				path := filepath.Join("secrets", fileName)
+				require.NoError(t, os.Truncate(path, 0))
+				_, err := executeCommand(t, role+" "+flags)
+				require.ErrorContains(t, err, path)
+				require.NoError(t, os.Remove(path))
+				_, err = executeCommand(t, role+" "+flags)
+				require.ErrorIs(t, err, os.ErrNotExist)
+			})
+		}
+	}
+}
+
+func TestInvalidCommandLineNamesItsCause(t *testing.T) {
+	initializeCluster(t)
+	for commandLine, expectedError := range map[string]string{
+		"init . --zone main=127.0.0.1":                                     "never overwrites",
+		"init other --zone main=meet.example.org":                          "is not an IP address",
+		"rotate certificate":                                               `unknown command "certificate"`,
+		"meeting lists":                                                    `unknown command "lists"`,
+		"token --api portal --role viewer":                                 "[api role]",
+		"token --meeting m --participant p --role admin":                   "expected teacher, student or viewer",
+		"token --meeting m --participant p --lifetime 1ms":                 "expected at least 1s",
+		"token --meeting m --participant p --link http://meet.example.org": "expected an https URL",
+		"status --config missing.yaml":                                     "GALEMEET_CONFIG",
+	} {
+		_, err := executeCommand(t, commandLine)
+		require.ErrorContains(t, err, expectedError, commandLine)
+	}
+}
+
+func TestMeetingLinkAcceptsTrailingSlash(t *testing.T) {
+	initializeCluster(t)
+	link, err := executeCommand(t, "token --meeting m --participant p --link https://meet.example.org/")
+	require.NoError(t, err)
+	require.Regexp(t, `^https://meet\.example\.org/#token=\S+\n$`, link)
+}
