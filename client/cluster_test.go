@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -32,24 +31,28 @@ type testCluster struct {
 	keyring *auth.Keyring
 }
 
-func TestUseRealCluster(t *testing.T) {
-	cluster := testCluster{Cluster: clustertest.Start(t, localcluster.Options{
-		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: 3, GatewayCount: 2}},
+func startTestCluster(t *testing.T, forwarderCount int) testCluster {
+	cluster := clustertest.Start(t, localcluster.Options{
+		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 2}},
 		PlainHTTP: true,
 		Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
-	})}
-	var err error
-	cluster.keyring, err = auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	})
+	keyring, err := auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
 	require.NoError(t, err)
-
-	t.Run("RefuseInvalidToken", cluster.testRefuseInvalidToken)
-	t.Run("ModerateAndChat", cluster.testModerateAndChat)
-	t.Run("DeliverMediaAcrossFaults", cluster.testDeliverMediaAcrossFaults)
+	return testCluster{Cluster: cluster, keyring: keyring}
 }
 
-func (c testCluster) testRefuseInvalidToken(t *testing.T) {
-	_, err := client.Join(createStepContext(t), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: "invalid", DisableMedia: true}, nil)
-	requireErrorCode(t, signaling.CodeInvalidToken, err)
+// issueToken uses the role as the participant's ID.
+func (c testCluster) issueToken(t *testing.T, meetingID string, role signaling.Role, lifetime time.Duration) string {
+	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: string(role), MeetingID: meetingID, Role: role, ExpiresAt: time.Now().Add(lifetime)})
+	require.NoError(t, err)
+	return token
+}
+
+func TestUseRealCluster(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	t.Run("ModerateAndChat", cluster.testModerateAndChat)
+	t.Run("DeliverMediaAcrossFaults", cluster.testDeliverMediaAcrossFaults)
 }
 
 func (c testCluster) testModerateAndChat(t *testing.T) {
@@ -126,7 +129,7 @@ type testMember struct {
 	mutex          sync.Mutex
 	forwarderNames map[uint64]string
 	servers        serverNames
-	chat           []string
+	chat           []signaling.ChatMessage
 	// pictureCount and audioCount restart when the test waits for media, and pictureCount when layerCount changes.
 	pictureCount, audioCount int
 	layerCount               int
@@ -138,11 +141,8 @@ type serverNames struct{ forwarder, ownerGateway string }
 
 // joinMeeting joins with the role as the participant's ID.
 func (c testCluster) joinMeeting(t *testing.T, meetingID string, role signaling.Role, sessionConfig client.Config) *testMember {
-	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: string(role), MeetingID: meetingID, Role: role, ExpiresAt: time.Now().Add(time.Hour)})
-	require.NoError(t, err)
-	sessionConfig.GatewayURLs, sessionConfig.Token = c.GetGatewayURLs(""), token
-	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	session, err := client.Join(createStepContext(t), sessionConfig, httpClient)
+	sessionConfig.GatewayURLs, sessionConfig.Token = c.GetGatewayURLs(""), c.issueToken(t, meetingID, role, time.Hour)
+	session, err := client.Join(createStepContext(t), sessionConfig, newHTTPClient())
 	require.NoError(t, err)
 	member := &testMember{Client: session, forwarderNames: map[uint64]string{}}
 	member.goroutines.Go(member.readEvents)
@@ -171,7 +171,7 @@ func (m *testMember) readEvents() {
 				m.servers.forwarder = m.forwarderNames[event.Forwarder]
 			}
 		case client.ChatEvent:
-			m.chat = append(m.chat, event.Text)
+			m.chat = append(m.chat, event.ChatMessage)
 		case client.AudioEvent:
 			m.audioCount++
 		case client.PictureEvent:

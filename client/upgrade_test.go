@@ -1,30 +1,19 @@
 package client_test
 
 import (
-	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
-	"github.com/galewood-learning/galemeet/internal/auth"
-	"github.com/galewood-learning/galemeet/internal/config"
-	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 func TestUpgradeRotateAndRollBackDuringClass(t *testing.T) {
 	t.Parallel()
-	cluster := testCluster{Cluster: clustertest.Start(t, localcluster.Options{
-		PlainHTTP: true,
-		Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
-	})}
-	var err error
-	cluster.keyring, err = auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
-	require.NoError(t, err)
+	cluster := startTestCluster(t, 2)
 	sources := signaling.MemberState{Camera: true, Microphone: true}
 	teacher := cluster.joinMeeting(t, "class", signaling.RoleTeacher, client.Config{Senders: sources, State: sources})
 	student := cluster.joinMeeting(t, "class", signaling.RoleStudent, client.Config{SlotLayers: []uint32{0}, AudioSlotCount: 1})
