@@ -60,6 +60,8 @@ type TLSFiles struct {
 	// ServerName, if set, is the name that peers' certificates must carry in place
 	// of their addresses.
 	ServerName string
+	// PeerNames and ClientNames, if set, are the common names that may replicate and send requests.
+	PeerNames, ClientNames []string
 }
 
 // MemberOptions configures StartMember. Zero values select the defaults.
@@ -112,6 +114,7 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 			SkipClientSANVerify: true,
 		}
 		config.PeerTLSInfo = config.ClientTLSInfo
+		config.PeerTLSInfo.AllowedCNs, config.ClientTLSInfo.AllowedCNs = files.PeerNames, files.ClientNames
 		config.TlsMinVersion = "TLS1.3"
 	}
 	config.ElectionMs = uint(cmp.Or(options.ElectionTimeout, DefaultElectionTimeout).Milliseconds())

@@ -81,7 +81,11 @@ func completeOptions(cluster *config.Cluster, name string, options store.MemberO
 		return options, fmt.Errorf("the cluster file has no global controller with the name %q", name)
 	}
 	options.Name, options.ClientAddress, options.Peers = name, controller.StoreClientAddress, nil
-	options.TLS = &store.TLSFiles{ServerName: pki.ServerName}
+	options.TLS = &store.TLSFiles{
+		ServerName:  pki.ServerName,
+		PeerNames:   []string{string(pki.RoleGlobalController)},
+		ClientNames: []string{string(pki.RoleGlobalController), string(pki.RoleGateway), string(pki.RoleOperator)},
+	}
 	for _, peer := range cluster.GlobalControllers {
 		options.Peers = append(options.Peers, store.Peer{Name: peer.Name, Address: peer.StorePeerAddress})
 	}
