@@ -27,6 +27,9 @@ const (
 	// severeLossShare of loss. Otherwise the smallest flow would yield to the larger ones.
 	severeLossShare = 0.5
 
+	// A link that has fallen to less than maxFallenRatio times the offered rate is the bottleneck.
+	maxFallenRatio = 4
+
 	// If the capacity appears to rise by reboundGain within reboundWindow of an overload, a token
 	// bucket has refilled: real recoveries are rarely so soon.
 	reboundGain   = 1.3
@@ -87,6 +90,10 @@ type lossCeiling struct {
 	// overloadSampleCount is the number of capacity samples since that overload began.
 	overloadSampleCount int32
 
+	// fallenCapacity is the lowest capacity since a large fall, which is recent until fallEnd.
+	fallenCapacity, previousCapacity rate
+	fallEnd                          time.Duration
+
 	// trialStart is the start of the next or current trial.
 	trialStart, trialDelay time.Duration
 	// calmQueueDelay is the queueing delay before the trial.
@@ -115,6 +122,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 		return
 	}
 	c.detectTokenBucket(now, hasSample)
+	l.trackFall(now, c.capacity.estimate)
 	l.peakCapacity = max(l.peakCapacity, c.capacity.provenRate)
 	if l.isActive() && now >= l.trialStart && l.peakCapacity < l.limit*hiddenLimitGain {
 		l.limit = 0
@@ -159,6 +167,10 @@ func (c *Controller) reactToLoss(now, duration time.Duration) {
 		return
 	}
 	limit := rateFromTransfer(l.runReceivedBytes, duration)
+	if now < l.fallEnd && l.fallenCapacity < maxFallenRatio*offeredRate {
+		c.setCeiling(now, max(limit, l.fallenCapacity/2))
+		return
+	}
 	isAtFloor := l.isActive() && l.limit <= rateFromKbps(oneTileKbps)
 	if c.delay.hasForeignQueue() && (!isAtFloor || limit > offeredRate*(1-severeLossShare)) {
 		limit = max(limit, rateFromKbps(oneTileKbps))
@@ -180,6 +192,18 @@ func (l *lossCeiling) finishTrialMeasurement() {
 	if l.isActive() && l.excess.seconds > 0 {
 		l.limit = max(l.limit, clampRate(rate(l.excess.byteCount/l.excess.seconds)*trialMeasurementShare))
 	}
+}
+
+// trackFall notes a large fall of the capacity that bursts measure. A download on the same link
+// overflows its queue until it has followed, and that loss is no reason to yield more than half.
+func (l *lossCeiling) trackFall(now time.Duration, capacity rate) {
+	if capacity < l.previousCapacity*largeFallShare {
+		if now >= l.fallEnd {
+			l.fallenCapacity = capacity
+		}
+		l.fallEnd = now + reboundWindow
+	}
+	l.previousCapacity, l.fallenCapacity = capacity, min(l.fallenCapacity, capacity)
 }
 
 // detectTokenBucket sets the ceiling to a capacity that was measured during an overload, if bursts

@@ -151,6 +151,10 @@ func (c *Controller) OnPacketSent(now time.Duration, ipBytes int) uint16 {
 // SetRates tells the controller the rate of the selected layers and the rate of everything that the
 // receiver requests. The controller probes only while demandKbps is above allocatedKbps.
 func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
+	if rateFromKbps(allocatedKbps) < c.allocatedRate*largeFallShare {
+		// Repairs of the old layers must not use up the budget for the keyframe of the new one.
+		c.pacer.retransmissionDebtEnd = 0
+	}
 	c.allocatedRate, c.demandRate = rateFromKbps(allocatedKbps), rateFromKbps(demandKbps)
 }
 
@@ -217,6 +221,12 @@ func (c *Controller) ObserveBacklog(now, backlog time.Duration) (shouldSkip bool
 	}
 	c.sheddingEnd = now + sheddingDuration
 	return false
+}
+
+// IsRecovering reports whether the path has just been overloaded. A receiver's request for a keyframe
+// is then part of a downshift, and as urgent.
+func (c *Controller) IsRecovering(now time.Duration) bool {
+	return now < c.recoveryEnd+recoveryDuration || now < c.shared.lastOverloadTime+2*recoveryDuration
 }
 
 // RoundTripTime returns the smoothed round-trip time, including queueing.

@@ -166,6 +166,29 @@ func TestRetransmissionsAreBudgeted(t *testing.T) {
 	require.InDelta(t, 250, allowedCount, 2)
 }
 
+func TestDownshiftRestoresRetransmissionBudget(t *testing.T) {
+	controller := New(time.Hour, Config{})
+	controller.SetRates(1300, 1300)
+	for controller.AllowRetransmission(time.Hour, testPacketBytes) {
+		continue
+	}
+	controller.SetRates(170, 1300)
+	require.True(t, controller.AllowRetransmission(time.Hour, testPacketBytes))
+}
+
+func TestRecoveryFollowsOwnAndSharedOverloadForLimitedTime(t *testing.T) {
+	own, shared := newTestPath(1000), newTestPath(5000)
+	own.controller.SetRates(1300, 1300)
+	own.exchangeBursts(t, 3)
+	shared.exchangeBursts(t, 3)
+	require.False(t, shared.controller.IsRecovering(shared.now))
+	shared.controller.SetSharedControl(SharedControl{IsOverloaded: true})
+	for _, path := range []*testPath{own, shared} {
+		require.True(t, path.controller.IsRecovering(path.now+time.Second))
+		require.False(t, path.controller.IsRecovering(path.now+3*time.Second))
+	}
+}
+
 func TestProbesFlowOnlyWhileDemandIsUnmet(t *testing.T) {
 	controller := New(0, Config{InitialKbps: 300})
 	controller.SetRates(170, 170)

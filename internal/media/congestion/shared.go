@@ -36,6 +36,8 @@ type SharedControl struct {
 type sharedPath struct {
 	SharedControl
 	observation Observation
+	// lastOverloadTime is the send time of the latest packet while IsOverloaded.
+	lastOverloadTime time.Duration
 }
 
 // TakeObservation returns the observation since the previous call, or false if there is none.
@@ -46,7 +48,12 @@ func (c *Controller) TakeObservation() (Observation, bool) {
 }
 
 // SetSharedControl replaces the coordinator's instruction.
-func (c *Controller) SetSharedControl(control SharedControl) { c.shared.SharedControl = control }
+func (c *Controller) SetSharedControl(control SharedControl) {
+	c.shared.SharedControl = control
+	if control.IsOverloaded {
+		c.shared.lastOverloadTime = c.pacer.lastSendTime
+	}
+}
 
 // observeReport adds a report with at least one received packet to the pending observation.
 func (c *Controller) observeReport(r report) {

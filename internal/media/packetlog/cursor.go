@@ -97,6 +97,9 @@ func (c *Cursor) NoteViewerRequest(now time.Duration) {
 	}
 }
 
+// ExpediteViewerRequest makes the viewer's request urgent, for one that has lost the keyframe of a downshift.
+func (c *Cursor) ExpediteViewerRequest() { c.viewerPriority = keyframe.PriorityUrgent }
+
 // GetKeyframePriority returns how urgently the cursor needs a keyframe from the
 // source's newest log, whose sender is sending activeLayerCount layers.
 func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe.Priority {
