@@ -68,6 +68,8 @@ type testClient struct {
 	// extraPayloadBytes enlarges each video packet.
 	extraPayloadBytes int
 	withholdsFeedback bool
+	// lostRequestCount keyframe requests are recorded and not answered.
+	lostRequestCount int
 	// largestDatagramBytes covers everything received, the handshake included.
 	largestDatagramBytes     int
 	receivedRTPCount         int
@@ -254,7 +256,8 @@ func (c *testClient) handleDatagram(datagram []byte) {
 func (c *testClient) handleRTCP(packet rtcppacket.Packet) {
 	switch packet.Kind {
 	case rtcppacket.KindKeyframeRequest:
-		c.needsKeyframe, c.keyframeRequestTimes = true, append(c.keyframeRequestTimes, time.Now())
+		c.keyframeRequestTimes = append(c.keyframeRequestTimes, time.Now())
+		c.needsKeyframe = c.needsKeyframe || len(c.keyframeRequestTimes) > c.lostRequestCount
 	case rtcppacket.KindNACK:
 		for sequence := range packet.IterateLostSequences {
 			if sent, ok := c.sentVideo[sequence]; ok {

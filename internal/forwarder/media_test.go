@@ -123,10 +123,10 @@ func TestNoMediaFlowsWithoutCommitOrPublisherEntry(t *testing.T) {
 	f, listed := startSingleForwarder(t)
 	joinPublisher(f, 2, 1)
 	uncommitted := admitClient(f, 3, 1, makeTile(0, 1, 0))
-	witness := joinClient(f, 4, 1, makeTile(0, 1, 0), makeTile(1, 2, 0))
-	witness.waitForPictures(listed, 0)
+	committed := joinClient(f, 4, 1, makeTile(0, 1, 0), makeTile(1, 2, 0))
+	committed.waitForPictures(listed, 0)
 	require.Empty(t, uncommitted.getPackets(mainSSRC))
-	require.Empty(t, witness.getPackets(signaling.GetVideoSlotSSRC(1)))
+	require.Empty(t, committed.getPackets(signaling.GetVideoSlotSSRC(1)))
 
 	f.executeCommit(uncommitted.key)
 	uncommitted.waitForPictures(listed, 0)
@@ -168,20 +168,6 @@ func TestMediaEndsWithTheMeetingAndWithTheIncarnation(t *testing.T) {
 			require.Zero(t, f.registry.collectLoad(time.Now()).CommittedKbps)
 		})
 	}
-}
-
-func TestMediaFollowsNATRebindingWithoutSTUN(t *testing.T) {
-	f, publisher := startSingleForwarder(t)
-	viewer := joinClient(f, 2, 1, makeTile(0, 1, 0))
-	viewer.waitForPictures(publisher, 0)
-	oldSocket, newSocket := viewer.socket, listenOnLoopback(t)
-	viewer.update(func() { viewer.socket = newSocket })
-	defer viewer.update(func() { viewer.socket = oldSocket })
-	startCount := len(viewer.getPackets(mainSSRC))
-	waitUntil(t, "media arrives on the new port", func() bool {
-		viewer.update(func() { viewer.sendRTCP(rtcppacket.AppendReceiverReport(nil, 7, mainSSRC, 0, 0, 0)) })
-		return len(viewer.getPackets(mainSSRC)) > startCount
-	})
 }
 
 func TestRelaysCarryMediaAcrossLoopsAndForwardersWithOneRequestStream(t *testing.T) {

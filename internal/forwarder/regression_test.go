@@ -2,11 +2,14 @@ package forwarder
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
 // These tests reproduce faults that have been reported against other SFUs.
@@ -23,6 +26,36 @@ func TestIgnoreUplinkLossInDownlinkEstimate(t *testing.T) {
 	viewer.update(func() {
 		require.EqualValues(t, viewer.receivedRTPCount, viewer.highestTransportSequence+1, "feedback would report loss")
 	})
+}
+
+// Twelve receivers on three forwarders send the 3,000 requests of an assembly, and the sender loses the first that reaches it.
+func TestLimitKeyframeRequests(t *testing.T) {
+	const viewerCount, requestCount = 12, 3000
+	t.Parallel()
+	forwarders := []*testForwarder{startTestForwarder(t, 1, 1, 0), startTestForwarder(t, 2, 1, 0), startTestForwarder(t, 3, 1, 0)}
+	syncAll(forwarders)
+	publisher := joinClient(forwarders[0], 1, 1)
+	syncAll(forwarders, publisher)
+	publisher.update(func() { publisher.isPublishing, publisher.needsKeyframe, publisher.lostRequestCount = true, false, 1 })
+	var viewers []*testClient
+	for index := range viewerCount {
+		viewers = append(viewers, joinClient(forwarders[index%len(forwarders)], uint32(2+index), 1, makeTile(0, 1, 0)))
+	}
+	for index := range requestCount {
+		viewer := viewers[index%viewerCount]
+		viewer.update(func() { viewer.sendRTCP(rtcppacket.AppendPictureLoss(nil, 7, mainSSRC)) })
+	}
+	for _, viewer := range viewers {
+		viewer.waitForPictures(publisher, 0)
+	}
+
+	var requestTimes []time.Time
+	waitUntil(t, "the requests end", func() bool {
+		publisher.update(func() { requestTimes = publisher.keyframeRequestTimes })
+		return time.Since(requestTimes[len(requestTimes)-1]) > 2*keyframe.DeferredInterval
+	})
+	require.GreaterOrEqual(t, len(requestTimes), 2)
+	require.LessOrEqual(t, len(requestTimes), 1+int(requestTimes[len(requestTimes)-1].Sub(publisher.startTime)/keyframe.UrgentInterval))
 }
 
 func TestSelectLowerLayerWhenTopLayerStops(t *testing.T) {
@@ -59,6 +92,37 @@ func TestDecryptAcrossSequenceWrap(t *testing.T) {
 	})
 	first.waitForPictures(publisher, 2)
 	joinClient(f, 3, 1, makeTile(0, 1, 2)).waitForPictures(publisher, 2)
+}
+
+// The viewer sends no STUN from its new port, and a delayed packet from the old port must not revert the path.
+func TestResumeMediaAfterNATRebinding(t *testing.T) {
+	f, publisher := startSingleForwarder(t)
+	viewer := joinClient(f, 2, 1, makeTile(0, 1, 0))
+	viewer.waitForPictures(publisher, 0)
+	createReport := func() []byte { return rtcppacket.AppendReceiverReport(nil, 7, mainSSRC, 0, 0, 0) }
+	oldSocket, newSocket := viewer.socket, listenOnLoopback(t)
+	var delayedPacket []byte
+	viewer.update(func() {
+		viewer.indexes[0]++
+		delayedPacket, viewer.socket = viewer.sender.SealRTCP(createReport(), uint32(viewer.indexes[0])), newSocket
+	})
+	defer viewer.update(func() { viewer.socket = oldSocket })
+	startCount := len(viewer.getPackets(mainSSRC))
+	waitUntil(t, "media arrives on the new port", func() bool {
+		viewer.update(func() { viewer.sendRTCP(createReport()) })
+		return len(viewer.getPackets(mainSSRC)) > startCount
+	})
+
+	countDatagramsAtOldPort := func() (count int) {
+		for messages, _ := oldSocket.Receive(); len(messages) > 0; messages, _ = oldSocket.Receive() {
+			count += len(messages)
+		}
+		return count
+	}
+	countDatagramsAtOldPort()
+	oldSocket.Send([]udp.Message{{Payload: delayedPacket, Remote: viewer.remote}})
+	viewer.waitForPictures(publisher, 0)
+	require.Zero(t, countDatagramsAtOldPort())
 }
 
 func TestConnectWithSmallPathMTU(t *testing.T) {
