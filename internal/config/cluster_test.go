@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 )
 
 func writeClusterFile(t testing.TB) (*Cluster, string) {
@@ -81,5 +82,20 @@ func FuzzParse(f *testing.F) {
 		if cluster, err := Parse(content); err == nil {
 			require.NotNil(t, cluster.FindZone(cluster.GlobalControllers[0].Zone))
 		}
+	})
+}
+
+func FuzzGenerate(f *testing.F) {
+	f.Add("north=192.0.2.1,192.0.2.2", "south=2001:db8::1")
+	f.Fuzz(func(t *testing.T, firstZone, secondZone string) {
+		cluster, err := Generate([]string{firstZone, secondZone})
+		if err != nil {
+			return
+		}
+		content, err := yaml.Marshal(cluster)
+		require.NoError(t, err)
+		parsed, err := Parse(content)
+		require.NoError(t, err)
+		require.Equal(t, cluster, parsed)
 	})
 }

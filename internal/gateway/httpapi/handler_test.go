@@ -23,7 +23,7 @@ import (
 )
 
 // newTestHandler has no cluster behind it, so only requests that end before they reach one may be sent.
-func newTestHandler(t *testing.T) (http.Handler, *auth.Keyring) {
+func newTestHandler(t testing.TB) (http.Handler, *auth.Keyring) {
 	path := filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, os.WriteFile(path, []byte("key "+strings.Repeat("ab", 32)), 0o600))
 	keyring, err := auth.LoadKeyring(path)
@@ -92,4 +92,22 @@ func TestIssueTokenValidatesItsBody(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, auth.Claims{ParticipantID: "p", MeetingID: "m", Role: signaling.RoleStudent, Lobby: true, ExpiresAt: claims.ExpiresAt}, claims)
 	require.Equal(t, "https://meet.example/#token="+issued.Token, issued.Link)
+}
+
+func FuzzIssueToken(f *testing.F) {
+	server, keyring := newTestHandler(f)
+	apiToken, err := keyring.IssueAPIToken("portal", time.Now().Add(time.Hour))
+	require.NoError(f, err)
+	f.Add(`{"meeting_id":"m","participant_id":"p","name":"A","role":"teacher","lifetime_s":3600,"lobby":true}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		response := sendRequest(server, "POST /v1/tokens", apiToken, body)
+		if response.Code == http.StatusBadRequest {
+			return
+		}
+		var issued struct{ Token string }
+		require.NoError(t, json.Unmarshal(response.Body.Bytes(), &issued))
+		if _, err := keyring.VerifyToken(issued.Token, time.Now()); err != nil {
+			require.ErrorIs(t, err, auth.ErrExpired)
+		}
+	})
 }

@@ -44,5 +44,7 @@ func FuzzParseRequest(f *testing.F) {
 		if _, err := codec.ParseRequest(datagram); err == nil {
 			require.Error(t, codec.VerifyIntegrity("unknown password"))
 		}
+		_, err := codec.ParseResponse(datagram, "unknown password")
+		require.Error(t, err)
 	})
 }
