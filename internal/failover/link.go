@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 )
@@ -43,10 +44,8 @@ func (l *controllerLink) run(ctx context.Context) {
 	for {
 		// The Machine treats a controller without reports as unreachable, whatever the cause.
 		_ = l.runStream(ctx)
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, reopenInterval) {
 			return
-		case <-time.After(reopenInterval):
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
@@ -159,10 +160,8 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 			}
 			return fmt.Errorf("%s is not running", p.Name)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, 10*time.Millisecond) {
 			return fmt.Errorf("%s is not ready: %w; end of %s:\n%s", p.Name, context.Cause(ctx), p.LogPath, p.ReadLogTail())
-		case <-time.After(10 * time.Millisecond):
 		}
 	}
 	return nil

@@ -177,10 +177,7 @@ func (m *Membership) registerNode(ctx context.Context) (uint64, error) {
 			m.environment.Logger.Warn("registration failed; retrying", "error", err)
 			warningTime = time.Now().Add(registrationWarningDelay)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryInterval/2 + mathrand.N(retryInterval/2)):
-		}
+		clock.Sleep(ctx, retryInterval/2+mathrand.N(retryInterval/2))
 		retryInterval = min(2*retryInterval, maxRegistrationRetryInterval)
 	}
 	return 0, nil

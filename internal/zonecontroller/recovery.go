@@ -55,10 +55,8 @@ func (c *zoneController) pollPeer(ctx context.Context, peer lease.ControllerID) 
 	defer connection.Close()
 	client := clusterpb.NewZoneControllerClient(connection)
 	for !c.requestFences(ctx, peer, client) {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, peerRetryInterval) {
 			return nil
-		case <-time.After(peerRetryInterval):
 		}
 	}
 	return nil

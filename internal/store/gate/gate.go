@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -117,10 +118,8 @@ func (g *Gate) StartMember(ctx context.Context) (*store.Member, error) {
 			logTime = time.Now().Add(logInterval)
 			g.environment.Logger.Warn("store member cannot start yet", "reason", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, retryInterval) {
 			return nil, fmt.Errorf("start store member %q: %w", g.options.Name, errors.Join(ctx.Err(), err))
-		case <-time.After(retryInterval):
 		}
 	}
 }

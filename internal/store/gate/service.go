@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
@@ -119,12 +120,8 @@ func (g *Gate) readRunningStatus(ctx context.Context, server *etcdserver.EtcdSer
 }
 
 func waitForPoll(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(pollInterval):
-		return nil
-	}
+	clock.Sleep(ctx, pollInterval)
+	return ctx.Err()
 }
 
 // ExportState implements clusterpb.StoreGateServer.
