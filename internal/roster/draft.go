@@ -198,7 +198,6 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		ID:                 request.SessionID,
 		ConnectionSequence: request.ConnectionSequence,
 		JoinUnixMs:         d.unixMs,
-		LastRequestID:      request.ID,
 		SlotLayers:         join.SlotLayers,
 		HasMedia:           join.HasMedia,
 	}

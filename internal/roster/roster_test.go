@@ -152,6 +152,16 @@ func TestAbandonedJoinCannotReplaceRenewedSession(t *testing.T) {
 	w.requireCode("", renewed)
 }
 
+func TestRequestQueuedBeforeARenewedJoinIsApplied(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	leave := w.makeRequest("a", roster.Request{Leave: true})
+	join := w.makeJoin("a", signaling.RoleStudent)
+	require.Less(t, leave.ID, join.ID)
+	w.requireCode("", join)
+	w.requireCode("", leave)
+	require.Empty(t, w.GetSnapshot().Members)
+}
+
 func TestTimedOutCommitIsResolvedByGuardedRetry(t *testing.T) {
 	for _, isFirstAttemptApplied := range []bool{false, true} {
 		w := newWriter(t, roster.Options{})

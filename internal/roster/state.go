@@ -62,6 +62,7 @@ type Session struct {
 	JoinVersion        uint64
 	JoinUnixMs         int64
 	// LastRequestID is the highest applied request ID, and LastRequestVersion is its commit.
+	// The join does not count: a renewed one has a higher ID than the requests queued behind it.
 	LastRequestID      uint64
 	LastRequestVersion uint64
 	// SlotLayers and HasMedia let a new owner restore the member's reservation.
