@@ -34,3 +34,7 @@ A run is invalid if the generator is more than 10 ms late at p99. It has to emul
 - The heap was advised for huge pages through `make([]byte, 8 GB)`. The runtime clears the whole slice if its first page was used before. That happened on 2 of 24 machines and took 30 s.
 - A publisher whose pictures were 17 s old looked like a late capture clock. The link samples showed 4 video packets per second leaving the client's pacer.
 - The first storm on one machine collapsed at 1,400 sessions. The generator was starved, so clients missed heartbeats and reconnected, and each reconnection cost another millisecond of TLS. The generator does not hide its own lateness from clients; such a run is invalid anyway.
+
+## Not reached
+
+The generator was never run with 20,000 full-media viewers. With 1,300 to 1,500 viewers on the loaded machine it used about 1.5 to 1.9 cores, so 20,000 would need more than 16. Receiving and sending in the kernel are 37% of its loops' time. The next ideas are to decrypt a packet while it is in the cache and queue only its header, and to handle a session's packets in groups within its uplink delay.
