@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/galewood-learning/galemeet/internal/fileowner"
 )
 
 // writeSecretFile replaces the file atomically, because running nodes reload it. A replaced file
@@ -16,8 +18,8 @@ func writeSecretFile(path string, content []byte) error {
 	}
 	defer os.Remove(file.Name())
 	var ownerError error
-	if replaced, err := os.Stat(path); err == nil {
-		ownerError = copyOwner(file, replaced)
+	if userID, isFound := fileowner.FindOtherUser(path); isFound {
+		ownerError = file.Chown(userID, -1)
 	}
 	_, writeError := file.Write(content)
 	if err := errors.Join(ownerError, writeError, file.Sync(), file.Close()); err != nil {

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/fileowner"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -43,6 +44,10 @@ type RestoreOptions struct {
 // generation, which it returns. The other members copy it when they start, and
 // the new generation fences every earlier epoch and incarnation.
 func Restore(ctx context.Context, environment *node.Environment, options RestoreOptions) (generation uint64, err error) {
+	// The member could not read the restored files, and the others would start without them.
+	if userID, isFound := fileowner.FindOtherUser(options.DataDirectory); isFound {
+		return 0, fmt.Errorf("data directory %s belongs to user %d; run the restore as that user", options.DataDirectory, userID)
+	}
 	memberOptions, err := completeOptions(environment.Config, options.Name, store.MemberOptions{})
 	if err != nil {
 		return 0, err

@@ -1,0 +1,8 @@
+//go:build !unix
+
+package fileowner
+
+import "os"
+
+// getUserID treats every file as the process's own, because a new file inherits its directory's access list.
+func getUserID(os.FileInfo) int { return os.Geteuid() }
