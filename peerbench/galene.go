@@ -17,7 +17,7 @@ import (
 const (
 	settingUDPMux = "udp-mux"
 	// settingFastRamp gains the top layer at once. Galène starts each stream at 512 kbps and adds 5%
-	// per reception block, so a viewer needs over 10 s for 1.2 Mbit/s. With this setting it repeats
+	// per reception block, so a viewer needs about 10 s for 1.2 Mbit/s. With this setting it repeats
 	// the block in its first reports, which no browser does: see journal/peer-comparison.md.
 	settingFastRamp = "fast-ramp"
 
