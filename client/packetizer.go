@@ -147,9 +147,10 @@ func (v *videoStream) findSentPacket(sequence uint16) *outgoingPacket {
 	return nil
 }
 
+// expireHistory keeps the newest sent packet, whose marker tells discardPicturesBefore whether a picture is unfinished.
 func (v *videoStream) expireHistory(now time.Duration) {
 	expiredCount := 0
-	for ; expiredCount < v.sentCount && now-v.packets[expiredCount].sendTime > historyDuration; expiredCount++ {
+	for ; expiredCount < v.sentCount-1 && now-v.packets[expiredCount].sendTime > historyDuration; expiredCount++ {
 		outgoingPackets.Put(v.packets[expiredCount])
 	}
 	remainingCount := copy(v.packets, v.packets[expiredCount:])

@@ -163,3 +163,13 @@ func TestRejectInvalidPublishing(t *testing.T) {
 	require.ErrorContains(t, h.engine.PublishAudio(h.now, AudioFrame{Data: make([]byte, 2000)}), "AudioFrame.Data")
 	require.ErrorContains(t, h.engine.SetLayerRates(signaling.SourceCamera, [3]int32{500, 150, 1200}), "cumulativeKbps")
 }
+
+func TestFinishStartedPictureAfterItsSentPacketsExpired(t *testing.T) {
+	var stream videoStream
+	stream.enqueuePicture(0, &Picture{Frames: [][]byte{{0}, {1}, {2}}, Keyframe: true}, DefaultMaxPayloadBytes)
+	stream.sentCount = 2
+	now := 2 * historyDuration
+	stream.expireHistory(now)
+	require.Zero(t, stream.discardPicturesBefore(now), "a picture without its top layer would switch the viewers between keyframes")
+	require.True(t, stream.peekQueue().marker)
+}
