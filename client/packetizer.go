@@ -147,10 +147,13 @@ func (v *videoStream) findSentPacket(sequence uint16) *outgoingPacket {
 	return nil
 }
 
-// expireHistory keeps the newest sent packet, whose marker tells discardPicturesBefore whether a picture is unfinished.
+// expireHistory keeps the last sent packet of an unfinished picture, by which discardPicturesBefore recognizes it.
 func (v *videoStream) expireHistory(now time.Duration) {
-	expiredCount := 0
-	for ; expiredCount < v.sentCount-1 && now-v.packets[expiredCount].sendTime > historyDuration; expiredCount++ {
+	expiredCount, limit := 0, v.sentCount
+	if limit > 0 && !v.packets[limit-1].marker {
+		limit--
+	}
+	for ; expiredCount < limit && now-v.packets[expiredCount].sendTime > historyDuration; expiredCount++ {
 		outgoingPackets.Put(v.packets[expiredCount])
 	}
 	remainingCount := copy(v.packets, v.packets[expiredCount:])
