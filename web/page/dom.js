@@ -118,11 +118,14 @@ export class KeyedList {
     const elements = new Map(items.map((item) => [this.#getKey(item), this.#elements.get(this.#getKey(item)) ?? this.#createElement(item)]));
     for (const [key, element] of this.#elements) if (!elements.has(key)) element.remove();
     this.#elements = elements;
+    const focusedElement = document.activeElement;
     let nextElement = this.#container.firstElementChild;
     [...elements.values()].forEach((element, index) => {
       if (element === nextElement) nextElement = element.nextElementSibling;
       else this.#container.insertBefore(element, nextElement);
       updateElement(element, items[index]);
     });
+    // Moving an element removes the focus from it.
+    if (focusedElement instanceof HTMLElement && focusedElement !== document.activeElement) focusedElement.focus({ preventScroll: true });
   }
 }

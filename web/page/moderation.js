@@ -25,6 +25,8 @@ export class TeacherControls {
   /** While it is not zero, the inputs show the teacher's choice instead of the roster. */
   #pendingActionCount = 0;
   #announcedLobbyCount = 0;
+  /** @type {Set<string>} */
+  #announcedHandIDs = new Set();
   #session;
 
   /** @param {MeetingSession} session */
@@ -48,10 +50,18 @@ export class TeacherControls {
     }
     if (lobby.count > this.#announcedLobbyCount) showNotice(`${lobby.count} waiting in the lobby.`);
     this.#announcedLobbyCount = lobby.count;
+    if (self?.role === 'teacher') this.#announceRaisedHands();
     setVisible('#lobby', lobby.count > 0);
     setText('#lobby-title', `Lobby (${lobby.count})`);
     this.#lobbyRows.render(lobby.participants ?? [], updateName);
     this.#bannedRows.render([...this.#bannedParticipants.values()], updateName);
+  }
+
+  #announceRaisedHands() {
+    const raised = this.#session.members.filter((member) => member.hand_order);
+    const added = raised.filter(({ id }) => !this.#announcedHandIDs.has(id));
+    if (added.length > 0) showNotice(`${added.length === 1 ? getDisplayName(added[0]) : `${added.length} participants`} raised a hand.`);
+    this.#announcedHandIDs = new Set(raised.map(({ id }) => id));
   }
 
   /** @param {string} memberID */
@@ -121,4 +131,5 @@ export class TeacherControls {
 function updateName(row, participant) {
   row.dataset.memberId = participant.id;
   setText('.name', getDisplayName(participant), row);
+  for (const button of row.querySelectorAll('button')) button.ariaLabel = `${button.textContent}: ${getDisplayName(participant)}`;
 }

@@ -1,0 +1,100 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { joinMeeting, launchChromium, openPage, waitUntil } from './support/browser.js';
+import { startCluster } from './support/cluster.js';
+
+const CONTROL_ROLES = ['button', 'checkbox', 'combobox', 'textbox', 'searchbox', 'DisclosureTriangle'];
+
+const getProperty = (node, name) => node.properties?.find((property) => property.name === name)?.value.value;
+
+// Returns the nodes of Chromium's accessibility tree that a screen reader gets.
+async function readTree(page) {
+  const devTools = await page.createCDPSession();
+  const { nodes } = await devTools.send('Accessibility.getFullAXTree');
+  await devTools.detach();
+  return nodes.filter((node) => !node.ignored);
+}
+
+async function getFocusedName(page) {
+  return (await readTree(page)).find((node) => getProperty(node, 'focused') && node.role.value !== 'RootWebArea')?.name.value;
+}
+
+// Checks that every enabled control has a name of its own and that the Tab key reaches it. Returns the names.
+async function checkControls(page) {
+  const controls = (await readTree(page)).filter((node) => CONTROL_ROLES.includes(node.role.value) && !getProperty(node, 'disabled'));
+  const labels = controls.map((node) => `${node.role.value}: ${node.name.value}`);
+  assert.deepEqual(labels, [...new Set(labels)]);
+  const names = controls.map((node) => node.name.value);
+  assert.ok(names.length > 0 && names.every(Boolean), `a control has no name: ${labels}`);
+  const reachedNames = new Set();
+  for (let pressCount = 0; pressCount < 2 * names.length + 2; pressCount++) {
+    await page.keyboard.press('Tab');
+    reachedNames.add(await getFocusedName(page));
+  }
+  assert.deepEqual(names.filter((name) => !reachedNames.has(name)), []);
+  return names;
+}
+
+function waitForAnnouncement(page, expectedText) {
+  return waitUntil(`a live region says ${expectedText}`, async () => {
+    const nodes = await readTree(page);
+    const regionIDs = nodes.filter((node) => getProperty(node, 'live')).map((node) => node.nodeId);
+    return nodes.some((node) => regionIDs.includes(node.parentId) && node.name?.value.includes(expectedText));
+  });
+}
+
+test('a screen reader and a keyboard reach every control of the meeting page', async (context) => {
+  const cluster = await startCluster(context);
+  const browser = await launchChromium(context);
+  const joinAsViewer = (id) => joinMeeting(browser, cluster.createLink({ id, role: 'viewer' }));
+  const teacher = await openPage(browser, cluster.createLink({ id: 'Teacher', role: 'teacher' }));
+  let student;
+
+  await context.test('the device check', async () => {
+    await teacher.waitForSelector('#preview-camera[aria-pressed="true"]');
+    assert.ok((await checkControls(teacher)).includes('Join the class'));
+    // Encoding video is irrelevant here, and slows a small machine.
+    await teacher.click('#preview-camera');
+    await teacher.click('#join');
+    await teacher.waitForSelector('#people', { visible: true });
+    assert.equal(await getFocusedName(teacher), 'biology');
+  });
+
+  await context.test('the lobby, the roster and the class controls', async () => {
+    await teacher.click('#people');
+    await teacher.click('#teacher-controls summary');
+    student = await joinAsViewer('Ada');
+    await teacher.waitForSelector('#people-list [data-member-id="Ada"]');
+    await teacher.evaluate(() => session.moderate('enable_lobby'));
+    await waitForAnnouncement(await joinAsViewer('Ben'), 'You are in the lobby');
+    await joinAsViewer('Cy');
+    await teacher.waitForSelector('#lobby-list [data-member-id="Cy"]');
+    const names = await checkControls(teacher);
+    for (const name of ['Admit: Ben', 'Deny: Cy', 'Actions for Ada', 'Mute all students', 'End for all']) assert.ok(names.includes(name), `${name} in ${names}`);
+  });
+
+  await context.test('a raised hand is announced, and its row keeps the focus while it moves', async () => {
+    await teacher.focus('#people-list [data-member-id="Ada"] .actions');
+    await student.click('#hand');
+    await waitForAnnouncement(teacher, 'Ada raised a hand');
+    await teacher.waitForSelector('#people-list [data-member-id="Ada"]:first-child');
+    assert.equal(await getFocusedName(teacher), 'Actions for Ada');
+  });
+
+  await context.test('Escape closes a dialog and then a panel, and returns the focus', async () => {
+    await teacher.keyboard.press('Enter');
+    assert.deepEqual((await checkControls(teacher)).sort(), ['Allow to speak', 'Cancel', 'Lower hand', 'Remove', 'Remove and ban']);
+    await teacher.keyboard.press('Escape');
+    assert.equal(await getFocusedName(teacher), 'Actions for Ada');
+    await teacher.keyboard.press('Escape');
+    assert.match(await getFocusedName(teacher), /^People/);
+  });
+
+  await context.test('the chat and the end of the meeting', async () => {
+    await student.click('#chat');
+    assert.ok((await checkControls(student)).includes('Message'));
+    await teacher.evaluate(() => session.moderate('end'));
+    await student.waitForSelector('#ended', { visible: true });
+    assert.equal(await getFocusedName(student), 'The teacher ended the meeting.');
+  });
+});
