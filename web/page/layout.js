@@ -74,14 +74,23 @@ function getGalleryLayer(tileCount) {
 function listCandidates(members, self) {
   /** @type {(member: Member, kind: 'camera' | 'screen') => StageTile} */
   const createTile = (member, kind) => ({ member, kind, sourceID: getSourceID(member, kind), maxLayer: 0, isSelf: member === self });
-  /** @type {(member: Member) => number} */
-  const getRank = (member) => [member === self, member.role === 'teacher', Boolean(member.camera), true].indexOf(true);
   const screens = members.filter((member) => member.screen && member !== self).map((member) => createTile(member, 'screen'));
-  const cameras = members
-    .filter((member) => member.role !== 'viewer' || member.camera || member.microphone)
-    .sort((first, second) => getRank(first) - getRank(second))
-    .map((member) => createTile(member, 'camera'));
-  return [...screens, ...cameras];
+  /** @type {StageTile[][]} */
+  const camerasByRank = [[], [], [], []];
+  for (const member of members) {
+    if (member.role !== 'viewer' || member.camera || member.microphone) camerasByRank[getRank(member, self)].push(createTile(member, 'camera'));
+  }
+  return screens.concat(...camerasByRank);
+}
+
+/**
+ * @param {Member} member
+ * @param {Member | undefined} self
+ */
+function getRank(member, self) {
+  if (member === self) return 0;
+  if (member.role === 'teacher') return 1;
+  return member.camera ? 2 : 3;
 }
 
 /**

@@ -14,6 +14,8 @@ export class PeoplePanel {
   #panel = findElement('#people-panel', HTMLElement);
   #search = findElement('#people-search', HTMLInputElement);
   #rows = new KeyedList(findElement('#people-list', HTMLElement), (/** @type {Member} */ member) => member.id, (member) => this.#createRow(member));
+  /** @type {WeakMap<HTMLElement, {member: Member, handRank: number}>} The roster replaces a member that changes. */
+  #renderedByRow = new WeakMap();
   #session;
   #openActions;
 
@@ -32,7 +34,8 @@ export class PeoplePanel {
     const { members } = this.#session;
     const handQueue = members.filter((member) => member.hand_order).sort((first, second) => Number(first.hand_order) - Number(second.hand_order));
     const query = this.#search.value.trim().toLowerCase();
-    const matches = [...new Set([...handQueue, ...members])].filter((member) => getDisplayName(member).toLowerCase().includes(query));
+    const ordered = handQueue.concat(members.filter((member) => !member.hand_order));
+    const matches = query ? ordered.filter((member) => getDisplayName(member).toLowerCase().includes(query)) : ordered;
     setText('#people-title', `People (${members.length})`);
     setText('#people-overflow', matches.length > MAX_ROW_COUNT ? `${matches.length - MAX_ROW_COUNT} more. Search to find them.` : '');
     this.#rows.render(matches.slice(0, MAX_ROW_COUNT), (row, member) => this.#updateRow(row, member, handQueue.indexOf(member) + 1));
@@ -51,6 +54,9 @@ export class PeoplePanel {
    * @param {number} handRank From 1, or zero if the hand is down.
    */
   #updateRow(row, member, handRank) {
+    const rendered = this.#renderedByRow.get(row);
+    if (rendered?.member === member && rendered.handRank === handRank) return;
+    this.#renderedByRow.set(row, { member, handRank });
     row.dataset.memberId = member.id;
     renderAvatar(findElement('.avatar', HTMLElement, row), member);
     setText('.name', `${getDisplayName(member)}${member === this.#session.self ? ' (you)' : ''}`, row);

@@ -1,5 +1,5 @@
 // Times the meeting page and the dashboard in Chromium, and prints one table row per member count:
-//   make build && node web/tools/measure_pages.js 30 3000
+//   make build && node --experimental-websocket web/tools/measure_pages.js 30 3000
 
 import { once } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
