@@ -15,9 +15,18 @@ export class LocalDevices extends EventTarget {
   deviceIDs = { microphone: '', camera: '' };
   /** @type {(kind: SourceKind) => void} Called when the browser ends a track, as its "Stop sharing" button does. */
   onTrackEnded = () => {};
+  /** @type {Map<SourceKind, Promise<MediaStreamTrack>>} Starts that wait for the device or for the participant's permission. */
+  pendingStarts = new Map();
 
   /** @param {SourceKind} kind */
-  async start(kind) {
+  start(kind) {
+    const result = this.#startTrack(kind).finally(() => this.pendingStarts.delete(kind));
+    this.pendingStarts.set(kind, result);
+    return result;
+  }
+
+  /** @param {SourceKind} kind */
+  async #startTrack(kind) {
     const [track] = (await this.#captureStream(kind)).getTracks();
     if (kind === 'screen') track.contentHint = 'detail';
     track.onended = () => {
@@ -51,6 +60,8 @@ export class LocalDevices extends EventTarget {
       const constraints = kind === 'camera' ? { video: { deviceId, width: 1280, height: 720, frameRate: 30 } } : { audio: { deviceId } };
       return await navigator.mediaDevices.getUserMedia(constraints);
     } catch (error) {
+      // The browser reports a canceled choice of screen as a denied permission.
+      if (kind === 'screen' && error instanceof Error && error.name === 'NotAllowedError') throw new Error('No screen was shared.', { cause: error });
       const reason = (error instanceof Error && DEVICE_ERROR_TEXTS[error.name]) || `could not start: ${error}`;
       throw new Error(`The ${kind} ${reason}`, { cause: error });
     }

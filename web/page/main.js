@@ -6,7 +6,7 @@ import { ChatPanel } from './chat.js';
 import { Controls } from './controls.js';
 import { runDeviceCheck } from './device_check.js';
 import { LocalDevices } from './devices.js';
-import { attachTrack, findElement, handleClick, setText, setVisible } from './dom.js';
+import { attachTrack, findElement, handleClick, runAction, setText, setVisible } from './dom.js';
 import { getSlotLayers } from './layout.js';
 import { TeacherControls } from './moderation.js';
 import { PeoplePanel } from './people.js';
@@ -86,6 +86,8 @@ async function runMeeting(token, devices) {
   addEventListener('pagehide', () => session.leave());
   showScreen('meeting');
   findElement('#meeting-title', HTMLElement).focus();
+  // Join may be pressed before the browser's permission prompt is answered.
+  for (const [kind, pendingTrack] of devices.pendingStarts) runAction(async () => session.publish(kind, await pendingTrack));
   await Promise.all(SOURCE_KINDS.map((kind) => session.publish(kind, devices.tracks[kind])));
   await session.join();
 }
@@ -95,7 +97,7 @@ async function runPage() {
   addEventListener('hashchange', () => location.reload());
   const token = new URLSearchParams(location.hash.slice(1)).get('token') ?? '';
   const claims = decodeClaims(token);
-  if (!claims) {
+  if (!claims?.meeting) {
     showEnd('Open the complete meeting link that your school gave you.', false);
     return;
   }
