@@ -15,6 +15,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
 )
 
 const (
@@ -147,7 +149,7 @@ func (c *Client) Retry(ctx context.Context, request func(context.Context, *clien
 		if err == nil {
 			return nil
 		}
-		if !sleep(ctx, retryInterval) {
+		if !clock.Sleep(ctx, retryInterval) {
 			return fmt.Errorf("store is unavailable: %w (last attempt: %w)", ctx.Err(), err)
 		}
 	}
@@ -165,7 +167,7 @@ func (c *Client) abandonMember(index int32) {
 func (c *Client) trackLeader(ctx context.Context) {
 	for ctx.Err() == nil {
 		if !c.selectLeader(ctx) {
-			sleep(ctx, 2*retryInterval)
+			clock.Sleep(ctx, 2*retryInterval)
 			continue
 		}
 		select {
@@ -208,16 +210,4 @@ func (c *Client) selectLeader(ctx context.Context) bool {
 		c.currentIndex.Store(index)
 	}
 	return false
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return true
-	}
 }

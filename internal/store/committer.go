@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
 )
 
 const (
@@ -200,7 +202,7 @@ func (c *Committer) dispatchGroups(ctx context.Context) {
 		if isFull {
 			c.wakeDispatcher()
 		} else {
-			sleep(ctx, c.options.GroupInterval)
+			clock.Sleep(ctx, c.options.GroupInterval)
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 var errNoSpace = rpctypes.ErrNoSpace
 
 func (m *Member) runMaintenance(ctx context.Context) {
-	for sleep(ctx, maintenanceInterval+rand.N(maintenanceInterval)) {
+	for clock.Sleep(ctx, maintenanceInterval+rand.N(maintenanceInterval)) {
 		if err := m.ReclaimSpace(ctx); err != nil && ctx.Err() == nil {
 			m.logger.Error("store maintenance failed", "error", err)
 		}

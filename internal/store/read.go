@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
 )
 
 const (
@@ -135,7 +137,7 @@ func (w *prefixWatch) run(ctx context.Context) error {
 			return err
 		}
 		w.client.abandonMember(index)
-		if !sleep(ctx, retryInterval) {
+		if !clock.Sleep(ctx, retryInterval) {
 			return ctx.Err()
 		}
 		generation, err := w.client.ReadGeneration(ctx)
@@ -165,7 +167,7 @@ func (w *prefixWatch) watchMember(ctx context.Context, member *clientv3.Client) 
 // monitorMember returns once member stops answering or serves another generation.
 // The etcd client would otherwise wait for that one member indefinitely.
 func (w *prefixWatch) monitorMember(ctx context.Context, member *clientv3.Client, expectedGeneration uint64) {
-	for sleep(ctx, watchProgressInterval) {
+	for clock.Sleep(ctx, watchProgressInterval) {
 		requestContext, cancel := context.WithTimeout(ctx, w.client.requestTimeout)
 		response, err := member.Get(requestContext, GenerationKey, clientv3.WithSerializable())
 		cancel()

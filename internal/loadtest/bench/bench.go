@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/report"
@@ -142,16 +143,7 @@ func (r *run) runWorkers(ctx context.Context, tasks ...func(context.Context)) er
 
 // sleepUntil waits for a time of the plan and reports whether it came before the end of ctx.
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
-	return sleepFor(ctx, at-r.readClock())
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return clock.Sleep(ctx, at-r.readClock())
 }
 
 func (r *run) printProgress(format string, arguments ...any) {

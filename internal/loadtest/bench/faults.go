@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
@@ -111,7 +112,7 @@ func applyToAll(processes processList, apply func(*localcluster.Process) error) 
 
 // restartProcesses starts stopped processes after the fault's delay, with the fault's disk.
 func (i *injection) restartProcesses(ctx context.Context, processes processList) error {
-	if i.RestartAfter == nil || !sleepFor(ctx, *i.RestartAfter) {
+	if i.RestartAfter == nil || !clock.Sleep(ctx, *i.RestartAfter) {
 		return nil
 	}
 	var err error

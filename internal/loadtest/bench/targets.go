@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -60,7 +61,7 @@ func (r *run) waitForTarget(ctx context.Context, target scenario.Target, previou
 		if processes := r.resolveTarget(target, previous); len(processes) > 0 {
 			return processes, nil
 		}
-		if time.Now().After(deadline) || !sleepFor(ctx, targetPollInterval) {
+		if time.Now().After(deadline) || !clock.Sleep(ctx, targetPollInterval) {
 			return nil, fmt.Errorf("no running process matches the target %s", target)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 )
 
@@ -25,7 +26,7 @@ func throttleProcess(ctx context.Context, process *localcluster.Process, coreCou
 	}
 	previousTime, isPaused := time.Now(), false
 	var creditSeconds float64
-	for sleepFor(ctx, throttleInterval) {
+	for clock.Sleep(ctx, throttleInterval) {
 		cpuTime, err := readPreciseCPUTime(pid)
 		if err != nil {
 			// Another fault has killed the process.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
@@ -78,7 +79,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		cancel()
 	}()
 	go func() {
-		for sleepFor(ctx, statusInterval) && encoder.Encode(worker.CollectStatus()) == nil {
+		for clock.Sleep(ctx, statusInterval) && encoder.Encode(worker.CollectStatus()) == nil {
 		}
 	}()
 	return worker.Run(ctx, start)
