@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
-	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 // stepTimeout is far above any expected duration, so that a loaded machine fails no test.
@@ -37,7 +35,7 @@ func startTestCluster(t *testing.T, forwarderCount int) testCluster {
 		PlainHTTP: true,
 		Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
 	})
-	keyring, err := auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)
 	return testCluster{Cluster: cluster, keyring: keyring}
 }

@@ -24,7 +24,7 @@ func TestKeepClassThroughStoreOutageAndRestore(t *testing.T) {
 		Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 2 * time.Second },
 	})}
 	var err error
-	cluster.keyring, err = auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	cluster.keyring, err = auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)
 	binary, globals := clustertest.BuildBinary(t), cluster.SelectRole(pki.RoleGlobalController)
 	runCommand := func(arguments ...string) {

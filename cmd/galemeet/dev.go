@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -100,7 +99,7 @@ func runDev(ctx context.Context, output io.Writer, options devOptions) (err erro
 		return err
 	}
 	defer cluster.Stop()
-	keyring, err := auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	if err != nil {
 		return err
 	}

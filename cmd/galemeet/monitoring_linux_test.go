@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -82,7 +81,7 @@ func TestMonitorRealCluster(t *testing.T) {
 // runLessonWithFailures sends personal data in valid and in invalid requests, and returns a connected member.
 func runLessonWithFailures(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) *client.Client {
 	t.Helper()
-	keyring, err := auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(signalingAddress)}}
 	newHTTPClient := func(tlsConfig *tls.Config) *http.Client {

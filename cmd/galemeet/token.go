@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
-	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/web"
 )
 
@@ -91,7 +89,7 @@ func issueToken(configPath string, options tokenFlags) (output tokenOutput, err 
 	if zone := options.claims.PinnedZone; zone != "" && cluster.FindZone(zone) == nil {
 		return output, fmt.Errorf("--zone %q is not in the cluster file", zone)
 	}
-	keyring, err := auth.LoadKeyring(filepath.Join(cluster.ResolvePath(cluster.SecretsDirectory), pki.TokenKeysFile))
+	keyring, err := auth.LoadClusterKeyring(cluster.ResolvePath(cluster.SecretsDirectory))
 	if err != nil {
 		return output, err
 	}

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 const (
@@ -32,7 +35,12 @@ type keySet struct {
 	keysByID     map[string][]byte
 }
 
-// LoadKeyring reads the file at path, normally pki.TokenKeysFile in the secrets directory.
+// LoadClusterKeyring reads the token keys in a cluster's secretsDirectory.
+func LoadClusterKeyring(secretsDirectory string) (*Keyring, error) {
+	return LoadKeyring(filepath.Join(secretsDirectory, pki.TokenKeysFile))
+}
+
+// LoadKeyring reads the file at path, which has the format of pki.TokenKeysFile.
 // It has one "KEY_ID HEX_KEY" line per key. The first key signs, and every key verifies.
 func LoadKeyring(path string) (*Keyring, error) {
 	keys, err := readKeySet(path)

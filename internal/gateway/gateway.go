@@ -9,7 +9,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -76,7 +75,7 @@ type gateway struct {
 // Run serves clients until ctx ends, and then drains.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
-	keyring, err := auth.LoadKeyring(filepath.Join(environment.Secrets.Directory, pki.TokenKeysFile))
+	keyring, err := auth.LoadClusterKeyring(environment.Secrets.Directory)
 	if err != nil {
 		return err
 	}

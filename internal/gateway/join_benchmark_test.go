@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -125,7 +124,7 @@ func newBenchmarkEdge(b *testing.B, cluster *localcluster.Cluster) *benchmarkEdg
 		e.pool.RetainLinks(nil)
 		require.NoError(b, environment.Close())
 	})
-	e.keyring, err = auth.LoadKeyring(filepath.Join(environment.Secrets.Directory, pki.TokenKeysFile))
+	e.keyring, err = auth.LoadClusterKeyring(environment.Secrets.Directory)
 	require.NoError(b, err)
 	clusterStatus, err := e.leader.GetStatus(b.Context(), &clusterpb.GetStatusRequest{})
 	require.NoError(b, err)

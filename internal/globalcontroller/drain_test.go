@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -21,7 +20,7 @@ import (
 )
 
 func joinMeeting(t *testing.T, cluster *localcluster.Cluster, claims auth.Claims) *client.Client {
-	keyring, err := auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)
 	claims.Role, claims.ExpiresAt = signaling.RoleTeacher, time.Now().Add(time.Hour)
 	token, err := keyring.IssueToken(claims)

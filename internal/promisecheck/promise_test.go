@@ -130,7 +130,7 @@ func startCluster(t *testing.T, isLong bool) *testCluster {
 	cluster.Cluster = clustertest.Start(t, options)
 	cluster.httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: cluster.RootCAs}}}
 	var err error
-	cluster.keyring, err = auth.LoadKeyring(filepath.Join(cluster.SecretsDirectory, pki.TokenKeysFile))
+	cluster.keyring, err = auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)
 	if *logsFlag != "" {
 		t.Cleanup(func() { require.NoError(t, os.CopyFS(*logsFlag, os.DirFS(filepath.Dir(cluster.Processes[0].LogPath)))) })

@@ -102,7 +102,7 @@ func newGeneratorOptions(settings generator.Settings, secretsDirectory string, m
 	if options.Plan, err = manifest.BuildPlan(); err != nil {
 		return options, err
 	}
-	if options.Keyring, err = auth.LoadKeyring(filepath.Join(secretsDirectory, pki.TokenKeysFile)); err != nil {
+	if options.Keyring, err = auth.LoadClusterKeyring(secretsDirectory); err != nil {
 		return options, err
 	}
 	options.RootCAs, err = loadGatewayRoots(secretsDirectory, settings.IsLoopback)
