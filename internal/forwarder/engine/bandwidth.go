@@ -18,9 +18,6 @@ const (
 	audioActivityWindow = 100 * time.Millisecond
 	// extraSpeakerGain is the weight of one allocation in the mean number of further speakers.
 	extraSpeakerGain = 1.0 / 16
-	// These are the shares of the estimate up to which enhancement layers are kept and added while the
-	// first tile gets about two keyframes per second. A fuller link does not drain between them.
-	frequentKeyframeKeepShare, frequentKeyframeRaiseShare = 0.86, 0.82
 	// replayWindow is the link time that base-layer replays may take at once. Tiles beyond it wait for a new keyframe.
 	replayWindow = 250 * time.Millisecond
 	// paddingHeadroom is how far the estimate must exceed the allocated rate before packets are padded.
@@ -92,7 +89,7 @@ func (s *session) allocateLayers() {
 		}
 	}
 	s.loop.advanceProviderGroups()
-	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), s.computeLimits(now))
+	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), controller.Limits(now))
 
 	s.mainSlot = nil
 	for index, slot := range s.viewing.tileSlots {
@@ -141,18 +138,4 @@ func (b *bandwidth) getReplayBudget(now time.Duration) int {
 func (b *bandwidth) chargeReplay(now time.Duration, replayBytes int) {
 	linkTime := time.Duration(replayBytes*8/b.controller.EstimateKbps()) * time.Millisecond
 	b.replayEndTime = max(b.replayEndTime, now) + 2*linkTime
-}
-
-func (s *session) computeLimits(now time.Duration) allocation.Limits {
-	controller := &s.bandwidth.controller
-	limits := controller.Limits(now)
-	if len(s.viewing.tileSlots) == 0 {
-		return limits
-	}
-	if streams := s.viewing.tileSlots[0].source.streams; len(streams) > 0 && streams[0].log.HasFrequentKeyframes(now) {
-		estimateKbps := float64(controller.EstimateKbps())
-		limits = limits.CapEnhancement(int(frequentKeyframeKeepShare * estimateKbps))
-		limits.EnhancementRaiseKbps = min(limits.EnhancementRaiseKbps, int(frequentKeyframeRaiseShare*estimateKbps))
-	}
-	return limits
 }

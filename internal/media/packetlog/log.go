@@ -18,9 +18,6 @@ const (
 	// leadingGapLength is the number of packets that are assumed lost if a log starts inside a keyframe.
 	leadingGapLength = 8
 	noKeyframe       = -1
-	// More than frequentKeyframeCount keyframes per keyframeRateWindow is the rate of an assembly.
-	keyframeRateWindow    = 10 * time.Second
-	frequentKeyframeCount = 12
 )
 
 // Log holds the recent packets that one transport of a publisher sent for one source.
@@ -31,9 +28,6 @@ type Log struct {
 	tail, head int64
 	// keyframe is the sequence number of the newest keyframe's first packet, or noKeyframe.
 	keyframe int64
-	// keyframeCount is a decaying count of the recent keyframes, as of keyframeTime.
-	keyframeCount float32
-	keyframeTime  time.Duration
 	// replayBytes is the size of the base layer since keyframe.
 	replayBytes int
 
@@ -67,16 +61,6 @@ func (l *Log) GetNextSequence() uint32 { return uint32(l.head) }
 
 // FindPacket returns the entry with the sequence number, or nil. It is valid until the next InsertPacket.
 func (l *Log) FindPacket(sequence uint32) *Packet { return l.findEntry(int64(sequence)) }
-
-// countRecentKeyframes returns about the number of keyframes in the last keyframeRateWindow.
-func (l *Log) countRecentKeyframes(now time.Duration) float32 {
-	return l.keyframeCount * max(0, 1-float32(now-l.keyframeTime)/float32(keyframeRateWindow))
-}
-
-// HasFrequentKeyframes reports whether the sender has kept up well over one keyframe per second.
-func (l *Log) HasFrequentKeyframes(now time.Duration) bool {
-	return l.countRecentKeyframes(now) > frequentKeyframeCount
-}
 
 // FindKeyframe returns the first packet of the newest keyframe, or nil.
 func (l *Log) FindKeyframe() *Packet { return l.findEntry(l.keyframe) }
@@ -117,7 +101,6 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	}
 	if entry.IsKeyframeStart() && sequence > l.keyframe {
 		l.keyframe, l.replayBytes = sequence, 0
-		l.keyframeCount, l.keyframeTime = l.countRecentKeyframes(entry.ArrivalTime)+1, entry.ArrivalTime
 	}
 	if entry.Layer == 0 {
 		l.replayBytes += len(payload)
