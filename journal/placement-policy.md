@@ -52,13 +52,21 @@ The first version relieved any forwarder that reported shedding by a quarter. On
 
 Consolidation first moved a split class to a third forwarder when neither of its own had room. That moves every member and counts as two moves. Merging only into one of its own forwarders failed 3 of 150 seeds, until extensions ranked their target by imminent load: the unused reservations of tutoring sessions had hidden the emptiest forwarders.
 
+On a saturated machine, every forwarder looked as if it had lost CPU. Five were emptied within 1.5 s onto the last to report, which refused the members, and the leader had no way back. Relief now takes turns and stops while shedding is widespread, and a move whose members fit nowhere is canceled.
+
+`hot-forwarder.yaml` still misses its migration freeze of 300 ms at p99: 3,667 ms with relief through the zone controllers, 733 ms with direct requests, and 667 ms once the forwarder also shed within 200 ms. The viewers are moved off a process that is stopped half of the time, and the figure includes the freezes that the throttle itself causes in the 2 s before the move. The next idea is to move the publishers first, so that the new transports' keyframes do not pass through the slow forwarder.
+
 ## Large meetings
 
-An assembly first filled each forwarder to its admission limit and was extended on refusal. All its viewers get each keyframe at the same moment, so a forwarder at 90% of its egress needed about 200 ms per keyframe and shed layers. A large meeting now takes 60% of a forwarder and is extended ahead of its growth. `assembly.yaml` on real processes, seed 12, one run per row; every run was invalid for the generator's delay during the arrivals, and other parts of the system changed between them.
+An assembly first filled each forwarder to its admission limit and was extended on refusal. All its viewers get each keyframe at the same moment, so a forwarder at 90% of its egress needed about 200 ms per keyframe and shed layers. A large meeting now takes 60% of a forwarder and is extended ahead of its growth. `assembly.yaml` on real processes, seed 12, one run per row; all but the third row were invalid for the generator's delay, and other parts of the system changed between them.
 
 | Design | Smooth | Moves for shedding | Fullest forwarder after the crash |
 |---|---|---|---|
 | Extend on refusal | 92.6% | 3 | not recorded |
 | 60%, and the lost share goes to the forwarders with the most room | 97.2%, 97.1% | 0, 1 | 515 of 600 Mbit/s |
+| 60%, and all forwarders share the lost load evenly | 98.5% | 0 | 64% in simulation |
+| The same, with enhancement layers capped at 86% of the estimate while keyframes are frequent (since removed) | 98.3% | 0 | the same |
+
+The target of 99% is missed. Nearly all failing sessions have a link of 1.1 to 1.4 times their layer's rate. Downshifts keep the presenter at 2 keyframes per second, each of which takes 160 to 250 ms on such a link, after up to 110 ms behind the forwarder's egress limit. The cap's run had a migration freeze of 233 ms at p99 instead of 533, but one late downshift, so it proves nothing either way. The next idea is to serve narrow links first while the egress limit binds.
 
 In the simulated `join-storm.yaml`, the same rule cut the forwarders that refuse a member from 105 to 3, because undeclared lectures no longer fill the forwarders of their neighbors.

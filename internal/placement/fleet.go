@@ -115,6 +115,8 @@ type Forwarder struct {
 	avoidedUntil time.Duration
 	// relievedAt is when a move last started or ended here. Earlier reports overstate the load.
 	relievedAt time.Duration
+	// reliefEndsAt is when this forwarder stops delaying the relief of others.
+	reliefEndsAt time.Duration
 	// overCapacity and overCeiling filter out a passing dip of the reported capacity.
 	overCapacity, overCeiling sustainedCondition
 }

@@ -178,6 +178,40 @@ func TestReliefMatchesTheCauseOfShedding(t *testing.T) {
 	}
 }
 
+func TestWidespreadSheddingRelievesOnlyTheFirstForwarder(t *testing.T) {
+	fleet := newTestFleet(9)
+	for range 18 {
+		placeMeeting(t, fleet, 0, 20)
+	}
+	runMoves(fleet, time.Minute)
+	moveCount := 0
+	for range 10 {
+		fleet.AdvanceClock(fleet.now + time.Second)
+		for _, forwarder := range fleet.zones[0].forwarders[:6] {
+			fleet.ApplyReport(fleet.now, forwarder, Report{MeasuredAt: fleet.now, CPUUtilization: 1, IsShedding: true})
+			moveCount += len(fleet.PlanRelief(fleet.now, forwarder))
+		}
+	}
+	require.Equal(t, 2, moveCount)
+}
+
+func TestRefusedRehomingTriesEveryForwarderAndThenCancelsTheMove(t *testing.T) {
+	fleet := newTestFleet(3)
+	meeting := placeMeeting(t, fleet, 0, 20)
+	runMoves(fleet, time.Minute)
+	fleet.ApplyReport(fleet.now, fleet.forwarders[1], Report{MeasuredAt: fleet.now, CPUUtilization: 1, IsShedding: true})
+	require.Len(t, fleet.PlanMoves(fleet.now), 1)
+	fleet.ApplyReport(fleet.now, fleet.forwarders[3], Report{MeasuredAt: fleet.now, CapacityKbps: memberKbps / 2})
+
+	rehoming := Extension{WaitingMemberCount: 1, RequiredKbps: memberKbps, IsRehoming: true}
+	require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, rehoming))
+	require.True(t, meeting.isMoving() && meeting.FindShare(3) != nil)
+	require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, rehoming))
+	require.False(t, meeting.isMoving())
+	require.ErrorIs(t, fleet.ExtendMeeting(fleet.now, meeting, rehoming), ErrNoCapacity)
+	requireConsistentLoads(t, fleet)
+}
+
 func TestAssemblySharesItsLostForwarderEvenly(t *testing.T) {
 	fleet := newTestFleet(10)
 	meeting := placeMeeting(t, fleet, 1150, 1150)
@@ -213,7 +247,9 @@ func TestLoadSumsStayConsistent(t *testing.T) {
 			"resize": func(t *rapid.T) {
 				fleet.SetMemberCount(fleet.now, drawMeeting(t), rapid.IntRange(0, 300).Draw(t, "members"))
 			},
-			"extend": func(t *rapid.T) { _ = fleet.ExtendMeeting(fleet.now, drawMeeting(t), Extension{1, memberKbps, false}) },
+			"extend": func(t *rapid.T) {
+				_ = fleet.ExtendMeeting(fleet.now, drawMeeting(t), Extension{1, memberKbps, rapid.Bool().Draw(t, "rehoming")})
+			},
 			"end": func(t *rapid.T) {
 				meeting := drawMeeting(t)
 				fleet.RemoveMeeting(meeting)

@@ -43,6 +43,11 @@ const (
 	healthyCPUUtilization = 0.6
 	// sustainedTime is how long a forwarder that is not shedding must be hot or unbalanced.
 	sustainedTime = 3 * time.Second
+	// No forwarder is relieved while more than a quarter of the others shed, or while
+	// more than a twentieth of them have started moves within reliefTurnTime.
+	widespreadSheddingDivisor = 4
+	concurrentReliefDivisor   = 20
+	reliefTurnTime            = 3 * time.Second
 	// reliefObservationTime is how long a forwarder needs to show a move in its report.
 	reliefObservationTime = 1500 * time.Millisecond
 )
@@ -183,7 +188,7 @@ func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
 func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 	f.now = now
 	excessKbps := f.getExcessKbps(forwarder)
-	if excessKbps <= 0 || !f.isRebalancing() {
+	if excessKbps <= 0 || !f.isRebalancing() || !f.canRelieve(forwarder) {
 		return nil
 	}
 	shares := slices.Clone(forwarder.shares)
@@ -199,10 +204,28 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 		kbps := share.load.Present
 		if kbps > 0 && share.meeting.canMove(f.now, urgentMoveCooldown) && f.moveShare(share, MoveReasonHot, f.getUsableShare()) {
 			excessKbps -= kbps
+			forwarder.reliefEndsAt = now + reliefTurnTime
 			moved = append(moved, share.meeting)
 		}
 	}
 	return moved
+}
+
+// canRelieve reports false while shedding is widespread. Its cause is then common, such
+// as a starved host, and moves would only pile the load onto the last to report it.
+func (f *Fleet) canRelieve(forwarder *Forwarder) bool {
+	var sheddingCount, relievedCount int
+	for _, zone := range f.zones {
+		for _, other := range zone.forwarders {
+			if other != forwarder && other.isShedding {
+				sheddingCount++
+			}
+			if other != forwarder && f.now < other.reliefEndsAt {
+				relievedCount++
+			}
+		}
+	}
+	return sheddingCount <= len(f.forwarders)/widespreadSheddingDivisor && relievedCount <= len(f.forwarders)/concurrentReliefDivisor
 }
 
 // getSizeClass returns 0 for a class and 1 for a large meeting.

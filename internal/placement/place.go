@@ -200,6 +200,13 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 		}
 		forwarder = f.findInZones(f.zones, &query)
 	}
+	if forwarder == nil && extension.IsRehoming {
+		// Reported capacities are old and can be far too low, so the forwarders' own counters decide.
+		query.maxUtilization = unboundedUtilization
+		if forwarder = f.findInZones(f.zones, &query); forwarder == nil && f.cancelMove(meeting) {
+			return nil
+		}
+	}
 	if forwarder == nil {
 		return ErrNoCapacity
 	}
@@ -209,6 +216,20 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 	meeting.unservedKbps = 0
 	f.updateLoad(meeting)
 	return nil
+}
+
+// cancelMove returns a meeting's leaving shares on active forwarders to service, and
+// reports whether there was one.
+func (f *Fleet) cancelMove(meeting *Meeting) (isCanceled bool) {
+	for _, share := range meeting.Shares {
+		if share.IsLeaving && share.Forwarder.IsActive() {
+			share.IsLeaving, isCanceled = false, true
+			share.Forwarder.leavingKbps -= share.reportedKbps
+			meeting.movedAt = f.now
+		}
+	}
+	f.updateLoad(meeting)
+	return isCanceled
 }
 
 // ExtendGrowingMeetings allots more to each large meeting that is about to outgrow its
