@@ -84,6 +84,9 @@ type lossCeiling struct {
 	// ignoreUntil excludes packets that were sent before the last reaction took effect.
 	ignoreUntil time.Duration
 
+	// explainedLossEnd is the time until which the capacity cannot explain further loss.
+	explainedLossEnd time.Duration
+
 	// overloadCapacity is the capacity of the latest overload, which is recent until reboundEnd.
 	overloadCapacity rate
 	reboundEnd       time.Duration
@@ -163,7 +166,9 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 func (c *Controller) reactToLoss(now, duration time.Duration) {
 	l := &c.ceiling
 	offeredRate := rateFromTransfer(l.runReceivedBytes+l.runLostBytes, duration)
-	if offeredRate >= c.capacity.estimate*explainedLossShare {
+	if offeredRate >= c.capacity.estimate*explainedLossShare && now >= l.explainedLossEnd {
+		// If the loss goes on, retransmissions make up that rate and another flow causes it.
+		l.explainedLossEnd = now + 3*minLossDuration
 		return
 	}
 	limit := rateFromTransfer(l.runReceivedBytes, duration)

@@ -66,6 +66,10 @@ const (
 	sheddingDuration = 500 * time.Millisecond
 	sheddingShare    = 0.7
 
+	// Base layers are shed only if the delay recurs for tileSheddingDelay. The keyframes with which
+	// all tiles start on a new transport cause it once.
+	tileSheddingDelay = time.Second
+
 	// After feedbackTimeout without feedback, the estimate halves every feedbackHalfLife. A shorter
 	// timeout mistakes a burst of lost feedback packets for an outage.
 	feedbackTimeout  = 900 * time.Millisecond
@@ -99,8 +103,11 @@ type Controller struct {
 	// roundTripTime excludes the transport's own queue.
 	roundTripTime time.Duration
 	// isCollapsed means that the overload before recoveryEnd was below collapseShare.
-	isCollapsed                            bool
-	recoveryEnd, largeFallEnd, sheddingEnd time.Duration
+	isCollapsed               bool
+	recoveryEnd, largeFallEnd time.Duration
+	// Layers are shed from sheddingStart to sheddingEnd, and base layers too if isSheddingTiles.
+	sheddingStart, sheddingEnd time.Duration
+	isSheddingTiles            bool
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
 	unansweredSince time.Duration
 	isUnanswered    bool
@@ -170,7 +177,7 @@ func (c *Controller) Limits(now time.Duration) allocation.Limits {
 		keep = min(keep, c.estimate*recoveryShare*c.capacity.estimate/c.capacity.lowerBound)
 	}
 	raise := c.getRaiseRate()
-	if now < c.sheddingEnd {
+	if now < c.sheddingEnd && c.isSheddingTiles {
 		keep = min(keep, max(c.estimate*sheddingShare, rateFromKbps(oneTileKbps)))
 	}
 	if overdue := now - c.unansweredSince - feedbackTimeout; c.isUnanswered && overdue > 0 {
@@ -179,9 +186,13 @@ func (c *Controller) Limits(now time.Duration) allocation.Limits {
 		raise = 0
 	}
 	limits := allocation.NewLimits(keep.toKbps(), raise.toKbps())
+	if now < c.sheddingEnd {
+		limits = limits.CapEnhancement((c.estimate * sheddingShare).toKbps())
+	}
 	if now < c.recoveryEnd {
 		// An enhancement layer that does not fit delays the downshift, so the doubt goes against it.
-		limits.EnhancementKeepKbps, limits.EnhancementRaiseKbps = (c.capacity.lowerBound * keepShare).toKbps(), 0
+		limits = limits.CapEnhancement((c.capacity.lowerBound * keepShare).toKbps())
+		limits.EnhancementRaiseKbps = 0
 	}
 	return limits
 }
@@ -219,7 +230,10 @@ func (c *Controller) ObserveBacklog(now, backlog time.Duration) (shouldSkip bool
 	if c.isCollapsed && now < c.recoveryEnd+recoveryDuration {
 		return true
 	}
-	c.sheddingEnd = now + sheddingDuration
+	if now >= c.sheddingEnd {
+		c.sheddingStart = now
+	}
+	c.sheddingEnd, c.isSheddingTiles = now+sheddingDuration, now-c.sheddingStart >= tileSheddingDelay
 	return false
 }
 

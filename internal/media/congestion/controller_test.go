@@ -146,6 +146,12 @@ func TestLateBacklogShedsLayersAndSkipsOnlyAfterCollapse(t *testing.T) {
 	require.False(t, controller.ObserveBacklog(path.now, lateQueueDelay/2))
 	require.Greater(t, controller.Limits(path.now).KeepKbps, 1700)
 	require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
+	require.Less(t, controller.Limits(path.now).EnhancementKeepKbps, 1500)
+	require.Greater(t, controller.Limits(path.now).KeepKbps, 1700)
+	for end := path.now + 2*tileSheddingDelay; path.now < end; {
+		path.exchangeBursts(t, 1)
+		require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
+	}
 	require.Less(t, controller.Limits(path.now).KeepKbps, 1500)
 	require.Greater(t, controller.Limits(path.now+sheddingDuration).KeepKbps, 1700)
 
