@@ -207,7 +207,7 @@ func (c *Cluster) Stop() {
 	c.stopOnce.Do(func() {
 		c.overflow.stop()
 		for _, process := range c.Processes {
-			process.disable()
+			process.disableRestart()
 		}
 		KillAll(c.Processes)
 		_ = c.addresses.listener.Close()

@@ -234,7 +234,7 @@ func (p *Process) setPaused(isPaused bool) (err error) {
 	return err
 }
 
-func (p *Process) disable() {
+func (p *Process) disableRestart() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isDisabled = true

@@ -67,7 +67,7 @@ func (s *session) applyAssignment(assignment *clusterpb.Assignment) {
 		return
 	}
 	if previous := s.findOwnedMeeting(assignment.MeetingId); previous != nil {
-		previous.depose()
+		previous.endOwnership()
 	}
 	if assignment.Owner.Incarnation == s.incarnation {
 		meeting := &ownedMeeting{session: s, id: assignment.MeetingId, ownerEpoch: assignment.OwnerEpoch, connections: map[roster.Origin]time.Duration{}}
@@ -76,7 +76,7 @@ func (s *session) applyAssignment(assignment *clusterpb.Assignment) {
 	}
 }
 
-func (m *ownedMeeting) depose() {
+func (m *ownedMeeting) endOwnership() {
 	m.isDeposed, m.roster = true, nil
 	m.session.ownedMeetings = slices.DeleteFunc(slices.Clone(m.session.ownedMeetings), func(other *ownedMeeting) bool { return other == m })
 }
@@ -136,7 +136,7 @@ func (m *ownedMeeting) commitRoster() {
 		isResolved = true
 		answerRequests(m.roster.FinishCommit(gateway.readClock(), status, version).Outcomes)
 		if status == roster.StatusOwnerChanged {
-			m.depose()
+			m.endOwnership()
 		} else {
 			m.commitRoster()
 		}

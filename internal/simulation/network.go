@@ -79,12 +79,12 @@ type replyFunc func(deliver func())
 // call runs handle at most once on destination. The caller learns nothing of a lost request or response.
 func (n *network) call(source, destination *process, handle func(reply replyFunc)) {
 	sourceBoot := source.boot
-	n.sendToBoot(source, destination, destination.boot, func() {
-		handle(func(deliver func()) { n.sendToBoot(destination, source, sourceBoot, deliver) })
+	n.sendWithinBoot(source, destination, destination.boot, func() {
+		handle(func(deliver func()) { n.sendWithinBoot(destination, source, sourceBoot, deliver) })
 	})
 }
 
-func (n *network) sendToBoot(source, destination *process, boot int, deliver func()) {
+func (n *network) sendWithinBoot(source, destination *process, boot int, deliver func()) {
 	if delay, isDelivered := n.chooseDelay(source, destination); isDelivered {
 		n.scheduler.scheduleAfter(delay, func() { destination.execute(boot, deliver) })
 	}

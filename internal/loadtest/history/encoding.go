@@ -5,8 +5,8 @@ import "github.com/galewood-learning/galemeet/api/signaling"
 // record is one entry of a history file.
 type record interface {
 	getKind() recordKind
-	// code shows the record's fields to c, in file order.
-	code(c *codec)
+	// codeFields shows the record's fields to c, in file order.
+	codeFields(c *codec)
 }
 
 // recordKind is the first byte of an encoded record. A change of any encoding raises formatVersion.
@@ -92,7 +92,7 @@ func (*GeneratorSample) getKind() recordKind  { return kindGeneratorSample }
 func (*OverflowEvent) getKind() recordKind    { return kindOverflowEvent }
 func (*HarnessError) getKind() recordKind     { return kindHarnessError }
 
-func (r *Attempt) code(c *codec) {
+func (r *Attempt) codeFields(c *codec) {
 	codeInteger(c, &r.Operation)
 	codeInteger(c, &r.RequestID)
 	c.codeTime(&r.Start)
@@ -105,74 +105,74 @@ func (r *Attempt) code(c *codec) {
 	codeMemberState(c, &r.State)
 }
 
-func (r *Connection) code(c *codec) {
+func (r *Connection) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	c.codeFlags(&r.IsOpen)
 	codeString(c, &r.Gateway)
 	codeString(c, &r.OwnerGateway)
 }
 
-func (r *Eviction) code(c *codec) {
+func (r *Eviction) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeString(c, &r.Code)
 }
 
-func (r *RosterView) code(c *codec) {
+func (r *RosterView) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeInteger(c, &r.Version)
 	codeInteger(c, &r.Digest)
 	codeInteger(c, &r.MessageBytes)
 }
 
-func (r *AssignmentView) code(c *codec) {
+func (r *AssignmentView) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeInteger(c, &r.Epoch)
 	codeList(c, &r.Forwarders, codeForwarder)
 }
 
-func (r *TransportOpened) code(c *codec) {
+func (r *TransportOpened) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeInteger(c, &r.TransportID)
 	codeInteger(c, &r.Forwarder)
 	c.codeFlags(&r.IsPlanned)
 }
 
-func (r *TransportClosed) code(c *codec) {
+func (r *TransportClosed) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeInteger(c, &r.TransportID)
 }
 
-func (r *Subscription) code(c *codec) {
+func (r *Subscription) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeList(c, &r.Tiles, codeTile)
 }
 
-func (r *Suspension) code(c *codec) {
+func (r *Suspension) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeList(c, &r.Sources, codeInteger)
 	codeInteger(c, &r.EstimateKbps)
 }
 
-func (r *SentPicture) code(c *codec) {
+func (r *SentPicture) codeFields(c *codec) {
 	codeInteger(c, &r.Number)
 	c.codeTime(&r.CapturedAt)
 	c.codeFlags(&r.IsKeyframe)
 	codeInteger(c, &r.LayerCount)
 }
 
-func (r *ReceivedPictures) code(c *codec) {
+func (r *ReceivedPictures) codeFields(c *codec) {
 	codeInteger(c, &r.Source)
 	codePictures(c, &r.Pictures)
 }
 
-func (r *DeliveredRun) code(c *codec) {
+func (r *DeliveredRun) codeFields(c *codec) {
 	codeInteger(c, &r.Source)
 	c.codeFlags(&r.IsAudio)
 	c.codeTime(&r.At)
 	codeSequenceRun(c, &r.SequenceRun)
 }
 
-func (r *WireRun) code(c *codec) {
+func (r *WireRun) codeFields(c *codec) {
 	codeInteger(c, &r.Source)
 	c.codeFlags(&r.IsAudio)
 	codeInteger(c, &r.TransportID)
@@ -182,14 +182,14 @@ func (r *WireRun) code(c *codec) {
 	c.codeTimeDelta(&r.LastAcceptedAt, r.At)
 }
 
-func (r *LinkSample) code(c *codec) {
+func (r *LinkSample) codeFields(c *codec) {
 	c.codeTime(&r.Start)
 	c.codeTime(&r.End)
 	codeLinkCounters(c, &r.Downlink)
 	codeLinkCounters(c, &r.Uplink)
 }
 
-func (r *StoredAssignment) code(c *codec) {
+func (r *StoredAssignment) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeInteger(c, &r.Epoch)
 	codeString(c, &r.Zone)
@@ -198,7 +198,7 @@ func (r *StoredAssignment) code(c *codec) {
 	c.codeFlags(&r.IsSnapshot)
 }
 
-func (r *StoredRoster) code(c *codec) {
+func (r *StoredRoster) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeInteger(c, &r.Version)
 	c.codeFlags(&r.IsSnapshot, &r.IsDeleted)
@@ -206,14 +206,14 @@ func (r *StoredRoster) code(c *codec) {
 	codeList(c, &r.Updated, codeMember)
 }
 
-func (r *Node) code(c *codec) {
+func (r *Node) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeString(c, &r.Name)
 	codeString(c, &r.Role)
 	codeString(c, &r.Zone)
 }
 
-func (r *NodeSample) code(c *codec) {
+func (r *NodeSample) codeFields(c *codec) {
 	c.codeTime(&r.Start)
 	c.codeTime(&r.End)
 	codeString(c, &r.Name)
@@ -221,39 +221,39 @@ func (r *NodeSample) code(c *codec) {
 	codeInteger(c, &r.ResidentBytes)
 }
 
-func (r *Fault) code(c *codec) {
+func (r *Fault) codeFields(c *codec) {
 	codeInteger(c, &r.Index)
 	c.codeTime(&r.At)
 	codeList(c, &r.Nodes, codeString)
 }
 
-func (r *EgressSample) code(c *codec) {
+func (r *EgressSample) codeFields(c *codec) {
 	codeInteger(c, &r.Second)
 	codeString(c, &r.Forwarder)
 	codeInteger(c, &r.OfferedBytes)
 	codeInteger(c, &r.DroppedPacketCount)
 }
 
-func (r *SharedLinkSample) code(c *codec) {
+func (r *SharedLinkSample) codeFields(c *codec) {
 	codeInteger(c, &r.Second)
 	codeInteger(c, &r.Provider)
 	codeInteger(c, &r.OfferedBytes)
 	codeInteger(c, &r.DroppedBytes)
 }
 
-func (r *GeneratorSample) code(c *codec) {
+func (r *GeneratorSample) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeList(c, &r.SchedulingDelays.counts, codeInteger)
 	codeInteger(c, &r.SocketDropCount)
 }
 
-func (r *OverflowEvent) code(c *codec) {
+func (r *OverflowEvent) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeString(c, &r.Zone)
 	codeInteger(c, &r.Step)
 }
 
-func (r *HarnessError) code(c *codec) {
+func (r *HarnessError) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeString(c, &r.Message)
 }

@@ -88,9 +88,9 @@ func TestEveryFieldOfEveryRecordSurvivesEncoding(t *testing.T) {
 		require.Equal(t, recordKind(kind), expected.getKind())
 		fillValue(reflect.ValueOf(expected).Elem(), random)
 		encoder := &codec{}
-		expected.code(encoder)
+		expected.codeFields(encoder)
 		decoder := &codec{buffer: encoder.buffer, isDecoding: true}
-		actual.code(decoder)
+		actual.codeFields(decoder)
 		require.NoError(t, decoder.err)
 		require.Empty(t, decoder.buffer)
 		require.Equal(t, expected, actual)

@@ -135,10 +135,10 @@ func decodeRecords(records []byte, run *Run, meeting *Meeting) error {
 		}
 		switch entry := entry.(type) {
 		case RunRecord:
-			entry.code(c)
+			entry.codeFields(c)
 			entry.addToRun(run)
 		case MeetingRecord:
-			entry.code(c)
+			entry.codeFields(c)
 			entry.addToMeeting(meeting)
 		case SessionRecord:
 			id := SessionID(c.codeVarint(0))
@@ -146,7 +146,7 @@ func decodeRecords(records []byte, run *Run, meeting *Meeting) error {
 			if session == nil {
 				return fmt.Errorf("session %d is not in the plan of meeting %s", id, meeting.ID)
 			}
-			entry.code(c)
+			entry.codeFields(c)
 			entry.addToSession(session)
 		}
 	}

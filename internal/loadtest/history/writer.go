@@ -86,7 +86,7 @@ func (w *Writer) write(shard uint32, session *scenario.Session, entry record) {
 	if session != nil {
 		c.codeVarint(uint64(session.ID))
 	}
-	entry.code(c)
+	entry.codeFields(c)
 	if len(c.buffer) >= blockBytes {
 		w.writeBlock(shard, c.buffer)
 		c.buffer = c.buffer[:0]

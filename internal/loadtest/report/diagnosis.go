@@ -37,7 +37,7 @@ type Example struct {
 	severity float64
 }
 
-func diagnose(summary *score.Summary) Diagnosis {
+func diagnoseRun(summary *score.Summary) Diagnosis {
 	reasons := map[score.Reason][]Example{}
 	var firstFrames, faultFreezes, downshifts, upshifts []Example
 	for index := range summary.Sessions {

@@ -79,12 +79,12 @@ func Evaluate(directory string) (*Report, error) {
 		Scenario: plan.Scenario.Name, Description: plan.Scenario.Description, Seed: plan.Seed, Scale: plan.Scale,
 		Commit: manifest.Commit, Hardware: manifest.Hardware, StartTime: manifest.StartTime, Notes: manifest.Notes,
 		Invalidities: checks.ListInvalidities(summary), Metrics: summary.Metrics, Checks: checks.Results[:],
-		Diagnosis: diagnose(summary), plan: plan, faults: scorer.Faults, summary: summary, isIncomplete: len(reader.IncompleteFiles) > 0,
+		Diagnosis: diagnoseRun(summary), plan: plan, faults: scorer.Faults, summary: summary, isIncomplete: len(reader.IncompleteFiles) > 0,
 	}
 	for _, name := range reader.IncompleteFiles {
 		r.Invalidities = append(r.Invalidities, fmt.Sprintf("the history file %s is incomplete", name))
 	}
-	r.judgeCriteria()
+	r.evaluateCriteria()
 	r.traces, err = traceExamples(reader, scorer, summary)
 	return r, err
 }
@@ -135,7 +135,7 @@ func judgeMeetings(reader *history.Reader, scorer *score.Scorer) (*score.Summary
 	return summary, checks, nil
 }
 
-func (r *Report) judgeCriteria() {
+func (r *Report) evaluateCriteria() {
 	r.IsValid = len(r.Invalidities) == 0
 	r.Passed = r.IsValid && r.Metrics["promise_violation_count"] == 0
 	for _, criterion := range r.plan.Scenario.ListCriteria() {

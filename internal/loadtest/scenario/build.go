@@ -41,7 +41,7 @@ func NewPlan(scenario *Scenario, seed uint64, scale float64) (*Plan, error) {
 	for groupIndex := range scenario.MeetingGroups {
 		group := &scenario.MeetingGroups[groupIndex]
 		for number := range int(scaleMeetingCount(*group, scale)) {
-			plan.addMeeting(group, number, root.derive(group.Name, number))
+			plan.addMeeting(group, number, root.deriveStream(group.Name, number))
 		}
 	}
 	plan.indexSharedLinks()
@@ -85,7 +85,7 @@ func (p *Plan) addMeeting(group *MeetingGroup, number int, random stream) {
 	for index, presence := range drawPresences(group, size, &random) {
 		presence.End = min(presence.End, p.Scenario.Duration)
 		if presence.GetDuration() > 0 {
-			p.addParticipant(meeting, presence, random.derive("member", index))
+			p.addParticipant(meeting, presence, random.deriveStream("member", index))
 		}
 	}
 	if len(meeting.Members) == 0 {
@@ -101,7 +101,7 @@ func drawPresences(group *MeetingGroup, size int, random *stream) []Interval {
 	presences := make([]Interval, size)
 	earliest := 0
 	for index := range presences {
-		member := random.derive("presence", index)
+		member := random.deriveStream("presence", index)
 		presence := Interval{member.drawTime(group.ArrivalCDF), member.drawTime(group.DepartureCDF)}
 		if group.ArrivalUnit == UnitMeeting {
 			presence.Start = meetingStart
@@ -148,7 +148,7 @@ func (p *Plan) addParticipant(meeting *Meeting, presence Interval, random stream
 func (p *Plan) addSessions(participant *Participant, presence Interval) {
 	churn := p.Scenario.Churn
 	addSession := func(interval Interval) {
-		random := participant.random.derive("session", len(participant.Sessions))
+		random := participant.random.deriveStream("session", len(participant.Sessions))
 		session := &Session{
 			ID: SessionID(len(p.Sessions)), Participant: participant, Interval: interval,
 			IsAbruptLeave: interval.End < p.Scenario.Duration && random.drawFraction() < churn.AbruptLeaveShare,
@@ -157,7 +157,7 @@ func (p *Plan) addSessions(participant *Participant, presence Interval) {
 		participant.Sessions = append(participant.Sessions, session)
 		p.Sessions = append(p.Sessions, session)
 	}
-	random := participant.random.derive("rejoin", 0)
+	random := participant.random.deriveStream("rejoin", 0)
 	for _, leave := range random.drawPoissonTimes(churn.RejoinsPerMinute, presence) {
 		// The millisecond keeps the camera intervals of consecutive sessions apart.
 		rejoin := leave + max(time.Millisecond, random.drawDuration(churn.RejoinDelay))
@@ -173,7 +173,7 @@ func (p *Plan) addSessions(participant *Participant, presence Interval) {
 func (p *Participant) drawActionTimes(purpose string, eventsPerMinute float64) []time.Duration {
 	var times []time.Duration
 	for _, session := range p.Sessions {
-		random := session.random.derive(purpose, 0)
+		random := session.random.deriveStream(purpose, 0)
 		times = append(times, random.drawPoissonTimes(eventsPerMinute, session.Interval)...)
 	}
 	return times

@@ -29,15 +29,15 @@ func (p *Plan) planCamerasAndSpeakers(meeting *Meeting, random *stream) {
 	var promotions []promotion
 	for index, event := range s.Events {
 		if event.Group == AllGroups || event.Group == meeting.Group.Name {
-			promotions = append(promotions, applyEvent(meeting, event, random.derive("event", index))...)
+			promotions = append(promotions, applyEvent(meeting, event, random.deriveStream("event", index))...)
 		}
 	}
 	meeting.Publishers = filterMembers(meeting.Members, func(member *Participant) bool { return len(member.Camera) > 0 })
 	for _, member := range meeting.Members {
-		page := member.random.derive("first page", 0)
+		page := member.random.deriveStream("first page", 0)
 		member.firstThumbnail = page.drawIndex(len(meeting.Publishers))
 	}
-	s.planSpeakers(meeting, promotions, random.derive("speaker", 0))
+	s.planSpeakers(meeting, promotions, random.deriveStream("speaker", 0))
 }
 
 // enableCamera adds the parts of interval during which the participant is present.

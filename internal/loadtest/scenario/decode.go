@@ -55,7 +55,7 @@ type fieldTag struct {
 	options []string
 }
 
-func (t fieldTag) has(option string) bool { return slices.Contains(t.options, option) }
+func (t fieldTag) hasOption(option string) bool { return slices.Contains(t.options, option) }
 
 type taggedField struct {
 	tag   fieldTag
@@ -119,7 +119,7 @@ func (d *decoder) decodeValue(node *yaml.Node, path string, tag fieldTag, value 
 		*target = d.decodeNumber(node, path, tag)
 	case *time.Duration:
 		*target = convertDuration(d.decodeNumber(node, path, tag), tag.key)
-		if *target == 0 && tag.has("positive") {
+		if *target == 0 && tag.hasOption("positive") {
 			d.fail(path, "must be at least 1 ns, got %s", node.Value)
 		}
 	case *Range:
@@ -145,7 +145,7 @@ func (d *decoder) decodeComposite(node *yaml.Node, path string, tag fieldTag, va
 		d.decodeValue(node, path, tag, value.Elem())
 	case value.Kind() == reflect.Struct:
 		d.decodeStruct(node, path, value)
-	case tag.has("named"):
+	case tag.hasOption("named"):
 		value.SetZero()
 		d.visitMapping(node, path, func(key string, child *yaml.Node) {
 			element := reflect.New(value.Type().Elem()).Elem()
@@ -211,17 +211,17 @@ func (d *decoder) checkRequired(path string, tag fieldTag, value reflect.Value) 
 			fieldPath := yamlfile.JoinPath(path, field.tag.key)
 			if d.isPresent(fieldPath) {
 				d.checkRequired(fieldPath, field.tag, field.value)
-			} else if field.tag.has("required") {
+			} else if field.tag.hasOption("required") {
 				d.fail(fieldPath, "required field is missing")
 			}
 		}
 	case reflect.Slice:
-		if value.Len() == 0 && tag.has("required") {
+		if value.Len() == 0 && tag.hasOption("required") {
 			d.fail(path, "must not be empty")
 		}
 		for index := range value.Len() {
 			elementPath := indexPath(path, index)
-			if tag.has("named") {
+			if tag.hasOption("named") {
 				elementPath = yamlfile.JoinPath(path, value.Index(index).FieldByName("Name").String())
 			}
 			d.checkRequired(elementPath, tag, value.Index(index))
@@ -239,7 +239,7 @@ func listFields(value reflect.Value) []taggedField {
 		}
 		parts := strings.Split(text, ",")
 		tag := fieldTag{key: parts[0], options: parts[1:]}
-		if tag.has("inline") {
+		if tag.hasOption("inline") {
 			fields = append(fields, listFields(value.Field(index))...)
 		} else {
 			fields = append(fields, taggedField{tag, value.Field(index)})
@@ -269,9 +269,9 @@ func (d *decoder) decodeNumber(node *yaml.Node, path string, tag fieldTag) float
 		d.fail(path, "%s is ambiguous, because YAML reads a leading zero as octal; remove the zero", node.Value)
 	case number < 0:
 		d.fail(path, "must not be negative, got %s", node.Value)
-	case number == 0 && tag.has("positive"):
+	case number == 0 && tag.hasOption("positive"):
 		d.fail(path, "must be greater than 0, got %s", node.Value)
-	case number > 1 && tag.has("share"):
+	case number > 1 && tag.hasOption("share"):
 		d.fail(path, "must be between 0 and 1, got %s", node.Value)
 	case number > maxNumber:
 		d.fail(path, "must be at most %.0f, got %s", maxNumber, node.Value)

@@ -45,15 +45,15 @@ type linkOverride struct {
 // changes overlap, the later one in the file wins.
 func (s *Scenario) planLink(participant *Participant) []LinkPhase {
 	base := Link{MeanLossBurstPackets: 1}
-	s.applyLinkFields(&base, &participant.LinkClass.LinkFields, participant.random.derive("link", 0))
+	s.applyLinkFields(&base, &participant.LinkClass.LinkFields, participant.random.deriveStream("link", 0))
 	var overrides []linkOverride
 	for index := range s.LinkChanges {
-		change, random := &s.LinkChanges[index], participant.random.derive("link change", index)
+		change, random := &s.LinkChanges[index], participant.random.deriveStream("link change", index)
 		if change.Type == ChangeSharedCapacityCurve || !change.Target.matches(participant) || random.drawFraction() >= change.ParticipantShare {
 			continue
 		}
 		for number, interval := range change.drawIntervals(&random, s.Duration) {
-			overrides = append(overrides, linkOverride{interval, change, random.derive("values", number)})
+			overrides = append(overrides, linkOverride{interval, change, random.deriveStream("values", number)})
 		}
 	}
 	starts := []time.Duration{0}
@@ -119,7 +119,7 @@ func (c *LinkChange) drawIntervals(random *stream, duration time.Duration) []Int
 }
 
 func (s *Scenario) applyOverride(parameters *Link, override linkOverride) {
-	s.applyLinkFields(parameters, &override.change.LinkFields, override.random.derive("fields", 0))
+	s.applyLinkFields(parameters, &override.change.LinkFields, override.random.deriveStream("fields", 0))
 	if added := override.change.AddedRTT; added != nil {
 		parameters.RTT += override.random.drawDuration(*added)
 	}

@@ -174,13 +174,13 @@ func (p *Participant) GetAddress(at time.Duration) netip.Addr {
 
 // DeriveSeed returns a seed that depends only on the run's seed, the participant and purpose.
 func (p *Participant) DeriveSeed(purpose string) uint64 {
-	random := p.random.derive(purpose, 0)
+	random := p.random.deriveStream(purpose, 0)
 	return random.generator.Uint64()
 }
 
 // DropsAcknowledgement reports whether the client discards the first acknowledgement of the
 // session's request with this index, and so retries the same request. The join has index 0.
 func (s *Session) DropsAcknowledgement(requestIndex int) bool {
-	random := s.random.derive("acknowledgement", requestIndex)
+	random := s.random.deriveStream("acknowledgement", requestIndex)
 	return random.drawFraction() < s.droppedAcknowledgementShare
 }

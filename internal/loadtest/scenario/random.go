@@ -19,8 +19,8 @@ func newStream(key uint64) stream {
 	return s
 }
 
-// derive returns the child stream of (name, index). It does not depend on the draws made from s.
-func (s *stream) derive(name string, index int) stream {
+// deriveStream returns the child stream of (name, index). It does not depend on the draws made from s.
+func (s *stream) deriveStream(name string, index int) stream {
 	const fnvPrime = 1099511628211
 	key := mixBits(s.key)
 	for position := range len(name) {

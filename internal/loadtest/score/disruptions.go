@@ -75,7 +75,7 @@ func (v *viewer) listMoves() []move {
 	return moves
 }
 
-func (m move) widen() interval { return makeInterval(m.Start-moveMargin, m.End+moveMargin) }
+func (m move) addMargins() interval { return makeInterval(m.Start-moveMargin, m.End+moveMargin) }
 
 // measureMigrationFreeze returns the longest main-tile gap around the viewer's planned moves.
 // Gaps that a subscription change or a link disturbance excludes are not the move's.
@@ -91,7 +91,7 @@ func (v *viewer) measureMigrationFreeze() (longest time.Duration, isMeasured boo
 		}
 		scored := s.getReferenceTime().Subtract(scenario.MergeIntervals(exclusions...))
 		for _, gap := range v.getSpanPictures(s).findGaps(scored, 1) {
-			if slices.ContainsFunc(moves, func(m move) bool { return m.widen().Overlaps(gap) }) {
+			if slices.ContainsFunc(moves, func(m move) bool { return m.addMargins().Overlaps(gap) }) {
 				longest, isMeasured = max(longest, gap.GetDuration()), true
 			}
 		}
@@ -153,7 +153,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 		}
 		source := v.meeting.findViewer(freeze.Source)
 		if v.isExplainedByLinks(source, freeze.Interval) ||
-			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.widen().Contains(freeze.Start) && m.widen().Contains(freeze.End) }) {
+			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }) {
 			continue
 		}
 		var forwarders []string

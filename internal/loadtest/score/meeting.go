@@ -41,7 +41,7 @@ func (t *Tally) AddMeeting(records *history.Meeting) {
 	m := t.scorer.newMeeting(records)
 	rosterBytes := map[*scenario.Participant]int{}
 	for _, v := range m.viewers {
-		v.analyze()
+		v.analyzeSession()
 		t.addSession(v)
 		t.addJoin(v)
 		t.addLoad(v)
@@ -208,7 +208,7 @@ func (t *Tally) addMoves(m *meeting) {
 	periodsByForwarder := map[uint64][]interval{}
 	for _, v := range m.viewers {
 		for _, current := range v.listMoves() {
-			periodsByForwarder[current.oldForwarder] = append(periodsByForwarder[current.oldForwarder], current.widen())
+			periodsByForwarder[current.oldForwarder] = append(periodsByForwarder[current.oldForwarder], current.addMargins())
 		}
 	}
 	moveCount := 0

@@ -49,7 +49,7 @@ type TileBin struct {
 // TraceSession analyzes one session of records again, in bins of binWidth.
 func (s *Scorer) TraceSession(records *history.Meeting, id history.SessionID, binWidth time.Duration) SessionTrace {
 	v := s.newMeeting(records).findViewer(id)
-	v.analyze()
+	v.analyzeSession()
 	trace := SessionTrace{Faults: v.faults}
 	_, trace.Freezes = v.measureQuality(Never, &history.Histogram{})
 	for _, current := range v.spans {

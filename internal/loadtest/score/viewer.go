@@ -89,8 +89,8 @@ func (m *meeting) findViewer(id history.SessionID) *viewer {
 	return m.viewers[id-m.viewers[0].ID]
 }
 
-// analyze derives the viewer's tiles, pictures and faults.
-func (v *viewer) analyze() {
+// analyzeSession derives the viewer's tiles, pictures and faults.
+func (v *viewer) analyzeSession() {
 	if !v.isAdmitted {
 		return
 	}

@@ -163,7 +163,7 @@ func (d dataDirectory) stageLog(identity clusterIdentity, state raftState) error
 func (d dataDirectory) installStaging() error {
 	err := syncDirectory(d.getPath(stagingDirectory))
 	if err == nil {
-		err = d.setMemberAside()
+		err = d.renameMemberToReplaced()
 	}
 	if err == nil {
 		err = os.Rename(d.getPath(stagingDirectory), d.getPath(memberDirectory))
@@ -171,7 +171,7 @@ func (d dataDirectory) installStaging() error {
 	return errors.Join(err, d.completeInterruptedInstall())
 }
 
-func (d dataDirectory) setMemberAside() error {
+func (d dataDirectory) renameMemberToReplaced() error {
 	if err := os.RemoveAll(d.getPath(replacedDirectory)); err != nil {
 		return err
 	}

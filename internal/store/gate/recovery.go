@@ -40,7 +40,7 @@ func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartM
 	case err != nil:
 		return 0, err
 	case choice.action == actionBootstrap:
-		return store.StartModeBootstrap, g.replaceDirectory(g.directory.setMemberAside)
+		return store.StartModeBootstrap, g.replaceDirectory(g.directory.renameMemberToReplaced)
 	}
 	if err := g.copyState(ctx, own, choice, peers); err != nil {
 		return 0, errors.Join(fmt.Errorf("copy the store from %q: %w", choice.source.name, err), g.directory.removeStaging())
