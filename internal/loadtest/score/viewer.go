@@ -20,7 +20,7 @@ type meeting struct {
 	changeTimes []time.Duration
 }
 
-// viewer is the analysis of one session. The fields after transports are set by analyze.
+// viewer is the analysis of one session. The fields after transports are set by analyzeSession.
 type viewer struct {
 	*history.Session
 	meeting    *meeting
@@ -109,7 +109,7 @@ func (v *viewer) analyzeSession() {
 	}
 }
 
-// release frees what analyze built; a large meeting could not hold it for all its viewers.
+// release frees what analyzeSession built; a large meeting could not hold it for all its viewers.
 func (v *viewer) release() { v.phases, v.spans, v.pictures, v.mainPictures = nil, nil, nil, nil }
 
 // decodePictures follows the reference chain: a delta picture needs its predecessor at the same
