@@ -65,7 +65,7 @@ An assembly first filled each forwarder to its admission limit and was extended 
 | Extend on refusal | 92.6% | 3 | not recorded |
 | 60%, and the lost share goes to the forwarders with the most room | 97.2%, 97.1% | 0, 1 | 515 of 600 Mbit/s |
 | 60%, and all forwarders share the lost load evenly | 98.5% | 0 | 64% in simulation |
-| The same, with enhancement layers capped at 86% of the estimate while keyframes are frequent (since removed) | 98.3% | 0 | the same |
+| The same, with enhancement layers capped at 86% of the estimate while keyframes are frequent (commit 594928b, since removed) | 98.3% | 0 | the same |
 
 The target of 99% is missed. Nearly all failing sessions have a link of 1.1 to 1.4 times their layer's rate. Downshifts keep the presenter at 2 keyframes per second, each of which takes 160 to 250 ms on such a link, after up to 110 ms behind the forwarder's egress limit. The cap's run had a migration freeze of 233 ms at p99 instead of 533, but one late downshift, so it proves nothing either way. The next idea is to serve narrow links first while the egress limit binds.
 
