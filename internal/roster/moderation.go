@@ -17,8 +17,8 @@ var participantActions = map[signaling.Action]func(*draft, *Participant){
 	signaling.ActionResetPermission: func(_ *draft, p *Participant) { p.Permission = "" },
 	signaling.ActionStopVideo:       func(_ *draft, p *Participant) { p.Camera, p.Screen = false, false },
 	signaling.ActionLowerHand:       func(_ *draft, p *Participant) { p.HandOrder = 0 },
-	signaling.ActionRemove:          func(d *draft, p *Participant) { d.expel(p, ReasonRemoved) },
-	signaling.ActionBan:             func(d *draft, p *Participant) { d.expel(p, ReasonBanned); p.IsBanned = true },
+	signaling.ActionRemove:          func(d *draft, p *Participant) { d.evictParticipant(p, ReasonRemoved) },
+	signaling.ActionBan:             func(d *draft, p *Participant) { d.evictParticipant(p, ReasonBanned); p.IsBanned = true },
 	signaling.ActionUnban:           func(_ *draft, p *Participant) { p.IsBanned = false },
 }
 
@@ -83,8 +83,8 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	return nil
 }
 
-// expel ends the session of an edited participant, who must then pass the lobby and the lock again.
-func (d *draft) expel(participant *Participant, reason EndReason) {
+// evictParticipant ends the session of an edited participant, who must then pass the lobby and the lock again.
+func (d *draft) evictParticipant(participant *Participant, reason EndReason) {
 	d.endSession(participant, reason)
 	participant.IsAdmitted = false
 }
@@ -114,7 +114,7 @@ func (d *draft) endMeeting(*Request) {
 	d.head.IsEnded = true
 	d.head.Settings.Locked, d.head.Settings.MuteAll = false, false
 	for _, participant := range d.listMembers() {
-		d.expel(d.editRecord(participant.ID), ReasonMeetingEnded)
+		d.evictParticipant(d.editRecord(participant.ID), ReasonMeetingEnded)
 	}
 }
 

@@ -216,10 +216,10 @@ func (c *Coordinator) isPreferred(candidate, earlier *forwarder, costKbps int64)
 	if candidate.isSuspect != earlier.isSuspect {
 		return earlier.isSuspect
 	}
-	if len(c.members) <= smallMeetingSize && earlier.getRoomKbps() >= costKbps {
+	if len(c.members) <= smallMeetingSize && earlier.getFreeKbps() >= costKbps {
 		return false
 	}
-	return candidate.getRoomKbps() > earlier.getRoomKbps()
+	return candidate.getFreeKbps() > earlier.getFreeKbps()
 }
 
 func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {

@@ -46,7 +46,7 @@ type forwarder struct {
 	nextConfirmationTime  time.Duration
 }
 
-func (f *forwarder) getRoomKbps() int64 { return f.reservedKbps - f.admittedKbps }
+func (f *forwarder) getFreeKbps() int64 { return f.reservedKbps - f.admittedKbps }
 
 func (f *forwarder) attachTransport(t *transport) {
 	t.forwarder = f

@@ -82,7 +82,7 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 func (c *Client) Deliver(payload []byte) {
 	message, err := ParseMessage(payload)
 	m := c.meeting
-	m.post(func() {
+	m.queueTask(func() {
 		switch {
 		case c.isClosed:
 		case err == nil:
@@ -97,7 +97,7 @@ func (c *Client) Deliver(payload []byte) {
 
 // Detach reports that the connection has ended.
 func (c *Client) Detach() {
-	c.meeting.post(func() { c.meeting.removeClient(c) })
+	c.meeting.queueTask(func() { c.meeting.removeClient(c) })
 }
 
 func (c *Client) send(message *signaling.ServerMessage) {

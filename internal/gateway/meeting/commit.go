@@ -47,7 +47,7 @@ func (m *Meeting) beginCommit() {
 		if status == roster.StatusUnknown || status == roster.StatusNotSubmitted {
 			m.postAfter(storeRetryInterval, finish)
 		} else {
-			m.post(finish)
+			m.queueTask(finish)
 		}
 	})
 }

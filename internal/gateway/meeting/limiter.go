@@ -53,8 +53,8 @@ func getMessageCost(message *Message) int {
 	}
 }
 
-// prune drops the full buckets, which equal new ones.
-func (l *identityLimiter) prune() {
+// pruneBuckets drops the full buckets, which equal new ones.
+func (l *identityLimiter) pruneBuckets() {
 	for participantID, bucket := range l.buckets {
 		if bucket.Tokens() >= maxTokenCount {
 			delete(l.buckets, participantID)

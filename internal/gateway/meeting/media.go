@@ -16,17 +16,17 @@ const leaderCallTimeout = 2 * time.Second
 // SetAssignment applies a committed assignment, unless the meeting has seen a newer one.
 // An assignment with another owner epoch stops the meeting.
 func (m *Meeting) SetAssignment(assignment *clusterpb.Assignment) {
-	m.post(func() { m.applyAssignment(assignment) })
+	m.queueTask(func() { m.applyAssignment(assignment) })
 }
 
 // HandleForwarderEvent implements forwarderlink.Handler.
 func (m *Meeting) HandleForwarderEvent(incarnation uint64, event *clusterpb.Event) {
-	m.post(func() { m.media.HandleEvent(m.now, incarnation, event) })
+	m.queueTask(func() { m.media.HandleEvent(m.now, incarnation, event) })
 }
 
 // HandleStreamReset implements forwarderlink.Handler.
 func (m *Meeting) HandleStreamReset(incarnation uint64) {
-	m.post(func() {
+	m.queueTask(func() {
 		// The commands up to here belong to the old stream.
 		m.flushMedia()
 		if channel := m.channels[incarnation]; channel != nil {
@@ -129,7 +129,7 @@ func (m *Meeting) extendAssignment(request *clusterpb.ExtendAssignmentRequest) {
 	ctx, cancel := context.WithTimeout(m.ctx, leaderCallTimeout)
 	defer cancel()
 	response, err := m.services.Leader.ExtendAssignment(ctx, request)
-	m.post(func() {
+	m.queueTask(func() {
 		if assignment := response.GetAssignment(); assignment != nil {
 			m.applyAssignment(assignment)
 		}

@@ -87,9 +87,9 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tasks = serial.NewQueue(m.runTasks)
 	if isNew {
-		m.post(func() { m.restoreState(roster.State{}) })
+		m.queueTask(func() { m.restoreState(roster.State{}) })
 	} else {
-		m.post(m.loadRoster)
+		m.queueTask(m.loadRoster)
 	}
 	m.postAfter(tickInterval, m.tick)
 	return m
@@ -104,12 +104,12 @@ func (m *Meeting) GetOwnerEpoch() uint64 { return m.ownerEpoch }
 // Stop closes the connections and discards the state. Media and the stored roster stay.
 func (m *Meeting) Stop() {
 	m.isRejecting.Store(true)
-	m.post(m.stop)
+	m.queueTask(m.stop)
 }
 
 // VerifyOwnership stops the meeting if the store no longer accepts its owner epoch.
 func (m *Meeting) VerifyOwnership() {
-	m.post(func() {
+	m.queueTask(func() {
 		if m.roster != nil {
 			// A full queue has commits that verify the same guard.
 			_ = m.roster.Submit(m.now, &roster.Request{})
@@ -117,8 +117,8 @@ func (m *Meeting) VerifyOwnership() {
 	})
 }
 
-// post queues a task that does not run after the meeting has stopped.
-func (m *Meeting) post(task func()) {
+// queueTask queues a task that does not run after the meeting has stopped.
+func (m *Meeting) queueTask(task func()) {
 	m.tasks.Push(func() {
 		if !m.isStopped {
 			task()
@@ -127,7 +127,7 @@ func (m *Meeting) post(task func()) {
 }
 
 func (m *Meeting) postAfter(delay time.Duration, task func()) {
-	time.AfterFunc(delay, func() { m.post(task) })
+	time.AfterFunc(delay, func() { m.queueTask(task) })
 }
 
 // requestWake makes flush run at wakeTime or earlier.
@@ -165,7 +165,7 @@ func (m *Meeting) loadRoster() {
 	m.services.Rosters.Load(m.id, m.ownerEpoch, func(state roster.State, err error) {
 		switch {
 		case err == nil:
-			m.post(func() { m.restoreState(state) })
+			m.queueTask(func() { m.restoreState(state) })
 		case errors.Is(err, rosterstore.ErrOwnerChanged):
 			m.Stop()
 		default:
@@ -196,7 +196,7 @@ func (m *Meeting) restoreState(state roster.State) {
 func (m *Meeting) tick() {
 	m.postAfter(tickInterval, m.tick)
 	m.expireUnjoinedClients()
-	m.limiter.prune()
+	m.limiter.pruneBuckets()
 	if m.roster == nil {
 		return
 	}

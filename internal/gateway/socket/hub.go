@@ -87,7 +87,7 @@ func (h *Hub) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			h.sweep(time.Since(h.startTime))
+			h.serviceSockets(time.Since(h.startTime))
 		case <-ctx.Done():
 			h.mutex.Lock()
 			defer h.mutex.Unlock()
@@ -99,7 +99,7 @@ func (h *Hub) Run(ctx context.Context) {
 	}
 }
 
-func (h *Hub) sweep(now time.Duration) {
+func (h *Hub) serviceSockets(now time.Duration) {
 	h.sweepTime.Store(int64(now))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -45,10 +45,10 @@ func readText(t *testing.T, client *websocket.Conn) string {
 func TestHeartbeatFillsOnlySilenceAndCloseKeepsOrder(t *testing.T) {
 	hub := NewHub()
 	s, client := connectClient(t, hub)
-	hub.sweep(signaling.HeartbeatInterval)
-	hub.sweep(signaling.HeartbeatInterval * 3 / 2)
+	hub.serviceSockets(signaling.HeartbeatInterval)
+	hub.serviceSockets(signaling.HeartbeatInterval * 3 / 2)
 	s.Send([]byte("message"))
-	hub.sweep(2 * signaling.HeartbeatInterval)
+	hub.serviceSockets(2 * signaling.HeartbeatInterval)
 	s.Close([]byte("last"))
 	s.Send([]byte("discarded"))
 	require.Equal(t, []string{"{}", "message", "last"}, []string{readText(t, client), readText(t, client), readText(t, client)})
