@@ -120,6 +120,10 @@ func (r *apiRequest) decodeBody(target any) error {
 		}
 		err = errors.New("data follows the JSON object")
 	}
+	// The library's message names Go types.
+	if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch && mismatch.Field != "" {
+		err = fmt.Errorf("%s cannot be the JSON %.40s; see /v1/openapi.yaml", mismatch.Field, mismatch.Value)
+	}
 	return admin.RejectInput(fmt.Errorf("request body: %w", err))
 }
 

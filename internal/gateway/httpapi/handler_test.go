@@ -76,6 +76,7 @@ func TestIssueTokenValidatesItsBody(t *testing.T) {
 		valid:                           "unexpected EOF",
 		valid + `}{}`:                   "data follows",
 		valid + `,"rol":"teacher"}`:     "unknown field",
+		valid + `,"lifetime_s":"60"}`:   "lifetime_s cannot be the JSON string",
 		valid + `,"role":"principal"}`:  "role is",
 		valid + `,"zone":"moon"}`:       "not in the cluster file",
 		valid + `,"lifetime_s":700000}`: "the limit is 604800",
