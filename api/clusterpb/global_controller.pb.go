@@ -305,8 +305,11 @@ type ConfirmStoppedRequest struct {
 	MeetingId            string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	OwnerEpoch           uint64                 `protobuf:"varint,2,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
 	ForwarderIncarnation uint64                 `protobuf:"varint,3,opt,name=forwarder_incarnation,json=forwarderIncarnation,proto3" json:"forwarder_incarnation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The assignment that the confirmation refers to. If the stored epoch differs, that
+	// assignment is returned unchanged: the forwarder may have carried the meeting again since.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmStoppedRequest) Reset() {
@@ -356,6 +359,13 @@ func (x *ConfirmStoppedRequest) GetOwnerEpoch() uint64 {
 func (x *ConfirmStoppedRequest) GetForwarderIncarnation() uint64 {
 	if x != nil {
 		return x.ForwarderIncarnation
+	}
+	return 0
+}
+
+func (x *ConfirmStoppedRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1834,13 +1844,14 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x0fadmission_class\x18\x04 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12!\n" +
 	"\fmember_count\x18\x05 \x01(\rR\vmemberCount\x120\n" +
 	"\x14waiting_member_count\x18\x06 \x01(\rR\x12waitingMemberCount\x12#\n" +
-	"\rrequired_kbps\x18\a \x01(\x04R\frequiredKbps\"\x8c\x01\n" +
+	"\rrequired_kbps\x18\a \x01(\x04R\frequiredKbps\"\xa2\x01\n" +
 	"\x15ConfirmStoppedRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1f\n" +
 	"\vowner_epoch\x18\x02 \x01(\x04R\n" +
 	"ownerEpoch\x123\n" +
-	"\x15forwarder_incarnation\x18\x03 \x01(\x04R\x14forwarderIncarnation\"\x9b\x01\n" +
+	"\x15forwarder_incarnation\x18\x03 \x01(\x04R\x14forwarderIncarnation\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x9b\x01\n" +
 	"\x12AssignmentResponse\x12A\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentH\x00R\n" +

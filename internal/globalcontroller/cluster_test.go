@@ -86,7 +86,7 @@ func (g *testGateway) followAssignments(ctx context.Context) {
 			for _, forwarder := range assignment.Forwarders {
 				if forwarder.Leaving && err == nil {
 					_, err = g.client.ConfirmStopped(ctx, &clusterpb.ConfirmStoppedRequest{
-						MeetingId: assignment.MeetingId, OwnerEpoch: assignment.OwnerEpoch, ForwarderIncarnation: forwarder.Node.Incarnation,
+						MeetingId: assignment.MeetingId, Epoch: assignment.Epoch, OwnerEpoch: assignment.OwnerEpoch, ForwarderIncarnation: forwarder.Node.Incarnation,
 					})
 				}
 			}

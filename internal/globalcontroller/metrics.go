@@ -5,6 +5,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+
+	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
 const metricPrefix = "galemeet_global_"
@@ -23,7 +25,7 @@ func newMetrics(registry *prometheus.Registry, getTerm func() *term) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
-	return &metrics{
+	created := &metrics{
 		commitDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "commit_duration_seconds", Help: "Time from a decision until it is stored.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
 		}),
@@ -36,6 +38,11 @@ func newMetrics(registry *prometheus.Registry, getTerm func() *term) *metrics {
 		expiredNodes:        newCounter("expired_nodes_total", "Forwarders and gateways that were failed over."),
 		provisionerFailures: newCounter("provisioner_failures_total", "Failed starts and stops of overflow zones."),
 	}
+	// A series that appears with its first increment has no rate.
+	for _, reason := range []placement.MoveReason{placement.MoveReasonDrain, placement.MoveReasonHot, placement.MoveReasonConsolidation, placement.MoveReasonBalance} {
+		created.moves.WithLabelValues(string(reason))
+	}
+	return created
 }
 
 func (m *metrics) countRefusal(request string, response *clusterpb.AssignmentResponse) {

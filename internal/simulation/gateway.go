@@ -93,15 +93,15 @@ func (m *ownedMeeting) commandForwarders() {
 			}
 			c.checker.checkNode(forwarder)
 			if entry.Leaving {
-				reply(func() { m.confirmStopped(entry.Node.Incarnation) })
+				reply(func() { m.confirmStopped(entry.Node.Incarnation, assignment.Epoch) })
 			}
 		})
 	}
 }
 
-func (m *ownedMeeting) confirmStopped(incarnation uint64) {
+func (m *ownedMeeting) confirmStopped(incarnation, epoch uint64) {
 	gateway := m.session.node
-	request := &clusterpb.ConfirmStoppedRequest{MeetingId: m.id, OwnerEpoch: m.ownerEpoch, ForwarderIncarnation: incarnation}
+	request := &clusterpb.ConfirmStoppedRequest{MeetingId: m.id, Epoch: epoch, OwnerEpoch: m.ownerEpoch, ForwarderIncarnation: incarnation}
 	gateway.cluster.callLeader(gateway.process, func(current *term, _ replyFunc) {
 		current.leader.ConfirmStopped(current.replica.readClock(), request, func(*clusterpb.AssignmentResponse, error) {})
 	})

@@ -17,7 +17,7 @@ const (
 	// suspicionTimeout is how long a request may stay unanswered before the forwarder is reported.
 	suspicionTimeout = 500 * time.Millisecond
 	// confirmationInterval separates calls of ConfirmStopped for one forwarder.
-	confirmationInterval = time.Second
+	confirmationInterval = 500 * time.Millisecond
 )
 
 type forwarder struct {

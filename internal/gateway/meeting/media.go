@@ -110,7 +110,7 @@ func (m *Meeting) performEffects(effects *forwarding.Effects) {
 		go m.extendAssignment(effects.Extension)
 	}
 	for _, incarnation := range effects.Stopped {
-		go m.confirmStopped(incarnation)
+		go m.confirmStopped(incarnation, m.assignment.Epoch)
 	}
 	for _, incarnation := range effects.Suspects {
 		m.services.Cluster.ReportSuspicion(incarnation)
@@ -139,10 +139,10 @@ func (m *Meeting) extendAssignment(request *clusterpb.ExtendAssignmentRequest) {
 
 // confirmStopped ignores a failure, because the coordinator repeats the confirmation
 // while the assignment has the forwarder.
-func (m *Meeting) confirmStopped(incarnation uint64) {
+func (m *Meeting) confirmStopped(incarnation, epoch uint64) {
 	ctx, cancel := context.WithTimeout(m.ctx, leaderCallTimeout)
 	defer cancel()
-	response, _ := m.services.Leader.ConfirmStopped(ctx, &clusterpb.ConfirmStoppedRequest{MeetingId: m.id, OwnerEpoch: m.ownerEpoch, ForwarderIncarnation: incarnation})
+	response, _ := m.services.Leader.ConfirmStopped(ctx, &clusterpb.ConfirmStoppedRequest{MeetingId: m.id, Epoch: epoch, OwnerEpoch: m.ownerEpoch, ForwarderIncarnation: incarnation})
 	if assignment := response.GetAssignment(); assignment != nil {
 		m.SetAssignment(assignment)
 	}

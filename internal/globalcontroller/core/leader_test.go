@@ -124,7 +124,7 @@ func (l *testLeader) createMeeting(meetingID string, memberCount int) *clusterpb
 }
 
 func (l *testLeader) confirmStopped(assignment *clusterpb.Assignment, incarnation uint64) {
-	l.ConfirmStopped(l.now, &clusterpb.ConfirmStoppedRequest{MeetingId: assignment.MeetingId, OwnerEpoch: assignment.OwnerEpoch, ForwarderIncarnation: incarnation}, new(answer).receive)
+	l.ConfirmStopped(l.now, &clusterpb.ConfirmStoppedRequest{MeetingId: assignment.MeetingId, Epoch: assignment.Epoch, OwnerEpoch: assignment.OwnerEpoch, ForwarderIncarnation: incarnation}, new(answer).receive)
 	l.commitAll()
 }
 
@@ -228,8 +228,10 @@ func TestDrainKeepsForwarderUntilItConfirmsAndSurvivesLeaderChange(t *testing.T)
 	require.True(t, moving.Forwarders[0].Leaving)
 	require.NotContains(t, listIncarnations(leader.createMeeting("art", 1)), old.Incarnation)
 
-	leader.confirmStopped(&clusterpb.Assignment{MeetingId: "math", OwnerEpoch: moving.OwnerEpoch - 1}, old.Incarnation)
+	leader.confirmStopped(&clusterpb.Assignment{MeetingId: "math", Epoch: moving.Epoch, OwnerEpoch: moving.OwnerEpoch - 1}, old.Incarnation)
 	require.Len(t, leader.assignments["math"].Forwarders, 2, "only the owner confirms")
+	leader.confirmStopped(created, old.Incarnation)
+	require.Len(t, leader.assignments["math"].Forwarders, 2, "a confirmation for an earlier epoch does not count")
 	leader.confirmStopped(moving, old.Incarnation)
 	require.Equal(t, listIncarnations(moving)[1:], listIncarnations(leader.assignments["math"]))
 

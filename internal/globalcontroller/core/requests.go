@@ -164,7 +164,7 @@ func (l *Leader) ExtendAssignment(now time.Duration, request *clusterpb.ExtendAs
 	l.commitMeeting(target, reply)
 }
 
-// ConfirmStopped removes a leaving forwarder. For any other forwarder, or a caller
+// ConfirmStopped removes a leaving forwarder. For any other forwarder or epoch, or a caller
 // that is no longer the owner, it returns the current assignment.
 func (l *Leader) ConfirmStopped(now time.Duration, request *clusterpb.ConfirmStoppedRequest, reply Reply) {
 	target, err := l.findCommittedMeeting(request.MeetingId)
@@ -176,7 +176,8 @@ func (l *Leader) ConfirmStopped(now time.Duration, request *clusterpb.ConfirmSto
 	// the meeting on this one, so the confirmation counts only if no handover is decided.
 	isOwner := target.committed.OwnerEpoch == request.OwnerEpoch && !target.isChangingOwner()
 	share := target.placement.FindShare(request.ForwarderIncarnation)
-	if !isOwner || share == nil || !share.IsLeaving || !isLeavingIn(target.committed, request.ForwarderIncarnation) {
+	isCurrent := target.committed.Epoch == request.Epoch
+	if !isOwner || !isCurrent || share == nil || !share.IsLeaving || !isLeavingIn(target.committed, request.ForwarderIncarnation) {
 		target.replyWhenCommitted(reply)
 		return
 	}

@@ -256,7 +256,7 @@ func (s *simulation) confirmMoves(target *meeting) {
 			continue
 		}
 		target.isCalling = true
-		request := &clusterpb.ConfirmStoppedRequest{MeetingId: target.id, OwnerEpoch: target.assignment.OwnerEpoch, ForwarderIncarnation: assigned.Node.Incarnation}
+		request := &clusterpb.ConfirmStoppedRequest{MeetingId: target.id, Epoch: target.assignment.Epoch, OwnerEpoch: target.assignment.OwnerEpoch, ForwarderIncarnation: assigned.Node.Incarnation}
 		s.sendRequest(func(leader *core.Leader, reply core.Reply) { leader.ConfirmStopped(s.now, request, reply) },
 			func(response *clusterpb.AssignmentResponse, _ error) {
 				target.isCalling = false
