@@ -60,7 +60,8 @@ export class TeacherControls {
   #announceRaisedHands() {
     const raised = this.#session.members.filter((member) => member.hand_order);
     const added = raised.filter(({ id }) => !this.#announcedHandIDs.has(id));
-    if (added.length > 0) showNotice(`${added.length === 1 ? getDisplayName(added[0]) : `${added.length} participants`} raised a hand.`);
+    // The name comes last, so that its direction does not affect the other words.
+    if (added.length > 0) showNotice(added.length === 1 ? `Hand raised: ${getDisplayName(added[0])}` : `${added.length} hands raised.`);
     this.#announcedHandIDs = new Set(raised.map(({ id }) => id));
   }
 

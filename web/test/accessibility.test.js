@@ -76,7 +76,7 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
   await context.test('a raised hand is announced, and its row keeps the focus while it moves', async () => {
     await teacher.focus('#people-list [data-member-id="Ada"] .actions');
     await student.click('#hand');
-    await waitForAnnouncement(teacher, 'Ada raised a hand');
+    await waitForAnnouncement(teacher, 'Hand raised: Ada');
     await teacher.waitForSelector('#people-list [data-member-id="Ada"]:first-child');
     assert.equal(await getFocusedName(teacher), 'Actions for Ada');
   });
