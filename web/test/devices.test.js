@@ -1,5 +1,5 @@
 import { test } from 'node:test';
-import { launchChromium, openPage } from './support/browser.js';
+import { launchChromium, openPage, waitForText } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 
 // Holds every request for a device until answerPrompt(isAllowed) is called in the page.
@@ -38,7 +38,7 @@ test('the meeting page handles late and denied permissions, and wrong links', as
   await context.test('a link without a meeting token is explained', async () => {
     for (const token of ['', 'truncated', cluster.runCommand('token', '--api', 'portal')]) {
       const page = await openPage(browser, `${cluster.gateway_urls[0]}/#token=${token}`);
-      await page.waitForFunction(() => document.querySelector('#ended-reason').textContent.includes('complete meeting link'));
+      await waitForText(page, '#ended-reason', 'complete meeting link');
     }
   });
 });

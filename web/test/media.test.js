@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { getStatistics, getTileState, joinMeeting, launchChromium, waitForVideo, waitUntil } from './support/browser.js';
+import { getStatistics, getTileState, joinMeeting, launchChromium, waitForText, waitForVideo, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 import { LimitedLink } from './support/limited_link.js';
 
@@ -26,6 +26,16 @@ test('two Chromium pages decode each other, follow a limited link and survive th
     await waitForVideo(student, 'teacher', { isExpected: ({ height }) => height === 180 });
     link.downlinkKbps = Infinity;
     await waitForVideo(student, 'teacher', { isExpected: ({ height }) => height === 720 });
+  });
+
+  await context.test('a link below the base layer shows that the video is paused, until it recovers', async () => {
+    const placeholder = '.tile[data-member-id="teacher"] .suspended';
+    link.downlinkKbps = 120;
+    await student.waitForSelector(placeholder, { visible: true });
+    await waitForText(student, '#quality', 'poor');
+    link.downlinkKbps = Infinity;
+    await student.waitForSelector(placeholder, { hidden: true });
+    await waitForVideo(student, 'teacher');
   });
 
   await context.test('video resumes on another forwarder after a kill', async () => {

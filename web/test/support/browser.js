@@ -84,6 +84,10 @@ export async function waitUntil(description, getValue) {
   throw new Error(`timed out after ${WAIT_TIMEOUT_MS} ms waiting until ${description}`);
 }
 
+export function waitForText(page, selector, text) {
+  return page.waitForFunction((selector, text) => document.querySelector(selector)?.textContent.includes(text), { polling: 100 }, selector, text);
+}
+
 export function getTileState(page, memberID, kind = 'camera') {
   return page.evaluate((selector) => {
     const video = document.querySelector(`${selector} video`);

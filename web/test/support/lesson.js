@@ -1,10 +1,7 @@
 import assert from 'node:assert/strict';
-import { getForwarderCandidate, getStatistics, getTileState, joinMeeting, waitForVideo, waitUntil } from './browser.js';
+import { getForwarderCandidate, getStatistics, getTileState, joinMeeting, waitForText, waitForVideo, waitUntil } from './browser.js';
 
 const MARKUP_NAME = '=<img src=x onerror=alert(1)>';
-
-const waitForText = (page, selector, text) =>
-  page.waitForFunction((selector, text) => document.querySelector(selector)?.textContent.includes(text), { polling: 100 }, selector, text);
 
 async function pressButton(page, selector) {
   await page.waitForSelector(`${selector}:enabled`, { visible: true });
