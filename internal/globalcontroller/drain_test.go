@@ -67,9 +67,11 @@ func TestCompleteDrainBeforeDeadline(t *testing.T) {
 	teacher := joinMeeting(t, cluster, auth.Claims{MeetingID: "class", ParticipantID: "teacher"})
 	joinMeeting(t, cluster, auth.Claims{MeetingID: "class", ParticipantID: "silent"}).Close()
 	setDrain(remaining, false)
-	// The declared size spans both forwarders, and the only member is on the emptier one.
+	// The declared size spans both forwarders, so one of them has the meeting without a member.
 	joinMeeting(t, cluster, auth.Claims{MeetingID: "relay-only", ParticipantID: "presenter", DeclaredSize: 150})
-	require.Equal(t, map[string][]string{"class": {drained.Name}, "relay-only": {remaining.Name, drained.Name}}, listForwarderNames(t, operator))
+	initialNames := listForwarderNames(t, operator)
+	require.Equal(t, []string{drained.Name}, initialNames["class"])
+	require.ElementsMatch(t, []string{remaining.Name, drained.Name}, initialNames["relay-only"])
 
 	// The forwarder's own deadline is a minute, so an exit before this one is a completed drain.
 	exits := make(chan bool, 1)

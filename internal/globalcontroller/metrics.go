@@ -5,7 +5,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
