@@ -199,16 +199,20 @@ func (l *lossCeiling) finishTrialMeasurement() {
 	}
 }
 
-// trackFall notes a large fall of the capacity that bursts measure. A download on the same link
+// trackFall notes a fall by half or more of the capacity that bursts measure. A download on the same link
 // overflows its queue until it has followed, and that loss is no reason to yield more than half.
 func (l *lossCeiling) trackFall(now time.Duration, capacity rate) {
-	if capacity < l.previousCapacity*largeFallShare {
+	if capacity < l.previousCapacity/2 {
 		if now >= l.fallEnd {
 			l.fallenCapacity = capacity
 		}
 		l.fallEnd = now + reboundWindow
 	}
 	l.previousCapacity, l.fallenCapacity = capacity, min(l.fallenCapacity, capacity)
+	if remaining := l.fallEnd - now; l.isActive() && remaining > 0 && remaining < reboundWindow-minLossDuration {
+		// The loss may have set the ceiling before the new capacity was known.
+		l.limit = max(l.limit, l.fallenCapacity/2)
+	}
 }
 
 // detectTokenBucket sets the ceiling to a capacity that was measured during an overload, if bursts

@@ -154,7 +154,8 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 		return
 	}
 	d.delayedBursts, d.delayedGaps = transfer{}, transfer{}
-	if !isIdle {
+	if !isIdle || d.hasForeignQueue() {
+		// A queue changes the delay between bursts but, unlike jitter, does not stretch them.
 		return
 	}
 	idleDelay := arrival - sendTime - serialization
