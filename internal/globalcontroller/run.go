@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/provision"
@@ -131,9 +132,6 @@ func (r *replica) leadWhenElected(ctx context.Context) error {
 			return ctx.Err()
 		}
 		r.environment.Logger.Warn("leader term ended", "cause", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(termRetryInterval):
-		}
+		clock.Sleep(ctx, termRetryInterval)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 )
 
 const (
@@ -124,10 +125,7 @@ func (l *link) run(ctx context.Context, dial func(string) (*grpc.ClientConn, err
 		}
 		logger.Info("control stream ended", "error", err)
 		l.resetChannels()
-		select {
-		case <-ctx.Done():
-		case <-time.After(reconnectInterval):
-		}
+		clock.Sleep(ctx, reconnectInterval)
 	}
 }
 
