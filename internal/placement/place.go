@@ -59,7 +59,7 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 		preference = preference[:1]
 	}
 	f.updateLoad(meeting)
-	if !f.placeComfortably(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeTightly(meeting, preference, request) {
+	if !f.placeWithMargin(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeWithoutMargin(meeting, preference, request) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
 	}
@@ -67,10 +67,10 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	return meeting, nil
 }
 
-// placeComfortably allots kbps where it leaves a margin. It prefers one of the
+// placeWithMargin allots kbps where it leaves a margin. It prefers one of the
 // meeting's forwarders, then one forwarder of the preferred zone. Load that is large for one forwarder
 // spans several of that zone before it goes to another zone.
-func (f *Fleet) placeComfortably(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
+func (f *Fleet) placeWithMargin(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
 	query := search{
 		kbps: kbps, fitHorizon: selected, rankHorizon: horizonExpected, meeting: meeting, includesCurrent: true,
 		maxUtilization: comfortableShareOfUsable * f.getUsableShare(),
@@ -101,45 +101,45 @@ func (f *Fleet) placeComfortably(meeting *Meeting, preference zonePreference, kb
 func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 	type candidate struct {
 		forwarder *Forwarder
-		roomKbps  int64
+		freeKbps  int64
 	}
 	requiredKbps := query.kbps
 	query.kbps = min(requiredKbps/minShareDivisor, int64(largeMeetingMemberCount*f.estimateMemberKbps(query.meeting))) + 1
 	var selected []candidate
-	var totalRoomKbps int64
+	var totalFreeKbps int64
 	for _, zones := range preference {
 		var candidates []candidate
 		for _, zone := range zones {
 			for _, forwarder := range zone.forwarders {
 				if f.isEligible(forwarder, &query) {
-					candidates = append(candidates, candidate{forwarder, f.getRoomKbps(forwarder, &query)})
+					candidates = append(candidates, candidate{forwarder, f.getFreeKbps(forwarder, &query)})
 				}
 			}
 		}
-		slices.SortStableFunc(candidates, func(a, b candidate) int { return int(b.roomKbps - a.roomKbps) })
+		slices.SortStableFunc(candidates, func(a, b candidate) int { return int(b.freeKbps - a.freeKbps) })
 		for _, next := range candidates {
-			if totalRoomKbps < requiredKbps {
-				selected, totalRoomKbps = append(selected, next), totalRoomKbps+next.roomKbps
+			if totalFreeKbps < requiredKbps {
+				selected, totalFreeKbps = append(selected, next), totalFreeKbps+next.freeKbps
 			}
 		}
 	}
-	if totalRoomKbps < requiredKbps {
+	if totalFreeKbps < requiredKbps {
 		return false
 	}
 	for _, next := range selected {
-		f.attachShare(query.meeting, next.forwarder, scaleKbps(next.roomKbps, float64(requiredKbps)/float64(totalRoomKbps)))
+		f.attachShare(query.meeting, next.forwarder, scaleKbps(next.freeKbps, float64(requiredKbps)/float64(totalFreeKbps)))
 	}
 	return true
 }
 
-// placeTightly places a new meeting on a fleet whose reservations leave no margin.
+// placeWithoutMargin places a new meeting on a fleet whose reservations leave no margin.
 // Many reservations are never used, so only imminent load can refuse the meeting.
-func (f *Fleet) placeTightly(meeting *Meeting, preference zonePreference, request Request) bool {
+func (f *Fleet) placeWithoutMargin(meeting *Meeting, preference zonePreference, request Request) bool {
 	classKbps := int64(float64(min(meeting.growth.getExpectedSize(), typicalMemberCount)) * f.estimateMemberKbps(meeting))
 	query := search{fitHorizon: horizonImminent, rankHorizon: horizonExpected, maxUtilization: f.getUsableShare(), meeting: meeting}
 	if request.IsCapacityDue {
 		query.fitHorizon = horizonPresent
-	} else if f.sumRoomKbps(preference, &query) < scaleKbps(classKbps, admissionShareOfTypicalSize) {
+	} else if f.sumFreeKbps(preference, &query) < scaleKbps(classKbps, admissionShareOfTypicalSize) {
 		return false
 	}
 	query.kbps = classKbps
@@ -154,18 +154,18 @@ func (f *Fleet) placeTightly(meeting *Meeting, preference zonePreference, reques
 	return forwarder != nil
 }
 
-// sumRoomKbps returns the room of all active forwarders. A forwarder whose meetings
+// sumFreeKbps returns the room of all active forwarders. A forwarder whose meetings
 // will outgrow it counts as negative room, because they will extend to the others.
-func (f *Fleet) sumRoomKbps(preference zonePreference, query *search) int64 {
-	var roomKbps int64
+func (f *Fleet) sumFreeKbps(preference zonePreference, query *search) int64 {
+	var freeKbps int64
 	for _, zone := range slices.Concat(preference...) {
 		for _, forwarder := range zone.forwarders {
 			if forwarder.IsActive() {
-				roomKbps += f.getRoomKbps(forwarder, query)
+				freeKbps += f.getFreeKbps(forwarder, query)
 			}
 		}
 	}
-	return roomKbps
+	return freeKbps
 }
 
 // Extension describes members that every forwarder of a meeting has refused.
@@ -210,7 +210,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 	if forwarder == nil {
 		return ErrNoCapacity
 	}
-	allottedKbps := max(query.kbps, min(requiredKbps+growthKbps, f.getRoomKbps(forwarder, &query)))
+	allottedKbps := max(query.kbps, min(requiredKbps+growthKbps, f.getFreeKbps(forwarder, &query)))
 	meeting.closeAllotments()
 	f.attachShare(meeting, forwarder, allottedKbps)
 	meeting.unservedKbps = 0
@@ -262,7 +262,7 @@ func (f *Fleet) allotGrowth(meeting *Meeting) bool {
 	// Steps in proportion to the size keep the number of new epochs logarithmic.
 	preference := f.getZonePreference(meeting.getZone())
 	for _, divisor := range []int64{extensionGrowthDivisor, minShareDivisor} {
-		if f.placeComfortably(meeting, preference, missingKbps+meeting.load.Present/divisor, horizonImminent) {
+		if f.placeWithMargin(meeting, preference, missingKbps+meeting.load.Present/divisor, horizonImminent) {
 			f.updateLoad(meeting)
 			return true
 		}
@@ -315,7 +315,7 @@ func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization 
 			share.AllottedKbps = share.load.Imminent
 		}
 	}
-	if f.placeComfortably(meeting, preference, kbps, horizonImminent) {
+	if f.placeWithMargin(meeting, preference, kbps, horizonImminent) {
 		return true
 	}
 	query := search{kbps: kbps, fitHorizon: horizonPresent, rankHorizon: horizonImminent, maxUtilization: maxUtilization, meeting: meeting, includesCurrent: true}

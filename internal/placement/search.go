@@ -53,21 +53,21 @@ func (f *Fleet) getLoadKbps(forwarder *Forwarder, selected horizon) int64 {
 	return forwarder.load.get(selected) + forwarder.leavingKbps
 }
 
-// getRoomKbps returns how much load the forwarder can take within the search's limit.
-func (f *Fleet) getRoomKbps(forwarder *Forwarder, query *search) int64 {
-	roomKbps := scaleKbps(forwarder.capacityKbps, query.maxUtilization) - f.getLoadKbps(forwarder, query.fitHorizon)
+// getFreeKbps returns how much load the forwarder can take within the search's limit.
+func (f *Fleet) getFreeKbps(forwarder *Forwarder, query *search) int64 {
+	freeKbps := scaleKbps(forwarder.capacityKbps, query.maxUtilization) - f.getLoadKbps(forwarder, query.fitHorizon)
 	if query.spreadUtilization == 0 {
-		return roomKbps
+		return freeKbps
 	}
 	limitKbps := scaleKbps(forwarder.capacityKbps, query.spreadUtilization)
 	if share := query.meeting.FindShare(forwarder.Incarnation); share != nil {
 		limitKbps -= share.AllottedKbps
 	}
-	return min(roomKbps, limitKbps)
+	return min(freeKbps, limitKbps)
 }
 
 func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
-	if !forwarder.IsActive() || f.getRoomKbps(forwarder, query) < query.kbps {
+	if !forwarder.IsActive() || f.getFreeKbps(forwarder, query) < query.kbps {
 		return false
 	}
 	if f.now < forwarder.avoidedUntil && !query.includesAvoided {

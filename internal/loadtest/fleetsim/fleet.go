@@ -158,8 +158,8 @@ func (s *simulation) runZoneAction(leader *core.Leader, action provision.Action)
 	})
 }
 
-// hasRoom applies the forwarder's admission limit.
-func (s *simulation) hasRoom(target *forwarder, kbps int64, isRehoming bool) bool {
+// hasCapacity applies the forwarder's admission limit.
+func (s *simulation) hasCapacity(target *forwarder, kbps int64, isRehoming bool) bool {
 	limitKbps := float64(target.capacityKbps)
 	if !isRehoming {
 		limitKbps *= 1 - s.cluster.Placement.FailoverReserve

@@ -85,9 +85,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	s.startControlPlane()
 	s.startFleet()
 	s.scheduleFaults()
-	s.repeat(core.TickInterval, func() { s.callLeader(func(leader *core.Leader) { leader.AdvanceClock(s.now) }) })
-	s.repeat(reportInterval, s.sendReports)
-	s.repeat(time.Second, s.sampleFleet)
+	s.repeatTask(core.TickInterval, func() { s.callLeader(func(leader *core.Leader) { leader.AdvanceClock(s.now) }) })
+	s.repeatTask(reportInterval, s.sendReports)
+	s.repeatTask(time.Second, s.sampleFleet)
 	for s.step(options.Scenario.Duration) {
 		if s.events.sequence%1024 == 0 && ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -109,7 +109,7 @@ func newCluster(options Options) *config.Cluster {
 
 // step runs the next arrival, departure or event, and reports false if none is due by end.
 func (s *simulation) step(end time.Duration) bool {
-	next, isArrival, at := s.workload.peek()
+	next, isArrival, at := s.workload.peekEvent()
 	if eventTime := s.events.entries[0].at; eventTime <= at {
 		if eventTime > end {
 			return false
@@ -119,11 +119,11 @@ func (s *simulation) step(end time.Duration) bool {
 		return true
 	}
 	if at >= end {
-		s.workload.skip(isArrival)
+		s.workload.skipEvent(isArrival)
 		return true
 	}
 	s.now = at
-	s.workload.skip(isArrival)
+	s.workload.skipEvent(isArrival)
 	if isArrival {
 		s.joinMeeting(next)
 	} else {
@@ -137,10 +137,10 @@ func (s *simulation) schedule(delay time.Duration, run func()) {
 	heap.Push(&s.events, event{s.now + delay, s.events.sequence, run})
 }
 
-func (s *simulation) repeat(interval time.Duration, run func()) {
+func (s *simulation) repeatTask(interval time.Duration, run func()) {
 	s.schedule(interval, func() {
 		run()
-		s.repeat(interval, run)
+		s.repeatTask(interval, run)
 	})
 }
 

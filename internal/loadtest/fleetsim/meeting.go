@@ -113,17 +113,17 @@ func (s *simulation) admitWaiting(target *meeting) {
 // selectForwarder follows the gateway's rule: the largest unused allotment, but the
 // first forwarder of a small meeting while its allotment lasts.
 func (s *simulation) selectForwarder(target *meeting, member *session) (selected *forwarder, isFailingOver bool) {
-	var selectedRoomKbps int64
+	var selectedFreeKbps int64
 	for _, assigned := range target.assignment.GetForwarders() {
 		candidate := s.fleet.byIncarnation[assigned.Node.Incarnation]
 		isFailingOver = isFailingOver || candidate.isDead && !assigned.Leaving
-		roomKbps := int64(assigned.ReservedKbps)
+		freeKbps := int64(assigned.ReservedKbps)
 		if current := target.findUsage(candidate); current != nil {
-			roomKbps -= current.kbps
+			freeKbps -= current.kbps
 		}
-		isKept := selected != nil && (roomKbps <= selectedRoomKbps || len(target.members) <= smallMeetingSize && selectedRoomKbps >= member.layout.kbps)
-		if !assigned.Leaving && !candidate.isDead && !isKept && s.hasRoom(candidate, member.layout.kbps, member.isInRoster) {
-			selected, selectedRoomKbps = candidate, roomKbps
+		isKept := selected != nil && (freeKbps <= selectedFreeKbps || len(target.members) <= smallMeetingSize && selectedFreeKbps >= member.layout.kbps)
+		if !assigned.Leaving && !candidate.isDead && !isKept && s.hasCapacity(candidate, member.layout.kbps, member.isInRoster) {
+			selected, selectedFreeKbps = candidate, freeKbps
 		}
 	}
 	return selected, isFailingOver

@@ -122,8 +122,8 @@ func newLayout(planned *scenario.Layout) *layout {
 	return &layout{slotLayers: slotLayers, kbps: int64(admission.ComputeCost(slotLayers, 0).ExpectedKbps)}
 }
 
-// peek returns the next arrival or departure. at is the maximum duration if there is none.
-func (w *workload) peek() (next *session, isArrival bool, at time.Duration) {
+// peekEvent returns the next arrival or departure. at is the maximum duration if there is none.
+func (w *workload) peekEvent() (next *session, isArrival bool, at time.Duration) {
 	at = math.MaxInt64
 	if len(w.departures) > 0 {
 		next, at = w.departures[0], w.departures[0].end
@@ -134,7 +134,7 @@ func (w *workload) peek() (next *session, isArrival bool, at time.Duration) {
 	return next, false, at
 }
 
-func (w *workload) skip(isArrival bool) {
+func (w *workload) skipEvent(isArrival bool) {
 	if isArrival {
 		w.arrivals = w.arrivals[1:]
 	} else {
