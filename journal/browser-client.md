@@ -43,9 +43,9 @@ Clients that cannot use UDP reach a bridge, which gives each ICE-TCP connection 
 
 `web/tools/measure_pages.js` timed the page with 30 and 3,000 members, at idle priority on the loaded machine. Its first run showed a join of 316 against 602 ms, and the guess was the 3,000-member snapshot. The next showed 326 against 314 ms: the difference was the machine's load. Only the main thread's CPU time was stable enough to compare.
 
-| CPU per roster change with 3,000 members, three runs | Before | After |
+| CPU per roster change with 3,000 members, each run | Before | After |
 |---|---|---|
-| People panel closed | 6.3, 5.7, 5.8 ms | 5.9, 6.7, 5.9 ms |
-| People panel open | 17.0, 16.1, 19.2 ms | 11.3, 13.5, 11.2 ms |
+| People panel closed | 6.3, 5.7, 5.8, 5.5 ms | 5.9, 6.7, 5.9 ms |
+| People panel open | 17.0, 16.1, 19.2, 15.1 ms | 11.3, 13.5, 11.2 ms |
 
 The panel now skips rows whose member is unchanged, and rows out of view have `content-visibility: auto`; the two were measured only together. Replacing the stage's sort by one pass over the members gained nothing measurable, as the first row shows.

@@ -11,7 +11,7 @@ const (
 	// The gap absorbs meetings that outgrow their reservation, without a split.
 	comfortableShareOfUsable = 0.9
 	// maxSpreadUtilization is how much of a forwarder one large meeting takes while
-	// others have room. Its viewers all get a keyframe of six pictures' size at the same
+	// others have free capacity. Its viewers all get a keyframe of six pictures' size at the same
 	// moment, and the time to send that burst grows with this share.
 	maxSpreadUtilization = 0.6
 	// spreadUtilizationStep raises that limit until displaced members fit, so that all
@@ -20,7 +20,7 @@ const (
 	// minShareDivisor sets the smallest part of a spanning meeting, as a fraction of
 	// the load to place. Smaller parts cost more in relays than they gain.
 	minShareDivisor = 16
-	// admissionShareOfTypicalSize is the room that a new meeting needs. With the
+	// admissionShareOfTypicalSize is the free capacity that a new meeting needs. With the
 	// whole size, a full fleet keeps most of a class idle; with none, the members
 	// of the last class are refused.
 	admissionShareOfTypicalSize = 0.7
@@ -96,7 +96,7 @@ func (f *Fleet) placeWithMargin(meeting *Meeting, preference zonePreference, kbp
 	return false
 }
 
-// spanForwarders divides the search's load among the forwarders with the most room,
+// spanForwarders divides the search's load among the forwarders with the most free capacity,
 // if all of it fits.
 func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 	type candidate struct {
@@ -154,8 +154,8 @@ func (f *Fleet) placeWithoutMargin(meeting *Meeting, preference zonePreference, 
 	return forwarder != nil
 }
 
-// sumFreeKbps returns the room of all active forwarders. A forwarder whose meetings
-// will outgrow it counts as negative room, because they will extend to the others.
+// sumFreeKbps returns the free capacity of all active forwarders. A forwarder whose meetings
+// will outgrow it counts as negative free capacity, because they will extend to the others.
 func (f *Fleet) sumFreeKbps(preference zonePreference, query *search) int64 {
 	var freeKbps int64
 	for _, zone := range slices.Concat(preference...) {
@@ -306,7 +306,7 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 // unboundedUtilization makes every forwarder fit.
 const unboundedUtilization = 1000
 
-// allotDisplacedLoad finds room for members who must leave their forwarder, up to
+// allotDisplacedLoad finds free capacity for members who must leave their forwarder, up to
 // maxUtilization. It prefers a margin, then one forwarder, then several.
 func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization float64) bool {
 	preference := f.getZonePreference(meeting.getZone())

@@ -87,7 +87,7 @@ func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
 
 // updateLoad estimates the meeting's load and divides it among its shares. Each
 // share has its reported load. The rest, which is unreported joins, members who
-// are changing forwarder and growth, goes where the allotments leave room.
+// are changing forwarder and growth, goes where the allotments leave free capacity.
 func (f *Fleet) updateLoad(meeting *Meeting) {
 	var reportedKbps, openKbps int64
 	var reportedMemberCount int
