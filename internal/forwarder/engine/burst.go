@@ -49,6 +49,12 @@ func (b *burstBuilder) startBurst(s *session, now time.Duration) {
 	b.session, b.now, b.count = s, now, 0
 }
 
+// releaseReferences lets the packet logs of earlier bursts be collected. It runs between services.
+func (b *burstBuilder) releaseReferences() {
+	b.session = nil
+	clear(b.packets[:])
+}
+
 // reservePacket returns the next free entry, sending the burst first if it is full.
 func (b *burstBuilder) reservePacket() *burstPacket {
 	if b.count == burst.MaxPacketCount {

@@ -137,6 +137,7 @@ func (l *Loop) CloseMeeting(key relay.MeetingKey, onClosed func()) {
 		if meeting := l.meetings[key]; meeting != nil {
 			meeting.close()
 			delete(l.meetings, key)
+			l.builder.releaseReferences()
 		}
 		l.flushBatch()
 		onClosed()

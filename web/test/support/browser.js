@@ -13,10 +13,10 @@ export function findExecutable(variableName, names) {
 }
 
 // commandPrefix runs the browser through another program, such as nsenter.
-export async function launchChromium(context, commandPrefix = []) {
+export async function launchChromium(context, commandPrefix = [], frameRate = 30) {
   const browserArguments = puppeteer.defaultArgs({
     args: [
-      '--use-fake-device-for-media-stream=fps=30',
+      `--use-fake-device-for-media-stream=fps=${frameRate}`,
       '--use-fake-ui-for-media-stream',
       '--allow-loopback-in-peer-connection',
       '--disable-features=WebRtcHideLocalIpsWithMdns',
