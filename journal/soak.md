@@ -4,7 +4,7 @@
 
 It passed: 20,840 sessions, no violation, no refusal, longest fault freeze 1,011 ms.
 
-Each node's `/metrics` was read every 10 s. The table sums each role at the idle point that ends a period. Some nodes were restarted by the faults; six forwarders, five gateways and at least one global controller ran throughout.
+Each node's `/metrics` was read every 10 s. The table sums each role at the idle point that ends a period. Some nodes were restarted by the faults; five forwarders, five gateways, one global controller and all zone controllers ran throughout.
 
 | Role | Resident MB, period 1 / 8 / 15 | Heap in use, MB | Goroutines | File descriptors |
 |---|---|---|---|---|
