@@ -20,6 +20,9 @@ const (
 	extraSpeakerGain = 1.0 / 16
 	// replayWindow is the link time that base-layer replays may take at once. Tiles beyond it wait for a new keyframe.
 	replayWindow = 250 * time.Millisecond
+	// Below narrowLinkKbps, replays may use only the rate that the base layers leave. Pictures stay late
+	// until a replay has drained, which there takes longer than the wait for a new keyframe.
+	narrowLinkKbps = 1000
 	// paddingHeadroom is how far the estimate must exceed the allocated rate before packets are padded.
 	paddingHeadroom = 1.4
 )
@@ -30,6 +33,8 @@ type bandwidth struct {
 	hasSpareCapacity bool
 	// extraSpeakerCount is the smoothed number of simultaneous speakers beyond the first.
 	extraSpeakerCount float32
+	// baseKbps is the rate of audio and base layers in the latest allocation.
+	baseKbps int
 	// replayEndTime advances by twice the link time of each replay.
 	replayEndTime time.Duration
 	member        providergroup.Member
@@ -91,6 +96,7 @@ func (s *session) allocateLayers() {
 	s.loop.advanceProviderGroups()
 	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), controller.Limits(now))
 
+	s.bandwidth.baseKbps = result.BaseKbps
 	s.mainSlot = nil
 	for index, slot := range s.viewing.tileSlots {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
@@ -132,10 +138,18 @@ func (s *session) estimateAudioKbps() int {
 // getReplayBudget returns the size of the largest base-layer replay that may start now.
 func (b *bandwidth) getReplayBudget(now time.Duration) int {
 	available := replayWindow - max(b.replayEndTime-now, 0)/2
-	return int(available.Milliseconds()) * b.controller.EstimateKbps() / 8
+	return int(available.Milliseconds()) * b.getReplayKbps() / 8
+}
+
+func (b *bandwidth) getReplayKbps() int {
+	estimateKbps := b.controller.EstimateKbps()
+	if estimateKbps < narrowLinkKbps {
+		return max(estimateKbps-b.baseKbps, 1)
+	}
+	return estimateKbps
 }
 
 func (b *bandwidth) chargeReplay(now time.Duration, replayBytes int) {
-	linkTime := time.Duration(replayBytes*8/b.controller.EstimateKbps()) * time.Millisecond
+	linkTime := time.Duration(replayBytes*8/b.getReplayKbps()) * time.Millisecond
 	b.replayEndTime = max(b.replayEndTime, now) + 2*linkTime
 }
