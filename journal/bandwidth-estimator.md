@@ -47,10 +47,13 @@ Simulation, the steps case unless stated, seed 1.
 - One stalled burst lowered the pacing rate before the estimate confirmed it. At that rate each burst had one packet, so no sample ever corrected it: 5 pictures per second on an idle 9.5 Mbit/s link.
 - Without audio, a lost last feedback packet suspended all tiles for ever, because a receiver reports only after a packet. Audio had hidden this in the test bed. A second such deadlock came from discarding small samples, which were all that a suspended viewer had.
 - Skipping to a keyframe at 400 ms of backlog kept a gallery of 25 tiles late for 7 s, since every skip costs a keyframe. Tiles now skip only just after a collapse, and otherwise the lowest priorities are shed. The test bed did not reproduce this fault, so only a unit test covers the change.
+- Beside a download the estimate was three times the capacity. The download's queue had inflated the jitter, and with it the correction. Jitter is now frozen while a foreign queue stands. Retransmissions also raised the offered rate to the capacity, which was taken to explain the loss. With these fixed, and a floor at half the link for 3 s after a fall, `unstable-links.yaml` went from 6 or 7 late downshifts to 3 (seed 31), and passed on seed 7101. One of the 3 exceeds a 60 kB token bucket's rate by 2 kbps, which no sender can detect in 2 s. The others are drops beside a download, at 2.1 s.
+- Repairs of the old layers used up the retransmission budget just before the keyframe of a downshift. When that keyframe lost a packet, the viewer's request waited as a deferred one: 2.2 s for 9 of 3,114 viewers. The budget now restarts at a downshift, and such a request is urgent.
+- After re-homing on a link that had just fallen, a replay kept pictures late for a second. Below 1,000 kbps, replays now use only the spare rate. That fixed one of two seeds of `school-hour.yaml`. On two of three seeds it raised the longest fault freeze to 1.5 s. In the other failing seed the viewer had just become the speaker, and the previous speaker's silent audio was still reserved; releasing it sooner is the next idea.
 
 ## Wrong guesses and failures
 
 - Counting every delayed packet as queued behind its predecessor looks simpler, but after a step in the round trip it measures the send rate and calls it the capacity. Bursts now decide whose queue a standing delay is.
 - Raising the ceiling to half of a failed trial's rate passed a token bucket's burst for capacity. The delivery rate after the failure is used instead. Reversals behind a bucket fell from 19 to about 7 per minute (p95), but only 58% of those viewers are smooth, because each trial loses media packets. The next idea is to learn the bucket's size and stop a trial just before it is empty.
-- For a drop beside a TCP download (91 to 93% within 2 s), neither ignoring loss for a second after the drop nor a floor at half the capacity changed anything. Both were discarded. The next idea is forward error correction for base layers.
+- For a drop beside a TCP download (91 to 94% within 2 s), ignoring loss for a second after the drop changed nothing in the test bed, and neither did pacing the retransmissions. Both were discarded. The floor at half the link had no effect there either; it was kept for the failures seen on real processes. The next idea is forward error correction for base layers.
 - More headroom for sources with frequent keyframes had no measurable effect in the test bed and was discarded.
