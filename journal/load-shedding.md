@@ -1,0 +1,27 @@
+# When a forwarder sheds layers
+
+## Problem
+
+A forwarder must drop enhancement layers before base layers become late. A needless step is expensive, though: every change waits for a keyframe, so it costs viewers a layer for seconds and fails the capacity scenarios. The signal is lateness, the time for which the next due viewer has waited.
+
+Figures are from real processes on an otherwise idle 32-vCPU AMD EPYC VM, one run each. The throttled runs were on a shared one.
+
+## Rules tried
+
+| Rule | Result |
+|---|---|
+| 30 ms late for 250 ms; steps of 12% every 700 ms | Too eager: 1,800 lecture viewers had an enhancement ratio of 0.97 at 82% utilization. Too slow: after losing half of its CPU, a forwarder delivered late pictures for 3.5 s |
+| 80 ms late for 300 ms; step in proportion to the lateness | Fault freeze under the throttle of 1.5 s |
+| Also shed everything after 120 ms of lateness with repeated stalls | Wrong: 2,000 lecture viewers had a ratio of 0.54. The process's own threads cause such stalls too |
+| The same, from 110 ms of lateness | Still fired at 67% utilization (ratio 0.83 with 2,200 viewers) |
+| Shed everything only if the process also got less than 0.6 cores | 2,000 lecture viewers pass with a ratio of 1.0 |
+
+The last rule is in use, beside the second. The wrong guess was that a loop can tell from its own timing why it is late. The process's CPU clock tells it directly. `hot-forwarder.yaml` still had a migration freeze of 800 ms afterwards, because a downshift cannot take effect before a keyframe.
+
+## Related findings
+
+- The pacer saves only 20 ms of budget. A loop that is 60 ms late then sends a fraction of each viewer's rate and falls further behind. A late service now gets the budget of its lateness, up to 100 ms. This was found by reading the code and was not measured alone.
+- Keyframe and repair requests used to wait in the same queue as the late viewers that needed them. They now leave at once.
+- Recovery by the square of the spare capacity took over 25 s when base layers alone used 80% of the egress limit. Admission has reserved the egress of every layer, so recovery is now linear in the spare capacity.
+- Capacity was assumed to be 2.5 Gbit/s per loop below 50% utilization. In a school hour, utilization is nearly proportional to load from 30% on (250 viewers at 0.27, 450 at 0.50, 745 at 0.76 to 0.92), and the true figure is about 1.6 Gbit/s. Capacity is now measured from 30%.
+- A gallery on a link at 88% froze for 7 s after a move. All tiles shared the link equally, so all became late, paused, and restarted with keyframes. Backlogged base-layer tiles are now served by priority. A reduced scenario did not reproduce the freeze; its migration freeze at p99 was 267 ms before and 133 ms after, in one run each.
