@@ -12,6 +12,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
@@ -95,6 +96,7 @@ func newSimulation(meetingCount, viewerCount, thumbnailCount int) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(1, 2)), payload: make([]byte, maxPayloadBytes)}
 	s.loop = NewLoops(Config{Host: s, MaxPaddingShare: 0.09}, []udp.Socket{s})[0]
 	s.loop.readClock, s.loop.now, s.loop.wheel.tick = s.getTime, s.getTime(), convertToTick(s.getTime())
+	s.loop.governor = overload.NewGovernor(s.getTime(), s.getTime)
 	for meetingIndex := range meetingCount {
 		m := newMeeting(s.loop)
 		s.loop.meetings[relay.MeetingKey(meetingIndex)] = m
