@@ -176,7 +176,8 @@ func (l *Leader) ConfirmStopped(now time.Duration, request *clusterpb.ConfirmSto
 	// the meeting on this one, so the confirmation counts only if no handover is decided.
 	isOwner := target.committed.OwnerEpoch == request.OwnerEpoch && !target.isChangingOwner()
 	share := target.placement.FindShare(request.ForwarderIncarnation)
-	isCurrent := target.committed.Epoch == request.Epoch
+	// A write in flight can cancel the move, and the owner then restarts the meeting on this forwarder.
+	isCurrent := target.committed.Epoch == request.Epoch && (target.inFlight == nil || isLeavingIn(target.inFlight, request.ForwarderIncarnation))
 	if !isOwner || !isCurrent || share == nil || !share.IsLeaving || !isLeavingIn(target.committed, request.ForwarderIncarnation) {
 		target.replyWhenCommitted(reply)
 		return
