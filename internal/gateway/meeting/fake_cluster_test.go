@@ -179,6 +179,9 @@ func (c *fakeCluster) ConfirmStopped(_ context.Context, request *clusterpb.Confi
 	if !c.forwarders[request.ForwarderIncarnation].isClosed {
 		c.t.Error("ConfirmStopped named a forwarder that has not closed the meeting")
 	}
+	if request.Epoch != c.assignment.Epoch {
+		return &clusterpb.AssignmentResponse{Result: &clusterpb.AssignmentResponse_Assignment{Assignment: c.assignment}}, nil
+	}
 	remaining := slices.DeleteFunc(slices.Clone(c.assignment.Forwarders), func(f *clusterpb.AssignedForwarder) bool { return f.Node.Incarnation == request.ForwarderIncarnation })
 	return &clusterpb.AssignmentResponse{Result: &clusterpb.AssignmentResponse_Assignment{Assignment: c.commitAssignment(false, remaining)}}, nil
 }

@@ -156,6 +156,26 @@ func TestPlannedMoveEndsAlthoughOneClientIgnoresIt(t *testing.T) {
 	})
 }
 
+func TestForwarderWithoutMembersLeavesAlthoughOwnerMissedAnEpoch(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher := c.addTeacher()
+		c.setForwarders(assignForwarder(1), assignForwarder(2))
+		c.advance(stepDuration)
+		require.Empty(t, c.forwarders[2].transports)
+		forwarders := []*clusterpb.AssignedForwarder{assignForwarder(1), assignLeavingForwarder(2)}
+		var outdated *clusterpb.Assignment
+		c.update(func() {
+			outdated = c.commitAssignment(false, forwarders)
+			c.commitAssignment(false, forwarders)
+		})
+		c.owner.SetAssignment(outdated)
+		c.advance(2 * time.Second)
+		require.True(t, c.forwarders[2].isClosed)
+		require.Equal(t, forwarders[:1], c.assignment.Forwarders)
+		require.Nil(t, teacher.findRehome())
+	})
+}
+
 func TestMemberKeepsLeavingForwarderWhileNoOtherHasCapacity(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		student := c.addStudent("a")
