@@ -1,8 +1,9 @@
 import assert from 'node:assert/strict';
+import { availableParallelism } from 'node:os';
 import { getForwarderCandidate, getStatistics, getTileState, joinMeeting, waitForText, waitForVideo, waitUntil } from './browser.js';
 
 // Three cameras at 30 frames per second saturate a 2-core machine.
-export const LESSON_FRAME_RATE = 8;
+export const LESSON_FRAME_RATE = availableParallelism() > 2 ? 30 : 8;
 const MARKUP_NAME = '=<img src=x onerror=alert(1)>';
 
 async function pressButton(page, selector) {
