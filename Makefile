@@ -9,7 +9,7 @@ build:
 test: test-go test-browser
 
 test-go: build test-tools
-	GALEMEET_TEST_BINARY=$(BINARY) go test -race -timeout 20m $(PACKAGES)
+	GALEMEET_TEST_BINARY=$(BINARY) go test -race -count=1 -timeout 20m $(PACKAGES)
 	cd peerbench && go test -race ./...
 
 test-browser: build test-tools web/node_modules

@@ -158,7 +158,7 @@ func (s *sender) allocateLayers(now time.Duration) {
 			// A paused source takes no bandwidth, and resumes with what it would get alone.
 			alone := [1]allocation.Tile{tiles[index]}
 			alone[0].Layer = alone[0].MaxLayer
-			allocation.Allocate(alone[:], 0, s.controller.Limits(now))
+			allocation.Allocate(alone[:], 0, s.controller.GetLimits(now))
 			s.tiles[index], tiles[index].MaxLayer = alone[0], allocation.Suspended
 		}
 	}
@@ -166,7 +166,7 @@ func (s *sender) allocateLayers(now time.Duration) {
 	if s.audio.isActive(now) {
 		audioKbps = s.audioKbps
 	}
-	result := allocation.Allocate(tiles[:], audioKbps, s.controller.Limits(now))
+	result := allocation.Allocate(tiles[:], audioKbps, s.controller.GetLimits(now))
 	s.controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	for index, tile := range tiles {
 		if tile.MaxLayer != allocation.Suspended {

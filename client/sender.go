@@ -125,7 +125,7 @@ func (s *sender) publishAudio(now time.Duration, frame AudioFrame) {
 // sendQueuedPackets sends one burst, oldest picture first, and schedules the next.
 func (s *sender) sendQueuedPackets(now time.Duration) {
 	var stream *videoStream
-	for s.queuedBytes > 0 && s.controller.SendBudget(now) > 0 {
+	for s.queuedBytes > 0 && s.controller.GetSendBudget(now) > 0 {
 		stream = &s.video[0]
 		if camera, screen := stream.peekQueue(), s.video[1].peekQueue(); camera == nil || screen != nil && screen.queueTime < camera.queueTime {
 			stream = &s.video[1]
@@ -138,7 +138,7 @@ func (s *sender) sendQueuedPackets(now time.Duration) {
 	}
 	s.pacingDeadline = never
 	if s.queuedBytes > 0 {
-		s.pacingDeadline = s.controller.NextSendTime(now)
+		s.pacingDeadline = s.controller.GetNextSendTime(now)
 		s.transport.engine.scheduleTimer(s.pacingDeadline)
 	} else if stream != nil {
 		s.sendProbe(now, stream)
@@ -177,7 +177,7 @@ func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.
 		extensionIDs.AudioLevel = 0
 	}
 	header.SSRC, header.PayloadType, header.SequenceNumber = stream.ssrc, stream.payloadType, uint16(stream.nextIndex)
-	header.TransportSequence = s.controller.OnPacketSent(now, len(prefix)+len(payload)+uplinkOverheadBytes)
+	header.TransportSequence = s.controller.RecordSentPacket(now, len(prefix)+len(payload)+uplinkOverheadBytes)
 	buffer := datagramBuffers.Get().(*datagramBuffer)
 	packet := append(append(header.AppendUplink(buffer[:0], extensionIDs), prefix...), payload...)
 	t.engine.host.SendDatagram(t.remote, t.outbound.SealRTP(packet, rtpheader.UplinkBytes, stream.nextIndex))
@@ -198,7 +198,7 @@ func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.
 }
 
 func (s *sender) handleTransportFeedback(now time.Duration, packet []byte) {
-	if s.controller.OnFeedback(now, packet) == nil {
+	if s.controller.HandleFeedback(now, packet) == nil {
 		s.transport.engine.media.publisher.uplinkKbps = s.controller.EstimateKbps()
 	}
 }

@@ -53,7 +53,7 @@ func (s *UplinkSimulation) exchangeFeedback(now time.Duration) {
 		s.recorder.RecordPacket(s.inFlight[0].time, s.inFlight[0].TransportSequence)
 	}
 	if now%twcc.FeedbackInterval == 0 && s.recorder.HasPending() {
-		s.feedback = append(s.feedback, delayedDatagram{now + s.Link.Config().Delay, s.recorder.AppendFeedback(nil, 1, 1)})
+		s.feedback = append(s.feedback, delayedDatagram{now + s.Link.GetConfig().Delay, s.recorder.AppendFeedback(nil, 1, 1)})
 	}
 	for ; len(s.feedback) > 0 && s.feedback[0].deliveryTime <= now; s.feedback = s.feedback[1:] {
 		packet := rtcp.RawPacket(s.feedback[0].datagram)

@@ -115,7 +115,7 @@ func (n *network) sendDueDatagrams(now time.Duration) {
 
 func (n *network) countDrops() (count int64) {
 	for _, socket := range n.sockets {
-		statistics := socket.Statistics()
+		statistics := socket.GetStatistics()
 		count += int64(statistics.ReceiveDropCount + statistics.SendDropCount)
 	}
 	return count

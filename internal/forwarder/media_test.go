@@ -23,7 +23,7 @@ func (c *testClient) waitForPictures(publisher *testClient, layer uint8) {
 	startCount := len(c.getPackets(mainSSRC))
 	waitUntil(c.t, "ten pictures arrive at the layer", func() bool {
 		return len(slices.DeleteFunc(c.getPackets(mainSSRC)[startCount:], func(p receivedPacket) bool {
-			return !p.Marker || p.descriptor.SpatialLayer != layer || uint32(p.Position.Generation()) != publisher.key.TransportId ||
+			return !p.Marker || p.descriptor.SpatialLayer != layer || uint32(p.Position.GetGeneration()) != publisher.key.TransportId ||
 				signaling.SourceID(p.SourceID).GetMemberIndex() != publisher.key.MemberIndex
 		})) >= 10
 	})

@@ -87,7 +87,7 @@ func (c *Client) ExchangeSummaries(loopIndex int, summaries []providergroup.Summ
 	if now < c.fleetExpiry {
 		return c.fleetTotals
 	}
-	return c.loops.Sum(now)
+	return c.loops.SumTotals(now)
 }
 
 // Run exchanges the loops' summaries with a zone controller until ctx ends.
@@ -99,7 +99,7 @@ func (c *Client) Run(ctx context.Context) {
 	controllerIndex := 0
 	c.activity.runWhileSignaled(ctx, func() {
 		c.mutex.Lock()
-		local := c.loops.Sum(clock.ReadBootTime())
+		local := c.loops.SumTotals(clock.ReadBootTime())
 		c.mutex.Unlock()
 		summaries, err := c.controllers[controllerIndex].exchangeSummaries(ctx, c.source, local)
 		if err != nil {

@@ -97,7 +97,7 @@ func (s *Server) refreshSums(now time.Duration) {
 	if now < s.sumExpiry {
 		return
 	}
-	s.localTotals, s.fleetTotals, s.sumExpiry = s.forwarders.Sum(now), s.controllers.Sum(now), now+sumLifetime
+	s.localTotals, s.fleetTotals, s.sumExpiry = s.forwarders.SumTotals(now), s.controllers.SumTotals(now), now+sumLifetime
 	for _, summary := range s.localTotals {
 		s.fleetTotals.Add([]providergroup.Summary{summary})
 	}

@@ -60,8 +60,8 @@ func NewLedger(loopCount int) *Ledger {
 	return &Ledger{loopKbps: make([]uint64, loopCount), loopMeetingCounts: make([]uint64, loopCount)}
 }
 
-// HasRoom reports whether both rates stay within limitKbps if cost is added.
-func (l *Ledger) HasRoom(cost Cost, limitKbps uint64) bool {
+// HasCapacity reports whether both rates stay within limitKbps if cost is added.
+func (l *Ledger) HasCapacity(cost Cost, limitKbps uint64) bool {
 	return l.Total.ExpectedKbps+cost.ExpectedKbps <= limitKbps && l.Total.BaseKbps+cost.BaseKbps <= limitKbps
 }
 

@@ -8,9 +8,9 @@ import (
 
 func TestViewerMustFitAtFullQualityAndAtTheBaseRateOfAllSlots(t *testing.T) {
 	ledger := NewLedger(1)
-	require.True(t, ledger.HasRoom(ComputeCost([]uint32{2, 0}, 2), 1542))
-	require.False(t, ledger.HasRoom(ComputeCost([]uint32{2, 0}, 2), 1541))
-	require.False(t, ledger.HasRoom(ComputeCost([]uint32{2, 0}, 25), 4000))
+	require.True(t, ledger.HasCapacity(ComputeCost([]uint32{2, 0}, 2), 1542))
+	require.False(t, ledger.HasCapacity(ComputeCost([]uint32{2, 0}, 2), 1541))
+	require.False(t, ledger.HasCapacity(ComputeCost([]uint32{2, 0}, 25), 4000))
 }
 
 func TestMeetingStaysOnItsLoopUntilTheLoopsAreUnbalanced(t *testing.T) {

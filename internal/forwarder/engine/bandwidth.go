@@ -76,7 +76,7 @@ func (s *session) leaveProviderGroup() { s.loop.providerGroups.tracker.Leave(&s.
 
 func (s *session) handleTransportFeedback(packet []byte) bool {
 	s.nextAllocationTime = 0
-	return s.bandwidth.controller.OnFeedback(s.loop.now, packet) == nil
+	return s.bandwidth.controller.HandleFeedback(s.loop.now, packet) == nil
 }
 
 // allocateLayers sets the target layer of each tile, and selects the main tile.
@@ -94,7 +94,7 @@ func (s *session) allocateLayers() {
 		}
 	}
 	s.loop.advanceProviderGroups()
-	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), controller.Limits(now))
+	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), controller.GetLimits(now))
 
 	s.bandwidth.baseKbps = result.BaseKbps
 	s.mainSlot = nil

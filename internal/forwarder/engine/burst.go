@@ -190,7 +190,7 @@ func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packet
 		ids.AudioLevel = 0
 	}
 	header.SequenceNumber = uint16(packetIndex)
-	header.TransportSequence = s.bandwidth.controller.OnPacketSent(b.now, len(datagram)+ipOverheadBytes)
+	header.TransportSequence = s.bandwidth.controller.RecordSentPacket(b.now, len(datagram)+ipOverheadBytes)
 	header.PutDownlink(datagram, ids)
 	s.sendContext.SealRTP(datagram[:len(datagram)-srtp.TagBytes], rtpheader.DownlinkBytes, packetIndex)
 }

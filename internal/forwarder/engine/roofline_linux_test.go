@@ -97,7 +97,7 @@ func startReceivers(b *testing.B) (addresses []netip.AddrPort) {
 		cancel()
 		group.Wait()
 		for _, socket := range sockets {
-			require.Zero(b, socket.Statistics().ReceiveDropCount, "a dropped datagram costs the sender less")
+			require.Zero(b, socket.GetStatistics().ReceiveDropCount, "a dropped datagram costs the sender less")
 			require.NoError(b, socket.Close())
 		}
 	})

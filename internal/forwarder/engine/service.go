@@ -31,7 +31,7 @@ func (s *session) service(lateness time.Duration) {
 
 	builder := &s.loop.builder
 	builder.startBurst(s, now)
-	budgetBytes := controller.SendBudget(now)
+	budgetBytes := controller.GetSendBudget(now)
 	if budgetBytes > 0 && lateness > 0 {
 		// The pacer saves only a short burst. Without this credit, a late loop would send less
 		// per service, need more services, and fall further behind.
@@ -42,7 +42,7 @@ func (s *session) service(lateness time.Duration) {
 	builder.sendBurst()
 
 	if s.readySlots != 0 {
-		s.scheduleService(controller.NextSendTime(now))
+		s.scheduleService(controller.GetNextSendTime(now))
 	} else if len(s.viewing.tileSlots) > 0 && s.rtxPayloadType != 0 {
 		builder.sendProbe(controller.TakeProbeBytes(now))
 	}

@@ -81,7 +81,7 @@ func (s *session) findVideoSlot(ssrc uint32) *slot {
 
 func (s *session) setTiles(tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
 	for _, received := range positions {
-		s.rememberPosition(received.SourceId, rtpheader.Position(received.Position))
+		s.storePosition(received.SourceId, rtpheader.Position(received.Position))
 	}
 	s.viewing.requestedTiles = tiles
 	s.applySubscriptions()
@@ -173,7 +173,7 @@ func (s *slot) bindSource(source *source) {
 }
 
 func (s *slot) releaseSource() {
-	s.session.rememberPosition(s.source.id, s.cursor.GetPosition())
+	s.session.storePosition(s.source.id, s.cursor.GetPosition())
 	s.cursor.Detach(0)
 	s.source.removeSubscriber(s)
 	s.source = nil
@@ -188,7 +188,7 @@ func (s *session) findPosition(sourceID uint32) rtpheader.Position {
 	return 0
 }
 
-func (s *session) rememberPosition(sourceID uint32, position rtpheader.Position) {
+func (s *session) storePosition(sourceID uint32, position rtpheader.Position) {
 	const maxPositionCount = 8 * signaling.MaxVideoSlotCount
 	now := s.loop.now
 	latest := sourcePosition{sourceID, max(position, s.findPosition(sourceID)), now + positionLifetime}

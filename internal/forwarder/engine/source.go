@@ -41,7 +41,7 @@ type source struct {
 
 func newSource(meeting *meeting, id uint32) *source {
 	source := &source{meeting: meeting, id: id, audio: signaling.SourceID(id).GetKind() == signaling.SourceMicrophone}
-	source.rates = new(allocation.Meter).Rates(meeting.loop.now)
+	source.rates = new(allocation.Meter).GetRates(meeting.loop.now)
 	return source
 }
 

@@ -37,7 +37,7 @@ type Statistics struct {
 func (l *Loop) GetStatistics() *Statistics { return l.statistics.Load() }
 
 func (l *Loop) publishStatistics() {
-	socket := l.socket.Statistics()
+	socket := l.socket.GetStatistics()
 	l.statistics.Store(&Statistics{
 		Counters:     l.counters,
 		SocketDrops:  socket.ReceiveDropCount + socket.SendDropCount,

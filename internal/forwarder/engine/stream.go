@@ -132,7 +132,7 @@ func computeCompletedLayers(entry *packetlog.Packet, isInOrder bool) uint8 {
 
 func (s *stream) measureRates() allocation.Rates {
 	now := s.getLoop().now
-	rates := s.meter.Rates(now)
+	rates := s.meter.GetRates(now)
 	if start := s.log.FindKeyframe(); start != nil && start.ActiveLayerCount > 0 && now-start.ArrivalTime < announcementLifetime {
 		rates.TopLayer = int8(min(start.ActiveLayerCount-1, start.CarriedLayer))
 	}

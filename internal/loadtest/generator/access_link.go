@@ -50,7 +50,7 @@ func (l *scheduledLink) applyPhases(now time.Duration, hasCrossTraffic bool) {
 func (l *scheduledLink) passPacket(now, earlierDelay time.Duration, ipBytes int, counters *history.LinkCounters) (deliveryTime time.Duration, copyCount int) {
 	l.applyPhases(now, !l.isUplink)
 	counters.OfferedPacketCount++
-	counters.MaxQueueDelay = max(counters.MaxQueueDelay, earlierDelay+l.QueueDelay(now))
+	counters.MaxQueueDelay = max(counters.MaxQueueDelay, earlierDelay+l.GetQueueDelay(now))
 	deliveryTime, outcome := l.Send(now, ipBytes)
 	switch outcome {
 	case link.Delivered:
@@ -75,7 +75,7 @@ func (l *scheduledLink) getStreamDelay(now time.Duration, byteCount int) time.Du
 }
 
 func (l *scheduledLink) isDown() bool {
-	config := l.Config()
+	config := l.GetConfig()
 	return config.RateKbps == 0 && config.Trace == nil
 }
 

@@ -76,7 +76,7 @@ func TestWorkersShareOneEgressLimit(t *testing.T) {
 		}
 	}
 	require.InEpsilon(t, 80e6/8*(duration+egressQueueDuration).Seconds(), acceptedBytes, 0.002)
-	require.Zero(t, workers[0].egress["b"].QueueDelay(duration))
+	require.Zero(t, workers[0].egress["b"].GetQueueDelay(duration))
 }
 
 func TestOutageLosesMediaAndStallsSignaling(t *testing.T) {

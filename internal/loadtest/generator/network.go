@@ -148,7 +148,7 @@ func (n *sharedNetwork) receiveBatch(now time.Duration, socket *sharedSocket, me
 func (n *sharedNetwork) countDrops() int64 {
 	var dropCount uint64
 	for _, socket := range n.sockets {
-		statistics := socket.Statistics()
+		statistics := socket.GetStatistics()
 		dropCount += statistics.ReceiveDropCount + statistics.SendDropCount
 	}
 	return int64(dropCount)

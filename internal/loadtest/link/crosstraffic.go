@@ -36,8 +36,8 @@ func (l *Link) SetCrossTraffic(now time.Duration, isOn bool) {
 	}
 }
 
-// CrossTrafficBytes returns the IP bytes that the running TCP flow has passed through the queue.
-func (l *Link) CrossTrafficBytes() int64 {
+// GetCrossTrafficBytes returns the IP bytes that the running TCP flow has passed through the queue.
+func (l *Link) GetCrossTrafficBytes() int64 {
 	if l.crossTraffic == nil {
 		return 0
 	}

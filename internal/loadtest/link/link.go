@@ -99,8 +99,8 @@ func New(config Config, seed uint64) *Link {
 	return l
 }
 
-// Config returns the current configuration.
-func (l *Link) Config() Config { return l.config }
+// GetConfig returns the current configuration.
+func (l *Link) GetConfig() Config { return l.config }
 
 // SetConfig changes the link from now on. Delivery times that Send has returned stay valid, and
 // later packets do not overtake those packets.
@@ -108,7 +108,7 @@ func (l *Link) SetConfig(now time.Duration, config Config) {
 	l.advanceTime(now)
 	rateKbps := config.RateKbps
 	if config.Trace != nil {
-		rateKbps = config.Trace.MeanKbps()
+		rateKbps = config.Trace.GetMeanKbps()
 	}
 	if config.Trace != l.config.Trace {
 		l.tracePosition = 0
@@ -168,8 +168,8 @@ func (l *Link) Send(now time.Duration, ipBytes int) (deliveryTime time.Duration,
 	return deliveryTime, Delivered
 }
 
-// QueueDelay returns how long a packet offered at now waits before its serialization starts.
-func (l *Link) QueueDelay(now time.Duration) time.Duration {
+// GetQueueDelay returns how long a packet offered at now waits before its serialization starts.
+func (l *Link) GetQueueDelay(now time.Duration) time.Duration {
 	l.advanceTime(now)
 	return max(l.busyUntil-l.now, 0)
 }

@@ -108,10 +108,10 @@ func TestReorderAndDuplicateRates(t *testing.T) {
 func TestCrossTrafficFillsLinkAndQueueUntilStopped(t *testing.T) {
 	l := New(Config{RateKbps: 4000, Delay: 20 * time.Millisecond, QueueDuration: 200 * time.Millisecond}, 1)
 	l.SetCrossTraffic(0, true)
-	require.Greater(t, l.QueueDelay(30*time.Second), 50*time.Millisecond)
-	require.InEpsilon(t, 4000*125*30, l.CrossTrafficBytes(), 0.05)
+	require.Greater(t, l.GetQueueDelay(30*time.Second), 50*time.Millisecond)
+	require.InEpsilon(t, 4000*125*30, l.GetCrossTrafficBytes(), 0.05)
 	l.SetCrossTraffic(30*time.Second, false)
-	require.Zero(t, l.QueueDelay(31*time.Second))
+	require.Zero(t, l.GetQueueDelay(31*time.Second))
 }
 
 func TestReliableMessagesStayOrderedAndPayForLoss(t *testing.T) {
@@ -129,8 +129,8 @@ func TestReliableMessagesStayOrderedAndPayForLoss(t *testing.T) {
 func TestTraceDeliversAtItsOpportunitiesAndRepeats(t *testing.T) {
 	trace, err := ParseTrace(strings.NewReader("10\n10\n\n40\n"))
 	require.NoError(t, err)
-	require.InDelta(t, 900, trace.MeanKbps(), 0.001)
-	require.InDelta(t, 1200, trace.KbpsBetween(0, 20*time.Millisecond), 0.001)
+	require.InDelta(t, 900, trace.GetMeanKbps(), 0.001)
+	require.InDelta(t, 1200, trace.GetKbpsBetween(0, 20*time.Millisecond), 0.001)
 	const ms = time.Millisecond
 	l := New(Config{Trace: trace}, 1)
 	require.Equal(t, []time.Duration{10 * ms, 10 * ms, 10 * ms, 40 * ms, 50 * ms, 50 * ms}, sendBurst(l, 0, 10))
@@ -160,7 +160,7 @@ func TestSharedQueueLimitsConcurrentSenders(t *testing.T) {
 	}
 	group.Wait()
 	require.EqualValues(t, 1001, queuedCount.Load())
-	require.Equal(t, 1001*time.Millisecond, queue.QueueDelay(time.Second))
+	require.Equal(t, 1001*time.Millisecond, queue.GetQueueDelay(time.Second))
 }
 
 func TestSharedQueueShowsNoDelayToLaggingSender(t *testing.T) {

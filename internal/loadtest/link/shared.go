@@ -60,8 +60,8 @@ func (q *SharedQueue) Send(now time.Duration, ipBytes int) (departureTime time.D
 	}
 }
 
-// QueueDelay returns how long a packet offered at now waits before its serialization starts.
-func (q *SharedQueue) QueueDelay(now time.Duration) time.Duration {
+// GetQueueDelay returns how long a packet offered at now waits before its serialization starts.
+func (q *SharedQueue) GetQueueDelay(now time.Duration) time.Duration {
 	return time.Duration(max(q.busyUntil.Load()-max(q.latestTime.Load(), int64(now)), 0))
 }
 

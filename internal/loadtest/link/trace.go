@@ -50,13 +50,13 @@ func ParseTrace(reader io.Reader) (*Trace, error) {
 	return &Trace{opportunities: opportunities}, nil
 }
 
-// MeanKbps returns the capacity over one period.
-func (t *Trace) MeanKbps() float64 {
+// GetMeanKbps returns the capacity over one period.
+func (t *Trace) GetMeanKbps() float64 {
 	return float64(len(t.opportunities)) * traceOpportunityBytes * nanosecondsPerByteAtOneKbps / float64(t.getPeriod())
 }
 
-// KbpsBetween returns the mean capacity in the interval [start, end), which must not be empty.
-func (t *Trace) KbpsBetween(start, end time.Duration) float64 {
+// GetKbpsBetween returns the mean capacity in the interval [start, end), which must not be empty.
+func (t *Trace) GetKbpsBetween(start, end time.Duration) float64 {
 	count := t.countOpportunitiesBefore(end) - t.countOpportunitiesBefore(start)
 	return float64(count) * traceOpportunityBytes * nanosecondsPerByteAtOneKbps / float64(end-start)
 }

@@ -131,7 +131,7 @@ func TestTraceFileIsLoadedAndKeptInTheSource(t *testing.T) {
 	require.NoError(t, err)
 	reparsed, err := Parse(loaded.Source)
 	require.NoError(t, err)
-	require.InDelta(t, 2400, reparsed.traces["lte.trace"].MeanKbps(), 1e-9)
+	require.InDelta(t, 2400, reparsed.traces["lte.trace"].GetMeanKbps(), 1e-9)
 }
 
 func TestNominalRatesIncludePacketOverhead(t *testing.T) {

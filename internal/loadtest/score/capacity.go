@@ -32,7 +32,7 @@ func (s *Scorer) newAccessLink(participant *scenario.Participant) *accessLink {
 			if isOut {
 				kbps, phase.UplinkKbps = 0, 0
 			} else if phase.Trace != nil {
-				kbps = phase.Trace.KbpsBetween(start, start+time.Second)
+				kbps = phase.Trace.GetKbpsBetween(start, start+time.Second)
 			}
 			link.physicalKbps = link.physicalKbps.appendStep(start, kbps)
 			link.downlinkKbps = link.downlinkKbps.appendStep(start, kbps/float64(1+phase.CrossTrafficFlowCount))

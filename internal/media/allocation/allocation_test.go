@@ -92,16 +92,16 @@ func sendPictures(meter *Meter, now, duration time.Duration, layerBytes ...int) 
 func TestMeterConvergesToTheSentRates(t *testing.T) {
 	var meter Meter
 	now := sendPictures(&meter, time.Hour, 30*time.Second, 500, 2000, 10000)
-	require.InEpsilonSlice(t, []int32{100, 500, 2500}, new(meter.Rates(now)).CumulativeKbps[:], 0.02)
+	require.InEpsilonSlice(t, []int32{100, 500, 2500}, new(meter.GetRates(now)).CumulativeKbps[:], 0.02)
 }
 
 func TestMeterKeepsLayersThroughPauseAndThenReportsSilence(t *testing.T) {
 	var meter Meter
 	now := sendPictures(&meter, 0, 5*time.Second, 850, 1940, 3785)
-	before := meter.Rates(now)
+	before := meter.GetRates(now)
 	meter.AddPacket(now+2*time.Second, 0, 850)
-	require.Equal(t, before, meter.Rates(now+2*time.Second))
-	require.EqualValues(t, Suspended, meter.Rates(now+6*time.Second).TopLayer)
+	require.Equal(t, before, meter.GetRates(now+2*time.Second))
+	require.EqualValues(t, Suspended, meter.GetRates(now+6*time.Second).TopLayer)
 }
 
 // The selection must follow the source without any change of the limits, that is, without feedback.
@@ -109,7 +109,7 @@ func TestSelectLowerLayerWhenTopLayerStops(t *testing.T) {
 	var meter Meter
 	tiles := newTiles(2)
 	selectLayer := func(now time.Duration) int8 {
-		tiles[0].Rates = meter.Rates(now)
+		tiles[0].Rates = meter.GetRates(now)
 		return allocateLayers(tiles, NewLimits(5000, 5000))[0]
 	}
 	now := sendPictures(&meter, 0, 5*time.Second, 850, 1940, 3785)

@@ -76,9 +76,9 @@ func (m *Meter) AddPacket(now time.Duration, layer, ipBytes int) {
 	m.layers[layer].intervalBytes += int32(ipBytes)
 }
 
-// Rates returns the source's rates at time now. Before the first packet, and for layerTimeout after
+// GetRates returns the source's rates at time now. Before the first packet, and for layerTimeout after
 // it, every layer counts as present at its nominal rate.
-func (m *Meter) Rates(now time.Duration) Rates {
+func (m *Meter) GetRates(now time.Duration) Rates {
 	rates := Rates{TopLayer: Suspended}
 	var totalKbps float32
 	for index := range m.layers {

@@ -186,7 +186,7 @@ func (c *Controller) reactToLoss(now, duration time.Duration) {
 // hasTrialPassed reports whether the trial had sent enough when the packets of sendTime left.
 func (c *Controller) hasTrialPassed(sendTime time.Duration) bool {
 	fullRate := c.demandRate * trialHeadroom
-	holdTime := clampRate(fullRate - c.ceiling.limit).getDurationOf(maxBucketBytes)
+	holdTime := clampRate(fullRate - c.ceiling.limit).getDuration(maxBucketBytes)
 	return c.getTrialRate(sendTime-min(max(holdTime, minTrialHoldTime), maxTrialHoldTime)) >= fullRate
 }
 

@@ -145,13 +145,13 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	c.pacer.reset(now, initial)
 }
 
-// OnPacketSent records a packet of ipBytes that leaves at time now, and returns the transport-wide
+// RecordSentPacket records a packet of ipBytes that leaves at time now, and returns the transport-wide
 // sequence number to write into it. Call it for every RTP packet: media, RTX and padding.
-func (c *Controller) OnPacketSent(now time.Duration, ipBytes int) uint16 {
+func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
 	if !c.isUnanswered {
 		c.isUnanswered, c.unansweredSince = true, now
 	}
-	c.pacer.consume(now, ipBytes)
+	c.pacer.consumeBudget(now, ipBytes)
 	return c.history.addPacket(now, ipBytes)
 }
 
@@ -168,9 +168,9 @@ func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
 // EstimateKbps returns the estimated capacity of the path.
 func (c *Controller) EstimateKbps() int { return c.estimate.toKbps() }
 
-// Limits returns the rates within which layers are allocated at time now. They decay while feedback
+// GetLimits returns the rates within which layers are allocated at time now. They decay while feedback
 // is overdue.
-func (c *Controller) Limits(now time.Duration) allocation.Limits {
+func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 	keep := c.estimate * keepShare
 	if now < c.recoveryEnd {
 		// The first measurements are imprecise, and a needless suspension costs another keyframe.
@@ -201,9 +201,9 @@ func (c *Controller) getRaiseRate() rate {
 	return min(c.estimate*raiseShare, c.capacity.provenRate*boundShare)
 }
 
-// QueueDelay returns the time that this transport's own packets wait at the bottleneck, as of the
+// GetQueueDelay returns the time that this transport's own packets wait at the bottleneck, as of the
 // latest feedback. It excludes delay that other traffic causes.
-func (c *Controller) QueueDelay() time.Duration { return c.delay.ownQueueDelay }
+func (c *Controller) GetQueueDelay() time.Duration { return c.delay.ownQueueDelay }
 
 // ShouldPause reports whether a tile that awaits the keyframe of a downshift should stop at its next
 // picture boundary instead of continuing on the old layer. backlog is how long that tile's oldest
@@ -243,11 +243,11 @@ func (c *Controller) IsRecovering(now time.Duration) bool {
 	return now < c.recoveryEnd+recoveryDuration || now < c.shared.lastOverloadTime+2*recoveryDuration
 }
 
-// RoundTripTime returns the smoothed round-trip time, including queueing.
-func (c *Controller) RoundTripTime() time.Duration { return c.roundTripTime + c.delay.ownQueueDelay }
+// GetRoundTripTime returns the smoothed round-trip time, including queueing.
+func (c *Controller) GetRoundTripTime() time.Duration { return c.roundTripTime + c.delay.ownQueueDelay }
 
-// Counters returns the totals since the start of the transport.
-func (c *Controller) Counters() Counters { return c.counters }
+// GetCounters returns the totals since the start of the transport.
+func (c *Controller) GetCounters() Counters { return c.counters }
 
 // drawJittered returns a duration that is uniform between 0.75 and 1.25 times mean.
 func (c *Controller) drawJittered(mean time.Duration) time.Duration {

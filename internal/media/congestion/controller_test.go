@@ -35,7 +35,7 @@ func newTestPath(rateKbps float64) *testPath {
 // sendBurst returns the feedback for the burst and advances the time to its arrival.
 func (p *testPath) sendBurst(packetCount int) []byte {
 	for range packetCount {
-		sequence := p.controller.OnPacketSent(p.now, testPacketBytes)
+		sequence := p.controller.RecordSentPacket(p.now, testPacketBytes)
 		if arrival, outcome := p.link.Send(p.now, testPacketBytes); outcome.IsDelivered() {
 			p.recorder.RecordPacket(arrival+p.clockOffset, sequence)
 		}
@@ -47,12 +47,12 @@ func (p *testPath) sendBurst(packetCount int) []byte {
 func (p *testPath) exchangeBursts(t testing.TB, burstCount int) {
 	for range burstCount {
 		packet := p.sendBurst(6)
-		require.NoError(t, p.controller.OnFeedback(p.now, packet))
+		require.NoError(t, p.controller.HandleFeedback(p.now, packet))
 	}
 }
 
 func (p *testPath) setRate(rateKbps float64) {
-	config := p.link.Config()
+	config := p.link.GetConfig()
 	config.RateKbps = rateKbps
 	p.link.SetConfig(p.now, config)
 }
@@ -84,7 +84,7 @@ func TestEstimateSurvivesWrapOfSequenceNumbersAndClocks(t *testing.T) {
 		path.exchangeBursts(t, 1)
 		require.InEpsilon(t, 2000, path.controller.EstimateKbps(), 0.05)
 	}
-	require.Zero(t, path.controller.Counters().LostPackets)
+	require.Zero(t, path.controller.GetCounters().LostPackets)
 }
 
 func TestInitialEstimateComesFromPreviousTransport(t *testing.T) {
@@ -96,10 +96,10 @@ func TestInitialEstimateComesFromPreviousTransport(t *testing.T) {
 func TestPacerSendsBurstsAtTheEstimate(t *testing.T) {
 	controller := New(0, Config{InitialKbps: 4000})
 	sentBytes := 0
-	for now := time.Duration(0); now < 200*time.Millisecond; now = controller.NextSendTime(now) {
+	for now := time.Duration(0); now < 200*time.Millisecond; now = controller.GetNextSendTime(now) {
 		burstBytes := 0
-		for ; controller.SendBudget(now) > 0; burstBytes += testPacketBytes {
-			controller.OnPacketSent(now, testPacketBytes)
+		for ; controller.GetSendBudget(now) > 0; burstBytes += testPacketBytes {
+			controller.RecordSentPacket(now, testPacketBytes)
 		}
 		require.LessOrEqual(t, burstBytes, 12_000)
 		sentBytes += burstBytes
@@ -114,17 +114,17 @@ func TestMissingFeedbackLimitsBytesInFlightAndThenLayers(t *testing.T) {
 	path.exchangeBursts(t, 10)
 	start, sentBytes := path.now, 0
 	for ; path.now < start+2*time.Second; path.now += 10 * time.Millisecond {
-		for ; controller.SendBudget(path.now) > 0; sentBytes += testPacketBytes {
-			controller.OnPacketSent(path.now, testPacketBytes)
+		for ; controller.GetSendBudget(path.now) > 0; sentBytes += testPacketBytes {
+			controller.RecordSentPacket(path.now, testPacketBytes)
 		}
 	}
 	require.Less(t, sentBytes, 100_000)
-	require.Greater(t, controller.Limits(start+feedbackTimeout/2).KeepKbps, 1300)
-	require.Less(t, controller.Limits(path.now).KeepKbps, 150)
+	require.Greater(t, controller.GetLimits(start+feedbackTimeout/2).KeepKbps, 1300)
+	require.Less(t, controller.GetLimits(path.now).KeepKbps, 150)
 
 	path.exchangeBursts(t, 1)
-	require.Greater(t, controller.Limits(path.now).RaiseKbps, 1300)
-	require.Positive(t, controller.SendBudget(path.now))
+	require.Greater(t, controller.GetLimits(path.now).RaiseKbps, 1300)
+	require.Positive(t, controller.GetSendBudget(path.now))
 }
 
 // Without this, one lost feedback packet before a pause would suspend the tiles for ever.
@@ -144,16 +144,16 @@ func TestLateBacklogShedsLayersAndSkipsOnlyAfterCollapse(t *testing.T) {
 	controller.SetRates(1700, 1700)
 	path.exchangeBursts(t, 40)
 	require.False(t, controller.ObserveBacklog(path.now, lateQueueDelay/2))
-	require.Greater(t, controller.Limits(path.now).KeepKbps, 1700)
+	require.Greater(t, controller.GetLimits(path.now).KeepKbps, 1700)
 	require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
-	require.Less(t, controller.Limits(path.now).EnhancementKeepKbps, 1500)
-	require.Greater(t, controller.Limits(path.now).KeepKbps, 1700)
+	require.Less(t, controller.GetLimits(path.now).EnhancementKeepKbps, 1500)
+	require.Greater(t, controller.GetLimits(path.now).KeepKbps, 1700)
 	for end := path.now + 2*tileSheddingDelay; path.now < end; {
 		path.exchangeBursts(t, 1)
 		require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
 	}
-	require.Less(t, controller.Limits(path.now).KeepKbps, 1500)
-	require.Greater(t, controller.Limits(path.now+sheddingDuration).KeepKbps, 1700)
+	require.Less(t, controller.GetLimits(path.now).KeepKbps, 1500)
+	require.Greater(t, controller.GetLimits(path.now+sheddingDuration).KeepKbps, 1700)
 
 	path.setRate(1000)
 	path.exchangeBursts(t, 2)
@@ -208,18 +208,18 @@ func TestProbesFlowOnlyWhileDemandIsUnmet(t *testing.T) {
 func TestFeedbackForUnsentPacketIsRejectedAndRepeatIsIgnored(t *testing.T) {
 	path := newTestPath(2000)
 	packet := path.sendBurst(3)
-	require.ErrorIs(t, New(0, Config{}).OnFeedback(0, packet), ErrUnsentPacket)
-	require.NoError(t, path.controller.OnFeedback(path.now, packet))
-	require.NoError(t, path.controller.OnFeedback(path.now, packet))
-	require.EqualValues(t, 3, path.controller.Counters().ReceivedPackets)
+	require.ErrorIs(t, New(0, Config{}).HandleFeedback(0, packet), ErrUnsentPacket)
+	require.NoError(t, path.controller.HandleFeedback(path.now, packet))
+	require.NoError(t, path.controller.HandleFeedback(path.now, packet))
+	require.EqualValues(t, 3, path.controller.GetCounters().ReceivedPackets)
 }
 
 func TestControllerDoesNotAllocate(t *testing.T) {
 	path := newTestPath(2000)
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		packet := path.sendBurst(6)
-		_ = path.controller.OnFeedback(path.now, packet)
-		path.controller.Limits(path.now)
+		_ = path.controller.HandleFeedback(path.now, packet)
+		path.controller.GetLimits(path.now)
 		path.controller.TakeProbeBytes(path.now)
 	}))
 }
@@ -231,16 +231,16 @@ func FuzzFeedback(f *testing.F) {
 		var recorder twcc.Recorder
 		for ; len(input) >= 2; input = input[2:] {
 			now += time.Duration(input[0]&0x3f) * time.Millisecond
-			sequence := controller.OnPacketSent(now, int(input[1])*10)
+			sequence := controller.RecordSentPacket(now, int(input[1])*10)
 			if input[0]&0x40 == 0 {
 				recorder.RecordPacket(now+time.Duration(int(input[1])*int(input[1]))*time.Millisecond, sequence)
 			}
 			if input[0]&0x80 != 0 && recorder.HasPending() {
-				require.NoError(t, controller.OnFeedback(now, recorder.AppendFeedback(nil, 1, 2)))
+				require.NoError(t, controller.HandleFeedback(now, recorder.AppendFeedback(nil, 1, 2)))
 				controller.SetRates(int(input[1])*5, 1300)
 			}
 			require.InDelta(t, (MinKbps+MaxKbps)/2, controller.EstimateKbps(), (MaxKbps-MinKbps)/2)
-			require.Greater(t, controller.NextSendTime(now), now)
+			require.Greater(t, controller.GetNextSendTime(now), now)
 			require.InDelta(t, maxProbeBytes/2, controller.TakeProbeBytes(now), maxProbeBytes/2)
 		}
 	})
@@ -251,7 +251,7 @@ func BenchmarkFeedbackInterval(b *testing.B) {
 	path := newTestPath(20000)
 	for b.Loop() {
 		packet := path.sendBurst(12)
-		_ = path.controller.OnFeedback(path.now, packet)
-		path.controller.Limits(path.now)
+		_ = path.controller.HandleFeedback(path.now, packet)
+		path.controller.GetLimits(path.now)
 	}
 }

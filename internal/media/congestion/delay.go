@@ -129,7 +129,7 @@ func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32,
 }
 
 func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
-	serialization := capacity.getDurationOf(float32(ipBytes))
+	serialization := capacity.getDuration(float32(ipBytes))
 	isIdle := d.previousDeparture <= sendTime
 	holdChange := d.updateExpectedHold(sendTime, serialization)
 	spacing := transfer{byteCount: float32(ipBytes), seconds: toSeconds(arrival-d.previousArrival) - holdChange}

@@ -21,15 +21,15 @@ type report struct {
 	sendSpan, arrivalSpan time.Duration
 }
 
-// OnFeedback processes the transport-wide feedback packet at the start of packet, which is
+// HandleFeedback processes the transport-wide feedback packet at the start of packet, which is
 // decrypted RTCP (see twcc.IsFeedback). After an error the controller is unchanged.
-func (c *Controller) OnFeedback(now time.Duration, packet []byte) error {
+func (c *Controller) HandleFeedback(now time.Duration, packet []byte) error {
 	var parser twcc.Parser
 	if err := parser.Reset(packet); err != nil {
 		return err
 	}
-	end := parser.NextSequence() + uint16(parser.RemainingCount())
-	if int16(end-c.history.next) > 0 || parser.RemainingCount() > 1<<14 {
+	end := parser.GetNextSequence() + uint16(parser.GetRemainingCount())
+	if int16(end-c.history.next) > 0 || parser.GetRemainingCount() > 1<<14 {
 		return ErrUnsentPacket
 	}
 	if !c.history.isInFlight(end - 1) {
@@ -42,7 +42,7 @@ func (c *Controller) OnFeedback(now time.Duration, packet []byte) error {
 
 // readStatuses removes the reported packets from the history and passes them to the delay tracker.
 func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report {
-	if first := parser.NextSequence(); c.history.isInFlight(first) && first != c.history.oldest {
+	if first := parser.GetNextSequence(); c.history.isInFlight(first) && first != c.history.oldest {
 		// The feedback for the packets before first was lost, so their fate is unknown.
 		for c.history.oldest != first {
 			c.history.removeOldest(now)

@@ -60,7 +60,7 @@ func (p *pacer) getBudgetBytes(now time.Duration) float32 {
 	return min(p.budgetBytes+p.pacingRate.getBytesIn(max(now-p.lastSendTime, 0)), p.getBurstBytes())
 }
 
-func (p *pacer) consume(now time.Duration, ipBytes int) {
+func (p *pacer) consumeBudget(now time.Duration, ipBytes int) {
 	if now > p.lastSendTime {
 		p.budgetBytes = max(p.getBudgetBytes(now), -p.pacingRate.getBytesIn(maxDebtDuration))
 		p.lastSendTime = now
@@ -76,10 +76,10 @@ func (p *pacer) setEstimate(estimate rate, ownQueueDelay time.Duration) {
 	p.budgetBytes = min(p.budgetBytes, p.getBurstBytes())
 }
 
-// SendBudget returns how many bytes may leave at time now. While it is positive, one more packet of
+// GetSendBudget returns how many bytes may leave at time now. While it is positive, one more packet of
 // any size may be sent. OnPacketSent subtracts from it, so a caller may read it once per burst and
 // subtract the sizes itself.
-func (c *Controller) SendBudget(now time.Duration) int {
+func (c *Controller) GetSendBudget(now time.Duration) int {
 	budgetBytes := c.pacer.getBudgetBytes(now)
 	if c.isInFlightLimitReached() {
 		if now-c.pacer.lastSendTime < inFlightRetryInterval {
@@ -90,11 +90,11 @@ func (c *Controller) SendBudget(now time.Duration) int {
 	return int(budgetBytes)
 }
 
-// NextSendTime returns when a sender with a backlog should send its next burst. It is after now.
-func (c *Controller) NextSendTime(now time.Duration) time.Duration {
+// GetNextSendTime returns when a sender with a backlog should send its next burst. It is after now.
+func (c *Controller) GetNextSendTime(now time.Duration) time.Duration {
 	// Waiting for less than a full burst leaves room for a late timer.
 	missingBytes := max(c.pacer.getBurstBytes()*3/4, minBurstBytes-1) - c.pacer.getBudgetBytes(now)
-	wait := max(c.pacer.pacingRate.getDurationOf(missingBytes), time.Millisecond)
+	wait := max(c.pacer.pacingRate.getDuration(missingBytes), time.Millisecond)
 	if c.isInFlightLimitReached() {
 		wait = max(wait, burstDuration)
 	}
@@ -108,7 +108,7 @@ func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
 	if debtEnd-now > retransmissionWindow {
 		return false
 	}
-	c.pacer.retransmissionDebtEnd = debtEnd + (clampRate(min(c.estimate, 2*c.allocatedRate)) * retransmissionShare).getDurationOf(float32(ipBytes))
+	c.pacer.retransmissionDebtEnd = debtEnd + (clampRate(min(c.estimate, 2*c.allocatedRate)) * retransmissionShare).getDuration(float32(ipBytes))
 	return true
 }
 

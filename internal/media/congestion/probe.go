@@ -102,7 +102,7 @@ func (c *Controller) takePaddingBytes(now time.Duration, paddingRate rate) int {
 	if packetCount == 0 {
 		return 0
 	}
-	c.prober.paddedUntil = now - paddingRate.getDurationOf(accruedBytes-float32(packetCount*paddingPacketBytes))
+	c.prober.paddedUntil = now - paddingRate.getDuration(accruedBytes-float32(packetCount*paddingPacketBytes))
 	// Senders round up to whole packets.
 	return packetCount*paddingPacketBytes - paddingPacketBytes/2
 }

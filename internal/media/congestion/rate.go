@@ -23,8 +23,8 @@ func (r rate) toKbps() int { return int(r/bytesPerSecondPerKbps + 0.5) }
 // getBytesIn returns the bytes transferred in duration.
 func (r rate) getBytesIn(duration time.Duration) float32 { return float32(r) * toSeconds(duration) }
 
-// getDurationOf returns the time that byteCount bytes take.
-func (r rate) getDurationOf(byteCount float32) time.Duration {
+// getDuration returns the time that byteCount bytes take.
+func (r rate) getDuration(byteCount float32) time.Duration {
 	return time.Duration(byteCount / float32(r) * float32(time.Second))
 }
 

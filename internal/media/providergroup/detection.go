@@ -5,7 +5,7 @@ import "time"
 // shouldEnter reports whether an idle group starts its first episode.
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 	isWidespread := g.congested.sendSeconds > entryShare*g.allSeconds
-	if !isWidespread || !g.isHarmed(now) {
+	if !isWidespread || !g.isDegraded(now) {
 		g.harmedSince = now
 		return isWidespread && g.isLimitedElsewhere(now, fleet)
 	}
@@ -25,11 +25,11 @@ func (g *group) isEntryConfirmed(now time.Duration, fleet Summary) bool {
 		return g.measurement.arrivalSeconds > 0
 	}
 	isLasting := now-g.harmedSince >= entryDuration || g.congested.getLossShare() > 2*overloadLossShare
-	return isLasting && g.congested.isOneQueue() && g.isHarmed(now)
+	return isLasting && g.congested.isOneQueue() && g.isDegraded(now)
 }
 
-// isHarmed reports whether the congested members have loss or a delay that video cannot tolerate.
-func (g *group) isHarmed(now time.Duration) bool {
+// isDegraded reports whether the congested members have loss or a delay that video cannot tolerate.
+func (g *group) isDegraded(now time.Duration) bool {
 	excessLossShare := g.congested.getLossShare() - g.usualLossShare
 	if now < g.foreignDelayEnd {
 		return excessLossShare > overloadLossShare

@@ -226,7 +226,7 @@ func (g *group) getControl() congestion.SharedControl {
 	}
 }
 
-func (g *group) summarize() Summary {
+func (g *group) buildSummary() Summary {
 	summary := Summary{Key: g.key}
 	if g.congested.sendSeconds > entryShare*g.allSeconds {
 		summary.CongestedCount = countMembers(g.congested.sendSeconds / signalDecay)

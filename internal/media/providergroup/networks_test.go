@@ -35,9 +35,9 @@ func TestTableSumsLatestSummariesUntilTheyExpire(t *testing.T) {
 	table.Replace(0, "a", []Summary{{Key: 1, LimitedCount: 99}})
 	table.Replace(0, "a", []Summary{{Key: 1, LimitedCount: 2, ShareSumKbps: 600}})
 	table.Replace(summaryLifetime/2, "b", []Summary{{Key: 1, CongestedCount: 4, LimitedCount: 1, ShareSumKbps: 300}})
-	require.Equal(t, Totals{1: {Key: 1, CongestedCount: 4, LimitedCount: 3, ShareSumKbps: 900}}, table.Sum(summaryLifetime/2))
-	require.EqualValues(t, 1, table.Sum(summaryLifetime)[1].LimitedCount)
-	require.Empty(t, table.Sum(time.Hour))
+	require.Equal(t, Totals{1: {Key: 1, CongestedCount: 4, LimitedCount: 3, ShareSumKbps: 900}}, table.SumTotals(summaryLifetime/2))
+	require.EqualValues(t, 1, table.SumTotals(summaryLifetime)[1].LimitedCount)
+	require.Empty(t, table.SumTotals(time.Hour))
 }
 
 func TestGroupIsDeletedWithItsLastMember(t *testing.T) {

@@ -56,8 +56,8 @@ func (t *Table) Replace(now time.Duration, source string, summaries []Summary) {
 	t.sources[source] = sourceSummaries{expiry: now + summaryLifetime, summaries: summaries}
 }
 
-// Sum returns the totals of every source, and forgets the sources that have expired.
-func (t *Table) Sum(now time.Duration) Totals {
+// SumTotals returns the totals of every source, and forgets the sources that have expired.
+func (t *Table) SumTotals(now time.Duration) Totals {
 	totals := Totals{}
 	for name, source := range t.sources {
 		if now >= source.expiry {

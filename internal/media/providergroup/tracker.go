@@ -49,7 +49,7 @@ func (t *Tracker) SetTotals(totals Totals) { t.totals = totals }
 // AppendSummaries appends a summary for each group that is congested or limited.
 func (t *Tracker) AppendSummaries(summaries []Summary) []Summary {
 	for _, g := range t.groups {
-		if summary := g.summarize(); summary.CongestedCount+summary.LimitedCount > 0 {
+		if summary := g.buildSummary(); summary.CongestedCount+summary.LimitedCount > 0 {
 			summaries = append(summaries, summary)
 		}
 	}

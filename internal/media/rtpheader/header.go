@@ -43,11 +43,11 @@ func NewPosition(generation uint16, sequenceNumber uint32) Position {
 	return Position(generation)<<32 | Position(sequenceNumber)
 }
 
-// Generation returns the publisher's transport generation.
-func (p Position) Generation() uint16 { return uint16(p >> 32) }
+// GetGeneration returns the publisher's transport generation.
+func (p Position) GetGeneration() uint16 { return uint16(p >> 32) }
 
-// SequenceNumber returns the sender's extended sequence number.
-func (p Position) SequenceNumber() uint32 { return uint32(p) }
+// GetSequenceNumber returns the sender's extended sequence number.
+func (p Position) GetSequenceNumber() uint32 { return uint32(p) }
 
 // ExtensionIDs holds the negotiated header extension IDs, from 1 to 14. Zero means not negotiated.
 type ExtensionIDs struct {
@@ -174,8 +174,8 @@ func (h *Header) PutDownlink(packet []byte, ids ExtensionIDs) {
 	h.putCommonExtensions((*[5]byte)(header[20:]), ids)
 	if ids.Position != 0 {
 		header[25] = ids.Position<<4 | (positionBytes - 1)
-		binary.BigEndian.PutUint16(header[26:], h.Position.Generation())
-		binary.BigEndian.PutUint32(header[28:], h.Position.SequenceNumber())
+		binary.BigEndian.PutUint16(header[26:], h.Position.GetGeneration())
+		binary.BigEndian.PutUint32(header[28:], h.Position.GetSequenceNumber())
 	}
 }
 

@@ -159,7 +159,7 @@ func (s *score) decodePictures(now time.Duration, index int) {
 			tile.needsKeyframe = true
 		} else if picture.isKeyframe || !tile.needsKeyframe {
 			tile.needsKeyframe, tile.decodableTime = false, max(tile.decodableTime, picture.completeTime)
-			if tile.decodableTime <= picture.captureTime+renderDeadline+s.viewer.downlink.Config().Delay {
+			if tile.decodableTime <= picture.captureTime+renderDeadline+s.viewer.downlink.GetConfig().Delay {
 				s.renderPicture(index, picture)
 			}
 		}
@@ -202,8 +202,8 @@ func (s *score) countFreeze(index int, captureTime time.Duration) {
 
 // trackCapacity updates the reference and starts timing a switch if the capacity has changed.
 func (s *score) trackCapacity(now time.Duration) {
-	kbps := s.viewer.downlink.Config().RateKbps
-	if s.viewer.downlink.CrossTrafficBytes() > 0 {
+	kbps := s.viewer.downlink.GetConfig().RateKbps
+	if s.viewer.downlink.GetCrossTrafficBytes() > 0 {
 		kbps /= 2 // The fair share beside one download.
 	}
 	if s.viewer.description.IsOnSharedLink {
@@ -270,7 +270,7 @@ func (s *score) isSwitchComplete(now time.Duration) bool {
 		}
 	}
 	// On a shared link only the group's total must fit.
-	return s.isPendingUp || s.viewer.description.IsOnSharedLink || float64(totalKbps) <= s.viewer.downlink.Config().RateKbps
+	return s.isPendingUp || s.viewer.description.IsOnSharedLink || float64(totalKbps) <= s.viewer.downlink.GetConfig().RateKbps
 }
 
 func (s *score) finish(end time.Duration) ViewerResult {
@@ -288,6 +288,6 @@ func (s *score) finish(end time.Duration) ViewerResult {
 	r.IsSmooth = r.MainFreezeShare <= 0.01 && r.ThumbnailFreezeShare <= 0.02 && r.LongestMainFreeze <= time.Second && r.EnhancementRatio >= 0.8
 	r.ReversalsPerMinute = float64(s.reversalCount) / duration.Minutes()
 	r.RenderedKbps = float64(s.renderedBytes) / 125 / duration.Seconds()
-	r.ProbeKbps = float64(s.viewer.controller.Counters().ProbeBytes) / 125 / duration.Seconds()
+	r.ProbeKbps = float64(s.viewer.controller.GetCounters().ProbeBytes) / 125 / duration.Seconds()
 	return r
 }

@@ -85,8 +85,8 @@ func (s *source) requestKeyframe(now, minInterval time.Duration) {
 	}
 }
 
-// capture appends a picture if one is due, and reports whether it did.
-func (s *source) capture(now time.Duration) bool {
+// capturePicture appends a picture if one is due, and reports whether it did.
+func (s *source) capturePicture(now time.Duration) bool {
 	if now < s.nextCapture {
 		return false
 	}
@@ -107,6 +107,6 @@ func (s *source) capture(now time.Duration) bool {
 		picture.packetCounts[layer], picture.packetBytes[layer] = count, payloadBytes/count+packetOverheadBytes
 		s.meter.AddPacket(now, layer, count*picture.packetBytes[layer])
 	}
-	s.rates = s.meter.Rates(now)
+	s.rates = s.meter.GetRates(now)
 	return true
 }

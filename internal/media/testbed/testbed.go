@@ -167,9 +167,9 @@ func (m *meeting) step(now, keyframeInterval time.Duration) {
 			s.requestKeyframe(now, keyframeInterval)
 		}
 	}
-	isPictureDue := m.sources[0].capture(now)
+	isPictureDue := m.sources[0].capturePicture(now)
 	for index, s := range m.sources[1:] {
-		if !s.capture(now) {
+		if !s.capturePicture(now) {
 			continue
 		}
 		for viewerIndex, v := range m.viewers {

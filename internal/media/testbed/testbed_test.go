@@ -92,7 +92,7 @@ func recordMainLayer(viewer *Viewer) (layers map[int]int8, probeBytes map[int]ui
 	layers, probeBytes = map[int]int8{}, map[int]uint64{}
 	viewer.Observe = func(now time.Duration, controller *congestion.Controller, tiles []allocation.Tile) {
 		second := int(now / time.Second)
-		layers[second], probeBytes[second] = tiles[0].Layer, controller.Counters().ProbeBytes
+		layers[second], probeBytes[second] = tiles[0].Layer, controller.GetCounters().ProbeBytes
 	}
 	return layers, probeBytes
 }

@@ -107,7 +107,7 @@ func (v *viewer) step(now time.Duration, isPictureDue bool) time.Duration {
 		v.score.advance(now)
 	}
 	for len(v.feedback) > 0 && v.feedback[0].time <= now {
-		if err := v.controller.OnFeedback(now, v.feedback[0].packet); err != nil {
+		if err := v.controller.HandleFeedback(now, v.feedback[0].packet); err != nil {
 			panic("testbed: the recorder wrote feedback that the controller rejects: " + err.Error())
 		}
 		v.feedback, v.nextAllocation = slices.Delete(v.feedback, 0, 1), now
@@ -138,7 +138,7 @@ func (v *viewer) join() {
 func (v *viewer) applyChanges(now time.Duration) {
 	edit := func(l *link.Link, editConfig func(*link.Config)) {
 		if editConfig != nil {
-			config := l.Config()
+			config := l.GetConfig()
 			editConfig(&config)
 			l.SetConfig(now, config)
 		}
@@ -179,7 +179,7 @@ func (v *viewer) allocate(now time.Duration) {
 	for index := range v.tiles {
 		v.tiles[index].Rates = v.cursors[index].source.rates
 	}
-	v.member.Allocate(&v.controller, now, v.tiles, v.getAudioKbps(), v.controller.Limits(now))
+	v.member.Allocate(&v.controller, now, v.tiles, v.getAudioKbps(), v.controller.GetLimits(now))
 	if v.description.Observe != nil {
 		v.description.Observe(now, &v.controller, v.tiles)
 	}
@@ -198,7 +198,7 @@ func (v *viewer) sendBurst(now time.Duration) {
 	for ; v.run.scenario.HasAudio && v.nextAudio <= now; v.nextAudio += audioInterval {
 		v.sendPacket(now, audioIPBytes)
 	}
-	budget := v.controller.SendBudget(now)
+	budget := v.controller.GetSendBudget(now)
 	budget -= v.sendRetransmissions(now)
 	// The tiles take turns, one packet each.
 	for idleCount := 0; idleCount < len(v.cursors); v.turn = (v.turn + 1) % len(v.cursors) {
@@ -206,7 +206,7 @@ func (v *viewer) sendBurst(now time.Duration) {
 		case !v.preparePicture(now, v.turn):
 			idleCount++
 		case budget <= 0:
-			v.nextSend = v.controller.NextSendTime(now)
+			v.nextSend = v.controller.GetNextSendTime(now)
 			return
 		default:
 			idleCount = 0
@@ -292,12 +292,12 @@ func (v *viewer) sendPicturePacket(now time.Duration, picture *sentPicture, ipBy
 }
 
 func (v *viewer) scheduleRetransmission(now time.Duration, picture *sentPicture, ipBytes int) {
-	nackTime := now + v.downlink.QueueDelay(now) + v.downlink.Config().Delay + v.uplink.Config().Delay + nackDelay
+	nackTime := now + v.downlink.GetQueueDelay(now) + v.downlink.GetConfig().Delay + v.uplink.GetConfig().Delay + nackDelay
 	v.retransmissions = append(v.retransmissions, retransmission{nackTime, picture, ipBytes})
 }
 
 func (v *viewer) sendPacket(now time.Duration, ipBytes int) (time.Duration, bool) {
-	sequence := v.controller.OnPacketSent(now, ipBytes)
+	sequence := v.controller.RecordSentPacket(now, ipBytes)
 	if v.description.IsOnSharedLink {
 		second, kbps := v.run.getSharedSecond(now), v.run.toKbpsPerSharedViewer(ipBytes)
 		second.OfferedKbps += kbps

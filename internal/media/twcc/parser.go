@@ -62,11 +62,11 @@ func (p *Parser) Reset(packet []byte) error {
 	return nil
 }
 
-// NextSequence returns the sequence number of the status that Next returns next.
-func (p *Parser) NextSequence() uint16 { return p.sequence }
+// GetNextSequence returns the sequence number of the status that Next returns next.
+func (p *Parser) GetNextSequence() uint16 { return p.sequence }
 
-// RemainingCount returns the number of statuses that Next has not returned yet.
-func (p *Parser) RemainingCount() int { return p.remainingCount }
+// GetRemainingCount returns the number of statuses that Next has not returned yet.
+func (p *Parser) GetRemainingCount() int { return p.remainingCount }
 
 // Next returns the next status in sequence order, or false after the last one.
 func (p *Parser) Next() (Status, bool) {

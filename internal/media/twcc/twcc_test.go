@@ -126,7 +126,7 @@ func TestParserNamesTheCauseOfAnError(t *testing.T) {
 	require.ErrorIs(t, parser.Reset(packet[1:]), ErrNotFeedback)
 	packet[headerBytes] |= 3 << (runSymbolShift - 8)
 	require.ErrorIs(t, parser.Reset(packet), ErrReservedSymbol)
-	require.Zero(t, parser.RemainingCount())
+	require.Zero(t, parser.GetRemainingCount())
 }
 
 func TestFeedbackDoesNotAllocate(t *testing.T) {
@@ -166,7 +166,7 @@ func FuzzParser(f *testing.F) {
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		var parser Parser
 		if parser.Reset(packet) == nil {
-			require.Len(t, parseStatuses(t, packet), parser.RemainingCount())
+			require.Len(t, parseStatuses(t, packet), parser.GetRemainingCount())
 		}
 	})
 }

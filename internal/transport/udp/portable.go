@@ -111,7 +111,7 @@ func (s *portableSocket) Wake() {
 	}
 }
 
-func (s *portableSocket) Statistics() Statistics {
+func (s *portableSocket) GetStatistics() Statistics {
 	return Statistics{ReceiveDropCount: s.receiveDropCount.Load(), SendDropCount: s.sendDropCount.Load()}
 }
 

@@ -209,7 +209,7 @@ func (s *batchSocket) callBatch(systemCall uintptr, headers []messageHeader) (in
 	return int(count), 0
 }
 
-func (s *batchSocket) Statistics() Statistics {
+func (s *batchSocket) GetStatistics() Statistics {
 	return Statistics{ReceiveDropCount: s.receiveDropCount.Load(), SendDropCount: s.sendDropCount.Load()}
 }
 

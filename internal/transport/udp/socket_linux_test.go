@@ -31,7 +31,7 @@ func TestReceiveBufferOverflowIsCounted(t *testing.T) {
 	receiveMessages(t, receiver, 1)
 	sender.Send(message)
 	receiveMessages(t, receiver, 1)
-	require.Positive(t, receiver.Statistics().ReceiveDropCount)
+	require.Positive(t, receiver.GetStatistics().ReceiveDropCount)
 }
 
 func TestAgeCoversTheTimeInTheReceiveBuffer(t *testing.T) {

@@ -67,8 +67,8 @@ type Socket interface {
 	Wait(timeout time.Duration)
 	// Wake makes the current or the next Wait return.
 	Wake()
-	// Statistics returns the socket's cumulative counters.
-	Statistics() Statistics
+	// GetStatistics returns the socket's cumulative counters.
+	GetStatistics() Statistics
 	// LocalAddress returns the bound address.
 	LocalAddress() netip.AddrPort
 	// Close releases the socket.

@@ -74,7 +74,7 @@ func TestRefusedMessageDoesNotAffectItsBatch(t *testing.T) {
 		}
 		messages[3].Payload = make([]byte, 70000)
 		require.Equal(t, len(messages)-1, sender.Send(messages))
-		require.Equal(t, uint64(1), sender.Statistics().SendDropCount)
+		require.Equal(t, uint64(1), sender.GetStatistics().SendDropCount)
 		received := receiveMessages(t, receiver, len(messages)-1)
 		require.Equal(t, []byte{4}, received[3].Payload)
 	})
