@@ -36,6 +36,14 @@ func BenchmarkAPI(b *testing.B) {
 			{"mute_all", http.MethodPost, "/v1/meetings/" + meetingID + "/moderation", `{"action":"mute_all"}`},
 			{"attendance", http.MethodGet, "/v1/meetings/" + meetingID + "/attendance.csv", ""},
 			{"audit", http.MethodGet, "/v1/meetings/" + meetingID + "/audit", ""},
+			{"attendance_json", http.MethodGet, "/v1/meetings/" + meetingID + "/attendance", ""},
+			{"schedules", http.MethodGet, "/v1/schedules", ""},
+			{"unschedule", http.MethodDelete, "/v1/schedules/m", ""},
+			{"provider_groups", http.MethodGet, "/v1/provider-groups", ""},
+			{"drain_zone", http.MethodPut, "/v1/drains/zones/north", ""},
+			{"undrain_zone", http.MethodDelete, "/v1/drains/zones/north", ""},
+			{"drain_node", http.MethodPut, "/v1/drains/nodes/north-forwarder-2", ""},
+			{"undrain_node", http.MethodDelete, "/v1/drains/nodes/north-forwarder-2", ""},
 		} {
 			b.Run(meetingID+"/"+call.name, func(b *testing.B) {
 				for b.Loop() {

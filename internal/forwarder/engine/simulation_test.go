@@ -47,6 +47,8 @@ type simulation struct {
 	payload []byte
 	// loopTime is the real time spent in the loop's own code.
 	loopTime time.Duration
+	// blockedTickCount is the virtual time that the next Send takes.
+	blockedTickCount int
 }
 
 type simulatedPublisher struct {
@@ -65,14 +67,15 @@ type simulatedViewer struct {
 	lastArrivalAt time.Duration
 }
 
-func (s *simulation) HoldsLease() bool           { return true }
-func (s *simulation) Statistics() udp.Statistics { return udp.Statistics{} }
+func (s *simulation) HoldsLease() bool              { return true }
+func (s *simulation) GetStatistics() udp.Statistics { return udp.Statistics{} }
 func (s *simulation) getTime() time.Duration {
 	return time.Hour + time.Duration(s.tickCount)*tickDuration
 }
 
 func (s *simulation) Send(messages []udp.Message) int {
 	startTime := time.Now()
+	s.tickCount, s.blockedTickCount = s.tickCount+s.blockedTickCount, 0
 	for _, message := range messages {
 		viewer := s.viewers[message.Remote.Port()]
 		for offset := 0; offset < len(message.Payload); offset += message.SegmentBytes {
@@ -218,6 +221,20 @@ func TestSaturatedLoopSendsEveryPictureInFewMessagesWithoutAllocating(t *testing
 	require.Less(t, float64(counters.SentMessages)/(pictureCount*viewerCount), 2.8)
 	require.Less(t, float64(counters.PaddingBytes)/float64(counters.SentBytes), 0.1)
 	require.Less(t, after.Mallocs-before.Mallocs, counters.SentDatagrams/50, "only log growth and statistics allocate")
+}
+
+func TestKeepViewersConnectedAfterBlockedWrite(t *testing.T) {
+	const pictureCount = 90
+	s := newSimulation(1, 30, 0)
+	s.warmUp()
+	s.blockedTickCount = int(time.Second / tickDuration)
+	s.warmUp()
+	require.Zero(t, s.blockedTickCount, "a write has blocked")
+	s.runTicks(pictureCount * pictureTickCount)
+	for _, viewer := range s.viewers {
+		require.False(t, viewer.session.isClosed || viewer.session.isSilent)
+		require.Equal(t, pictureCount, viewer.markerCount)
+	}
 }
 
 func TestViewerWithTwentyFiveTilesNeedsLessThan64KiB(t *testing.T) {
