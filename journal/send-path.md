@@ -59,6 +59,7 @@ Next ideas: a 256-bit VAES core for this CPU (at most 6%), a cheaper handshake t
 
 ## Large runs that failed
 
+- **`school-hour.yaml`** at scales 3 and 3.6 had one or two isolated base-layer freezes of 0.6 to 1.1 s in three of six runs with the current shedding rule. The links had no loss and the forwarder was loaded. The histories were not kept, so the cause is open. The lengths are near one and two keyframe request intervals, which suggests a cursor that pauses and waits for a keyframe.
 - **`forwarder-crash-20k.yaml`** saturates the whole machine at about 11,000 viewers: the generator falls seconds behind, so the run is invalid. With every vCPU busy a datagram costs 9.5 µs instead of 3.4, probably because vCPUs share physical cores. That run also had the false starvation alarms of `load-shedding.md`. At scale 0.35 every criterion holds except the viewer count.
 - **`provider-collapse.yaml`** at full size is invalid for the same reason (generator delay 22 ms at p99). At scale 0.5, 3 of 4,938 downshifts took 2.2 s.
 - **One meeting of 4,800** on 8 loops, arriving in 10 s, put the generator 1.6 s behind. It has no valid measurement.
