@@ -55,6 +55,34 @@ An eighth run restored three times. The recorder knows only one window of lost w
 
 Wrong guesses: two "wrong camera" reports and one "applied twice" were the recorder's. A request that is in flight during a restore applies before it, is lost, and applies again.
 
+## The repeat after the last fixes
+
+A second model that wrote none of the code repeated the check on commit 60a5870. The two runs shared 4 cores at normal priority. Their seeds were new, and each ran once.
+
+| Arguments | Faults | Sessions | Requests | Packets | Violations |
+|---|---|---|---|---|---|
+| `-faults 25 -seed 93401` | 37 in 25 steps, then a restore | 1,985 | 12,536 | 986,282 | 0 |
+| `-faults 25 -seed 93402 -relays` | 35 in 25 steps, then a restore | 378 | 2,278 | 173,419, of which 120,609 relayed | 0 |
+
+- Both restores took 6.1 s. The slowest recovery took 11.8 s, after all forwarders were isolated and a zone controller was killed.
+- A muted member's audio flowed for 16.8 s, while all gateways were cut off from the forwarders for about as long. No failover can end that fault, so the delay has no bound. Another mute was acknowledged after the backup, and the restore lost it.
+- One recovery of 7.9 s looked like a lost subscription. The trace shows that the recorder's client sent its first subscription that late.
+
+These runs cover promises 1 to 3 and explicit refusals. They have no overload and no emulated links, so they say nothing about promise 5, which still has [known misses](../docs/bandwidth.md).
+
+Reading the changes from 7450ffe to that commit found one defect in promise 2. A move can be canceled. If a drain marked the forwarder as leaving again while the cancellation was being committed, the leader accepted the earlier stop confirmation. The owner would restart the meeting on that forwarder, and the next epoch omitted it without a stop or a fence. `TestIgnoreStopConfirmationWhileCancellationIsInFlight` fails without the fix (a5e1505), which the same model wrote.
+
+Requiring the current epoch in a stop confirmation (35611e9) does not block a move. The reply carries the newer assignment, and the owner confirms again every 500 ms.
+
+| Change to a test | Verdict | Why |
+|---|---|---|
+| The drain test ignores the order of an assignment's forwarders (866e2a5) | Loosened, then replaced | The order follows measured capacity, so the assertion was wrong. But it was also the precondition that the drained forwarder only relays. `TestForwarderWithoutMembersLeavesAlthoughOwnerMissedAnEpoch` now covers that case in virtual time, with a fake forwarder |
+| The browser lesson, which kills a forwarder, runs at 8 frames per second instead of 30 (ce430ec) | Loosened, then limited to 2 cores | It changed the workload of a fault test. Machines with more cores use 30 again |
+| The NAT rebinding and invalid token tests were deleted | Not loosened | Stricter tests replace them |
+| A short backlog sheds only enhancement layers in the congestion test | Not loosened | The design changed, and the test asserts both stages |
+| The scorer and the checker | Not loosened | Only names changed |
+| The 17 given scenario files | Unchanged | They are byte for byte the originals |
+
 ## The checker's readings
 
 | Reading | Verdict | Why |
