@@ -14,11 +14,13 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
 const (
@@ -70,6 +72,14 @@ type Options struct {
 	RootCAs *x509.CertPool
 	// OnPicture, if set, is called on a loop for each decodable picture.
 	OnPicture func()
+	// VirtualNetwork, if set, replaces the sockets of a loopback run, for a run in a testing/synctest bubble.
+	VirtualNetwork VirtualNetwork
+}
+
+// VirtualNetwork opens sockets that exist only in memory.
+type VirtualNetwork interface {
+	ListenUDP(options udp.Options) (udp.Socket, error)
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Generator runs one worker's participants, once.

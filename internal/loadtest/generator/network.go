@@ -62,9 +62,12 @@ type sharedSocket struct {
 }
 
 func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*sharedNetwork, error) {
-	network := &sharedNetwork{loop: owner}
+	network, listenUDP := &sharedNetwork{loop: owner}, udp.Listen
+	if virtual := owner.generator.options.VirtualNetwork; virtual != nil {
+		listenUDP = virtual.ListenUDP
+	}
 	for range min(max(estimateCost(participants)/socketCost, minSocketCount), maxSocketCount) {
-		socket, err := udp.Listen(udp.Options{
+		socket, err := listenUDP(udp.Options{
 			Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), PacketInfo: true, BufferBytes: socketBufferBytes,
 		})
 		if err != nil {

@@ -122,7 +122,11 @@ func (c *signalingConnection) dialGateway(ctx context.Context, network, address 
 	}
 	dialer := clusternet.NewDialer(c.source)
 	dialer.KeepAlive = -1
-	socket, err := dialer.DialContext(ctx, network, address)
+	dialContext := dialer.DialContext
+	if virtual := c.generator.options.VirtualNetwork; virtual != nil {
+		dialContext = virtual.DialContext
+	}
+	socket, err := dialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
