@@ -16,6 +16,8 @@ const (
 	audioSlotKbps = 63
 	// audioActivityWindow is the time since its last packet for which an audio source counts as speaking.
 	audioActivityWindow = 100 * time.Millisecond
+	// audioReservationWindow is that time for the first speaker. Opus sends every 400 ms during silence.
+	audioReservationWindow = 450 * time.Millisecond
 	// extraSpeakerGain is the weight of one allocation in the mean number of further speakers.
 	extraSpeakerGain = 1.0 / 16
 	// replayWindow is the link time that base-layer replays may take at once. Tiles beyond it wait for a new keyframe.
@@ -121,18 +123,21 @@ func (s *session) allocateLayers() {
 // estimateAudioKbps counts one speaker in full and smooths the others. A slot keeps its source for a
 // while after a change of speaker, and a short interjection is not worth a layer switch.
 func (s *session) estimateAudioKbps() int {
-	assignedCount, activeCount := 0, 0
+	reservedCount, activeCount := 0, 0
 	for index := s.videoSlotCount; index < len(s.slots); index++ {
 		if slot := &s.slots[index]; slot.source != nil {
-			assignedCount++
-			if s.loop.now-slot.cursor.GetLastArrivalTime() < audioActivityWindow {
+			silence := s.loop.now - slot.cursor.GetLastArrivalTime()
+			if silence < audioReservationWindow {
+				reservedCount = 1
+			}
+			if silence < audioActivityWindow {
 				activeCount++
 			}
 		}
 	}
 	extra := &s.bandwidth.extraSpeakerCount
 	*extra += (float32(max(activeCount-1, 0)) - *extra) * extraSpeakerGain
-	return int((float32(min(assignedCount, 1)) + *extra) * audioSlotKbps)
+	return int((float32(reservedCount) + *extra) * audioSlotKbps)
 }
 
 // getReplayBudget returns the size of the largest base-layer replay that may start now.

@@ -40,6 +40,9 @@ const (
 	keepShare  = 0.96
 	raiseShare = 0.885
 
+	// baseKeepShare replaces keepShare for base layers, whose loss is a frozen tile.
+	baseKeepShare = 1
+
 	// boundShare is the share of the capacity's lower bound up to which layers are added.
 	boundShare = 0.93
 
@@ -171,10 +174,13 @@ func (c *Controller) EstimateKbps() int { return c.estimate.toKbps() }
 // GetLimits returns the rates within which layers are allocated at time now. They decay while feedback
 // is overdue.
 func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
-	keep := c.estimate * keepShare
+	keep, enhancementKeep := c.estimate*baseKeepShare, c.estimate*keepShare
 	if now < c.recoveryEnd {
 		// The first measurements are imprecise, and a needless suspension costs another keyframe.
-		keep = min(keep, c.estimate*recoveryShare*c.capacity.estimate/c.capacity.lowerBound)
+		enhancementKeep = min(enhancementKeep, c.estimate*recoveryShare*c.capacity.estimate/c.capacity.lowerBound)
+		if c.isCollapsed || now < c.largeFallEnd {
+			keep = enhancementKeep
+		}
 	}
 	raise := c.getRaiseRate()
 	if now < c.sheddingEnd && c.isSheddingTiles {
@@ -185,7 +191,7 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 		keep = min(keep, c.demandRate) / rate(int(1)<<halvingCount)
 		raise = 0
 	}
-	limits := allocation.NewLimits(keep.toKbps(), raise.toKbps())
+	limits := allocation.NewLimits(keep.toKbps(), raise.toKbps()).CapEnhancement(enhancementKeep.toKbps())
 	if now < c.sheddingEnd {
 		limits = limits.CapEnhancement((c.estimate * sheddingShare).toKbps())
 	}

@@ -255,3 +255,14 @@ func BenchmarkFeedbackInterval(b *testing.B) {
 		path.controller.GetLimits(path.now)
 	}
 }
+
+func TestSmallFallOfTheEstimateKeepsBaseLayersUpToTheEstimate(t *testing.T) {
+	path := newTestPath(1100)
+	path.controller.SetRates(920, 1300)
+	path.exchangeBursts(t, 60)
+	path.setRate(945)
+	path.exchangeBursts(t, 30)
+	limits := path.controller.GetLimits(path.now)
+	require.Greater(t, limits.KeepKbps, 920)
+	require.Less(t, limits.EnhancementKeepKbps, 920)
+}
