@@ -1,19 +1,19 @@
 package report
 
 import (
-	_ "embed" // Required by the go:embed directive.
+	"embed"
 	"html/template"
 	"io"
 	"strings"
 )
 
-//go:embed report.html
-var pageSource string
+//go:embed *.html
+var templateFiles embed.FS
 
-var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"formatNumber": formatNumber, "formatBound": formatBound, "formatExamples": formatExamples,
 	"formatReasonCounts": formatReasonCounts, "toLower": strings.ToLower,
-}).Parse(pageSource))
+}).ParseFS(templateFiles, "*.html"))
 
 // page is the data of the HTML template.
 type page struct {
@@ -53,5 +53,5 @@ func (r *Report) WriteHTML(output io.Writer) error {
 			data.Headlines = append(data.Headlines, headline{candidate.label, formatNumber(value*candidate.factor) + candidate.unit})
 		}
 	}
-	return pageTemplate.Execute(output, data)
+	return templates.ExecuteTemplate(output, "report.html", data)
 }

@@ -1,9 +1,7 @@
 package report
 
 import (
-	"html/template"
 	"io"
-	"strings"
 	"time"
 )
 
@@ -23,29 +21,6 @@ type TimePlot struct {
 	Series []TimeSeries
 }
 
-// plotPageTemplate shares the report's style sheet.
-var plotPageTemplate = template.Must(template.New("plots").Funcs(template.FuncMap{"formatNumber": formatNumber}).Parse(`<!doctype html>
-<html lang="en">
-<head><meta charset="utf-8"><title>{{.Title}}</title>` + pageSource[strings.Index(pageSource, "<style>"):strings.Index(pageSource, "</head>")] + `</head>
-<body>
-<h2>{{.Title}}</h2>
-<div class="cards">
-  {{range .Charts}}
-  <figure class="card">
-    <figcaption><h3>{{.Title}}</h3></figcaption>
-    {{.RenderSVG}}
-    <div class="legend">{{range .Lines}}{{if .Name}}<span><i style="border-color: {{.Color}}"></i>{{.Name}}</span>{{end}}{{end}}</div>
-  </figure>
-  {{end}}
-</div>
-<h2>All metrics</h2>
-<section class="card">
-  <div class="metrics">{{range $name, $value := .Metrics}}<div><code>{{$name}}</code><span class="number">{{formatNumber $value}}</span></div>{{end}}</div>
-</section>
-</body>
-</html>
-`))
-
 // WritePlotPage writes one HTML page with plots and metrics, for a run that has no history.
 func WritePlotPage(output io.Writer, title string, metrics Metrics, plots []TimePlot) error {
 	charts := make([]*chart, len(plots))
@@ -64,5 +39,5 @@ func WritePlotPage(output io.Writer, title string, metrics Metrics, plots []Time
 			charts[index].addLine(series.Name, points)
 		}
 	}
-	return plotPageTemplate.Execute(output, map[string]any{"Title": title, "Charts": charts, "Metrics": metrics})
+	return templates.ExecuteTemplate(output, "plot_page.html", map[string]any{"Title": title, "Charts": charts, "Metrics": metrics})
 }
