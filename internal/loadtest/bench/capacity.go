@@ -13,8 +13,10 @@ import (
 const (
 	// capacityResolution is the ratio of the failing to the passing scale at which the search ends.
 	capacityResolution = 1.06
-	// maxScaleStepCount bounds the doublings or halvings that look for the first bracket.
-	maxScaleStepCount = 8
+	// firstScaleFactor is the first step away from the initial scale. One bisection resolves it.
+	firstScaleFactor = 1.11
+	// maxScaleStepCount bounds the steps that look for the first bracket.
+	maxScaleStepCount = 10
 )
 
 // FindCapacity searches the largest scale at which the scenario passes without egress limits,
@@ -45,10 +47,10 @@ func FindCapacity(ctx context.Context, options Options) (*report.Report, error) 
 	return result, options.writeReport(result)
 }
 
-// SearchScale doubles or halves the scale until it has a passing and a failing one, and then
-// bisects their ratio. A result is 0 if no such scale was found.
+// SearchScale raises or lowers the scale, by factors that grow to 2, until it has a passing and a
+// failing one, and then bisects their ratio. A result is 0 if no such scale was found.
 func SearchScale(scale float64, passes func(scale float64) (bool, error)) (passing, failing float64, err error) {
-	for stepCount := 0; ; stepCount++ {
+	for stepCount, factor := 0, firstScaleFactor; ; stepCount, factor = stepCount+1, min(factor*factor, 2) {
 		hasPassed, err := passes(scale)
 		if err != nil {
 			return 0, 0, err
@@ -64,9 +66,9 @@ func SearchScale(scale float64, passes func(scale float64) (bool, error)) (passi
 		case isBracketed:
 			scale = roundScale(math.Sqrt(passing * failing))
 		case hasPassed:
-			scale *= 2
+			scale = roundScale(scale * factor)
 		default:
-			scale /= 2
+			scale = roundScale(scale / factor)
 		}
 	}
 }
