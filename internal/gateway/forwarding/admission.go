@@ -231,7 +231,7 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 		InitialEstimateKbps: t.request.EstimateKbps,
 	}
 	if t.id != 0 && t.member.subscription != nil {
-		admit.Tiles, admit.Positions = convertSubscription(t.member.subscription)
+		admit.Tiles, admit.Positions = ConvertSubscription(t.member.subscription)
 	}
 	// A browser cannot read positions, so a replay could repeat pictures of its earlier transport.
 	admit.IsSuccessor = t.findPredecessor() != nil || (t.id > 1 && len(admit.Positions) == 0 && c.mayHaveSeenPublisher(t.member))

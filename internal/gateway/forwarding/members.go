@@ -184,14 +184,15 @@ func (c *Coordinator) FindReservation(index uint32) uint64 {
 
 func (c *Coordinator) sendSubscription(t *transport) {
 	if t.forwarder != nil && t.id != 0 && t.member.subscription != nil {
-		tiles, positions := convertSubscription(t.member.subscription)
+		tiles, positions := ConvertSubscription(t.member.subscription)
 		c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_Subscribe{
 			Subscribe: &clusterpb.Subscribe{Transport: t.getKey(), Tiles: tiles, Positions: positions},
 		}})
 	}
 }
 
-func convertSubscription(subscription *signaling.Subscribe) (tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
+// ConvertSubscription returns a client's subscription as the control protocol writes it.
+func ConvertSubscription(subscription *signaling.Subscribe) (tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
 	for _, tile := range subscription.Tiles {
 		tiles = append(tiles, &clusterpb.Tile{Slot: uint32(tile.Slot), SourceId: uint32(tile.SourceID), MaxLayer: uint32(tile.MaxLayer)})
 	}
