@@ -356,9 +356,13 @@ type AssignedForwarder struct {
 	Leaving bool `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// Load that placement reserved for the meeting here. The owner distributes
 	// members in proportion to it.
-	ReservedKbps  uint64 `protobuf:"varint,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReservedKbps uint64 `protobuf:"varint,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	// Load of this meeting that the forwarder admits even beyond its admission
+	// limit, provided that all base layers fit. It bridges a failover or the boot
+	// of an overflow zone.
+	GuaranteedKbps uint64 `protobuf:"varint,4,opt,name=guaranteed_kbps,json=guaranteedKbps,proto3" json:"guaranteed_kbps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AssignedForwarder) Reset() {
@@ -408,6 +412,13 @@ func (x *AssignedForwarder) GetLeaving() bool {
 func (x *AssignedForwarder) GetReservedKbps() uint64 {
 	if x != nil {
 		return x.ReservedKbps
+	}
+	return 0
+}
+
+func (x *AssignedForwarder) GetGuaranteedKbps() uint64 {
+	if x != nil {
+		return x.GuaranteedKbps
 	}
 	return 0
 }
@@ -774,11 +785,12 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"originZone\x12#\n" +
 	"\rdeclared_size\x18\b \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
-	"isCreation\"\x81\x01\n" +
+	"isCreation\"\xaa\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +
-	"\rreserved_kbps\x18\x03 \x01(\x04R\freservedKbps\"]\n" +
+	"\rreserved_kbps\x18\x03 \x01(\x04R\freservedKbps\x12'\n" +
+	"\x0fguaranteed_kbps\x18\x04 \x01(\x04R\x0eguaranteedKbps\"]\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

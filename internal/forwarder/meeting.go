@@ -27,6 +27,8 @@ type meeting struct {
 	usage       engine.Usage
 	// clientKbps and relayKbps are the smoothed rates of usage.
 	clientKbps, relayKbps uint64
+	// guaranteedKbps is that of this forwarder in the assignment.
+	guaranteedKbps uint64
 }
 
 func (m *meeting) emitEvent(event *clusterpb.Event) {
@@ -48,6 +50,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	}
 	m := r.ensureMeeting(meetingID, sender)
 	m.events.Store(queue)
+	m.guaranteedKbps = findGuaranteedKbps(sync.GetAssignment(), r.incarnation)
 	m.otherForwarders = nil
 	for _, node := range others {
 		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())

@@ -72,7 +72,7 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 		r.releaseTransport(m, key)
 	}
 	cost := admission.ComputeCost(admit.SlotLayers, int(admit.Parameters.GetVideoSlotCount()))
-	if limitKbps := r.computeLimitKbps(admit.AdmissionClass); !r.ledger.HasCapacity(cost, limitKbps) {
+	if limitKbps := r.computeLimitKbps(admit.AdmissionClass); !r.canAdmit(m, cost, limitKbps) {
 		r.refusalCount++
 		return newRefusal(signaling.CodeOverloaded, "the forwarder has committed %d of %d kbps and the member needs %d",
 			r.ledger.Total.ExpectedKbps, limitKbps, cost.ExpectedKbps)

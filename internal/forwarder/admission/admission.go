@@ -11,6 +11,9 @@ import (
 // layerKbps holds the IP rates of layers of 150, 500 and 1,200 kbps at 30 pictures per second.
 var layerKbps = [signaling.LayerCount]uint64{170, 556, 1310}
 
+// MaxOvercommitFactor bounds the expected rate of guaranteed admissions, as a multiple of the admission limit.
+const MaxOvercommitFactor = 1.5
+
 const (
 	// audioKbps is the IP rate of one speaker. A class rarely has more for long.
 	audioKbps = 62
@@ -63,6 +66,11 @@ func NewLedger(loopCount int) *Ledger {
 // HasCapacity reports whether both rates stay within limitKbps if cost is added.
 func (l *Ledger) HasCapacity(cost Cost, limitKbps uint64) bool {
 	return l.Total.ExpectedKbps+cost.ExpectedKbps <= limitKbps && l.Total.BaseKbps+cost.BaseKbps <= limitKbps
+}
+
+// CanOvercommit is HasCapacity for a guaranteed admission, for which enhancement layers may be shed.
+func (l *Ledger) CanOvercommit(cost Cost, limitKbps uint64) bool {
+	return float64(l.Total.ExpectedKbps+cost.ExpectedKbps) <= MaxOvercommitFactor*float64(limitKbps) && l.Total.BaseKbps+cost.BaseKbps <= limitKbps
 }
 
 // AddCost charges cost to a loop.

@@ -24,6 +24,8 @@ type forwarder struct {
 	incarnation  uint64
 	isLeaving    bool
 	reservedKbps int64
+	// guaranteedKbps is that of the assignment.
+	guaranteedKbps uint64
 	// admittedKbps is the cost of transports.
 	admittedKbps int64
 	transports   map[*transport]struct{}
@@ -94,10 +96,24 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 			c.sendCommand(f, c.buildSync(nil))
 		}
 		f.reservedKbps = int64(assigned.ReservedKbps)
+		c.setGuarantee(f, assigned.GuaranteedKbps)
 		c.setLeaving(f, assigned.Leaving)
 	}
 	c.publishers.isUnsent = false
 	clear(c.extension.retryTimes[:])
+}
+
+// setGuarantee forgets the refusals of f if its guarantee has grown.
+func (c *Coordinator) setGuarantee(f *forwarder, guaranteedKbps uint64) {
+	if guaranteedKbps > f.guaranteedKbps {
+		clear(f.fullUntil[:])
+		for _, t := range c.waiting {
+			if t.state == stateWaiting {
+				t.refusedBy = slices.DeleteFunc(t.refusedBy, func(incarnation uint64) bool { return incarnation == f.incarnation })
+			}
+		}
+	}
+	f.guaranteedKbps = guaranteedKbps
 }
 
 // HandleStreamReset reports that commands to a forwarder, and its events, may have been lost.
