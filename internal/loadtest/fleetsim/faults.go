@@ -38,8 +38,8 @@ func (s *simulation) injectFault(fault scenario.Fault) bool {
 	case scenario.FaultCPUThrottle:
 		target := s.findForwarder(fault.Target)
 		if target != nil {
-			s.setCapacity(target, max(1, int64(float64(target.kbps)*fault.FractionOfRecentUsage)))
-			s.schedule(fault.Duration, func() { s.setCapacity(target, int64(target.registration.CapacityKbps)) })
+			s.setThrottle(target, max(1, int64(float64(target.kbps)*fault.FractionOfRecentUsage)))
+			s.schedule(fault.Duration, func() { s.setThrottle(target, 0) })
 		}
 		return target != nil
 	case scenario.FaultRollingRestart:
@@ -53,8 +53,8 @@ func (s *simulation) injectFault(fault scenario.Fault) bool {
 	}
 }
 
-func (s *simulation) setCapacity(target *forwarder, capacityKbps int64) {
-	target.capacityKbps = capacityKbps
+func (s *simulation) setThrottle(target *forwarder, throttledKbps int64) {
+	target.throttledKbps = throttledKbps
 	s.markChanged(target)
 }
 

@@ -31,26 +31,6 @@ type zone struct {
 	isStarted bool
 }
 
-type forwarder struct {
-	registration *clusterpb.Node
-	zone         *zone
-	// capacityKbps is below the registered capacity during a CPU throttle.
-	capacityKbps int64
-	kbps         int64
-	memberCount  int
-	usages       []*usage
-
-	isDead, isTerminating, isChanged, wasOverloaded, wasFull bool
-}
-
-// usage is the load of one meeting on one forwarder.
-type usage struct {
-	meeting     *meeting
-	forwarder   *forwarder
-	memberCount int
-	kbps        int64
-}
-
 func (s *simulation) startFleet() {
 	s.fleet.byIncarnation = map[uint64]*forwarder{}
 	for _, settings := range s.options.Scenario.Cluster.Zones {
@@ -90,10 +70,7 @@ func (s *simulation) startForwarders(target *zone, firstIndex, endIndex int) {
 }
 
 func (s *simulation) startForwarder(target *zone, name string) {
-	capacityKbps := cmp.Or(int64(s.options.Scenario.Cluster.ForwarderEgressLimitMbps*1000), defaultForwarderKbps)
-	started := &forwarder{zone: target, capacityKbps: capacityKbps, registration: &clusterpb.Node{
-		Role: clusterpb.NodeRole_NODE_ROLE_FORWARDER, Name: name, Zone: target.Name, CapacityKbps: uint64(capacityKbps),
-	}}
+	started := s.newForwarder(target, name)
 	s.registerNode(started.registration)
 	s.fleet.forwarders = append(s.fleet.forwarders, started)
 	s.fleet.byIncarnation[started.registration.Incarnation] = started
@@ -140,7 +117,7 @@ func (s *simulation) restartNodes(registrations []*clusterpb.Node) {
 func (s *simulation) runZoneAction(leader *core.Leader, action provision.Action) {
 	target := s.findZone(action.Zone)
 	if action.IsStart && !target.isStarted {
-		s.tally.overflowStartCount++
+		s.tally.overflowStartCount, s.tally.firstOverflowStartAt = s.tally.overflowStartCount+1, cmp.Or(s.tally.firstOverflowStartAt, s.now)
 		s.schedule(s.options.Scenario.Cluster.OverflowStartupDelay, func() { s.startZone(target, target.ForwarderCount) })
 	} else if !action.IsStart && target.isStarted {
 		s.tally.overflowStopCount++
@@ -156,97 +133,4 @@ func (s *simulation) runZoneAction(leader *core.Leader, action provision.Action)
 			s.callLeader(func(leader *core.Leader) { leader.CompleteZoneAction(s.now, action, nil) })
 		}
 	})
-}
-
-// hasCapacity applies the forwarder's admission limit.
-func (s *simulation) hasCapacity(target *forwarder, kbps int64, isRehoming bool) bool {
-	limitKbps := float64(target.capacityKbps)
-	if !isRehoming {
-		limitKbps *= 1 - s.cluster.Placement.FailoverReserve
-	}
-	if float64(target.kbps+kbps) <= limitKbps || s.options.HasNoAdmissionLimit {
-		return true
-	}
-	if !target.wasFull {
-		target.wasFull = true
-		s.tally.fullForwarderCount++
-	}
-	return false
-}
-
-// addUsage changes a meeting's load on a forwarder by one member, with sign 1 or -1.
-func (s *simulation) addUsage(target *forwarder, member *session, sign int) {
-	owner := member.meeting
-	current := owner.findUsage(target)
-	if current == nil {
-		current = &usage{meeting: owner, forwarder: target}
-		owner.usages, target.usages = append(owner.usages, current), append(target.usages, current)
-	}
-	current.memberCount, current.kbps = current.memberCount+sign, current.kbps+int64(sign)*member.layout.kbps
-	target.memberCount, target.kbps = target.memberCount+sign, target.kbps+int64(sign)*member.layout.kbps
-	if current.memberCount == 0 {
-		isCurrent := func(candidate *usage) bool { return candidate == current }
-		owner.usages, target.usages = slices.DeleteFunc(owner.usages, isCurrent), slices.DeleteFunc(target.usages, isCurrent)
-	}
-	if target.kbps > int64(target.registration.CapacityKbps) && !target.wasOverloaded {
-		target.wasOverloaded = true
-		s.tally.overloadedForwarderCount++
-	}
-	s.markChanged(target)
-}
-
-func (s *simulation) markChanged(target *forwarder) {
-	if !target.isChanged {
-		target.isChanged = true
-		s.fleet.changed = append(s.fleet.changed, target)
-	}
-}
-
-// sendReports omits reports that equal their predecessors, which keeps a quiet hour cheap.
-func (s *simulation) sendReports() {
-	changed := s.fleet.changed
-	s.fleet.changed = nil
-	loads := map[*zone][]*clusterpb.ForwarderLoad{}
-	for _, reporter := range changed {
-		reporter.isChanged = false
-		if load := reporter.buildLoad(); !reporter.isDead {
-			loads[reporter.zone] = append(loads[reporter.zone], load)
-			if load.Shedding {
-				s.markChanged(reporter)
-				s.callLeader(func(leader *core.Leader) { leader.RelieveForwarder(s.now, load) })
-			}
-		}
-	}
-	for _, source := range s.fleet.zones {
-		if zoneLoads, delay := loads[source], source.reportDelay; len(zoneLoads) > 0 {
-			s.schedule(delay+callLatency, func() {
-				s.callLeader(func(leader *core.Leader) {
-					for _, load := range zoneLoads {
-						leader.ApplyLoad(s.now, load.Incarnation, delay, &clusterpb.LoadReport{Forwarder: load})
-					}
-				})
-			})
-		}
-	}
-}
-
-// getCPUCapacityKbps models a CPU that carries twice the egress limit unless it is throttled.
-func (f *forwarder) getCPUCapacityKbps() int64 {
-	if f.capacityKbps < int64(f.registration.CapacityKbps) {
-		return f.capacityKbps
-	}
-	return 2 * f.capacityKbps
-}
-
-func (f *forwarder) buildLoad() *clusterpb.ForwarderLoad {
-	load := &clusterpb.ForwarderLoad{
-		Incarnation: f.registration.Incarnation, CapacityKbps: uint64(f.capacityKbps), CommittedKbps: uint64(f.kbps),
-		MeasuredKbps: uint64(min(f.kbps, f.capacityKbps)), Shedding: f.kbps > f.capacityKbps, Draining: f.isTerminating,
-		LoopUtilization: min(1, float32(f.kbps)/float32(f.getCPUCapacityKbps())),
-		Meetings:        make([]*clusterpb.MeetingLoad, len(f.usages)),
-	}
-	for index, entry := range f.usages {
-		load.Meetings[index] = &clusterpb.MeetingLoad{MeetingId: entry.meeting.id, MemberCount: uint32(entry.memberCount), CommittedKbps: uint64(entry.kbps)}
-	}
-	return load
 }

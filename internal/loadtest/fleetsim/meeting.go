@@ -43,6 +43,13 @@ func (m *meeting) findUsage(target *forwarder) *usage {
 	return nil
 }
 
+func (m *meeting) getKbpsOn(target *forwarder) int64 {
+	if current := m.findUsage(target); current != nil {
+		return current.kbps
+	}
+	return 0
+}
+
 func findAssigned(assignment *clusterpb.Assignment, incarnation uint64) *clusterpb.AssignedForwarder {
 	for _, assigned := range assignment.GetForwarders() {
 		if assigned.Node.Incarnation == incarnation {
@@ -117,12 +124,9 @@ func (s *simulation) selectForwarder(target *meeting, member *session) (selected
 	for _, assigned := range target.assignment.GetForwarders() {
 		candidate := s.fleet.byIncarnation[assigned.Node.Incarnation]
 		isFailingOver = isFailingOver || candidate.isDead && !assigned.Leaving
-		freeKbps := int64(assigned.ReservedKbps)
-		if current := target.findUsage(candidate); current != nil {
-			freeKbps -= current.kbps
-		}
+		freeKbps := int64(assigned.ReservedKbps) - target.getKbpsOn(candidate)
 		isKept := selected != nil && (freeKbps <= selectedFreeKbps || len(target.members) <= smallMeetingSize && selectedFreeKbps >= member.layout.kbps)
-		if !assigned.Leaving && !candidate.isDead && !isKept && s.hasCapacity(candidate, member.layout.kbps, member.isInRoster) {
+		if !assigned.Leaving && !candidate.isDead && !isKept && s.hasCapacity(candidate, member, int64(assigned.GuaranteedKbps)) {
 			selected, selectedFreeKbps = candidate, freeKbps
 		}
 	}

@@ -26,6 +26,9 @@ type tally struct {
 	overloadedForwarderCount, fullForwarderCount                           int
 	overflowStartCount, overflowStopCount, writeCount                      int
 
+	firstOverflowStartAt time.Duration
+	maxShedSeconds       float64
+
 	// leaderTime is the real time that the leader has computed during leaderSecond.
 	leaderSecond                                                        int64
 	leaderTime, busiestLeaderSecond, longestLeaderCall, longestTakeover time.Duration
@@ -95,7 +98,7 @@ func (s *simulation) measureZones() []zoneLoad {
 		load := &loads[current.zone.index]
 		load.forwarderCount++
 		load.kbps, load.peakKbps = load.kbps+current.kbps, max(load.peakKbps, current.kbps)
-		load.capacityKbps += int64(current.registration.CapacityKbps)
+		load.capacityKbps += current.nominalKbps
 	}
 	return loads
 }
@@ -112,8 +115,10 @@ func (s *simulation) sampleFleet() {
 	for index, load := range s.measureZones() {
 		if load.forwarderCount > 0 {
 			sample.ZoneUtilizations[index] = max(sample.ZoneUtilizations[index], float64(load.kbps)/float64(load.capacityKbps))
-			sample.PeakUtilization = max(sample.PeakUtilization, float64(load.peakKbps*int64(load.forwarderCount))/float64(load.capacityKbps))
 		}
+	}
+	for _, current := range s.fleet.forwarders {
+		sample.PeakUtilization = max(sample.PeakUtilization, float64(current.kbps)/float64(current.nominalKbps))
 	}
 }
 
@@ -129,7 +134,8 @@ func (s *simulation) computeMetrics() map[string]float64 {
 		"overflow_start_count": float64(t.overflowStartCount), "overflow_stop_count": float64(t.overflowStopCount),
 		"origin_zone_share":        divideCounts(t.originZoneAdmissionCount, t.admissionCount),
 		"leader_busiest_second_ms": toMilliseconds(t.busiestLeaderSecond), "leader_longest_call_ms": toMilliseconds(t.longestLeaderCall),
-		"leader_takeover_ms": toMilliseconds(t.longestTakeover),
+		"leader_takeover_ms": toMilliseconds(t.longestTakeover), "first_overflow_start_s": t.firstOverflowStartAt.Seconds(),
+		"shed_full_quality_s": t.maxShedSeconds,
 	}
 	for _, sample := range t.samples {
 		metrics["peak_forwarder_utilization"] = max(metrics["peak_forwarder_utilization"], sample.PeakUtilization)
