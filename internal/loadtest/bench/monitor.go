@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
@@ -16,15 +17,20 @@ const (
 )
 
 func (r *run) showProgress(ctx context.Context) {
-	previous := r.workers.getStatus()
+	previous, previousCPUTime := r.workers.getStatus(), r.workers.readCPUTime()
 	// The offset lets the workers report the whole second first.
 	for at := progressInterval; at <= r.plan.Scenario.Duration && r.sleepUntil(ctx, at+2*statusInterval); at += progressInterval {
 		status, seconds := r.workers.getStatus(), progressInterval.Seconds()
-		r.printProgress("%6.1f s  %d joined, %d joining, %.0f pictures/s, %.0f Mbit/s; generator delay p99 %.1f ms, %d socket drops",
+		cpuTime, usage := r.workers.readCPUTime(), ""
+		if cpuTime > previousCPUTime {
+			usage = fmt.Sprintf(", %.2f cores", (cpuTime-previousCPUTime).Seconds()/seconds)
+		}
+		r.printProgress("%6.1f s  %d joined, %d joining, %.0f pictures/s, %.0f packets/s, %.0f Mbit/s; generator delay p99 %.1f ms, %d socket drops%s",
 			at.Seconds(), status.JoinedCount, status.StartedCount-status.JoinedCount,
-			float64(status.PictureCount-previous.PictureCount)/seconds, float64(status.ReceivedBytes-previous.ReceivedBytes)*8/1e6/seconds,
-			status.SchedulingDelay.Seconds()*1000, status.SocketDropCount)
-		previous = status
+			float64(status.PictureCount-previous.PictureCount)/seconds, float64(status.ReceivedPacketCount-previous.ReceivedPacketCount)/seconds,
+			float64(status.ReceivedBytes-previous.ReceivedBytes)*8/1e6/seconds,
+			status.SchedulingDelay.Seconds()*1000, status.SocketDropCount, usage)
+		previous, previousCPUTime = status, cpuTime
 	}
 }
 

@@ -186,6 +186,16 @@ func (p *workerPool) getStatus() generator.Status {
 	return total
 }
 
+// readCPUTime returns the CPU time of the running workers, or 0 if the system does not report it.
+func (p *workerPool) readCPUTime() (total time.Duration) {
+	for _, worker := range p.workers {
+		if cpuTime, err := readPreciseCPUTime(worker.command.Process.Pid); err == nil {
+			total += cpuTime
+		}
+	}
+	return total
+}
+
 // stop ends the workers that still run and waits for them.
 func (p *workerPool) stop() {
 	for _, worker := range p.workers {

@@ -23,7 +23,7 @@ type loopMeter struct {
 	activePaths   []*forwarderPath
 	sharedLinks   []history.SharedLinkSample
 
-	pictureCount, receivedBytes, socketDropCount int64
+	pictureCount, receivedPacketCount, receivedBytes, socketDropCount int64
 	// isFinished means that the measured part of the run is over.
 	isFinished bool
 }
@@ -47,6 +47,7 @@ func (l *loop) receiveDatagram(now time.Duration, path *forwarderPath, destinati
 		l.meter.trafficSecond = second
 	}
 	ipBytes := len(payload) + ipOverheadBytes
+	l.meter.receivedPacketCount++
 	l.meter.receivedBytes += int64(ipBytes)
 	egressTime, isQueued := l.passEgressQueue(now, path, ipBytes)
 	if !isQueued || destination == nil {
@@ -127,7 +128,8 @@ func (l *loop) writeSamples(now time.Duration) {
 	meter.sample.At, meter.sample.SocketDropCount, meter.socketDropCount = now, dropCount-meter.socketDropCount, dropCount
 	l.writer.WriteRun(&meter.sample)
 	l.updateStatus(func(status *Status) {
-		status.PictureCount, status.ReceivedBytes, status.SocketDropCount = meter.pictureCount, meter.receivedBytes, dropCount
+		status.PictureCount, status.SocketDropCount = meter.pictureCount, dropCount
+		status.ReceivedPacketCount, status.ReceivedBytes = meter.receivedPacketCount, meter.receivedBytes
 		status.SchedulingDelay = meter.sample.SchedulingDelays.GetPercentile(99)
 	})
 	meter.sample.SchedulingDelays.Reset()

@@ -12,8 +12,8 @@ import (
 type Status struct {
 	// StartedCount and JoinedCount are the sessions that are running, and those of them that were admitted.
 	StartedCount, JoinedCount int
-	// PictureCount, ReceivedBytes and SocketDropCount are cumulative.
-	PictureCount, ReceivedBytes, SocketDropCount int64
+	// These counts are cumulative.
+	PictureCount, ReceivedPacketCount, ReceivedBytes, SocketDropCount int64
 	// SchedulingDelay is the highest 99th percentile of any loop in its last second.
 	SchedulingDelay time.Duration
 	// Candidates maps a fault target, as a scenario spells it, to a count per node name: viewers,
@@ -26,6 +26,7 @@ func (s *Status) Add(other Status) {
 	s.StartedCount += other.StartedCount
 	s.JoinedCount += other.JoinedCount
 	s.PictureCount += other.PictureCount
+	s.ReceivedPacketCount += other.ReceivedPacketCount
 	s.ReceivedBytes += other.ReceivedBytes
 	s.SocketDropCount += other.SocketDropCount
 	s.SchedulingDelay = max(s.SchedulingDelay, other.SchedulingDelay)
