@@ -1,8 +1,13 @@
 package hugepages
 
 import (
+	"bytes"
+	"os"
 	"runtime"
+	"runtime/metrics"
 	"testing"
+	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -17,4 +22,28 @@ func TestAdviceDoesNotTouchTheMemory(t *testing.T) {
 	var usage unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	require.Less(t, int(usage.Maxrss)<<10, adviceBytes*3/4)
+}
+
+// It follows TestAdviceDoesNotTouchTheMemory, which reads the peak resident size of the process.
+func TestAllocationsWithinTheReservationCauseNoPageFaults(t *testing.T) {
+	const reservedBytes, usedBytes = 64 << 20, 16 << 20
+	ReserveHeap(reservedBytes)
+	// This lets the runtime release memory, if it would.
+	time.Sleep(time.Second)
+	var before, after unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	used := make([]byte, usedBytes)
+	residency := make([]byte, usedBytes/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&used[0])), usedBytes, uintptr(unsafe.Pointer(&residency[0])))
+	require.Zero(t, errno)
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	require.Less(t, bytes.Count(residency, []byte{0})+int(after.Minflt-before.Minflt), len(residency)/4)
+
+	runtime.GC()
+	require.Eventually(t, func() bool {
+		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+		metrics.Read(goal)
+		return goal[0].Value.Uint64() >= reservedBytes*9/10 && goal[0].Value.Uint64() <= reservedBytes*5/4
+	}, time.Minute, 10*time.Millisecond)
+	runtime.KeepAlive(used)
 }

@@ -25,8 +25,6 @@ const (
 	WorkerCommandName = "bench-worker"
 	// statusInterval is the greatest age of the counts from which a fault's target is resolved.
 	statusInterval = 250 * time.Millisecond
-	// workerGCPercent makes collections, which delay the loops, rare.
-	workerGCPercent = 400
 	// maxHugePageBytes exceeds the heap of the largest worker.
 	maxHugePageBytes = 8 << 30
 )
@@ -38,6 +36,8 @@ type workerConfig struct {
 	SecretsDirectory string
 	// MemoryLimitBytes is the heap size at which the garbage collector runs more often, or 0.
 	MemoryLimitBytes int64
+	// ReservedHeapBytes is the part of the heap that is resident before the run starts.
+	ReservedHeapBytes int64
 	// ProfilePath, if set, receives a CPU profile.
 	ProfilePath string
 }
@@ -54,7 +54,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(workerGCPercent)
+	hugepages.ReserveHeap(int(config.ReservedHeapBytes))
 	if config.MemoryLimitBytes > 0 {
 		debug.SetMemoryLimit(config.MemoryLimitBytes)
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,8 @@ const (
 	maxOpenFileCount = 20_000
 	// maxLoopsPerWorker keeps a worker's heap, and so the length of its garbage collections, small.
 	maxLoopsPerWorker = 4
+	// defaultMaxReservedHeapBytes applies where the size of the memory is unknown.
+	defaultMaxReservedHeapBytes = 512 << 20
 	// workerStopTimeout is how long a worker may take to close its history before it is killed.
 	workerStopTimeout = 10 * time.Second
 )
@@ -78,10 +81,12 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 	}()
 	// The processors beyond the loops run handshakes, WebSockets and the garbage collector.
 	processorCount := max(settings.LoopCount+1, min(settings.LoopCount+3, coreCount))
+	memoryLimitBytes := readMemoryBytes() / 2 / int64(settings.Worker.Count)
+	reservedHeapBytes := min(generator.EstimateHeapBytes(participants)/int64(settings.Worker.Count), cmp.Or(memoryLimitBytes/2, defaultMaxReservedHeapBytes))
 	for index := range settings.Worker.Count {
 		settings.Worker.Index = index
 		worker, err := r.startWorker(workerConfig{
-			Settings: settings, SecretsDirectory: r.secretsDirectory, MemoryLimitBytes: readMemoryBytes() / 2 / int64(settings.Worker.Count),
+			Settings: settings, SecretsDirectory: r.secretsDirectory, MemoryLimitBytes: memoryLimitBytes, ReservedHeapBytes: reservedHeapBytes,
 		}, processorCount)
 		if err != nil {
 			return nil, fmt.Errorf("start worker %d: %w", index, err)

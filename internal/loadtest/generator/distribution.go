@@ -24,6 +24,10 @@ const (
 	dedicatedSocketFactor = 4
 	// loopCapacity loads a loop to about a third of a core, which leaves room for bursts.
 	loopCapacity = 100_000
+
+	// Heap sizes are about four times the live objects, so that garbage collections are rare.
+	sessionHeapBytes   = 300 << 10
+	publisherHeapBytes = 2 << 20
 )
 
 // ListParticipants returns the participants of the shard's meetings. Shards have nearly equal cost.
@@ -46,6 +50,17 @@ func (s Settings) EstimateLoopCount(participants []*scenario.Participant) int {
 		cost *= dedicatedSocketFactor
 	}
 	return max(1, int(math.Ceil(float64(cost)/loopCapacity)))
+}
+
+// EstimateHeapBytes returns the heap size that a generator of the participants should reserve.
+func EstimateHeapBytes(participants []*scenario.Participant) int64 {
+	byteCount := sessionHeapBytes * int64(len(participants))
+	for _, participant := range participants {
+		if len(participant.Camera) > 0 && participant.Meeting.Group.MediaMode == scenario.MediaFull {
+			byteCount += publisherHeapBytes
+		}
+	}
+	return byteCount
 }
 
 func estimateCost(participants []*scenario.Participant) int {
