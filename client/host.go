@@ -57,6 +57,8 @@ type Packet struct {
 	Timestamp uint32
 	// DatagramBytes is the size of the UDP payload.
 	DatagramBytes uint16
+	// OmittedBytes is the number of bytes that the host removed from the end of an AuthenticatedPacket's Data.
+	OmittedBytes uint16
 	// TransportID names the session's transport that carried the packet.
 	TransportID uint16
 	// Sequence is the slot's RTP sequence number; for a retransmission, the original one.

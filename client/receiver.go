@@ -2,12 +2,14 @@ package client
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
 	"github.com/galewood-learning/galemeet/internal/media/vp9"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
 
@@ -78,53 +80,113 @@ func (r *receiver) findReplayWindow(ssrc uint32) *srtp.ReplayWindow {
 	return nil
 }
 
-// handleRTP is the path of every media packet. It does not allocate.
-func (t *transport) handleRTP(now time.Duration, datagram []byte) {
-	r, e := t.receiver, t.engine
-	var header rtpheader.Header
-	if header.Parse(datagram, r.extensionIDs) != nil {
-		return
+// AuthenticatedPacket is a decrypted RTP packet that has not changed the session yet.
+type AuthenticatedPacket struct {
+	Packet
+	transport *transport
+	window    *srtp.ReplayWindow
+	// index is the SRTP packet index.
+	index                uint64
+	hasTransportSequence bool
+	// isInSlot means that the packet takes a sequence number of its slot.
+	isInSlot    bool
+	isAudioSlot bool
+}
+
+// AuthenticateDatagram and HandleAuthenticatedPacket are the two halves of HandleDatagram, for a host
+// that delays datagrams and decrypts them while they are in the CPU's cache. AuthenticateDatagram
+// does not change the session, and result.Data points into datagram. If it returns false, the
+// datagram is no authentic RTP packet of a started stream, and the host passes it to HandleDatagram.
+func (e *Engine) AuthenticateDatagram(remote netip.AddrPort, datagram []byte, result *AuthenticatedPacket) bool {
+	t := e.findTransportByAddress(remote)
+	if t == nil || t.receiver == nil || len(datagram) > maxDatagramBytes || ice.ClassifyDatagram(datagram) != ice.ProtocolRTP {
+		return false
 	}
-	window := r.findReplayWindow(header.SSRC)
+	var header rtpheader.Header
+	window := t.receiver.parseHeader(datagram, &header)
+	// The rollover count is unknown until the window has accepted an index.
+	if window == nil || window.IsNewest(0) {
+		return false
+	}
+	result.window, result.index = window, window.EstimateIndex(header.SequenceNumber)
+	plaintext, err := t.receiver.inbound.OpenRTP(datagram, header.Size, result.index)
+	if err == nil {
+		t.describePacket(result, &header, plaintext)
+	}
+	return err == nil
+}
+
+// HandleAuthenticatedPacket processes a result of AuthenticateDatagram that arrives at time now.
+func (e *Engine) HandleAuthenticatedPacket(now time.Duration, packet *AuthenticatedPacket) {
+	if t := packet.transport; e.findTransportByAddress(t.remote) == t && packet.window.AcceptIndex(packet.index) {
+		t.acceptPacket(now, packet)
+	}
+}
+
+// parseHeader returns the replay window of an RTP packet, or nil if it is malformed or of no slot.
+func (r *receiver) parseHeader(datagram []byte, header *rtpheader.Header) *srtp.ReplayWindow {
+	if header.Parse(datagram, r.extensionIDs) != nil {
+		return nil
+	}
+	return r.findReplayWindow(header.SSRC)
+}
+
+func (t *transport) handleRTP(now time.Duration, datagram []byte) {
+	var header rtpheader.Header
+	window := t.receiver.parseHeader(datagram, &header)
 	if window == nil {
 		return
 	}
-	plaintext, isAuthentic := r.inbound.OpenNextRTP(datagram, header.Size, window)
-	if !isAuthentic {
-		return
+	if plaintext, isAuthentic := t.receiver.inbound.OpenNextRTP(datagram, header.Size, window); isAuthentic {
+		var packet AuthenticatedPacket
+		t.describePacket(&packet, &header, plaintext)
+		t.acceptPacket(now, &packet)
 	}
-	if t.state == TransportConnected {
-		t.recordArrival(now, &header)
-	}
+}
+
+func (t *transport) describePacket(packet *AuthenticatedPacket, header *rtpheader.Header, plaintext []byte) {
 	payload, err := header.ExtractPayload(plaintext)
-	packet := &e.media.packet
-	if err != nil || !t.decodePacket(packet, &header, payload) {
+	packet.isInSlot = t.decodePacket(&packet.Packet, header, payload) && err == nil
+	packet.DatagramBytes = uint16(len(plaintext) + srtp.TagBytes)
+	packet.transport, packet.hasTransportSequence = t, header.HasTransportSequence
+	packet.isAudioSlot = header.SSRC < signaling.FirstVideoSlotSSRC
+}
+
+// acceptPacket is the path of every media packet that is no replay. It does not allocate.
+func (t *transport) acceptPacket(now time.Duration, authenticated *AuthenticatedPacket) {
+	r, e := t.receiver, t.engine
+	if t.state == TransportConnected {
+		t.recordArrival(now, authenticated)
+	}
+	if !authenticated.isInSlot {
 		return
 	}
-	packet.DatagramBytes = uint16(len(datagram))
+	packet := &e.media.packet
+	*packet = authenticated.Packet
+	packet.Fenced = t.state == TransportClosed
 	if packet.SourceID != 0 {
 		e.observer.ObserveArrival(now, packet)
 	}
 	switch {
 	case t.state != TransportConnected:
-	case header.SSRC < signaling.FirstVideoSlotSSRC:
+	case authenticated.isAudioSlot:
 		e.deliverAudio(now, &r.audioSlots[packet.Slot], packet)
 	default:
 		t.reorderVideo(now, &r.videoSlots[packet.Slot], packet)
 	}
 }
 
-func (t *transport) recordArrival(now time.Duration, header *rtpheader.Header) {
+func (t *transport) recordArrival(now time.Duration, packet *AuthenticatedPacket) {
 	r := t.receiver
 	t.checker.recordArrival(now)
 	t.checker.lastMediaTime = now
-	if !header.HasTransportSequence {
+	if !packet.hasTransportSequence {
 		return
 	}
 	if r.arrivals == nil {
 		r.arrivals = new(twcc.Recorder)
 	}
-	r.arrivals.RecordPacket(now, header.TransportSequence)
+	r.arrivals.RecordPacket(now, packet.TransportSequence)
 	if r.arrivals.IsFull() {
 		t.sendTransportFeedback()
 	} else if r.feedbackDeadline == never {
@@ -145,7 +207,6 @@ func (t *transport) decodePacket(packet *Packet, header *rtpheader.Header, paylo
 		TransportID:       t.id,
 		Sequence:          header.SequenceNumber,
 		TransportSequence: header.TransportSequence,
-		Fenced:            t.state == TransportClosed,
 	}
 	if header.SSRC < signaling.FirstVideoSlotSSRC {
 		packet.Slot, packet.AudioLevel = uint8(header.SSRC-signaling.FirstAudioSlotSSRC), header.AudioLevel

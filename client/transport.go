@@ -67,21 +67,24 @@ type pendingHandshake struct {
 
 // HandleDatagram processes a UDP datagram, which it modifies. It drops what it cannot authenticate.
 func (e *Engine) HandleDatagram(now time.Duration, remote netip.AddrPort, datagram []byte) {
-	if len(datagram) > maxDatagramBytes {
-		return
+	if transport := e.findTransportByAddress(remote); transport != nil && len(datagram) <= maxDatagramBytes {
+		transport.handleDatagram(now, remote, datagram)
 	}
+}
+
+// findTransportByAddress returns the newest open transport to remote, else the newest fenced one, else nil.
+func (e *Engine) findTransportByAddress(remote netip.AddrPort) *transport {
 	for _, transport := range slices.Backward(e.media.transports) {
 		if transport.remote == remote || !transport.remote.IsValid() && slices.Contains(transport.description.candidates, remote) {
-			transport.handleDatagram(now, remote, datagram)
-			return
+			return transport
 		}
 	}
 	for _, transport := range slices.Backward(e.media.fenced) {
-		if transport.remote == remote && ice.ClassifyDatagram(datagram) == ice.ProtocolRTP {
-			transport.handleRTP(now, datagram)
-			return
+		if transport.remote == remote {
+			return transport
 		}
 	}
+	return nil
 }
 
 func (t *transport) isAnswered() bool {
@@ -104,6 +107,7 @@ func (t *transport) handleDatagram(now time.Duration, remote netip.AddrPort, dat
 	switch protocol := ice.ClassifyDatagram(datagram); {
 	case protocol == ice.ProtocolRTP && t.receiver != nil:
 		t.handleRTP(now, datagram)
+	case t.state == TransportClosed:
 	case protocol == ice.ProtocolRTCP && t.receiver != nil:
 		t.handleRTCP(now, datagram)
 	case protocol == ice.ProtocolSTUN:

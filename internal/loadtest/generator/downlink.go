@@ -39,35 +39,62 @@ func (l *loop) registerForwarder(remote netip.AddrPort, name string) {
 	}
 }
 
-// receiveDatagram passes a datagram that arrived at time now through the forwarder's egress
-// queue, the provider's queue and the access link. destination is nil if the client has left.
-func (l *loop) receiveDatagram(now time.Duration, path *forwarderPath, destination *endpoint, remote netip.AddrPort, payload []byte) {
+// receivedDatagram is a datagram between a socket and a session's arrivalQueue.
+type receivedDatagram struct {
+	payload []byte
+	remote  netip.AddrPort
+	// receiver is nil if the client has left the destination address.
+	receiver *session
+	// copyCount copies leave the access link at deliveryTime.
+	deliveryTime time.Duration
+	copyCount    int
+}
+
+// receiveDatagrams passes datagrams that arrived at time now through the emulated links.
+func (l *loop) receiveDatagrams(now time.Duration, datagrams []receivedDatagram) {
 	if second := int(now / time.Second); second > l.meter.trafficSecond {
 		l.writeTrafficSamples()
 		l.meter.trafficSecond = second
 	}
-	ipBytes := len(payload) + ipOverheadBytes
+	// Without decryption in between, the cache line of a shared queue stays on this core for the whole pass.
+	var path *forwarderPath
+	for index := range datagrams {
+		datagram := &datagrams[index]
+		if index == 0 || datagram.remote != datagrams[index-1].remote {
+			path = l.forwarders[datagram.remote]
+		}
+		datagram.deliveryTime, datagram.copyCount = l.passLinks(now, path, datagram.receiver, len(datagram.payload)+ipOverheadBytes)
+	}
+	for index := range datagrams {
+		datagram := &datagrams[index]
+		if datagram.copyCount > 0 {
+			datagram.receiver.queueArrival(datagram)
+		}
+		if datagram.receiver != nil && (index == len(datagrams)-1 || datagrams[index+1].receiver != datagram.receiver) {
+			datagram.receiver.scheduleArrivals()
+		}
+	}
+}
+
+// passLinks passes a packet through the forwarder's egress queue, the provider's queue and the access link.
+func (l *loop) passLinks(now time.Duration, path *forwarderPath, receiver *session, ipBytes int) (deliveryTime time.Duration, copyCount int) {
 	l.meter.receivedPacketCount++
 	l.meter.receivedBytes += int64(ipBytes)
 	egressTime, isQueued := l.passEgressQueue(now, path, ipBytes)
-	if !isQueued || destination == nil {
-		return
+	if !isQueued || receiver == nil {
+		return 0, 0
 	}
-	receiver := destination.session
 	var sharedDelay time.Duration
 	if receiver.sharedLinkIndex >= 0 {
 		// Both shared queues see the same time, because a future one would shift the queue for all loops.
 		departureTime, isQueued := l.passProviderQueue(now, receiver.sharedLinkIndex, ipBytes)
 		if !isQueued {
 			receiver.countSharedDrop(now)
-			return
+			return 0, 0
 		}
 		sharedDelay = departureTime - now
 	}
-	deliveryTime, copyCount := receiver.passDownlink(egressTime, sharedDelay, ipBytes)
-	for range copyCount {
-		l.wheel.schedule(deliveryTime, event{kind: eventDownlinkPacket, session: receiver, packet: l.packets.copyPacket(destination, remote, payload)})
-	}
+	return receiver.passDownlink(egressTime, sharedDelay, ipBytes)
 }
 
 func (l *loop) passEgressQueue(now time.Duration, path *forwarderPath, ipBytes int) (departureTime time.Duration, isQueued bool) {

@@ -27,7 +27,7 @@ const (
 type eventKind uint8
 
 const (
-	eventDownlinkPacket eventKind = iota
+	eventArrivals eventKind = iota
 	eventUplinkPacket
 	eventEngineTimer
 	eventTask
@@ -50,16 +50,20 @@ type loop struct {
 	network   clientNetwork
 	packets   packetPool
 	meter     loopMeter
+	// freeArrivals has the arrays of empty arrivalQueues, most recently used last.
+	freeArrivals [][]arrival
 
-	// arrivals has the sessions that have not started, in order of their start.
-	arrivals []*scenario.Session
-	sessions map[*session]struct{}
+	// pendingSessions has the sessions that have not started, in order of their start.
+	pendingSessions []*scenario.Session
+	sessions        map[*session]struct{}
 	// tileChangeTimes caches Meeting.ListTileChangeTimes.
 	tileChangeTimes map[*scenario.Meeting][]time.Duration
 	// forwarders has an entry for the media address of every transport so far.
 	forwarders map[netip.AddrPort]*forwarderPath
 	// clockTime is the latest reading of the real clock.
 	clockTime time.Duration
+	// schedulingDelay is the time by which the current event is late.
+	schedulingDelay time.Duration
 	// firstError is the first failure of the generator itself.
 	firstError error
 
@@ -80,9 +84,9 @@ func newLoop(generator *Generator, name string, participants []*scenario.Partici
 		forwarders:      map[netip.AddrPort]*forwarderPath{},
 	}
 	for _, participant := range participants {
-		l.arrivals = append(l.arrivals, participant.Sessions...)
+		l.pendingSessions = append(l.pendingSessions, participant.Sessions...)
 	}
-	slices.SortStableFunc(l.arrivals, func(a, b *scenario.Session) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortStableFunc(l.pendingSessions, func(a, b *scenario.Session) int { return cmp.Compare(a.Start, b.Start) })
 	l.meter.initialize(len(l.plan.Providers))
 	if generator.options.UsesSharedSockets() {
 		if l.network, err = newSharedNetwork(l, participants); err != nil {
@@ -114,7 +118,7 @@ func (l *loop) reportError(err error) {
 func (l *loop) run(ctx context.Context) {
 	l.clockTime = l.generator.readClock()
 	l.wheel = newTimerWheel[event](min(0, l.clockTime))
-	l.scheduleNextArrival()
+	l.scheduleNextStart()
 	l.scheduleRateUpdate(0)
 	l.scheduleSample(time.Second)
 	l.scheduleTask(l.plan.Scenario.Duration+mediaGracePeriod, l.finishJoinedSessions)
@@ -151,26 +155,24 @@ func (l *loop) handleEvents() (isIdle bool) {
 }
 
 func (l *loop) handleEvent(deadline time.Duration, expired event) {
-	l.meter.sample.SchedulingDelays.Add(l.clockTime - deadline)
+	l.schedulingDelay = l.clockTime - deadline
 	now, target := deadline, expired.session
+	if expired.kind == eventArrivals {
+		target.handleArrivalTimer(deadline)
+		return
+	}
+	l.meter.sample.SchedulingDelays.Add(l.schedulingDelay)
 	if target != nil {
-		target.now = max(target.now, deadline)
+		target.advanceTime(deadline)
 		now = target.now
 	}
-	switch expired.kind {
-	case eventDownlinkPacket:
-		if expired.packet.endpoint == target.endpoint {
-			target.engine.HandleDatagram(now, expired.packet.remote, expired.packet.payload)
-		}
-		l.packets.releasePacket(expired.packet)
-	case eventUplinkPacket:
+	switch {
+	case expired.kind == eventUplinkPacket:
 		l.network.sendDatagram(expired.packet)
-	case eventEngineTimer:
+	case expired.kind == eventEngineTimer:
 		target.handleEngineTimer(deadline)
-	case eventTask:
-		if target == nil || !target.isClosed {
-			expired.task(now)
-		}
+	case target == nil || !target.isClosed:
+		expired.task(now)
 	}
 }
 
@@ -186,17 +188,17 @@ func (l *loop) postTask(target *session, deadline time.Duration, task func(now t
 	l.inbox = append(l.inbox, wheelEntry[event]{max(deadline, l.generator.readClock()), event{kind: eventTask, session: target, task: task}})
 }
 
-func (l *loop) scheduleNextArrival() {
-	if len(l.arrivals) == 0 {
+func (l *loop) scheduleNextStart() {
+	if len(l.pendingSessions) == 0 {
 		return
 	}
-	l.scheduleTask(l.arrivals[0].Start, func(now time.Duration) {
-		for ; len(l.arrivals) > 0 && l.arrivals[0].Start <= l.clockTime; l.arrivals = l.arrivals[1:] {
-			if err := startSession(l, l.arrivals[0]); err != nil {
-				l.reportError(fmt.Errorf("start session %d at %v: %w", l.arrivals[0].ID, now, err))
+	l.scheduleTask(l.pendingSessions[0].Start, func(now time.Duration) {
+		for ; len(l.pendingSessions) > 0 && l.pendingSessions[0].Start <= l.clockTime; l.pendingSessions = l.pendingSessions[1:] {
+			if err := startSession(l, l.pendingSessions[0]); err != nil {
+				l.reportError(fmt.Errorf("start session %d at %v: %w", l.pendingSessions[0].ID, now, err))
 			}
 		}
-		l.scheduleNextArrival()
+		l.scheduleNextStart()
 	})
 }
 
@@ -212,6 +214,7 @@ func (l *loop) finishJoinedSessions(now time.Duration) {
 	l.writeSamples(now)
 	l.meter.isFinished = true
 	for running := range l.sessions {
+		running.advanceTime(now)
 		if admissionDeadline := running.plan.Start + JoinGracePeriod; !running.isJoined && admissionDeadline > now {
 			running.scheduleTask(admissionDeadline, running.closeEngine)
 		} else {

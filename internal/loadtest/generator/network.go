@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
@@ -19,6 +18,8 @@ const (
 	socketCost = 16_000
 	// minSocketCount gives consecutive sessions of a participant different ports.
 	minSocketCount, maxSocketCount = 2, 32
+	// minReceiveBatchSize datagrams of several sockets are handled together. They fit the L1 cache.
+	minReceiveBatchSize = 24
 )
 
 // endpoint is a session's local UDP address.
@@ -38,7 +39,7 @@ type clientNetwork interface {
 	// sendDatagram transmits and releases a packet, at the latest in flushDatagrams.
 	sendDatagram(outgoing *packet)
 	flushDatagrams()
-	// receiveDatagrams passes the waiting datagrams to loop.receiveDatagram.
+	// receiveDatagrams passes the waiting datagrams to loop.receiveDatagrams.
 	receiveDatagrams()
 	// countDrops returns the number of datagrams that the kernel has dropped.
 	countDrops() int64
@@ -53,12 +54,13 @@ type sharedNetwork struct {
 	// unflushed has the sockets with outgoing packets.
 	unflushed []*sharedSocket
 	messages  []udp.Message
+	received  []receivedDatagram
 }
 
 type sharedSocket struct {
 	udp.Socket
-	endpoints map[[4]byte]*endpoint
-	outgoing  []*packet
+	sessions map[[4]byte]*session
+	outgoing []*packet
 }
 
 func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*sharedNetwork, error) {
@@ -73,7 +75,7 @@ func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*share
 		if err != nil {
 			return nil, errors.Join(err, network.closeSockets())
 		}
-		network.sockets = append(network.sockets, &sharedSocket{Socket: socket, endpoints: map[[4]byte]*endpoint{}})
+		network.sockets = append(network.sockets, &sharedSocket{Socket: socket, sessions: map[[4]byte]*session{}})
 	}
 	return network, nil
 }
@@ -82,13 +84,13 @@ func (n *sharedNetwork) openEndpoint(owner *session, plannedAddress netip.Addr) 
 	participant := owner.plan.Participant
 	socket := n.sockets[(participant.Index+slices.Index(participant.Sessions, owner.plan))%len(n.sockets)]
 	opened := &endpoint{session: owner, address: plannedAddress, shared: socket}
-	socket.endpoints[plannedAddress.As4()] = opened
+	socket.sessions[plannedAddress.As4()] = owner
 	return opened, nil
 }
 
 func (n *sharedNetwork) closeEndpoint(closed *endpoint) {
-	if key := closed.address.As4(); closed.shared.endpoints[key] == closed {
-		delete(closed.shared.endpoints, key)
+	if key := closed.address.As4(); closed.shared.sessions[key] == closed.session {
+		delete(closed.shared.sessions, key)
 	}
 }
 
@@ -122,29 +124,34 @@ func (n *sharedNetwork) receiveDatagrams() {
 			if err != nil {
 				n.loop.reportError(err)
 			}
-			if len(messages) > 0 {
-				n.receiveBatch(n.loop.generator.readClock(), socket, messages)
+			n.appendMessages(socket, messages)
+			// The socket's next Receive overwrites messages.
+			if isFull = len(messages) == udp.BatchSize; isFull || len(n.received) >= minReceiveBatchSize {
+				n.flushReceived()
 			}
-			isFull = len(messages) == udp.BatchSize
 		}
 	}
+	n.flushReceived()
 }
 
-func (n *sharedNetwork) receiveBatch(now time.Duration, socket *sharedSocket, messages []udp.Message) {
-	var path *forwarderPath
-	var destination *endpoint
+func (n *sharedNetwork) appendMessages(socket *sharedSocket, messages []udp.Message) {
+	var receiver *session
 	for index := range messages {
 		// A forwarder sends a client's packets in bursts, so most lookups repeat the previous one.
 		message := &messages[index]
-		if index == 0 || message.Remote != messages[index-1].Remote {
-			path = n.loop.forwarders[message.Remote]
-		}
 		if index == 0 || message.Local != messages[index-1].Local {
-			if destination = nil; message.Local.Is4() {
-				destination = socket.endpoints[message.Local.As4()]
+			if receiver = nil; message.Local.Is4() {
+				receiver = socket.sessions[message.Local.As4()]
 			}
 		}
-		n.loop.receiveDatagram(now, path, destination, message.Remote, message.Payload)
+		n.received = append(n.received, receivedDatagram{payload: message.Payload, remote: message.Remote, receiver: receiver})
+	}
+}
+
+func (n *sharedNetwork) flushReceived() {
+	if len(n.received) > 0 {
+		n.loop.receiveDatagrams(n.loop.generator.readClock(), n.received)
+		n.received = n.received[:0]
 	}
 }
 

@@ -46,7 +46,11 @@ func (n *dedicatedNetwork) readDatagrams(destination *endpoint) {
 		}
 		payload, remote := bytes.Clone(buffer[:byteCount]), netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
 		n.loop.postTask(nil, 0, func(now time.Duration) {
-			n.loop.receiveDatagram(now, n.loop.forwarders[remote], destination, remote, payload)
+			datagram := receivedDatagram{payload: payload, remote: remote}
+			if destination.session.endpoint == destination {
+				datagram.receiver = destination.session
+			}
+			n.loop.receiveDatagrams(now, []receivedDatagram{datagram})
 		})
 	}
 }

@@ -13,7 +13,7 @@ const (
 	smallPacketBytes = 320
 )
 
-// packet is a datagram that is inside an emulated link.
+// packet is a copy of a datagram that is inside an emulated link.
 type packet struct {
 	payload []byte
 	remote  netip.AddrPort

@@ -41,6 +41,7 @@ type session struct {
 	// sharedLinkIndex is the index of the provider whose queue the downlink passes, or -1.
 	sharedLinkIndex int
 	linkSample      history.LinkSample
+	arrivals        arrivalQueue
 	sourceAddress   netip.Addr
 	connection      *signalingConnection
 
@@ -61,7 +62,7 @@ func startSession(owner *loop, planned *scenario.Session) (err error) {
 	s := &session{
 		loop: owner, plan: planned, now: planned.Start, seed: seed, sharedLinkIndex: -1,
 		uplink: newScheduledLink(participant, true, seed), downlink: newScheduledLink(participant, false, seed+1),
-		timerDeadline: noDeadline, queuedDeadline: noDeadline,
+		timerDeadline: noDeadline, queuedDeadline: noDeadline, arrivals: newArrivalQueue(participant),
 	}
 	if participant.UsesSharedLink() {
 		s.sharedLinkIndex = participant.Provider.Index
@@ -155,6 +156,7 @@ func (s *session) closeEndpoint() {
 	if s.endpoint != nil {
 		s.loop.network.closeEndpoint(s.endpoint)
 		s.endpoint = nil
+		s.discardArrivals()
 	}
 }
 
@@ -245,8 +247,12 @@ func (s *session) handleEngineTimer(entryDeadline time.Duration) {
 	s.queuedDeadline = noDeadline
 	if s.timerDeadline > s.now {
 		s.ScheduleTimer(s.timerDeadline)
-		return
+	} else {
+		s.runEngineTimer()
 	}
+}
+
+func (s *session) runEngineTimer() {
 	s.timerDeadline = noDeadline
 	s.engine.HandleTimer(s.now)
 }

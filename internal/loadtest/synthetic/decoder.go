@@ -78,7 +78,7 @@ func (s *slotDecoder) decodePacket(packet *client.Packet) *Picture {
 		s.isAssembling = false
 		return nil
 	}
-	picture.PayloadBytes += len(packet.Data)
+	picture.PayloadBytes += len(packet.Data) + int(packet.OmittedBytes)
 	picture.IPBytes += int(packet.DatagramBytes) + ipOverheadBytes
 	picture.PacketCount++
 	if !packet.EndOfPicture {
@@ -93,9 +93,18 @@ func (s *slotDecoder) decodePacket(packet *client.Packet) *Picture {
 	return picture
 }
 
+// TrimToStamp verifies the checksum of packet and, only if it is correct, removes the data after the
+// stamp. A Decoder gives the same result for the trimmed packet, which is cheaper to queue.
+func TrimToStamp(packet *client.Packet) {
+	if VerifyChecksum(packet.Data) {
+		packet.Data, packet.OmittedBytes = packet.Data[:StampBytes], uint16(len(packet.Data)-StampBytes)
+	}
+}
+
 // isConsistent reports whether a packet is intact and its headers say what its sender wrote.
 func isConsistent(stamp *Stamp, packet *client.Packet) bool {
-	return VerifyChecksum(packet.Data) && stamp.MemberIndex == packet.SourceID.GetMemberIndex()&(1<<24-1) &&
+	isIntact := packet.OmittedBytes > 0 || VerifyChecksum(packet.Data)
+	return isIntact && stamp.MemberIndex == packet.SourceID.GetMemberIndex()&(1<<24-1) &&
 		stamp.Layer == packet.Layer && packet.StartOfFrame == (stamp.PacketIndex == 0) &&
 		packet.EndOfFrame == (stamp.PacketIndex+1 == stamp.PacketCount) && (packet.EndOfFrame || !packet.EndOfPicture)
 }
