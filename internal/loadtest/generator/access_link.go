@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -13,12 +14,14 @@ import (
 type scheduledLink struct {
 	link.Link
 	// phases has the phases that have not begun.
-	phases   []scenario.LinkPhase
-	isUplink bool
+	phases []scenario.LinkPhase
+	// nextPhaseTime is at most the start of phases[0]. It spares each packet a cache miss.
+	nextPhaseTime time.Duration
+	isUplink      bool
 }
 
 func newScheduledLink(participant *scenario.Participant, isUplink bool, seed uint64) scheduledLink {
-	return scheduledLink{Link: *link.New(link.Config{}, seed), phases: participant.LinkPhases, isUplink: isUplink}
+	return scheduledLink{Link: *link.New(link.Config{}, seed), phases: participant.LinkPhases, nextPhaseTime: math.MinInt64, isUplink: isUplink}
 }
 
 func getLinkConfig(planned scenario.Link, isUplink bool) link.Config {
@@ -36,12 +39,18 @@ func getLinkConfig(planned scenario.Link, isUplink bool) link.Config {
 
 // applyPhases applies the phases that begin at or before now.
 func (l *scheduledLink) applyPhases(now time.Duration, hasCrossTraffic bool) {
+	if now < l.nextPhaseTime {
+		return
+	}
 	for ; len(l.phases) > 0 && l.phases[0].Start <= now; l.phases = l.phases[1:] {
 		phase := &l.phases[0]
 		l.SetConfig(phase.Start, getLinkConfig(phase.Link, l.isUplink))
 		if hasCrossTraffic {
 			l.SetCrossTraffic(phase.Start, phase.CrossTrafficFlowCount > 0)
 		}
+	}
+	if len(l.phases) > 0 {
+		l.nextPhaseTime = l.phases[0].Start
 	}
 }
 
@@ -104,6 +113,7 @@ func (s *session) countSharedDrop(now time.Duration) {
 func (s *session) getLinkSample(now time.Duration) *history.LinkSample {
 	if now >= s.linkSample.End {
 		s.writeLinkSample()
+		s.updateWorkingSet()
 		start := now.Truncate(time.Second)
 		s.linkSample = history.LinkSample{Interval: scenario.Interval{Start: start, End: start + time.Second}}
 	}

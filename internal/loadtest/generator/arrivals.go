@@ -31,13 +31,15 @@ type arrivalQueue struct {
 	// entries[firstIndex:] is sorted by delivery time. entries is nil while the queue is empty.
 	entries    []arrival
 	firstIndex int
+	// firstTime is the delivery time of the first entry, or noDeadline.
+	firstTime time.Duration
 	// deadline is that of the one wheel entry that counts, or noDeadline.
 	deadline      time.Duration
 	batchDuration time.Duration
 }
 
 func newArrivalQueue(participant *scenario.Participant) arrivalQueue {
-	queue := arrivalQueue{deadline: noDeadline}
+	queue := arrivalQueue{firstTime: noDeadline, deadline: noDeadline}
 	// In first_frame mode, each picture causes a signaling message.
 	if participant.Meeting.Group.MediaMode == scenario.MediaFull {
 		queue.batchDuration = maxBatchDuration
@@ -48,7 +50,16 @@ func newArrivalQueue(participant *scenario.Participant) arrivalQueue {
 	return queue
 }
 
-// queueArrival adds the copies of a datagram, which it modifies. Call scheduleArrivals afterwards.
+// queueArrivals adds the copies of datagrams, whose payloads it modifies.
+func (s *session) queueArrivals(datagrams []receivedDatagram) {
+	for index := range datagrams {
+		if datagram := &datagrams[index]; datagram.copyCount > 0 {
+			s.queueArrival(datagram)
+		}
+	}
+	s.scheduleArrivals()
+}
+
 func (s *session) queueArrival(datagram *receivedDatagram) {
 	added, data := s.appendArrival(), datagram.payload
 	added.deliveryTime, added.copied = datagram.deliveryTime, nil
@@ -89,6 +100,7 @@ func (q *arrivalQueue) sortLastEntry() *arrival {
 	for ; index > q.firstIndex && q.entries[index-1].deliveryTime > q.entries[index].deliveryTime; index-- {
 		q.entries[index-1], q.entries[index] = q.entries[index], q.entries[index-1]
 	}
+	q.firstTime = min(q.firstTime, q.entries[index].deliveryTime)
 	return &q.entries[index]
 }
 
@@ -98,8 +110,7 @@ func (s *session) scheduleArrivals() {
 	if queue.entries == nil {
 		return
 	}
-	index := queue.firstIndex
-	limit := queue.entries[index].deliveryTime + queue.batchDuration
+	index, limit := queue.firstIndex, queue.firstTime+queue.batchDuration
 	if queue.deadline <= limit {
 		return
 	}
@@ -121,7 +132,7 @@ func (s *session) handleArrivalTimer(entryDeadline time.Duration) {
 // advanceTime passes the datagrams that arrive until now to the engine, with its timers in between.
 // It precedes every event of the session.
 func (s *session) advanceTime(now time.Duration) {
-	for queue := &s.arrivals; queue.entries != nil && queue.entries[queue.firstIndex].deliveryTime <= now; {
+	for queue := &s.arrivals; queue.firstTime <= now; {
 		next := &queue.entries[queue.firstIndex]
 		// A deadline that has not advanced waits for its wheel entry, so that this loop always ends.
 		if s.timerDeadline < next.deliveryTime && s.timerDeadline > s.now {
@@ -132,6 +143,8 @@ func (s *session) advanceTime(now time.Duration) {
 		// The array is not reused before the next call of queueArrival, so next stays valid.
 		if queue.firstIndex++; queue.firstIndex == len(queue.entries) {
 			s.discardArrivals()
+		} else {
+			queue.firstTime = queue.entries[queue.firstIndex].deliveryTime
 		}
 		s.deliverArrival(next)
 	}
@@ -159,6 +172,6 @@ func (s *session) deliverArrival(delivered *arrival) {
 func (s *session) discardArrivals() {
 	if queue := &s.arrivals; queue.entries != nil {
 		s.loop.freeArrivals = append(s.loop.freeArrivals, queue.entries[:0])
-		queue.entries, queue.firstIndex = nil, 0
+		queue.entries, queue.firstIndex, queue.firstTime = nil, 0, noDeadline
 	}
 }

@@ -56,22 +56,29 @@ func (l *loop) receiveDatagrams(now time.Duration, datagrams []receivedDatagram)
 		l.writeTrafficSamples()
 		l.meter.trafficSecond = second
 	}
-	// Without decryption in between, the cache line of a shared queue stays on this core for the whole pass.
-	var path *forwarderPath
-	for index := range datagrams {
-		datagram := &datagrams[index]
-		if index == 0 || datagram.remote != datagrams[index-1].remote {
-			path = l.forwarders[datagram.remote]
+	l.bursts = l.bursts[:0]
+	for start, end := 0, 1; start < len(datagrams); end++ {
+		if receiver := datagrams[start].receiver; end == len(datagrams) || datagrams[end].receiver != receiver || datagrams[end].remote != datagrams[start].remote {
+			l.bursts, start = append(l.bursts, datagrams[start:end]), end
+			if receiver != nil {
+				receiver.prefetchReceiveFields()
+			}
 		}
-		datagram.deliveryTime, datagram.copyCount = l.passLinks(now, path, datagram.receiver, len(datagram.payload)+ipOverheadBytes)
 	}
-	for index := range datagrams {
-		datagram := &datagrams[index]
-		if datagram.copyCount > 0 {
-			datagram.receiver.queueArrival(datagram)
+	// Without decryption in between, the cache line of a shared queue stays on this core for the whole pass.
+	for _, burst := range l.bursts {
+		receiver, path := burst[0].receiver, l.forwarders[burst[0].remote]
+		if receiver != nil {
+			receiver.prefetchReceiveState()
 		}
-		if datagram.receiver != nil && (index == len(datagrams)-1 || datagrams[index+1].receiver != datagram.receiver) {
-			datagram.receiver.scheduleArrivals()
+		for index := range burst {
+			datagram := &burst[index]
+			datagram.deliveryTime, datagram.copyCount = l.passLinks(now, path, receiver, len(datagram.payload)+ipOverheadBytes)
+		}
+	}
+	for _, burst := range l.bursts {
+		if receiver := burst[0].receiver; receiver != nil {
+			receiver.queueArrivals(burst)
 		}
 	}
 }

@@ -52,6 +52,8 @@ type loop struct {
 	meter     loopMeter
 	// freeArrivals has the arrays of empty arrivalQueues, most recently used last.
 	freeArrivals [][]arrival
+	// bursts is scratch space for the runs of datagrams with one sender and one receiver.
+	bursts [][]receivedDatagram
 
 	// pendingSessions has the sessions that have not started, in order of their start.
 	pendingSessions []*scenario.Session
@@ -145,13 +147,26 @@ func (l *loop) handleEvents() (isIdle bool) {
 		l.wheel.schedule(entry.deadline, entry.value)
 	}
 	clear(l.spareInbox)
-	for limit, handle := l.clockTime, l.handleEvent; l.wheel.expireSlot(limit, handle); {
+	for limit, handle := l.clockTime, l.handleSlot; l.wheel.expireSlot(limit, handle); {
 		l.network.flushDatagrams()
 		if l.clockTime = l.generator.readClock(); l.clockTime > limit+maxReceiveGap {
 			return false
 		}
 	}
 	return true
+}
+
+func (l *loop) handleSlot(entries []wheelEntry[event]) {
+	for index := range entries {
+		entries[index].value.prefetchFields()
+	}
+	entries[0].value.prefetchState()
+	for index, entry := range entries {
+		if index+1 < len(entries) {
+			entries[index+1].value.prefetchState()
+		}
+		l.handleEvent(entry.deadline, entry.value)
+	}
 }
 
 func (l *loop) handleEvent(deadline time.Duration, expired event) {

@@ -16,7 +16,6 @@ type observations struct {
 	rosterView
 	attemptLog
 	assignment *signaling.Assignment
-	transports []transportView
 	// isMovePlanned means that the next transport answers a planned re-homing.
 	isMovePlanned bool
 	// reservation is the forwarder incarnation of a session without media.

@@ -28,41 +28,50 @@ const (
 // session is one participant-session: the client.Host and client.Observer of one engine.
 // All its methods run on its loop, except PostTask.
 type session struct {
+	sessionHeader
+	// workingSet is updated once per second.
+	workingSet client.WorkingSet
+	downlink   scheduledLink
+	linkSample history.LinkSample
+	uplink     scheduledLink
+	viewer
+
+	plan          *scenario.Session
+	seed          uint64
+	sourceAddress netip.Addr
+	connection    *signalingConnection
+	publisher
+	observations
+}
+
+// sessionHeader has the fields of a session that every event uses.
+type sessionHeader struct {
 	loop   *loop
-	plan   *scenario.Session
 	engine *client.Engine
 	// now is the time of the latest event. It never decreases.
-	now  time.Duration
-	seed uint64
-
+	now time.Duration
 	// endpoint is nil without media and after the session has closed.
-	endpoint         *endpoint
-	downlink, uplink scheduledLink
+	endpoint *endpoint
 	// sharedLinkIndex is the index of the provider whose queue the downlink passes, or -1.
 	sharedLinkIndex int
-	linkSample      history.LinkSample
 	arrivals        arrivalQueue
-	sourceAddress   netip.Addr
-	connection      *signalingConnection
-
 	// timerDeadline is the engine's deadline. queuedDeadline is that of the one wheel entry that
 	// counts, and is never later.
 	timerDeadline, queuedDeadline time.Duration
 
 	isJoined, isLeaving, isClosed bool
-
-	viewer
-	publisher
-	observations
 }
 
 func startSession(owner *loop, planned *scenario.Session) (err error) {
 	participant := planned.Participant
 	seed := participant.DeriveSeed("session " + strconv.Itoa(slices.Index(participant.Sessions, planned)))
 	s := &session{
-		loop: owner, plan: planned, now: planned.Start, seed: seed, sharedLinkIndex: -1,
+		sessionHeader: sessionHeader{
+			loop: owner, now: planned.Start, sharedLinkIndex: -1, arrivals: newArrivalQueue(participant),
+			timerDeadline: noDeadline, queuedDeadline: noDeadline,
+		},
+		plan: planned, seed: seed,
 		uplink: newScheduledLink(participant, true, seed), downlink: newScheduledLink(participant, false, seed+1),
-		timerDeadline: noDeadline, queuedDeadline: noDeadline, arrivals: newArrivalQueue(participant),
 	}
 	if participant.UsesSharedLink() {
 		s.sharedLinkIndex = participant.Provider.Index

@@ -24,9 +24,14 @@ type viewer struct {
 	// announcedSpeaker is the member index of the dominant speaker, or 0.
 	announcedSpeaker uint32
 	streams          map[signaling.SourceID]*history.StreamRecorder
-	// lastStream is the entry of streams for lastSourceID.
-	lastStream   *history.StreamRecorder
-	lastSourceID signaling.SourceID
+	// slotStreams caches the entry of streams for the latest source of each slot.
+	slotStreams []slotStream
+	transports  []transportView
+}
+
+type slotStream struct {
+	sourceID signaling.SourceID
+	recorder *history.StreamRecorder
 }
 
 func (s *session) startViewer() {
@@ -114,8 +119,15 @@ func (s *session) setPaused(now time.Duration, isPaused bool) {
 
 // findStream returns the recorder of a source, or nil while the roster lacks its publisher.
 func (s *session) findStream(packet *client.Packet) *history.StreamRecorder {
-	if s.lastStream != nil && packet.SourceID == s.lastSourceID {
-		return s.lastStream
+	slotIndex := int(packet.Slot)
+	if !packet.IsAudio() {
+		slotIndex += signaling.MaxAudioSlotCount
+	}
+	for len(s.slotStreams) <= slotIndex {
+		s.slotStreams = append(s.slotStreams, slotStream{})
+	}
+	if slot := s.slotStreams[slotIndex]; slot.sourceID == packet.SourceID {
+		return slot.recorder
 	}
 	stream := s.streams[packet.SourceID]
 	if stream == nil {
@@ -129,7 +141,7 @@ func (s *session) findStream(packet *client.Packet) *history.StreamRecorder {
 		stream = s.loop.writer.NewStreamRecorder(s.plan, history.Stream{Source: source.ID, IsAudio: packet.IsAudio()})
 		s.streams[packet.SourceID] = stream
 	}
-	s.lastStream, s.lastSourceID = stream, packet.SourceID
+	s.slotStreams[slotIndex] = slotStream{packet.SourceID, stream}
 	return stream
 }
 

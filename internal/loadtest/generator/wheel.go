@@ -39,9 +39,9 @@ func (w *timerWheel[T]) schedule(deadline time.Duration, value T) {
 	*slot = append(*slot, wheelEntry[T]{deadline, value})
 }
 
-// expireSlot calls handle for the entries of the next slot, if that slot ended at
-// or before now, and reports whether it did. handle may call schedule.
-func (w *timerWheel[T]) expireSlot(now time.Duration, handle func(deadline time.Duration, value T)) bool {
+// expireSlot calls handle with the entries of the next slot, unless it has none, if that
+// slot ended at or before now. It reports whether the slot had ended. handle may call schedule.
+func (w *timerWheel[T]) expireSlot(now time.Duration, handle func(expired []wheelEntry[T])) bool {
 	tick := w.nextTick
 	if tick >= int64(now>>wheelSlotShift) {
 		return false
@@ -53,12 +53,16 @@ func (w *timerWheel[T]) expireSlot(now time.Duration, handle func(deadline time.
 		return true
 	}
 	*slot = nil
+	expired := entries[:0]
 	for _, entry := range entries {
 		if int64(entry.deadline>>wheelSlotShift) > tick {
 			w.schedule(entry.deadline, entry.value)
 		} else {
-			handle(entry.deadline, entry.value)
+			expired = append(expired, entry)
 		}
+	}
+	if len(expired) > 0 {
+		handle(expired)
 	}
 	clear(entries)
 	w.freeSlices = append(w.freeSlices, entries[:0])

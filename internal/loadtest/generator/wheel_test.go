@@ -8,6 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func forEachEntry(handle func(deadline time.Duration, value int)) func([]wheelEntry[int]) {
+	return func(entries []wheelEntry[int]) {
+		for _, entry := range entries {
+			handle(entry.deadline, entry.value)
+		}
+	}
+}
+
 func TestWheelExpiresEveryEntryOnceAndNeverEarly(t *testing.T) {
 	const step, entryCount = time.Millisecond, 5000
 	start := -time.Second
@@ -18,12 +26,12 @@ func TestWheelExpiresEveryEntryOnceAndNeverEarly(t *testing.T) {
 	}
 	expired := map[int]bool{}
 	for now := start; now < 20*time.Second; now += step {
-		for wheel.expireSlot(now, func(deadline time.Duration, index int) {
+		for wheel.expireSlot(now, forEachEntry(func(deadline time.Duration, index int) {
 			require.False(t, expired[index])
 			expired[index] = true
 			require.LessOrEqual(t, deadline, now)
 			require.Less(t, now-deadline, step+1<<wheelSlotShift)
-		}) {
+		})) {
 		}
 	}
 	require.Len(t, expired, entryCount)
@@ -34,12 +42,12 @@ func TestWheelKeepsInsertionOrderForPastDeadlines(t *testing.T) {
 	wheel.schedule(0, 1)
 	wheel.schedule(time.Millisecond, 2)
 	var order []int
-	for wheel.expireSlot(2*time.Second, func(_ time.Duration, value int) {
+	for wheel.expireSlot(2*time.Second, forEachEntry(func(_ time.Duration, value int) {
 		order = append(order, value)
 		if value == 1 {
 			wheel.schedule(0, 3)
 		}
-	}) {
+	})) {
 	}
 	require.Equal(t, []int{1, 2, 3}, order)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/prefetch"
 )
 
 const (
@@ -55,6 +56,12 @@ func (w *Writer) NewStreamRecorder(viewer *scenario.Session, stream Stream) *Str
 		delivered: DeliveredRun{Stream: stream},
 		pictures:  ReceivedPictures{Source: stream.Source},
 	}
+}
+
+// ListWorkingSet adds the memory that recording a packet uses to list.
+func (r *StreamRecorder) ListWorkingSet(list *prefetch.List) {
+	prefetch.AddValue(list, r)
+	prefetch.AddSlice(list, r.wires[max(0, len(r.wires)-1):])
 }
 
 // isBrokenBy reports whether a packet with this sequence number must start a new run.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/prefetch"
 )
 
 // ipOverheadBytes is the IPv4 and UDP header size.
@@ -46,6 +47,9 @@ type slotDecoder struct {
 	referenceNumber     uint32
 	referenceLayerCount uint8
 }
+
+// ListWorkingSet adds the memory that DecodePacket uses to list.
+func (d *Decoder) ListWorkingSet(list *prefetch.List) { prefetch.AddSlice(list, d.slots) }
 
 // DecodePacket takes a delivered packet and returns the picture that it completes, or nil.
 // The picture is valid until the next call. Audio is ignored.

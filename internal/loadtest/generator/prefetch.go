@@ -1,0 +1,86 @@
+package generator
+
+import (
+	"math"
+
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/prefetch"
+)
+
+// A loop visits each session about 80 times per second, and finds it in no cache. It therefore
+// prefetches in two steps: the session's own fields for a whole batch, and what those point to
+// while it handles the preceding session.
+
+// pictureArrivalCount is the number of packets of a usual picture.
+const pictureArrivalCount = 6
+
+func loadField[T any](field *T) { prefetch.LoadValue(field, math.MaxUint16) }
+
+// updateWorkingSet lists the memory that the session's packets and timers use at present.
+func (s *session) updateWorkingSet() {
+	s.workingSet = client.WorkingSet{}
+	s.engine.ListWorkingSet(&s.workingSet)
+	list := &s.workingSet.Delivery
+	prefetch.AddSlice(list, s.transports)
+	prefetch.AddSlice(list, s.slotStreams)
+	s.decoder.ListWorkingSet(list)
+	for _, slot := range s.slotStreams {
+		if slot.recorder != nil {
+			slot.recorder.ListWorkingSet(list)
+		}
+	}
+}
+
+func (s *session) prefetchReceiveFields() {
+	loadField(&s.sessionHeader)
+	loadField(&s.workingSet.Authentication)
+	loadField(&s.downlink)
+	loadField(&s.linkSample)
+}
+
+func (s *session) prefetchReceiveState() {
+	s.workingSet.Authentication.LoadRanges()
+	entries := s.arrivals.entries
+	prefetch.LoadSlice(entries[max(0, len(entries)-1):min(len(entries)+pictureArrivalCount, cap(entries))])
+}
+
+// prefetchFields is the first step for an event.
+func (e *event) prefetchFields() {
+	switch e.kind {
+	case eventUplinkPacket:
+		loadField(e.packet)
+	case eventArrivals:
+		loadField(&e.session.sessionHeader)
+		loadField(&e.session.workingSet.Delivery)
+		loadField(&e.session.viewer)
+	case eventEngineTimer:
+		loadField(&e.session.sessionHeader)
+		loadField(&e.session.workingSet.Timer)
+		loadField(&e.session.linkSample)
+		loadField(&e.session.uplink)
+	case eventTask:
+	}
+}
+
+// prefetchState is the second step for an event.
+func (e *event) prefetchState() {
+	switch e.kind {
+	case eventUplinkPacket:
+		loadField(e.packet.endpoint)
+		prefetch.LoadSlice(e.packet.payload)
+	case eventArrivals:
+		e.session.prefetchDeliveryState()
+	case eventEngineTimer:
+		e.session.workingSet.Timer.LoadRanges()
+		if e.session.arrivals.firstTime <= e.session.timerDeadline {
+			e.session.prefetchDeliveryState()
+		}
+	case eventTask:
+	}
+}
+
+func (s *session) prefetchDeliveryState() {
+	s.workingSet.Delivery.LoadRanges()
+	entries := s.arrivals.entries[s.arrivals.firstIndex:]
+	prefetch.LoadSlice(entries[:min(len(entries), pictureArrivalCount+2)])
+}
