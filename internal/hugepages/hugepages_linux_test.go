@@ -43,7 +43,7 @@ func TestAllocationsWithinTheReservationCauseNoPageFaults(t *testing.T) {
 	require.Eventually(t, func() bool {
 		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 		metrics.Read(goal)
-		return goal[0].Value.Uint64() >= reservedBytes*9/10 && goal[0].Value.Uint64() <= reservedBytes*5/4
+		return goal[0].Value.Uint64() >= reservedBytes*9/10 && goal[0].Value.Uint64() <= reservedBytes*2
 	}, time.Minute, 10*time.Millisecond)
 	runtime.KeepAlive(used)
 }

@@ -54,10 +54,10 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	hugepages.ReserveHeap(int(config.ReservedHeapBytes))
 	if config.MemoryLimitBytes > 0 {
 		debug.SetMemoryLimit(config.MemoryLimitBytes)
 	}
+	hugepages.ReserveHeap(int(config.ReservedHeapBytes))
 	if err := encoder.Encode(worker.CollectStatus()); err != nil {
 		return err
 	}

@@ -25,8 +25,10 @@ const (
 	// loopCapacity loads a loop to about a third of a core, which leaves room for bursts.
 	loopCapacity = 100_000
 
-	// Heap sizes are about four times the live objects, so that garbage collections are rare.
-	sessionHeapBytes   = 300 << 10
+	// The heap holds what a full-media session allocates in a join and a failover, because a garbage
+	// collection takes a quarter of the processors from busy loops.
+	sessionHeapBytes   = 200 << 10
+	viewerHeapBytes    = 400 << 10
 	publisherHeapBytes = 2 << 20
 )
 
@@ -56,8 +58,11 @@ func (s Settings) EstimateLoopCount(participants []*scenario.Participant) int {
 func EstimateHeapBytes(participants []*scenario.Participant) int64 {
 	byteCount := sessionHeapBytes * int64(len(participants))
 	for _, participant := range participants {
-		if len(participant.Camera) > 0 && participant.Meeting.Group.MediaMode == scenario.MediaFull {
-			byteCount += publisherHeapBytes
+		if participant.Meeting.Group.MediaMode == scenario.MediaFull {
+			byteCount += viewerHeapBytes * int64(len(participant.Sessions))
+			if len(participant.Camera) > 0 {
+				byteCount += publisherHeapBytes
+			}
 		}
 	}
 	return byteCount

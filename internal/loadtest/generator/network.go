@@ -49,22 +49,29 @@ type clientNetwork interface {
 // sharedNetwork serves any number of loopback addresses with a few wildcard sockets.
 // UDP_GRO stays off, so that a forwarder pays for each datagram as it does with real clients.
 type sharedNetwork struct {
-	loop    *loop
-	sockets []*sharedSocket
+	loop     *loop
+	sockets  []*sharedSocket
+	sessions map[localAddress]*session
 	// unflushed has the sockets with outgoing packets.
 	unflushed []*sharedSocket
 	messages  []udp.Message
 	received  []receivedDatagram
 }
 
+// localAddress has eight bytes, for which Go's maps have a fast path.
+type localAddress struct {
+	address [4]byte
+	port    uint32
+}
+
 type sharedSocket struct {
 	udp.Socket
-	sessions map[[4]byte]*session
+	port     uint32
 	outgoing []*packet
 }
 
 func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*sharedNetwork, error) {
-	network, listenUDP := &sharedNetwork{loop: owner}, udp.Listen
+	network, listenUDP := &sharedNetwork{loop: owner, sessions: map[localAddress]*session{}}, udp.Listen
 	if virtual := owner.generator.options.VirtualNetwork; virtual != nil {
 		listenUDP = virtual.ListenUDP
 	}
@@ -75,7 +82,7 @@ func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*share
 		if err != nil {
 			return nil, errors.Join(err, network.closeSockets())
 		}
-		network.sockets = append(network.sockets, &sharedSocket{Socket: socket, sessions: map[[4]byte]*session{}})
+		network.sockets = append(network.sockets, &sharedSocket{Socket: socket, port: uint32(socket.LocalAddress().Port())})
 	}
 	return network, nil
 }
@@ -84,13 +91,13 @@ func (n *sharedNetwork) openEndpoint(owner *session, plannedAddress netip.Addr) 
 	participant := owner.plan.Participant
 	socket := n.sockets[(participant.Index+slices.Index(participant.Sessions, owner.plan))%len(n.sockets)]
 	opened := &endpoint{session: owner, address: plannedAddress, shared: socket}
-	socket.sessions[plannedAddress.As4()] = owner
+	n.sessions[localAddress{plannedAddress.As4(), socket.port}] = owner
 	return opened, nil
 }
 
 func (n *sharedNetwork) closeEndpoint(closed *endpoint) {
-	if key := closed.address.As4(); closed.shared.sessions[key] == closed.session {
-		delete(closed.shared.sessions, key)
+	if key := (localAddress{closed.address.As4(), closed.shared.port}); n.sessions[key] == closed.session {
+		delete(n.sessions, key)
 	}
 }
 
@@ -141,7 +148,7 @@ func (n *sharedNetwork) appendMessages(socket *sharedSocket, messages []udp.Mess
 		message := &messages[index]
 		if index == 0 || message.Local != messages[index-1].Local {
 			if receiver = nil; message.Local.Is4() {
-				receiver = socket.sessions[message.Local.As4()]
+				receiver = n.sessions[localAddress{message.Local.As4(), socket.port}]
 			}
 		}
 		n.received = append(n.received, receivedDatagram{payload: message.Payload, remote: message.Remote, receiver: receiver})

@@ -19,8 +19,8 @@ type viewer struct {
 	decoder synthetic.Decoder
 	// tiles is the current subscription.
 	tiles []scenario.Tile
-	// isPaused means that a viewer in first_frame mode has its picture.
-	isPaused bool
+	// canPause is set in first_frame mode. isPaused means that such a viewer has its picture.
+	canPause, isPaused bool
 	// announcedSpeaker is the member index of the dominant speaker, or 0.
 	announcedSpeaker uint32
 	streams          map[signaling.SourceID]*history.StreamRecorder
@@ -38,6 +38,7 @@ func (s *session) startViewer() {
 	if s.getMediaMode() == scenario.MediaNone {
 		return
 	}
+	s.canPause = s.getMediaMode() == scenario.MediaFirstFrame
 	participant := s.plan.Participant
 	s.scheduleTileChange(s.loop.getTileChangeTimes(participant.Meeting))
 	s.scheduleTileChange(participant.PageChanges)
@@ -111,7 +112,7 @@ func (s *session) subscribeToTiles(now time.Duration, tiles []scenario.Tile) {
 
 // setPaused stops or restarts the one tile of a viewer in first_frame mode.
 func (s *session) setPaused(now time.Duration, isPaused bool) {
-	if s.getMediaMode() == scenario.MediaFirstFrame {
+	if s.canPause {
 		s.isPaused = isPaused
 		s.updateTiles(now)
 	}
