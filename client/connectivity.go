@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -27,6 +28,8 @@ const (
 	// initialRoundTripTime applies until the first response.
 	initialRoundTripTime = 100 * time.Millisecond
 )
+
+var errAddressChanged = errors.New("client: the local address has changed")
 
 var stunCodecs = sync.Pool{New: func() any { return new(ice.Codec) }}
 
@@ -62,8 +65,12 @@ func (c *connectivityChecker) recordArrival(now time.Duration) {
 	c.lastArrivalTime, c.unansweredSince = now, never
 }
 
-// HandleAddressChange announces a new local address to the forwarders at once.
+// HandleAddressChange announces a new local address to the forwarders at once,
+// and replaces the connection to the gateway, which TCP binds to the old address.
 func (e *Engine) HandleAddressChange(now time.Duration) {
+	if e.connection.isOpen {
+		e.replaceConnection(now, errAddressChanged, 0)
+	}
 	for _, transport := range e.media.transports {
 		if transport.isAnswered() {
 			transport.sendCheck(now)
