@@ -1091,6 +1091,7 @@ type Event struct {
 	//	*Event_ViewerStatus
 	//	*Event_LayerDemand
 	//	*Event_Speaker
+	//	*Event_AwaitedTiles
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1210,6 +1211,15 @@ func (x *Event) GetSpeaker() *Speaker {
 	return nil
 }
 
+func (x *Event) GetAwaitedTiles() *AwaitedTiles {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_AwaitedTiles); ok {
+			return x.AwaitedTiles
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -1242,6 +1252,10 @@ type Event_Speaker struct {
 	Speaker *Speaker `protobuf:"bytes,16,opt,name=speaker,proto3,oneof"`
 }
 
+type Event_AwaitedTiles struct {
+	AwaitedTiles *AwaitedTiles `protobuf:"bytes,17,opt,name=awaited_tiles,json=awaitedTiles,proto3,oneof"`
+}
+
 func (*Event_Refusal) isEvent_Kind() {}
 
 func (*Event_MeetingSynced) isEvent_Kind() {}
@@ -1255,6 +1269,8 @@ func (*Event_ViewerStatus) isEvent_Kind() {}
 func (*Event_LayerDemand) isEvent_Kind() {}
 
 func (*Event_Speaker) isEvent_Kind() {}
+
+func (*Event_AwaitedTiles) isEvent_Kind() {}
 
 type MeetingSynced struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1551,6 +1567,60 @@ func (x *ViewerStatus) GetTiles() []*Tile {
 	return nil
 }
 
+// AwaitedTiles lists the tiles of a successor that still wait for their first keyframe. The previous
+// transport need not deliver the others, which have started or do not fit the link.
+type AwaitedTiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transport     *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
+	SourceIds     []uint32               `protobuf:"varint,2,rep,packed,name=source_ids,json=sourceIds,proto3" json:"source_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedTiles) Reset() {
+	*x = AwaitedTiles{}
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedTiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedTiles) ProtoMessage() {}
+
+func (x *AwaitedTiles) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedTiles.ProtoReflect.Descriptor instead.
+func (*AwaitedTiles) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AwaitedTiles) GetTransport() *TransportKey {
+	if x != nil {
+		return x.Transport
+	}
+	return nil
+}
+
+func (x *AwaitedTiles) GetSourceIds() []uint32 {
+	if x != nil {
+		return x.SourceIds
+	}
+	return nil
+}
+
 // LayerDemand tells a publisher how many layers viewers on any forwarder request.
 type LayerDemand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1564,7 +1634,7 @@ type LayerDemand struct {
 
 func (x *LayerDemand) Reset() {
 	*x = LayerDemand{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1646,7 @@ func (x *LayerDemand) String() string {
 func (*LayerDemand) ProtoMessage() {}
 
 func (x *LayerDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1659,7 @@ func (x *LayerDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerDemand.ProtoReflect.Descriptor instead.
 func (*LayerDemand) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{20}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LayerDemand) GetTransport() *TransportKey {
@@ -1624,7 +1694,7 @@ type Speaker struct {
 
 func (x *Speaker) Reset() {
 	*x = Speaker{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1706,7 @@ func (x *Speaker) String() string {
 func (*Speaker) ProtoMessage() {}
 
 func (x *Speaker) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1719,7 @@ func (x *Speaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speaker.ProtoReflect.Descriptor instead.
 func (*Speaker) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Speaker) GetMemberIndex() uint32 {
@@ -1749,7 +1819,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0eSourcePosition\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x0e\n" +
-	"\fCloseMeeting\"\xac\x04\n" +
+	"\fCloseMeeting\"\xf6\x04\n" +
 	"\x05Event\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1d\n" +
@@ -1762,7 +1832,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0ftransport_state\x18\r \x01(\v2#.galemeet.cluster.v1.TransportStateH\x00R\x0etransportState\x12H\n" +
 	"\rviewer_status\x18\x0e \x01(\v2!.galemeet.cluster.v1.ViewerStatusH\x00R\fviewerStatus\x12E\n" +
 	"\flayer_demand\x18\x0f \x01(\v2 .galemeet.cluster.v1.LayerDemandH\x00R\vlayerDemand\x128\n" +
-	"\aspeaker\x18\x10 \x01(\v2\x1c.galemeet.cluster.v1.SpeakerH\x00R\aspeakerB\x06\n" +
+	"\aspeaker\x18\x10 \x01(\v2\x1c.galemeet.cluster.v1.SpeakerH\x00R\aspeaker\x12H\n" +
+	"\rawaited_tiles\x18\x11 \x01(\v2!.galemeet.cluster.v1.AwaitedTilesH\x00R\fawaitedTilesB\x06\n" +
 	"\x04kind\"R\n" +
 	"\rMeetingSynced\x12A\n" +
 	"\n" +
@@ -1785,7 +1856,11 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12#\n" +
 	"\restimate_kbps\x18\x02 \x01(\rR\festimateKbps\x120\n" +
 	"\x14suspended_source_ids\x18\x03 \x03(\rR\x12suspendedSourceIds\x12/\n" +
-	"\x05tiles\x18\x04 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\"\x8c\x01\n" +
+	"\x05tiles\x18\x04 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\"n\n" +
+	"\fAwaitedTiles\x12?\n" +
+	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
+	"\n" +
+	"source_ids\x18\x02 \x03(\rR\tsourceIds\"\x8c\x01\n" +
 	"\vLayerDemand\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1f\n" +
@@ -1808,7 +1883,7 @@ func file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_forwarder_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*CommandBatch)(nil),        // 0: galemeet.cluster.v1.CommandBatch
 	(*EventBatch)(nil),          // 1: galemeet.cluster.v1.EventBatch
@@ -1830,11 +1905,12 @@ var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*Candidate)(nil),           // 17: galemeet.cluster.v1.Candidate
 	(*TransportState)(nil),      // 18: galemeet.cluster.v1.TransportState
 	(*ViewerStatus)(nil),        // 19: galemeet.cluster.v1.ViewerStatus
-	(*LayerDemand)(nil),         // 20: galemeet.cluster.v1.LayerDemand
-	(*Speaker)(nil),             // 21: galemeet.cluster.v1.Speaker
-	(*Assignment)(nil),          // 22: galemeet.cluster.v1.Assignment
-	(AdmissionClass)(0),         // 23: galemeet.cluster.v1.AdmissionClass
-	(*Refusal)(nil),             // 24: galemeet.cluster.v1.Refusal
+	(*AwaitedTiles)(nil),        // 20: galemeet.cluster.v1.AwaitedTiles
+	(*LayerDemand)(nil),         // 21: galemeet.cluster.v1.LayerDemand
+	(*Speaker)(nil),             // 22: galemeet.cluster.v1.Speaker
+	(*Assignment)(nil),          // 23: galemeet.cluster.v1.Assignment
+	(AdmissionClass)(0),         // 24: galemeet.cluster.v1.AdmissionClass
+	(*Refusal)(nil),             // 25: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	2,  // 0: galemeet.cluster.v1.CommandBatch.commands:type_name -> galemeet.cluster.v1.Command
@@ -1846,12 +1922,12 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	10, // 6: galemeet.cluster.v1.Command.subscribe:type_name -> galemeet.cluster.v1.Subscribe
 	13, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
 	3,  // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.TransportKey
-	22, // 9: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
+	23, // 9: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
 	6,  // 10: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
 	5,  // 11: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
 	3,  // 12: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 13: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
-	23, // 14: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	24, // 14: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
 	8,  // 15: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
 	11, // 16: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
 	12, // 17: galemeet.cluster.v1.Admit.positions:type_name -> galemeet.cluster.v1.SourcePosition
@@ -1859,26 +1935,28 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	3,  // 19: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
 	11, // 20: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
 	12, // 21: galemeet.cluster.v1.Subscribe.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	24, // 22: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	25, // 22: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
 	15, // 23: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
 	16, // 24: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
 	18, // 25: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
 	19, // 26: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	20, // 27: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	21, // 28: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	3,  // 29: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	17, // 30: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 31: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 32: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	11, // 33: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 34: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 35: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 36: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	36, // [36:37] is the sub-list for method output_type
-	35, // [35:36] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	21, // 27: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	22, // 28: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	20, // 29: galemeet.cluster.v1.Event.awaited_tiles:type_name -> galemeet.cluster.v1.AwaitedTiles
+	3,  // 30: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	17, // 31: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 32: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 33: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	11, // 34: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 35: galemeet.cluster.v1.AwaitedTiles.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 36: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 37: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 38: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -1904,6 +1982,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Event_ViewerStatus)(nil),
 		(*Event_LayerDemand)(nil),
 		(*Event_Speaker)(nil),
+		(*Event_AwaitedTiles)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1911,7 +1990,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_forwarder_proto_rawDesc), len(file_galemeet_cluster_v1_forwarder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -84,6 +84,7 @@ func newForwarder(
 		Egress:          overload.NewEgressLimiter(limitKbps),
 		Cores:           engine.ListPermittedCores(),
 		MaxPaddingShare: environment.Config.Forwarder.MaxPaddingShare,
+		OnOverload:      func() { f.RequestLoadReport() },
 	}
 	if !environment.Config.Forwarder.DisableProviderGroups {
 		loopConfig.Providers = providers

@@ -5,12 +5,22 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 )
 
 func (r *registry) getCapacityKbps() uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.load.EstimateCapacityKbps()
+}
+
+// computeLimitKbps returns the committed rate up to which a class is admitted.
+func (r *registry) computeLimitKbps(class clusterpb.AdmissionClass) uint64 {
+	limitKbps := uint64(float64(r.load.EstimateCapacityKbps()) * (1 - r.failoverReserve))
+	if class == clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING {
+		limitKbps = r.load.EstimateRehomingLimitKbps()
+	}
+	return limitKbps - min(r.relayKbps, limitKbps)
 }
 
 // collectLoad measures the load since the last call, which updates the capacity for admission, and expires old state.
@@ -42,10 +52,11 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 	}
 	maps.DeleteFunc(r.closedMeetings, func(_ string, m closedMeeting) bool { return now.Sub(m.closeTime) > closedMeetingLifetime })
 
-	r.load.CommittedKbps, r.load.MeasuredKbps, r.load.Utilization, r.load.Shedding = report.CommittedKbps, report.MeasuredKbps, 0, false
+	r.load = overload.Load{LoopCount: len(r.loops), LimitKbps: r.limitKbps, CommittedKbps: report.CommittedKbps, MeasuredKbps: report.MeasuredKbps}
 	for _, loop := range r.loops {
 		statistics := loop.GetStatistics()
 		r.load.Utilization += statistics.Utilization / float64(len(r.loops))
+		r.load.CPUShare = max(r.load.CPUShare, statistics.ProcessCoreCount/float64(len(r.loops)))
 		r.load.Shedding = r.load.Shedding || statistics.Shedding
 		report.Shedding = report.Shedding || statistics.NeedsRelief
 		report.LoopUtilization = max(report.LoopUtilization, float32(statistics.Utilization))

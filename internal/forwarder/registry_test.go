@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 )
 
 const (
@@ -66,6 +67,15 @@ func TestFailoverReserveIsLeftToRehoming(t *testing.T) {
 	require.Positive(t, refused.GetRefusal().RetryAfterMs)
 	require.NotNil(t, f.reserve(10, rehomingClass).GetAdmitted())
 	requireRefusal(t, f.reserve(11, rehomingClass), signaling.CodeOverloaded, "of 14000 kbps")
+}
+
+func TestStarvedForwarderRefusesNewMembersButNotRehoming(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 0)
+	syncAll([]*testForwarder{f})
+	require.NotNil(t, f.reserve(1, runningClass).GetAdmitted())
+	f.registry.load = overload.Load{LoopCount: 1, CommittedKbps: 1372, Utilization: 1, CPUShare: 0.1, Shedding: true}
+	requireRefusal(t, f.reserve(2, runningClass), signaling.CodeOverloaded, "committed 1372")
+	require.NotNil(t, f.reserve(2, rehomingClass).GetAdmitted())
 }
 
 func TestAdmissionsWithoutDurableMemberAreReleased(t *testing.T) {

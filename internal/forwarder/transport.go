@@ -92,15 +92,6 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 	return r.describeTransport(added)
 }
 
-// computeLimitKbps returns the committed rate up to which a class is admitted.
-func (r *registry) computeLimitKbps(class clusterpb.AdmissionClass) uint64 {
-	limitKbps := r.load.EstimateCapacityKbps()
-	if class != clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING {
-		limitKbps = uint64(float64(limitKbps) * (1 - r.failoverReserve))
-	}
-	return limitKbps - min(r.relayKbps, limitKbps)
-}
-
 func (r *registry) startSession(m *meeting, key engine.SessionKey, added *transport, admit *clusterpb.Admit) {
 	isNewLoop := !slices.Contains(m.loopIndexes, added.loopIndex)
 	if isNewLoop {

@@ -25,7 +25,7 @@ import (
 type Host interface {
 	// HoldsLease reports whether the forwarder may send. It is called immediately before each system call.
 	HoldsLease() bool
-	// SendRelayMessage sends an encoded relay message to another forwarder, if the lease is held.
+	// SendRelayMessage sends a bundle of relay messages to another forwarder, if the lease is held.
 	SendRelayMessage(incarnation uint64, message []byte)
 	// ReportSuspicion reports a forwarder that has stopped answering relay subscriptions.
 	ReportSuspicion(incarnation uint64)
@@ -52,6 +52,8 @@ type Config struct {
 	Cores []int
 	// Providers coordinates the viewers of one provider network. With nil, each viewer backs off on its own.
 	Providers ProviderExchange
+	// OnOverload, unless nil, is called when a loop's statistics ask for relief. It must not block.
+	OnOverload func()
 }
 
 // NewLoops returns one loop for each socket. The caller runs them and closes the sockets afterwards.
@@ -173,7 +175,7 @@ func (l *Loop) HandOverSession(meetingKey relay.MeetingKey, key SessionKey) {
 	l.postSessionTask(meetingKey, key, func(s *session) { s.setHandOverTime(l.now) })
 }
 
-// DeliverRelayMessage queues a copy of an authenticated message from another forwarder.
+// DeliverRelayMessage queues a copy of an authenticated bundle from another forwarder.
 func (l *Loop) DeliverRelayMessage(incarnation uint64, message []byte) {
 	l.inbox.appendMessage(Peer{Incarnation: incarnation}, message)
 	l.socket.Wake()

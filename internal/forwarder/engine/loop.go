@@ -29,8 +29,6 @@ const (
 	toleratedLateness = 5 * time.Millisecond
 	// leasePollInterval is how soon sending resumes after the lease returns.
 	leasePollInterval = 10 * time.Millisecond
-	// sheddingPassInterval limits the passes over all viewers while the shed share grows.
-	sheddingPassInterval = 100 * time.Millisecond
 	// stallTimeout is how long a loop may be overdue before the forwarder stops renewing its lease.
 	stallTimeout = 500 * time.Millisecond
 )
@@ -142,7 +140,7 @@ func (l *Loop) sendOutput() (hasDueSessions bool) {
 	}
 	hasDueSessions = l.serviceDueSessions()
 	l.flushBatch()
-	l.wakeSiblings()
+	l.flushRelayBundles()
 	return hasDueSessions
 }
 
@@ -178,7 +176,7 @@ func (l *Loop) drainInbox() (messageCount int) {
 	}
 	data := l.received.data
 	for _, message := range l.received.messages {
-		l.handleRelayMessage(message.sender, data[:message.length])
+		l.handleRelayBundle(message.sender, data[:message.length])
 		data = data[message.length:]
 	}
 	return len(l.received.messages)
@@ -209,20 +207,6 @@ func (l *Loop) serviceDueSessions() bool {
 		l.applyShedding()
 	}
 	return !isEgressLimited
-}
-
-// applyShedding asks for the keyframes of the downshifts now, not at each viewer's next service, which is late.
-func (l *Loop) applyShedding() {
-	if l.now < l.nextSheddingTime {
-		return
-	}
-	l.nextSheddingTime = l.now + sheddingPassInterval
-	for _, session := range l.sessionsByFragment {
-		if session.isConnected() {
-			session.allocateLayers()
-			session.requestKeyframes()
-		}
-	}
 }
 
 func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {

@@ -19,8 +19,9 @@ type meeting struct {
 	streams map[relay.StreamID]*stream
 
 	speakers speaker.Selector
-	// reportedSpeaker is the last value of speakers.Dominant that was handled.
-	reportedSpeaker uint32
+	// reportedSpeaker is the last stream of speakers.Dominant that was handled. In a planned
+	// move, a speaker can become dominant on a relayed stream and then continue on this loop.
+	reportedSpeaker relay.StreamID
 	// clientBytes and relayBytes have not been added to state.Usage yet.
 	clientBytes, relayBytes uint64
 }
@@ -47,7 +48,7 @@ func (m *meeting) applyState(state MeetingState) {
 		stream.setRoute(upstream, isRouted)
 	}
 	if state.RepeatEvents {
-		m.reportedSpeaker = 0
+		m.reportedSpeaker = relay.StreamID{}
 		for _, session := range m.sessions {
 			session.repeatEvents()
 		}
@@ -79,6 +80,7 @@ func (m *meeting) close() {
 	for _, session := range m.sessions {
 		session.close()
 	}
+	m.loop.flushRelayBundles()
 }
 
 func (m *meeting) runMaintenance() {
@@ -109,8 +111,8 @@ func (m *meeting) observeAudio(stream *stream, level uint8) bool {
 			session.assignAudioSlots()
 		}
 	}
-	if m.speakers.Dominant == sourceID && m.reportedSpeaker != sourceID {
-		m.reportedSpeaker = sourceID
+	if m.speakers.Dominant == sourceID && m.reportedSpeaker != stream.id {
+		m.reportedSpeaker = stream.id
 		// Every loop of the meeting detects the change. The speaker's own loop reports it.
 		if stream.uplink != nil {
 			m.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_Speaker{

@@ -36,41 +36,6 @@ type upstreamSubscription struct {
 	answerTime time.Duration
 }
 
-type relayScratch struct {
-	incoming, outgoing relay.Message
-	encoded            []byte
-	sequences          []uint32
-	// unwokenLoops lists the siblings that were sent a message in this iteration.
-	unwokenLoops []int
-}
-
-// sendRelayMessage sends the loop's outgoing scratch message, whose body the caller has set.
-func (s *stream) sendRelayMessage(kind relay.Kind, peer Peer) {
-	meeting := s.source.meeting
-	loop, scratch := meeting.loop, &meeting.loop.relayScratch
-	scratch.outgoing.Kind, scratch.outgoing.Meeting, scratch.outgoing.Stream = kind, meeting.state.Key, s.id
-	scratch.encoded = scratch.outgoing.Append(scratch.encoded[:0], loop.now)
-	if peer.Incarnation != 0 {
-		ipBytes := len(scratch.encoded) + relay.OverheadBytes + ipOverheadBytes
-		loop.config.Host.SendRelayMessage(peer.Incarnation, scratch.encoded)
-		loop.config.Egress.ChargeBytes(loop.now, ipBytes)
-		loop.counters.RelayBytes += uint64(ipBytes)
-		meeting.relayBytes += uint64(ipBytes)
-		return
-	}
-	loop.siblings[peer.LoopIndex].inbox.appendMessage(Peer{LoopIndex: loop.index}, scratch.encoded)
-	if !slices.Contains(scratch.unwokenLoops, peer.LoopIndex) {
-		scratch.unwokenLoops = append(scratch.unwokenLoops, peer.LoopIndex)
-	}
-}
-
-func (l *Loop) wakeSiblings() {
-	for _, index := range l.relayScratch.unwokenLoops {
-		l.siblings[index].socket.Wake()
-	}
-	l.relayScratch.unwokenLoops = l.relayScratch.unwokenLoops[:0]
-}
-
 func (l *Loop) handleRelayMessage(sender Peer, encoded []byte) {
 	message := &l.relayScratch.incoming
 	if message.Parse(encoded, l.now) != nil {

@@ -89,6 +89,7 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 	case rtcppacket.KindKeyframeRequest:
 		if slot := s.findVideoSlot(packet.MediaSSRC); slot != nil {
 			slot.cursor.NoteViewerRequest(s.loop.now)
+			slot.retransmitFirstPackets()
 			if s.bandwidth.controller.IsRecovering(s.loop.now) {
 				slot.cursor.ExpediteViewerRequest()
 			}

@@ -27,7 +27,6 @@ func (s *session) service(lateness time.Duration) {
 		// Cursors also pause and resume as time passes, with no new packet.
 		s.readySlots = 1<<len(s.slots) - 1
 	}
-	s.seekReadySlots()
 
 	builder := &s.loop.builder
 	builder.startBurst(s, now)
@@ -37,7 +36,11 @@ func (s *session) service(lateness time.Duration) {
 		// per service, need more services, and fall further behind.
 		budgetBytes += int(min(lateness, maxCreditedLateness).Milliseconds()) * controller.EstimateKbps() / 8
 	}
+	budgetBytes -= s.collectMainBacklog(lateness, budgetBytes)
+	s.seekReadySlots()
+	deferredSlots := s.deferThumbnails(lateness)
 	s.collectVideo(budgetBytes - s.collectAudio() - s.collectRetransmissions())
+	s.readySlots |= deferredSlots
 	builder.addRTCP()
 	builder.sendBurst()
 
@@ -48,6 +51,7 @@ func (s *session) service(lateness time.Duration) {
 	}
 	if isAllocationDue {
 		s.requestKeyframes()
+		s.reportAwaitedTiles()
 	}
 	if len(s.viewing.tileSlots) > 0 {
 		s.scheduleService(max(s.nextAllocationTime, now) + tickDuration)

@@ -14,13 +14,6 @@ import (
 // receives is kept. After it, no keyframe before the position is recent enough for a replay.
 const positionLifetime = 5 * time.Second
 
-// handOverMargin covers the relay that a keyframe may pass to reach the previous transport's
-// forwarder. A keyframe within it may be delivered twice; with no margin it could be delivered by neither.
-const handOverMargin = 20 * time.Millisecond
-
-// handOverTimeout is far more than a client needs to get a keyframe of each tile and close the old transport.
-const handOverTimeout = 5 * time.Second
-
 // slot is one downlink RTP stream of a session.
 type slot struct {
 	session *session
@@ -50,6 +43,8 @@ type viewing struct {
 	handOverTime time.Duration
 	// successionTime is when the transport connected if it is a successor, or zero.
 	successionTime time.Duration
+	// assumedSlots has bit n set if slots[n] was reported as not needed from the previous transport.
+	assumedSlots uint64
 }
 
 type sourcePosition struct {
@@ -115,29 +110,6 @@ func (s *session) applySubscriptions() {
 	s.assignAudioSlots()
 	s.nextAllocationTime = 0
 	s.scheduleService(s.loop.now)
-}
-
-// setHandOverTime starts the hand-over of every tile or, with zero, ends it.
-func (s *session) setHandOverTime(handOverTime time.Duration) {
-	s.viewing.handOverTime = handOverTime
-	for index := range s.videoSlotCount {
-		s.slots[index].cursor.HandOver(handOverTime)
-	}
-}
-
-// checkHandOver resumes a transport that is still in use long after its hand-over, because its successor has failed.
-func (s *session) checkHandOver() {
-	if s.viewing.handOverTime != 0 && s.loop.now-s.viewing.handOverTime > handOverTimeout {
-		s.setHandOverTime(0)
-	}
-}
-
-// skipEarlierKeyframe prevents a replay of what the viewer's previous transport has delivered.
-// A relay can supply such a keyframe after the handshake.
-func (s *slot) skipEarlierKeyframe(log *packetlog.Log) {
-	if start := log.FindKeyframe(); start != nil && start.ArrivalTime+handOverMargin < s.session.viewing.successionTime {
-		s.cursor.SkipThrough(log.GetPosition(start))
-	}
 }
 
 // assignAudioSlots fills the audio slots with the loudest other members. A source keeps its slot while it stays among them.

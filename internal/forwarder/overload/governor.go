@@ -37,6 +37,11 @@ const (
 	maxRecoveryStep            = 0.5
 	// reliefShare is above one step for the least standing lateness, and below two steps for egress.
 	reliefShare = 0.23
+
+	// starvationHoldTime bridges the moments in which a starved loop is on time.
+	starvationHoldTime = time.Second
+	// mainTileLateness is the lateness above which a starved loop serves main tiles before all others.
+	mainTileLateness = 50 * time.Millisecond
 )
 
 // Governor adapts one event loop to its load.
@@ -52,6 +57,8 @@ type Governor struct {
 	// lateSince is when the services became later than overloadLateness, or zero if they are not.
 	lateSince  time.Duration
 	starvation starvationDetector
+	// starvedUntil is starvationHoldTime after the last starved round.
+	starvedUntil time.Duration
 
 	// These cover the time since intervalStart.
 	intervalStart, idleTime time.Duration
@@ -59,7 +66,8 @@ type Governor struct {
 
 // NewGovernor returns the governor of a loop that starts at now. readCPUTime returns the CPU time of the process.
 func NewGovernor(now time.Duration, readCPUTime func() time.Duration) Governor {
-	return Governor{coalescingDelay: minCoalescingDelay, intervalStart: now, starvation: starvationDetector{readCPUTime: readCPUTime}}
+	starvation := starvationDetector{readCPUTime: readCPUTime, intervalCPUTime: readCPUTime()}
+	return Governor{coalescingDelay: minCoalescingDelay, intervalStart: now, starvation: starvation}
 }
 
 // ObserveWait records that the loop waited for elapsed, having asked for at most requested.
@@ -69,11 +77,16 @@ func (g *Governor) ObserveWait(elapsed, requested time.Duration) {
 
 // ObserveLateness records how long the next due viewer had waited at the end of a round of sending.
 // Standing lateness sheds layers at once, in proportion to it.
-// The result reports whether more layers are shed than before.
+// The result reports whether more layers are shed than before, or the process has just lost CPU.
 func (g *Governor) ObserveLateness(now, lateness time.Duration) bool {
-	previousShare := g.shedShare
-	switch {
-	case g.starvation.observeRound(now, lateness):
+	previousShare, previousUtilization := g.shedShare, g.utilization
+	switch supply := g.starvation.observeRound(now, lateness); {
+	case supply == cpuLost && g.utilization < recoveryUtilization:
+		// The smoothed value would take a second to show the saturation, and no meeting moves before it does.
+		g.utilization, g.coalescingDelay, g.idleTime = 1, maxCoalescingDelay, 0
+		fallthrough
+	case supply != cpuSufficient:
+		g.starvedUntil = now + starvationHoldTime
 		g.shedLayers(now, 1)
 	case lateness <= overloadLateness:
 		g.lateSince = 0
@@ -82,7 +95,7 @@ func (g *Governor) ObserveLateness(now, lateness time.Duration) bool {
 	case now-g.lateSince >= overloadDuration:
 		g.shedLayers(now, float64(lateness)/float64(fullSheddingLateness))
 	}
-	return g.shedShare > previousShare
+	return g.shedShare > previousShare || g.utilization > previousUtilization
 }
 
 // ObserveEgressWait records that the egress limit holds the loop back. Such waits are no lack of CPU.
@@ -90,6 +103,12 @@ func (g *Governor) ObserveEgressWait() { g.starvation.lateSince = 0 }
 
 // IsLate reports whether the services are so late that other work should wait.
 func (g *Governor) IsLate() bool { return g.starvation.lateSince != 0 }
+
+// PrefersMainTiles reports whether a service that is late by lateness should leave the other tiles to the next one.
+// Every enhancement layer is shed by then, and serving all tiles equally would make all of them late.
+func (g *Governor) PrefersMainTiles(now, lateness time.Duration) bool {
+	return now < g.starvedUntil && lateness > mainTileLateness
+}
 
 // shedLayers starts a step of share. Within sheddingInterval of the last step, it only enlarges that step to share.
 func (g *Governor) shedLayers(now time.Duration, share float64) {
@@ -108,7 +127,9 @@ func (g *Governor) Update(now time.Duration, egressUtilization float64) {
 		return
 	}
 	busyShare := max(0, 1-float64(g.idleTime)/float64(elapsed))
-	g.utilization += (busyShare - g.utilization) * (1 - math.Exp(-float64(elapsed)/float64(utilizationTime)))
+	weight := 1 - math.Exp(-float64(elapsed)/float64(utilizationTime))
+	g.utilization += (busyShare - g.utilization) * weight
+	g.starvation.updateUsage(elapsed, weight)
 	g.egressUtilization = egressUtilization
 	pressure := min(max((g.utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
 	g.coalescingDelay = minCoalescingDelay + time.Duration(pressure*float64(maxCoalescingDelay-minCoalescingDelay))
@@ -150,3 +171,6 @@ func (g *Governor) NeedsRelief() bool { return g.shedShare > reliefShare }
 
 // GetUtilization returns the smoothed share of time in which the loop was working or was denied the CPU.
 func (g *Governor) GetUtilization() float64 { return g.utilization }
+
+// GetProcessCoreCount returns the smoothed CPU time of the whole process per unit of time.
+func (g *Governor) GetProcessCoreCount() float64 { return g.starvation.usedCoreCount }

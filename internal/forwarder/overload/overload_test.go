@@ -119,3 +119,32 @@ func TestCapacityIsMeasuredOnlyUnderRealLoad(t *testing.T) {
 		require.Equal(t, expected, load.EstimateCapacityKbps())
 	}
 }
+
+func TestOnlyUsedCPUAndEgressLimitRehoming(t *testing.T) {
+	for expected, load := range map[uint64]Load{
+		loopCapacityKbps: {LoopCount: 1, CommittedKbps: 150_000, MeasuredKbps: 140_000, Utilization: 1, CPUShare: 0.2, Shedding: true},
+		200_000:          {LoopCount: 1, LimitKbps: 200_000, CommittedKbps: 5000, Utilization: 1, CPUShare: 0.9, Shedding: true},
+		1_300_000:        {LoopCount: 1, CommittedKbps: 1_000_000, MeasuredKbps: 900_000, Utilization: 1, CPUShare: 1},
+	} {
+		require.Equal(t, expected, load.EstimateRehomingLimitKbps())
+	}
+}
+
+func TestOnlyLostCPUShowsAsSaturationAtOnce(t *testing.T) {
+	for previousCoreCount, isSaturated := range map[float64]bool{0.4: true, 0.1: false} {
+		var cpuTime time.Duration
+		governor := NewGovernor(0, func() time.Duration { return cpuTime })
+		now := 10 * time.Second
+		cpuTime = time.Duration(previousCoreCount * float64(now))
+		governor.ObserveWait(now-cpuTime, now-cpuTime)
+		governor.Update(now, 0)
+		require.False(t, governor.PrefersMainTiles(now, time.Second))
+		for range 15 {
+			now, cpuTime = now+10*time.Millisecond, cpuTime+2*time.Millisecond
+			governor.ObserveLateness(now, 50*time.Millisecond)
+		}
+		require.Equal(t, isSaturated, governor.GetUtilization() == 1)
+		require.True(t, governor.PrefersMainTiles(now, time.Second))
+		require.False(t, governor.PrefersMainTiles(now, mainTileLateness))
+	}
+}

@@ -12,6 +12,17 @@ const (
 	starvationCores    = 0.6
 	stallDuration      = 3 * time.Millisecond
 	minStallCount      = 6
+	// A starved process has lost CPU if it gets less than lostCPUShare of what it used before.
+	lostCPUShare = 0.8
+)
+
+// cpuSupply classifies the CPU time that a process gets.
+type cpuSupply int
+
+const (
+	cpuSufficient cpuSupply = iota
+	cpuStarved
+	cpuLost
 )
 
 type starvationDetector struct {
@@ -21,13 +32,23 @@ type starvationDetector struct {
 	// startCPUTime was read at lateSince, and stallCount covers the time since.
 	startCPUTime time.Duration
 	stallCount   int
+	// usedCoreCount is the smoothed CPU use of the process up to the reading intervalCPUTime.
+	usedCoreCount   float64
+	intervalCPUTime time.Duration
 }
 
-func (d *starvationDetector) observeRound(now, lateness time.Duration) (isStarved bool) {
+// updateUsage closes a measurement interval of elapsed, which enters usedCoreCount with weight.
+func (d *starvationDetector) updateUsage(elapsed time.Duration, weight float64) {
+	cpuTime := d.readCPUTime()
+	d.usedCoreCount += (float64(cpuTime-d.intervalCPUTime)/float64(elapsed) - d.usedCoreCount) * weight
+	d.intervalCPUTime = cpuTime
+}
+
+func (d *starvationDetector) observeRound(now, lateness time.Duration) cpuSupply {
 	switch {
 	case lateness <= lateThreshold:
 		d.lateSince = 0
-		return false
+		return cpuSufficient
 	case d.lateSince == 0:
 		d.lateSince, d.startCPUTime, d.stallCount = now, d.readCPUTime(), 0
 	case now-d.lastRoundTime > stallDuration:
@@ -35,6 +56,14 @@ func (d *starvationDetector) observeRound(now, lateness time.Duration) (isStarve
 	}
 	d.lastRoundTime = now
 	duration := now - d.lateSince
-	return d.stallCount >= minStallCount && duration >= starvationDuration &&
-		float64(d.readCPUTime()-d.startCPUTime) < starvationCores*float64(duration)
+	if d.stallCount < minStallCount || duration < starvationDuration {
+		return cpuSufficient
+	}
+	switch coreCount := float64(d.readCPUTime()-d.startCPUTime) / float64(duration); {
+	case coreCount >= starvationCores:
+		return cpuSufficient
+	case coreCount >= lostCPUShare*d.usedCoreCount:
+		return cpuStarved
+	}
+	return cpuLost
 }

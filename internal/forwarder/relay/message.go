@@ -108,11 +108,7 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 	return buffer
 }
 
-// PeekMeetingKey returns the meeting of an encoded message, or zero if it is truncated.
-func PeekMeetingKey(encoded []byte) MeetingKey {
-	if len(encoded) < headerBytes {
-		return 0
-	}
+func parseMeetingKey(encoded []byte) MeetingKey {
 	return MeetingKey(binary.BigEndian.Uint64(encoded[1:]))
 }
 
@@ -122,7 +118,7 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 		return ErrMalformed
 	}
 	order, body := binary.BigEndian, encoded[headerBytes:]
-	m.Kind, m.Meeting = Kind(encoded[0]), PeekMeetingKey(encoded)
+	m.Kind, m.Meeting = Kind(encoded[0]), parseMeetingKey(encoded)
 	m.Stream = StreamID{SourceID: order.Uint32(encoded[9:]), Generation: order.Uint16(encoded[13:])}
 	switch {
 	case m.Kind == KindMedia && len(body) >= mediaBytes:

@@ -58,3 +58,17 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestBundleYieldsItsMessagesUpToATruncatedOne(t *testing.T) {
+	encoded := (&Message{Kind: KindStatus, Meeting: 7}).Append(nil, 0)
+	bundle := AppendToBundle(AppendToBundle(nil, encoded), encoded)
+	require.Equal(t, MeetingKey(7), PeekMeetingKey(bundle))
+	for length := range len(bundle) + 1 {
+		messageCount := 0
+		for message, remainder := SplitBundle(bundle[:length]); message != nil; message, remainder = SplitBundle(remainder) {
+			require.Equal(t, encoded, message)
+			messageCount++
+		}
+		require.Equal(t, length/(LengthBytes+len(encoded)), messageCount)
+	}
+}

@@ -26,8 +26,12 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 				c.sendCommand(old.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_HandOver{HandOver: old.getKey()}})
 			}
 		}
+	case *clusterpb.Event_AwaitedTiles:
+		if t := c.findTransport(f, kind.AwaitedTiles.Transport); t != nil {
+			c.restrictPredecessor(t, kind.AwaitedTiles.SourceIds)
+		}
 	case *clusterpb.Event_ViewerStatus:
-		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.state == stateActive {
+		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.state == stateActive && !t.isSuperseded() {
 			c.relayViewerStatus(t, kind.ViewerStatus)
 		}
 	case *clusterpb.Event_LayerDemand:

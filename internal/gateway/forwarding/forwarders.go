@@ -162,7 +162,7 @@ func (c *Coordinator) sendRosterSync(now time.Duration, f *forwarder) {
 	}
 	f.requestID, f.requestTime, f.isRefused = c.sendRequest(f, c.buildSync(roster)), now, false
 	for t := range f.transports {
-		c.sendSubscription(t)
+		c.sendSubscription(t, t.member.subscription)
 	}
 }
 

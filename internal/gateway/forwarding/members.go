@@ -93,6 +93,11 @@ func (t *transport) findPredecessor() *transport {
 	return t.member.findTransport(func(other *transport) bool { return other.state == stateActive && other.hasKeys && other.id < t.id })
 }
 
+// isSuperseded reports whether a later transport of the member is connected.
+func (t *transport) isSuperseded() bool {
+	return t.member.findTransport(func(other *transport) bool { return other.hasKeys && other.id > t.id }) != nil
+}
+
 // AddMember registers a participant whose join is not committed yet, so that it can be admitted.
 func (c *Coordinator) AddMember(description Member) {
 	c.members[description.Index] = &member{Member: description, costKbps: int64(capacity.ComputeCost(description.SlotLayers, 0).ExpectedKbps)}
@@ -165,7 +170,7 @@ func (c *Coordinator) Subscribe(index uint32, subscription *signaling.Subscribe)
 	m := c.members[index]
 	m.subscription = subscription
 	for _, t := range m.transports {
-		c.sendSubscription(t)
+		c.sendSubscription(t, subscription)
 	}
 }
 
@@ -182,9 +187,9 @@ func (c *Coordinator) FindReservation(index uint32) uint64 {
 	return 0
 }
 
-func (c *Coordinator) sendSubscription(t *transport) {
-	if t.forwarder != nil && t.id != 0 && t.member.subscription != nil {
-		tiles, positions := ConvertSubscription(t.member.subscription)
+func (c *Coordinator) sendSubscription(t *transport, subscription *signaling.Subscribe) {
+	if t.forwarder != nil && t.id != 0 && subscription != nil {
+		tiles, positions := ConvertSubscription(subscription)
 		c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_Subscribe{
 			Subscribe: &clusterpb.Subscribe{Transport: t.getKey(), Tiles: tiles, Positions: positions},
 		}})

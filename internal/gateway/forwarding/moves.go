@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -116,4 +117,20 @@ func (c *Coordinator) startMove(now time.Duration, m *member) {
 	if m.isConnected {
 		c.notifyMember(m, &signaling.ServerMessage{Rehome: rehome})
 	}
+}
+
+// restrictPredecessor leaves the transport before successor only the tiles with awaitedSourceIDs, and the
+// main tile: the client may have taken its keyframe from that transport, and then needs the following pictures.
+func (c *Coordinator) restrictPredecessor(successor *transport, awaitedSourceIDs []uint32) {
+	old, subscription := successor.findPredecessor(), successor.member.subscription
+	if old == nil || subscription == nil {
+		return
+	}
+	var restricted signaling.Subscribe
+	for index, tile := range subscription.Tiles {
+		if index == 0 || slices.Contains(awaitedSourceIDs, uint32(tile.SourceID)) {
+			restricted.Tiles = append(restricted.Tiles, tile)
+		}
+	}
+	c.sendSubscription(old, &restricted)
 }

@@ -89,12 +89,17 @@ func (c *Cursor) GetLayer() int {
 }
 
 // NoteViewerRequest records that the viewer has asked for a keyframe. Just after
-// the cursor's start that is urgent: a browser cannot repair a slot's first packets.
+// the cursor's start that is urgent: a browser cannot request a slot's first packets.
 func (c *Cursor) NoteViewerRequest(now time.Duration) {
 	c.viewerPriority = max(c.viewerPriority, keyframe.PriorityDeferred)
-	if c.current.firstIndex == 0 && now-c.startTime < time.Second {
+	if c.IsStarting(now) {
 		c.viewerPriority = keyframe.PriorityUrgent
 	}
+}
+
+// IsStarting reports whether the slot sent its first packet within the last second.
+func (c *Cursor) IsStarting(now time.Duration) bool {
+	return c.current.firstIndex == 0 && now-c.startTime < time.Second
 }
 
 // ExpediteViewerRequest makes the viewer's request urgent, for one that has lost the keyframe of a downshift.

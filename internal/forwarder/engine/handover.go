@@ -1,0 +1,76 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+)
+
+// handOverMargin covers the relay that a keyframe may pass to reach the previous transport's
+// forwarder. A keyframe within it may be delivered twice; with no margin it could be delivered by neither.
+const handOverMargin = 20 * time.Millisecond
+
+// handOverTimeout is far more than a client needs to get a keyframe of each tile and close the old transport.
+const handOverTimeout = 5 * time.Second
+
+// firstPacketCount covers 98% of loss bursts with a mean length of two packets.
+const firstPacketCount = 6
+
+// setHandOverTime starts the hand-over of every tile or, with zero, ends it.
+func (s *session) setHandOverTime(handOverTime time.Duration) {
+	s.viewing.handOverTime = handOverTime
+	for index := range s.videoSlotCount {
+		s.slots[index].cursor.HandOver(handOverTime)
+	}
+}
+
+// checkHandOver resumes a transport that is still in use long after its hand-over, because its successor has failed.
+func (s *session) checkHandOver() {
+	if s.viewing.handOverTime != 0 && s.loop.now-s.viewing.handOverTime > handOverTimeout {
+		s.setHandOverTime(0)
+	}
+}
+
+// skipEarlierKeyframe prevents a replay of what the viewer's previous transport has delivered.
+// A relay can supply such a keyframe after the handshake.
+func (s *slot) skipEarlierKeyframe(log *packetlog.Log) {
+	if start := log.FindKeyframe(); start != nil && start.ArrivalTime+handOverMargin < s.session.viewing.successionTime {
+		s.cursor.SkipThrough(log.GetPosition(start))
+	}
+}
+
+// reportAwaitedTiles lets the gateway end the tiles that the previous transport sends in vain. That
+// one misses the keyframes that arrive before its hand-over does, and has its own set of suspended tiles.
+func (s *session) reportAwaitedTiles() {
+	if s.viewing.successionTime == 0 || s.loop.now-s.viewing.successionTime > handOverTimeout {
+		return
+	}
+	var assumedSlots uint64
+	var awaitedIDs []uint32
+	for _, slot := range s.viewing.tileSlots {
+		if slot.cursor.GetSentCount() > 0 || slot.cursor.GetTargetLayer() == packetlog.NoLayer {
+			assumedSlots |= 1 << slot.index
+		} else {
+			awaitedIDs = append(awaitedIDs, slot.source.id)
+		}
+	}
+	if assumedSlots != s.viewing.assumedSlots {
+		s.viewing.assumedSlots = assumedSlots
+		awaited := &clusterpb.AwaitedTiles{Transport: s.config.Key.ConvertToProto(), SourceIds: awaitedIDs}
+		s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_AwaitedTiles{AwaitedTiles: awaited}})
+	}
+}
+
+// retransmitFirstPackets answers a keyframe request just after a slot's start. A browser sends
+// no NACK for packets before the first that it receives, but it still accepts them.
+func (s *slot) retransmitFirstPackets() {
+	session := s.session
+	if !s.cursor.IsStarting(session.loop.now) || session.rtxPayloadType == 0 || len(session.retransmissions) > firstPacketCount {
+		return
+	}
+	for sequence := range uint16(firstPacketCount) {
+		session.retransmissions = append(session.retransmissions, retransmission{s, sequence})
+	}
+	session.scheduleService(session.loop.now)
+}

@@ -1,0 +1,59 @@
+package engine
+
+import "time"
+
+const (
+	// sheddingPassInterval limits the passes over all viewers while the shed share grows.
+	sheddingPassInterval = 100 * time.Millisecond
+	// Between these latenesses, a service finds whole pictures that can still be shown.
+	minBacklogLateness, maxBacklogLateness = 20 * time.Millisecond, 400 * time.Millisecond
+)
+
+// applyShedding asks for the keyframes of the downshifts now, not at each viewer's next service, which is late.
+func (l *Loop) applyShedding() {
+	l.reportOverload()
+	if l.now < l.nextSheddingTime {
+		return
+	}
+	l.nextSheddingTime = l.now + sheddingPassInterval
+	for _, session := range l.sessionsByFragment {
+		if session.isConnected() {
+			session.allocateLayers()
+			session.requestKeyframes()
+		}
+	}
+}
+
+// reportOverload asks for moves without the wait for the next maintenance and the next load report.
+func (l *Loop) reportOverload() {
+	reported := l.GetStatistics()
+	isReported := reported.NeedsRelief && reported.Utilization >= l.governor.GetUtilization()
+	if l.governor.NeedsRelief() && !isReported && l.config.OnOverload != nil {
+		l.publishStatistics()
+		l.config.OnOverload()
+	}
+}
+
+// deferThumbnails removes all video slots but the main tile's from readySlots if the loop is starved, and returns them.
+func (s *session) deferThumbnails(lateness time.Duration) (deferredSlots uint64) {
+	if s.mainSlot != nil && s.loop.governor.PrefersMainTiles(s.loop.now, lateness) {
+		deferredSlots = s.readySlots & (1<<s.videoSlotCount - 1) &^ (1 << s.mainSlot.index)
+		s.readySlots &^= deferredSlots
+	}
+	return deferredSlots
+}
+
+// collectMainBacklog adds the main tile's pictures that its cursor is about to skip for a newer keyframe,
+// and returns their IP size. They have waited for the loop and not for the link, which can carry them.
+func (s *session) collectMainBacklog(lateness time.Duration, budgetBytes int) (ipBytes int) {
+	if lateness < minBacklogLateness || lateness > maxBacklogLateness || s.mainSlot == nil {
+		return 0
+	}
+	if newest := s.mainSlot.source.findActiveStream(); newest == nil || !s.mainSlot.cursor.CanSeekKeyframe(newest.log) {
+		return 0
+	}
+	for size := 1; size > 0 && ipBytes < budgetBytes; ipBytes += size {
+		size = s.loop.builder.addMedia(s.mainSlot)
+	}
+	return ipBytes
+}

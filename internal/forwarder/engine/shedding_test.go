@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+)
+
+func TestStarvedLoopReportsAtOnceAndSendsEveryPictureOfTheMainTileFirst(t *testing.T) {
+	const pictureCount = 7
+	s := newSimulation(1, 1, 1)
+	s.warmUp()
+	viewer, reportCount := s.viewers[0], 0
+	thumbnail := &viewer.session.slots[1].cursor
+	thumbnailPacketCount := thumbnail.GetSentCount()
+	s.loop.config.OnOverload = func() { reportCount++ }
+	s.loop.governor = overload.NewGovernor(s.getTime(), func() time.Duration { return 0 })
+
+	stallStart := s.getTime()
+	for tick := range pictureCount * pictureTickCount {
+		s.tickCount++
+		s.loop.now = s.getTime()
+		for _, publisher := range s.publishers {
+			s.publishMedia(publisher)
+		}
+		if tick%10 == 0 && s.loop.governor.ObserveLateness(s.getTime(), s.getTime()-stallStart) {
+			s.loop.applyShedding()
+			require.Equal(t, keyframe.PriorityUrgent, s.publishers[0].video.keyframes.GetPendingPriority(s.getTime()))
+		}
+	}
+	require.Equal(t, 1, reportCount)
+	require.True(t, s.loop.GetStatistics().NeedsRelief)
+
+	viewer.session.nextAllocationTime = 0
+	viewer.session.service(s.getTime() - stallStart)
+	s.loop.flushBatch()
+	require.Equal(t, pictureCount, viewer.markerCount)
+	require.Zero(t, viewer.session.mainSlot.cursor.GetLayer())
+	require.Equal(t, thumbnailPacketCount, thumbnail.GetSentCount())
+	s.runTicks(2 * pictureTickCount)
+	require.GreaterOrEqual(t, thumbnail.GetSentCount(), thumbnailPacketCount+pictureCount)
+}
