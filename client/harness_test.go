@@ -355,7 +355,7 @@ type downlinkPacket struct {
 func (f *testForwarder) buildPacket(ssrc uint32, source signaling.SourceID, sequence uint32, payload []byte) downlinkPacket {
 	f.nextIndexes[ssrc]++
 	header := rtpheader.Header{SSRC: ssrc, SourceID: uint32(source), Position: rtpheader.NewPosition(1, sequence)}
-	return downlinkPacket{header: header, index: f.nextIndexes[ssrc], payload: payload}
+	return downlinkPacket{header: header, index: f.nextIndexes[ssrc] - 1, payload: payload}
 }
 
 // buildPicture returns one packet per layer for slot 0. The sender's sequence number is 10 * number + layer.

@@ -138,7 +138,7 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 		e.emitEvent(now, SpeakerEvent{*message.Speaker})
 	}
 	if status := message.ViewerStatus; status != nil {
-		e.media.downlinkKbps = status.EstimateKbps
+		e.media.viewerStatus = *status
 		e.emitEvent(now, ViewerStatusEvent{status})
 	}
 	if demand := message.LayerDemand; demand != nil {

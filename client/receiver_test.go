@@ -65,8 +65,19 @@ func TestSkipLossBeforeStoredKeyframe(t *testing.T) {
 	require.Empty(t, takeRTCP[*rtcp.PictureLossIndication](forwarder))
 }
 
-func TestRequestKeyframeIfFirstOneIsLost(t *testing.T) {
+func TestRepairFirstPacketsOfSlot(t *testing.T) {
 	h, forwarder := startConnected(t)
+	packets := forwarder.buildPicture(1, 3, true)
+	forwarder.sendPackets(packets[2])
+	require.Equal(t, []uint16{0, 1}, takeRTCP[*rtcp.TransportLayerNack](forwarder)[0].Nacks[0].PacketList())
+	forwarder.retransmitPacket(packets[0])
+	forwarder.retransmitPacket(packets[1])
+	require.Equal(t, []uint32{10, 11, 12}, h.takeSequences())
+}
+
+func TestRequestKeyframeIfFirstOneIsLostInOutage(t *testing.T) {
+	h, forwarder := startConnected(t)
+	forwarder.nextIndexes[signaling.GetVideoSlotSSRC(0)] = maxLeadingLossCount
 	forwarder.sendPackets(forwarder.buildPicture(1, 2, true)[1])
 	require.Empty(t, h.takeSequences())
 	require.Len(t, takeRTCP[*rtcp.PictureLossIndication](forwarder), 1)

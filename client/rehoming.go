@@ -14,8 +14,7 @@ const (
 	// rehomeTimeout is how long a session without a transport waits for the gateway's
 	// instruction, which paces a failover, before it sends an offer on its own.
 	rehomeTimeout = time.Second
-	// handoverTimeout closes the old transport of a planned move although some tile,
-	// for example a suspended one, has no keyframe on the new transport.
+	// handoverTimeout closes the old transport of a planned move although some tile has no keyframe on the new one.
 	handoverTimeout = 2500 * time.Millisecond
 	// handoverPollInterval is the delay between the end of a planned move and CloseTransport.
 	handoverPollInterval = 50 * time.Millisecond
@@ -44,8 +43,9 @@ type mediaState struct {
 	// publisher is nil until the session publishes.
 	publisher *publisherState
 	// offerDeadline is when the session replaces a lost transport unasked, or never.
-	offerDeadline   time.Duration
-	downlinkKbps    uint32
+	offerDeadline time.Duration
+	// viewerStatus is the last one that was received.
+	viewerStatus    signaling.ViewerStatus
 	lastTransportID uint16
 }
 
@@ -80,7 +80,7 @@ func (e *Engine) buildOffer() *signaling.Offer {
 		TransportID:  transport.id,
 		SDP:          writeOfferSDP(&e.config, transport.localCredentials, certificate.Fingerprint),
 		Subscribe:    e.buildSubscribe(),
-		EstimateKbps: e.media.downlinkKbps,
+		EstimateKbps: e.media.viewerStatus.EstimateKbps,
 	}
 }
 
@@ -215,8 +215,10 @@ func (e *Engine) runMediaTimers(now time.Duration) {
 
 // isHandoverComplete reports whether no older transport still carries a tile or a published source.
 func (e *Engine) isHandoverComplete(now time.Duration, newest *transport) bool {
+	status := &e.media.viewerStatus
 	for _, tile := range e.slots.tiles {
-		if source := e.media.sources[tile.SourceID]; source != nil && source.transportID != newest.id {
+		isSuspended := status.TransportID == newest.id && slices.Contains(status.Suspended, tile.SourceID)
+		if source := e.media.sources[tile.SourceID]; source != nil && source.transportID != newest.id && !isSuspended {
 			return false
 		}
 	}

@@ -65,6 +65,19 @@ func TestSwitchAtKeyframeOfFasterSuccessor(t *testing.T) {
 	require.Equal(t, &signaling.TransportReference{TransportID: 1, Forwarder: 1}, h.takeMessage().CloseTransport)
 }
 
+func TestCloseOldTransportWithoutWaitingForSuspendedTile(t *testing.T) {
+	h, old := startConnected(t)
+	old.sendPicture(1, 1, true)
+	h.rehome(1, buildAssignment(2, 1, 2), true)
+	for _, transportID := range []uint16{1, 2} {
+		require.Empty(t, h.messages)
+		status := signaling.ViewerStatus{TransportID: transportID, Suspended: []signaling.SourceID{teacherCamera}}
+		h.receive(&signaling.ServerMessage{ViewerStatus: &status})
+		h.advanceTime(handoverPollInterval)
+	}
+	require.EqualValues(t, 1, h.takeMessage().CloseTransport.TransportID)
+}
+
 func TestSwitchToSlowerSuccessorAfterEqualPicture(t *testing.T) {
 	h, old := startConnected(t)
 	successor, _ := h.rehome(1, buildAssignment(2, 1, 2), true)
@@ -110,6 +123,7 @@ func TestSendOnlyKeepalivesWhileIdle(t *testing.T) {
 	require.Empty(t, h.messages)
 	h.engine.HandleAddressChange(h.now)
 	require.Equal(t, 11, forwarder.checkCount)
+	require.Equal(t, []DisconnectedEvent{{Cause: errAddressChanged}}, filterEvents[DisconnectedEvent](h.events))
 }
 
 func TestRepeatFinalFlightWhenForwarderRepeatsItsFlight(t *testing.T) {

@@ -13,6 +13,8 @@ const (
 	repairMargin = 20 * time.Millisecond
 	// maxReorderLength is the largest distance between a missing packet and the newest one: 2.5 s at 1,200 kbps.
 	maxReorderLength = 512
+	// maxLeadingLossCount bounds the packets that are requested from before the first that arrives.
+	maxLeadingLossCount = 32
 )
 
 // storedPacket is a copy of a packet that waits for an earlier one.
@@ -23,8 +25,7 @@ type storedPacket struct {
 
 var storedPackets = sync.Pool{New: func() any { return new(storedPacket) }}
 
-// reorderBuffer releases the packets of one slot by increasing sequence number. Like a
-// browser, it starts at the first packet that arrives. It holds no memory without a gap.
+// reorderBuffer releases the packets of one slot by increasing sequence number. It holds no memory without a gap.
 type reorderBuffer struct {
 	// entries[i] has the sequence number nextSequence+i. The last entry is never missing.
 	entries      []reorderEntry
@@ -42,6 +43,8 @@ type reorderEntry struct {
 
 // acceptInOrder reports whether packet can be delivered without being stored.
 func (b *reorderBuffer) acceptInOrder(packet *Packet) bool {
+	// A slot starts with sequence number 0, so the loss of its first packets can be repaired too.
+	b.isStarted = b.isStarted || packet.Sequence < maxLeadingLossCount && !packet.KeyframeStart
 	if b.isStarted && (packet.Sequence != b.nextSequence || len(b.entries) > 0) {
 		return false
 	}

@@ -43,6 +43,8 @@ export class MediaConnection {
   /** @type {Assignment | null} */
   #assignment = null;
   #lastTransportID = 0;
+  /** The transport whose forwarder reported suspendedSourceIDs. */
+  #statusTransportID = 0;
   #transportStartTime = 0;
   #pollTimer;
   #slotCount;
@@ -121,6 +123,7 @@ export class MediaConnection {
     // Transport 0 means any: the gateway knows none of this session.
     if (rehome && this.transport?.forwarder && [0, this.transport.id].includes(rehome.transport_id)) this.#replaceTransport(rehome.planned ?? false);
     if (status && status.transport_id === this.transport?.id) {
+      this.#statusTransportID = status.transport_id;
       this.estimateKbps = status.estimate_kbps;
       this.suspendedSourceIDs = new Set(status.suspended);
     }
@@ -214,7 +217,9 @@ export class MediaConnection {
     if (!transport.isConnected()) {
       if (transport.forwarder && ageMs > CONNECT_TIMEOUT_MS) this.#replaceTransport(false);
     } else if (this.#replacedTransport) {
-      const hasAllTiles = this.tiles.every((tile) => transport.getVideoTrack(tile.slot, tile.source_id));
+      const isSuspended = (/** @type {Tile} */ tile) =>
+        this.#statusTransportID === transport.id && this.suspendedSourceIDs.has(tile.source_id);
+      const hasAllTiles = this.tiles.every((tile) => transport.getVideoTrack(tile.slot, tile.source_id) || isSuspended(tile));
       if (hasAllTiles || ageMs > MOVE_TIMEOUT_MS) this.#finishMove();
     } else if (ageMs > SPARE_DELAY_MS) {
       this.#spareTransport ??= this.#createTransport();
