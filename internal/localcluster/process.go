@@ -37,6 +37,7 @@ type Process struct {
 	zoneIndex         int
 	arguments         []string
 	isDeferred        bool
+	hasIdlePriority   bool
 	unpinnedCoreCount int
 
 	mutex  sync.Mutex
@@ -59,6 +60,9 @@ type child struct {
 	isPaused   bool
 	isStopping bool
 }
+
+// StartPinned starts command on cpus, or with this process's affinity if cpus is empty. Pinning needs Linux.
+func StartPinned(command *exec.Cmd, cpus []int) error { return startCommand(command, cpus, false) }
 
 func (p *Process) holdsLease() bool { return p.Role == pki.RoleForwarder || p.Role == pki.RoleGateway }
 
@@ -94,7 +98,7 @@ func (p *Process) Start() error {
 	if err != nil {
 		return err
 	}
-	if err := StartPinned(command, p.CPUs); err != nil {
+	if err := startCommand(command, p.CPUs, p.hasIdlePriority); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.startCount++

@@ -10,30 +10,44 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// StartPinned starts command on cpus, or with this process's affinity if cpus is empty.
+// startCommand is StartPinned. With hasIdlePriority, the child runs only on CPUs that no other process needs.
 //
 // The child gets its own process group. Ctrl-C then reaches only the supervisor, and if the
 // supervisor dies while the child is paused, the kernel sends the orphaned group SIGHUP and SIGCONT.
-func StartPinned(command *exec.Cmd, cpus []int) error {
+func startCommand(command *exec.Cmd, cpus []int, hasIdlePriority bool) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if len(cpus) == 0 {
+	if len(cpus) == 0 && !hasIdlePriority {
 		return command.Start()
 	}
 	result := make(chan error)
 	go func() {
-		// The child inherits this thread's affinity. The thread stays locked, so it ends with the goroutine.
+		// The child inherits this thread's affinity and policy. The thread stays locked, so it ends with the goroutine.
 		runtime.LockOSThread()
-		var affinity unix.CPUSet
-		for _, cpu := range cpus {
-			affinity.Set(cpu)
-		}
-		if err := unix.SchedSetaffinity(0, &affinity); err != nil {
-			result <- fmt.Errorf("pin to CPUs %v: %w", cpus, err)
+		if err := configureThread(cpus, hasIdlePriority); err != nil {
+			result <- err
 			return
 		}
 		result <- command.Start()
 	}()
 	return <-result
+}
+
+func configureThread(cpus []int, hasIdlePriority bool) error {
+	if len(cpus) > 0 {
+		var affinity unix.CPUSet
+		for _, cpu := range cpus {
+			affinity.Set(cpu)
+		}
+		if err := unix.SchedSetaffinity(0, &affinity); err != nil {
+			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
+		}
+	}
+	if hasIdlePriority {
+		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
+			return fmt.Errorf("set the policy SCHED_IDLE: %w", err)
+		}
+	}
+	return nil
 }
 
 func signalPause(process *os.Process, isPaused bool) error {

@@ -8,8 +8,8 @@ import (
 	"os/exec"
 )
 
-// StartPinned starts command. Pinning to cpus needs Linux.
-func StartPinned(command *exec.Cmd, cpus []int) error {
+// startCommand ignores the priority. Pinning to cpus needs Linux.
+func startCommand(command *exec.Cmd, cpus []int, _ bool) error {
 	if len(cpus) > 0 {
 		return errors.New("CPU pinning needs Linux")
 	}

@@ -14,6 +14,9 @@ const (
 	globalControllerCount = 3
 	// metricsPort is the same for all processes, each on its own address.
 	metricsPort = 9900
+	// The forwarders of an overflow zone with more than maxStartsPerCPU for each CPU get idle priority.
+	// They stand for other machines, and their simultaneous start would stall every running process.
+	maxStartsPerCPU = 4
 )
 
 // planTopology fills Config and Processes. Global controllers are spread over the home zones.
@@ -129,6 +132,7 @@ func (p *topologyPlanner) addForwarders(zoneIndex int) {
 		process := p.addProcess(pki.RoleForwarder, fmt.Sprintf("%s-forwarder-%d", zone.Name, index+1), zoneIndex)
 		process.arguments = append(process.arguments, "--media-port", "0", "--relay-port", "0", "--tcp-port", "0")
 		process.isDeferred = index >= zone.ForwarderCount-zone.DeferredForwarderCount
+		process.hasIdlePriority = zone.Overflow && zone.ForwarderCount > maxStartsPerCPU*runtime.NumCPU()
 		process.CPUs = nil
 		if p.options.GetForwarderCPUs != nil {
 			process.CPUs = p.options.GetForwarderCPUs(p.forwarderCount)
