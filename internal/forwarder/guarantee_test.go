@@ -10,7 +10,7 @@ import (
 
 func TestGuaranteeAdmitsBeyondTheLimitUpToMaxOvercommit(t *testing.T) {
 	// Each member costs 1,372 kbps, and the admission limit is 12,600 kbps.
-	for guaranteedKbps, expectedCount := range map[uint64]int{0: 9, 17_000: 12, 100_000: 13} {
+	for guaranteedKbps, expectedCount := range map[uint64]int{0: 9, 17_000: 12, 100_000: 16} {
 		f := startTestForwarder(t, 1, 1, 14_000)
 		assigned := &clusterpb.AssignedForwarder{Node: f.node, GuaranteedKbps: guaranteedKbps}
 		f.executeSync(&clusterpb.SyncMeeting{Assignment: &clusterpb.Assignment{Forwarders: []*clusterpb.AssignedForwarder{assigned}}})

@@ -90,14 +90,16 @@ type Forwarder struct {
 	IsUnavailable bool
 	// IsDraining keeps new load off the forwarder and moves its meetings.
 	IsDraining bool
+	// IsCPUBound says that the capacity is an estimate of the CPU's, not an egress limit.
+	IsCPUBound bool
 
-	zone         *Zone
-	capacityKbps int64
-	// cpuUtilization is that of the latest report. baselineKbps and baselineCPUUtilization
-	// are the means of the recent reports without shedding.
-	cpuUtilization, baselineCPUUtilization float64
-	baselineKbps                           int64
-	shares                                 []*Share
+	zone *Zone
+	// capacityKbps is the smoothed reportedCapacityKbps.
+	capacityKbps, reportedCapacityKbps int64
+	// cpuUtilization is that of the latest report.
+	cpuUtilization float64
+	baseline       baseline
+	shares         []*Share
 	// load is the sum over the shares that are not leaving, plus unattributedKbps.
 	load Load
 	// leavingKbps is the reported load of the leaving shares.
@@ -115,6 +117,8 @@ type Forwarder struct {
 	avoidedUntil time.Duration
 	// relievedAt is when a move last started or ended here. Earlier reports overstate the load.
 	relievedAt time.Duration
+	// handshakesEndAt is when the members of the latest failover have connected here.
+	handshakesEndAt time.Duration
 	// reliefEndsAt is when this forwarder stops delaying the relief of others.
 	reliefEndsAt time.Duration
 	// overCapacity and overCeiling filter out a passing dip of the reported capacity.
@@ -135,7 +139,10 @@ type Fleet struct {
 	// unservedMeetings holds every meeting that lost a share and found no replacement.
 	unservedMeetings []*Meeting
 	memberCost       costEstimator
-	now              time.Duration
+	// advancedAt is the time of the latest AdvanceClock.
+	now, advancedAt time.Duration
+
+	bootEndsAt, overcommitEndsAt, failoverShortageEndsAt time.Duration
 }
 
 // NewFleet returns a fleet with no zones.
@@ -165,7 +172,7 @@ func (f *Fleet) FindZone(name string) *Zone {
 
 // AddForwarder adds an idle forwarder to zone.
 func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64) *Forwarder {
-	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1), baselineKbps: capacityKbps}
+	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1), reportedCapacityKbps: max(capacityKbps, 1)}
 	f.forwarders[incarnation] = forwarder
 	zone.forwarders = append(zone.forwarders, forwarder)
 	return forwarder
@@ -199,6 +206,7 @@ func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 	slices.SortStableFunc(affected, func(a, b *Meeting) int { return int(b.unservedKbps - a.unservedKbps) })
 	for _, meeting := range affected {
 		f.replaceLostShares(meeting)
+		f.failoverShortageEndsAt = f.now + failoverShortageTime
 	}
 	return affected
 }
@@ -217,13 +225,17 @@ func (f *Fleet) AdvanceClock(now time.Duration) {
 	}
 	for _, zone := range f.zones {
 		zone.recordDemand(now)
+		for _, forwarder := range zone.forwarders {
+			forwarder.smoothCapacity(now - f.advancedAt)
+		}
 	}
+	f.advancedAt = now
 }
 
 // GetLoad returns the forwarder's estimated load, without the meetings that are leaving it.
 func (w *Forwarder) GetLoad() Load { return w.load }
 
-// GetCapacityKbps returns the forwarder's latest reported capacity.
+// GetCapacityKbps returns the forwarder's smoothed capacity.
 func (w *Forwarder) GetCapacityKbps() int64 { return w.capacityKbps }
 
 // GetMeasuredKbps returns the forwarder's latest reported egress.
@@ -267,6 +279,10 @@ func (z *Zone) HasMeetings() bool {
 
 // getUsableShare returns the share of a forwarder's capacity that joins may fill.
 func (f *Fleet) getUsableShare() float64 { return 1 - f.options.FailoverReserve }
+
+func (f *Fleet) getComfortableUtilization() float64 {
+	return comfortableShareOfUsable * f.getUsableShare()
+}
 
 func scaleKbps(kbps int64, factor float64) int64 { return int64(float64(kbps) * factor) }
 

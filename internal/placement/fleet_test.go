@@ -27,16 +27,19 @@ func newTestFleet(forwarderCounts ...int) *Fleet {
 	return fleet
 }
 
+func newRequest(fleet *Fleet, declaredSize int) Request {
+	return Request{MeetingID: fmt.Sprint("meeting-", len(fleet.meetings)), OriginZone: fleet.zones[0], DeclaredSize: declaredSize, FirstMemberKbps: memberKbps}
+}
+
 func placeMeeting(t testing.TB, fleet *Fleet, declaredSize, memberCount int) *Meeting {
-	request := Request{MeetingID: fmt.Sprint("meeting-", len(fleet.meetings)), OriginZone: fleet.zones[0], DeclaredSize: declaredSize, FirstMemberKbps: memberKbps}
-	meeting, err := fleet.PlaceMeeting(fleet.now, request)
+	meeting, err := fleet.PlaceMeeting(fleet.now, newRequest(fleet, declaredSize))
 	require.NoError(t, err)
 	fleet.SetMemberCount(fleet.now, meeting, memberCount)
 	return meeting
 }
 
-// reportLoad reports every meeting as being wholly on its last forwarder.
-func reportLoad(fleet *Fleet, forwarder *Forwarder, isShedding bool) {
+// buildReport lists every meeting as being wholly on its last forwarder.
+func buildReport(fleet *Fleet, forwarder *Forwarder, isShedding bool) Report {
 	report := Report{MeasuredAt: fleet.now, CapacityKbps: forwarderKbps, IsShedding: isShedding}
 	for _, share := range forwarder.shares {
 		if meeting := share.meeting; share == meeting.Shares[len(meeting.Shares)-1] {
@@ -44,7 +47,11 @@ func reportLoad(fleet *Fleet, forwarder *Forwarder, isShedding bool) {
 			report.Meetings, report.CommittedKbps = append(report.Meetings, MeetingReport{meeting.ID, meeting.GetMemberCount(), kbps}), report.CommittedKbps+kbps
 		}
 	}
-	fleet.ApplyReport(fleet.now, forwarder, report)
+	return report
+}
+
+func reportLoad(fleet *Fleet, forwarder *Forwarder, isShedding bool) {
+	fleet.ApplyReport(fleet.now, forwarder, buildReport(fleet, forwarder, isShedding))
 }
 
 // runMoves completes every move at once for duration, and returns their number.

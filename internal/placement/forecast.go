@@ -14,7 +14,7 @@ const (
 	// Classes start at random, so a growth of n classes has a standard deviation of
 	// sqrt(n). Discounting noiseDeviationCount of them keeps a burst in a small zone
 	// from passing for a storm, and costs a large zone nothing.
-	noiseDeviationCount = 1.2
+	noiseDeviationCount = 2
 	// accelerationFactor allows for a storm whose rate is still rising.
 	accelerationFactor = 1.6
 

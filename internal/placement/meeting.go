@@ -31,6 +31,8 @@ type Share struct {
 	Forwarder *Forwarder
 	// AllottedKbps is the load that the owner gateway should direct here.
 	AllottedKbps int64
+	// GuaranteedKbps is the load that the forwarder admits even beyond its admission limit.
+	GuaranteedKbps int64
 	// IsLeaving is set from the start of a planned move until the forwarder has stopped.
 	IsLeaving bool
 

@@ -2,12 +2,8 @@ package placement
 
 import "time"
 
-const (
-	// sheddingAvoidanceTime keeps load off a forwarder whose capacity may drop again.
-	sheddingAvoidanceTime = 30 * time.Second
-	// baselineReportCount is the memory of a forwarder's baseline capacity, about 10 s.
-	baselineReportCount = 20
-)
+// sheddingAvoidanceTime keeps load off a forwarder whose capacity may drop again.
+const sheddingAvoidanceTime = 30 * time.Second
 
 // Report is a forwarder's load report.
 type Report struct {
@@ -41,14 +37,9 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, report Repo
 	}
 	forwarder.reportedAt, forwarder.isShedding, forwarder.cpuUtilization = report.MeasuredAt, report.IsShedding, report.CPUUtilization
 	forwarder.reportedKbps, forwarder.measuredKbps = max(report.CommittedKbps, report.MeasuredKbps), report.MeasuredKbps
-	if report.CapacityKbps > 0 {
-		forwarder.capacityKbps = report.CapacityKbps
-	}
-	if report.IsShedding {
+	forwarder.recordCapacity(report)
+	if report.IsShedding && !forwarder.isCPUBusy() && report.MeasuredAt >= forwarder.handshakesEndAt {
 		forwarder.avoidedUntil = now + sheddingAvoidanceTime
-	} else {
-		forwarder.baselineKbps += (forwarder.capacityKbps - forwarder.baselineKbps) / baselineReportCount
-		forwarder.baselineCPUUtilization += (report.CPUUtilization - forwarder.baselineCPUUtilization) / baselineReportCount
 	}
 	unattributedKbps := forwarder.reportedKbps
 	for _, entry := range report.Meetings {

@@ -136,12 +136,9 @@ func (m *Machine) GetLookahead() time.Duration {
 	return bootTime + RegistrationTime
 }
 
-// IsZoneDue reports whether a starting zone is on schedule to take meetings within duration.
-func (m *Machine) IsZoneDue(now, duration time.Duration) bool {
-	return slices.ContainsFunc(m.zones, func(zone *zone) bool {
-		bootedAt := zone.expectedUntil - lateStartMargin - RegistrationTime
-		return zone.State == StateStarting && now+duration >= bootedAt && now < zone.expectedUntil
-	})
+// IsZoneBooting reports whether a starting zone is on schedule.
+func (m *Machine) IsZoneBooting(now time.Duration) bool {
+	return slices.ContainsFunc(m.zones, func(zone *zone) bool { return zone.State == StateStarting && now < zone.expectedUntil })
 }
 
 // AdvanceClock makes all decisions that are due. Call it every few hundred milliseconds.

@@ -12,7 +12,7 @@ import (
 var layerKbps = [signaling.LayerCount]uint64{170, 556, 1310}
 
 // MaxOvercommitFactor bounds the expected rate of guaranteed admissions, as a multiple of the admission limit.
-const MaxOvercommitFactor = 1.5
+const MaxOvercommitFactor = 1.8
 
 const (
 	// audioKbps is the IP rate of one speaker. A class rarely has more for long.

@@ -105,7 +105,8 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 	}
 	for _, share := range target.placement.Shares {
 		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{
-			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving, ReservedKbps: uint64(share.AllottedKbps),
+			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving,
+			ReservedKbps: uint64(share.AllottedKbps), GuaranteedKbps: uint64(share.GuaranteedKbps),
 		})
 	}
 	return assignment

@@ -160,6 +160,17 @@ func TestInvalidRequestsAreRefusedWithoutRetry(t *testing.T) {
 	}
 }
 
+func TestRefusalsForAPinnedZoneDoNotLengthenOtherRetryIntervals(t *testing.T) {
+	leader := newTestLeader(t, 0)
+	for range 30 {
+		var result answer
+		leader.ResolveMeeting(leader.now, &clusterpb.ResolveMeetingRequest{MeetingId: "pinned", GatewayIncarnation: leader.gateway, PinnedZone: "south"}, result.receive)
+		require.Equal(t, string(signaling.CodeOverloaded), result.GetRefusal().GetCode())
+		leader.advance(time.Second)
+	}
+	require.InDelta(t, 1400, leader.startResolve("class").GetRefusal().GetRetryAfterMs(), 700)
+}
+
 func TestDeadForwardersMeetingsSpreadInOneTransaction(t *testing.T) {
 	leader := newTestLeader(t, 1)
 	for index := range 4 {

@@ -20,8 +20,6 @@ const (
 	// Beyond it, new meetings are refused so that running ones keep their latency.
 	maxPendingWriteCount = 10_000
 	maxMeetingIDBytes    = 256
-	// dueZoneLeadTime is about how long the members of a new class take to arrive.
-	dueZoneLeadTime = 8 * time.Second
 	// A refusal's retry interval is uniform between the minimum and three times that,
 	// so that refused clients do not return together.
 	minOverloadRetryInterval    = 700 * time.Millisecond
@@ -41,6 +39,9 @@ var (
 	// ErrStaleEpoch means that the request names an epoch that is no longer current.
 	ErrStaleEpoch = errors.New("stale epoch")
 )
+
+// errPinnedZoneFull is no overload of the fleet, so it does not lengthen the retry interval of other clients.
+var errPinnedZoneFull = &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder of the pinned zone has capacity for a new meeting"}
 
 // Reply receives the result of a request: at once, or from a later CompleteWrite.
 // It is never called if the term ends first.
@@ -92,8 +93,10 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	placed, err := l.fleet.PlaceMeeting(now, placement.Request{
 		MeetingID: request.MeetingId, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
 		DeclaredSize: int(declaredSize), FirstMemberKbps: int64(admission.ComputeCost(request.SlotLayers, 0).ExpectedKbps),
-		IsCapacityDue: l.overflow.IsZoneDue(now, dueZoneLeadTime),
 	})
+	if err != nil && request.PinnedZone != "" {
+		return errPinnedZoneFull
+	}
 	if err != nil {
 		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for a new meeting"}
 	}
@@ -116,7 +119,10 @@ func (l *Leader) newRefusalResponse(now time.Duration, cause *signaling.Error) *
 	if cause.Code != signaling.CodeInvalidRequest {
 		minInterval := minUnavailableRetryInterval
 		if cause.Code == signaling.CodeOverloaded {
-			minInterval = minOverloadRetryInterval + min(l.recordOverload(now)/overloadBackoffDivisor, maxOverloadBackoff)
+			minInterval = minOverloadRetryInterval
+		}
+		if cause.Code == signaling.CodeOverloaded && cause != errPinnedZoneFull {
+			minInterval += min(l.recordOverload(now)/overloadBackoffDivisor, maxOverloadBackoff)
 		}
 		refusal.RetryAfterMs = uint32(minInterval.Milliseconds() + l.random.Int64N(2*minInterval.Milliseconds()))
 	}

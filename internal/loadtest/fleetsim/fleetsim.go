@@ -33,8 +33,8 @@ const (
 	// admissionDeadline is when a member that has not been admitted counts as refused.
 	admissionDeadline = 5 * time.Second
 
-	defaultForwarderKbps = 2_500_000
-	defaultGatewayCount  = 2
+	defaultEgressLimitMbps = 2500
+	defaultGatewayCount    = 2
 )
 
 // MaxFleetScale bounds the memory of the simulated fleet.
@@ -99,6 +99,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 func newCluster(options Options) *config.Cluster {
 	cluster, settings := config.NewCluster(), options.Scenario.Cluster
 	cluster.Placement.Policy, cluster.Placement.Rebalancing = options.Policy, settings.Rebalancing
+	cluster.Forwarder.EgressLimitMbps = settings.ForwarderEgressLimitMbps
+	if settings.CoresPerForwarder == 0 {
+		cluster.Forwarder.EgressLimitMbps = cmp.Or(settings.ForwarderEgressLimitMbps, defaultEgressLimitMbps)
+	}
 	for _, zone := range settings.Zones {
 		cluster.Zones = append(cluster.Zones, config.Zone{
 			Name: zone.Name, Role: config.ZoneRole(zone.Role), Provisioner: config.Provisioner{BootTime: settings.OverflowStartupDelay},

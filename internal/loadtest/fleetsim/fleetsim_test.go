@@ -57,8 +57,37 @@ func TestPlacementScenariosMeetTheirSimulatedCriteria(t *testing.T) {
 
 func TestLightLoadStartsNoOverflowZone(t *testing.T) {
 	loaded := loadScenario(t, "overflow")
-	result := runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: loaded.Seed, Scale: 0.3})
-	require.Zero(t, result.Metrics["overflow_start_count"])
+	for seed := range uint64(50) {
+		result := runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: seed, Scale: 0.3})
+		require.Zero(t, result.Metrics["overflow_start_count"], "seed %d", seed)
+	}
+}
+
+// With these seeds, the arrivals are slow at first and then steep, so the zone is requested late.
+func TestLateOverflowZoneIsBridgedWithoutRefusals(t *testing.T) {
+	loaded := loadScenario(t, "overflow")
+	for _, seed := range []uint64{451, 7301, 7302} {
+		result := runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: seed})
+		requirePassed(t, result)
+		require.Greater(t, result.Metrics["peak_forwarder_utilization"], 1.0)
+		require.Less(t, result.Metrics["shed_full_quality_s"], 3.0, "the overcommit must end with the boot")
+	}
+}
+
+func TestNearlyFullFleetSpreadsAFailoverOverAllZones(t *testing.T) {
+	loaded := loadScenario(t, "school-hour")
+	for seed := range uint64(10) {
+		result := runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: seed, Scale: 4})
+		requirePassed(t, result)
+		require.Less(t, result.Metrics["peak_forwarder_utilization"], 0.92, "seed %d", seed)
+		require.Less(t, result.Metrics["moved_meeting_count"], 25.0, "seed %d", seed)
+	}
+}
+
+func TestFullOriginZoneSplitsFewMeetings(t *testing.T) {
+	result := runSimulation(t, fleetsim.Options{Scenario: loadScenario(t, "separate-machines/full-scale"), Seed: 1, Scale: 0.125, FleetScale: 0.125})
+	requirePassed(t, result)
+	require.Less(t, result.Metrics["split_small_meeting_share"], 0.025)
 }
 
 // stormScenario has 2,000 joins per second for 90 s, in meetings that grow after

@@ -41,11 +41,10 @@ type usage struct {
 }
 
 func (s *simulation) newForwarder(target *zone, name string) *forwarder {
-	settings := s.options.Scenario.Cluster
-	limitKbps := cmp.Or(int64(settings.ForwarderEgressLimitMbps*1000), defaultForwarderKbps)
+	limitKbps := int64(s.cluster.Forwarder.EgressLimitMbps * 1000)
 	created := &forwarder{zone: target, nominalKbps: limitKbps, capacityKbps: limitKbps}
-	if settings.ForwarderEgressLimitMbps == 0 && settings.CoresPerForwarder > 0 {
-		created.processor = newProcessor(settings.CoresPerForwarder, s.random)
+	if limitKbps == 0 {
+		created.processor = newProcessor(s.options.Scenario.Cluster.CoresPerForwarder, s.random)
 		created.nominalKbps, created.capacityKbps = created.processor.capacityKbps, created.processor.estimateCapacityKbps()
 	}
 	created.registration = &clusterpb.Node{

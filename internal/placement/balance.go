@@ -1,0 +1,135 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A forwarder is unbalanced above imbalanceFactor times its zone's mean
+	// utilization, but never below minUnbalancedUtilization, where a move gains nothing.
+	imbalanceFactor          = 1.13
+	minUnbalancedUtilization = 0.72
+	// minBalanceGain is the utilization by which a move must lower the fuller of two
+	// forwarders. It rules out a move that a later one would reverse.
+	minBalanceGain = 0.03
+	// A forwarder beyond its usable capacity, or CPU-bound and beyond crowdedUtilization, also gives
+	// meetings to other zones, if their forwarders stay minCrossZoneGain emptier.
+	crowdedUtilization = 0.81
+	minCrossZoneGain   = 0.07
+	// settlingTime is how long after its last growth a meeting may make an optional move.
+	settlingTime = 4 * time.Second
+	// endingShareOfPeak is the size below which a meeting is about to free its load anyway.
+	endingShareOfPeak = 0.7
+)
+
+func (f *Fleet) getBalanceCeiling(zone *Zone) float64 {
+	summary := zone.Summarize()
+	meanUtilization := float64(summary.Load.Imminent) / float64(max(summary.CapacityKbps, 1))
+	return min(f.getUsableShare(), max(minUnbalancedUtilization, imbalanceFactor*meanUtilization))
+}
+
+// canMoveOptionally requires a settled meeting whose forwarders are healthy and have
+// reported it. In a storm, handshakes are scarce and a pause in growth means little.
+func (m *Meeting) canMoveOptionally(now time.Duration) bool {
+	isEnding := float64(m.growth.MemberCount) <= endingShareOfPeak*float64(m.growth.PeakMemberCount)
+	if isEnding || m.originZone.isInStorm(now) || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
+		return false
+	}
+	return !slices.ContainsFunc(m.Shares, func(share *Share) bool {
+		return !share.Forwarder.IsActive() || share.Forwarder.reportedAt <= m.growth.CreatedAt
+	}) && slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.reportedMemberCount > 0 })
+}
+
+// consolidateMeetings reunites the small meetings that span forwarders.
+func (f *Fleet) consolidateMeetings(ceilings map[*Zone]float64) []*Meeting {
+	var moved []*Meeting
+	f.splitMeetings = slices.DeleteFunc(f.splitMeetings, func(meeting *Meeting) bool {
+		meeting.isListedAsSplit = len(meeting.Shares) > 1
+		isCandidate := meeting.isListedAsSplit && meeting.growth.MemberCount <= largeMeetingMemberCount
+		if isCandidate && len(moved) < maxOptionalMovesPerPass && meeting.canMoveOptionally(f.now) && f.consolidateMeeting(meeting, ceilings) {
+			moved = append(moved, meeting)
+		}
+		return !meeting.isListedAsSplit
+	})
+	return moved
+}
+
+// consolidateMeeting merges one share into another of the same meeting, so that the
+// members of the second stay where they are. It moves the smallest share that leaves
+// its target balanced, else the one that leaves its target emptiest.
+func (f *Fleet) consolidateMeeting(meeting *Meeting, ceilings map[*Zone]float64) bool {
+	var bestSource, bestTarget *Share
+	var bestExcess float64
+	for _, source := range meeting.Shares {
+		for _, target := range meeting.Shares {
+			query := search{kbps: source.load.Imminent, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare(), meeting: meeting, includesCurrent: true}
+			if source == target || !f.isEligible(target.Forwarder, &query) {
+				continue
+			}
+			excess := max(0, f.getRank(target.Forwarder, &query)-ceilings[target.Forwarder.zone])
+			if bestSource == nil || cmp.Or(cmp.Compare(excess, bestExcess), cmp.Compare(source.load.Imminent, bestSource.load.Imminent)) < 0 {
+				bestSource, bestTarget, bestExcess = source, target, excess
+			}
+		}
+	}
+	if bestSource != nil {
+		f.moveShareTo(bestSource, MoveReasonConsolidation, bestTarget.Forwarder)
+	}
+	return bestSource != nil
+}
+
+// moveShareTo starts the move of one share's members to forwarder.
+func (f *Fleet) moveShareTo(share *Share, reason MoveReason, forwarder *Forwarder) {
+	target := f.attachShare(share.meeting, forwarder, 0)
+	target.AllottedKbps = target.load.Imminent + share.load.Imminent
+	f.startMove(share, reason)
+}
+
+func (f *Fleet) isCrowded(forwarder *Forwarder) bool {
+	utilization := float64(forwarder.load.Present) / float64(forwarder.capacityKbps)
+	return utilization > f.getUsableShare() || forwarder.IsCPUBound && utilization > crowdedUtilization
+}
+
+// balanceForwarder moves one small meeting within the zone or, off a crowded forwarder, to any zone.
+func (f *Fleet) balanceForwarder(source *Forwarder, ceiling float64) (moved *Meeting) {
+	if !source.IsActive() || source.leavingKbps > 0 || f.now < source.handshakesEndAt {
+		return nil
+	}
+	if source.getUtilization() > ceiling {
+		moved = f.moveToEmptiest(source, []*Zone{source.zone}, minBalanceGain)
+	}
+	if moved == nil && f.isCrowded(source) {
+		moved = f.moveToEmptiest(source, f.zones, minCrossZoneGain)
+	}
+	return moved
+}
+
+// moveToEmptiest moves the meeting that leaves source and the emptiest forwarder of zones
+// most even. That forwarder must stay minGain below the present utilization of source.
+func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone, minGain float64) *Meeting {
+	query := search{fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minGain), meeting: &Meeting{}}
+	target := f.findInZones(zones, &query)
+	if target == nil {
+		return nil
+	}
+	// On a large forwarder, no class amounts to minBalanceGain.
+	minKbps := min(scaleKbps(source.capacityKbps, minBalanceGain), int64(typicalMemberCount*f.memberCost.estimateMemberKbps(0, 0)/2))
+	var best *Meeting
+	bestUtilization := source.getUtilization()
+	for _, share := range source.shares {
+		meeting := share.meeting
+		query.kbps = share.load.Imminent
+		sourceUtilization := float64(source.load.Imminent-query.kbps) / float64(source.capacityKbps)
+		utilization := max(sourceUtilization, f.getRank(target, &query))
+		isCandidate := len(meeting.Shares) == 1 && meeting.growth.MemberCount <= largeMeetingMemberCount && query.kbps >= minKbps
+		if utilization < bestUtilization && isCandidate && f.isEligible(target, &query) && meeting.canMoveOptionally(f.now) {
+			best, bestUtilization = meeting, utilization
+		}
+	}
+	if best != nil {
+		f.moveShareTo(best.Shares[0], MoveReasonBalance, target)
+	}
+	return best
+}
