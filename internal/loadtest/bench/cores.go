@@ -49,3 +49,21 @@ func (a coreAssignment) getForwarderCPUs(forwarderIndex int) []int {
 	}
 	return a.forwarders[forwarderIndex*a.coresPerForwarder:][:a.coresPerForwarder]
 }
+
+// isComplete reports whether every process has CPUs that the other parts do not use.
+func (a coreAssignment) isComplete() bool {
+	return a.harness != nil && a.forwarders != nil && a.control != nil
+}
+
+// divideHarnessCPUs gives each of loopCount event loops CPUs of its own, so that the kernel cannot
+// put two busy loops on one. It returns nil if the harness has fewer CPUs, or shares them with servers.
+func (a coreAssignment) divideHarnessCPUs(loopCount int) [][]int {
+	if !a.isComplete() || loopCount > len(a.harness) {
+		return nil
+	}
+	parts := make([][]int, loopCount)
+	for index, cpu := range a.harness {
+		parts[index%loopCount] = append(parts[index%loopCount], cpu)
+	}
+	return parts
+}

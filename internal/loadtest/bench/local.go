@@ -69,7 +69,7 @@ func (r *run) pinHarness() (unpin func()) {
 		r.printProgress("%s", r.cores.note)
 	}
 	// A server without CPUs of its own would inherit the harness's.
-	if r.cores.harness == nil || r.cores.forwarders == nil || r.cores.control == nil {
+	if !r.cores.isComplete() {
 		return func() {}
 	}
 	PinThisProcess(r.cores.harness)

@@ -71,6 +71,10 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 		coreCount = runtime.NumCPU()
 	}
 	settings.Worker.Count, settings.LoopCount = planWorkers(descriptorCount, settings.EstimateLoopCount(participants), getOpenFileLimit(), coreCount)
+	workerCPUs := r.cores.divideHarnessCPUs(settings.Worker.Count * settings.LoopCount)
+	if workerCPUs != nil {
+		settings.Worker.Count, settings.LoopCount = len(workerCPUs), 1
+	}
 	settings.HistoryDirectory = r.HistoryDirectory
 	settings.SharedMemoryPath = filepath.Join(r.HistoryDirectory, "shared-queues")
 	pool := &workerPool{sharedMemoryPath: settings.SharedMemoryPath}
@@ -79,15 +83,18 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 			pool.stop()
 		}
 	}()
-	// The processors beyond the loops run handshakes, WebSockets and the garbage collector.
-	processorCount := max(settings.LoopCount+1, min(settings.LoopCount+3, coreCount))
 	memoryLimitBytes := readMemoryBytes() / 2 / int64(settings.Worker.Count)
 	reservedHeapBytes := min(generator.EstimateHeapBytes(participants)/int64(settings.Worker.Count), cmp.Or(memoryLimitBytes/2, defaultMaxReservedHeapBytes))
 	for index := range settings.Worker.Count {
 		settings.Worker.Index = index
+		// The processors beyond the loops run handshakes, WebSockets and the garbage collector.
+		cpus, processorCount := r.cores.harness, max(settings.LoopCount+1, min(settings.LoopCount+3, coreCount))
+		if workerCPUs != nil {
+			cpus, processorCount = workerCPUs[index], len(workerCPUs[index])
+		}
 		worker, err := r.startWorker(workerConfig{
 			Settings: settings, SecretsDirectory: r.secretsDirectory, MemoryLimitBytes: memoryLimitBytes, ReservedHeapBytes: reservedHeapBytes,
-		}, processorCount)
+		}, cpus, processorCount)
 		if err != nil {
 			return nil, fmt.Errorf("start worker %d: %w", index, err)
 		}
@@ -106,7 +113,7 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 	return pool, nil
 }
 
-func (r *run) startWorker(config workerConfig, processorCount int) (*workerProcess, error) {
+func (r *run) startWorker(config workerConfig, cpus []int, processorCount int) (*workerProcess, error) {
 	basePath := filepath.Join(r.getLogDirectory(), fmt.Sprintf("shard-%d-worker-%d", config.Settings.Shard.Index, config.Settings.Worker.Index))
 	if r.ProfileWorkers {
 		config.ProfilePath = basePath + ".pprof"
@@ -125,7 +132,7 @@ func (r *run) startWorker(config workerConfig, processorCount int) (*workerProce
 	if err != nil {
 		return nil, err
 	}
-	if err := localcluster.StartPinned(worker.command, r.cores.harness); err != nil {
+	if err := localcluster.StartPinned(worker.command, cpus); err != nil {
 		return nil, err
 	}
 	go worker.followOutput(output, logFile.Name())

@@ -45,14 +45,16 @@ type receivedDatagram struct {
 	remote  netip.AddrPort
 	// receiver is nil if the client has left the destination address.
 	receiver *session
+	// sendTime is when the datagram reached the socket, and so enters the emulated links.
+	sendTime time.Duration
 	// copyCount copies leave the access link at deliveryTime.
 	deliveryTime time.Duration
 	copyCount    int
 }
 
-// receiveDatagrams passes datagrams that arrived at time now through the emulated links.
-func (l *loop) receiveDatagrams(now time.Duration, datagrams []receivedDatagram) {
-	if second := int(now / time.Second); second > l.meter.trafficSecond {
+// receiveDatagrams passes datagrams, of which there is at least one, through the emulated links.
+func (l *loop) receiveDatagrams(datagrams []receivedDatagram) {
+	if second := int(datagrams[0].sendTime / time.Second); second > l.meter.trafficSecond {
 		l.writeTrafficSamples()
 		l.meter.trafficSecond = second
 	}
@@ -73,7 +75,7 @@ func (l *loop) receiveDatagrams(now time.Duration, datagrams []receivedDatagram)
 		}
 		for index := range burst {
 			datagram := &burst[index]
-			datagram.deliveryTime, datagram.copyCount = l.passLinks(now, path, receiver, len(datagram.payload)+ipOverheadBytes)
+			datagram.deliveryTime, datagram.copyCount = l.passLinks(datagram.sendTime, path, receiver, len(datagram.payload)+ipOverheadBytes)
 		}
 	}
 	for _, burst := range l.bursts {

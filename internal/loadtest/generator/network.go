@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
@@ -13,11 +14,11 @@ import (
 const (
 	// socketBufferBytes is clamped by the kernel to net.core.rmem_max.
 	socketBufferBytes = 16 << 20
-	// socketCost is the load of one shared socket. With 4 MB of rmem_max its buffer then holds
-	// more than 200 ms of packets; each socket costs one system call per poll.
+	// socketCost is the load for which a loop opens a socket.
 	socketCost = 16_000
-	// minSocketCount gives consecutive sessions of a participant different ports.
-	minSocketCount, maxSocketCount = 2, 32
+	// minSocketCount gives consecutive sessions of a participant different ports. With 4 MB of rmem_max,
+	// maxSocketCount sockets hold 200 ms of a full loop's packets. Each costs a system call per poll.
+	minSocketCount, maxSocketCount = 2, 8
 	// minReceiveBatchSize datagrams of several sockets are handled together. They fit the L1 cache.
 	minReceiveBatchSize = 24
 )
@@ -77,7 +78,7 @@ func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*share
 	}
 	for range min(max(estimateCost(participants)/socketCost, minSocketCount), maxSocketCount) {
 		socket, err := listenUDP(udp.Options{
-			Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), PacketInfo: true, BufferBytes: socketBufferBytes,
+			Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), PacketInfo: true, Timestamps: true, BufferBytes: socketBufferBytes,
 		})
 		if err != nil {
 			return nil, errors.Join(err, network.closeSockets())
@@ -131,7 +132,9 @@ func (n *sharedNetwork) receiveDatagrams() {
 			if err != nil {
 				n.loop.reportError(err)
 			}
-			n.appendMessages(socket, messages)
+			if len(messages) > 0 {
+				n.appendMessages(n.loop.generator.readClock(), socket, messages)
+			}
 			// The socket's next Receive overwrites messages.
 			if isFull = len(messages) == udp.BatchSize; isFull || len(n.received) >= minReceiveBatchSize {
 				n.flushReceived()
@@ -141,7 +144,7 @@ func (n *sharedNetwork) receiveDatagrams() {
 	n.flushReceived()
 }
 
-func (n *sharedNetwork) appendMessages(socket *sharedSocket, messages []udp.Message) {
+func (n *sharedNetwork) appendMessages(now time.Duration, socket *sharedSocket, messages []udp.Message) {
 	var receiver *session
 	for index := range messages {
 		// A forwarder sends a client's packets in bursts, so most lookups repeat the previous one.
@@ -151,13 +154,13 @@ func (n *sharedNetwork) appendMessages(socket *sharedSocket, messages []udp.Mess
 				receiver = n.sessions[localAddress{message.Local.As4(), socket.port}]
 			}
 		}
-		n.received = append(n.received, receivedDatagram{payload: message.Payload, remote: message.Remote, receiver: receiver})
+		n.received = append(n.received, receivedDatagram{payload: message.Payload, remote: message.Remote, receiver: receiver, sendTime: now - message.Age})
 	}
 }
 
 func (n *sharedNetwork) flushReceived() {
 	if len(n.received) > 0 {
-		n.loop.receiveDatagrams(n.loop.generator.readClock(), n.received)
+		n.loop.receiveDatagrams(n.received)
 		n.received = n.received[:0]
 	}
 }

@@ -46,11 +46,11 @@ func (n *dedicatedNetwork) readDatagrams(destination *endpoint) {
 		}
 		payload, remote := bytes.Clone(buffer[:byteCount]), netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
 		n.loop.postTask(nil, 0, func(now time.Duration) {
-			datagram := receivedDatagram{payload: payload, remote: remote}
+			datagram := receivedDatagram{payload: payload, remote: remote, sendTime: now}
 			if destination.session.endpoint == destination {
 				datagram.receiver = destination.session
 			}
-			n.loop.receiveDatagrams(now, []receivedDatagram{datagram})
+			n.loop.receiveDatagrams([]receivedDatagram{datagram})
 		})
 	}
 }
