@@ -25,6 +25,14 @@ func TestCoresAreDisjointOrPinningIsDropped(t *testing.T) {
 	require.Contains(t, cores.note, "pins 9 cores and 2 are available")
 }
 
+func TestLoopsGetTheirOwnCPUsOnlyFromAnExclusiveHarness(t *testing.T) {
+	cores := coreAssignment{forwarders: []int{0}, control: []int{1}, harness: []int{2, 3, 4}}
+	require.Equal(t, [][]int{{2, 4}, {3}}, cores.divideHarnessCPUs(2))
+	require.Nil(t, cores.divideHarnessCPUs(4))
+	cores.control = nil
+	require.Nil(t, cores.divideHarnessCPUs(2))
+}
+
 func TestWorkersStayWithinTheDescriptorLimitAndTheCores(t *testing.T) {
 	for _, test := range []struct{ descriptorCount, neededLoopCount, coreCount, expectedLoopCount int }{
 		{40, 1, 2, 1}, {20_000, 70, 16, 16}, {180_000, 27, 32, 24}, {180_000, 27, 2, 12},

@@ -58,3 +58,11 @@ func getOpenFileLimit() int {
 	}
 	return int(min(limit.Cur, maxOpenFileCount))
 }
+
+// growDescriptorTable gives the kernel's descriptor table its final size. Each later doubling would
+// block the calling thread for an RCU grace period, about 30 ms.
+func growDescriptorTable() {
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, getOpenFileLimit()-1); err == nil {
+		_ = unix.Close(descriptor)
+	}
+}

@@ -19,3 +19,5 @@ func readPreciseCPUTime(int) (time.Duration, error) {
 
 // getOpenFileLimit returns the limit of macOS, which is the lower one of the other systems.
 func getOpenFileLimit() int { return 10240 }
+
+func growDescriptorTable() {}

@@ -50,6 +50,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		return fmt.Errorf("read the worker's configuration: %w", err)
 	}
 	hugepages.AdviseHeap(int(min(config.MemoryLimitBytes, maxHugePageBytes)))
+	growDescriptorTable()
 	worker, err := newWorkerGenerator(config)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/synthetic"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
 
 // maxBatchDuration bounds the delay of a signaling message that a media packet causes.
@@ -162,6 +163,9 @@ func (s *session) deliverArrival(delivered *arrival) {
 	case delivered.isMedia:
 		media.Data = copied.payload
 		s.engine.HandleAuthenticatedPacket(s.now, media)
+	case ice.ClassifyDatagram(copied.payload) == ice.ProtocolDTLS:
+		s.loop.handshakeDatagrams = append(s.loop.handshakeDatagrams, handshakeDatagram{s, copied, s.now})
+		return
 	default:
 		s.engine.HandleDatagram(s.now, copied.remote, copied.payload)
 	}

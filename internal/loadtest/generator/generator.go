@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
@@ -107,7 +108,7 @@ func New(options Options) (*Generator, error) {
 	loopCount := max(1, options.LoopCount)
 	groups := distributeParticipants(ListParticipants(options.Plan, options.Shard), options.Worker.getCount()*loopCount)
 	for index, participants := range groups[options.Worker.Index*loopCount:][:loopCount] {
-		loop, err := newLoop(g, fmt.Sprintf("shard-%d-worker-%d-loop-%d", options.Shard.Index, options.Worker.Index, index), participants)
+		loop, err := newLoop(g, fmt.Sprintf("shard-%d%s%d-loop-%d", options.Shard.Index, history.WorkerNameSeparator, options.Worker.Index, index), participants)
 		if err != nil {
 			return nil, errors.Join(err, g.releaseResources())
 		}

@@ -52,6 +52,8 @@ type loop struct {
 	meter     loopMeter
 	// freeArrivals has the arrays of empty arrivalQueues, most recently used last.
 	freeArrivals [][]arrival
+	// handshakeDatagrams have arrived and wait until no event is due.
+	handshakeDatagrams []handshakeDatagram
 	// bursts is scratch space for the runs of datagrams with one sender and one receiver.
 	bursts [][]receivedDatagram
 
@@ -128,6 +130,7 @@ func (l *loop) run(ctx context.Context) {
 		startTime := l.generator.readClock()
 		l.network.receiveDatagrams()
 		if l.handleEvents() {
+			l.runHandshakes(startTime + pollInterval)
 			time.Sleep(startTime + pollInterval - l.clockTime)
 		}
 	}

@@ -39,8 +39,10 @@ type Run struct {
 	EgressSamples     []EgressSample
 	SharedLinkSamples []SharedLinkSample
 	GeneratorSamples  []GeneratorSample
-	OverflowEvents    []OverflowEvent
-	HarnessErrors     []HarnessError
+	// MachineDelays has the scheduling delays of GeneratorSamples for each generator machine.
+	MachineDelays  map[string]*Histogram
+	OverflowEvents []OverflowEvent
+	HarnessErrors  []HarnessError
 }
 
 // NewMeeting returns a meeting that has no records.
@@ -96,3 +98,15 @@ func (r *SharedLinkSample) addToRun(run *Run) {
 func (r *GeneratorSample) addToRun(run *Run) { run.GeneratorSamples = append(run.GeneratorSamples, *r) }
 func (r *OverflowEvent) addToRun(run *Run)   { run.OverflowEvents = append(run.OverflowEvents, *r) }
 func (r *HarnessError) addToRun(run *Run)    { run.HarnessErrors = append(run.HarnessErrors, *r) }
+
+func (r *Run) addMachineDelays(machine string, samples []GeneratorSample) {
+	if r.MachineDelays == nil {
+		r.MachineDelays = map[string]*Histogram{}
+	}
+	if r.MachineDelays[machine] == nil {
+		r.MachineDelays[machine] = &Histogram{}
+	}
+	for index := range samples {
+		r.MachineDelays[machine].Merge(&samples[index].SchedulingDelays)
+	}
+}

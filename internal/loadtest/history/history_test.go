@@ -236,3 +236,24 @@ func BenchmarkRecordPicture(b *testing.B) {
 	require.NoError(b, err)
 	b.ReportMetric(float64(information.Size())/float64(number), "bytes/picture")
 }
+
+func TestSchedulingDelaysAreGroupedByMachine(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, WriteManifest(directory, testManifest))
+	for name, delay := range map[string]time.Duration{"a-worker-0": 10, "a-worker-1": 20, "b-worker-0": 30} {
+		writer, err := NewWriter(directory, name)
+		require.NoError(t, err)
+		var sample GeneratorSample
+		sample.SchedulingDelays.Add(delay * time.Microsecond)
+		writer.WriteRun(&sample)
+		require.NoError(t, writer.Close())
+	}
+	reader, err := Open(directory)
+	require.NoError(t, err)
+	defer reader.Close()
+	run, err := reader.ReadRun()
+	require.NoError(t, err)
+	require.Len(t, run.MachineDelays, 2)
+	require.EqualValues(t, 2, run.MachineDelays["a"].GetCount())
+	require.Equal(t, 30*time.Microsecond, run.MachineDelays["b"].GetPercentile(99))
+}

@@ -94,16 +94,23 @@ func (r *Reader) indexFile(path string) error {
 // ReadRun returns the records that belong to no meeting.
 func (r *Reader) ReadRun() (*Run, error) {
 	run := &Run{}
-	return run, r.readShard(runShard, func(records []byte) error { return decodeRecords(records, run, nil) })
+	return run, r.readShard(runShard, func(fileName string, records []byte) error {
+		firstIndex := len(run.GeneratorSamples)
+		err := decodeRecords(records, run, nil)
+		if machine, _, isFound := strings.Cut(filepath.Base(fileName), WorkerNameSeparator); isFound {
+			run.addMachineDelays(machine, run.GeneratorSamples[firstIndex:])
+		}
+		return err
+	})
 }
 
 // ReadMeeting returns the records of one meeting of r.Plan, from all files.
 func (r *Reader) ReadMeeting(planned *scenario.Meeting) (*Meeting, error) {
 	meeting := NewMeeting(planned)
-	return meeting, r.readShard(uint32(planned.Index), func(records []byte) error { return decodeRecords(records, nil, meeting) })
+	return meeting, r.readShard(uint32(planned.Index), func(_ string, records []byte) error { return decodeRecords(records, nil, meeting) })
 }
 
-func (r *Reader) readShard(shard uint32, decode func(records []byte) error) error {
+func (r *Reader) readShard(shard uint32, decode func(fileName string, records []byte) error) error {
 	var buffer []byte
 	for _, entry := range r.blocks[shard] {
 		buffer = append(buffer[:0], make([]byte, entry.length)...)
@@ -112,7 +119,7 @@ func (r *Reader) readShard(shard uint32, decode func(records []byte) error) erro
 			err = errors.New("checksum mismatch")
 		}
 		if err == nil {
-			err = decode(buffer)
+			err = decode(entry.file.Name(), buffer)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: block at offset %d: %w", entry.file.Name(), entry.offset, err)

@@ -33,6 +33,9 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
+// WorkerNameSeparator follows the machine's name in the name of a generator loop's file.
+const WorkerNameSeparator = "-worker-"
+
 // Writer appends records to one file. It is safe for concurrent use, but meant to be owned by one
 // event loop, so that its lock is never contended. All records of a session go to one Writer.
 // The write methods do not retain a record; Close returns the first I/O error.

@@ -184,7 +184,23 @@ func TestReportCorruptPayloadAndFalseHeaders(t *testing.T) {
 		picture := decodePackets(new(Decoder), packets)
 		require.True(t, picture.Corrupt, name)
 		require.False(t, picture.Decodable, name)
+		require.Equal(t, picture, decodePackets(new(Decoder), trimPackets(packets)), name)
 	}
+}
+
+func trimPackets(packets []client.Packet) []client.Packet {
+	for index := range packets {
+		TrimToStamp(&packets[index])
+	}
+	return packets
+}
+
+func TestDecodeTrimmedPacketsLikeWholeOnes(t *testing.T) {
+	packets := newTestSession(testConfig).capturePackets(2)
+	expected := decodePackets(new(Decoder), packets)
+	require.True(t, expected.Decodable)
+	require.Equal(t, expected, decodePackets(new(Decoder), trimPackets(packets)))
+	require.Len(t, packets[0].Data, StampBytes)
 }
 
 func FuzzParseStamp(f *testing.F) {
