@@ -206,7 +206,11 @@ func (t *Tally) collectMetrics() map[string]float64 {
 		metrics["generator_socket_drop_count"] += float64(sample.SocketDropCount)
 	}
 	if schedulingDelays.GetCount() > 0 {
-		metrics["generator_scheduling_delay_p99_ms"] = ConvertToMilliseconds(schedulingDelays.GetPercentile(99))
+		delay := schedulingDelays.GetPercentile(99)
+		for _, machineDelays := range t.scorer.Run.MachineDelays {
+			delay = max(delay, machineDelays.GetPercentile(99))
+		}
+		metrics["generator_scheduling_delay_p99_ms"] = ConvertToMilliseconds(delay)
 	}
 	return metrics
 }
