@@ -240,11 +240,11 @@ func BenchmarkRecordPicture(b *testing.B) {
 func TestSchedulingDelaysAreGroupedByMachine(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, WriteManifest(directory, testManifest))
-	for name, delay := range map[string]time.Duration{"a-worker-0": 10, "a-worker-1": 20, "b-worker-0": 30} {
+	for name, microseconds := range map[string]int{"a-worker-0": 10, "a-worker-1": 20, "b-worker-0": 30} {
 		writer, err := NewWriter(directory, name)
 		require.NoError(t, err)
 		var sample GeneratorSample
-		sample.SchedulingDelays.Add(delay * time.Microsecond)
+		sample.SchedulingDelays.Add(time.Duration(microseconds) * time.Microsecond)
 		writer.WriteRun(&sample)
 		require.NoError(t, writer.Close())
 	}
