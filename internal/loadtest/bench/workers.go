@@ -70,8 +70,9 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 	if coreCount == 0 {
 		coreCount = runtime.NumCPU()
 	}
-	settings.Worker.Count, settings.LoopCount = planWorkers(descriptorCount, settings.EstimateLoopCount(participants), getOpenFileLimit(), coreCount)
-	workerCPUs := r.cores.divideHarnessCPUs(settings.Worker.Count * settings.LoopCount)
+	neededLoopCount := settings.EstimateLoopCount(participants)
+	settings.Worker.Count, settings.LoopCount = planWorkers(descriptorCount, neededLoopCount, getOpenFileLimit(), coreCount)
+	workerCPUs := r.cores.divideHarnessCPUs(max(settings.Worker.Count, min(neededLoopCount, coreCount)))
 	if workerCPUs != nil {
 		settings.Worker.Count, settings.LoopCount = len(workerCPUs), 1
 	}
