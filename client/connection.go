@@ -24,9 +24,16 @@ const (
 	// unavailableGatewayTimeout is how long a gateway may fail to reach the meeting's owner or the store
 	// before the next one is tried. A member that stayed on a partitioned gateway would expire.
 	unavailableGatewayTimeout = 2 * time.Second
+	// overloadRetryInterval is the mean delay after a refused handshake. It doubles with each failed
+	// connection, because the refusals of all waiting clients take processor time from the joins.
+	overloadRetryInterval    = 1500 * time.Millisecond
+	maxOverloadRetryInterval = 6 * time.Second
 )
 
-var errGatewaySilent = errors.New("client: the gateway sent no message in time")
+var (
+	errGatewaySilent     = errors.New("client: the gateway sent no message in time")
+	errGatewayOverloaded = errors.New("client: the gateway has no processor time for a new connection")
+)
 
 // connectionState is the session's WebSocket, across reconnections.
 type connectionState struct {
@@ -87,7 +94,14 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 
 // HandleConnectionClosed reports that a WebSocket failed to open, or has ended.
 func (e *Engine) HandleConnectionClosed(now time.Duration, connection ConnectionID, cause error) {
-	if e.isCurrentConnection(connection) {
+	switch {
+	case !e.isCurrentConnection(connection):
+	case errors.Is(cause, errGatewayOverloaded) && e.meeting.memberIndex == 0:
+		mean := min(overloadRetryInterval<<min(e.connection.failureCount, 8), maxOverloadRetryInterval)
+		retryAfter := mean/2 + rand.N(mean)
+		e.handleConnectionError(now, &signaling.Error{Code: signaling.CodeOverloaded, Message: cause.Error(), RetryAfterMs: uint32(retryAfter.Milliseconds())})
+	default:
+		// A member also gets here after a refused handshake. It must find a gateway before it expires.
 		e.replaceConnection(now, cause, 0)
 	}
 }

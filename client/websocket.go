@@ -3,8 +3,11 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -63,7 +66,10 @@ func OpenWebSocket(gatewayURL string, httpClient *http.Client, onMessage Message
 func (w *WebSocket) dialGateway(ctx context.Context, gatewayURL string, httpClient *http.Client) (*websocket.Conn, error) {
 	defer w.cancelDial()
 	options := &websocket.DialOptions{HTTPClient: httpClient, Subprotocols: []string{signaling.Subprotocol}}
-	connection, _, err := websocket.Dial(ctx, strings.TrimSuffix(gatewayURL, "/")+signaling.Path, options) //nolint:bodyclose // Dial closes the body.
+	connection, response, err := websocket.Dial(ctx, strings.TrimSuffix(gatewayURL, "/")+signaling.Path, options) //nolint:bodyclose // Dial closes the body.
+	if isOverloadRefusal(response, err) {
+		return nil, errGatewayOverloaded
+	}
 	if err != nil {
 		return nil, fmt.Errorf("client: connect to gateway: %w", err)
 	}
@@ -77,6 +83,15 @@ func (w *WebSocket) dialGateway(ctx context.Context, gatewayURL string, httpClie
 	w.connection = connection
 	w.startWriterLocked()
 	return connection, nil
+}
+
+// isOverloadRefusal reports whether the results of websocket.Dial are a gateway's refusal of the handshakes.
+func isOverloadRefusal(response *http.Response, err error) bool {
+	if failure, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError {
+		// crypto/tls does not export the type of a received alert.
+		return failure.Op == "remote error" && failure.Err.Error() == tls.AlertError(signaling.OverloadAlert).Error()
+	}
+	return response != nil && response.StatusCode == http.StatusServiceUnavailable
 }
 
 func readMessages(connection *websocket.Conn, onMessage MessageHandler) error {

@@ -42,6 +42,15 @@ const (
 	CodeOutcomeUnknown ErrorCode = "outcome_unknown"
 )
 
+// A gateway that has no processor time for a TLS handshake answers the ClientHello with a fatal
+// alert. It means CodeOverloaded, and the client chooses the retry interval.
+const (
+	// OverloadAlert is the alert description user_canceled, which no protocol failure causes.
+	OverloadAlert = 90
+	// OverloadAlertRecord is the TLS record with that alert.
+	OverloadAlertRecord = "\x15\x03\x03\x00\x02\x02" + string(rune(OverloadAlert))
+)
+
 // Error is an explicit refusal.
 type Error struct {
 	Code    ErrorCode `json:"code"`

@@ -80,7 +80,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	counters := newMetrics(environment.Metrics)
-	publicListener, err := listenPublicly(environment.Config, &options, counters.shedConnections.Inc)
+	limits := computeConnectionLimits(environment.Config.Gateway.MaxConnectionCount, node.GetOpenFileLimit())
+	if limits.maxConnectionCount < environment.Config.Gateway.MaxConnectionCount {
+		environment.Logger.Info("the limit of open files lowers gateway.max_connection_count", "max_connection_count", limits.maxConnectionCount)
+	}
+	publicListener, err := listenPublicly(environment.Config, &options, limits.maxQueueLength, counters.shedConnections.Inc)
 	if err != nil {
 		return err
 	}
@@ -99,6 +103,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer committer.Close()
 
 	g := newGateway(environment, options, keyring, counters, rosterstore.New(storeClient, committer, rosterstore.GetOptions(environment.Config)))
+	g.endpoint.maxConnectionCount = limits.maxConnectionCount
 	if g.events, err = eventlog.NewWorker(environment, g.rosters); err != nil {
 		return err
 	}
@@ -134,7 +139,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		resolver:    newResolver(g.leader),
 		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), g.cluster.ReportSuspicion, environment.Logger),
 	}
-	g.endpoint = &signalEndpoint{hub: socket.NewHub(), router: g.router, metrics: g.metrics, maxConnectionCount: environment.Config.Gateway.MaxConnectionCount}
+	g.endpoint = &signalEndpoint{hub: socket.NewHub(), router: g.router, metrics: g.metrics}
 	g.service = &service{router: g.router}
 	g.metrics.addGauge("connections", "Open WebSockets.", g.endpoint.hub.GetCount)
 	g.metrics.addGauge("meetings", "Owned meetings.", g.registry.getCount)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -27,10 +28,12 @@ const (
 	// responseTimeout lets a slow link download the largest export.
 	responseTimeout = time.Minute
 	maxHeaderBytes  = 16 << 10
+	// plainOverloadResponse is the counterpart of signaling.OverloadAlertRecord without TLS.
+	plainOverloadResponse = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
 )
 
 // listenPublicly opens the listener for clients, and completes options.PublicURL.
-func listenPublicly(cluster *config.Cluster, options *Options, reportShed func()) (net.Listener, error) {
+func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength int, reportShed func()) (net.Listener, error) {
 	host, _, err := net.SplitHostPort(options.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -46,15 +49,13 @@ func listenPublicly(cluster *config.Cluster, options *Options, reportShed func()
 			return nil, err
 		}
 	}
-	scheme, wrapListener := "http", func(listener net.Listener) net.Listener { return listener }
+	scheme, gateOptions := "http", socket.GateOptions{MaxQueueLength: maxQueueLength, Refusal: plainOverloadResponse, ReportShed: reportShed}
+	var certificate *pki.CertificateReloader
 	if !options.PlainHTTP {
-		certificate, err := pki.NewCertificateReloader(cluster.ResolvePath(cluster.Gateway.TLSCertificateFile), cluster.ResolvePath(cluster.Gateway.TLSKeyFile))
-		if err != nil {
+		if certificate, err = pki.NewCertificateReloader(cluster.ResolvePath(cluster.Gateway.TLSCertificateFile), cluster.ResolvePath(cluster.Gateway.TLSKeyFile)); err != nil {
 			return nil, err
 		}
-		// WebSockets need HTTP/1.1. A client keeps its connection for a lesson, so session tickets save nothing.
-		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true}
-		scheme, wrapListener = "https", func(listener net.Listener) net.Listener { return tls.NewListener(listener, tlsConfig) }
+		scheme, gateOptions.Refusal = "https", signaling.OverloadAlertRecord
 	}
 	// WebSocket pings detect dead peers, so TCP keepalives are redundant.
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", options.ListenAddress)
@@ -62,7 +63,26 @@ func listenPublicly(cluster *config.Cluster, options *Options, reportShed func()
 		return nil, err
 	}
 	options.PublicURL = strings.TrimSuffix(cmp.Or(options.PublicURL, scheme+"://"+listener.Addr().String()), "/")
-	return wrapListener(socket.NewGate(listener, reportShed)), nil
+	gate := socket.NewGate(listener, gateOptions)
+	if options.PlainHTTP {
+		return gate, nil
+	}
+	return tls.NewListener(gate, newPublicTLSConfig(certificate, gate.IsCongested)), nil
+}
+
+// newPublicTLSConfig omits the post-quantum key exchange while isCongested, which saves a quarter of a handshake.
+func newPublicTLSConfig(certificate *pki.CertificateReloader, isCongested func() bool) *tls.Config {
+	// WebSockets need HTTP/1.1. A client keeps its connection for a lesson, so session tickets save nothing.
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true}
+	classicalConfig := tlsConfig.Clone()
+	classicalConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384}
+	tlsConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		if isCongested() {
+			return classicalConfig, nil
+		}
+		return tlsConfig, nil
+	}
+	return tlsConfig
 }
 
 func newPublicServer(handler http.Handler, logger *slog.Logger, errorCounter prometheus.Counter) *http.Server {

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 func TestGatewayDoesNotStartWithoutTLSOutsideLoopback(t *testing.T) {
@@ -20,9 +24,31 @@ func TestGatewayDoesNotStartWithoutTLSOutsideLoopback(t *testing.T) {
 		"--public-url is required":                 {ListenAddress: ":0"},
 		"load certificate":                         {ListenAddress: "127.0.0.1:0"},
 	} {
-		_, err := listenPublicly(cluster, &options, func() {})
+		_, err := listenPublicly(cluster, &options, 1, func() {})
 		require.ErrorContains(t, err, expectedMessage)
 	}
+}
+
+func TestClientThatIsShedBeforeHandshakeGetsOverloadedWithRetryInterval(t *testing.T) {
+	cluster := config.NewCluster()
+	cluster.Directory = t.TempDir()
+	require.NoError(t, pki.Generate(cluster.ResolvePath(cluster.SecretsDirectory), []string{"127.0.0.1"}))
+	for _, isPlainHTTP := range []bool{false, true} {
+		options := Options{ListenAddress: "127.0.0.1:0", PlainHTTP: isPlainHTTP}
+		listener, err := listenPublicly(cluster, &options, 0, func() {})
+		require.NoError(t, err)
+		_, err = client.Join(t.Context(), client.Config{GatewayURLs: []string{options.PublicURL}, Token: "token", DisableMedia: true, JoinTimeout: 2 * time.Second}, nil)
+		var refusal *signaling.Error
+		require.ErrorAs(t, err, &refusal)
+		require.Equal(t, signaling.CodeOverloaded, refusal.Code)
+		require.Positive(t, refusal.RetryAfterMs)
+		require.NoError(t, listener.Close())
+	}
+}
+
+func TestConnectionLimitsLeaveDescriptorsForRefusals(t *testing.T) {
+	require.Equal(t, connectionLimits{50_000, maxWaitingConnectionCount}, computeConnectionLimits(50_000, 1<<20))
+	require.Equal(t, connectionLimits{1000, 100}, computeConnectionLimits(50_000, 1200))
 }
 
 func TestServerErrorsAreLoggedWithoutClientAddresses(t *testing.T) {

@@ -7,6 +7,9 @@ const HEARTBEAT_TIMEOUT_MS = 2000;
 const CONNECT_TIMEOUT_MS = 5000;
 const LIVENESS_INTERVAL_MS = 100;
 const MAX_RECONNECT_DELAY_MS = 3000;
+/** The mean delay after a new session's WebSocket fails to open. It doubles with each failure. */
+const UNOPENED_RETRY_INTERVAL_MS = 400;
+const MAX_UNOPENED_RETRY_INTERVAL_MS = 6000;
 
 /** An explicit refusal by the service. */
 export class SignalingError extends Error {
@@ -44,6 +47,7 @@ export class GatewayConnection {
   /** @type {WebSocket | null} */
   #socket = null;
   #isJoined = false;
+  #hasJoined = false;
   #connectionSequence = 0;
   #failureCount = 0;
   /** Counts down with the liveness timer, not with the clock, so that a stalled page does not time out. */
@@ -112,12 +116,23 @@ export class GatewayConnection {
     this.#socket = socket;
     this.#remainingSilenceMs = CONNECT_TIMEOUT_MS;
     socket.onopen = () => {
+      socket.onclose = () => this.#reconnect(null);
       this.#joinRequestID ||= ++this.#lastRequestID;
       const join = this.#listener.createJoin(++this.#connectionSequence);
       socket.send(JSON.stringify({ request_id: this.#joinRequestID, join }));
     };
     socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
-    socket.onclose = () => this.#reconnect(null);
+    socket.onclose = () => this.#handleUnopenedSocket();
+  }
+
+  /**
+   * A browser hides why a WebSocket did not open, so an overloaded gateway's TLS alert looks like a
+   * gateway that is down. The join was not sent in either case. A member retries sooner, before it expires.
+   */
+  #handleUnopenedSocket() {
+    const meanMs = Math.min(UNOPENED_RETRY_INTERVAL_MS * 2 ** this.#failureCount, MAX_UNOPENED_RETRY_INTERVAL_MS);
+    const refusal = { code: 'unavailable', message: 'the server is overloaded or unreachable', retry_after_ms: Math.round(meanMs * (0.5 + Math.random())) };
+    this.#reconnect(this.#hasJoined ? null : new SignalingError(refusal));
   }
 
   /** @param {ServerMessage} message */
@@ -129,7 +144,7 @@ export class GatewayConnection {
       return;
     }
     if (message.joined) {
-      this.#isJoined = true;
+      this.#isJoined = this.#hasJoined = true;
       this.#joinRequestID = 0;
       this.#failureCount = 0;
       this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...(message.joined.gateway_urls ?? [])])];
@@ -158,7 +173,9 @@ export class GatewayConnection {
 
   #checkLiveness() {
     this.#remainingSilenceMs -= LIVENESS_INTERVAL_MS;
-    if (this.#socket && this.#remainingSilenceMs < 0) this.#reconnect(null);
+    if (!this.#socket || this.#remainingSilenceMs >= 0) return;
+    if (this.#socket.readyState === WebSocket.CONNECTING) this.#handleUnopenedSocket();
+    else this.#reconnect(null);
   }
 
   /** @param {SignalingError | null} error */

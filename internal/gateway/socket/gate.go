@@ -2,6 +2,7 @@ package socket
 
 import (
 	"errors"
+	"io"
 	"net"
 	"runtime"
 	"sync"
@@ -12,10 +13,12 @@ const (
 	// congestedDelay is the wait at which the gate serves the newest connection first. In
 	// arrival order, an overload would make every client wait until it has given up.
 	congestedDelay = 300 * time.Millisecond
-	// maxQueueDelay is about when a client gives up. Closing sooner only makes it retry sooner.
-	maxQueueDelay = 1800 * time.Millisecond
-	// maxQueueLength bounds the descriptors of waiting connections.
-	maxQueueLength = 8192
+	// maxQueueDelay is half of a client's connection timeout, so that the refusal arrives before it.
+	maxQueueDelay = time.Second
+	// refusalTimeout bounds the wait for the first bytes of a connection that is refused.
+	refusalTimeout = 50 * time.Millisecond
+	// requestBufferBytes holds a ClientHello or an HTTP request.
+	requestBufferBytes = 4096
 	// acceptRetryInterval follows a failed accept, which normally means that no descriptor is free.
 	acceptRetryInterval = 50 * time.Millisecond
 )
@@ -25,10 +28,11 @@ const (
 // The Go scheduler has no priorities, so a burst of TLS handshakes delays heartbeats and lease
 // renewals. The connected clients then reconnect, which adds more handshakes. Accept yields
 // before it returns a connection, so handshakes get only the processor time that nothing else
-// is waiting for. A waiting connection has no goroutine and is not read, so shedding it is cheap.
+// is waiting for. A waiting connection has no goroutine and is not read, and its refusal needs no
+// handshake (journal/gateway-overload.md).
 type Gate struct {
 	net.Listener
-	reportShed func()
+	options GateOptions
 
 	mutex    sync.Mutex
 	hasInput *sync.Cond
@@ -42,10 +46,21 @@ type queuedConnection struct {
 	arrivalTime time.Time
 }
 
-// NewGate takes over listener. It calls reportShed for each connection that it closes
-// unserved, and for each failed accept.
-func NewGate(listener net.Listener, reportShed func()) *Gate {
-	g := &Gate{Listener: listener, reportShed: reportShed}
+// GateOptions configures NewGate. All fields are required.
+type GateOptions struct {
+	// MaxQueueLength bounds the descriptors of waiting connections.
+	MaxQueueLength int
+	// Refusal is written to each connection that is not served in time.
+	Refusal string
+	// ReportShed is called for each refusal and for each failed accept.
+	ReportShed func()
+}
+
+var requestBuffers = sync.Pool{New: func() any { return new([requestBufferBytes]byte) }}
+
+// NewGate takes over listener.
+func NewGate(listener net.Listener, options GateOptions) *Gate {
+	g := &Gate{Listener: listener, options: options}
 	g.hasInput = sync.NewCond(&g.mutex)
 	go g.fillQueue()
 	return g
@@ -66,7 +81,7 @@ func (g *Gate) fillQueue() {
 			return
 		}
 		if err != nil {
-			g.reportShed()
+			g.options.ReportShed()
 			time.Sleep(acceptRetryInterval)
 		}
 	}
@@ -74,10 +89,33 @@ func (g *Gate) fillQueue() {
 
 // shedOldest requires g.mutex.
 func (g *Gate) shedOldest(now time.Time) {
-	for len(g.queue) > 0 && (g.isClosed || len(g.queue) > maxQueueLength || now.Sub(g.queue[0].arrivalTime) > maxQueueDelay) {
-		_ = g.takeConnection(0).Close()
-		g.reportShed()
+	for len(g.queue) > 0 && (g.isClosed || len(g.queue) > g.options.MaxQueueLength || now.Sub(g.queue[0].arrivalTime) > maxQueueDelay) {
+		go g.refuseConnection(g.takeConnection(0))
+		g.options.ReportShed()
 	}
+}
+
+// refuseConnection ignores errors, which mean that the client has gone.
+func (g *Gate) refuseConnection(connection net.Conn) {
+	// Closing a socket with unread data sends a reset, which can discard the refusal.
+	buffer := requestBuffers.Get().(*[requestBufferBytes]byte)
+	_ = connection.SetReadDeadline(time.Now().Add(refusalTimeout))
+	_, _ = connection.Read(buffer[:])
+	requestBuffers.Put(buffer)
+	_, _ = io.WriteString(connection, g.options.Refusal)
+	_ = connection.Close()
+}
+
+// IsCongested reports whether connections arrive faster than the process serves them.
+func (g *Gate) IsCongested() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.hasOverdueConnection()
+}
+
+// hasOverdueConnection requires g.mutex.
+func (g *Gate) hasOverdueConnection() bool {
+	return len(g.queue) > 0 && time.Since(g.queue[0].arrivalTime) > congestedDelay
 }
 
 // takeConnection removes the first or the last entry. It requires g.mutex.
@@ -102,7 +140,7 @@ func (g *Gate) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
-	if time.Since(g.queue[0].arrivalTime) > congestedDelay {
+	if g.hasOverdueConnection() {
 		return g.takeConnection(len(g.queue) - 1), nil
 	}
 	return g.takeConnection(0), nil

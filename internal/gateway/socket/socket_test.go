@@ -105,13 +105,15 @@ func (l pipeListener) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-func TestCongestedGateServesNewestAndShedsOldest(t *testing.T) {
+func TestCongestedGateServesNewestAndRefusesOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var shedCount atomic.Int32
 		listener := make(pipeListener)
-		gate := NewGate(listener, func() { shedCount.Add(1) })
+		gate := NewGate(listener, GateOptions{MaxQueueLength: 3, Refusal: "refusal", ReportShed: func() { shedCount.Add(1) }})
+		clientEnds := map[net.Conn]net.Conn{}
 		addConnection := func(followingPause time.Duration) net.Conn {
-			connection, _ := net.Pipe()
+			connection, clientEnd := net.Pipe()
+			clientEnds[connection] = clientEnd
 			listener <- connection
 			time.Sleep(followingPause)
 			return connection
@@ -121,19 +123,34 @@ func TestCongestedGateServesNewestAndShedsOldest(t *testing.T) {
 			require.NoError(t, err)
 			require.Same(t, expected, connection)
 		}
+		requireRefusal := func(connection net.Conn) {
+			received, err := io.ReadAll(clientEnds[connection])
+			require.NoError(t, err)
+			require.Equal(t, "refusal", string(received))
+		}
 		first, second := addConnection(time.Millisecond), addConnection(time.Millisecond)
+		require.False(t, gate.IsCongested())
 		requireNext(first)
 		requireNext(second)
 
-		expired, _, newest := addConnection(maxQueueDelay), addConnection(2*congestedDelay), addConnection(time.Millisecond)
+		expired, overdue, newest := addConnection(maxQueueDelay), addConnection(2*congestedDelay), addConnection(time.Millisecond)
+		require.True(t, gate.IsCongested())
 		requireNext(newest)
-		_, err := expired.Write([]byte{0})
-		require.ErrorIs(t, err, io.ErrClosedPipe)
+		requireRefusal(expired)
+
+		_, _, last := addConnection(0), addConnection(0), addConnection(0)
+		requireRefusal(overdue)
 
 		require.NoError(t, gate.Close())
+		for _, clientEnd := range clientEnds {
+			if clientEnd != clientEnds[last] {
+				require.NoError(t, clientEnd.Close())
+			}
+		}
+		requireRefusal(last)
 		synctest.Wait()
-		_, err = gate.Accept()
+		_, err := gate.Accept()
 		require.ErrorIs(t, err, net.ErrClosed)
-		require.EqualValues(t, 2, shedCount.Load())
+		require.EqualValues(t, 5, shedCount.Load())
 	})
 }

@@ -1,0 +1,27 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func TestRefusedHandshakeEndsAttemptWithGrowingRetryInterval(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Minute})
+	first := h.takeMessage()
+	for index, expectedMeanMs := range []float64{1500, 3000, 6000, 6000, 6000} {
+		h.engine.HandleConnectionClosed(h.now, h.connection, errGatewayOverloaded)
+		var refusal *signaling.Error
+		require.ErrorAs(t, filterEvents[AttemptEndedEvent](h.events)[index].Err, &refusal)
+		require.Equal(t, signaling.CodeOverloaded, refusal.Code)
+		require.InDelta(t, expectedMeanMs, refusal.RetryAfterMs, expectedMeanMs/2)
+		h.advanceTime(getRetryDelay(refusal) - time.Millisecond)
+		require.Empty(t, h.messages)
+		h.advanceTime(time.Millisecond)
+		require.Equal(t, first.Join.SessionID, h.takeMessage().Join.SessionID)
+		require.NotEqual(t, h.openedURLs[index], h.openedURLs[index+1])
+	}
+}
