@@ -32,6 +32,7 @@ var (
 	joinRate     = flag.Int("joins.rate", 10_000, "joins per second of BenchmarkDurableJoins")
 	joinDuration = flag.Duration("joins.duration", 18*time.Second, "duration of BenchmarkDurableJoins")
 	memberSpread = flag.Float64("joins.spread", 1, "share of the duration over which one class arrives; with 1, all classes start in the first seconds")
+	gatewayCount = flag.Int("joins.gateways", 1, "gateways in each of the three zones of BenchmarkDurableJoins")
 	interZoneRTT = flag.Duration("joins.rtt", 0, "round trip between the zones of BenchmarkDurableJoins")
 )
 
@@ -64,7 +65,7 @@ func (j *benchmarkJoin) Send(payload []byte) {
 func BenchmarkDurableJoins(b *testing.B) {
 	var zones []localcluster.Zone
 	for _, name := range []string{"north", "south", "west"} {
-		zones = append(zones, localcluster.Zone{Name: name, ForwarderCount: 3, GatewayCount: 1})
+		zones = append(zones, localcluster.Zone{Name: name, ForwarderCount: 3, GatewayCount: *gatewayCount})
 	}
 	cluster := clustertest.Start(b, localcluster.Options{Zones: zones, InterZoneRTT: *interZoneRTT})
 	edge := newBenchmarkEdge(b, cluster)

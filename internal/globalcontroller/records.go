@@ -100,6 +100,8 @@ func encodeAssignment(change core.AssignmentChange) (store.Transaction, error) {
 	transaction := newTransaction(key, clientv3.OpPut(key, value))
 	if change.IsOwnerChanged {
 		transaction.Operations = append(transaction.Operations, clientv3.OpPut(store.GetOwnerKey(meetingID), change.Assignment.Owner.Name))
+		// The barrier fences the roster commits of the previous owner.
+		transaction.RaisesBarrier = !change.Assignment.IsCreation
 	}
 	return transaction, err
 }

@@ -49,6 +49,8 @@ type term struct {
 
 	mutex  sync.Mutex
 	leader *core.Leader
+	// lastWriteVersion is the highest version at which a write passed guards, or zero.
+	lastWriteVersion uint64
 	// nodeKeys maps each registered incarnation to its store key.
 	nodeKeys map[uint64]string
 	// watchers holds the open assignment streams of each gateway incarnation.
@@ -97,7 +99,9 @@ func (r *replica) runTerm(ctx context.Context) error {
 // builds the core from the records that precede it.
 func (t *term) start() error {
 	environment := t.replica.environment
-	result, err := t.committer.Commit(t.ctx, newTransaction(store.LeaderKey, clientv3.OpPut(store.LeaderKey, environment.Name)))
+	takeover := newTransaction(store.LeaderKey, clientv3.OpPut(store.LeaderKey, environment.Name))
+	takeover.RaisesBarrier = true
+	result, err := t.committer.Commit(t.ctx, takeover)
 	if err != nil {
 		return fmt.Errorf("write the leader key: %w", err)
 	}
@@ -168,7 +172,7 @@ func (t *term) update(change func(now time.Duration)) {
 func (t *term) submitWrite(write core.Write) {
 	transaction, err := encodeChange(write.Change, t.nodeKeys)
 	if err == nil {
-		transaction.Guards = t.guards
+		transaction.Guards, transaction.VerifiedVersion = t.guards, max(t.epoch, t.lastWriteVersion)
 		submittedAt := time.Now()
 		err = t.committer.Submit(transaction, func(result store.Result, err error) {
 			t.replica.metrics.commitDuration.Observe(time.Since(submittedAt).Seconds())
@@ -189,6 +193,7 @@ func (t *term) completeWrite(write core.Write, result store.Result, err error) {
 		return
 	}
 	t.update(func(now time.Duration) {
+		t.lastWriteVersion = max(t.lastWriteVersion, result.Version)
 		switch change := write.Change.(type) {
 		case core.NodeDeletion:
 			delete(t.nodeKeys, change.Incarnation)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,9 +22,9 @@ const (
 	maxGroupBytes = 1 << 20
 	// maxGroupsInFlight lets a group replicate while the previous ones are applied.
 	maxGroupsInFlight = 4
-	// DefaultGroupInterval cuts the store's CPU use to a third under load
+	// DefaultGroupInterval limits each gateway to 100 Raft proposals per second
 	// (journal/store-group-commit.md). An idle committer does not wait for it.
-	DefaultGroupInterval = 5 * time.Millisecond
+	DefaultGroupInterval = 10 * time.Millisecond
 	// DefaultMaxQueueLength is about half a second of work for a saturated store.
 	DefaultMaxQueueLength = 20_000
 )
@@ -49,6 +50,12 @@ type Transaction struct {
 	// FailureOperations run instead of Operations if a guard fails. They are
 	// normally reads that identify the guard.
 	FailureOperations []clientv3.Op
+	// VerifiedVersion, if not zero, is a version at which Guards held. The caller asserts
+	// that every write that can falsify them after it has RaisesBarrier. The store then
+	// evaluates Guards only if the barrier is newer than VerifiedVersion.
+	VerifiedVersion uint64
+	// RaisesBarrier makes the group write BarrierKey, whether or not Guards hold.
+	RaisesBarrier bool
 }
 
 func (t *Transaction) countOperations() int {
@@ -91,6 +98,9 @@ type Committer struct {
 	wakeups chan struct{}
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	// barrierVersion is the last version of BarrierKey that a group saw, or zero. An
+	// outdated value costs one round trip.
+	barrierVersion atomic.Uint64
 
 	mutex sync.Mutex
 	queue []*submission
@@ -255,32 +265,6 @@ func (c *Committer) commitGroup(ctx context.Context, group []*submission) {
 	}
 	c.inFlightGroupCount--
 	c.wakeDispatcher()
-}
-
-func (c *Committer) sendGroup(ctx context.Context, group []*submission) ([]Result, error) {
-	operations := make([]clientv3.Op, 0, len(group)+1)
-	operations = append(operations, clientv3.OpGet(GenerationKey))
-	for _, member := range group {
-		operations = append(operations, clientv3.OpTxn(member.Guards, member.Operations, member.FailureOperations))
-	}
-	var response *clientv3.TxnResponse
-	err := c.client.Attempt(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-		response, err = member.Txn(ctx).Then(operations...).Commit()
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	generation, err := parseGeneration(response.Responses[0].GetResponseRange().Kvs)
-	if err != nil {
-		return nil, err
-	}
-	results := make([]Result, len(group))
-	for index := range group {
-		nested := response.Responses[index+1].GetResponseTxn()
-		results[index] = Result{IsApplied: nested.Succeeded, Version: NewVersion(generation, response.Header.Revision), Responses: nested.Responses}
-	}
-	return results, nil
 }
 
 func failAll(submissions []*submission, err error) {

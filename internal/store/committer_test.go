@@ -99,6 +99,45 @@ func TestOwnerGuardRejectsEarlierOwnerAndGeneration(t *testing.T) {
 	require.Greater(t, storetest.SetOwner(t, client, "math", "gateway-2"), store.NewVersion(2, 0))
 }
 
+func TestVerifiedGuardsAreEvaluatedOnlyAfterBarrierOrRestore(t *testing.T) {
+	client := storetest.StartMember(t).GetClient()
+	committer, otherCommitter := startCommitter(t, client, store.CommitterOptions{}), startCommitter(t, client, store.CommitterOptions{})
+	// The guard is false, so the write applies exactly if the store omits the guard.
+	isGuardOmitted := func(verifiedVersion uint64) bool {
+		write := newPut("key", "v", store.GuardVersion(store.GenerationKey, 0)...)
+		write.VerifiedVersion = verifiedVersion
+		return commitAll(t, committer, []store.Transaction{write})[0].IsApplied
+	}
+	firstVersion := commitAll(t, committer, []store.Transaction{newPut("key", "v")})[0].Version
+	require.True(t, isGuardOmitted(firstVersion))
+	require.False(t, isGuardOmitted(0))
+
+	barrierVersion := commitAll(t, otherCommitter, []store.Transaction{{RaisesBarrier: true}})[0].Version
+	require.False(t, isGuardOmitted(firstVersion), "before the committer has seen the barrier")
+	require.False(t, isGuardOmitted(firstVersion), "after it has seen the barrier")
+	require.True(t, isGuardOmitted(barrierVersion))
+
+	commitAll(t, otherCommitter, []store.Transaction{newPut(store.GenerationKey, store.FormatGeneration(2))})
+	require.False(t, isGuardOmitted(barrierVersion))
+}
+
+func TestGroupOfVerifiedAndOtherTransactionsKeepsResponsesApart(t *testing.T) {
+	committer := startCommitter(t, storetest.StartMember(t).GetClient(), store.CommitterOptions{GroupInterval: 200 * time.Millisecond})
+	version := commitAll(t, committer, []store.Transaction{newPut("first", "v")})[0].Version
+	var transactions []store.Transaction
+	for index := range 30 {
+		key := fmt.Sprint("k/", index)
+		transaction := newPut(key, key)
+		transaction.Operations = append(transaction.Operations, clientv3.OpGet(key))
+		transaction.VerifiedVersion, transaction.RaisesBarrier = uint64(index%2)*version, index%3 == 0
+		transactions = append(transactions, transaction)
+	}
+	for index, result := range commitAll(t, committer, transactions) {
+		require.Len(t, result.Responses, 2)
+		require.Equal(t, transactions[index].ConflictKey, string(result.Responses[1].GetResponseRange().Kvs[0].Value))
+	}
+}
+
 func TestLargestTransactionCommitsBesideFullGroup(t *testing.T) {
 	committer := startCommitter(t, storetest.StartMember(t).GetClient(), store.CommitterOptions{GroupInterval: 200 * time.Millisecond})
 	var transactions []store.Transaction

@@ -44,6 +44,9 @@ const (
 	LeaderKey = ControlPrefix + "leader"
 	// GenerationKey holds the cluster generation as a decimal number.
 	GenerationKey = "generation"
+	// BarrierKey has an empty value. It is written with every change that can falsify the
+	// guards of another writer, so one comparison of its version replaces those of a whole group.
+	BarrierKey = "barrier"
 )
 
 // meetingIDTerminator ends the meeting ID in a roster key. Meeting IDs contain

@@ -119,8 +119,8 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	}
 	config.ElectionMs = uint(cmp.Or(options.ElectionTimeout, DefaultElectionTimeout).Milliseconds())
 	config.TickMs = config.ElectionMs / heartbeatsPerElectionTimeout
-	// etcd subtracts a group's transaction count from the limit of each nested transaction.
-	config.MaxTxnOps = MaxTransactionOperationCount + maxGroupOperationCount + 1
+	// etcd subtracts a group's operation count from the limit of each nested transaction.
+	config.MaxTxnOps = MaxTransactionOperationCount + maxGroupOperationCount + groupOverheadOperationCount
 	config.MaxRequestBytes = maxRequestBytes
 	config.QuotaBackendBytes = cmp.Or(options.QuotaBytes, DefaultQuotaBytes)
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()

@@ -2,6 +2,15 @@
 //
 // A roster is one record per participant and a head record. Every commit also writes
 // the meeting's member count key, whose store version is therefore the roster version.
+//
+// A commit is guarded by the owner epoch and the roster version. The store omits both
+// comparisons while no write has raised its barrier. Three kinds of write can falsify them:
+//
+//   - A change of the owner, with which the global leader raises the barrier.
+//   - A commit of the same owner epoch. The next one starts only after the outcome of the
+//     last is known, except for a retry and after a Load, and both raise the barrier.
+//   - The meeting's deletion. Its owner requests that when no commit can still apply, and
+//     then makes only read-only commits, whose guards are always evaluated.
 package rosterstore
 
 import (
@@ -59,8 +68,9 @@ func New(client *store.Client, committer *store.Committer, options Options) *Sto
 // afterwards. handleResult is called exactly once and must not block.
 func (s *Store) Load(meetingID string, ownerEpoch uint64, handleResult func(roster.State, error)) {
 	s.submit(store.Transaction{
-		ConflictKey: meetingID,
-		Guards:      store.GuardOwner(meetingID, ownerEpoch),
+		ConflictKey:   meetingID,
+		Guards:        store.GuardOwner(meetingID, ownerEpoch),
+		RaisesBarrier: true,
 		Operations: []clientv3.Op{
 			clientv3.OpGet(store.GetMemberCountKey(meetingID)),
 			clientv3.OpGet(store.GetRosterPrefix(meetingID), clientv3.WithPrefix()),
@@ -142,9 +152,19 @@ func (s *Store) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commi
 		Guards:            append(store.GuardOwner(meetingID, ownerEpoch), store.GuardVersion(versionKey, commit.ExpectedVersion)[0]),
 		Operations:        operations,
 		FailureOperations: []clientv3.Op{clientv3.OpGet(store.GetOwnerKey(meetingID)), clientv3.OpGet(versionKey)},
+		VerifiedVersion:   getVerifiedVersion(ownerEpoch, commit),
+		RaisesBarrier:     commit.IsRetry && !commit.IsReadOnly(),
 	}, func(result store.Result, err error) {
 		handleResult(interpretResult(ownerEpoch, commit, result, err))
 	})
+}
+
+// getVerifiedVersion returns a version at which the guards of commit held, or zero if the store must evaluate them.
+func getVerifiedVersion(ownerEpoch uint64, commit *roster.Commit) uint64 {
+	if commit.IsRetry || commit.IsReadOnly() {
+		return 0
+	}
+	return max(ownerEpoch, commit.ExpectedVersion)
 }
 
 func interpretResult(ownerEpoch uint64, commit *roster.Commit, result store.Result, err error) (roster.CommitStatus, uint64) {

@@ -95,6 +95,30 @@ func TestRetryFindsVersionOfAppliedAttempt(t *testing.T) {
 	require.Equal(t, firstVersion, version)
 }
 
+func TestDelayedAttemptCannotOverwriteLaterCommit(t *testing.T) {
+	for _, isResolvedByLoad := range []bool{false, true} {
+		s := startStore(t, Options{})
+		ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
+		_, version := attemptCommit(s, ownerEpoch, &roster.Commit{Head: &roster.Head{IndexLimit: 1}})
+		delayed := roster.Commit{ExpectedVersion: version, Head: &roster.Head{IndexLimit: 2}}
+		if isResolvedByLoad {
+			_, err := loadState(s, ownerEpoch)
+			require.NoError(t, err)
+		} else {
+			retry := delayed
+			retry.IsRetry = true
+			_, version = attemptCommit(s, ownerEpoch, &retry)
+		}
+		status, _ := attemptCommit(s, ownerEpoch, &roster.Commit{ExpectedVersion: version, Head: &roster.Head{IndexLimit: 3}})
+		require.Equal(t, roster.StatusApplied, status)
+
+		attemptCommit(s, ownerEpoch, &delayed)
+		state, err := loadState(s, ownerEpoch)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, state.Head.IndexLimit)
+	}
+}
+
 func TestEventsStayUntilConfirmedOrExpired(t *testing.T) {
 	s, now := startStore(t, Options{Retention: 3 * time.Hour, HasOutbox: true}), time.Now()
 	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")

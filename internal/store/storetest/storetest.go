@@ -41,7 +41,8 @@ func SetOwner(t testing.TB, client *store.Client, meetingID, gatewayName string)
 	committer := store.NewCommitter(client, store.CommitterOptions{})
 	defer committer.Close()
 	result, err := committer.Commit(t.Context(), store.Transaction{
-		Operations: []clientv3.Op{clientv3.OpPut(store.GetOwnerKey(meetingID), gatewayName)},
+		Operations:    []clientv3.Op{clientv3.OpPut(store.GetOwnerKey(meetingID), gatewayName)},
+		RaisesBarrier: true,
 	})
 	require.NoError(t, err)
 	return result.Version
