@@ -144,7 +144,8 @@ func (c *Client) PublishAudio(frame AudioFrame) error {
 	return callEngine(c, func(now time.Duration, e *Engine) error { return e.PublishAudio(now, frame) })
 }
 
-// GetRoster returns a copy of the roster, with the members sorted by Index.
+// GetRoster returns a copy of the roster, with the members sorted by Index. Just after the join
+// of a large meeting it is a preview, with version 0.
 func (c *Client) GetRoster() signaling.RosterSnapshot {
 	return callEngine(c, func(_ time.Duration, e *Engine) signaling.RosterSnapshot {
 		version, members := e.GetRoster()

@@ -39,7 +39,7 @@ type AttemptEndedEvent struct {
 	Final bool
 }
 
-// JoinedEvent reports an acknowledged join or resume. The roster is available.
+// JoinedEvent reports an acknowledged join or resume. The roster, or in a large meeting its preview, is available.
 type JoinedEvent struct {
 	*signaling.Joined
 	Resumed bool
@@ -60,7 +60,8 @@ type ReservationEvent struct{ signaling.Reservation }
 // DisconnectedEvent reports the loss of the WebSocket. The engine reconnects, and media continues.
 type DisconnectedEvent struct{ Cause error }
 
-// RosterEvent reports a snapshot or a delta that was applied to Engine.GetRoster.
+// RosterEvent reports a snapshot or a delta that was applied to Engine.GetRoster. Version is 0
+// for a preview, which has only the member itself and those that a first layout needs.
 type RosterEvent struct {
 	Version uint64
 	// Delta is nil after a snapshot.

@@ -105,7 +105,7 @@ type Join struct {
 }
 
 // Joined acknowledges a Join after its commit. The same message carries Assignment,
-// Roster (or Delta), Speaker if there is one, and Answer if the join had an offer.
+// Roster (a preview in a large meeting) or Delta, Speaker if there is one, and Answer if the join had an offer.
 type Joined struct {
 	// RosterVersion is the version that added the member.
 	RosterVersion uint64 `json:"roster_version"`

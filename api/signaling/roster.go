@@ -32,7 +32,8 @@ type MemberState struct {
 	Screen     bool `json:"screen,omitempty"`
 }
 
-// RosterSnapshot is the whole roster at one version.
+// RosterSnapshot is the whole roster at one version, except for a preview, which has version 0.
+// A preview has the receiver and the members that a first layout needs. A snapshot follows it.
 type RosterSnapshot struct {
 	Version  uint64   `json:"version"`
 	Members  []Member `json:"members"`

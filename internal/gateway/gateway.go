@@ -121,15 +121,16 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		cluster:     &clusterView{zone: environment.Zone},
 	}
 	g.registry = newRegistry(&meeting.Services{
-		GatewayName:   environment.Name,
-		RosterOptions: roster.Options{MemberTimeout: environment.Config.Gateway.MemberTimeout},
-		Rosters:       rosters,
-		Forwarders:    g.forwarders,
-		Leader:        g.leader,
-		Cluster:       g.cluster,
-		Observer:      g.metrics,
-		Logger:        environment.Logger,
-		ReadClock:     clock.ReadBootTime,
+		GatewayName:    environment.Name,
+		RosterOptions:  roster.Options{MemberTimeout: environment.Config.Gateway.MemberTimeout},
+		Rosters:        rosters,
+		Forwarders:     g.forwarders,
+		Leader:         g.leader,
+		Cluster:        g.cluster,
+		Observer:       g.metrics,
+		Logger:         environment.Logger,
+		PromptMessages: meeting.NewPromptMessageLimiter(),
+		ReadClock:      clock.ReadBootTime,
 	})
 	g.router = &router{
 		gatewayName: environment.Name,

@@ -1,15 +1,26 @@
 package meeting
 
 import (
+	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 const (
 	// intervalPerMember limits a meeting to 10,000 broadcast messages per second. A class
 	// sees each change at once, and an assembly of 3,000 gets at most 3.3 deltas per second.
 	intervalPerMember = 100 * time.Microsecond
+	// promptMessagesPerSecond is what a gateway spends on telling members at once about joins and
+	// leaves that change no tile. It is about a twentieth of a core.
+	promptMessagesPerSecond = 2000
+	// Beyond that, they wait until deferredInterval after the meeting's last broadcast, where the delta
+	// replaces a heartbeat. Meetings that are due within deferralResolution share their proxy batches.
+	deferredInterval   = signaling.HeartbeatInterval * 9 / 10
+	deferralResolution = 10 * time.Millisecond
 	// maxPendingChatCount bounds one broadcast of chat messages.
 	maxPendingChatCount = 100
 )
@@ -23,9 +34,12 @@ var (
 type broadcastState struct {
 	// isPending means that some member may lack the roster's version or chat.
 	isPending bool
-	chat      []signaling.ChatMessage
-	nextTime  time.Duration
-	speaker   signaling.Speaker
+	// hasDeferrableChange means the same for changes that may wait for deferredInterval.
+	hasDeferrableChange bool
+	chat                []signaling.ChatMessage
+	// nextTime is the earliest time of the next broadcast, and deferredTime the latest.
+	nextTime, deferredTime time.Duration
+	speaker                signaling.Speaker
 }
 
 func (b *broadcastState) getSpeaker() *signaling.Speaker {
@@ -73,15 +87,39 @@ func (m *Meeting) handleChat(client *Client, message *Message) {
 	client.send(&signaling.ServerMessage{RequestID: message.RequestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: client.sentVersion}})
 }
 
+// NewPromptMessageLimiter returns the value for Services.PromptMessages.
+func NewPromptMessageLimiter() *rate.Limiter {
+	return rate.NewLimiter(promptMessagesPerSecond, signaling.MaxMeetingSize)
+}
+
+// addChanges schedules the broadcast of a commit.
+func (b *broadcastState) addChanges(changes []roster.RecordChange, areSettingsChanged bool) {
+	b.hasDeferrableChange = true
+	if areSettingsChanged || slices.ContainsFunc(changes, isUrgentChange) {
+		b.isPending = true
+	}
+}
+
+// isUrgentChange is false for the join or leave of a member without sources who is no teacher.
+func isUrgentChange(change roster.RecordChange) bool {
+	wasMember, isMember := change.Previous.IsMember(), change.Current.IsMember()
+	return wasMember && (isMember || isProminent(&change.Previous.Member)) || isMember && isProminent(&change.Current.Member)
+}
+
 func (m *Meeting) flushBroadcast() {
 	b := &m.broadcast
-	if !b.isPending {
+	if !b.isPending && !b.hasDeferrableChange {
 		return
 	}
 	if m.now < b.nextTime {
 		m.requestWake(b.nextTime)
 		return
 	}
+	if !b.isPending && m.now < b.deferredTime && !m.services.PromptMessages.AllowN(time.Now(), m.roster.GetMemberCount()) {
+		m.requestWake(b.deferredTime)
+		return
+	}
+	b.hasDeferrableChange, b.deferredTime = false, (m.now + deferredInterval).Truncate(deferralResolution)
 	var message *signaling.ServerMessage
 	if b.chat != nil {
 		message = &signaling.ServerMessage{Chat: b.chat}

@@ -58,7 +58,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 		m.stop()
 		return
 	}
-	previousCount := m.roster.GetMemberCount()
+	previousCount, previousSettings := m.roster.GetMemberCount(), m.roster.GetSettings()
 	update := m.roster.FinishCommit(m.now, status, version)
 	m.services.Observer.AddMembers(m.roster.GetMemberCount() - previousCount)
 
@@ -81,7 +81,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 		m.advanceJoin(s)
 	}
 	if status == roster.StatusApplied {
-		m.broadcast.isPending = true
+		m.broadcast.addChanges(update.Changes, m.roster.GetSettings() != previousSettings)
 		m.reviewLobby()
 	}
 }

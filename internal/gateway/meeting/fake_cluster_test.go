@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -29,6 +30,7 @@ const (
 
 // fakeCluster is the store, the global leader and the forwarders of one meeting, in virtual time.
 type fakeCluster struct {
+	promptMessages *rate.Limiter
 	clusterpb.GlobalControllerClient
 	t         *testing.T
 	store     *rostertest.Store
@@ -70,6 +72,7 @@ type fakeForwarder struct {
 func runMeeting(t *testing.T, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &fakeCluster{t: t, store: rostertest.NewStore(), startTime: time.Now().Add(-time.Hour), forwarders: map[uint64]*fakeForwarder{}, maxJoinCount: 1000}
+		c.promptMessages = NewPromptMessageLimiter()
 		c.assignment = &clusterpb.Assignment{MeetingId: "math", Forwarders: []*clusterpb.AssignedForwarder{assignForwarder(1)}}
 		c.replaceOwner()
 		test(t, c)
@@ -126,7 +129,7 @@ func (c *fakeCluster) replaceOwner() {
 func (c *fakeCluster) startOwner() (previous *Meeting) {
 	services := &Services{
 		GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
-		Logger: slog.New(slog.DiscardHandler), ReadClock: func() time.Duration { return time.Since(c.startTime) },
+		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ReadClock: func() time.Duration { return time.Since(c.startTime) },
 	}
 	c.update(func() {
 		previous, c.owner = c.owner, Start(services, c.commitAssignment(true, c.assignment.Forwarders), c.owner == nil, func(*Meeting) {})

@@ -210,7 +210,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	}
 	client.join, client.isJoined, client.hasJoined = nil, true, true
 	delete(m.unjoined, client)
-	client.send(m.addRosterUpdate(client, reply))
+	client.send(m.addFirstRoster(client, reply))
 	m.media.Connect(s.index)
 	m.services.Observer.ObserveJoin(m.now-client.joinTime, join.Resume)
 }

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
@@ -20,6 +22,8 @@ type Services struct {
 	Cluster       Cluster
 	Observer      Observer
 	Logger        *slog.Logger
+	// PromptMessages limits the roster deltas that are sent at once although they could be deferred.
+	PromptMessages *rate.Limiter
 	// ReadClock returns monotonic time that includes pauses of the process.
 	ReadClock func() time.Duration
 }

@@ -22,6 +22,8 @@ type rosterView struct {
 	sourceSessions map[uint32]*scenario.Session
 	// messageBytes is the size of the signaling message that the engine is handling.
 	messageBytes int
+	// unrecordedBytes is the size of the roster messages since the last history.RosterView.
+	unrecordedBytes int
 }
 
 type cameraSource struct {
@@ -47,7 +49,11 @@ func (s *session) observeRoster(now time.Duration, change client.RosterEvent) {
 	for index := range delta.Updated {
 		hasPublisher = s.replaceMember(delta.Updated[index].ID, &delta.Updated[index]) || hasPublisher
 	}
-	s.writeRecord(&history.RosterView{At: now, Version: change.Version, Digest: s.digest, MessageBytes: s.messageBytes})
+	// A preview is no version of the roster, so the member counts as outdated until its snapshot arrives.
+	if s.unrecordedBytes += s.messageBytes; change.Version != 0 {
+		s.writeRecord(&history.RosterView{At: now, Version: change.Version, Digest: s.digest, MessageBytes: s.unrecordedBytes})
+		s.unrecordedBytes = 0
+	}
 	if hasPublisher {
 		s.updateTiles(now)
 	}

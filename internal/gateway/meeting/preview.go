@@ -1,0 +1,55 @@
+package meeting
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// maxPreviewMemberCount is the receiver and one member for each video slot.
+	maxPreviewMemberCount = 1 + signaling.MaxVideoSlotCount
+	// maxInlineMemberCount keeps the answer to a join within TCP's initial window. In a longer
+	// message, the loss of any segment would delay the first picture (journal/join-cost.md).
+	maxInlineMemberCount = 50
+)
+
+// addFirstRoster is addRosterUpdate for the answer to a join. A new member of a large meeting
+// gets a preview, and then the snapshot of the next broadcast, which all new members share.
+func (m *Meeting) addFirstRoster(client *Client, answer *signaling.ServerMessage) *signaling.ServerMessage {
+	if client.sentVersion != 0 || m.roster.GetMemberCount() <= maxInlineMemberCount {
+		return m.addRosterUpdate(client, answer)
+	}
+	answer.Roster, m.broadcast.isPending = m.buildPreview(client.session.index), true
+	return answer
+}
+
+func (m *Meeting) buildPreview(receiverIndex uint32) *signaling.RosterSnapshot {
+	preview, speaker := &signaling.RosterSnapshot{Settings: m.roster.GetSettings()}, m.broadcast.speaker
+	var candidates []*signaling.Member
+	for participant := range m.roster.ListMembers() {
+		if index := participant.Index; index == receiverIndex || index == speaker.Current || index == speaker.Previous {
+			preview.Members = append(preview.Members, participant.Member)
+		} else if isProminent(&participant.Member) {
+			candidates = append(candidates, &participant.Member)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *signaling.Member) int {
+		return cmp.Or(getPreviewRank(a)-getPreviewRank(b), cmp.Compare(a.Index, b.Index))
+	})
+	for _, member := range candidates[:min(len(candidates), maxPreviewMemberCount-len(preview.Members))] {
+		preview.Members = append(preview.Members, *member)
+	}
+	return preview
+}
+
+// isProminent reports whether member is a teacher or has a source.
+func isProminent(member *signaling.Member) bool {
+	return member.Role == signaling.RoleTeacher || member.MemberState != signaling.MemberState{}
+}
+
+// getPreviewRank is lower for a member who is more likely to be in the main tile.
+func getPreviewRank(member *signaling.Member) int {
+	return slices.Index([]bool{member.Screen, member.Role == signaling.RoleTeacher, member.Camera, true}, true)
+}
