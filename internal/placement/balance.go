@@ -16,7 +16,7 @@ const (
 	minBalanceGain = 0.03
 	// A forwarder beyond its usable capacity, or CPU-bound and beyond crowdedUtilization, also gives
 	// meetings to other zones, if their forwarders stay minCrossZoneGain emptier.
-	crowdedUtilization = 0.81
+	crowdedUtilization = 0.86
 	minCrossZoneGain   = 0.07
 	// settlingTime is how long after its last growth a meeting may make an optional move.
 	settlingTime = 4 * time.Second

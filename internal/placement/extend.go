@@ -19,6 +19,9 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 	if extension.IsRehoming {
 		growthKbps = 0
 	}
+	if f.overruleRefusal(meeting, requiredKbps) {
+		return nil
+	}
 	preference := f.getZonePreference(meeting.getZone())
 	query := search{kbps: requiredKbps + growthKbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare(), meeting: meeting}
 	if meeting.growth.MemberCount > largeMeetingMemberCount {

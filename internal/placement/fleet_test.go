@@ -271,6 +271,7 @@ func TestLoadSumsStayConsistent(t *testing.T) {
 				fleet.AddForwarder(lastID, dead.zone, forwarderKbps)
 				fleet.ServeUnservedMeetings()
 			},
+			"boot":   func(*rapid.T) { fleet.NoteBootingZone(fleet.now) },
 			"spread": func(*rapid.T) { fleet.ExtendGrowingMeetings() },
 			"plan":   func(*rapid.T) { fleet.PlanMoves(fleet.now) },
 			"settle": func(*rapid.T) { runMoves(fleet, 5*time.Second) },

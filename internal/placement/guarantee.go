@@ -52,11 +52,8 @@ func (w *Forwarder) getOvercommittedCapacityKbps() int64 {
 // overcommit, and within each the meeting's own forwarders.
 func (f *Fleet) findBeyondLimit(zones []*Zone, query search) *Forwarder {
 	for _, query.overcommits = range slices.Compact([]bool{false, f.isZoneBooting()}) {
-		current := query
-		current.includesCurrent = true
 		for _, share := range query.meeting.Shares {
-			// A forwarder that refused within its guarantee has no capacity for the base layers.
-			if share.GuaranteedKbps < scaleKbps(share.load.Present+query.kbps, guaranteeMarginFactor) && f.isEligible(share.Forwarder, &current) {
+			if f.canRaiseGuarantee(share, query) {
 				return share.Forwarder
 			}
 		}
@@ -89,15 +86,39 @@ func (f *Fleet) extendWithGuarantee(meeting *Meeting, requiredKbps int64) bool {
 	forwarder := f.findBeyondLimit(f.zones, search{
 		kbps: requiredKbps, fitHorizon: horizonPresent, rankHorizon: horizonImminent, maxUtilization: 1, meeting: meeting, includesAvoided: true,
 	})
-	if forwarder == nil {
+	if forwarder != nil {
+		f.guaranteeExtension(meeting, forwarder, requiredKbps)
+	}
+	return forwarder != nil
+}
+
+// overruleRefusal keeps a class on a CPU-bound forwarder that refused a member in a
+// passing dip of its measured capacity. A split would cost relays and then a move.
+func (f *Fleet) overruleRefusal(meeting *Meeting, requiredKbps int64) bool {
+	if len(meeting.Shares) != 1 || meeting.isLarge() {
 		return false
 	}
+	share := meeting.Shares[0]
+	query := search{kbps: requiredKbps, fitHorizon: horizonPresent, maxUtilization: f.getUsableShare(), meeting: meeting}
+	if !share.Forwarder.IsCPUBound || share.Forwarder.isShedding || !f.canRaiseGuarantee(share, query) {
+		return false
+	}
+	f.guaranteeExtension(meeting, share.Forwarder, requiredKbps)
+	return true
+}
+
+// canRaiseGuarantee is false if the forwarder refused within its guarantee, and so has no capacity for the base layers.
+func (f *Fleet) canRaiseGuarantee(share *Share, query search) bool {
+	query.includesCurrent = true
+	return share.GuaranteedKbps < scaleKbps(share.load.Present+query.kbps, guaranteeMarginFactor) && f.isEligible(share.Forwarder, &query)
+}
+
+func (f *Fleet) guaranteeExtension(meeting *Meeting, forwarder *Forwarder, requiredKbps int64) {
 	meeting.closeAllotments()
 	share := f.attachShare(meeting, forwarder, requiredKbps+f.estimateClassKbps(meeting)/extensionGrowthDivisor)
 	share.raiseGuarantee(share.AllottedKbps)
 	meeting.unservedKbps = 0
 	f.updateLoad(meeting)
-	return true
 }
 
 func (s *Share) raiseGuarantee(kbps int64) {

@@ -69,3 +69,13 @@ func TestRefusalWithinAGuaranteeDoesNotRaiseIt(t *testing.T) {
 	require.NoError(t, fleet.ExtendMeeting(time.Minute, fleet.meetings["meeting-0"], join))
 	require.ErrorIs(t, fleet.ExtendMeeting(time.Minute, fleet.meetings["meeting-0"], join), ErrNoCapacity)
 }
+
+func TestPassingDipOfCPUCapacityDoesNotSplitAClass(t *testing.T) {
+	for isShedding, expectedShareCount := range map[bool]int{false: 1, true: 2} {
+		fleet := newTestFleet(2)
+		meeting := placeMeeting(t, fleet, 0, 20)
+		reportCPU(fleet, meeting.Shares[0].Forwarder, 0.96, forwarderKbps*85/100, isShedding)
+		require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, Extension{WaitingMemberCount: 1, RequiredKbps: memberKbps}))
+		require.Len(t, meeting.Shares, expectedShareCount)
+	}
+}

@@ -11,10 +11,10 @@ import (
 // These follow load reports of school-hour.yaml on real processes (journal/fleet-capacity.md).
 const (
 	// coreKbps is the committed load that saturates one core.
-	coreKbps = 1_330_000
+	coreKbps = 1_210_000
 	// coreDeviation is the relative standard deviation of that load between forwarders,
 	// and intervalDeviation that of the CPU time between report intervals.
-	coreDeviation, intervalDeviation = 0.03, 0.05
+	coreDeviation, intervalDeviation = 0.05, 0.14
 	// handshakeCPUTime includes the first keyframes of the transport.
 	handshakeCPUTime = 2 * time.Millisecond
 	// utilizationTime is the time constant of the reported utilization.
@@ -42,13 +42,14 @@ func (p *processor) estimateCapacityKbps() int64 { return int64(p.load.EstimateC
 
 // measureLoad closes a report interval in which the CPU could have carried availableKbps.
 func (p *processor) measureLoad(committedKbps, availableKbps int64, random *rand.Rand) overload.Load {
-	demand := float64(committedKbps) / float64(availableKbps) * (1 + intervalDeviation*random.NormFloat64())
+	demand := float64(committedKbps) / float64(availableKbps)
 	demand += float64(p.handshakeCount) * float64(handshakeCPUTime) / float64(reportInterval)
 	p.handshakeCount, p.remainingSheddingCount = 0, max(0, p.remainingSheddingCount-1)
 	if demand > sheddingDemand {
 		p.remainingSheddingCount = sheddingReportCount
 	}
-	p.load.Utilization += (min(demand, 1) - p.load.Utilization) * (1 - math.Exp(-float64(reportInterval)/float64(utilizationTime)))
+	busyShare := min(max(demand*(1+intervalDeviation*random.NormFloat64()), 0), 1)
+	p.load.Utilization += (busyShare - p.load.Utilization) * (1 - math.Exp(-float64(reportInterval)/float64(utilizationTime)))
 	p.load.CommittedKbps, p.load.MeasuredKbps = uint64(committedKbps), uint64(min(committedKbps, availableKbps))
 	p.load.Shedding = p.remainingSheddingCount > 0
 	return p.load
