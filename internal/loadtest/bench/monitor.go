@@ -25,11 +25,11 @@ func (r *run) showProgress(ctx context.Context) {
 		if cpuTime > previousCPUTime {
 			usage = fmt.Sprintf(", %.2f cores", (cpuTime-previousCPUTime).Seconds()/seconds)
 		}
-		r.printProgress("%6.1f s  %d joined, %d joining, %.0f pictures/s, %.0f packets/s, %.0f Mbit/s; generator delay p99 %.1f ms, %d socket drops%s",
+		r.printProgress("%6.1f s  %d joined, %d joining, %.0f pictures/s, %.0f packets/s, %.0f Mbit/s; generator delay p99 %.1f ms (signaling %.1f), %d socket drops%s",
 			at.Seconds(), status.JoinedCount, status.StartedCount-status.JoinedCount,
 			float64(status.PictureCount-previous.PictureCount)/seconds, float64(status.ReceivedPacketCount-previous.ReceivedPacketCount)/seconds,
 			float64(status.ReceivedBytes-previous.ReceivedBytes)*8/1e6/seconds,
-			status.SchedulingDelay.Seconds()*1000, status.SocketDropCount, usage)
+			status.SchedulingDelay.Seconds()*1000, status.SignalingDelay.Seconds()*1000, status.SocketDropCount, usage)
 		previous, previousCPUTime = status, cpuTime
 	}
 }

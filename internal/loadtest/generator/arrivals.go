@@ -147,13 +147,14 @@ func (s *session) advanceTime(now time.Duration) {
 		} else {
 			queue.firstTime = queue.entries[queue.firstIndex].deliveryTime
 		}
+		// The datagram is due at the end of its batch, which precedes the departure of any response.
+		s.loop.recordDelay(min(now, next.deliveryTime+queue.batchDuration))
 		s.deliverArrival(next)
 	}
 	s.now = max(s.now, now)
 }
 
 func (s *session) deliverArrival(delivered *arrival) {
-	s.loop.meter.sample.SchedulingDelays.Add(s.loop.schedulingDelay)
 	s.now = max(s.now, delivered.deliveryTime)
 	switch copied, media := delivered.copied, &delivered.media; {
 	case copied == nil:

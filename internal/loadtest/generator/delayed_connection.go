@@ -26,6 +26,8 @@ type streamChunk struct {
 type delayedConnection struct {
 	net.Conn
 	getDelay delayFunc
+	// onWrite receives the time at which each write to Conn was due.
+	onWrite func(deadline time.Time)
 
 	// incoming, isReadAhead and deliveryTime belong to the goroutine that calls Read.
 	incoming []streamChunk
@@ -47,8 +49,8 @@ type delayedConnection struct {
 	isDisconnected bool
 }
 
-func newDelayedConnection(connection net.Conn, getDelay delayFunc) *delayedConnection {
-	return &delayedConnection{Conn: connection, getDelay: getDelay, interrupt: make(chan struct{}, 1)}
+func newDelayedConnection(connection net.Conn, getDelay delayFunc, onWrite func(deadline time.Time)) *delayedConnection {
+	return &delayedConnection{Conn: connection, getDelay: getDelay, onWrite: onWrite, interrupt: make(chan struct{}, 1)}
 }
 
 // Read returns data once its delay has elapsed.
@@ -193,6 +195,7 @@ func (c *delayedConnection) flushOutgoing() {
 			return
 		}
 		c.mutex.Unlock()
+		c.onWrite(chunk.deliveryTime)
 		if chunk.err != nil {
 			_ = c.Conn.Close()
 		} else {

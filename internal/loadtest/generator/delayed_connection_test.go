@@ -15,7 +15,7 @@ const testDelay = 30 * time.Millisecond
 
 func newDelayedPipe() (*delayedConnection, net.Conn) {
 	near, far := net.Pipe()
-	return newDelayedConnection(near, func(bool, int) time.Duration { return testDelay }), far
+	return newDelayedConnection(near, func(bool, int) time.Duration { return testDelay }, func(time.Time) {}), far
 }
 
 func TestDelayOfConsecutiveMessagesDoesNotAccumulate(t *testing.T) {

@@ -148,6 +148,18 @@ func (l *loop) writeTrafficSamples() {
 	}
 }
 
+// recordDelay samples the scheduling delay of something that was due at deadline and runs now.
+func (l *loop) recordDelay(deadline time.Duration) {
+	l.meter.sample.SchedulingDelays.Add(l.clockTime - deadline)
+}
+
+// recordSignalingDelay is recordDelay for the goroutines of WebSockets. It is safe for concurrent use.
+func (l *loop) recordSignalingDelay(deadline time.Time) {
+	l.statusMutex.Lock()
+	defer l.statusMutex.Unlock()
+	l.signalingDelays.Add(time.Since(deadline))
+}
+
 func (l *loop) scheduleSample(deadline time.Duration) {
 	l.scheduleTask(deadline, func(now time.Duration) {
 		if !l.meter.isFinished {
@@ -162,11 +174,14 @@ func (l *loop) writeSamples(now time.Duration) {
 	l.writeTrafficSamples()
 	meter, dropCount := &l.meter, l.network.countDrops()
 	meter.sample.At, meter.sample.SocketDropCount, meter.socketDropCount = now, dropCount-meter.socketDropCount, dropCount
-	l.writer.WriteRun(&meter.sample)
 	l.updateStatus(func(status *Status) {
 		status.PictureCount, status.SocketDropCount = meter.pictureCount, dropCount
 		status.ReceivedPacketCount, status.ReceivedBytes = meter.receivedPacketCount, meter.receivedBytes
 		status.SchedulingDelay = meter.sample.SchedulingDelays.GetPercentile(99)
+		status.SignalingDelay = l.signalingDelays.GetPercentile(99)
+		meter.sample.SchedulingDelays.Merge(&l.signalingDelays)
+		l.signalingDelays.Reset()
 	})
+	l.writer.WriteRun(&meter.sample)
 	meter.sample.SchedulingDelays.Reset()
 }

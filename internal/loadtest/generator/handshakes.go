@@ -18,7 +18,7 @@ func (l *loop) runHandshakes(deadline time.Duration) {
 	for hasTime := true; hasTime && len(l.handshakeDatagrams) > 0; hasTime = l.clockTime < deadline {
 		next := l.handshakeDatagrams[0]
 		l.handshakeDatagrams = l.handshakeDatagrams[1:]
-		l.meter.sample.SchedulingDelays.Add(l.clockTime - next.arrivalTime)
+		l.recordDelay(next.arrivalTime)
 		next.receiver.advanceTime(l.clockTime)
 		next.receiver.engine.HandleDatagram(next.receiver.now, next.packet.remote, next.packet.payload)
 		l.packets.releasePacket(next.packet)

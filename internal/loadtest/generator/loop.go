@@ -41,7 +41,7 @@ type event struct {
 	task    func(now time.Duration)
 }
 
-// loop runs a set of sessions on one goroutine. Only inbox and status are shared.
+// loop runs a set of sessions on one goroutine. Only the fields below a mutex are shared.
 type loop struct {
 	generator *Generator
 	plan      *scenario.Plan
@@ -66,8 +66,6 @@ type loop struct {
 	forwarders map[netip.AddrPort]*forwarderPath
 	// clockTime is the latest reading of the real clock.
 	clockTime time.Duration
-	// schedulingDelay is the time by which the current event is late.
-	schedulingDelay time.Duration
 	// firstError is the first failure of the generator itself.
 	firstError error
 
@@ -76,6 +74,8 @@ type loop struct {
 
 	statusMutex sync.Mutex
 	status      Status
+	// signalingDelays has the lateness of this second's TCP connects and writes.
+	signalingDelays history.Histogram
 }
 
 func newLoop(generator *Generator, name string, participants []*scenario.Participant) (_ *loop, err error) {
@@ -173,13 +173,12 @@ func (l *loop) handleSlot(entries []wheelEntry[event]) {
 }
 
 func (l *loop) handleEvent(deadline time.Duration, expired event) {
-	l.schedulingDelay = l.clockTime - deadline
 	now, target := deadline, expired.session
 	if expired.kind == eventArrivals {
 		target.handleArrivalTimer(deadline)
 		return
 	}
-	l.meter.sample.SchedulingDelays.Add(l.schedulingDelay)
+	l.recordDelay(deadline)
 	if target != nil {
 		target.advanceTime(deadline)
 		now = target.now

@@ -21,9 +21,10 @@ const disconnectedSocketLifetime = time.Minute
 
 // signalingConnection is one WebSocket of a session, through the emulated link.
 type signalingConnection struct {
-	id        client.ConnectionID
-	webSocket *client.WebSocket
-	generator *Generator
+	id          client.ConnectionID
+	webSocket   *client.WebSocket
+	generator   *Generator
+	recordDelay func(deadline time.Time)
 	// source is invalid if the system selects the source address.
 	source netip.Addr
 	// hasMessage belongs to the WebSocket's goroutine.
@@ -39,7 +40,7 @@ type signalingConnection struct {
 func (s *session) OpenConnection(id client.ConnectionID, gatewayURL string) {
 	seed := s.seed + uint64(id)<<8
 	connection := &signalingConnection{
-		id: id, generator: s.loop.generator, source: s.sourceAddress,
+		id: id, generator: s.loop.generator, recordDelay: s.loop.recordSignalingDelay, source: s.sourceAddress,
 		uplink: newScheduledLink(s.plan.Participant, true, seed), downlink: newScheduledLink(s.plan.Participant, false, seed+1),
 	}
 	httpClient := &http.Client{Transport: &http.Transport{
@@ -63,6 +64,7 @@ func (s *session) OpenConnection(id client.ConnectionID, gatewayURL string) {
 // SendMessage implements client.Host.
 func (s *session) SendMessage(id client.ConnectionID, message *signaling.ClientMessage) {
 	if s.connection != nil && s.connection.id == id {
+		s.loop.recordDelay(s.now)
 		s.connection.webSocket.SendMessage(message)
 	}
 }
@@ -115,8 +117,10 @@ func (c *signalingConnection) getDelay(isUplink bool, byteCount int) time.Durati
 
 // dialGateway takes one round trip of the emulated link, as TCP's handshake does.
 func (c *signalingConnection) dialGateway(ctx context.Context, network, address string) (net.Conn, error) {
+	deadline := time.Now().Add(c.getDelay(true, 0) + c.getDelay(false, 0))
 	select {
-	case <-time.After(c.getDelay(true, 0) + c.getDelay(false, 0)):
+	case <-time.After(time.Until(deadline)):
+		c.recordDelay(deadline)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -130,7 +134,7 @@ func (c *signalingConnection) dialGateway(ctx context.Context, network, address 
 	if err != nil {
 		return nil, err
 	}
-	delayed := newDelayedConnection(socket, c.getDelay)
+	delayed := newDelayedConnection(socket, c.getDelay, c.recordDelay)
 	c.mutex.Lock()
 	c.socket = delayed
 	isDisconnected := c.isDisconnected

@@ -16,6 +16,8 @@ type Status struct {
 	PictureCount, ReceivedPacketCount, ReceivedBytes, SocketDropCount int64
 	// SchedulingDelay is the highest 99th percentile of any loop in its last second.
 	SchedulingDelay time.Duration
+	// SignalingDelay is the same for TCP connects and writes.
+	SignalingDelay time.Duration
 	// Candidates maps a fault target, as a scenario spells it, to a count per node name: viewers,
 	// hosts or meetings.
 	Candidates map[string]map[string]int
@@ -30,6 +32,7 @@ func (s *Status) Add(other Status) {
 	s.ReceivedBytes += other.ReceivedBytes
 	s.SocketDropCount += other.SocketDropCount
 	s.SchedulingDelay = max(s.SchedulingDelay, other.SchedulingDelay)
+	s.SignalingDelay = max(s.SignalingDelay, other.SignalingDelay)
 	for target, counts := range other.Candidates {
 		for name, count := range counts {
 			s.addCandidate(target, name, count)
