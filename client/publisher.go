@@ -21,9 +21,6 @@ const (
 	maxQueuedBytes = 4 << 20
 )
 
-// defaultLayerKbps is the cumulative IP rate of the 150, 500 and 1,200 kbps stream at 30 pictures per second.
-var defaultLayerKbps = [signaling.LayerCount]int32{168, 553, 1306}
-
 // ErrPictureDiscarded means that no transport could take a picture. Follow EncoderTarget to avoid it.
 var ErrPictureDiscarded = errors.New("client: picture discarded: no transport is connected, it needs a keyframe or its queue is full")
 
@@ -43,7 +40,7 @@ func getVideoIndex(kind signaling.SourceKind) int { return int(kind - signaling.
 
 func (e *Engine) getPublisher() *publisherState {
 	if e.media.publisher == nil {
-		source := publishedSource{layerKbps: defaultLayerKbps, demandedLayerCount: signaling.LayerCount}
+		source := publishedSource{layerKbps: allocation.NominalRates.CumulativeKbps, demandedLayerCount: signaling.LayerCount}
 		e.media.publisher = &publisherState{sources: [videoSourceCount]publishedSource{source, source}, uplinkKbps: initialUplinkKbps}
 	}
 	return e.media.publisher

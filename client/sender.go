@@ -77,7 +77,7 @@ func (t *transport) getSender(now time.Duration) *sender {
 		stream.rtpStream, stream.rtx = newRTPStream(ssrc, vp9PayloadType), newRTPStream(ssrc+1, rtxPayloadType)
 		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(rand.Uint32())
 	}
-	s.controller.Reset(now, congestion.Config{InitialKbps: t.engine.getPublisher().uplinkKbps, Seed: rand.Uint64()})
+	s.controller.Reset(now, congestion.Config{InitialKbps: t.engine.getPublisher().uplinkKbps, IsUplink: true, Seed: rand.Uint64()})
 	t.sender = s
 	return s
 }

@@ -20,6 +20,8 @@ const (
 	audioReservationWindow = 450 * time.Millisecond
 	// extraSpeakerGain is the weight of one allocation in the mean number of further speakers.
 	extraSpeakerGain = 1.0 / 16
+	// minExtraSpeakerCount exceeds the mean that the overlap at a change of speaker causes.
+	minExtraSpeakerCount = 0.25
 	// replayWindow is the link time that base-layer replays may take at once. Tiles beyond it wait for a new keyframe.
 	replayWindow = 250 * time.Millisecond
 	// Below narrowLinkKbps, replays may use only the rate that the base layers leave. Pictures stay late
@@ -105,8 +107,11 @@ func (s *session) allocateLayers() {
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
 		backlog := slot.cursor.MeasureBacklog(now)
-		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(backlog) || backlog > 0 && controller.ObserveBacklog(now, backlog) {
+		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(now, backlog) {
 			slot.cursor.Pause()
+		} else if backlog > 0 && controller.ObserveBacklog(now, backlog) {
+			// The tile continues until the keyframe, because its backlog may drain sooner.
+			slot.cursor.ExpediteViewerRequest()
 		}
 		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && tiles[index].Rates.TopLayer != allocation.Suspended {
 			s.mainSlot = slot
@@ -137,6 +142,9 @@ func (s *session) estimateAudioKbps() int {
 	}
 	extra := &s.bandwidth.extraSpeakerCount
 	*extra += (float32(max(activeCount-1, 0)) - *extra) * extraSpeakerGain
+	if *extra < minExtraSpeakerCount {
+		return reservedCount * audioSlotKbps
+	}
 	return int((float32(reservedCount) + *extra) * audioSlotKbps)
 }
 

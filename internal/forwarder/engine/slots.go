@@ -189,6 +189,9 @@ func (s *slot) seekNewestStream(now time.Duration) {
 
 // requestKeyframes repeats the keyframe request of every tile that needs one.
 func (s *session) requestKeyframes() {
+	if s.bandwidth.controller.IsDraining(s.loop.now) {
+		return
+	}
 	for _, slot := range s.viewing.tileSlots {
 		if stream := slot.source.findActiveStream(); stream != nil {
 			stream.requestKeyframe(slot.cursor.GetKeyframePriority(stream.log, int(slot.source.rates.TopLayer)+1))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/coder/websocket"
@@ -92,6 +93,12 @@ func (m *member) handleMessage(message *signaling.ClientMessage) (err error) {
 		offer, subscription = message.Join.Offer, message.Join.Subscribe
 		answer.Joined = &signaling.Joined{RosterVersion: m.meeting.rosterVersion, ParticipantID: m.ID, MemberIndex: m.Index}
 		answer.Roster, answer.Speaker, answer.ViewerStatus, answer.LayerDemand = m.meeting.buildSnapshot(), m.meeting.speaker, m.status, m.demand
+		for _, t := range slices.Clone(m.transports) {
+			reference := signaling.TransportReference{TransportID: t.key.TransportID, Forwarder: t.forwarder.Incarnation}
+			if message.Join.Resume && !slices.Contains(message.Join.Transports, reference) {
+				m.closeTransport(reference.TransportID)
+			}
+		}
 		if offer == nil && len(m.transports) == 0 {
 			answer.Rehome = &signaling.Rehome{}
 		}

@@ -91,9 +91,19 @@ type Result struct {
 // fit ends the allocation, so a tile never takes bandwidth that a step of higher priority lacks.
 func Allocate(tiles []Tile, audioKbps int, limits Limits) Result {
 	result := Result{AllocatedKbps: audioKbps, DemandKbps: audioKbps}
+	// A base layer's hysteresis belongs to its rank, so that a tile that moves up replaces another.
+	heldBaseCount, baseKeepKbps := 0, limits.KeepKbps
+	for index := range tiles {
+		if tiles[index].Layer != Suspended && !tiles[index].isSilent() {
+			heldBaseCount++
+		}
+	}
 	for layer := range int8(LayerCount) {
 		for index := range tiles {
-			result.allocateStep(&tiles[index], layer, &limits, index == 0 && layer == 0)
+			if tile := &tiles[index]; !tile.isSilent() {
+				result.allocateStep(tile, layer, &limits, index == 0 && layer == 0, layer <= tile.Layer || heldBaseCount > 0)
+				heldBaseCount--
+			}
 		}
 		if layer == 0 {
 			result.BaseKbps = result.AllocatedKbps
@@ -101,15 +111,31 @@ func Allocate(tiles []Tile, audioKbps int, limits Limits) Result {
 			limits.RaiseKbps = min(limits.RaiseKbps, limits.EnhancementRaiseKbps)
 		}
 	}
+	result.allocateSilentTiles(tiles, baseKeepKbps)
 	return result
 }
 
+func (t *Tile) isSilent() bool { return t.Rates.TopLayer == Suspended }
+
+// allocateSilentTiles suspends the silent tiles that could not resume without displacing a layer.
+func (r *Result) allocateSilentTiles(tiles []Tile, keepKbps int) {
+	totalKbps := r.AllocatedKbps
+	for index := range tiles {
+		if tile := &tiles[index]; tile.isSilent() {
+			layer := min(tile.MaxLayer, 0)
+			if totalKbps += int(tile.Rates.CumulativeKbps[0]); totalKbps > keepKbps {
+				layer = Suspended
+			}
+			tile.Layer, r.IsChanged = layer, r.IsChanged || layer != tile.Layer
+		}
+	}
+}
+
 // allocateStep decides whether tile gets layer. All lower layers are already decided.
-func (r *Result) allocateStep(tile *Tile, layer int8, limits *Limits, isFirst bool) {
+func (r *Result) allocateStep(tile *Tile, layer int8, limits *Limits, isFirst, isHeld bool) {
 	isGranted := false
-	if layer <= min(tile.MaxLayer, max(tile.Rates.TopLayer, 0)) {
+	if layer <= min(tile.MaxLayer, tile.Rates.TopLayer) {
 		stepKbps := tile.Rates.getStepKbps(layer)
-		isHeld := layer <= tile.Layer
 		r.DemandKbps += stepKbps
 		switch {
 		case r.NextKbps != 0:
@@ -142,12 +168,8 @@ func (l *Limits) fitsFairShare(allocatedKbps, stepKbps int, isHeld bool) bool {
 
 // getStepKbps returns the rate that layer adds to the layers below it.
 func (r *Rates) getStepKbps(layer int8) int {
-	switch {
-	case layer > r.TopLayer:
-		return 0
-	case layer == 0:
+	if layer == 0 {
 		return int(r.CumulativeKbps[0])
-	default:
-		return int(max(r.CumulativeKbps[layer]-r.CumulativeKbps[layer-1], 0))
 	}
+	return int(max(r.CumulativeKbps[layer]-r.CumulativeKbps[layer-1], 0))
 }

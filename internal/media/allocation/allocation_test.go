@@ -58,7 +58,14 @@ func TestEnhancementCapNeverSuspendsTile(t *testing.T) {
 func TestSilentSourceUsesNoBandwidth(t *testing.T) {
 	tiles := newTiles(2, 0)
 	tiles[0].Rates.TopLayer = Suspended
-	require.Equal(t, []int8{0, 0}, allocateLayers(tiles, NewLimits(230, 230)))
+	require.Equal(t, []int8{Suspended, 0}, allocateLayers(tiles, NewLimits(230, 230)))
+	require.Equal(t, []int8{0, 0}, allocateLayers(tiles, NewLimits(400, 400)))
+}
+
+func TestSuspendedTileThatMovesUpReplacesAHeldTile(t *testing.T) {
+	tiles := newTiles(0, 0)
+	tiles[0].Layer, tiles[1].Layer = Suspended, 0
+	require.Equal(t, []int8{0, Suspended}, allocateLayers(tiles, NewLimits(240, 220)))
 }
 
 func TestDitheredViewersAverageTheFairShare(t *testing.T) {

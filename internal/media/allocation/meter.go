@@ -10,7 +10,7 @@ const (
 
 	// sourceTimeout is how long a source must send nothing before it counts as silent. It exceeds a
 	// failover and the frame interval of a static screen share, so that those keep their layers.
-	sourceTimeout = 3 * time.Second
+	sourceTimeout = 1300 * time.Millisecond
 
 	// maxSampledGap is the longest gap within a rate sample. A longer one is an interruption.
 	maxSampledGap = 300 * time.Millisecond
@@ -28,9 +28,9 @@ const (
 	meterStepGain  = 1.0 / 2
 )
 
-// nominalLayerKbps is the IP rate of each layer of the 150, 500 and 1,200 kbps stream at 30 pictures
-// per second, with 1, 2 and 3 packets per picture. It stands in until a layer is measured.
-var nominalLayerKbps = [LayerCount]float32{170, 388, 757}
+// NominalRates describes the 150, 500 and 1,200 kbps stream at 30 pictures per second, with 1, 2 and 3
+// packets per layer. A Meter reports it until a layer is measured.
+var NominalRates = Rates{CumulativeKbps: [LayerCount]int32{170, 556, 1310}, TopLayer: LayerCount - 1}
 
 // Meter measures the layer rates of one source and detects missing layers. The zero value is ready
 // for use. It is not safe for concurrent use.
@@ -82,7 +82,7 @@ func (m *Meter) GetRates(now time.Duration) Rates {
 	rates := Rates{TopLayer: Suspended}
 	var totalKbps float32
 	for index := range m.layers {
-		totalKbps += nominalLayerKbps[index] + m.layers[index].deviationKbps
+		totalKbps += float32(NominalRates.getStepKbps(int8(index))) + m.layers[index].deviationKbps
 		rates.CumulativeKbps[index] = int32(totalKbps + 0.5)
 		if m.layers[index].absence <= layerTimeout {
 			rates.TopLayer = int8(index)
@@ -102,7 +102,7 @@ func (m *Meter) finishInterval(now time.Duration) {
 			continue
 		}
 		sampleKbps := float32(meter.intervalBytes) * 8 / milliseconds
-		meanKbps := nominalLayerKbps[index] + meter.deviationKbps
+		meanKbps := float32(NominalRates.getStepKbps(int8(index))) + meter.deviationKbps
 		gain := float32(meterGain)
 		if sampleKbps > meanKbps*meterStepRatio || sampleKbps*meterStepRatio < meanKbps {
 			gain = meterStepGain

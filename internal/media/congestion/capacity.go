@@ -28,6 +28,9 @@ const (
 	marginalShare = 0.72
 	marginalDecay = 0.97
 
+	// The same holds for a fall by less than significantDeviations of the window's noise.
+	significantDeviations = 5
+
 	// modelError is the relative error of a sample that averaging does not remove.
 	modelError = 0.02
 )
@@ -61,6 +64,12 @@ func (e *capacityEstimator) reset(initial rate) {
 	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, provenRate: initial}
 }
 
+// discardSamples makes the next sample count as the first. Until then only provenRate is proven.
+func (e *capacityEstimator) discardSamples(provenRate rate) {
+	e.sampleCount, e.lowerBound = 0, min(e.lowerBound, provenRate)
+	e.provenRate = e.lowerBound
+}
+
 // addSample updates the estimate, and reports whether it used the sample. noiseSeconds is the standard
 // deviation of one train's duration, and isOverloadLikely that the transport's own queue stands, loses packets
 // or has just overflowed.
@@ -88,7 +97,11 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 		lowerBound = max(lowerBound, min(e.lowerBound, latest))
 	}
 	confirmed := max(latest, min(e.latest, e.estimate))
-	if !isOverloadLikely && confirmed > e.estimate*marginalShare {
+	if e.sampleCount == 1 && window.seconds > significantDeviations*deviation {
+		confirmed = latest // The initial value is no measurement.
+	}
+	isSignificant := window.seconds-window.byteCount/float32(e.estimate) > significantDeviations*deviation
+	if !isOverloadLikely && (confirmed > e.estimate*marginalShare || !isSignificant) {
 		confirmed = max(confirmed, e.estimate*marginalDecay)
 	}
 	e.estimate, e.latest = confirmed, latest

@@ -77,6 +77,9 @@ type lossCeiling struct {
 	// peakCapacity is the highest capacity that bursts have shown since the limit was set.
 	peakCapacity rate
 
+	// offeredRate is the rate whose loss set the limit, if the capacity did not explain it then.
+	offeredRate rate
+
 	score float32
 	// runStart, runReceivedBytes and runLostBytes describe the packets since score was last 0.
 	runStart                       time.Duration
@@ -108,6 +111,8 @@ type lossCeiling struct {
 
 func (l *lossCeiling) isActive() bool { return l.limit > 0 }
 
+func (l *lossCeiling) isHiddenFromBursts() bool { return l.peakCapacity >= l.limit*hiddenLimitGain }
+
 // getTrialRate returns the total rate of the trial for packets sent at sendTime, or 0 outside a trial.
 func (c *Controller) getTrialRate(sendTime time.Duration) rate {
 	l := &c.ceiling
@@ -127,7 +132,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	c.detectTokenBucket(now, hasSample)
 	l.trackFall(now, c.capacity.estimate)
 	l.peakCapacity = max(l.peakCapacity, c.capacity.provenRate)
-	if l.isActive() && now >= l.trialStart && l.peakCapacity < l.limit*hiddenLimitGain {
+	if l.isActive() && now >= l.trialStart && !l.isHiddenFromBursts() {
 		l.limit = 0
 	}
 	if r.firstSendTime < l.ignoreUntil {
@@ -172,15 +177,18 @@ func (c *Controller) reactToLoss(now, duration time.Duration) {
 		return
 	}
 	limit := rateFromTransfer(l.runReceivedBytes, duration)
-	if now < l.fallEnd && l.fallenCapacity < maxFallenRatio*offeredRate {
-		c.setCeiling(now, max(limit, l.fallenCapacity/2))
-		return
-	}
 	isAtFloor := l.isActive() && l.limit <= rateFromKbps(oneTileKbps)
-	if c.delay.hasForeignQueue() && (!isAtFloor || limit > offeredRate*(1-severeLossShare)) {
+	if now < l.fallEnd && l.fallenCapacity < maxFallenRatio*offeredRate {
+		limit = max(limit, l.fallenCapacity/2)
+	} else if c.delay.hasForeignQueue() && (!isAtFloor || limit > offeredRate*(1-severeLossShare)) {
 		limit = max(limit, rateFromKbps(oneTileKbps))
 	}
 	c.setCeiling(now, limit)
+	if offeredRate < c.capacity.estimate*explainedLossShare {
+		// A full queue cuts bursts short, so the capacity may have fallen unnoticed.
+		l.offeredRate = offeredRate
+		c.capacity.discardSamples(l.limit * reboundGain)
+	}
 }
 
 // hasTrialPassed reports whether the trial had sent enough when the packets of sendTime left.
@@ -212,6 +220,9 @@ func (l *lossCeiling) trackFall(now time.Duration, capacity rate) {
 	if remaining := l.fallEnd - now; l.isActive() && remaining > 0 && remaining < reboundWindow-minLossDuration {
 		// The loss may have set the ceiling before the new capacity was known.
 		l.limit = max(l.limit, l.fallenCapacity/2)
+		if l.offeredRate >= l.fallenCapacity*explainedLossShare {
+			l.limit = max(l.limit, l.fallenCapacity)
+		}
 	}
 }
 
@@ -269,7 +280,7 @@ func (c *Controller) setCeiling(now time.Duration, limit rate) {
 	if now-l.trialStart > maxSharedTrialDelay/2 {
 		l.trialDelay = 0
 	}
-	l.limit, l.peakCapacity, l.score, l.ignoreUntil = clampRate(limit), 0, 0, now
+	l.limit, l.peakCapacity, l.offeredRate, l.score, l.ignoreUntil = clampRate(limit), 0, 0, 0, now
 	maxDelay := maxTrialDelay
 	if c.delay.hasForeignQueue() {
 		maxDelay = maxSharedTrialDelay

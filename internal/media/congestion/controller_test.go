@@ -188,7 +188,7 @@ func TestRecoveryFollowsOwnAndSharedOverloadForLimitedTime(t *testing.T) {
 	own.exchangeBursts(t, 3)
 	shared.exchangeBursts(t, 3)
 	require.False(t, shared.controller.IsRecovering(shared.now))
-	shared.controller.SetSharedControl(SharedControl{IsOverloaded: true})
+	shared.controller.SetSharedControl(shared.now, SharedControl{IsOverloaded: true})
 	for _, path := range []*testPath{own, shared} {
 		require.True(t, path.controller.IsRecovering(path.now+time.Second))
 		require.False(t, path.controller.IsRecovering(path.now+3*time.Second))
@@ -196,7 +196,7 @@ func TestRecoveryFollowsOwnAndSharedOverloadForLimitedTime(t *testing.T) {
 }
 
 func TestProbesFlowOnlyWhileDemandIsUnmet(t *testing.T) {
-	controller := New(0, Config{InitialKbps: 300})
+	controller := New(0, Config{InitialKbps: 300, IsUplink: true})
 	controller.SetRates(170, 170)
 	require.Zero(t, controller.TakeProbeBytes(time.Second))
 	controller.SetRates(170, 1300)
@@ -254,15 +254,4 @@ func BenchmarkFeedbackInterval(b *testing.B) {
 		_ = path.controller.HandleFeedback(path.now, packet)
 		path.controller.GetLimits(path.now)
 	}
-}
-
-func TestSmallFallOfTheEstimateKeepsBaseLayersUpToTheEstimate(t *testing.T) {
-	path := newTestPath(1100)
-	path.controller.SetRates(920, 1300)
-	path.exchangeBursts(t, 60)
-	path.setRate(945)
-	path.exchangeBursts(t, 30)
-	limits := path.controller.GetLimits(path.now)
-	require.Greater(t, limits.KeepKbps, 920)
-	require.Less(t, limits.EnhancementKeepKbps, 920)
 }

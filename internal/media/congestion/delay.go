@@ -17,7 +17,7 @@ const (
 	maxDelayStep = 10 * time.Second
 
 	// Jitter is the mean absolute difference between the delays of packets that did not queue.
-	initialJitter = 2 * time.Millisecond
+	initialJitter = 3 * time.Millisecond
 	minJitter     = 400 * time.Microsecond
 	// The mean covers jitterWindowCount differences. initialJitter counts as one of them.
 	jitterWindowCount = 32
@@ -58,6 +58,8 @@ func (t *transfer) add(other transfer) {
 type delayTracker struct {
 	previousSendTime, previousArrival time.Duration
 	hasPrevious                       bool
+	// isQueueLikely suspends the measurement of jitter, which relies on a correct capacity.
+	isQueueLikely bool
 	// isInTrain means that the previous packet was counted in bursts.
 	isInTrain bool
 
@@ -82,6 +84,8 @@ type delayTracker struct {
 	// delayedBursts and delayedGaps hold the packets within and at the start of bursts that were sent
 	// into a standing delay whose cause is not decided yet.
 	delayedBursts, delayedGaps transfer
+	// gapHoldSeconds is what delayedGaps lacks to be corrected for jitter as delayedBursts is.
+	gapHoldSeconds float32
 }
 
 func (d *delayTracker) reset() {
@@ -143,6 +147,8 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 		d.isInTrain = true
 		d.bursts.add(spacing)
 		if d.delayedGaps.trainCount > 0 {
+			// In an own queue all packets are held alike, so only half of the correction applies here.
+			spacing.seconds += holdChange / 2
 			d.delayedBursts.add(spacing)
 		}
 		return
@@ -151,10 +157,11 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 	if isDelayed {
 		spacing.trainCount = 1
 		d.delayedGaps.add(spacing)
+		d.gapHoldSeconds += holdChange / 2
 		return
 	}
-	d.delayedBursts, d.delayedGaps = transfer{}, transfer{}
-	if !isIdle || d.hasForeignQueue() {
+	d.delayedBursts, d.delayedGaps, d.gapHoldSeconds = transfer{}, transfer{}, 0
+	if !isIdle || d.isQueueLikely || d.hasForeignQueue() {
 		// A queue changes the delay between bursts but, unlike jitter, does not stretch them.
 		return
 	}
@@ -205,7 +212,7 @@ func (d *delayTracker) finishReport(now time.Duration) transfer {
 func (d *delayTracker) decideDelayCause(sample *transfer) {
 	all := d.delayedBursts
 	all.add(d.delayedGaps)
-	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * all.seconds
+	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * (all.seconds + d.gapHoldSeconds)
 	margin := d.getSpacingNoise() * sqrt(max(d.delayedBursts.trainCount, 1))
 	switch excess := d.delayedBursts.seconds - ownQueueShare*saturatedSeconds; {
 	case excess > margin && saturatedSeconds > 4*margin:
@@ -217,7 +224,7 @@ func (d *delayTracker) decideDelayCause(sample *transfer) {
 	case all.seconds < toSeconds(capacityWindow):
 		return
 	}
-	d.delayedBursts, d.delayedGaps = transfer{}, transfer{}
+	d.delayedBursts, d.delayedGaps, d.gapHoldSeconds = transfer{}, transfer{}, 0
 }
 
 func (d *delayTracker) updateBaseDelay(now time.Duration) {

@@ -36,6 +36,7 @@ func (c *Controller) HandleFeedback(now time.Duration, packet []byte) error {
 		return nil // Reordered or duplicated feedback.
 	}
 	c.isUnanswered = false
+	c.delay.isQueueLikely = c.isCollapsed && now < c.recoveryEnd || c.contention.lossShare > overflowLossShare
 	c.updateEstimate(now, c.readStatuses(now, &parser))
 	return nil
 }
@@ -93,8 +94,13 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		serialized := c.delay.finishReport(now)
 		isOverloadLikely := c.delay.ownQueueDelay > standingQueueDelay || r.lostCount > 1 || now < c.ceiling.reboundEnd
 		hasSample = c.capacity.addSample(now, serialized, c.delay.getSpacingNoise(), isOverloadLikely)
+		if !hasSample && r.lostCount > 1 && c.delay.ownQueueDelay > standingQueueDelay {
+			// A full queue may pass no two consecutive packets. Its loss confirms the last sample instead.
+			c.capacity.estimate = min(c.capacity.estimate, c.capacity.latest)
+		}
 		c.observeReport(r)
 	}
+	c.detectContention(now, r)
 	c.updateCeiling(now, r, hasSample)
 	estimate := c.capacity.estimate
 	if c.ceiling.isActive() {
@@ -106,7 +112,8 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		// Pacing follows an unconfirmed decrease until the next feedback. A wrong one delays few packets.
 		pacedEstimate = min(c.estimate, c.capacity.latest)
 	}
-	c.pacer.setEstimate(pacedEstimate, c.delay.ownQueueDelay)
+	c.pacer.burstDuration = max(burstDuration, c.GetBurstInterval())
+	c.pacer.setEstimate(pacedEstimate, min(c.delay.ownQueueDelay, c.projectQueueDelay()+standingQueueDelay))
 }
 
 // setEstimate starts a recovery if the allocated rate no longer fits. Just after a large fall it does
@@ -119,5 +126,8 @@ func (c *Controller) setEstimate(now time.Duration, estimate rate) {
 	if estimate*keepShare < c.allocatedRate || now < c.largeFallEnd && estimate*recoveryShare < c.allocatedRate {
 		c.isCollapsed = c.isCollapsed && now < c.recoveryEnd || estimate < c.allocatedRate*collapseShare
 		c.recoveryEnd = now + recoveryDuration
+	}
+	if now < min(c.largeFallEnd, c.recoveryEnd) && c.projectQueueDelay() > inFlightAllowance {
+		c.isCollapsed = true // The layers have followed the estimate in several small steps.
 	}
 }

@@ -17,6 +17,11 @@ const (
 	// system calls and overflow shorter queues.
 	burstDuration = 20 * time.Millisecond
 
+	// Bursts are burstIntervalJitters times the jitter apart, up to maxBurstInterval, which exceeds a
+	// picture interval. Shorter bursts measure the jitter rather than the capacity.
+	burstIntervalJitters = 9
+	maxBurstInterval     = 36 * time.Millisecond
+
 	// minBurstBytes lets two packets leave together, so that their spacing can be measured.
 	minBurstBytes = 1400
 
@@ -39,7 +44,8 @@ const (
 
 // pacer is a token bucket for all packets and another one for retransmissions.
 type pacer struct {
-	pacingRate rate
+	pacingRate    rate
+	burstDuration time.Duration
 	// budgetBytes was the balance at lastSendTime. It is negative after a burst overshoots.
 	budgetBytes  float32
 	lastSendTime time.Duration
@@ -48,12 +54,12 @@ type pacer struct {
 }
 
 func (p *pacer) reset(now time.Duration, estimate rate) {
-	*p = pacer{pacingRate: estimate * pacingGain, lastSendTime: now, retransmissionDebtEnd: now}
+	*p = pacer{pacingRate: estimate * pacingGain, burstDuration: burstDuration, lastSendTime: now, retransmissionDebtEnd: now}
 	p.budgetBytes = p.getBurstBytes()
 }
 
 func (p *pacer) getBurstBytes() float32 {
-	return max(p.pacingRate.getBytesIn(burstDuration), minBurstBytes)
+	return max(p.pacingRate.getBytesIn(p.burstDuration), minBurstBytes)
 }
 
 func (p *pacer) getBudgetBytes(now time.Duration) float32 {
@@ -90,6 +96,11 @@ func (c *Controller) GetSendBudget(now time.Duration) int {
 	return int(budgetBytes)
 }
 
+// GetBurstInterval returns how long packets should be collected into one burst.
+func (c *Controller) GetBurstInterval() time.Duration {
+	return min(burstIntervalJitters*c.delay.jitter, maxBurstInterval)
+}
+
 // GetNextSendTime returns when a sender with a backlog should send its next burst. It is after now.
 func (c *Controller) GetNextSendTime(now time.Duration) time.Duration {
 	// Waiting for less than a full burst leaves room for a late timer.
@@ -113,5 +124,9 @@ func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
 }
 
 func (c *Controller) isInFlightLimitReached() bool {
-	return float32(c.history.bytesInFlight) > c.estimate.getBytesIn(c.roundTripTime+inFlightAllowance)
+	allowance := inFlightAllowance
+	if c.isUplink && c.delay.queueDelay <= standingQueueDelay {
+		allowance = feedbackTimeout
+	}
+	return float32(c.history.bytesInFlight) > c.estimate.getBytesIn(c.roundTripTime+allowance)
 }

@@ -1,6 +1,10 @@
 package congestion
 
-import "time"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
+)
 
 const (
 	// probeInterval is the mean time between probes while the receiver requests more than it gets.
@@ -34,6 +38,11 @@ const (
 	solicitationBytes    = 100
 	solicitationInterval = 200 * time.Millisecond
 
+	// The estimate of a previous transport may be out of date. Up to initialProbeCount probes test it
+	// while the tiles wait for their keyframes.
+	initialProbeCount = 2
+	initialProbeBytes = 2500
+
 	// probeFollowUpGain is the rise of the estimate after which the next probe is due at once.
 	probeFollowUpGain = 1.3
 )
@@ -46,12 +55,17 @@ type prober struct {
 	paddedUntil time.Duration
 	// lastEstimate is the capacity estimate when nextTime was set.
 	lastEstimate rate
+	// initialProbeCount is the number of initial probes that remain.
+	initialProbeCount int32
 }
 
 // TakeProbeBytes returns how many bytes of padding or duplicate RTX packets to append to the burst
 // that leaves at time now, regardless of SendBudget. The probe counts as sent. Call it at the end of
 // every burst that leaves no backlog, and every UpdateInterval if there is no media.
 func (c *Controller) TakeProbeBytes(now time.Duration) int {
+	if c.delay.ownQueueDelay <= standingQueueDelay {
+		c.drainTime = now
+	}
 	var probeBytes int
 	switch trialRate := c.getTrialRate(now); {
 	case c.shared.PaddingKbps > 0:
@@ -76,8 +90,13 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		p.nextCauseTime = now + c.roundTripTime + probeInterval/2
 		return min(clampProbeBytes(float32(c.allocatedRate)*6*c.delay.getSpacingNoise()), maxCauseProbeBytes)
 	}
+	if p.initialProbeCount > 0 && now >= p.nextTime && c.capacity.sampleCount == 0 {
+		p.initialProbeCount--
+		p.nextTime = now + twcc.FeedbackInterval
+		return min(clampProbeBytes(c.estimate.getBytesIn(probeDuration)), initialProbeBytes)
+	}
 	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain && now >= c.ceiling.reboundEnd
-	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() || now < p.nextTime && !isRising {
+	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() && c.ceiling.isHiddenFromBursts() || now < p.nextTime && !isRising {
 		return 0
 	}
 	noiseSeconds, recent := c.delay.getSpacingNoise(), c.capacity.recent
@@ -85,7 +104,7 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	c.capacity.recent = transfer{}
 	stretch := min(max(probeDeviations*noiseSeconds/toSeconds(probeDuration), 1), 2)
 	p.nextTime, p.lastEstimate = now+c.drawJittered(time.Duration(stretch*float32(probeInterval))), c.capacity.estimate
-	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate
+	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate && !c.ceiling.isActive()
 	// The queueing delay of a transport that has stopped sending is out of date.
 	isQueued := c.delay.ownQueueDelay > probeDuration && now-c.pacer.lastSendTime < probeInterval/2
 	if isMeasured || isProven || isQueued {

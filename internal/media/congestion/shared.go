@@ -6,6 +6,10 @@ import "time"
 // attributed to a bottleneck other than the transport's own link.
 const spareCapacityRatio = 1.25
 
+// sharedDrainDuration is the time in which all transports behind an overloaded bottleneck pause, and its
+// queue makes room for their keyframes.
+const sharedDrainDuration = 140 * time.Millisecond
+
 // Observation is what recent feedback says about a bottleneck that other transports may share.
 type Observation struct {
 	// SendSpan and ArrivalSpan are the time that the reported packets covered at the sender and at the
@@ -36,8 +40,8 @@ type SharedControl struct {
 type sharedPath struct {
 	SharedControl
 	observation Observation
-	// lastOverloadTime is the send time of the latest packet while IsOverloaded.
-	lastOverloadTime time.Duration
+	// lastOverloadTime is the latest time with IsOverloaded. drainEnd is sharedDrainDuration after the first.
+	lastOverloadTime, drainEnd time.Duration
 }
 
 // TakeObservation returns the observation since the previous call, or false if there is none.
@@ -48,11 +52,15 @@ func (c *Controller) TakeObservation() (Observation, bool) {
 }
 
 // SetSharedControl replaces the coordinator's instruction.
-func (c *Controller) SetSharedControl(control SharedControl) {
+func (c *Controller) SetSharedControl(now time.Duration, control SharedControl) {
 	c.shared.SharedControl = control
-	if control.IsOverloaded {
-		c.shared.lastOverloadTime = c.pacer.lastSendTime
+	if !control.IsOverloaded {
+		return
 	}
+	if now > c.shared.lastOverloadTime+recoveryDuration {
+		c.shared.drainEnd = now + sharedDrainDuration
+	}
+	c.shared.lastOverloadTime = now
 }
 
 // observeReport adds a report with at least one received packet to the pending observation.

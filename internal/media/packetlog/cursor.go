@@ -46,6 +46,9 @@ type Cursor struct {
 	insidePicture bool
 	// viewerPriority is that of the viewer's own request, until a keyframe is sent.
 	viewerPriority keyframe.Priority
+	// keyframeIndex is the Output.Index of the first packet of the latest keyframe, sent at keyframeTime.
+	keyframeIndex uint64
+	keyframeTime  time.Duration
 	// handOverTime is the argument of HandOver, or zero.
 	handOverTime time.Duration
 
@@ -155,8 +158,8 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 	if c.log != log {
 		return !c.insidePicture || now-c.lastArrivalTime > stalledPictureTimeout
 	}
-	if c.IsAwaitingDownshift() {
-		return !c.insidePicture && c.MeasureBacklog(now) > downshiftSkipQueueDelay
+	if c.IsAwaitingDownshift() || c.viewerPriority == keyframe.PriorityUrgent {
+		return c.MeasureBacklog(now) > downshiftSkipQueueDelay
 	}
 	return !c.insidePicture && c.MeasureBacklog(now) > skipQueueDelay
 }
@@ -180,6 +183,12 @@ func (c *Cursor) measureQueueDelay(now time.Duration, packet *Packet) time.Durat
 
 // IsAwaitingDownshift reports whether the cursor forwards a layer above its target.
 func (c *Cursor) IsAwaitingDownshift() bool { return c.log != nil && int8(c.layer) > c.target }
+
+// GetKeyframeTime returns when the cursor began to send its latest keyframe.
+func (c *Cursor) GetKeyframeTime() time.Duration { return c.keyframeTime }
+
+// PrecedesKeyframe reports whether a keyframe was sent after output.
+func (c *Cursor) PrecedesKeyframe(output *Output) bool { return output.Index < c.keyframeIndex }
 
 // MeasureBacklog returns how long the next packet has waited, or zero if there is none.
 func (c *Cursor) MeasureBacklog(now time.Duration) time.Duration {
@@ -252,7 +261,7 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 		return false
 	}
 	if packet.IsKeyframeStart() {
-		c.viewerPriority = keyframe.PriorityNone
+		c.viewerPriority, c.keyframeIndex, c.keyframeTime = keyframe.PriorityNone, c.nextIndex, now
 		// The keyframe that the cursor started at keeps the layer that SeekKeyframe chose.
 		if c.hasSentInMapping() {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)

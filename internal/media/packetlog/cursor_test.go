@@ -178,6 +178,11 @@ func TestNewTransportOfPublisherContinuesSlotNumbering(t *testing.T) {
 	var resent Output
 	require.True(t, cursor.ReadRetransmission(uint16(last.Index), &resent))
 	require.Equal(t, last, resent)
+	require.True(t, cursor.RecordRetransmission(time.Second, 100*time.Millisecond, &resent))
+	for _, elapsed := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond, 120 * time.Millisecond} {
+		require.True(t, cursor.ReadRetransmission(uint16(last.Index), &resent))
+		require.Equal(t, elapsed > 100*time.Millisecond, cursor.RecordRetransmission(time.Second+elapsed, 100*time.Millisecond, &resent))
+	}
 	require.False(t, cursor.ReadRetransmission(uint16(next.Index+1), &resent))
 }
 

@@ -18,6 +18,9 @@ const (
 	historyLength = 256
 	// maxRetransmissionCount bounds the traffic that a viewer can cause per packet.
 	maxRetransmissionCount = 8
+
+	markerFlag                 = 0x80
+	retransmissionTickDuration = 8 * time.Millisecond
 )
 
 // Output is a packet as one viewer receives it. Packet is valid until its log's next InsertPacket.
@@ -44,9 +47,11 @@ type mapping struct {
 
 // sentPacket locates the log entry behind an index.
 type sentPacket struct {
-	sequence            uint16
-	marker              bool
-	retransmissionCount uint8
+	sequence uint16
+	// flags has markerFlag, and below it the number of retransmissions.
+	flags uint8
+	// retransmissionTick is the wrapping time of the latest one, in units of retransmissionTickDuration.
+	retransmissionTick uint8
 }
 
 // rewriter numbers the packets of one slot without gaps.
@@ -98,7 +103,11 @@ func (l *Log) ConvertToTicks(duration time.Duration) uint32 {
 func (r *rewriter) rewritePacket(packet *Packet, marker bool, output *Output) {
 	r.current.fillOutput(packet, r.nextIndex, marker, output)
 	if r.history != nil {
-		r.history[r.nextIndex%historyLength] = sentPacket{sequence: uint16(packet.Sequence), marker: marker}
+		sent := sentPacket{sequence: uint16(packet.Sequence)}
+		if marker {
+			sent.flags = markerFlag
+		}
+		r.history[r.nextIndex%historyLength] = sent
 	}
 	r.nextIndex++
 	r.lastArrivalTime, r.lastTimestamp = packet.ArrivalTime, output.Timestamp
@@ -148,14 +157,26 @@ func (r *rewriter) ReadRetransmission(sequence uint16, output *Output) bool {
 		source = &r.previous
 	}
 	sent := &r.history[index%historyLength]
-	if source.log == nil || index < source.firstIndex || sent.retransmissionCount == maxRetransmissionCount {
+	if source.log == nil || index < source.firstIndex || sent.flags&^markerFlag == maxRetransmissionCount {
 		return false
 	}
 	packet := source.log.FindPacket(source.log.ExtendSequence(sent.sequence))
 	if packet == nil || len(packet.Payload) == 0 {
 		return false
 	}
-	sent.retransmissionCount++
-	source.fillOutput(packet, index, sent.marker, output)
+	sent.flags++
+	source.fillOutput(packet, index, sent.flags&markerFlag != 0, output)
+	return true
+}
+
+// RecordRetransmission follows ReadRetransmission. It returns false, and does not count the attempt,
+// if the packet was retransmitted less than minInterval before now.
+func (r *rewriter) RecordRetransmission(now, minInterval time.Duration, output *Output) bool {
+	sent, tick := &r.history[output.Index%historyLength], uint8(now/retransmissionTickDuration)
+	if sent.flags&^markerFlag > 1 && time.Duration(tick-sent.retransmissionTick)*retransmissionTickDuration < minInterval {
+		sent.flags--
+		return false
+	}
+	sent.retransmissionTick = tick
 	return true
 }

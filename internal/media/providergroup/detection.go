@@ -1,10 +1,13 @@
 package providergroup
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // shouldEnter reports whether an idle group starts its first episode.
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
-	isWidespread := g.congested.sendSeconds > entryShare*g.allSeconds
+	isWidespread := g.isCongestionWidespread()
 	if !isWidespread || !g.isDegraded(now) {
 		g.harmedSince = now
 		return isWidespread && g.isLimitedElsewhere(now, fleet)
@@ -12,6 +15,12 @@ func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 	isLasting := now-g.harmedSince >= entryDuration || g.congested.getLossShare() > overloadLossShare/2
 	congestedCount := max(countMembers(g.congested.sendSeconds), fleet.CongestedCount)
 	return g.isLimitedElsewhere(now, fleet) || congestedCount >= minCongestedCount && isLasting && g.congested.isOneQueue()
+}
+
+// isCongestionWidespread reports whether entryShare of the members is congested, beyond sampling error.
+func (g *group) isCongestionWidespread() bool {
+	samplingError := entrySamplingError / float32(math.Sqrt(float64(g.memberCount)))
+	return g.congested.sendSeconds > min(entryShare+samplingError, maxEntryShare)*g.allSeconds
 }
 
 func (g *group) isLimitedElsewhere(now time.Duration, fleet Summary) bool {

@@ -228,7 +228,7 @@ func (g *group) getControl() congestion.SharedControl {
 
 func (g *group) buildSummary() Summary {
 	summary := Summary{Key: g.key}
-	if g.congested.sendSeconds > entryShare*g.allSeconds {
+	if g.isCongestionWidespread() {
 		summary.CongestedCount = countMembers(g.congested.sendSeconds / signalDecay)
 	}
 	if g.phase != phaseIdle && g.measuredKbps > 0 {

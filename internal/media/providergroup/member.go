@@ -64,7 +64,7 @@ func (m *Member) Allocate(
 	result := allocation.Allocate(tiles, audioKbps, limits)
 	m.allocatedKbps, m.demandKbps = int32(result.AllocatedKbps), int32(result.DemandKbps)
 	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
-	controller.SetSharedControl(control)
+	controller.SetSharedControl(now, control)
 	return result
 }
 

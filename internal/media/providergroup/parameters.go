@@ -16,6 +16,11 @@ const (
 	entryLossShare    = 0.02
 	entryQueueDelay   = 250 * time.Millisecond
 
+	// Among n local members, entryShare rises by entrySamplingError/sqrt(n), up to maxEntryShare. That is
+	// two standard deviations: a few of ten viewers often have a download at the same time.
+	entrySamplingError = 0.9
+	maxEntryShare      = 0.7
+
 	// episodeShare is the share of the limited members that must be congested to start an episode.
 	episodeShare = 0.5
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
 )
 
 // These are the cases of RFC 8867, section 5, for a sender with three fixed rates. The RFC states no
@@ -83,7 +84,7 @@ func TestRFC8867RoundTripTimeFairness(t *testing.T) {
 		viewer.JoinTime = time.Duration(index) * 10 * time.Second
 		viewers = append(viewers, viewer)
 	}
-	requireUsableFlows(t, runCompeting(t, 5*time.Minute, []SharedPhase{{0, 4000}}, viewers...), 0.9*float64(nominalRates.CumulativeKbps[0]))
+	requireUsableFlows(t, runCompeting(t, 5*time.Minute, []SharedPhase{{0, 4000}}, viewers...), 0.9*float64(allocation.NominalRates.CumulativeKbps[0]))
 }
 
 func TestRFC8867LongTCPFlow(t *testing.T) {

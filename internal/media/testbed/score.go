@@ -143,7 +143,7 @@ func (s *score) advance(now time.Duration) {
 }
 
 func getEnhancementKbps(layer int8) float64 {
-	return float64(nominalRates.CumulativeKbps[max(layer, 0)] - nominalRates.CumulativeKbps[0])
+	return float64(allocation.NominalRates.CumulativeKbps[max(layer, 0)] - allocation.NominalRates.CumulativeKbps[0])
 }
 
 func (s *score) decodePictures(now time.Duration, index int) {
@@ -266,7 +266,7 @@ func (s *score) isSwitchComplete(now time.Duration) bool {
 			return false
 		}
 		if s.viewer.tiles[index].Layer != allocation.Suspended {
-			totalKbps += int(nominalRates.CumulativeKbps[max(tile.layer, 0)])
+			totalKbps += int(allocation.NominalRates.CumulativeKbps[max(tile.layer, 0)])
 		}
 	}
 	// On a shared link only the group's total must fit.

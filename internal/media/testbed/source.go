@@ -34,10 +34,7 @@ const (
 	keyframeLatency         = 50 * time.Millisecond
 )
 
-var (
-	layerPayloadKbps = [allocation.LayerCount]float64{150, 350, 700}
-	nominalRates     = allocation.Rates{CumulativeKbps: [...]int32{168, 555, 1310}, TopLayer: allocation.LayerCount - 1}
-)
+var layerPayloadKbps = [allocation.LayerCount]float64{150, 350, 700}
 
 type sourcePicture struct {
 	captureTime  time.Duration
@@ -67,7 +64,7 @@ type source struct {
 
 func newSource(random *rand.Rand, requestLossRate float64) *source {
 	return &source{
-		random: random, requestLossRate: requestLossRate, rates: nominalRates, lastRequest: -time.Hour,
+		random: random, requestLossRate: requestLossRate, rates: allocation.NominalRates, lastRequest: -time.Hour,
 		nextCapture: time.Duration(random.Int64N(int64(pictureInterval))),
 	}
 }

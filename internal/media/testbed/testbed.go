@@ -174,7 +174,7 @@ func (m *meeting) step(now, keyframeInterval time.Duration) {
 		}
 		for viewerIndex, v := range m.viewers {
 			if v.isJoined && index < v.description.Layout.ThumbnailCount {
-				v.nextSend = min(v.nextSend, now+coalescingDelay)
+				v.nextSend = min(v.nextSend, now+v.getCoalescingDelay())
 				m.wakeTimes[viewerIndex] = min(m.wakeTimes[viewerIndex], v.nextSend)
 			}
 		}

@@ -98,7 +98,7 @@ func recordMainLayer(viewer *Viewer) (layers map[int]int8, probeBytes map[int]ui
 }
 
 func TestRestoreLayerAfterCongestion(t *testing.T) {
-	topLayerKbps := float64(nominalRates.CumulativeKbps[2] + audioKbps)
+	topLayerKbps := float64(allocation.NominalRates.CumulativeKbps[2] + audioKbps)
 	for _, restoredKbps := range []float64{3000, 1.1 * topLayerKbps} {
 		viewer := newTestViewer(3000, SetRate(10*time.Second, 100), SetRate(40*time.Second, restoredKbps))
 		layers, probeBytes := recordMainLayer(&viewer)

@@ -86,7 +86,7 @@ func newViewer(r *run, description *Viewer, sources []*source) *viewer {
 	}
 	v.controller.Reset(description.JoinTime, congestion.Config{InitialKbps: description.InitialKbps, Seed: r.random.Uint64()})
 	for index, s := range sources[:1+description.Layout.ThumbnailCount] {
-		tile := allocation.Tile{Rates: nominalRates, Layer: allocation.Suspended}
+		tile := allocation.Tile{Rates: allocation.NominalRates, Layer: allocation.Suspended}
 		if index == 0 {
 			tile.MaxLayer = description.Layout.MainMaxLayer
 		}
@@ -215,7 +215,7 @@ func (v *viewer) sendBurst(now time.Duration) {
 	}
 	v.nextSend = now + congestion.UpdateInterval
 	if v.run.scenario.HasAudio {
-		v.nextSend = v.nextAudio + coalescingDelay
+		v.nextSend = v.nextAudio + v.getCoalescingDelay()
 	}
 	for probeBytes := v.controller.TakeProbeBytes(now); probeBytes > 0; probeBytes -= paddingIPBytes {
 		v.sendPacket(now, paddingIPBytes)
@@ -229,7 +229,7 @@ func (v *viewer) sendBurst(now time.Duration) {
 // packet to send.
 func (v *viewer) preparePicture(now time.Duration, index int) bool {
 	c, target := &v.cursors[index], v.tiles[index].Layer
-	if c.picture != nil && target < c.layer && v.controller.ShouldPause(now-c.picture.captureTime) {
+	if c.picture != nil && target < c.layer && v.controller.ShouldPause(now, now-c.picture.captureTime) {
 		c.picture, c.layer = nil, allocation.Suspended
 		c.pictureIndex++
 	}
@@ -238,7 +238,7 @@ func (v *viewer) preparePicture(now time.Duration, index int) bool {
 		backlog := now - picture.captureTime
 		switch {
 		case v.controller.ObserveBacklog(now, backlog) || backlog > maxBacklog || target == allocation.Suspended,
-			target < c.layer && !picture.isKeyframe && v.controller.ShouldPause(backlog):
+			target < c.layer && !picture.isKeyframe && v.controller.ShouldPause(now, backlog):
 			c.layer = allocation.Suspended
 		case picture.isKeyframe:
 			c.layer = target
@@ -312,4 +312,8 @@ func (v *viewer) sendPacket(now time.Duration, ipBytes int) (time.Duration, bool
 		v.arrivals = append(v.arrivals, arrival{deliveryTime, sequence})
 	}
 	return deliveryTime, outcome.IsDelivered()
+}
+
+func (v *viewer) getCoalescingDelay() time.Duration {
+	return max(coalescingDelay, v.controller.GetBurstInterval())
 }

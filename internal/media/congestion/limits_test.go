@@ -1,0 +1,95 @@
+package congestion
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBaseLayersAreKeptWithinTheUncertaintyUntilAQueueLasts(t *testing.T) {
+	controller := New(0, Config{InitialKbps: 950})
+	controller.capacity.lowerBound = rateFromKbps(850)
+	controller.TakeProbeBytes(time.Second)
+	require.Greater(t, controller.GetLimits(time.Second).KeepKbps, 950)
+	require.Less(t, controller.GetLimits(time.Second).EnhancementKeepKbps, 920)
+	require.Less(t, controller.GetLimits(time.Second+2*lastingQueueDuration).KeepKbps, 920)
+}
+
+func TestFallWithinTheNoiseNeedsAQueue(t *testing.T) {
+	for _, isOverloadLikely := range []bool{false, true} {
+		var estimator capacityEstimator
+		estimator.reset(rateFromKbps(280))
+		for range 2 {
+			estimator.addSample(time.Second, transfer{byteCount: 156, seconds: 0.009}, 0.002, isOverloadLikely)
+		}
+		require.Equal(t, isOverloadLikely, estimator.estimate.toKbps() < 250)
+	}
+}
+
+func TestProbeRefutesStaleEstimateOfPreviousTransportInOneRoundTrip(t *testing.T) {
+	path := newTestPath(600)
+	path.controller.Reset(path.now, Config{InitialKbps: 40_000})
+	require.Equal(t, initialProbeBytes, path.controller.TakeProbeBytes(path.now))
+	require.NoError(t, path.controller.HandleFeedback(path.now+50*time.Millisecond, path.sendBurst(3)))
+	require.InEpsilon(t, 600, path.controller.EstimateKbps(), 0.1)
+}
+
+func TestRTCPInsideABurstDoesNotLowerTheEstimate(t *testing.T) {
+	const packetBytes, controlBytes = 600, 120
+	path := newTestPath(300)
+	for range 20 {
+		for range 2 {
+			arrival, _ := path.link.Send(path.now, packetBytes)
+			path.recorder.RecordPacket(arrival, path.controller.RecordSentPacket(path.now, packetBytes))
+			path.link.Send(path.now, controlBytes)
+			path.controller.RecordControlPacket(path.now, controlBytes)
+		}
+		packet := path.sendBurst(0)
+		require.NoError(t, path.controller.HandleFeedback(path.now, packet))
+	}
+	require.InEpsilon(t, 300, path.controller.EstimateKbps(), 0.02)
+}
+
+func TestUplinkContinuesWhileItsFeedbackIsLate(t *testing.T) {
+	for _, isUplink := range []bool{false, true} {
+		controller, now := New(0, Config{InitialKbps: 1600, IsUplink: isUplink}), time.Duration(0)
+		for ; now < 700*time.Millisecond; now += 7 * time.Millisecond {
+			controller.RecordSentPacket(now, testPacketBytes)
+		}
+		require.Equal(t, isUplink, controller.GetSendBudget(now) > 0)
+	}
+}
+
+func TestKeyframesWaitUntilOwnOrSharedQueueHasDrained(t *testing.T) {
+	own := newTestPath(400)
+	own.controller.SetRates(1300, 1300)
+	own.exchangeBursts(t, 3)
+	packet := own.sendBurst(30)
+	require.True(t, own.controller.IsDraining(own.now))
+	require.NoError(t, own.controller.HandleFeedback(own.now, packet))
+	require.False(t, own.controller.IsDraining(own.now))
+
+	shared := New(time.Hour, Config{})
+	for _, elapsed := range []time.Duration{0, sharedDrainDuration / 2, sharedDrainDuration} {
+		shared.SetSharedControl(time.Hour+elapsed, SharedControl{IsOverloaded: true})
+		require.Equal(t, elapsed < sharedDrainDuration, shared.IsDraining(time.Hour+elapsed))
+		require.Equal(t, elapsed < sharedDrainDuration, shared.ShouldPause(time.Hour+elapsed, 0))
+	}
+}
+
+func TestLossInAForeignQueueLimitsLayersUntilTheQueueIsEmpty(t *testing.T) {
+	controller, now := New(0, Config{InitialKbps: 1000}), time.Minute
+	lossy := report{receivedCount: 80, lostCount: 20, firstSendTime: now}
+	controller.delay.baseDelay, controller.delay.floorDelay = 0, 0
+	controller.detectContention(now, lossy)
+	require.Greater(t, controller.GetLimits(now).KeepKbps, 900)
+
+	controller.delay.floorDelay, controller.delay.queueDelay = 2*standingQueueDelay, 2*standingQueueDelay
+	controller.detectContention(now, lossy)
+	require.Equal(t, 600, controller.GetLimits(now+time.Second).KeepKbps)
+
+	controller.delay.floorDelay, controller.delay.queueDelay = 0, 0
+	controller.detectContention(now+time.Second, lossy)
+	require.Greater(t, controller.GetLimits(now+time.Second).KeepKbps, 900)
+}
