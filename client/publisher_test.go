@@ -105,7 +105,7 @@ func TestDropUpperLayersWithoutFeedback(t *testing.T) {
 func TestDiscardStalePicturesAndFinishStartedOne(t *testing.T) {
 	h, forwarder := startConnected(t)
 	// Without feedback, the limit on bytes in flight blocks the pacer.
-	require.NoError(t, h.publishPicture(buildTestPicture(true, 230_000)))
+	require.NoError(t, h.publishPicture(buildTestPicture(true, 210_000)))
 	require.NoError(t, h.publishPicture(buildTestPicture(false, 100)))
 	h.advanceTime(maxQueueAge)
 	target := h.getCameraTarget()
@@ -116,7 +116,7 @@ func TestDiscardStalePicturesAndFinishStartedOne(t *testing.T) {
 
 	h.advanceTime(4 * time.Second)
 	packets := slices.DeleteFunc(forwarder.uplinkPackets, func(packet uplinkPacket) bool { return packet.PayloadType != vp9PayloadType })
-	require.Len(t, packets, SplitFrame(230_000, DefaultMaxPayloadBytes, true).PacketCount)
+	require.Len(t, packets, SplitFrame(210_000, DefaultMaxPayloadBytes, true).PacketCount)
 	require.Zero(t, h.getCameraTarget().QueueDelay)
 }
 
