@@ -67,6 +67,8 @@ type Cluster struct {
 	RootCAs          *x509.CertPool
 	// Processes has every process of every zone, running or not.
 	Processes []*Process
+	// Notes describes the conditions that a report of this cluster must state.
+	Notes []string
 
 	options   Options
 	addresses *addressPlan

@@ -32,13 +32,13 @@ type Process struct {
 	// CPUs is the affinity, or nil.
 	CPUs []int
 
-	cluster           *Cluster
-	zone              *Zone
-	zoneIndex         int
-	arguments         []string
-	isDeferred        bool
-	hasIdlePriority   bool
-	unpinnedCoreCount int
+	cluster              *Cluster
+	zone                 *Zone
+	zoneIndex            int
+	arguments            []string
+	isDeferred           bool
+	startsAtIdlePriority bool
+	unpinnedCoreCount    int
 
 	mutex  sync.Mutex
 	binary string
@@ -98,7 +98,7 @@ func (p *Process) Start() error {
 	if err != nil {
 		return err
 	}
-	if err := startCommand(command, p.CPUs, p.hasIdlePriority); err != nil {
+	if err := startCommand(command, p.CPUs, p.startsAtIdlePriority); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.startCount++
@@ -130,6 +130,9 @@ func (p *Process) followChild(child *child, output io.Reader) {
 		var status node.Status
 		if decoder.Decode(&status) != nil {
 			break
+		}
+		if p.startsAtIdlePriority && status.Ready {
+			restorePriority(child.command.Process.Pid)
 		}
 		p.mutex.Lock()
 		child.status = status

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -48,6 +49,20 @@ func configureThread(cpus []int, hasIdlePriority bool) error {
 		}
 	}
 	return nil
+}
+
+// restorePriority ends the idle priority of a process. Linux refuses that without
+// CAP_SYS_NICE or an RLIMIT_NICE of 20, and the process then keeps it.
+func restorePriority(pid int) {
+	// A thread that starts during the first pass may inherit the idle priority.
+	for range 2 {
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		for _, thread := range threads {
+			if threadID, err := strconv.Atoi(thread.Name()); err == nil {
+				_ = unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0)
+			}
+		}
+	}
 }
 
 func signalPause(process *os.Process, isPaused bool) error {

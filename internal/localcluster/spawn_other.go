@@ -16,4 +16,6 @@ func startCommand(command *exec.Cmd, cpus []int, _ bool) error {
 	return command.Start()
 }
 
+func restorePriority(int) {}
+
 func signalPause(*os.Process, bool) error { return errors.New("pausing a process needs Linux") }

@@ -14,7 +14,7 @@ const (
 	globalControllerCount = 3
 	// metricsPort is the same for all processes, each on its own address.
 	metricsPort = 9900
-	// The forwarders of an overflow zone with more than maxStartsPerCPU for each CPU get idle priority.
+	// The forwarders of an overflow zone with more than maxStartsPerCPU for each CPU start at idle priority.
 	// They stand for other machines, and their simultaneous start would stall every running process.
 	maxStartsPerCPU = 4
 )
@@ -128,11 +128,16 @@ func (p *topologyPlanner) addGateways(zoneIndex int) {
 
 func (p *topologyPlanner) addForwarders(zoneIndex int) {
 	zone := p.options.Zones[zoneIndex]
+	startsAtIdlePriority := runtime.GOOS == "linux" && zone.Overflow && zone.ForwarderCount > maxStartsPerCPU*runtime.NumCPU()
+	if startsAtIdlePriority {
+		p.Notes = append(p.Notes, fmt.Sprintf(
+			"the %d forwarders of zone %s have idle CPU priority until they hold a lease, or permanently without CAP_SYS_NICE", zone.ForwarderCount, zone.Name))
+	}
 	for index := range zone.ForwarderCount {
 		process := p.addProcess(pki.RoleForwarder, fmt.Sprintf("%s-forwarder-%d", zone.Name, index+1), zoneIndex)
 		process.arguments = append(process.arguments, "--media-port", "0", "--relay-port", "0", "--tcp-port", "0")
 		process.isDeferred = index >= zone.ForwarderCount-zone.DeferredForwarderCount
-		process.hasIdlePriority = zone.Overflow && zone.ForwarderCount > maxStartsPerCPU*runtime.NumCPU()
+		process.startsAtIdlePriority = startsAtIdlePriority
 		process.CPUs = nil
 		if p.options.GetForwarderCPUs != nil {
 			process.CPUs = p.options.GetForwarderCPUs(p.forwarderCount)
