@@ -92,9 +92,11 @@ func newEtcdClientConfig(address string, options ClientOptions) clientv3.Config 
 		DialOptions:          dialOptions,
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: 3 * time.Second,
-		MaxUnaryRetries:      1,
-		MaxCallSendMsgSize:   maxRequestBytes,
-		Logger:               zap.NewNop(),
+		// 1 means one attempt. With any other value, etcd's client repeats a write after a
+		// server-side timeout, and a group without its own guards would be applied twice.
+		MaxUnaryRetries:    1,
+		MaxCallSendMsgSize: maxRequestBytes,
+		Logger:             zap.NewNop(),
 	}
 }
 

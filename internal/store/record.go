@@ -8,8 +8,9 @@ import (
 )
 
 // recordFormatVersion is the first byte of every record. Adding a protobuf field
-// does not change it; a change that older readers would misinterpret does.
-const recordFormatVersion = 1
+// does not change it; a change that older readers would misinterpret does, and so
+// does a rule that all writers must follow, such as raising BarrierKey.
+const recordFormatVersion = 2
 
 // EncodeRecord returns the stored form of message: the format version followed
 // by the protobuf encoding.

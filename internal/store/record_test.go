@@ -15,7 +15,7 @@ func TestRecordRoundTripsAndRejectsUnknownFormat(t *testing.T) {
 	var decoded wrapperspb.StringValue
 	require.NoError(t, store.DecodeRecord([]byte(encoded), &decoded))
 	require.Equal(t, "north", decoded.Value)
-	require.ErrorContains(t, store.DecodeRecord([]byte("\x02"+encoded[1:]), &decoded), "format version is 2")
+	require.ErrorContains(t, store.DecodeRecord([]byte("\x01"+encoded[1:]), &decoded), "format version is 1")
 }
 
 func TestLargestVersionIsExactInJSON(t *testing.T) {
@@ -26,7 +26,7 @@ func TestLargestVersionIsExactInJSON(t *testing.T) {
 }
 
 func FuzzParseStoredData(f *testing.F) {
-	f.Add(store.GetRosterPrefix("math")+"head", []byte{1, 10, 1, 'a'})
+	f.Add(store.GetRosterPrefix("math")+"head", []byte{2, 10, 1, 'a'})
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
 		_ = store.DecodeRecord(value, &wrapperspb.StringValue{})
 		if meetingID, suffix, isRosterKey := store.ParseRosterKey(key); isRosterKey {

@@ -4,9 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
@@ -57,11 +54,9 @@ func (m *Meeting) requestEnd() {
 	go func() {
 		ctx, cancel := context.WithTimeout(m.ctx, leaderCallTimeout)
 		defer cancel()
-		_, err := m.services.Leader.EndMeeting(ctx, request)
-		if err == nil || status.Code(err) == codes.NotFound {
-			m.Stop()
-			return
-		}
+		// Only the store confirms the deletion. A deposed leader reports success for a meeting that it
+		// does not know, and a successor of this Meeting could then commit joins before the deletion.
+		_, _ = m.services.Leader.EndMeeting(ctx, request)
 		m.VerifyOwnership()
 		m.postAfter(tickInterval, func() { m.ending.isCallActive = false })
 	}()

@@ -38,11 +38,12 @@ type fakeCluster struct {
 	// owner is the current owner's meeting.
 	owner *Meeting
 
-	mutex          sync.Mutex
-	assignment     *clusterpb.Assignment
-	forwarders     map[uint64]*fakeForwarder
-	isStoreDown    bool
-	availableSince time.Duration
+	mutex           sync.Mutex
+	assignment      *clusterpb.Assignment
+	forwarders      map[uint64]*fakeForwarder
+	isStoreDown     bool
+	isLeaderDeposed bool
+	availableSince  time.Duration
 	// spareForwarder is what ExtendAssignment adds. If it is zero, the call is refused.
 	spareForwarder                 uint64
 	extensionCount, endCount       int
@@ -195,6 +196,9 @@ func (c *fakeCluster) EndMeeting(context.Context, *clusterpb.EndMeetingRequest, 
 	c.endCount++
 	if c.isStoreDown {
 		return nil, context.DeadlineExceeded
+	}
+	if !c.isLeaderDeposed {
+		c.store.AdvanceEpoch(true)
 	}
 	return &clusterpb.EndMeetingResponse{}, nil
 }

@@ -190,7 +190,11 @@ func TestEndingMeetingTakesNoJoinEvenIfItsDeletionTimesOut(t *testing.T) {
 		late.connect(c.owner)
 		require.Nil(t, late.upstream)
 
-		c.update(func() { c.isStoreDown = false })
+		c.update(func() { c.isStoreDown, c.isLeaderDeposed = false, true })
+		c.advance(time.Second)
+		require.NoError(t, c.owner.ctx.Err(), "the store has not confirmed the deletion")
+
+		c.update(func() { c.isLeaderDeposed = false })
 		c.advance(time.Second)
 		require.Error(t, c.owner.ctx.Err())
 	})

@@ -10,7 +10,8 @@
 //   - A commit of the same owner epoch. The next one starts only after the outcome of the
 //     last is known, except for a retry and after a Load, and both raise the barrier.
 //   - The meeting's deletion. Its owner requests that when no commit can still apply, and
-//     then makes only read-only commits, whose guards are always evaluated.
+//     then makes only read-only commits, whose guards are always evaluated. It does not load
+//     the roster again before one of them has failed.
 package rosterstore
 
 import (
@@ -160,6 +161,7 @@ func (s *Store) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commi
 }
 
 // getVerifiedVersion returns a version at which the guards of commit held, or zero if the store must evaluate them.
+// The version of a Load would be wrong, because a delayed attempt with its own guards can apply after it.
 func getVerifiedVersion(ownerEpoch uint64, commit *roster.Commit) uint64 {
 	if commit.IsRetry || commit.IsReadOnly() {
 		return 0
