@@ -24,6 +24,9 @@ const (
 	// garbage collections cause passing delays, and a needless step costs viewers a layer for seconds.
 	overloadLateness = 80 * time.Millisecond
 	overloadDuration = 300 * time.Millisecond
+	// Shedding saves little CPU and its keyframes cost some. Unless the egress limit is the cause, the lateness above
+	// overloadLateness must therefore also add up to this integral, in seconds squared: 100 ms for half a second.
+	overloadLatenessIntegral = 0.05
 	// fullSheddingLateness is the lateness at which one step sheds every enhancement layer. Pictures are then too late to be shown.
 	fullSheddingLateness = 400 * time.Millisecond
 	// overloadEgress and recoveryEgress are shares of the egress limit.
@@ -35,6 +38,11 @@ const (
 	// sheddingStep and recoveryStep are shares of all enhancement layers.
 	sheddingStep, recoveryStep = 0.12, 0.03
 	maxRecoveryStep            = 0.5
+	// A loop with no idle time still has capacity while it is at most punctualLateness late, because its batches grow
+	// with its load. It restores maxTrialStep at a time, or half as much after each trial that overloaded it within trialDuration.
+	punctualLateness = 50 * time.Millisecond
+	maxTrialStep     = 0.25
+	trialDuration    = 4 * time.Second
 	// reliefShare is above one step for the least standing lateness, and below two steps for egress.
 	reliefShare = 0.23
 
@@ -55,19 +63,26 @@ type Governor struct {
 	// stepShare is the size of the last shedding step.
 	stepShare float64
 	// lateSince is when the services became later than overloadLateness, or zero if they are not.
-	lateSince  time.Duration
-	starvation starvationDetector
+	lateSince time.Duration
+	// latenessIntegral and isEgressLimited cover the time from lateSince to lastLateTime.
+	latenessIntegral float64
+	isEgressLimited  bool
+	lastLateTime     time.Duration
+	// trialStep is the size of a recovery step on a loop with no idle time.
+	trialStep        float64
+	lastRecoveryTime time.Duration
+	starvation       starvationDetector
 	// starvedUntil is starvationHoldTime after the last starved round.
 	starvedUntil time.Duration
 
 	// These cover the time since intervalStart.
-	intervalStart, idleTime time.Duration
+	intervalStart, idleTime, peakLateness time.Duration
 }
 
 // NewGovernor returns the governor of a loop that starts at now. readCPUTime returns the CPU time of the process.
 func NewGovernor(now time.Duration, readCPUTime func() time.Duration) Governor {
 	starvation := starvationDetector{readCPUTime: readCPUTime, intervalCPUTime: readCPUTime()}
-	return Governor{coalescingDelay: minCoalescingDelay, intervalStart: now, starvation: starvation}
+	return Governor{coalescingDelay: minCoalescingDelay, trialStep: maxTrialStep, intervalStart: now, starvation: starvation}
 }
 
 // ObserveWait records that the loop waited for elapsed, having asked for at most requested.
@@ -80,6 +95,7 @@ func (g *Governor) ObserveWait(elapsed, requested time.Duration) {
 // The result reports whether more layers are shed than before, or the process has just lost CPU.
 func (g *Governor) ObserveLateness(now, lateness time.Duration) bool {
 	previousShare, previousUtilization := g.shedShare, g.utilization
+	g.peakLateness = max(g.peakLateness, lateness)
 	switch supply := g.starvation.observeRound(now, lateness); {
 	case supply == cpuLost && g.utilization < recoveryUtilization:
 		// The smoothed value would take a second to show the saturation, and no meeting moves before it does.
@@ -91,27 +107,37 @@ func (g *Governor) ObserveLateness(now, lateness time.Duration) bool {
 	case lateness <= overloadLateness:
 		g.lateSince = 0
 	case g.lateSince == 0:
-		g.lateSince = now
-	case now-g.lateSince >= overloadDuration:
-		g.shedLayers(now, float64(lateness)/float64(fullSheddingLateness))
+		g.lateSince, g.lastLateTime, g.latenessIntegral, g.isEgressLimited = now, now, 0, false
+	default:
+		g.latenessIntegral += (lateness - overloadLateness).Seconds() * (now - g.lastLateTime).Seconds()
+		g.lastLateTime = now
+		if now-g.lateSince >= overloadDuration && (g.isEgressLimited || g.latenessIntegral >= overloadLatenessIntegral) {
+			g.shedLayers(now, float64(lateness)/float64(fullSheddingLateness))
+		}
 	}
 	return g.shedShare > previousShare || g.utilization > previousUtilization
 }
 
 // ObserveEgressWait records that the egress limit holds the loop back. Such waits are no lack of CPU.
-func (g *Governor) ObserveEgressWait() { g.starvation.lateSince = 0 }
+func (g *Governor) ObserveEgressWait() { g.starvation.lateSince, g.isEgressLimited = 0, true }
 
 // IsLate reports whether the services are so late that other work should wait.
 func (g *Governor) IsLate() bool { return g.starvation.lateSince != 0 }
 
+// IsStarved reports whether the loop has recently been late because its process was denied the CPU.
+func (g *Governor) IsStarved(now time.Duration) bool { return now < g.starvedUntil }
+
 // PrefersMainTiles reports whether a service that is late by lateness should leave the other tiles to the next one.
 // Every enhancement layer is shed by then, and serving all tiles equally would make all of them late.
 func (g *Governor) PrefersMainTiles(now, lateness time.Duration) bool {
-	return now < g.starvedUntil && lateness > mainTileLateness
+	return g.IsStarved(now) && lateness > mainTileLateness
 }
 
 // shedLayers starts a step of share. Within sheddingInterval of the last step, it only enlarges that step to share.
 func (g *Governor) shedLayers(now time.Duration, share float64) {
+	if g.lastRecoveryTime != 0 && now-g.lastRecoveryTime < trialDuration {
+		g.trialStep, g.lastRecoveryTime = g.trialStep/2, 0
+	}
 	if now-g.lastStepTime >= sheddingInterval || g.stepShare == 0 {
 		g.lastStepTime, g.stepShare = now, 0
 	}
@@ -134,16 +160,20 @@ func (g *Governor) Update(now time.Duration, egressUtilization float64) {
 	pressure := min(max((g.utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
 	g.coalescingDelay = minCoalescingDelay + time.Duration(pressure*float64(maxCoalescingDelay-minCoalescingDelay))
 
-	g.intervalStart, g.idleTime = now, 0
+	isPunctual := g.peakLateness <= punctualLateness && !g.IsStarved(now)
+	g.intervalStart, g.idleTime, g.peakLateness = now, 0, 0
+	hasSpareCPU := isPunctual || g.utilization < recoveryUtilization
 
 	switch {
 	case egressUtilization > overloadEgress:
 		g.shedLayers(now, sheddingStep)
-	case g.shedShare > 0 && now-g.lastStepTime >= sheddingInterval && g.utilization < recoveryUtilization && egressUtilization < recoveryEgress:
+	case g.shedShare > 0 && now-g.lastStepTime >= sheddingInterval && hasSpareCPU && egressUtilization < recoveryEgress:
 		// The step grows with the spare capacity, so that a passing overload is soon forgotten.
 		// Restoring every layer at most doubles the CPU, and admission has reserved the egress for it.
-		step := max(recoveryStep, min(1-g.utilization, 1.5*(overloadEgress-egressUtilization), maxRecoveryStep))
-		g.shedShare, g.stepShare, g.lastStepTime = max(g.shedShare-step, 0), 0, now
+		step := max(recoveryStep, min(max(1-g.utilization, g.trialStep), 1.5*(overloadEgress-egressUtilization), maxRecoveryStep))
+		g.shedShare, g.stepShare, g.lastStepTime, g.lastRecoveryTime = max(g.shedShare-step, 0), 0, now, now
+	case g.shedShare == 0 && now-g.lastRecoveryTime >= trialDuration:
+		g.trialStep = maxTrialStep
 	}
 }
 

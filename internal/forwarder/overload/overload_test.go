@@ -35,7 +35,7 @@ func (l *testLoop) runFor(duration time.Duration, utilization float64, lateness 
 
 func TestStandingOverloadShedsTopLayersFirstAndNeverTheBaseLayer(t *testing.T) {
 	for name, overload := range map[string]func(*testLoop, time.Duration){
-		"CPU":    func(l *testLoop, duration time.Duration) { l.runFor(duration, 1, 100*time.Millisecond, 0) },
+		"CPU":    func(l *testLoop, duration time.Duration) { l.runFor(duration, 1, 160*time.Millisecond, 0) },
 		"egress": func(l *testLoop, duration time.Duration) { l.runFor(duration, 0.1, 0, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -147,4 +147,31 @@ func TestOnlyLostCPUShowsAsSaturationAtOnce(t *testing.T) {
 		require.True(t, governor.PrefersMainTiles(now, time.Second))
 		require.False(t, governor.PrefersMainTiles(now, mainTileLateness))
 	}
+}
+
+func TestModerateLatenessShedsSoonerUnderTheEgressLimit(t *testing.T) {
+	for _, isEgressLimited := range []bool{false, true} {
+		loop := newTestLoop(1)
+		loop.runFor(testInterval, 1, 120*time.Millisecond, 0)
+		if isEgressLimited {
+			loop.ObserveEgressWait()
+		}
+		loop.runFor(3*testInterval, 1, 120*time.Millisecond, 0)
+		require.Equal(t, isEgressLimited, loop.IsShedding())
+		loop.runFor(time.Second, 1, 120*time.Millisecond, 0)
+		require.True(t, loop.IsShedding())
+	}
+}
+
+func TestPunctualLoopWithoutIdleTimeRecoversAndSlowsAfterFailedTrial(t *testing.T) {
+	loop := newTestLoop(1)
+	loop.runFor(2*testInterval, 1, fullSheddingLateness, 0)
+	loop.runFor(3*time.Second, 1, punctualLateness, 0)
+	require.False(t, loop.IsShedding())
+
+	loop.runFor(2*testInterval, 1, fullSheddingLateness, 0)
+	loop.runFor(3*time.Second, 1, overloadLateness, 0)
+	require.Zero(t, loop.GetLayerLimit(0.99))
+	loop.runFor(3*time.Second, 1, punctualLateness, 0)
+	require.Equal(t, 1, loop.GetLayerLimit(0.5))
 }
