@@ -14,6 +14,9 @@ const handOverMargin = 20 * time.Millisecond
 // handOverTimeout is far more than a client needs to get a keyframe of each tile and close the old transport.
 const handOverTimeout = 5 * time.Second
 
+// maxHandOverReplayAge bounds what a successor may send in vain to about 16 kB.
+const maxHandOverReplayAge = 600 * time.Millisecond
+
 // firstPacketCount covers 98% of loss bursts with a mean length of two packets.
 const firstPacketCount = 6
 
@@ -32,12 +35,22 @@ func (s *session) checkHandOver() {
 	}
 }
 
-// skipEarlierKeyframe prevents a replay of what the viewer's previous transport has delivered.
-// A relay can supply such a keyframe after the handshake.
-func (s *slot) skipEarlierKeyframe(log *packetlog.Log) {
-	if start := log.FindKeyframe(); start != nil && start.ArrivalTime+handOverMargin < s.session.viewing.successionTime {
-		s.cursor.SkipThrough(log.GetPosition(start))
+// acceptKeyframe reports whether the slot may start at the newest keyframe of log now. It
+// skips one that is the previous transport's, which a relay can also supply after the handshake.
+//
+// The exception is the main tile of a client that reports positions, and so discards what it has
+// already received. A replay of its base layer fills the gap if the previous forwarder has stalled.
+func (s *slot) acceptKeyframe(now time.Duration, log *packetlog.Log) bool {
+	start := log.FindKeyframe()
+	if start == nil || start.ArrivalTime+handOverMargin >= s.session.viewing.successionTime {
+		return true
 	}
+	if age := now - start.ArrivalTime; age <= maxHandOverReplayAge && s.isFirstTile() && s.session.viewing.reportsPositions {
+		// A fresh keyframe would start the enhancement layers too, which the link need not carry twice.
+		return age > packetlog.FreshKeyframeAge || s.cursor.GetTargetLayer() == 0
+	}
+	s.cursor.SkipThrough(log.GetPosition(start))
+	return false
 }
 
 // reportAwaitedTiles lets the gateway end the tiles that the previous transport sends in vain. That

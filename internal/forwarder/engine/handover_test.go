@@ -55,3 +55,17 @@ func TestSpeakerWhoBecomesDominantDuringItsMoveIsReported(t *testing.T) {
 	}
 	require.Equal(t, 1, reportCount)
 }
+
+func TestSuccessorReplaysOnlyTheMainTileOfAClientWithPositions(t *testing.T) {
+	for _, reportsPositions := range []bool{false, true} {
+		s := newSimulation(1, 1, 1)
+		s.runTicks(200)
+		old := s.viewers[0].session
+		s.addViewer(old.meeting, 200, old.viewing.requestedTiles)
+		successor := s.viewers[1].session
+		successor.viewing.successionTime, successor.viewing.reportsPositions = s.getTime(), reportsPositions
+		s.runTicks(pictureTickCount)
+		require.Equal(t, reportsPositions, successor.slots[0].cursor.GetLayer() == 0)
+		require.Zero(t, successor.slots[1].cursor.GetSentCount())
+	}
+}

@@ -79,6 +79,10 @@ func (s *stream) sendSubscription() {
 		s.endSubscription()
 		return
 	}
+	if state.last.LayerCount == 0 && loop.governor.IsStarved(loop.now) && s.source.isOnlyThumbnail() {
+		// The maintenance subscribes once the loop has time to send thumbnails.
+		return
+	}
 	if state.answerTime == 0 {
 		s.startPolling()
 	} else if s.upstream.Incarnation != 0 && state.sendTime-state.answerTime > suspicionTimeout {
@@ -144,7 +148,8 @@ func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) 
 	isKeyframeInTransit := hasNewerKeyframe && loop.now-start.ArrivalTime < keyframeTransitTime
 	if index < 0 {
 		index, s.links = len(s.links), append(s.links, link{peer: peer})
-		if hasNewerKeyframe && loop.now-start.ArrivalTime < packetlog.MaxReplayAge {
+		canReplay := hasNewerKeyframe && loop.now-start.ArrivalTime < packetlog.MaxReplayAge && !loop.governor.IsStarved(loop.now)
+		if isKeyframeInTransit || canReplay {
 			s.replayKeyframe(peer, start, subscription.LayerCount-1, isKeyframeInTransit)
 			isKeyframeInTransit = true
 		}

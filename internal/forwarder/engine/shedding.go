@@ -1,6 +1,9 @@
 package engine
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// sheddingPassInterval limits the passes over all viewers while the shed share grows.
@@ -32,6 +35,18 @@ func (l *Loop) reportOverload() {
 		l.publishStatistics()
 		l.config.OnOverload()
 	}
+}
+
+// isOnlyThumbnail reports whether the source is video that is no viewer's main tile and is not relayed.
+func (s *source) isOnlyThumbnail() bool {
+	return !s.audio && !slices.ContainsFunc(s.streams, func(relayed *stream) bool { return len(relayed.links) > 0 }) &&
+		!slices.ContainsFunc(s.subscribers, func(tile *slot) bool { return tile.isFirstTile() })
+}
+
+// isFirstTile is also true for a first tile that is being bound.
+func (s *slot) isFirstTile() bool {
+	tiles := s.session.viewing.tileSlots
+	return len(tiles) == 0 || tiles[0] == s
 }
 
 // deferThumbnails removes all video slots but the main tile's from readySlots if the loop is starved, and returns them.

@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
 
@@ -43,4 +45,42 @@ func TestStarvedLoopReportsAtOnceAndSendsEveryPictureOfTheMainTileFirst(t *testi
 	require.Equal(t, thumbnailPacketCount, thumbnail.GetSentCount())
 	s.runTicks(2 * pictureTickCount)
 	require.GreaterOrEqual(t, thumbnail.GetSentCount(), thumbnailPacketCount+pictureCount)
+}
+
+type bundleRecorder struct {
+	Host
+	bundles [][]byte
+}
+
+func (r *bundleRecorder) SendRelayMessage(_ uint64, bundle []byte) {
+	r.bundles = append(r.bundles, bytes.Clone(bundle))
+}
+
+func TestStarvedLoopFollowsOnlyMainTilesToAnotherForwarder(t *testing.T) {
+	s := newSimulation(1, 1, 2)
+	s.warmUp()
+	recorder := &bundleRecorder{Host: s}
+	s.loop.config.Host = recorder
+	s.loop.governor = overload.NewGovernor(s.getTime(), func() time.Duration { return 0 })
+	for age := 200 * time.Millisecond; age > 0; age -= 10 * time.Millisecond {
+		s.loop.governor.ObserveLateness(s.getTime()-age, time.Second)
+	}
+	m := s.viewers[0].session.meeting
+	state := m.state
+	for _, publisher := range s.publishers {
+		moved := relay.StreamID{SourceID: publisher.video.id.SourceID, Generation: 2}
+		state.Routes = append(state.Routes, Route{Stream: moved, Upstream: Peer{Incarnation: 2}})
+	}
+	m.applyState(state)
+	for index, publisher := range s.publishers {
+		require.Equal(t, index == 0, publisher.video.source.streams[0].isAwaitingAnswer())
+	}
+
+	s.loop.governor = overload.NewGovernor(s.getTime(), s.getTime)
+	m.runMaintenance()
+	for _, publisher := range s.publishers {
+		require.True(t, publisher.video.source.streams[0].isAwaitingAnswer())
+	}
+	s.loop.flushRelayBundles()
+	require.Len(t, recorder.bundles, 1, "the subscriptions share one datagram")
 }

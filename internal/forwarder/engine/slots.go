@@ -36,6 +36,8 @@ type viewing struct {
 	// tileSlots holds the subscribed video slots, highest priority first.
 	tileSlots []*slot
 	positions []sourcePosition
+	// reportsPositions is false for a browser, which cannot read them.
+	reportsPositions bool
 	// sheddingRank, in [0, 1), orders viewers for load shedding; the lowest loses a layer first.
 	sheddingRank float64
 	status       reportedStatus
@@ -76,6 +78,7 @@ func (s *session) findVideoSlot(ssrc uint32) *slot {
 
 func (s *session) setTiles(tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
 	for _, received := range positions {
+		s.viewing.reportsPositions = true
 		s.storePosition(received.SourceId, rtpheader.Position(received.Position))
 	}
 	s.viewing.requestedTiles = tiles
@@ -176,8 +179,7 @@ func (s *slot) seekNewestStream(now time.Duration) {
 	for _, stream := range s.source.streams {
 		if s.source.audio {
 			s.cursor.SeekNewest(now, stream.log)
-		} else if s.cursor.CanSeekKeyframe(stream.log) {
-			s.skipEarlierKeyframe(stream.log)
+		} else if s.cursor.CanSeekKeyframe(stream.log) && s.acceptKeyframe(now, stream.log) {
 			bandwidth := &s.session.bandwidth
 			bandwidth.chargeReplay(now, s.cursor.SeekKeyframe(now, stream.log, bandwidth.getReplayBudget(now)))
 		}

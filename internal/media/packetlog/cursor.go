@@ -14,9 +14,9 @@ const (
 	// MaxReplayAge is the oldest keyframe that a cursor starts from. It exceeds
 	// keyframe.DeferredInterval, so that a stream of joins needs no urgent requests.
 	MaxReplayAge = 1200 * time.Millisecond
-	// freshKeyframeAge is the oldest keyframe that a cursor starts from at its
+	// FreshKeyframeAge is the oldest keyframe that a cursor starts from at its
 	// target layer. From an older one it replays only the base layer.
-	freshKeyframeAge = 120 * time.Millisecond
+	FreshKeyframeAge = 120 * time.Millisecond
 	// maxQueueDelay is the backlog at which a cursor pauses until the next keyframe.
 	maxQueueDelay = 600 * time.Millisecond
 	// skipQueueDelay is the backlog from which a cursor skips ahead to a newer keyframe.
@@ -140,7 +140,7 @@ func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int
 	if start == nil || c.isHandedOver(start) || log.GetPosition(start) <= c.position || now-start.ArrivalTime > MaxReplayAge || !c.isReadyToLeave(now, log) {
 		return 0
 	}
-	if now-start.ArrivalTime <= freshKeyframeAge {
+	if now-start.ArrivalTime <= FreshKeyframeAge {
 		c.startAt(now, log, start, uint8(c.target))
 		return 0
 	}
