@@ -235,6 +235,10 @@ func (t *transport) reorderVideo(now time.Duration, slot *videoSlot, packet *Pac
 	if slot.buffer.acceptInOrder(packet) {
 		t.deliverVideo(now, slot, packet)
 	} else if slot.buffer.storePacket(now, packet) {
+		if packet.StartOfFrame && slot.buffer.lacksFirstPackets() {
+			// Chromium also asks if its first frame is not a keyframe.
+			t.requestKeyframe(now, packet.Slot)
+		}
 		t.serviceReorderBuffer(now, int(packet.Slot))
 	}
 }

@@ -65,11 +65,13 @@ func TestSkipLossBeforeStoredKeyframe(t *testing.T) {
 	require.Empty(t, takeRTCP[*rtcp.PictureLossIndication](forwarder))
 }
 
-func TestRepairFirstPacketsOfSlot(t *testing.T) {
+func TestAwaitFirstPacketsOfSlotWithoutNACK(t *testing.T) {
 	h, forwarder := startConnected(t)
 	packets := forwarder.buildPicture(1, 3, true)
 	forwarder.sendPackets(packets[2])
-	require.Equal(t, []uint16{0, 1}, takeRTCP[*rtcp.TransportLayerNack](forwarder)[0].Nacks[0].PacketList())
+	require.Len(t, takeRTCP[*rtcp.PictureLossIndication](forwarder), 1)
+	h.advanceTime(2 * testRoundTripTime)
+	require.Empty(t, takeRTCP[*rtcp.TransportLayerNack](forwarder))
 	forwarder.retransmitPacket(packets[0])
 	forwarder.retransmitPacket(packets[1])
 	require.Equal(t, []uint32{10, 11, 12}, h.takeSequences())

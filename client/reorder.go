@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,7 +14,7 @@ const (
 	repairMargin = 20 * time.Millisecond
 	// maxReorderLength is the largest distance between a missing packet and the newest one: 2.5 s at 1,200 kbps.
 	maxReorderLength = 512
-	// maxLeadingLossCount bounds the packets that are requested from before the first that arrives.
+	// maxLeadingLossCount bounds the packets that are awaited from before the first that arrives.
 	maxLeadingLossCount = 32
 )
 
@@ -43,8 +44,10 @@ type reorderEntry struct {
 
 // acceptInOrder reports whether packet can be delivered without being stored.
 func (b *reorderBuffer) acceptInOrder(packet *Packet) bool {
-	// A slot starts with sequence number 0, so the loss of its first packets can be repaired too.
-	b.isStarted = b.isStarted || packet.Sequence < maxLeadingLossCount && !packet.KeyframeStart
+	// A slot starts with a keyframe at sequence number 0. Like a browser, the buffer keeps what arrives before that.
+	if !b.isStarted && packet.Sequence < maxLeadingLossCount && !packet.KeyframeStart {
+		return false
+	}
 	if b.isStarted && (packet.Sequence != b.nextSequence || len(b.entries) > 0) {
 		return false
 	}
@@ -61,14 +64,24 @@ func (b *reorderBuffer) storePacket(now time.Duration, packet *Packet) bool {
 	if offset >= maxReorderLength {
 		b.entries, b.nextSequence, b.hasGap, offset = nil, packet.Sequence, true, 0
 	}
+	requestTime := now
+	if !b.isStarted {
+		// A browser sends no NACK for these. The forwarder repeats them after a keyframe request.
+		b.isStarted, requestTime = true, never
+	}
 	for len(b.entries) <= offset {
-		b.entries = append(b.entries, reorderEntry{missingSince: now, nextRequestTime: now})
+		b.entries = append(b.entries, reorderEntry{missingSince: now, nextRequestTime: requestTime})
 	}
 	stored := storedPackets.Get().(*storedPacket)
 	stored.Packet = *packet
 	stored.Data = append(stored.buffer[:0], packet.Data...)
 	b.entries[offset].packet = stored
 	return true
+}
+
+// lacksFirstPackets reports whether the buffer awaits packets from before the first that arrived.
+func (b *reorderBuffer) lacksFirstPackets() bool {
+	return len(b.entries) > 0 && b.entries[0].packet == nil && b.entries[0].nextRequestTime == never
 }
 
 // releasePacket returns the next packet, or nil if it is missing and can still be repaired.
@@ -96,13 +109,14 @@ func (b *reorderBuffer) releasePacket(now, roundTripTime time.Duration) *storedP
 // one request if a stored keyframe makes it unnecessary.
 func (b *reorderBuffer) getAbandonTime(roundTripTime time.Duration) time.Duration {
 	timeout := repairTimeout
-	for _, entry := range b.entries {
-		if entry.packet != nil && entry.packet.KeyframeStart {
-			timeout = min(roundTripTime+repairMargin, repairTimeout)
-			break
-		}
+	if b.hasKeyframe() {
+		timeout = min(roundTripTime+repairMargin, repairTimeout)
 	}
 	return b.entries[0].missingSince + timeout
+}
+
+func (b *reorderBuffer) hasKeyframe() bool {
+	return slices.ContainsFunc(b.entries, func(entry reorderEntry) bool { return entry.packet != nil && entry.packet.KeyframeStart })
 }
 
 // collectRequests returns the sequence numbers to request now, and the buffer's next deadline.
