@@ -112,6 +112,7 @@ func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflow
 	if r.cluster, err = localcluster.Start(ctx, options); err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
+	r.manifest.Notes = append(r.manifest.Notes, r.cluster.Notes...)
 	return nil
 }
 
