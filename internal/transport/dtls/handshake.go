@@ -99,7 +99,7 @@ func (h *Handshake) createConnection() (*piondtls.Conn, error) {
 		piondtls.WithCertificates(h.config.Certificate.keyPair),
 		piondtls.WithCipherSuites(piondtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, piondtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256),
 		piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM),
-		piondtls.WithEllipticCurves(elliptic.X25519, elliptic.P256),
+		piondtls.WithEllipticCurves(elliptic.P256, elliptic.X25519),
 		piondtls.WithFlightInterval(retransmissionInterval),
 		piondtls.WithDisableRetransmitBackoff(true),
 		piondtls.WithMTU(maxDatagramBytes),
