@@ -1,6 +1,6 @@
 // Package aesgcm implements AES-128-GCM for packets, in place and without allocation.
 //
-// On amd64 with VAES and AVX-512 it processes four blocks per instruction; the standard
+// On amd64 with VAES it processes two blocks per instruction, or four with AVX-512; the standard
 // library, which is used elsewhere, processes one (journal/vector-aes-gcm.md).
 // The build tag purego selects the standard library everywhere.
 package aesgcm
@@ -27,14 +27,10 @@ type Cipher struct {
 
 // SetKey must be called before the other methods.
 func (c *Cipher) SetKey(key [KeyBytes]byte) {
-	if hasVectorInstructions {
+	if vectorBits > 0 {
 		c.vector.expand(&key)
 		return
 	}
-	c.setStandardKey(key)
-}
-
-func (c *Cipher) setStandardKey(key [KeyBytes]byte) {
 	// Neither call fails for a 16-byte key.
 	block, _ := aes.NewCipher(key[:])
 	c.standard, _ = cipher.NewGCM(block)

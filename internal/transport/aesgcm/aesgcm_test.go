@@ -12,7 +12,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var keySetters = map[string]func(*Cipher, [KeyBytes]byte){"default": (*Cipher).SetKey, "standard": (*Cipher).setStandardKey}
+// iterateImplementations sets vectorBits to each value that the CPU supports.
+func iterateImplementations(yield func(name string) bool) {
+	supportedBits := vectorBits
+	defer func() { vectorBits = supportedBits }()
+	for _, vectorBits = range []int{0, 256, 512} {
+		if vectorBits > supportedBits || !yield(fmt.Sprintf("vectorBits=%d", vectorBits)) {
+			return
+		}
+	}
+}
 
 func compareWithStandardLibrary(t *testing.T, random *rand.ChaCha8, text, associatedData []byte) {
 	var key [KeyBytes]byte
@@ -26,9 +35,9 @@ func compareWithStandardLibrary(t *testing.T, random *rand.ChaCha8, text, associ
 	expected := reference.Seal(nil, nonce[:], text, associatedData)
 	guard := bytes.Repeat([]byte{0xa5}, 64)
 
-	for name, setKey := range keySetters {
+	for name := range iterateImplementations {
 		var subject Cipher
-		setKey(&subject, key)
+		subject.SetKey(key)
 		buffer := slices.Concat(text, make([]byte, TagBytes), guard)
 		body := buffer[:len(expected)]
 		subject.Seal(&nonce, body, associatedData)
@@ -64,12 +73,12 @@ func FuzzMatchStandardLibrary(f *testing.F) {
 
 // BenchmarkSeal cycles through 5,000 keys and seals six packets with each, as one picture does.
 func BenchmarkSeal(b *testing.B) {
-	for _, name := range []string{"standard", "default"} {
+	for name := range iterateImplementations {
 		for _, textBytes := range []int{80, 630, 975} {
 			b.Run(fmt.Sprintf("%s/%d", name, textBytes), func(b *testing.B) {
 				ciphers := make([]Cipher, 5000)
 				for index := range ciphers {
-					keySetters[name](&ciphers[index], [KeyBytes]byte{byte(index), byte(index >> 8)})
+					ciphers[index].SetKey([KeyBytes]byte{byte(index), byte(index >> 8)})
 				}
 				order := rand.Perm(len(ciphers))
 				var nonce [NonceBytes]byte

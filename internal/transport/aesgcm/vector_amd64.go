@@ -3,14 +3,26 @@
 package aesgcm
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 
 	"golang.org/x/sys/cpu"
 )
 
-var hasVectorInstructions = cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ && cpu.X86.HasBMI2 &&
-	cpu.X86.HasAVX512F && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512BW &&
-	cpu.X86.HasAVX512VAES && cpu.X86.HasAVX512VPCLMULQDQ
+// vectorBits is the width of the widest implementation that the CPU can run, or zero.
+var vectorBits = detectVectorBits()
+
+func detectVectorBits() int {
+	// Package cpu reports VAES and VPCLMULQDQ only together with AVX-512.
+	const requiredFeatures = 1<<9 | 1<<10
+	switch {
+	case !cpu.X86.HasAES || !cpu.X86.HasPCLMULQDQ || !cpu.X86.HasAVX2 || readExtendedFeatures()&requiredFeatures != requiredFeatures:
+		return 0
+	case cpu.X86.HasBMI2 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512BW:
+		return 512
+	}
+	return 256
+}
 
 // fieldElement is a POLYVAL field element, low word first. RFC 8452, appendix A, shows that
 // GHASH is POLYVAL on byte-reversed blocks, with the byte-reversed hash key multiplied by x.
@@ -35,6 +47,43 @@ func (k *vectorKey) expand(key *[KeyBytes]byte) {
 	}
 }
 
+// applyKeystream XORs text with the keystream that starts at counter 2.
+func applyKeystream(key *vectorKey, nonce *[NonceBytes]byte, text []byte) {
+	if vectorBits == 512 {
+		applyKeystream512(key, nonce, text)
+		return
+	}
+	var keystream [32]byte
+	wholeBytes := len(text) &^ 31
+	encryptVectors256(key, nonce, keystream[:], uint32(2+wholeBytes/16))
+	encryptVectors256(key, nonce, text, 2)
+	subtle.XORBytes(text[wholeBytes:], text[wholeBytes:], keystream[:])
+}
+
+func computeTag(key *vectorKey, nonce *[NonceBytes]byte, associatedData, ciphertext []byte, tag *[TagBytes]byte) {
+	if vectorBits == 512 {
+		computeTag512(key, nonce, associatedData, ciphertext, tag)
+		return
+	}
+	// lastBlocks holds the partial block of each input, filled with zeros, and their lengths in bits.
+	var lastBlocks [48]byte
+	associatedRest := copy(lastBlocks[:], associatedData[len(associatedData)&^15:])
+	textRest := copy(lastBlocks[16:], ciphertext[len(ciphertext)&^15:])
+	binary.BigEndian.PutUint64(lastBlocks[32:], 8*uint64(len(associatedData)))
+	binary.BigEndian.PutUint64(lastBlocks[40:], 8*uint64(len(ciphertext)))
+
+	var vector [32]byte
+	hash := (*[16]byte)(vector[:])
+	hashBlocks256(key, hash, associatedData)
+	if associatedRest > 0 {
+		hashBlocks256(key, hash, lastBlocks[:16])
+	}
+	hashBlocks256(key, hash, ciphertext)
+	hashBlocks256(key, hash, lastBlocks[(32-textRest)&^15:])
+	encryptVectors256(key, nonce, vector[:], 1)
+	*tag = *hash
+}
+
 // expandKey fills expanded.roundKeys, and hashKey with the encryption of the zero block.
 //
 //go:noescape
@@ -43,10 +92,21 @@ func expandKey(expanded *vectorKey, key *[KeyBytes]byte, hashKey *[16]byte)
 //go:noescape
 func multiplyElements(product, first, second *fieldElement)
 
-// applyKeystream XORs text with the keystream that starts at counter 2.
-//
-//go:noescape
-func applyKeystream(key *vectorKey, nonce *[NonceBytes]byte, text []byte)
+// readExtendedFeatures returns the register ECX of CPUID leaf 7.
+func readExtendedFeatures() uint32
 
 //go:noescape
-func computeTag(key *vectorKey, nonce *[NonceBytes]byte, associatedData, ciphertext []byte, tag *[TagBytes]byte)
+func applyKeystream512(key *vectorKey, nonce *[NonceBytes]byte, text []byte)
+
+//go:noescape
+func computeTag512(key *vectorKey, nonce *[NonceBytes]byte, associatedData, ciphertext []byte, tag *[TagBytes]byte)
+
+// encryptVectors256 XORs the whole 32-byte vectors of text with the keystream that starts at firstCounter.
+//
+//go:noescape
+func encryptVectors256(key *vectorKey, nonce *[NonceBytes]byte, text []byte, firstCounter uint32)
+
+// hashBlocks256 adds the whole 16-byte blocks of blocks to a GHASH value.
+//
+//go:noescape
+func hashBlocks256(key *vectorKey, hash *[16]byte, blocks []byte)

@@ -2,8 +2,8 @@
 
 package aesgcm
 
-// The compiler removes the calls of the functions below, or they are guarded by Cipher.standard.
-const hasVectorInstructions = false
+// vectorBits is always zero, so the functions below are never called.
+var vectorBits int
 
 type vectorKey struct{}
 

@@ -2,19 +2,9 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "vector_amd64.h"
 
-// No branch and no address below depends on a key or on the text, only on lengths.
-
-#define ROUND_KEY(index) (vectorKey_roundKeys+16*index)(AX)
-
-DATA byteReversal<>+0(SB)/8, $0x08090a0b0c0d0e0f
-DATA byteReversal<>+8(SB)/8, $0x0001020304050607
-GLOBL byteReversal<>(SB), RODATA|NOPTR, $16
-
-// The terms x^127 + x^126 + x^121 of the POLYVAL polynomial.
-DATA polynomial<>+0(SB)/8, $0xc200000000000000
-DATA polynomial<>+8(SB)/8, $0
-GLOBL polynomial<>(SB), RODATA|NOPTR, $16
+#define XOR_THREE(first, second, result) VPTERNLOGD $0x96, first, second, result
 
 // Added to byte-reversed counter blocks. Bytes that are not listed are zero.
 DATA firstCounters<>+0(SB)/4, $1
@@ -26,94 +16,11 @@ GLOBL firstCounters<>(SB), RODATA|NOPTR, $64
 DATA counterStep<>+0(SB)/4, $4
 GLOBL counterStep<>(SB), RODATA|NOPTR, $16
 
-// Loads the counter block with value 1 for the nonce at BX. It overwrites DX.
-#define LOAD_FIRST_COUNTER(block) \
-	VMOVD   (BX), block;              \
-	VPINSRD $1, 4(BX), block, block;  \
-	VPINSRD $2, 8(BX), block, block;  \
-	MOVL    $0x01000000, DX;          \
-	VPINSRD $3, DX, block, block
-
-#define ENCRYPT_BLOCK(block) \
-	VPXOR       ROUND_KEY(0), block, block; \
-	VAESENC     ROUND_KEY(1), block, block; \
-	VAESENC     ROUND_KEY(2), block, block; \
-	VAESENC     ROUND_KEY(3), block, block; \
-	VAESENC     ROUND_KEY(4), block, block; \
-	VAESENC     ROUND_KEY(5), block, block; \
-	VAESENC     ROUND_KEY(6), block, block; \
-	VAESENC     ROUND_KEY(7), block, block; \
-	VAESENC     ROUND_KEY(8), block, block; \
-	VAESENC     ROUND_KEY(9), block, block; \
-	VAESENCLAST ROUND_KEY(10), block, block
-
 // Sets the mask K1 to the first min(count, 64) bytes, for count below 256. It overwrites DX.
 #define SET_BYTE_MASK(count) \
 	MOVQ  $-1, DX;       \
 	BZHIQ count, DX, DX; \
 	KMOVQ DX, K1
-
-// Montgomery reduction: high = (low + middle*x^64 + high*x^128) / x^128, in each lane.
-#define REDUCE(low, middle, high, polynomial, scratch) \
-	VPCLMULQDQ $0x00, polynomial, low, scratch;    \
-	VPSHUFD    $0x4e, low, low;                    \
-	VPTERNLOGD $0x96, scratch, low, middle;        \
-	VPCLMULQDQ $0x00, polynomial, middle, scratch; \
-	VPSHUFD    $0x4e, middle, middle;              \
-	VPTERNLOGD $0x96, scratch, middle, high
-
-// X3 = X0 * X4 / x^128, with the polynomial in X14. It overwrites X1, X2 and X5.
-#define MULTIPLY_BLOCKS \
-	VPCLMULQDQ $0x00, X4, X0, X1; \
-	VPCLMULQDQ $0x01, X4, X0, X2; \
-	VPCLMULQDQ $0x10, X4, X0, X5; \
-	VPCLMULQDQ $0x11, X4, X0, X3; \
-	VPXOR      X5, X2, X2;        \
-	REDUCE(X1, X2, X3, X14, X5)
-
-// Derives the round key with index from the previous one in X0.
-#define EXPAND_ROUND(index, roundConstant) \
-	VAESKEYGENASSIST $roundConstant, X0, X1; \
-	VPSHUFD          $0xff, X1, X1;          \
-	VPSLLDQ          $4, X0, X2;             \
-	VPXOR            X2, X0, X0;             \
-	VPSLLDQ          $8, X0, X2;             \
-	VPTERNLOGD       $0x96, X1, X2, X0;      \
-	VMOVDQU          X0, ROUND_KEY(index)
-
-// func expandKey(expanded *vectorKey, key *[16]byte, hashKey *[16]byte)
-TEXT ·expandKey(SB), NOSPLIT, $0-24
-	MOVQ    expanded+0(FP), AX
-	MOVQ    key+8(FP), BX
-	MOVQ    hashKey+16(FP), CX
-	VMOVDQU (BX), X0
-	VMOVDQU X0, ROUND_KEY(0)
-	EXPAND_ROUND(1, 0x01)
-	EXPAND_ROUND(2, 0x02)
-	EXPAND_ROUND(3, 0x04)
-	EXPAND_ROUND(4, 0x08)
-	EXPAND_ROUND(5, 0x10)
-	EXPAND_ROUND(6, 0x20)
-	EXPAND_ROUND(7, 0x40)
-	EXPAND_ROUND(8, 0x80)
-	EXPAND_ROUND(9, 0x1b)
-	EXPAND_ROUND(10, 0x36)
-	VPXOR   X0, X0, X0
-	ENCRYPT_BLOCK(X0)
-	VMOVDQU X0, (CX)
-	RET
-
-// func multiplyElements(product, first, second *fieldElement)
-TEXT ·multiplyElements(SB), NOSPLIT, $0-24
-	MOVQ    product+0(FP), AX
-	MOVQ    first+8(FP), BX
-	MOVQ    second+16(FP), CX
-	VMOVDQU (BX), X0
-	VMOVDQU (CX), X4
-	VMOVDQU polynomial<>(SB), X14
-	MULTIPLY_BLOCKS
-	VMOVDQU X3, (AX)
-	RET
 
 // Takes the next four counter blocks from Z12 and applies round key 0.
 #define START_VECTOR(vector) \
@@ -145,8 +52,8 @@ TEXT ·multiplyElements(SB), NOSPLIT, $0-24
 	VPXORD    offset(SI), vector, vector; \
 	VMOVDQU64 vector, offset(SI)
 
-// func applyKeystream(key *vectorKey, nonce *[12]byte, text []byte)
-TEXT ·applyKeystream(SB), NOSPLIT, $0-40
+// func applyKeystream512(key *vectorKey, nonce *[12]byte, text []byte)
+TEXT ·applyKeystream512(SB), NOSPLIT, $0-40
 	MOVQ key+0(FP), AX
 	MOVQ nonce+8(FP), BX
 	MOVQ text_base+16(FP), SI
@@ -220,8 +127,8 @@ done:
 	ADDQ       $64, SI;           \
 	ADDQ       $64, DI
 
-// func computeTag(key *vectorKey, nonce *[12]byte, associatedData, ciphertext []byte, tag *[16]byte)
-TEXT ·computeTag(SB), NOSPLIT, $0-72
+// func computeTag512(key *vectorKey, nonce *[12]byte, associatedData, ciphertext []byte, tag *[16]byte)
+TEXT ·computeTag512(SB), NOSPLIT, $0-72
 	MOVQ key+0(FP), AX
 	MOVQ nonce+8(FP), BX
 	MOVQ associatedData_base+16(FP), SI
@@ -239,19 +146,7 @@ TEXT ·computeTag(SB), NOSPLIT, $0-72
 chunk:
 	TESTQ CX, CX
 	JZ    nextInput
-
-	// A chunk has R10 bytes in n <= 16 blocks, which are multiplied by H^n down to H^1.
-	MOVQ    $256, R10
-	CMPQ    CX, R10
-	CMOVQCS CX, R10
-	SUBQ    R10, CX
-	LEAQ    15(R10), DX
-	ANDQ    $-16, DX
-	LEAQ    (vectorKey_hashPowers+256)(AX), DI
-	SUBQ    DX, DI
-	VPXOR   X1, X1, X1
-	VPXOR   X2, X2, X2
-	VPXOR   X3, X3, X3
+	START_CHUNK
 
 fullVector:
 	CMPQ      R10, $64
