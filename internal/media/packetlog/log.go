@@ -26,6 +26,7 @@ type Log struct {
 	entries []Packet
 	// The log holds the sequence numbers from tail to head-1.
 	tail, head int64
+	storage    payloadStorage
 	// keyframe is the sequence number of the newest keyframe's first packet, or noKeyframe.
 	keyframe int64
 	// replayBytes is the size of the base layer since keyframe.
@@ -93,7 +94,7 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	if entry == nil || len(entry.Payload) > 0 || (!entry.missing && len(packet.Payload) == 0) {
 		return nil
 	}
-	payload := append(entry.Payload[:0], packet.Payload...)
+	payload := l.storePayload(now, sequence, packet.Payload)
 	*entry = *packet
 	entry.Payload, entry.missing = payload, false
 	if l.audio {
@@ -132,7 +133,7 @@ func (l *Log) appendMissingEntry(now time.Duration) {
 	}
 	l.head++
 	entry := l.findEntry(l.head - 1)
-	*entry = Packet{Payload: entry.Payload[:0], ArrivalTime: now, Sequence: uint32(l.head - 1), missing: true}
+	*entry = Packet{ArrivalTime: now, Sequence: uint32(l.head - 1), missing: true}
 }
 
 func (l *Log) growRing() {
