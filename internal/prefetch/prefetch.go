@@ -8,6 +8,9 @@ func LoadValue[T any](value *T, maxBytes uintptr) {
 	loadRange(unsafe.Pointer(value), min(unsafe.Sizeof(*value), maxBytes))
 }
 
+// LoadWhole prefetches all of *value.
+func LoadWhole[T any](value *T) { loadRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+
 // LoadSlice prefetches the elements of values.
 func LoadSlice[T any](values []T) {
 	if len(values) > 0 {

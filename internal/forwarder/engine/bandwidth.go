@@ -120,6 +120,7 @@ func (s *session) allocateLayers() {
 	estimateKbps := controller.EstimateKbps()
 	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && !s.bandwidth.member.IsLimited() &&
 		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
+	s.allowsPeriodicService = s.bandwidth.hasSpareCapacity && estimateKbps > periodicServiceHeadroom*result.AllocatedKbps
 	if len(tiles) > 0 {
 		s.reportStatus(estimateKbps)
 	}

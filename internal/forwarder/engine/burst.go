@@ -18,12 +18,7 @@ const (
 	// A slot's lane is its index. These two follow the last slot.
 	retransmissionLane = 62
 	rtcpLane           = 63
-	// maxMessageCostBytes is the most padding spent to save one message.
-	maxMessageCostBytes = 1000
-	// minMessageCostBytes is always available: packets of one frame differ by a few bytes.
-	minMessageCostBytes = 16
-	maxPaddingCredit    = 4 * maxMessageCostBytes
-	probeDatagramBytes  = rtpOverheadBytes + rtpheader.MaxPaddingBytes
+	probeDatagramBytes = rtpOverheadBytes + rtpheader.MaxPaddingBytes
 )
 
 // burstBuilder collects the packets of one session's service, then encrypts them
@@ -116,11 +111,7 @@ func (b *burstBuilder) sendBurst() {
 		return
 	}
 	s, loop := b.session, b.session.loop
-	messageCostBytes := minMessageCostBytes
-	if s.bandwidth.hasSpareCapacity && loop.governor.AllowsPadding() {
-		messageCostBytes = max(min(s.paddingCredit, maxMessageCostBytes), minMessageCostBytes)
-	}
-	plan := b.planner.PlanBurst(b.sizes[:b.count], messageCostBytes)
+	plan := b.planner.PlanBurst(b.sizes[:b.count], s.computeMessageCost())
 	order, ipBytes := plan.Order, 0
 	for _, run := range plan.Runs {
 		message := loop.reserveMessage(run.PacketCount * run.SegmentBytes)
@@ -156,8 +147,9 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 		PayloadType: s.vp9PayloadType,
 		Marker:      output.Marker,
 		HasPadding:  datagramBytes > size.Bytes,
+		Size:        rtpheader.ComputeDownlinkSize(datagramBytes - size.Bytes),
 	}
-	packetIndex, body := output.Index, datagram[rtpheader.DownlinkBytes:datagramBytes-srtp.TagBytes]
+	packetIndex, body := output.Index, datagram[header.Size:datagramBytes-srtp.TagBytes]
 	if size.Lane == retransmissionLane {
 		binary.BigEndian.PutUint16(body, uint16(output.Index))
 		body, packetIndex = body[rtxHeaderBytes:], slot.redirectToRTX(&header)
@@ -192,7 +184,10 @@ func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packet
 	header.SequenceNumber = uint16(packetIndex)
 	header.TransportSequence = s.bandwidth.controller.RecordSentPacket(b.now, len(datagram)+ipOverheadBytes)
 	header.PutDownlink(datagram, ids)
-	s.sendContext.SealRTP(datagram[:len(datagram)-srtp.TagBytes], rtpheader.DownlinkBytes, packetIndex)
+	if header.Size > rtpheader.DownlinkBytes {
+		rtpheader.ExtendDownlink(datagram[:header.Size])
+	}
+	s.sendContext.SealRTP(datagram[:len(datagram)-srtp.TagBytes], header.Size, packetIndex)
 }
 
 // sendProbe follows the burst with padding-only packets of about ipBytes, on the first tile's RTX stream.
@@ -202,7 +197,7 @@ func (b *burstBuilder) sendProbe(ipBytes int) {
 		count := min(ipBytes/(probeDatagramBytes+ipOverheadBytes)+1, udp.MaxSegmentCount)
 		message := loop.reserveMessage(count * probeDatagramBytes)[:count*probeDatagramBytes]
 		for offset := 0; offset < len(message); offset += probeDatagramBytes {
-			datagram, header := message[offset:offset+probeDatagramBytes], rtpheader.Header{HasPadding: true}
+			datagram, header := message[offset:offset+probeDatagramBytes], rtpheader.Header{Size: rtpheader.DownlinkBytes, HasPadding: true}
 			rtpheader.PutPadding(datagram[rtpheader.DownlinkBytes : probeDatagramBytes-srtp.TagBytes])
 			b.sealRTP(datagram, &header, s.viewing.tileSlots[0].redirectToRTX(&header), false)
 		}

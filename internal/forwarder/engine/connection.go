@@ -10,7 +10,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
-	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
 
 const (
@@ -220,7 +219,9 @@ func (s *session) finishHandshake(result dtls.Result, err error) {
 		return
 	}
 	s.loop.counters.CompletedHandshakes++
-	s.sendContext, s.receiveContext = srtp.NewContext(result.LocalKey), srtp.NewContext(result.RemoteKey)
+	s.sendContext, s.receiveContext = &s.contexts.send, &s.contexts.receive
+	s.sendContext.SetMasterKey(result.LocalKey)
+	s.receiveContext.SetMasterKey(result.RemoteKey)
 	s.startBandwidthEstimation()
 	if s.config.IsSuccessor {
 		s.viewing.successionTime = s.loop.now

@@ -62,6 +62,7 @@ type Loop struct {
 	nextSheddingTime    time.Duration
 
 	batch          sendBatch
+	batching       batchingPolicy
 	builder        burstBuilder
 	handshakes     handshakeQueue
 	relayScratch   relayScratch
@@ -154,6 +155,7 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		l.now = l.readClock()
 		// The inbox comes first: a client's first datagram may closely follow the task that adds its session.
 		receivedCount += l.drainInbox()
+		l.prefetchReceivers(messages)
 		for index := range messages {
 			l.handleDatagram(messages[index].Payload, messages[index].Remote, l.now-messages[index].Age)
 		}
@@ -241,6 +243,7 @@ func (l *Loop) runMaintenance() {
 	l.rebindingBudget = maxRebindingTrialCount
 	l.governor.Update(l.now, l.config.Egress.GetUtilization(l.now))
 	l.updateBinding()
+	l.batching = selectBatching(&l.governor)
 	for _, meeting := range l.meetings {
 		meeting.runMaintenance()
 	}

@@ -64,7 +64,6 @@ func (s *session) service(lateness time.Duration) {
 func (s *session) seekReadySlots() {
 	for remaining := s.readySlots; remaining != 0; remaining &= remaining - 1 {
 		if slot := &s.slots[bits.TrailingZeros64(remaining)]; slot.source != nil {
-			slot.cursor.PrefetchHistory()
 			slot.seekNewestStream(s.loop.now)
 		}
 	}

@@ -20,11 +20,13 @@ type session struct {
 	// readySlots has bit n set if slots[n] may have a packet to send.
 	readySlots uint64
 	// mainSlot is the tile of highest priority, whose pictures trigger services, or nil.
-	mainSlot           *slot
-	loop               *Loop
-	meeting            *meeting
-	nextAllocationTime time.Duration
-	nextReportTime     time.Duration
+	mainSlot *slot
+	// allowsPeriodicService means that the link carries the packets of one servicePeriod as one burst.
+	allowsPeriodicService bool
+	loop                  *Loop
+	meeting               *meeting
+	nextAllocationTime    time.Duration
+	nextReportTime        time.Duration
 	// paddingCredit is the number of padding bytes that the session may still add.
 	paddingCredit int
 
@@ -53,9 +55,13 @@ type session struct {
 	// publishing is nil if the client sends no media.
 	publishing *publishing
 	viewing    viewing
-	bandwidth  bandwidth
+
+	// A service reads only parts of the following fields. Embedded, those parts share one memory page with the above.
 	connection connection
 	config     SessionConfig
+	// contexts is the storage of sendContext and receiveContext.
+	contexts  struct{ send, receive srtp.Context }
+	bandwidth bandwidth
 }
 
 func (m *meeting) addSession(config SessionConfig) {

@@ -195,9 +195,18 @@ func (s *simulation) publishMedia(p *simulatedPublisher) {
 	}
 }
 
+// serviceAllViewers sends what waits for a periodic service.
+func (s *simulation) serviceAllViewers() {
+	for _, viewer := range s.viewers {
+		viewer.session.scheduleService(s.getTime())
+	}
+	s.loop.sendOutput()
+}
+
 // warmUp runs until the logs, the estimates and the governor are steady, then resets the counters.
 func (s *simulation) warmUp() {
 	s.runTicks(8000)
+	s.serviceAllViewers()
 	s.loop.counters, s.loopTime = Counters{}, 0
 	for _, viewer := range s.viewers {
 		viewer.markerCount = 0
@@ -211,6 +220,7 @@ func TestSaturatedLoopSendsEveryPictureInFewMessagesWithoutAllocating(t *testing
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	s.runTicks(pictureCount * pictureTickCount)
+	s.serviceAllViewers()
 	runtime.ReadMemStats(&after)
 
 	for _, viewer := range s.viewers {
@@ -218,7 +228,7 @@ func TestSaturatedLoopSendsEveryPictureInFewMessagesWithoutAllocating(t *testing
 		require.Equal(t, packetlog.TopLayer, viewer.session.mainSlot.cursor.GetLayer())
 	}
 	counters := s.loop.counters
-	require.Less(t, float64(counters.SentMessages)/(pictureCount*viewerCount), 2.8)
+	require.Less(t, float64(counters.SentMessages)/(pictureCount*viewerCount), 2.0)
 	require.Less(t, float64(counters.PaddingBytes)/float64(counters.SentBytes), 0.1)
 	require.Less(t, after.Mallocs-before.Mallocs, counters.SentDatagrams/50, "only log growth and statistics allocate")
 }
@@ -231,6 +241,7 @@ func TestKeepViewersConnectedAfterBlockedWrite(t *testing.T) {
 	s.warmUp()
 	require.Zero(t, s.blockedTickCount, "a write has blocked")
 	s.runTicks(pictureCount * pictureTickCount)
+	s.serviceAllViewers()
 	for _, viewer := range s.viewers {
 		require.False(t, viewer.session.isClosed || viewer.session.isSilent)
 		require.Equal(t, pictureCount, viewer.markerCount)

@@ -17,6 +17,8 @@ import (
 
 const (
 	unreportedLayerCount = -1
+	// maxUplinkCount is one uplink of each kind.
+	maxUplinkCount = signaling.SourceScreen + 1
 	// defaultAudioLevel, in -dBov, stands for ordinary speech if a publisher sends no level.
 	defaultAudioLevel = 40
 	// maxNACKCount bounds the sequence numbers per stream in one RTCP packet.
@@ -27,12 +29,15 @@ const (
 
 // publishing is the receiving side of a session.
 type publishing struct {
-	uplinks  []*uplink
-	recorder twcc.Recorder
+	uplinks []*uplink
 	// feedbackTime is when RTCP for the publisher is due, or zero if there is none.
 	feedbackTime time.Duration
 	// probeWindow serves SSRC 0, on which Chromium probes before it sends media.
 	probeWindow srtp.ReplayWindow
+	// uplinks and its elements are stored here, which saves two cache misses per packet.
+	uplinkPointers [maxUplinkCount]*uplink
+	uplinkStorage  [maxUplinkCount]uplink
+	recorder       twcc.Recorder
 }
 
 // uplink is one source as its publisher sends it.
@@ -54,10 +59,12 @@ func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
 		return
 	}
 	s.publishing = &publishing{}
-	for _, description := range streams {
+	s.publishing.uplinks = s.publishing.uplinkPointers[:0]
+	for index, description := range streams {
 		sourceID := signaling.MakeSourceID(s.config.Key.MemberIndex, signaling.SourceKind(description.Kind))
 		stream := s.meeting.ensureStream(relay.StreamID{SourceID: uint32(sourceID), Generation: s.config.Key.TransportID})
-		stream.uplink = &uplink{
+		stream.uplink = &s.publishing.uplinkStorage[index]
+		*stream.uplink = uplink{
 			session: s, stream: stream, ssrc: description.Ssrc, rtxSSRC: description.RtxSsrc, reportedLayerCount: unreportedLayerCount,
 		}
 		s.publishing.uplinks = append(s.publishing.uplinks, stream.uplink)

@@ -1,19 +1,18 @@
 // Package burst arranges the packets of one viewer into the fewest segmented UDP messages.
 //
-// The kernel's cost is mostly per message, and all datagrams of a message but
-// the last must have one size. The planner reorders packets of different
-// streams and adds RTP padding so that similar packets share a message.
+// A message costs the kernel as much as three further datagrams in it, and all datagrams
+// of a message but the last must have one size. The planner reorders packets of different
+// streams and adds padding so that they share a message.
 package burst
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
-	// MaxPacketCount bounds a burst, so that a run always fits one segmented message.
-	MaxPacketCount = 48
-	// maxPaddingBytes is the limit of RTP padding in one packet.
-	maxPaddingBytes = 255
-	// maxRunBytes keeps a run below the 64 KiB of a UDP message.
-	maxRunBytes = 60000
+	// MaxPacketCount bounds a burst, so that a run of datagrams of 1,500 bytes fits the 64 KiB of a message.
+	MaxPacketCount = 43
 	// laneCount is the number of distinct Lane values.
 	laneCount = 64
 )
@@ -24,8 +23,8 @@ type Packet struct {
 	Bytes int
 	// Lane, below 64, names the packet's stream. Packets of one lane keep their order.
 	Lane uint8
-	// Short marks a packet, such as audio, that is best sent as the last datagram
-	// of a message. All packets of a lane have the same value.
+	// Short marks a packet, such as audio, that is best sent as the last datagram of a message. All
+	// packets of a lane have the same value. Short packets keep their order, and the last one is never padded.
 	Short bool
 }
 
@@ -44,54 +43,53 @@ type Plan struct {
 	PaddingBytes int
 }
 
-// Planner holds scratch space. The zero value is ready for use.
+// Planner holds scratch space and its last plan. The zero value is ready for use.
 type Planner struct {
-	plan        Plan
+	// plan is the result for packets and messageCostBytes. Consecutive viewers of a meeting often share it.
+	plan             Plan
+	packets          []Packet
+	messageCostBytes int
+
 	long, short []uint8
 	sortKeys    [MaxPacketCount]int
-	// costs[n] is the least cost of the first n packets, and lastRuns[n] the last run of that partition.
-	costs    [MaxPacketCount + 1]int
-	lastRuns [MaxPacketCount + 1]Run
-	runs     []Run
+	// sizes holds the size of each packet in long.
+	sizes [MaxPacketCount]int
+	// spans is the current partition of long, and bestSpans the cheapest one so far.
+	spans, bestSpans []span
+}
+
+// span is one message: Planner.long[start:end], followed by shortCount short packets.
+type span struct {
+	start, end, shortCount int
+	segmentBytes           int
+	// Of all splits in two, the one before splitIndex saves the most padding, splitGainBytes.
+	splitIndex, splitGainBytes int
 }
 
 // PlanBurst arranges at most MaxPacketCount packets. It spends up to
 // messageCostBytes of padding for each message that this saves.
 func (p *Planner) PlanBurst(packets []Packet, messageCostBytes int) *Plan {
+	if messageCostBytes == p.messageCostBytes && slices.Equal(packets, p.packets) {
+		return &p.plan
+	}
+	p.packets, p.messageCostBytes = append(p.packets[:0], packets...), messageCostBytes
 	p.plan = Plan{Order: p.plan.Order[:0], Runs: p.plan.Runs[:0]}
-	p.sortPackets(packets)
-	long, short := p.long, p.short
-	for _, run := range p.partitionPackets(packets, long, messageCostBytes) {
-		p.plan.Order = append(p.plan.Order, long[:run.PacketCount]...)
-		shortfall := run.SegmentBytes - packets[long[run.PacketCount-1]].Bytes
-		long = long[run.PacketCount:]
-		if len(short) > 0 && packets[short[0]].Bytes <= run.SegmentBytes && shortfall <= min(messageCostBytes, maxPaddingBytes) {
-			p.plan.Order, short = append(p.plan.Order, short[0]), short[1:]
-			run.PacketCount++
-		}
-		p.appendRun(packets, run)
+	p.sortPackets()
+	short := p.short
+	for _, span := range p.partitionPackets() {
+		p.appendRun(p.long[span.start:span.end], short[:span.shortCount])
+		short = short[span.shortCount:]
 	}
-	for _, run := range p.partitionPackets(packets, short, messageCostBytes) {
-		p.plan.Order, short = append(p.plan.Order, short[:run.PacketCount]...), short[run.PacketCount:]
-		p.appendRun(packets, run)
-	}
+	p.appendShortRuns(short)
 	return &p.plan
-}
-
-// appendRun adds the run whose packets are the last entries of the plan's order.
-func (p *Planner) appendRun(packets []Packet, run Run) {
-	p.plan.Runs = append(p.plan.Runs, run)
-	for _, index := range p.plan.Order[len(p.plan.Order)-run.PacketCount : len(p.plan.Order)-1] {
-		p.plan.PaddingBytes += run.SegmentBytes - packets[index].Bytes
-	}
 }
 
 // sortPackets fills short in input order, and long by ascending size. The sort
 // key is the largest size so far in the packet's lane, which keeps each lane's order.
-func (p *Planner) sortPackets(packets []Packet) {
+func (p *Planner) sortPackets() {
 	p.long, p.short = p.long[:0], p.short[:0]
 	var laneMaximums [laneCount]uint16
-	for index, packet := range packets {
+	for index, packet := range p.packets {
 		if packet.Short {
 			p.short = append(p.short, uint8(index))
 			continue
@@ -108,32 +106,117 @@ func (p *Planner) sortPackets(packets []Packet) {
 	}
 }
 
-// partitionPackets splits order into the runs with the least total cost, by dynamic programming.
-func (p *Planner) partitionPackets(packets []Packet, order []uint8, messageCostBytes int) []Run {
-	messageCost := messageCostBytes + 1
-	for end := 1; end <= len(order); end++ {
-		largest := packets[order[end-1]].Bytes
-		p.costs[end], p.lastRuns[end] = p.costs[end-1]+messageCost, Run{1, largest}
-		smallest, totalBytes := maxRunBytes, 0
-		for start := end - 2; start >= 0; start-- {
-			size := packets[order[start]].Bytes
-			largest, smallest, totalBytes = max(largest, size), min(smallest, size), totalBytes+size
-			if largest-smallest > maxPaddingBytes || largest*(end-start) > maxRunBytes {
-				break
-			}
-			if cost := p.costs[start] + messageCost + largest*(end-1-start) - totalBytes; cost < p.costs[end] {
-				p.costs[end], p.lastRuns[end] = cost, Run{end - start, largest}
+// partitionPackets starts with one message and repeats the split that saves the most padding.
+func (p *Planner) partitionPackets() []span {
+	if len(p.long) == 0 {
+		return nil
+	}
+	for position, index := range p.long {
+		p.sizes[position] = p.packets[index].Bytes
+	}
+	maxShortBytes := 0
+	for _, index := range p.short {
+		maxShortBytes = max(maxShortBytes, p.packets[index].Bytes)
+	}
+	p.spans = append(p.spans[:0], p.measureSpan(0, len(p.long)))
+	// Costs are relative to that of the long packets in one message.
+	for longCost, leastCost := 0, math.MaxInt; ; {
+		shortCost := p.assignShortPackets(maxShortBytes)
+		if longCost+shortCost < leastCost {
+			leastCost, p.bestSpans = longCost+shortCost, append(p.bestSpans[:0], p.spans...)
+		}
+		selected := 0
+		for index := range p.spans {
+			if p.spans[index].splitGainBytes > p.spans[selected].splitGainBytes {
+				selected = index
 			}
 		}
+		// A split that saves little padding can still pay by giving a short packet a message to end.
+		split, missingCount := p.spans[selected], len(p.short)-len(p.spans)
+		if split.splitGainBytes == 0 || (split.splitGainBytes <= p.messageCostBytes && (missingCount < 1 || missingCount > 2)) {
+			return p.bestSpans
+		}
+		longCost += p.messageCostBytes - split.splitGainBytes
+		p.spans = append(p.spans, span{})
+		copy(p.spans[selected+1:], p.spans[selected:])
+		p.spans[selected], p.spans[selected+1] = p.measureSpan(split.start, split.splitIndex), p.measureSpan(split.splitIndex, split.end)
 	}
-	runCount := 0
-	for end := len(order); end > 0; end -= p.lastRuns[end].PacketCount {
-		runCount++
+}
+
+func (p *Planner) measureSpan(start, end int) span {
+	sizes, result := p.sizes[start:end], span{start: start, end: end}
+	var suffixMaximums [MaxPacketCount]uint16
+	for index := len(sizes) - 1; index >= 0; index-- {
+		result.segmentBytes = max(result.segmentBytes, sizes[index])
+		suffixMaximums[index] = uint16(result.segmentBytes)
 	}
-	p.runs = slices.Grow(p.runs[:0], runCount)[:runCount]
-	for end := len(order); end > 0; end -= p.lastRuns[end].PacketCount {
-		runCount--
-		p.runs[runCount] = p.lastRuns[end]
+	prefixMaximum, bestGain, bestIndex := 0, 0, 0
+	for index, size := range sizes[:len(sizes)-1] {
+		prefixMaximum = max(prefixMaximum, size)
+		// The packet at index ends the first part, so it needs no padding.
+		splitBytes := prefixMaximum*index + size + int(suffixMaximums[index+1])*(len(sizes)-2-index)
+		if gain := result.segmentBytes*(len(sizes)-1) - splitBytes; gain > bestGain {
+			bestGain, bestIndex = gain, index
+		}
 	}
-	return p.runs
+	result.splitIndex, result.splitGainBytes = start+bestIndex+1, bestGain
+	return result
+}
+
+// assignShortPackets sets the shortCount of each span, for short packets of at most maxShortBytes, and returns the padding
+// that this adds. If that exceeds the cost of a further message, it assigns none and returns that cost.
+func (p *Planner) assignShortPackets(maxShortBytes int) (cost int) {
+	p.clearShortCounts()
+	for range p.short {
+		selected, leastPadding := 0, p.messageCostBytes+1
+		for index := range p.spans {
+			span, lastBytes := &p.spans[index], p.packets[p.short[0]].Bytes
+			if span.shortCount == 0 {
+				lastBytes = p.sizes[span.end-1]
+			}
+			if span.segmentBytes >= maxShortBytes && span.segmentBytes-lastBytes < leastPadding {
+				selected, leastPadding = index, span.segmentBytes-lastBytes
+			}
+		}
+		if cost += leastPadding; cost > p.messageCostBytes {
+			p.clearShortCounts()
+			return p.messageCostBytes
+		}
+		p.spans[selected].shortCount++
+	}
+	return cost
+}
+
+func (p *Planner) clearShortCounts() {
+	for index := range p.spans {
+		p.spans[index].shortCount = 0
+	}
+}
+
+// appendShortRuns adds messages of short packets. Each grows while that adds at most messageCostBytes of padding.
+func (p *Planner) appendShortRuns(short []uint8) {
+	for len(short) > 0 {
+		count, segmentBytes := 1, p.packets[short[0]].Bytes
+		for ; count < len(short); count++ {
+			grownBytes := max(segmentBytes, p.packets[short[count]].Bytes)
+			if (grownBytes-segmentBytes)*(count-1)+grownBytes-p.packets[short[count-1]].Bytes > p.messageCostBytes {
+				break
+			}
+			segmentBytes = grownBytes
+		}
+		p.appendRun(nil, short[:count])
+		short = short[count:]
+	}
+}
+
+func (p *Planner) appendRun(long, short []uint8) {
+	start := len(p.plan.Order)
+	p.plan.Order = append(append(p.plan.Order, long...), short...)
+	run, totalBytes, lastBytes := Run{PacketCount: len(long) + len(short)}, 0, 0
+	for _, index := range p.plan.Order[start:] {
+		lastBytes = p.packets[index].Bytes
+		run.SegmentBytes, totalBytes = max(run.SegmentBytes, lastBytes), totalBytes+lastBytes
+	}
+	p.plan.Runs = append(p.plan.Runs, run)
+	p.plan.PaddingBytes += run.SegmentBytes*(run.PacketCount-1) - (totalBytes - lastBytes)
 }

@@ -21,6 +21,15 @@ func TestPictureWithThumbnailsAndAudioNeedsTwoMessages(t *testing.T) {
 	require.Zero(t, planner.PlanBurst(pictureWithThumbnails, 0).PaddingBytes)
 }
 
+func TestPadAudioOnlyIfThatCostsLessThanAMessage(t *testing.T) {
+	var planner Planner
+	packets := []Packet{{Bytes: 128, Lane: 9, Short: true}, {Bytes: 128, Lane: 9, Short: true}, {Bytes: 800}, {Bytes: 800}}
+	require.Equal(t, &Plan{Order: []uint8{2, 3, 0, 1}, Runs: []Run{{4, 800}}, PaddingBytes: 672}, planner.PlanBurst(packets, 700))
+	plan := planner.PlanBurst(packets, 650)
+	require.Len(t, plan.Runs, 2)
+	require.Zero(t, plan.PaddingBytes)
+}
+
 func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
 	var planner Planner
 	rapid.Check(t, func(t *rapid.T) {
@@ -32,6 +41,12 @@ func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
 
 		require.Len(t, plan.Order, len(packets))
 		order, nextIndexes := plan.Order, map[uint8]uint8{}
+		lastShortIndex, paddingBytes := -1, 0
+		for index, packet := range packets {
+			if packet.Short {
+				lastShortIndex = index
+			}
+		}
 		for _, run := range plan.Runs {
 			require.LessOrEqual(t, run.PacketCount*run.SegmentBytes, 65000)
 			for position, index := range order[:run.PacketCount] {
@@ -39,17 +54,22 @@ func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
 				require.GreaterOrEqual(t, index, nextIndexes[packet.Lane])
 				nextIndexes[packet.Lane] = index + 1
 				require.LessOrEqual(t, packet.Bytes, run.SegmentBytes)
-				require.True(t, position == run.PacketCount-1 || run.SegmentBytes-packet.Bytes <= maxPaddingBytes)
+				if position < run.PacketCount-1 {
+					require.NotEqual(t, lastShortIndex, int(index), "RTCP cannot be padded")
+					paddingBytes += run.SegmentBytes - packet.Bytes
+				}
 			}
 			order = order[run.PacketCount:]
 		}
 		require.Empty(t, order)
+		require.Equal(t, paddingBytes, plan.PaddingBytes)
 	})
 }
 
 func BenchmarkPlanBurst(b *testing.B) {
 	var planner Planner
-	for b.Loop() {
-		planner.PlanBurst(pictureWithThumbnails, 500)
+	for count := 0; b.Loop(); count++ {
+		// A changed cost prevents the reuse of the last plan.
+		planner.PlanBurst(pictureWithThumbnails, 1000+count%2)
 	}
 }

@@ -1,5 +1,5 @@
 // Package rtpheader reads and writes RTP headers without allocation, including
-// the fixed 32-byte layout of every packet that a forwarder sends to a viewer.
+// the 32-byte layout of the packets that a forwarder sends to a viewer.
 package rtpheader
 
 import (
@@ -126,7 +126,9 @@ func (h *Header) parseExtensions(block []byte, oneByte bool, ids ExtensionIDs) e
 		}
 		switch {
 		case id == 0:
-			block = block[1:]
+			for block = block[1:]; len(block) >= 8 && binary.NativeEndian.Uint64(block) == 0; {
+				block = block[8:]
+			}
 			continue
 		case oneByte && id == oneByteStopID:
 			return nil
@@ -177,6 +179,19 @@ func (h *Header) PutDownlink(packet []byte, ids ExtensionIDs) {
 		binary.BigEndian.PutUint16(header[26:], h.Position.GetGeneration())
 		binary.BigEndian.PutUint32(header[28:], h.Position.GetSequenceNumber())
 	}
+}
+
+// ComputeDownlinkSize returns the header size of a packet with paddingBytes. What exceeds the
+// MaxPaddingBytes that can follow the payload becomes extension padding (RFC 8285 section 4.1).
+func ComputeDownlinkSize(paddingBytes int) int {
+	return DownlinkBytes + max(paddingBytes-MaxPaddingBytes+3, 0)&^3
+}
+
+// ExtendDownlink lengthens the header that PutDownlink wrote to fill header, whose length is a result of ComputeDownlinkSize.
+func ExtendDownlink(header []byte) {
+	const extensionStart = MinBytes + 4 + extensionHeading
+	clear(header[DownlinkBytes:])
+	binary.BigEndian.PutUint16(header[extensionStart-2:], uint16((len(header)-extensionStart)/4))
 }
 
 // AppendUplink appends a publisher's header of UplinkBytes, with the transport

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/prefetch"
 )
 
 const (
@@ -29,6 +31,9 @@ type Recorder struct {
 	// arrivals holds ticks<<1|1 for the sequence numbers before end, or 0 if not received.
 	arrivals [recorderCapacity]uint32
 }
+
+// PrefetchNextEntry loads the entry of the next sequence number into the CPU's cache.
+func (r *Recorder) PrefetchNextEntry() { prefetch.LoadWhole(&r.arrivals[r.end%recorderCapacity]) }
 
 // RecordPacket notes that the packet with a transport-wide sequence number arrived at time now,
 // which must not be negative. A duplicate is ignored. A packet that was reported lost is reported

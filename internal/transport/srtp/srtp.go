@@ -7,7 +7,6 @@ import (
 	"crypto/aes"
 	"encoding/binary"
 	"errors"
-	"math"
 
 	"github.com/galewood-learning/galemeet/internal/prefetch"
 	"github.com/galewood-learning/galemeet/internal/transport/aesgcm"
@@ -60,13 +59,21 @@ type sessionKey struct {
 // NewContext derives the session keys from master.
 func NewContext(master MasterKey) *Context {
 	context := &Context{}
-	context.rtp.deriveFrom(master, rtpKeyLabel)
-	context.rtcp.deriveFrom(master, rtcpKeyLabel)
+	context.SetMasterKey(master)
 	return context
 }
 
+// SetMasterKey initializes a Context in place, for callers that embed it.
+func (c *Context) SetMasterKey(master MasterKey) {
+	c.rtp.deriveFrom(master, rtpKeyLabel)
+	c.rtcp.deriveFrom(master, rtcpKeyLabel)
+}
+
 // PrefetchRTPKey loads the key of SealRTP and OpenRTP into the CPU's cache.
-func (c *Context) PrefetchRTPKey() { prefetch.LoadValue(&c.rtp, math.MaxUint16) }
+func (c *Context) PrefetchRTPKey() { prefetch.LoadWhole(&c.rtp) }
+
+// PrefetchRTCPKey loads the key of SealRTCP and OpenRTCP into the CPU's cache.
+func (c *Context) PrefetchRTCPKey() { prefetch.LoadWhole(&c.rtcp) }
 
 func (k *sessionKey) deriveFrom(master MasterKey, keyLabel byte) {
 	block, _ := aes.NewCipher(master.Key[:]) // The key size is constant and valid.

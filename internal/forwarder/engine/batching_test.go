@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
+)
+
+// decodingSocket decrypts and parses each sent RTP packet, and passes the messages on to its simulation.
+type decodingSocket struct {
+	*simulation
+	t            *testing.T
+	handlePacket func(packet *rtp.Packet, datagramBytes int)
+}
+
+func (d decodingSocket) Send(messages []udp.Message) int {
+	context := srtp.NewContext(srtp.MasterKey{})
+	for _, message := range messages {
+		for datagram := range slices.Chunk(bytes.Clone(message.Payload), message.SegmentBytes) {
+			if ice.ClassifyDatagram(datagram) != ice.ProtocolRTP {
+				continue
+			}
+			var header rtpheader.Header
+			require.NoError(d.t, header.Parse(datagram, rtpheader.ExtensionIDs{}))
+			plaintext, err := context.OpenRTP(datagram, header.Size, uint64(header.SequenceNumber))
+			require.NoError(d.t, err)
+			var packet rtp.Packet
+			require.NoError(d.t, packet.Unmarshal(plaintext))
+			d.handlePacket(&packet, len(datagram))
+		}
+	}
+	return d.simulation.Send(messages)
+}
+
+func TestPaddedPacketsKeepTheirPayloadAndOrder(t *testing.T) {
+	s := newSimulation(1, 2, 0)
+	s.warmUp()
+	paddedAudioCount, nextSequences := 0, map[uint32]uint16{}
+	s.viewers[1].session.close()
+	s.loop.socket = decodingSocket{s, t, func(packet *rtp.Packet, datagramBytes int) {
+		if expected, isKnown := nextSequences[packet.SSRC]; isKnown {
+			require.Equal(t, expected, packet.SequenceNumber)
+		}
+		nextSequences[packet.SSRC] = packet.SequenceNumber + 1
+		if packet.PayloadType == 111 {
+			require.Len(t, packet.Payload, 80)
+			if datagramBytes > rtpOverheadBytes+80+rtpheader.MaxPaddingBytes {
+				paddedAudioCount++
+			}
+		}
+	}}
+	s.runTicks(100 * pictureTickCount)
+	require.Positive(t, paddedAudioCount)
+}
+
+func TestOnlyANearlySaturatedLoopDelaysPictures(t *testing.T) {
+	measureDelay := func(idleTime time.Duration) (maxDelay time.Duration) {
+		s := newSimulation(4, 2, 0)
+		s.loop.socket = decodingSocket{s, t, func(packet *rtp.Packet, _ int) {
+			if packet.PayloadType == 98 && s.tickCount > 8000 {
+				maxDelay = max(maxDelay, time.Duration(s.tickCount-int(packet.Timestamp/90))*tickDuration)
+			}
+		}}
+		for range 10000 {
+			s.loop.governor.ObserveWait(idleTime, idleTime)
+			s.runTicks(1)
+		}
+		return maxDelay
+	}
+	require.Zero(t, measureDelay(tickDuration/3))
+	require.InDelta(t, servicePeriod-2*tickDuration, measureDelay(0), float64(2*tickDuration))
+}
