@@ -2,10 +2,8 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
@@ -13,13 +11,6 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
-	// handshakeInterval spaces the starts of handshakes on one loop, after a burst of
-	// handshakeBurstCount. It leaves about half of the core to media during a join storm.
-	handshakeInterval   = 1250 * time.Microsecond
-	handshakeBurstCount = 16
-	// lateHandshakeFactor slows handshakes while the admitted viewers are served late.
-	lateHandshakeFactor = 4
 	// maxEarlyDatagramCount holds a first keyframe. The client has keys half a round trip before the forwarder.
 	maxEarlyDatagramCount = 64
 	// maxAddressCount bounds the addresses from which one session is accepted.
@@ -39,23 +30,15 @@ type connection struct {
 	addressChangeTime time.Duration
 
 	isHandshakeQueued bool
-	// handshake and cancelHandshake are set while the handshake runs.
-	handshake       *dtls.Handshake
-	cancelHandshake context.CancelFunc
-	earlyDatagrams  []earlyDatagram
+	// handshake is set while the handshake runs, at most until handshakeDeadline.
+	handshake         *dtls.Exchange
+	handshakeDeadline time.Duration
+	earlyDatagrams    []earlyDatagram
 }
 
 type earlyDatagram struct {
 	content     []byte
 	arrivalTime time.Duration
-}
-
-// handshakeQueue limits the rate at which one loop starts handshakes.
-type handshakeQueue struct {
-	waiting []*session
-	// nextStartTime advances by handshakeInterval for each start.
-	nextStartTime time.Duration
-	group         sync.WaitGroup
 }
 
 func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) {
@@ -82,7 +65,9 @@ func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin 
 		// After the handshake, DTLS carries only retransmissions and close_notify.
 		return protocol == ice.ProtocolDTLS
 	case protocol == ice.ProtocolDTLS:
-		connection.handshake.DeliverDatagram(datagram)
+		if result, isFinished, err := connection.handshake.HandleDatagram(s.loop.now, datagram); isFinished {
+			s.finishHandshake(result, err)
+		}
 		return true
 	case protocol == ice.ProtocolRTP && len(connection.earlyDatagrams) < maxEarlyDatagramCount:
 		connection.earlyDatagrams = append(connection.earlyDatagrams, earlyDatagram{bytes.Clone(datagram), arrivalTime})
@@ -168,75 +153,8 @@ func (s *session) selectAddress(address netip.AddrPort) {
 	s.noteAddressChange()
 }
 
-func (l *Loop) startHandshakes() {
-	queue, interval := &l.handshakes, handshakeInterval
-	if l.governor.IsLate() {
-		interval *= lateHandshakeFactor
-	}
-	queue.nextStartTime = max(queue.nextStartTime, l.now-handshakeBurstCount*handshakeInterval)
-	for len(queue.waiting) > 0 && queue.nextStartTime <= l.now {
-		s := queue.waiting[0]
-		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		if !s.isClosed {
-			queue.nextStartTime += interval
-			s.startHandshake()
-		}
-	}
-}
-
-func (s *session) startHandshake() {
-	loop := s.loop
-	handshake := dtls.NewHandshake(dtls.Config{
-		Role:              dtls.RoleClient,
-		Certificate:       loop.config.Certificate,
-		RemoteFingerprint: dtls.Fingerprint(s.config.Parameters.RemoteFingerprint),
-		SendDatagram: func(datagram []byte) {
-			loop.postTask(func() {
-				if !s.isClosed {
-					loop.queueDatagram(datagram, s.address)
-				}
-			})
-		},
-	})
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-	s.connection.handshake, s.connection.cancelHandshake = handshake, cancel
-	loop.handshakes.group.Go(func() {
-		defer cancel()
-		result, err := handshake.Run(ctx)
-		loop.postTask(func() { s.finishHandshake(result, err) })
-	})
-}
-
-func (s *session) finishHandshake(result dtls.Result, err error) {
-	earlyDatagrams := s.connection.earlyDatagrams
-	s.connection.handshake, s.connection.cancelHandshake, s.connection.earlyDatagrams = nil, nil, nil
-	if s.isClosed {
-		return
-	}
-	if err != nil {
-		s.loop.counters.FailedHandshakes++
-		s.reportTransportState()
-		return
-	}
-	s.loop.counters.CompletedHandshakes++
-	s.sendContext, s.receiveContext = &s.contexts.send, &s.contexts.receive
-	s.sendContext.SetMasterKey(result.LocalKey)
-	s.receiveContext.SetMasterKey(result.RemoteKey)
-	s.startBandwidthEstimation()
-	if s.config.IsSuccessor {
-		s.viewing.successionTime = s.loop.now
-	}
-	s.reportTransportState()
-	s.scheduleService(s.loop.now)
-	for _, datagram := range earlyDatagrams {
-		s.handleRTP(datagram.content, datagram.arrivalTime)
-	}
-}
-
 func (s *session) releaseConnection() {
-	if s.connection.cancelHandshake != nil {
-		s.connection.cancelHandshake()
-	}
+	s.connection.handshake = nil
 	for _, address := range s.connection.addresses {
 		s.unregisterAddress(address)
 	}

@@ -115,7 +115,6 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer close(l.ended)
 	defer l.unbindCore()
 	defer context.AfterFunc(ctx, l.socket.Wake)()
-	defer l.handshakes.group.Wait()
 	defer func() {
 		for _, meeting := range l.meetings {
 			meeting.close()
@@ -136,6 +135,7 @@ func (l *Loop) sendOutput() (hasDueSessions bool) {
 	l.notifySubscribers()
 	l.pollStreams()
 	l.startHandshakes()
+	l.repeatFlights()
 	if l.now >= l.nextMaintenanceTime {
 		l.runMaintenance()
 	}
@@ -221,9 +221,7 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 	if len(l.polledStreams) > 0 {
 		wakeTime = min(wakeTime, l.nextPollTime)
 	}
-	if len(l.handshakes.waiting) > 0 {
-		wakeTime = min(wakeTime, l.now+pollInterval)
-	}
+	wakeTime = l.handshakes.findNextTime(wakeTime)
 	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
 	startTime := readClock()
 	if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
