@@ -100,7 +100,7 @@ func (s *session) allocateLayers() {
 	s.loop.advanceProviderGroups()
 	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), controller.GetLimits(now))
 
-	s.bandwidth.baseKbps = result.BaseKbps
+	s.bandwidth.baseKbps, s.burstInterval = result.BaseKbps, controller.GetBurstInterval()
 	s.mainSlot = nil
 	for index, slot := range s.viewing.tileSlots {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))

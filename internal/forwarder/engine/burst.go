@@ -83,12 +83,8 @@ func (b *burstBuilder) addRetransmission(request retransmission) (ipBytes int) {
 	if !request.slot.cursor.ReadRetransmission(request.sequence, &packet.output) {
 		return 0
 	}
-	if int(packet.output.Packet.Layer) > request.slot.cursor.GetLayer() {
-		// The tile has paused or switched down. The repair would only delay its keyframe.
-		return 0
-	}
 	datagramBytes := rtpOverheadBytes + rtxHeaderBytes + len(packet.output.Packet.Payload)
-	if !b.session.bandwidth.controller.AllowRetransmission(b.now, datagramBytes+ipOverheadBytes) {
+	if !request.slot.allowRetransmission(b.now, &packet.output, datagramBytes+ipOverheadBytes) {
 		return 0
 	}
 	packet.slot = request.slot
@@ -136,6 +132,7 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 	if size.Lane == rtcpLane {
 		s.sendContext.SealRTCP(datagram[:copy(datagram, b.rtcp)], s.rtcp.nextIndex)
 		s.rtcp.nextIndex++
+		s.bandwidth.controller.RecordControlPacket(b.now, datagramBytes+ipOverheadBytes)
 		return message
 	}
 	slot, output := b.packets[index].slot, &b.packets[index].output

@@ -17,7 +17,7 @@ func (l *Loop) notifySubscribers() {
 	for _, source := range l.updatedSources {
 		periodicTime := source.meeting.findPeriodicServiceTime()
 		for _, slot := range source.subscribers {
-			session, serviceTime := slot.session, coalescedTime
+			session, serviceTime := slot.session, max(coalescedTime, l.now+slot.session.burstInterval)
 			if periodicTime != 0 && session.allowsPeriodicService {
 				serviceTime = periodicTime
 			} else if slot == session.mainSlot && source.completedLayers>>max(slot.cursor.GetLayer(), 0)&1 != 0 {

@@ -88,11 +88,7 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		s.queueRetransmissions(packet)
 	case rtcppacket.KindKeyframeRequest:
 		if slot := s.findVideoSlot(packet.MediaSSRC); slot != nil {
-			slot.cursor.NoteViewerRequest(s.loop.now)
-			slot.retransmitFirstPackets()
-			if s.bandwidth.controller.IsRecovering(s.loop.now) {
-				slot.cursor.ExpediteViewerRequest()
-			}
+			slot.handleKeyframeRequest(s.loop.now)
 		}
 	case rtcppacket.KindSenderReport:
 		for _, uplink := range s.getUplinks() {

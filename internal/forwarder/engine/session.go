@@ -23,10 +23,12 @@ type session struct {
 	mainSlot *slot
 	// allowsPeriodicService means that the link carries the packets of one servicePeriod as one burst.
 	allowsPeriodicService bool
-	loop                  *Loop
-	meeting               *meeting
-	nextAllocationTime    time.Duration
-	nextReportTime        time.Duration
+	// burstInterval is the least coalescing delay, which a link with jitter raises.
+	burstInterval      time.Duration
+	loop               *Loop
+	meeting            *meeting
+	nextAllocationTime time.Duration
+	nextReportTime     time.Duration
 	// paddingCredit is the number of padding bytes that the session may still add.
 	paddingCredit int
 

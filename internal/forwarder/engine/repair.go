@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+)
+
+// allowRetransmission reports whether the retransmission of output is useful and within the budget, and charges it.
+func (s *slot) allowRetransmission(now time.Duration, output *packetlog.Output, ipBytes int) bool {
+	controller := &s.session.bandwidth.controller
+	isRecovering := controller.IsRecovering(now)
+	if int(output.Packet.Layer) > s.cursor.GetLayer() || isRecovering && s.cursor.PrecedesKeyframe(output) {
+		// The tile has paused, switched down or skipped ahead. The repair would only delay its keyframe.
+		return false
+	}
+	if !s.cursor.RecordRetransmission(now, controller.GetRetransmissionInterval(), output) {
+		return false
+	}
+	isAllowed := controller.AllowRetransmission(now, ipBytes)
+	if !isAllowed && isRecovering {
+		// The viewer would ask for a keyframe only after its own timeout.
+		s.cursor.ExpediteViewerRequest()
+	}
+	return isAllowed
+}
+
+// handleKeyframeRequest ignores a request that has crossed a keyframe. A viewer that still needs one repeats it.
+func (s *slot) handleKeyframeRequest(now time.Duration) {
+	controller := &s.session.bandwidth.controller
+	if !s.cursor.IsStarting(now) && now-s.cursor.GetKeyframeTime() < controller.GetRoundTripTime()*3/4 {
+		return
+	}
+	s.cursor.NoteViewerRequest(now)
+	s.retransmitFirstPackets()
+	if controller.IsRecovering(now) {
+		s.cursor.ExpediteViewerRequest()
+	}
+}
