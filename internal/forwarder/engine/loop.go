@@ -25,6 +25,8 @@ const (
 	maxReceiveBatchCount = 8
 	// maxSendDuration bounds the sending between two rounds of receiving.
 	maxSendDuration = time.Millisecond
+	// starvedRoundDuration bounds the sending, and the receiving, of a loop that runs for only a part of that time.
+	starvedRoundDuration = 40 * time.Millisecond
 	// toleratedLateness is the ordinary delay of a service, for which the pacer leaves room.
 	toleratedLateness = 5 * time.Millisecond
 	// leasePollInterval is how soon sending resumes after the lease returns.
@@ -147,6 +149,7 @@ func (l *Loop) sendOutput() (hasDueSessions bool) {
 
 // receiveInput handles the queued datagrams and the inbox, and returns the number of datagrams and relay messages.
 func (l *Loop) receiveInput() (receivedCount int, err error) {
+	endTime := l.readClock() + starvedRoundDuration
 	for range maxReceiveBatchCount {
 		messages, err := l.socket.Receive()
 		if err != nil {
@@ -161,7 +164,7 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		}
 		receivedCount += len(messages)
 		l.counters.ReceivedDatagrams += uint64(len(messages))
-		if len(messages) < udp.BatchSize {
+		if len(messages) < udp.BatchSize || l.now >= endTime {
 			break
 		}
 	}
@@ -192,7 +195,12 @@ func (l *Loop) serviceDueSessions() bool {
 		l.governor.ObserveLateness(l.now, 0)
 		return false
 	}
-	for endTime := l.now + maxSendDuration; l.now < endTime && l.now >= l.egressResumeTime; {
+	sendDuration := maxSendDuration
+	if l.governor.IsStarved(l.now) {
+		// The loop's other work grows with the time since the last round, and would leave it no share.
+		sendDuration = starvedRoundDuration
+	}
+	for endTime := l.now + sendDuration; l.now < endTime && l.now >= l.egressResumeTime; {
 		session := l.wheel.popDueSession(l.now)
 		if session == nil {
 			l.governor.ObserveLateness(l.now, 0)
