@@ -24,8 +24,6 @@ type forwarder struct {
 	kbps          int64
 	memberCount   int
 	usages        []*usage
-	// guaranteeCount counts the admissions beyond the limit, for which the forwarder sheds layers.
-	guaranteeCount int
 	// shedSeconds is the integral over time of the share of the load that exceeds the true capacity.
 	shedSeconds float64
 
@@ -63,7 +61,6 @@ func (s *simulation) hasCapacity(target *forwarder, member *session, guaranteedK
 		return true
 	}
 	if member.meeting.getKbpsOn(target)+kbps <= guaranteedKbps && float64(target.kbps+kbps) <= admission.MaxOvercommitFactor*limitKbps {
-		target.guaranteeCount++
 		return true
 	}
 	if !target.wasFull {
@@ -89,7 +86,7 @@ func (s *simulation) addUsage(target *forwarder, member *session, sign int) {
 	}
 	if target.processor != nil {
 		target.processor.handshakeCount += max(sign, 0)
-	} else if target.kbps > target.nominalKbps && target.guaranteeCount == 0 && !target.wasOverloaded {
+	} else if target.kbps > target.nominalKbps && s.options.HasNoAdmissionLimit && !target.wasOverloaded {
 		target.wasOverloaded = true
 		s.tally.overloadedForwarderCount++
 	}
