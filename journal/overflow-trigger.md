@@ -1,4 +1,4 @@
-# The overflow trigger discounts Poisson noise
+# The overflow trigger discounts Poisson noise, and the home zone bridges a late start
 
 ## Problem
 
@@ -21,10 +21,47 @@ Simulation with the real leader, 100 seeds per cell. A late start is a run with 
 
 A lower threshold, the obvious remedy, is the worst one: level says little here and rate says almost everything. No estimator did much better than 13% and 11%.
 
-The gain came from outside the trigger. New meetings were refused for the growth of running classes even when the zone that would take that growth was seconds away. Within 8 s of the expected boot, only present load refuses a meeting now.
+The gain came from outside the trigger. New meetings were refused for the growth of running classes even when the zone that would take that growth was seconds away. Within 8 s of the expected boot, only present load then refused a meeting.
 
-## Choice
+## First choice
 
-The highest rate over 15 to 60 s, minus 1.2 deviations, times 1.6, with that admission rule. On 200 other seeds: **4% late starts and 12% needless ones**. A refusal costs more than an idle zone, so the balance leans that way. Schedules remove the guess for meetings that are announced.
+The highest rate over 15 to 60 s, minus 1.2 deviations, times 1.6, with that admission rule. On 200 other seeds: 4% late starts and 12% needless ones. Schedules remove the guess for meetings that are announced.
 
 The trigger is per home zone, not for the whole fleet. It can start a zone while other home zones have room, which keeps that room for a zone failure. The simulated school day starts and stops a zone 10 times.
+
+## Why real processes failed more often
+
+Two of six real runs refused 5% of their sessions. For those seeds, 7301 and 7302, the simulation refused 0% and 1.6%. The wrong guess was a later trigger: for 7301 it fell at 34.0 s in simulation and 34.3 s on real processes.
+
+The history showed sessions that were refused once, 1 to 2 s before the zone ran, and told to retry after 14 s. The bench's probe meetings are pinned to the booting zone, and the leader had counted their refusals as a 30 s overload, which lengthens the retry interval. The simulator has no probes. Refusals for a pinned zone no longer count.
+
+## Overcommit during the boot
+
+While a zone boots, the leader now guarantees meetings load beyond the forwarders' admission limits. The forwarders shed the top layer if the egress saturates, and the excess moves when the zone runs. This replaced the 8 s rule. Simulation, 1,000 seeds per cell, or 2,000 in the last three rows:
+
+| Deviations, acceleration, shortest window | Overcommit | Runs with a refusal | Needless starts | Runs that shed |
+|---|---|---|---|---|
+| 1.2, 1.6, 15 s | none | 5.8% | 12% | 0% |
+| 1.2, 1.6, 15 s | 1.35 | 0.5% | 12% | 9% |
+| 2, 2.3, 25 s | 1.35 | 1.4% | 1.8% | 23% |
+| 2, 1.6, 15 s | 1.35 | 4.6% | 0.4% | 32% |
+| 2.5, 2.6, 15 s | 1.6 | 0% | 0.25% | 27% |
+| **2, 1.6, 15 s** | **1.6** | 0% | 0.35% | 31% |
+| The same on other seeds (3001 to 5000) | 1.6 | **0%** | **0.05%** | 32% |
+
+An acceleration of 2.6 is slightly better here. It was rejected because the discount vanishes in a large zone, which would then start overflow zones far too early. The fullest forwarder is committed to 111% of its limit at p90 and 126% at p99.
+
+Real processes, on 8 or 9 cores of a 32-vCPU AMD EPYC VM with AVX-512, shared with other work. Both seeds were chosen for their late trigger:
+
+| Seed | Start requested | Highest commitment | Refused | Smooth | Overloaded forwarders |
+|---|---|---|---|---|---|
+| 451 | 37.0 s | 122% | 0 | 99.84% | 0 |
+| 7301 | 49.0 s | 138% | 0 | 99.92% | 0 |
+
+In the first run, three more classes moved 4 s after the relief, because their forwarders were still recovering their layers. Saturated egress now starts no further relief for 15 s after a boot.
+
+The guarantee is a load per meeting, not a flag or a higher limit per forwarder. It is used up by the members for which it was given, so nothing has to revoke it. A CPU-bound forwarder is never overcommitted: shedding half of its bits lowered its utilization only from 97% to 93%.
+
+## Starting 400 forwarders on one machine
+
+Starting the binary costs about 45 ms of CPU, so 400 starts occupied 8 cores for seconds and made `overflow-400.yaml` invalid. Starting them a few at a time would have made the first one ready sooner than a real boot does. They still start together, but at idle priority. On 10 cores, seed 101 then had a generator delay of 2.8 ms at p99 and rendered a picture 3.3 s after the request, of which 1 s is the boot.

@@ -70,3 +70,19 @@ An assembly first filled each forwarder to its admission limit and was extended 
 The target of 99% is missed. Nearly all failing sessions have a link of 1.1 to 1.4 times their layer's rate. Downshifts keep the presenter at 2 keyframes per second, each of which takes 160 to 250 ms on such a link, after up to 110 ms behind the forwarder's egress limit. The cap's run had a migration freeze of 233 ms at p99 instead of 533, but one late downshift, so it proves nothing either way. The next idea is to serve narrow links first while the egress limit binds.
 
 In the simulated `join-storm.yaml`, the same rule cut the forwarders that refuse a member from 105 to 3, because undeclared lectures no longer fill the forwarders of their neighbors.
+
+## Split meetings at full scale
+
+The run on separate machines split 6.8% of the small meetings and moved 1,532. The simulator at that commit (54604b0) reproduces it on the same seed: 6.0% and 1,410. Deciding the origin zone by the whole reservation had already fixed it: 0.7% and 463. With guarantees, six seeds split 0.8% on average and 1.7% at most. It has not been repeated on separate machines.
+
+## A margin for classes in flight
+
+`overload.yaml` fails when the classes that are still arriving turn out large. A new meeting could also require k standard deviations of the imminent growth, counted as Poisson classes. Simulation, share of failing seeds, of 1,000 for the first column and 500 for the others:
+
+| k | `overload` | `herding` | `period-change` |
+|---|---|---|---|
+| 0 | 1.8% | 0.4% | 0% |
+| 0.3 | 0.4% | 0.6% | 0.2% |
+| 0.6 | 0% | 1.2% | 0.8% |
+
+It trades refusals in an overload for refusals in a fleet that has capacity, so k stays 0. Requiring a whole free class instead of 70% gave 1.3%. `herding.yaml` has a peak / mean of 1.12 on average and 1.21 at p99, and splits 2% of its small meetings at p99. Of 1,000 seeds, two refuse a session and one exceeds 1.25.

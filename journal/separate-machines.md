@@ -57,7 +57,7 @@ Unexplained: four times in the second run, one gateway machine dropped its 100 t
 - **Run 2.** The host took 4.5 of one generator's 8 vCPUs. That generator had 229 of the 303 viewers that were not smooth; the violations were not attributed one by one. It was left out of run 3. The validity check pools all generators, so it did not notice.
 - **Run 3.** Of the 76 viewers that were not smooth, 57 had started on one forwarder machine, from which the host took up to 1.3 vCPUs. None had been on a machine that lost power.
 
-Placement has since been changed to spill earlier and to pause optional moves during a storm. That was not measured here.
+Placement has since been changed to spill earlier and to pause optional moves during a storm. That was not measured here; `placement-policy.md` has it in simulation.
 
 ### The slowest requests of run 3
 

@@ -39,7 +39,11 @@ func TestSaturationByAddedLoadDoesNotEmptyTheForwarder(t *testing.T) {
 	fleet.AdvanceClock(fleet.now + 10*time.Second)
 	fleet.AddForwarder(2, fleet.zones[0], forwarderKbps)
 	reportCPU(fleet, busy, 0.95, forwarderKbps, true)
-	require.Len(t, fleet.PlanRelief(fleet.now, busy), 1)
+	require.Empty(t, fleet.PlanRelief(fleet.now, busy))
+	fleet.AdvanceClock(fleet.now + sustainedTime)
+	reportCPU(fleet, busy, 0.95, forwarderKbps, true)
+	require.Len(t, fleet.PlanRelief(fleet.now, busy), 2)
+	require.Less(t, busy.avoidedUntil, fleet.now, "it must take its part of a later failover")
 }
 
 func TestCPUBoundZoneSpillsBeforeItsCapacityIsMeasured(t *testing.T) {

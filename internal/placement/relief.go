@@ -9,8 +9,6 @@ import (
 const (
 	// sheddingReliefShare is the least load that leaves a forwarder that sheds layers.
 	sheddingReliefShare = 0.25
-	// busyReliefShare replaces it for sustainedTime if the load explains the saturated CPU.
-	busyReliefShare = 0.05
 	// Shedding outlasts a passing stall by seconds. It starts moves at once only while
 	// the CPU or the egress is saturated, and otherwise after sustainedSheddingTime.
 	saturatedCPUUtilization = 0.75
@@ -51,7 +49,7 @@ func (f *Fleet) getExcessKbps(forwarder *Forwarder) (excessKbps int64, maxUtiliz
 	case !forwarder.isCPUBusy():
 		return forwarder.load.Present, f.getUsableShare()
 	case sheddingTime < sustainedTime:
-		return max(excessKbps, scaleKbps(forwarder.load.Present, busyReliefShare)), f.getComfortableUtilization()
+		return 0, 0 // A busy forwarder sheds after any stall, and recovers by itself.
 	default:
 		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare)), f.getComfortableUtilization()
 	}
@@ -87,7 +85,7 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 		kbps := share.load.Present
 		if kbps > 0 && share.meeting.canMove(f.now, cooldown) && f.moveShare(share, MoveReasonHot, maxUtilization) {
 			excessKbps -= kbps
-			forwarder.reliefEndsAt, forwarder.avoidedUntil = now+reliefTurnTime, max(forwarder.avoidedUntil, now+urgentMoveCooldown)
+			forwarder.reliefEndsAt = now + reliefTurnTime
 			moved = append(moved, share.meeting)
 		}
 	}
