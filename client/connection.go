@@ -42,6 +42,8 @@ type connectionState struct {
 	gatewayIndex int
 	// deadline is the silence timeout while isOpen, and otherwise the time of the next connection.
 	deadline time.Duration
+	// silenceTimeout is the longest silence after a message of this connection.
+	silenceTimeout time.Duration
 	// openTime is when the last connection was opened.
 	openTime time.Duration
 	// joinDeadline is never once a join was acknowledged.
@@ -63,7 +65,10 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 	if !e.isCurrentConnection(connection) {
 		return
 	}
-	e.connection.deadline = now + signaling.HeartbeatTimeout
+	if message.HeartbeatIntervalMs != 0 {
+		e.connection.silenceTimeout = signaling.HeartbeatTimeout + time.Duration(message.HeartbeatIntervalMs)*time.Millisecond - signaling.HeartbeatInterval
+	}
+	e.connection.deadline = now + e.connection.silenceTimeout
 	e.scheduleTimer(e.connection.deadline)
 	if message.Error != nil && message.RequestID == 0 {
 		e.handleConnectionError(now, message.Error)
@@ -142,7 +147,7 @@ func (e *Engine) openConnection(now time.Duration) {
 		e.sessionID, e.requests.join, c.renewalTime = signaling.RenewSessionID(e.sessionID), nil, never
 	}
 	c.id++
-	c.isOpen, c.openTime = true, now
+	c.isOpen, c.openTime, c.silenceTimeout = true, now, signaling.HeartbeatTimeout
 	c.deadline = now + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout)
 	e.scheduleTimer(c.deadline)
 	e.host.OpenConnection(c.id, c.gatewayURLs[c.gatewayIndex])

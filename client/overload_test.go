@@ -25,3 +25,18 @@ func TestRefusedHandshakeEndsAttemptWithGrowingRetryInterval(t *testing.T) {
 		require.NotEqual(t, h.openedURLs[index], h.openedURLs[index+1])
 	}
 }
+
+func TestAnnouncedHeartbeatIntervalExtendsTimeoutOfOneConnection(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	h.isGatewaySilent = true
+	for index, expectedTimeout := range []time.Duration{4 * time.Second, signaling.HeartbeatTimeout} {
+		if index == 0 {
+			h.receive(&signaling.ServerMessage{HeartbeatIntervalMs: 3000})
+		}
+		h.receive(&signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Waiting: &signaling.Empty{}})
+		h.advanceTime(expectedTimeout - time.Millisecond)
+		require.Len(t, h.openedURLs, index+1)
+		h.advanceTime(time.Millisecond)
+		require.Len(t, h.openedURLs, index+2)
+	}
+}

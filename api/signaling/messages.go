@@ -10,10 +10,11 @@ const (
 	// Subprotocol names the version of this protocol in the WebSocket handshake.
 	Subprotocol = "galemeet.v1"
 
-	// HeartbeatInterval is the longest time between two messages from a gateway. Heartbeats
-	// are most of an idle connection's cost (journal/gateway-overload.md).
+	// HeartbeatInterval is the longest time between two messages from a gateway, unless it
+	// announces another. Heartbeats are most of an idle connection's cost (journal/gateway-overload.md).
 	HeartbeatInterval = time.Second
-	// HeartbeatTimeout is the silence after which a client tries another gateway.
+	// HeartbeatTimeout is the silence after which a client tries another gateway. An announced
+	// interval extends it by its difference from HeartbeatInterval.
 	HeartbeatTimeout = 2 * time.Second
 
 	// MaxClientMessageBytes leaves room for a browser's offer with MaxVideoSlotCount slots.
@@ -71,6 +72,8 @@ type ServerMessage struct {
 	Lobby *Lobby `json:"lobby,omitempty"`
 	// Chat has new chat messages in order, the receiver's own included.
 	Chat []ChatMessage `json:"chat,omitempty"`
+	// HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
+	HeartbeatIntervalMs uint32 `json:"heartbeat_interval_ms,omitempty"`
 	// Error without a RequestID ends the connection.
 	Error *Error `json:"error,omitempty"`
 }

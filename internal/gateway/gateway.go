@@ -84,11 +84,12 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if limits.maxConnectionCount < environment.Config.Gateway.MaxConnectionCount {
 		environment.Logger.Info("the limit of open files lowers gateway.max_connection_count", "max_connection_count", limits.maxConnectionCount)
 	}
-	publicListener, err := listenPublicly(environment.Config, &options, limits.maxQueueLength, counters.shedConnections.Inc)
+	node.GrowDescriptorTable(limits.maxConnectionCount + limits.maxQueueLength)
+	clientListener, err := listenPublicly(environment.Config, &options, limits.maxQueueLength, counters.shedConnections.Inc)
 	if err != nil {
 		return err
 	}
-	defer publicListener.Close()
+	defer clientListener.Close()
 	controlListener, err := environment.Network.Listen(environment.Network.FormatAddress(options.ControlPort))
 	if err != nil {
 		return err
@@ -99,38 +100,40 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	defer storeClient.Close()
-	committer := store.NewCommitter(storeClient, store.CommitterOptions{})
+	committer := store.NewCommitter(storeClient, store.CommitterOptions{IsCongested: clientListener.gate.IsCongested})
 	defer committer.Close()
 
-	g := newGateway(environment, options, keyring, counters, rosterstore.New(storeClient, committer, rosterstore.GetOptions(environment.Config)))
-	g.endpoint.maxConnectionCount = limits.maxConnectionCount
+	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, maxConnectionCount: limits.maxConnectionCount}
+	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(storeClient, committer, rosterstore.GetOptions(environment.Config)))
 	if g.events, err = eventlog.NewWorker(environment, g.rosters); err != nil {
 		return err
 	}
-	return g.serve(ctx, publicListener, controlListener)
+	return g.serve(ctx, clientListener, controlListener)
 }
 
-func newGateway(environment *node.Environment, options Options, keyring *auth.Keyring, counters *metrics, rosters *rosterstore.Store) *gateway {
+func newGateway(environment *node.Environment, options Options, keyring *auth.Keyring, endpoint *signalEndpoint, rosters *rosterstore.Store) *gateway {
 	g := &gateway{
 		environment: environment,
 		options:     options,
 		leader:      clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
 		rosters:     rosters,
 		forwarders:  forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), environment.Logger),
-		metrics:     counters,
+		metrics:     endpoint.metrics,
+		endpoint:    endpoint,
 		cluster:     &clusterView{zone: environment.Zone},
 	}
 	g.registry = newRegistry(&meeting.Services{
-		GatewayName:    environment.Name,
-		RosterOptions:  roster.Options{MemberTimeout: environment.Config.Gateway.MemberTimeout},
-		Rosters:        rosters,
-		Forwarders:     g.forwarders,
-		Leader:         g.leader,
-		Cluster:        g.cluster,
-		Observer:       g.metrics,
-		Logger:         environment.Logger,
-		PromptMessages: meeting.NewPromptMessageLimiter(),
-		ReadClock:      clock.ReadBootTime,
+		GatewayName:          environment.Name,
+		RosterOptions:        roster.Options{MemberTimeout: environment.Config.Gateway.MemberTimeout},
+		Rosters:              rosters,
+		Forwarders:           g.forwarders,
+		Leader:               g.leader,
+		Cluster:              g.cluster,
+		Observer:             g.metrics,
+		Logger:               environment.Logger,
+		PromptMessages:       meeting.NewPromptMessageLimiter(),
+		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
+		ReadClock:            clock.ReadBootTime,
 	})
 	g.router = &router{
 		gatewayName: environment.Name,
@@ -140,7 +143,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		resolver:    newResolver(g.leader),
 		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), g.cluster.ReportSuspicion, environment.Logger),
 	}
-	g.endpoint = &signalEndpoint{hub: socket.NewHub(), router: g.router, metrics: g.metrics}
+	endpoint.router = g.router
 	g.service = &service{router: g.router}
 	g.metrics.addGauge("connections", "Open WebSockets.", g.endpoint.hub.GetCount)
 	g.metrics.addGauge("meetings", "Owned meetings.", g.registry.getCount)
@@ -151,7 +154,7 @@ func newDialer(environment *node.Environment, serverRole pki.Role) func(string) 
 	return func(address string) (*grpc.ClientConn, error) { return environment.Network.Dial(address, serverRole) }
 }
 
-func (g *gateway) serve(ctx context.Context, publicListener, controlListener net.Listener) error {
+func (g *gateway) serve(ctx context.Context, clientListener, controlListener net.Listener) error {
 	// The lease and the watch must outlive the drain.
 	workContext, stopWork := context.WithCancelCause(context.WithoutCancel(ctx))
 	g.cluster.membership = membership.New(g.environment, membership.Options{
@@ -173,7 +176,7 @@ func (g *gateway) serve(ctx context.Context, publicListener, controlListener net
 
 	g.workers.Go(func() { stopWork(g.cluster.membership.Run(workContext)) })
 	g.workers.Go(func() { stopWork(controlServer.Serve(controlListener)) })
-	g.workers.Go(func() { stopWork(publicServer.Serve(publicListener)) })
+	g.workers.Go(func() { stopWork(publicServer.Serve(clientListener)) })
 	g.workers.Go(func() { g.endpoint.hub.Run(workContext) })
 	g.workers.Go(func() { g.runMaintenance(workContext) })
 	g.workers.Go(func() { g.events.Run(workContext, g.cluster.isOldestGateway) })

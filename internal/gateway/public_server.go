@@ -32,8 +32,14 @@ const (
 	plainOverloadResponse = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
 )
 
+// publicListener accepts the clients' connections from gate, with TLS unless it is turned off.
+type publicListener struct {
+	net.Listener
+	gate *socket.Gate
+}
+
 // listenPublicly opens the listener for clients, and completes options.PublicURL.
-func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength int, reportShed func()) (net.Listener, error) {
+func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength int, reportShed func()) (*publicListener, error) {
 	host, _, err := net.SplitHostPort(options.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -65,9 +71,9 @@ func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength in
 	options.PublicURL = strings.TrimSuffix(cmp.Or(options.PublicURL, scheme+"://"+listener.Addr().String()), "/")
 	gate := socket.NewGate(listener, gateOptions)
 	if options.PlainHTTP {
-		return gate, nil
+		return &publicListener{gate, gate}, nil
 	}
-	return tls.NewListener(gate, newPublicTLSConfig(certificate, gate.IsCongested)), nil
+	return &publicListener{tls.NewListener(gate, newPublicTLSConfig(certificate, gate.IsCongested)), gate}, nil
 }
 
 // newPublicTLSConfig omits the post-quantum key exchange while isCongested, which saves a quarter of a handshake.

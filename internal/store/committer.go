@@ -25,6 +25,9 @@ const (
 	// DefaultGroupInterval limits each gateway to 100 Raft proposals per second
 	// (journal/store-group-commit.md). An idle committer does not wait for it.
 	DefaultGroupInterval = 10 * time.Millisecond
+	// congestedGroupInterval applies while CommitterOptions.IsCongested. A group costs about
+	// as much processor time as 20 of its transactions.
+	congestedGroupInterval = 60 * time.Millisecond
 	// DefaultMaxQueueLength is about half a second of work for a saturated store.
 	DefaultMaxQueueLength = 20_000
 )
@@ -88,6 +91,8 @@ type CommitterOptions struct {
 	GroupInterval time.Duration
 	// MaxQueueLength is the number of waiting transactions above which Submit refuses.
 	MaxQueueLength int
+	// IsCongested, if not nil, reports whether the process lacks processor time. It must not block.
+	IsCongested func() bool
 }
 
 // Committer commits many independent transactions in one etcd transaction. It is
@@ -209,9 +214,12 @@ func (c *Committer) dispatchGroups(ctx context.Context) {
 			continue
 		}
 		c.workers.Go(func() { c.commitGroup(ctx, group) })
-		if isFull {
+		switch {
+		case isFull:
 			c.wakeDispatcher()
-		} else {
+		case c.options.IsCongested != nil && c.options.IsCongested():
+			clock.Sleep(ctx, congestedGroupInterval)
+		default:
 			clock.Sleep(ctx, c.options.GroupInterval)
 		}
 	}

@@ -2,7 +2,9 @@
 
 const SIGNALING_PATH = '/v1/signal';
 const SUBPROTOCOL = 'galemeet.v1';
-const HEARTBEAT_TIMEOUT_MS = 2000;
+const DEFAULT_HEARTBEAT_INTERVAL_MS = 1000;
+/** How late a heartbeat may be. */
+const HEARTBEAT_MARGIN_MS = 1000;
 /** Covers the TCP and TLS handshakes and the first message on a slow link. */
 const CONNECT_TIMEOUT_MS = 5000;
 const LIVENESS_INTERVAL_MS = 100;
@@ -52,6 +54,7 @@ export class GatewayConnection {
   #failureCount = 0;
   /** Counts down with the liveness timer, not with the clock, so that a stalled page does not time out. */
   #remainingSilenceMs = 0;
+  #heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
   #livenessTimer = 0;
   #reconnectTimer = 0;
   #lastRequestID = 0;
@@ -115,6 +118,7 @@ export class GatewayConnection {
     const socket = new WebSocket(url, SUBPROTOCOL);
     this.#socket = socket;
     this.#remainingSilenceMs = CONNECT_TIMEOUT_MS;
+    this.#heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
     socket.onopen = () => {
       socket.onclose = () => this.#reconnect(null);
       this.#joinRequestID ||= ++this.#lastRequestID;
@@ -137,7 +141,8 @@ export class GatewayConnection {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    this.#remainingSilenceMs = HEARTBEAT_TIMEOUT_MS;
+    this.#heartbeatIntervalMs = message.heartbeat_interval_ms ?? this.#heartbeatIntervalMs;
+    this.#remainingSilenceMs = this.#heartbeatIntervalMs + HEARTBEAT_MARGIN_MS;
     const requestID = message.request_id ?? 0;
     if (message.error) {
       this.#handleError(requestID, new SignalingError(message.error));

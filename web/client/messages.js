@@ -48,6 +48,7 @@
  * @property {{current: number, previous?: number}} [speaker]
  * @property {{transport_id: number, estimate_kbps: number, suspended?: number[]}} [viewer_status]
  * @property {{source_id: number, layer_count: number}} [layer_demand]
+ * @property {number} [heartbeat_interval_ms]
  * @property {object} [waiting]
  * @property {Lobby} [lobby]
  * @property {ChatMessage[]} [chat]

@@ -15,11 +15,11 @@ const (
 	// sees each change at once, and an assembly of 3,000 gets at most 3.3 deltas per second.
 	intervalPerMember = 100 * time.Microsecond
 	// promptMessagesPerSecond is what a gateway spends on telling members at once about joins and
-	// leaves that change no tile. It is about a twentieth of a core.
-	promptMessagesPerSecond = 2000
-	// Beyond that, they wait until deferredInterval after the meeting's last broadcast, where the delta
-	// replaces a heartbeat. Meetings that are due within deferralResolution share their proxy batches.
-	deferredInterval   = signaling.HeartbeatInterval * 9 / 10
+	// leaves that change no tile. It is about 1% of a core.
+	promptMessagesPerSecond = 250
+	// Beyond that, they wait until deferralMargin before a heartbeat would follow the meeting's last
+	// broadcast, and replace it. Meetings that are due within deferralResolution share their proxy batches.
+	deferralMargin     = 100 * time.Millisecond
 	deferralResolution = 10 * time.Millisecond
 	// maxPendingChatCount bounds one broadcast of chat messages.
 	maxPendingChatCount = 100
@@ -34,7 +34,7 @@ var (
 type broadcastState struct {
 	// isPending means that some member may lack the roster's version or chat.
 	isPending bool
-	// hasDeferrableChange means the same for changes that may wait for deferredInterval.
+	// hasDeferrableChange means the same for changes that may wait until deferredTime.
 	hasDeferrableChange bool
 	chat                []signaling.ChatMessage
 	// nextTime is the earliest time of the next broadcast, and deferredTime the latest.
@@ -89,7 +89,7 @@ func (m *Meeting) handleChat(client *Client, message *Message) {
 
 // NewPromptMessageLimiter returns the value for Services.PromptMessages.
 func NewPromptMessageLimiter() *rate.Limiter {
-	return rate.NewLimiter(promptMessagesPerSecond, signaling.MaxMeetingSize)
+	return rate.NewLimiter(promptMessagesPerSecond, 4*promptMessagesPerSecond)
 }
 
 // addChanges schedules the broadcast of a commit.
@@ -119,7 +119,7 @@ func (m *Meeting) flushBroadcast() {
 		m.requestWake(b.deferredTime)
 		return
 	}
-	b.hasDeferrableChange, b.deferredTime = false, (m.now + deferredInterval).Truncate(deferralResolution)
+	b.hasDeferrableChange, b.deferredTime = false, (m.now + m.services.GetHeartbeatInterval() - deferralMargin).Truncate(deferralResolution)
 	var message *signaling.ServerMessage
 	if b.chat != nil {
 		message = &signaling.ServerMessage{Chat: b.chat}

@@ -47,7 +47,7 @@ func TestBusyGatewayDefersOnlyChangesThatAffectNoTile(t *testing.T) {
 		c.newParticipant("first", signaling.RoleStudent).connect(c.owner)
 		student := c.addStudent("second")
 		require.Len(t, observer.receive().replica.Members, 1)
-		c.advance(deferredInterval)
+		c.advance(signaling.HeartbeatInterval)
 		requireCurrentRoster()
 		require.Len(t, slices.DeleteFunc(slices.Clone(observer.messages), func(message *signaling.ServerMessage) bool { return message.Delta == nil }), 1)
 

@@ -130,7 +130,9 @@ func (c *fakeCluster) replaceOwner() {
 func (c *fakeCluster) startOwner() (previous *Meeting) {
 	services := &Services{
 		GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
-		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ReadClock: func() time.Duration { return time.Since(c.startTime) },
+		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages,
+		GetHeartbeatInterval: func() time.Duration { return signaling.HeartbeatInterval },
+		ReadClock:            func() time.Duration { return time.Since(c.startTime) },
 	}
 	c.update(func() {
 		previous, c.owner = c.owner, Start(services, c.commitAssignment(true, c.assignment.Forwarders), c.owner == nil, func(*Meeting) {})

@@ -24,6 +24,8 @@ type Services struct {
 	Logger        *slog.Logger
 	// PromptMessages limits the roster deltas that are sent at once although they could be deferred.
 	PromptMessages *rate.Limiter
+	// GetHeartbeatInterval returns the current heartbeat interval of this gateway's clients.
+	GetHeartbeatInterval func() time.Duration
 	// ReadClock returns monotonic time that includes pauses of the process.
 	ReadClock func() time.Duration
 }

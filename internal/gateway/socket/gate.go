@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// congestedDelay is the wait at which the gate serves the newest connection first. In
+	// congestedDelay is the wait at which the gateway starts to save processor time at the cost of latency.
+	congestedDelay = 100 * time.Millisecond
+	// reorderDelay is the wait at which the gate serves the newest connection first. In
 	// arrival order, an overload would make every client wait until it has given up.
-	congestedDelay = 300 * time.Millisecond
+	reorderDelay = 300 * time.Millisecond
 	// maxQueueDelay is half of a client's connection timeout, so that the refusal arrives before it.
 	maxQueueDelay = time.Second
 	// refusalTimeout bounds the wait for the first bytes of a connection that is refused.
@@ -110,12 +112,12 @@ func (g *Gate) refuseConnection(connection net.Conn) {
 func (g *Gate) IsCongested() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.hasOverdueConnection()
+	return g.isAnyWaitAbove(congestedDelay)
 }
 
-// hasOverdueConnection requires g.mutex.
-func (g *Gate) hasOverdueConnection() bool {
-	return len(g.queue) > 0 && time.Since(g.queue[0].arrivalTime) > congestedDelay
+// isAnyWaitAbove requires g.mutex.
+func (g *Gate) isAnyWaitAbove(delay time.Duration) bool {
+	return len(g.queue) > 0 && time.Since(g.queue[0].arrivalTime) > delay
 }
 
 // takeConnection removes the first or the last entry. It requires g.mutex.
@@ -140,7 +142,7 @@ func (g *Gate) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
-	if g.hasOverdueConnection() {
+	if g.isAnyWaitAbove(reorderDelay) {
 		return g.takeConnection(len(g.queue) - 1), nil
 	}
 	return g.takeConnection(0), nil

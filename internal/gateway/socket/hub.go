@@ -17,9 +17,14 @@ import (
 
 const (
 	// sweepInterval is the resolution of heartbeats. It spreads them over time.
-	sweepInterval = 25 * time.Millisecond
+	sweepInterval      = 25 * time.Millisecond
+	sweepsPerHeartbeat = int(signaling.HeartbeatInterval / sweepInterval)
 	// firstHeartbeatDelay is short, because a client repeats an unanswered join when it gets a heartbeat.
 	firstHeartbeatDelay = 525 * time.Millisecond
+	// congestedHeartbeatInterval gives two thirds of the heartbeats' processor time to joins. It
+	// applies until congestionHoldTime after the last congestion.
+	congestedHeartbeatInterval = 3 * time.Second
+	congestionHoldTime         = 5 * time.Second
 	// pingInterval is also the ping's timeout, so a vanished client is noticed within twice this time.
 	pingInterval = 10 * time.Second
 )
@@ -30,14 +35,27 @@ var heartbeatPayload = []byte("{}")
 type Hub struct {
 	startTime time.Time
 	// sweepTime is the time.Duration from startTime to the last sweep.
-	sweepTime atomic.Int64
+	sweepTime   atomic.Int64
+	isCongested func() bool
+	// recoveryTime is the sweepTime from which the normal heartbeat interval applies.
+	recoveryTime atomic.Int64
 
 	mutex   sync.Mutex
 	sockets []*Socket
 }
 
 // NewHub returns a hub with no sockets. Run starts its heartbeats.
-func NewHub() *Hub { return &Hub{startTime: time.Now()} }
+func NewHub(isCongested func() bool) *Hub {
+	return &Hub{startTime: time.Now(), isCongested: isCongested}
+}
+
+// GetHeartbeatInterval returns the interval that the gateway's load currently permits.
+func (h *Hub) GetHeartbeatInterval() time.Duration {
+	if h.sweepTime.Load() < h.recoveryTime.Load() {
+		return congestedHeartbeatInterval
+	}
+	return signaling.HeartbeatInterval
+}
 
 // Accept completes the WebSocket handshake. On an error it has answered the request.
 // The caller reads from the socket until that fails, and then closes it.
@@ -53,7 +71,8 @@ func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket
 		return nil, err
 	}
 	connection.SetReadLimit(signaling.MaxClientMessageBytes)
-	s := &Socket{hub: h, connection: connection, heartbeatDelay: firstHeartbeatDelay, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
+	s := &Socket{hub: h, connection: connection, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
+	s.heartbeatDelay, s.announcedInterval = firstHeartbeatDelay, signaling.HeartbeatInterval
 	s.outbox = serial.NewQueue(s.write)
 	now := h.sweepTime.Load()
 	s.lastSendTime.Store(now)
@@ -101,18 +120,32 @@ func (h *Hub) Run(ctx context.Context) {
 
 func (h *Hub) serviceSockets(now time.Duration) {
 	h.sweepTime.Store(int64(now))
+	if h.isCongested() {
+		h.recoveryTime.Store(int64(now + congestionHoldTime))
+	}
+	// The phase spreads the announcements of the normal interval, and so the later heartbeats.
+	interval, phase := h.GetHeartbeatInterval(), int(now/sweepInterval)%sweepsPerHeartbeat
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, s := range h.sockets {
-		if now-time.Duration(s.lastSendTime.Load()) > s.heartbeatDelay {
-			s.heartbeatDelay = signaling.HeartbeatInterval - sweepInterval
-			s.Send(heartbeatPayload)
+		if now-time.Duration(s.lastSendTime.Load()) > s.heartbeatDelay || s.announcedInterval > interval && s.index%sweepsPerHeartbeat == phase {
+			s.sendHeartbeat(interval)
 		}
 		if now >= s.nextPingTime {
 			s.nextPingTime = now + pingInterval
 			go s.ping()
 		}
 	}
+}
+
+// sendHeartbeat requires hub.mutex.
+func (s *Socket) sendHeartbeat(interval time.Duration) {
+	payload := heartbeatPayload
+	if interval != s.announcedInterval {
+		payload = fmt.Appendf(nil, `{"heartbeat_interval_ms":%d}`, interval.Milliseconds())
+	}
+	s.announcedInterval, s.heartbeatDelay = interval, interval-sweepInterval
+	s.Send(payload)
 }
 
 func (h *Hub) remove(s *Socket) {

@@ -39,6 +39,8 @@ type Socket struct {
 	// The remaining fields are guarded by hub.mutex.
 	index                        int
 	heartbeatDelay, nextPingTime time.Duration
+	// announcedInterval is the heartbeat interval that the client expects.
+	announcedInterval time.Duration
 }
 
 type outboundItem struct {

@@ -20,6 +20,8 @@ import (
 
 const testTimeout = 30 * time.Second
 
+func newIdleHub() *Hub { return NewHub(func() bool { return false }) }
+
 // connectClient returns both ends of a connection. The test drives the hub's sweeps.
 func connectClient(t *testing.T, hub *Hub) (*Socket, *websocket.Conn) {
 	accepted := make(chan *Socket, 1)
@@ -43,7 +45,7 @@ func readText(t *testing.T, client *websocket.Conn) string {
 }
 
 func TestHeartbeatFillsOnlySilenceAndCloseKeepsOrder(t *testing.T) {
-	hub := NewHub()
+	hub := newIdleHub()
 	s, client := connectClient(t, hub)
 	hub.serviceSockets(signaling.HeartbeatInterval)
 	hub.serviceSockets(signaling.HeartbeatInterval * 3 / 2)
@@ -57,8 +59,22 @@ func TestHeartbeatFillsOnlySilenceAndCloseKeepsOrder(t *testing.T) {
 	require.Eventually(t, func() bool { return hub.GetCount() == 0 }, testTimeout, time.Millisecond)
 }
 
+func TestCongestedHubAnnouncesLongerHeartbeatIntervalAndItsEnd(t *testing.T) {
+	const congestionEndTime = 2 * time.Second
+	var now time.Duration
+	hub := NewHub(func() bool { return now <= congestionEndTime })
+	s, client := connectClient(t, hub)
+	for ; now <= congestionEndTime+congestionHoldTime+signaling.HeartbeatInterval; now += sweepInterval {
+		hub.serviceSockets(now)
+	}
+	s.Send([]byte("last"))
+	for _, expected := range []string{`{"heartbeat_interval_ms":3000}`, "{}", "{}", `{"heartbeat_interval_ms":1000}`, "{}", "last"} {
+		require.Equal(t, expected, readText(t, client))
+	}
+}
+
 func TestClientThatDoesNotReadIsDisconnectedAlone(t *testing.T) {
-	hub := NewHub()
+	hub := newIdleHub()
 	stalled, _ := connectClient(t, hub)
 	healthy, healthyClient := connectClient(t, hub)
 	payload := bytes.Repeat([]byte("a"), maxQueuedBytes/4)
@@ -76,7 +92,7 @@ func TestReadEnforcesSizeAndRateLimits(t *testing.T) {
 		signaling.MaxClientMessageBytes + 1: websocket.ErrMessageTooBig,
 		signaling.MaxClientMessageBytes:     ErrTooManyMessages,
 	} {
-		s, client := connectClient(t, NewHub())
+		s, client := connectClient(t, newIdleHub())
 		// A limit without refill makes the outcome independent of this machine's speed.
 		s.limiter.SetLimit(0)
 		go func() {
@@ -133,7 +149,7 @@ func TestCongestedGateServesNewestAndRefusesOldest(t *testing.T) {
 		requireNext(first)
 		requireNext(second)
 
-		expired, overdue, newest := addConnection(maxQueueDelay), addConnection(2*congestedDelay), addConnection(time.Millisecond)
+		expired, overdue, newest := addConnection(maxQueueDelay), addConnection(2*reorderDelay), addConnection(time.Millisecond)
 		require.True(t, gate.IsCongested())
 		requireNext(newest)
 		requireRefusal(expired)
