@@ -74,12 +74,14 @@ export class GatewayConnection {
 
   open() {
     this.#livenessTimer = setInterval(() => this.#checkLiveness(), LIVENESS_INTERVAL_MS);
+    globalThis.addEventListener?.('online', this.#handleNetworkChange);
     this.#connect();
   }
 
   /** @param {Error} error Rejects the unanswered requests. */
   close(error) {
     clearInterval(this.#livenessTimer);
+    globalThis.removeEventListener?.('online', this.#handleNetworkChange);
     clearTimeout(this.#reconnectTimer);
     this.#closeSocket();
     for (const request of this.#pendingRequests.values()) request.reject(error);
@@ -175,6 +177,11 @@ export class GatewayConnection {
       this.#pendingRequests.delete(requestID);
     }
   }
+
+  /** TCP binds the WebSocket to the previous network's address. */
+  #handleNetworkChange = () => {
+    if (this.#socket) this.#reconnect(null);
+  };
 
   #checkLiveness() {
     this.#remainingSilenceMs -= LIVENESS_INTERVAL_MS;

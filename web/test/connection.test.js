@@ -2,7 +2,8 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { GatewayConnection } from '../client/connection.js';
 
-test('a join whose WebSocket does not open gets a code and a growing retry interval', (context) => {
+/** Opens a connection with mock timers and mock WebSockets. */
+function openConnection(context) {
   context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
   const sockets = [];
   const errors = [];
@@ -13,8 +14,13 @@ test('a join whose WebSocket does not open gets a code and a growing retry inter
     send() {}
     close() {}
   };
-  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), onInterrupted: (error) => errors.push(error) });
+  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), onMessage() {}, onInterrupted: (error) => errors.push(error) });
   connection.open();
+  return { connection, sockets, errors };
+}
+
+test('a join whose WebSocket does not open gets a code and a growing retry interval', (context) => {
+  const { connection, sockets, errors } = openConnection(context);
   for (const expectedMeanMs of [400, 800, 1600]) {
     sockets.at(-1).onclose();
     const { code, retryAfterMs } = errors.at(-1);
@@ -28,5 +34,28 @@ test('a join whose WebSocket does not open gets a code and a growing retry inter
   sockets.at(-1).onopen();
   sockets.at(-1).onclose();
   assert.equal(errors.at(-1), null);
+  connection.close(new Error('closed'));
+});
+
+test('a network change replaces the WebSocket before the heartbeat timeout', (context) => {
+  const page = new EventTarget();
+  globalThis.addEventListener = page.addEventListener.bind(page);
+  const { connection, sockets } = openConnection(context);
+  sockets[0].onopen();
+  page.dispatchEvent(new Event('online'));
+  context.mock.timers.tick(100);
+  assert.equal(sockets.length, 2);
+  connection.close(new Error('closed'));
+});
+
+test('an announced heartbeat interval extends the timeout', (context) => {
+  const { connection, sockets, errors } = openConnection(context);
+  sockets[0].onopen();
+  sockets[0].onmessage({ data: '{"heartbeat_interval_ms": 3000}' });
+  for (let elapsedMs = 0; elapsedMs <= 4000; elapsedMs += 100) {
+    assert.equal(errors.length, 0);
+    context.mock.timers.tick(100);
+  }
+  assert.equal(errors.length, 1);
   connection.close(new Error('closed'));
 });
