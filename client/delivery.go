@@ -127,7 +127,7 @@ func (m *mediaState) getConnectedTransport() *transport {
 }
 
 func (t *transport) requestKeyframe(now time.Duration, slotIndex uint8) {
-	if slot := &t.receiver.videoSlots[slotIndex]; now >= slot.nextKeyframeRequestTime {
+	if slot := &t.receiver.videoSlots[slotIndex]; now >= slot.nextKeyframeRequestTime && !slot.buffer.hasKeyframe() {
 		slot.nextKeyframeRequestTime = now + keyframeRequestInterval + t.checker.roundTripTime
 		t.sendPLI(signaling.GetVideoSlotSSRC(int(slotIndex)))
 	}

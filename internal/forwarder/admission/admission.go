@@ -5,11 +5,11 @@ package admission
 import (
 	"slices"
 
-	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
 )
 
-// layerKbps holds the IP rates of layers of 150, 500 and 1,200 kbps at 30 pictures per second.
-var layerKbps = [signaling.LayerCount]uint64{170, 556, 1310}
+// getLayerKbps returns the nominal IP rate of a video source up to layer.
+func getLayerKbps(layer uint32) uint64 { return uint64(allocation.NominalRates.CumulativeKbps[layer]) }
 
 // MaxOvercommitFactor bounds the expected rate of guaranteed admissions, as a multiple of the admission limit.
 const MaxOvercommitFactor = 1.8
@@ -42,9 +42,9 @@ type Cost struct {
 // ComputeCost returns the cost of a viewer that expects the top layers
 // slotLayers, each below signaling.LayerCount, and has negotiated videoSlotCount slots.
 func ComputeCost(slotLayers []uint32, videoSlotCount int) Cost {
-	cost := Cost{ExpectedKbps: audioKbps, BaseKbps: audioKbps + layerKbps[0]*uint64(max(videoSlotCount, len(slotLayers)))}
+	cost := Cost{ExpectedKbps: audioKbps, BaseKbps: audioKbps + getLayerKbps(0)*uint64(max(videoSlotCount, len(slotLayers)))}
 	for _, layer := range slotLayers {
-		cost.ExpectedKbps += layerKbps[layer]
+		cost.ExpectedKbps += getLayerKbps(layer)
 	}
 	return cost
 }

@@ -26,6 +26,7 @@ func (s *session) setHandOverTime(handOverTime time.Duration) {
 	for index := range s.videoSlotCount {
 		s.slots[index].cursor.HandOver(handOverTime)
 	}
+	s.assignAudioSlots()
 }
 
 // checkHandOver resumes a transport that is still in use long after its hand-over, because its successor has failed.

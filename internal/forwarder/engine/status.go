@@ -13,6 +13,8 @@ const (
 	statusInterval = 3 * time.Second
 	// statusEstimateRatio is the change of the estimate that is worth a report.
 	statusEstimateRatio = 1.3
+	// statusFallRatio is the fall during an overload that is reported at once.
+	statusFallRatio = 0.87
 )
 
 // reportedStatus is what the gateway knows of a viewer.
@@ -37,7 +39,9 @@ func (s *session) reportStatus(estimateKbps int) {
 	last := &s.viewing.status
 	hasChanged := layerSum != last.layerSum ||
 		float64(max(estimateKbps, last.estimateKbps)) > statusEstimateRatio*float64(min(estimateKbps, last.estimateKbps))
-	if !last.isStale && slices.Equal(suspended, last.suspendedSourceIDs) && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
+	// The next transport starts from the reported estimate, so a fall that has cost layers is urgent.
+	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps)
+	if !last.isStale && !hasFallen && slices.Equal(suspended, last.suspendedSourceIDs) && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
 		return
 	}
 	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, s.loop.now, false}
