@@ -10,8 +10,8 @@ import (
 // ConnectionID names one WebSocket of a session. It is the join's connection sequence.
 type ConnectionID uint32
 
-// Host performs the I/O of one Engine. The engine calls it on its event loop.
-// No method may block or call the engine.
+// Host performs the I/O of one Engine. The engine calls it on its event loop,
+// except for PostTask. No method may block or call the engine.
 type Host interface {
 	// OpenConnection starts to open a WebSocket, for example with OpenWebSocket. The host
 	// passes what follows to Engine.HandleMessage and Engine.HandleConnectionClosed.
@@ -27,6 +27,8 @@ type Host interface {
 	// ScheduleTimer asks for one call of Engine.HandleTimer at deadline, which may have
 	// passed. It replaces the previous deadline. Additional calls are harmless.
 	ScheduleTimer(deadline time.Duration)
+	// PostTask runs task on the event loop, in posting order. DTLS handshakes call it from their goroutines.
+	PostTask(task func(now time.Duration))
 }
 
 // Observer receives the output of one Engine, on its event loop. Its methods may call

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"context"
 	"net/netip"
 	"slices"
 	"sync"
@@ -15,6 +17,8 @@ import (
 const (
 	// handshakeTimeout leaves time for a forwarder that paces the handshakes of a failover.
 	handshakeTimeout = 10 * time.Second
+	// maxEarlyDatagramCount bounds the SRTP packets that wait for the handshake goroutine's result.
+	maxEarlyDatagramCount = 64
 	// maxDatagramBytes is the largest UDP payload that the engine sends or buffers.
 	maxDatagramBytes = 1500
 	// dtlsAlertContentType is the only DTLS record that does not belong to a repeated flight.
@@ -49,10 +53,16 @@ type transport struct {
 
 	localCredentials ice.Credentials
 	description      remoteDescription
-	// handshake is set from the first DTLS datagram until the handshake ends.
-	handshake *dtls.Exchange
+	// handshake is set from the first DTLS datagram until the result arrives.
+	handshake *pendingHandshake
 	// finalFlight is sent again whenever the forwarder repeats its last flight.
 	finalFlight []byte
+}
+
+type pendingHandshake struct {
+	*dtls.Handshake
+	cancel         context.CancelFunc
+	earlyDatagrams [][]byte
 }
 
 // HandleDatagram processes a UDP datagram, which it modifies. It drops what it cannot authenticate.
@@ -103,11 +113,13 @@ func (t *transport) handleDatagram(now time.Duration, remote netip.AddrPort, dat
 	case protocol == ice.ProtocolSTUN:
 		t.handleCheckResponse(now, remote, datagram)
 	case protocol == ice.ProtocolDTLS:
-		t.handleDTLS(now, remote, datagram)
+		t.handleDTLS(remote, datagram)
+	case protocol != ice.ProtocolUnknown && t.handshake != nil && len(t.handshake.earlyDatagrams) < maxEarlyDatagramCount:
+		t.handshake.earlyDatagrams = append(t.handshake.earlyDatagrams, bytes.Clone(datagram))
 	}
 }
 
-func (t *transport) handleDTLS(now time.Duration, remote netip.AddrPort, datagram []byte) {
+func (t *transport) handleDTLS(remote netip.AddrPort, datagram []byte) {
 	if t.state == TransportConnected {
 		if datagram[0] != dtlsAlertContentType {
 			t.engine.host.SendDatagram(t.remote, t.finalFlight)
@@ -119,27 +131,42 @@ func (t *transport) handleDTLS(now time.Duration, remote netip.AddrPort, datagra
 		t.remote = remote
 		t.startHandshake()
 	}
-	switch result, isFinished, err := t.handshake.HandleDatagram(now, datagram); {
-	case err != nil:
-		t.engine.releaseTransport(now, t, err)
-	case isFinished:
-		t.completeHandshake(now, result)
-	default:
-		t.engine.scheduleTimer(t.handshake.SendDueFlight(now))
-	}
+	t.handshake.DeliverDatagram(datagram)
 }
 
 func (t *transport) startHandshake() {
+	host := t.engine.host
 	certificate, _ := loadCertificate() // NewEngine has checked the error.
-	t.handshake = dtls.NewExchange(dtls.Config{
+	ctx, cancel := context.WithCancel(context.Background())
+	handshake := dtls.NewHandshake(dtls.Config{
 		Role:              dtls.RoleServer,
 		Certificate:       certificate,
 		RemoteFingerprint: t.description.fingerprint,
-		SendDatagram:      func(datagram []byte) { t.engine.host.SendDatagram(t.remote, datagram) },
+		SendDatagram: func(datagram []byte) {
+			host.PostTask(func(time.Duration) {
+				if t.isAnswered() {
+					host.SendDatagram(t.remote, datagram)
+				}
+			})
+		},
 	})
+	t.handshake = &pendingHandshake{Handshake: handshake, cancel: cancel}
+	go func() {
+		defer cancel()
+		result, err := handshake.Run(ctx)
+		host.PostTask(func(now time.Duration) { t.completeHandshake(now, result, err) })
+	}()
 }
 
-func (t *transport) completeHandshake(now time.Duration, result dtls.Result) {
+func (t *transport) completeHandshake(now time.Duration, result dtls.Result, err error) {
+	if t.state != TransportConnecting {
+		return
+	}
+	if err != nil {
+		t.engine.releaseTransport(now, t, err)
+		return
+	}
+	earlyDatagrams := t.handshake.earlyDatagrams
 	t.handshake, t.finalFlight = nil, result.FinalFlight
 	t.outbound = srtp.NewContext(result.LocalKey)
 	t.receiver = newReceiver(result.RemoteKey, len(t.engine.config.SlotLayers), t.description.extensionIDs)
@@ -147,14 +174,14 @@ func (t *transport) completeHandshake(now time.Duration, result dtls.Result) {
 	t.checker.recordArrival(now)
 	t.engine.scheduleTimer(now)
 	t.engine.emitEvent(now, TransportEvent{TransportReference: t.getReference(), State: t.state, Remote: t.remote})
+	for _, datagram := range earlyDatagrams {
+		t.engine.HandleDatagram(now, t.remote, datagram)
+	}
 }
 
 func (t *transport) runTimers(now time.Duration) {
 	if t.state == TransportConnecting && t.engine.pollDeadline(now, t.stateTime+handshakeTimeout) {
 		t.engine.failTransport(now, t, errHandshakeTimeout)
-	}
-	if t.handshake != nil {
-		t.engine.scheduleTimer(t.handshake.SendDueFlight(now))
 	}
 	if t.isAnswered() {
 		t.runCheckTimers(now)
@@ -170,6 +197,9 @@ func (t *transport) runTimers(now time.Duration) {
 // releaseResources closes the transport. It keeps only what authenticates later arrivals.
 func (t *transport) releaseResources() {
 	t.state = TransportClosed
+	if t.handshake != nil {
+		t.handshake.cancel()
+	}
 	if t.receiver != nil {
 		t.receiver.discardPackets()
 	}

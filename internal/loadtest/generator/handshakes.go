@@ -1,6 +1,9 @@
 package generator
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // handshakeDatagram is a DTLS datagram that has left its session's downlink at arrivalTime.
 type handshakeDatagram struct {
@@ -10,7 +13,7 @@ type handshakeDatagram struct {
 }
 
 // runHandshakes passes waiting DTLS datagrams to their engines until deadline, and at least one.
-// In the order of their arrival, the handshakes of a failover would delay the media of other sessions.
+// If a failover's handshakes were all runnable at once, the loop's goroutine would wait behind them.
 func (l *loop) runHandshakes(deadline time.Duration) {
 	for hasTime := true; hasTime && len(l.handshakeDatagrams) > 0; hasTime = l.clockTime < deadline {
 		next := l.handshakeDatagrams[0]
@@ -19,6 +22,7 @@ func (l *loop) runHandshakes(deadline time.Duration) {
 		next.receiver.advanceTime(l.clockTime)
 		next.receiver.engine.HandleDatagram(next.receiver.now, next.packet.remote, next.packet.payload)
 		l.packets.releasePacket(next.packet)
+		runtime.Gosched()
 		l.clockTime = l.generator.readClock()
 	}
 }

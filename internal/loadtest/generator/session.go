@@ -26,7 +26,7 @@ const (
 )
 
 // session is one participant-session: the client.Host and client.Observer of one engine.
-// All its methods run on its loop.
+// All its methods run on its loop, except PostTask.
 type session struct {
 	sessionHeader
 	// workingSet is updated once per second.
@@ -237,6 +237,9 @@ func (s *session) releaseSession() {
 func (s *session) scheduleTask(deadline time.Duration, task func(now time.Duration)) {
 	s.loop.wheel.schedule(deadline, event{kind: eventTask, session: s, task: task})
 }
+
+// PostTask implements client.Host.
+func (s *session) PostTask(task func(now time.Duration)) { s.loop.postTask(s, 0, task) }
 
 // ScheduleTimer implements client.Host. A later deadline adds no wheel entry until the earlier one expires.
 func (s *session) ScheduleTimer(deadline time.Duration) {
