@@ -49,20 +49,3 @@ func readPreciseCPUTime(pid int) (time.Duration, error) {
 	}
 	return time.Duration(value.Nano()), nil
 }
-
-// getOpenFileLimit returns the number of descriptors that a worker process may hold.
-func getOpenFileLimit() int {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return maxOpenFileCount
-	}
-	return int(min(limit.Cur, maxOpenFileCount))
-}
-
-// growDescriptorTable gives the kernel's descriptor table its final size. Each later doubling would
-// block the calling thread for an RCU grace period, about 30 ms.
-func growDescriptorTable() {
-	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, getOpenFileLimit()-1); err == nil {
-		_ = unix.Close(descriptor)
-	}
-}

@@ -16,8 +16,3 @@ func PinThisProcess([]int) {}
 func readPreciseCPUTime(int) (time.Duration, error) {
 	return 0, errors.New("the cpu_throttle fault needs Linux")
 }
-
-// getOpenFileLimit returns the limit of macOS, which is the lower one of the other systems.
-func getOpenFileLimit() int { return 10240 }
-
-func growDescriptorTable() {}

@@ -17,6 +17,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -50,7 +51,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		return fmt.Errorf("read the worker's configuration: %w", err)
 	}
 	hugepages.AdviseHeap(int(min(config.MemoryLimitBytes, maxHugePageBytes)))
-	growDescriptorTable()
+	node.GrowDescriptorTable(getOpenFileLimit())
 	worker, err := newWorkerGenerator(config)
 	if err != nil {
 		return err
@@ -85,6 +86,9 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	}()
 	return worker.Run(ctx, start)
 }
+
+// getOpenFileLimit returns the number of descriptors that a worker process may hold.
+func getOpenFileLimit() int { return min(node.GetOpenFileLimit(), maxOpenFileCount) }
 
 func newWorkerGenerator(config workerConfig) (*generator.Generator, error) {
 	manifest, err := history.ReadManifest(config.Settings.HistoryDirectory)
