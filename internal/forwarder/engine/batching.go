@@ -36,14 +36,14 @@ type batchingPolicy struct {
 	periodicShare float64
 }
 
-func selectBatching(governor *overload.Governor) (policy batchingPolicy) {
+func selectBatching(now time.Duration, governor *overload.Governor) (policy batchingPolicy) {
 	interpolate := func(low, high float64) float64 { return min(max((governor.GetUtilization()-low)/(high-low), 0), 1) }
 	if governor.AllowsPadding() {
 		pressure := interpolate(lowPaddingUtilization, highPaddingUtilization)
 		policy.messageCostBytes = lowMessageCostBytes + int(pressure*(maxMessageCostBytes-lowMessageCostBytes))
 	}
-	// A shedding loop is late already, which enlarges its bursts as well.
-	if !governor.IsShedding() {
+	// A starved loop is late already, which enlarges its bursts as well.
+	if !governor.IsStarved(now) {
 		policy.periodicShare = interpolate(lowPeriodicUtilization, highPeriodicUtilization)
 	}
 	return policy

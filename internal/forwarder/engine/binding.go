@@ -11,6 +11,8 @@ import (
 const (
 	bindUtilization, unbindUtilization = 0.35, 0.15
 	minBoundSessionCount               = 100
+	// loopsPerSpareProcessor lets the handshakes of a join storm use a quarter of the cores.
+	loopsPerSpareProcessor = 4
 )
 
 // updateBinding binds or unbinds the loop. It needs several loops and exactly one permitted core for each.
@@ -21,8 +23,8 @@ func (l *Loop) updateBinding() {
 		l.unbindCore()
 	case l.isBound || len(cores) != len(l.siblings) || len(cores) < 2:
 	case utilization > bindUtilization && len(l.sessionsByFragment) >= minBoundSessionCount:
-		// A bound loop never yields its processor, so the other goroutines get one of their own.
-		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(cores)+1))
+		// A bound loop never yields its processor, so the other goroutines get their own.
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(cores)+1+len(cores)/loopsPerSpareProcessor))
 		runtime.LockOSThread()
 		setThreadCores(cores[l.index : l.index+1])
 		l.isBound = true

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"net/netip"
 	"slices"
 	"time"
@@ -30,10 +31,12 @@ type connection struct {
 	addressChangeTime time.Duration
 
 	isHandshakeQueued bool
-	// handshake is set while the handshake runs, at most until handshakeDeadline.
-	handshake         *dtls.Exchange
-	handshakeDeadline time.Duration
-	earlyDatagrams    []earlyDatagram
+	// handshake and cancelHandshake are set while the handshake runs.
+	handshake       *dtls.Handshake
+	cancelHandshake context.CancelFunc
+	// handshakeInput waits for the handshake's next step.
+	handshakeInput [][]byte
+	earlyDatagrams []earlyDatagram
 }
 
 type earlyDatagram struct {
@@ -65,10 +68,7 @@ func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin 
 		// After the handshake, DTLS carries only retransmissions and close_notify.
 		return protocol == ice.ProtocolDTLS
 	case protocol == ice.ProtocolDTLS:
-		if result, isFinished, err := connection.handshake.HandleDatagram(s.loop.now, datagram); isFinished {
-			s.finishHandshake(result, err)
-		}
-		return true
+		return s.queueHandshakeInput(datagram)
 	case protocol == ice.ProtocolRTP && len(connection.earlyDatagrams) < maxEarlyDatagramCount:
 		connection.earlyDatagrams = append(connection.earlyDatagrams, earlyDatagram{bytes.Clone(datagram), arrivalTime})
 		return true
@@ -97,7 +97,7 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	s.noteActivity()
 	if !s.connection.isHandshakeQueued {
 		s.connection.isHandshakeQueued = true
-		l.handshakes.waiting = append(l.handshakes.waiting, s)
+		l.handshakes.unstarted = append(l.handshakes.unstarted, s)
 	}
 	return true
 }
@@ -154,7 +154,9 @@ func (s *session) selectAddress(address netip.AddrPort) {
 }
 
 func (s *session) releaseConnection() {
-	s.connection.handshake = nil
+	if s.connection.cancelHandshake != nil {
+		s.connection.cancelHandshake()
+	}
 	for _, address := range s.connection.addresses {
 		s.unregisterAddress(address)
 	}

@@ -1,8 +1,9 @@
 package engine
 
 import (
-	"errors"
-	"slices"
+	"bytes"
+	"context"
+	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
@@ -12,80 +13,138 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// handshakeInterval spaces the starts of handshakes on one loop, after a burst of
 	// handshakeBurstCount. It leaves about half of the core to media during a join storm.
-	handshakeInterval   = 600 * time.Microsecond
+	handshakeInterval   = 1250 * time.Microsecond
 	handshakeBurstCount = 16
 	// lateHandshakeFactor slows handshakes while the admitted viewers are served late.
 	lateHandshakeFactor = 4
-	// flightPollInterval is the resolution of the retransmission timers.
-	flightPollInterval = 10 * time.Millisecond
+	// maxRunningStepCount bounds a loop's runnable handshake goroutines. Go's scheduler has no
+	// priorities, so the loop and the lease renewal would wait for every one of them.
+	maxRunningStepCount = 3
+	// stepTimeout ends a step whose handshake stops reading, so that its peer cannot block the others.
+	stepTimeout = 100 * time.Millisecond
+	// maxHandshakeInputCount holds the longest flight. A peer repeats what is dropped.
+	maxHandshakeInputCount = 8
 )
 
-var errHandshakeTimeout = errors.New("the DTLS handshake timed out")
-
-// handshakeQueue holds the handshakes of one loop, which runs them itself.
+// handshakeQueue schedules the handshakes of one loop, which run on their own goroutines. A step is a
+// handshake's start or its reaction to input. Steps begin only between two rounds of sending.
 type handshakeQueue struct {
-	waiting, running []*session
+	// unstarted sessions wait for their start, and withInput ones have a handshakeInput.
+	unstarted, withInput []*session
 	// nextStartTime advances by handshakeInterval for each start.
 	nextStartTime time.Duration
-	// nextFlightTime is when a running handshake may next have a flight to repeat.
-	nextFlightTime time.Duration
+	steps         [maxRunningStepCount]handshakeStep
+	group         sync.WaitGroup
 }
 
-// findNextTime returns when the queue next has work, or limit if there is none before it.
+// handshakeStep is running until its deadline, which is zero after it has ended.
+type handshakeStep struct {
+	session  *session
+	deadline time.Duration
+}
+
+// findNextTime returns when the queue next has work, or limit if there is none before it. The end of a step wakes the loop.
 func (q *handshakeQueue) findNextTime(limit time.Duration) time.Duration {
-	if len(q.waiting) > 0 {
-		limit = min(limit, q.nextStartTime)
-	}
-	if len(q.running) > 0 {
-		limit = min(limit, q.nextFlightTime)
+	for _, step := range q.steps {
+		if len(q.withInput) > 0 {
+			limit = min(limit, step.deadline)
+		} else if len(q.unstarted) > 0 {
+			limit = min(limit, max(step.deadline, q.nextStartTime))
+		}
 	}
 	return limit
 }
 
-func (l *Loop) startHandshakes() {
+func (q *handshakeQueue) endStep(s *session) {
+	for index := range q.steps {
+		if q.steps[index].session == s {
+			q.steps[index] = handshakeStep{}
+		}
+	}
+}
+
+func popSession(queue *[]*session) *session {
+	s := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return s
+}
+
+func (l *Loop) advanceHandshakes() {
+	for index := range l.handshakes.steps {
+		if step := &l.handshakes.steps[index]; step.deadline <= l.now {
+			if step.session = l.beginHandshakeStep(); step.session == nil {
+				return
+			}
+			step.deadline = l.now + stepTimeout
+		}
+	}
+}
+
+// beginHandshakeStep prefers a started handshake to a new one. It returns nil if none is ready.
+func (l *Loop) beginHandshakeStep() *session {
 	queue, interval := &l.handshakes, handshakeInterval
+	for len(queue.withInput) > 0 {
+		if s := popSession(&queue.withInput); s.connection.handshake != nil {
+			for _, datagram := range s.connection.handshakeInput {
+				s.connection.handshake.DeliverDatagram(datagram)
+			}
+			s.connection.handshakeInput = nil
+			return s
+		}
+	}
 	if l.governor.IsLate() {
 		interval *= lateHandshakeFactor
 	}
 	queue.nextStartTime = max(queue.nextStartTime, l.now-handshakeBurstCount*handshakeInterval)
-	for len(queue.waiting) > 0 && queue.nextStartTime <= l.now {
-		s := queue.waiting[0]
-		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		if s.isClosed {
-			continue
+	for len(queue.unstarted) > 0 && queue.nextStartTime <= l.now {
+		if s := popSession(&queue.unstarted); !s.isClosed {
+			queue.nextStartTime += interval
+			s.startHandshake()
+			return s
 		}
-		s.connection.handshakeDeadline = l.now + handshakeTimeout
-		s.connection.handshake = dtls.NewExchange(dtls.Config{
-			Role:              dtls.RoleClient,
-			Certificate:       l.config.Certificate,
-			RemoteFingerprint: dtls.Fingerprint(s.config.Parameters.RemoteFingerprint),
-			SendDatagram:      func(datagram []byte) { l.queueDatagram(datagram, s.address) },
-		})
-		queue.nextFlightTime = min(queue.nextFlightTime, s.connection.handshake.SendDueFlight(l.now))
-		queue.running, queue.nextStartTime = append(queue.running, s), queue.nextStartTime+interval
 	}
+	return nil
 }
 
-// repeatFlights also ends the handshakes that have timed out.
-func (l *Loop) repeatFlights() {
-	queue := &l.handshakes
-	if l.now < queue.nextFlightTime {
-		return
+func (s *session) queueHandshakeInput(datagram []byte) (isQueued bool) {
+	input, queue := &s.connection.handshakeInput, &s.loop.handshakes
+	if len(*input) == maxHandshakeInputCount {
+		return false
 	}
-	queue.nextFlightTime = l.now + handshakeTimeout
-	queue.running = slices.DeleteFunc(queue.running, func(s *session) bool { return s.connection.handshake == nil })
-	for _, s := range queue.running {
-		if l.now >= s.connection.handshakeDeadline {
-			s.finishHandshake(dtls.Result{}, errHandshakeTimeout)
-		} else {
-			queue.nextFlightTime = min(queue.nextFlightTime, max(s.connection.handshake.SendDueFlight(l.now), l.now+flightPollInterval))
-		}
+	if *input = append(*input, bytes.Clone(datagram)); len(*input) == 1 {
+		queue.withInput = append(queue.withInput, s)
 	}
+	return true
+}
+
+func (s *session) startHandshake() {
+	loop := s.loop
+	handshake := dtls.NewHandshake(dtls.Config{
+		Role:              dtls.RoleClient,
+		Certificate:       loop.config.Certificate,
+		RemoteFingerprint: dtls.Fingerprint(s.config.Parameters.RemoteFingerprint),
+		SendDatagram: func(datagram []byte) {
+			loop.postTask(func() {
+				if !s.isClosed {
+					loop.queueDatagram(datagram, s.address)
+				}
+			})
+		},
+		OnIdle: func() { loop.postTask(func() { loop.handshakes.endStep(s) }) },
+	})
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	s.connection.handshake, s.connection.cancelHandshake = handshake, cancel
+	loop.handshakes.group.Go(func() {
+		defer cancel()
+		result, err := handshake.Run(ctx)
+		loop.postTask(func() { s.finishHandshake(result, err) })
+	})
 }
 
 func (s *session) finishHandshake(result dtls.Result, err error) {
 	earlyDatagrams := s.connection.earlyDatagrams
-	s.connection.handshake, s.connection.earlyDatagrams = nil, nil
+	s.connection.handshake, s.connection.cancelHandshake, s.connection.handshakeInput, s.connection.earlyDatagrams = nil, nil, nil, nil
+	s.loop.handshakes.endStep(s)
 	if s.isClosed {
 		return
 	}

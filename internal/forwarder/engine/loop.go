@@ -117,6 +117,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer close(l.ended)
 	defer l.unbindCore()
 	defer context.AfterFunc(ctx, l.socket.Wake)()
+	defer l.handshakes.group.Wait()
 	defer func() {
 		for _, meeting := range l.meetings {
 			meeting.close()
@@ -136,8 +137,7 @@ func (l *Loop) Run(ctx context.Context) error {
 func (l *Loop) sendOutput() (hasDueSessions bool) {
 	l.notifySubscribers()
 	l.pollStreams()
-	l.startHandshakes()
-	l.repeatFlights()
+	l.advanceHandshakes()
 	if l.now >= l.nextMaintenanceTime {
 		l.runMaintenance()
 	}
@@ -249,7 +249,7 @@ func (l *Loop) runMaintenance() {
 	l.rebindingBudget = maxRebindingTrialCount
 	l.governor.Update(l.now, l.config.Egress.GetUtilization(l.now))
 	l.updateBinding()
-	l.batching = selectBatching(&l.governor)
+	l.batching = selectBatching(l.now, &l.governor)
 	for _, meeting := range l.meetings {
 		meeting.runMaintenance()
 	}

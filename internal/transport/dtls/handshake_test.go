@@ -19,7 +19,7 @@ type handshakeOutcome struct {
 }
 
 // runHandshakePair connects both roles and loses the datagram with the given ordinal, counted from 1.
-func runHandshakePair(t testing.TB, certificate *Certificate, lostOrdinal int32) handshakeOutcome {
+func runHandshakePair(t testing.TB, certificate *Certificate, serverFingerprint Fingerprint, lostOrdinal int32) handshakeOutcome {
 	t.Helper()
 	var (
 		client, server *Handshake
@@ -29,20 +29,20 @@ func runHandshakePair(t testing.TB, certificate *Certificate, lostOrdinal int32)
 		group          sync.WaitGroup
 	)
 	isLost := func(datagram []byte) bool {
-		return datagramCount.Add(1) == lostOrdinal || len(datagram) > 1000
+		return datagramCount.Add(1) == lostOrdinal || len(datagram) > maxDatagramBytes+25
 	}
-	client = NewHandshake(Config{RoleClient, certificate, certificate.Fingerprint, func(datagram []byte) {
+	client = NewHandshake(Config{RoleClient, certificate, serverFingerprint, func(datagram []byte) {
 		if flight := finalFlight.Load(); flight != nil {
 			client.DeliverDatagram(*flight)
 		} else if !isLost(datagram) {
 			server.DeliverDatagram(datagram)
 		}
-	}})
+	}, nil})
 	server = NewHandshake(Config{RoleServer, certificate, certificate.Fingerprint, func(datagram []byte) {
 		if !isLost(datagram) {
 			client.DeliverDatagram(datagram)
 		}
-	}})
+	}, nil})
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 	defer cancel()
 	group.Go(func() {
@@ -61,13 +61,19 @@ func TestBothRolesAgreeOnKeysDespiteAnyLostDatagram(t *testing.T) {
 	certificate, err := GenerateCertificate()
 	require.NoError(t, err)
 	for lostOrdinal := range int32(6) {
-		outcome := runHandshakePair(t, certificate, lostOrdinal)
+		outcome := runHandshakePair(t, certificate, certificate.Fingerprint, lostOrdinal)
 		require.NoError(t, outcome.clientError)
 		require.NoError(t, outcome.serverError)
 		require.Equal(t, outcome.client.LocalKey, outcome.server.RemoteKey)
 		require.Equal(t, outcome.client.RemoteKey, outcome.server.LocalKey)
 		require.NotEqual(t, outcome.client.LocalKey, outcome.client.RemoteKey)
 	}
+}
+
+func TestUnexpectedCertificateIsRejected(t *testing.T) {
+	certificate, err := GenerateCertificate()
+	require.NoError(t, err)
+	require.ErrorIs(t, runHandshakePair(t, certificate, Fingerprint{1}, 0).clientError, ErrFingerprintMismatch)
 }
 
 func FuzzParseFingerprint(f *testing.F) {
@@ -85,6 +91,6 @@ func BenchmarkHandshakePair(b *testing.B) {
 	certificate, err := GenerateCertificate()
 	require.NoError(b, err)
 	for b.Loop() {
-		require.NoError(b, runHandshakePair(b, certificate, 0).clientError)
+		require.NoError(b, runHandshakePair(b, certificate, certificate.Fingerprint, 0).clientError)
 	}
 }
