@@ -46,12 +46,19 @@ func (s *slot) acceptKeyframe(now time.Duration, log *packetlog.Log) bool {
 	if start == nil || start.ArrivalTime+handOverMargin >= s.session.viewing.successionTime {
 		return true
 	}
-	if age := now - start.ArrivalTime; age <= maxHandOverReplayAge && s.isFirstTile() && s.session.viewing.reportsPositions {
+	if age := now - start.ArrivalTime; age <= maxHandOverReplayAge && s.allowsHandOverReplay() {
 		// A fresh keyframe would start the enhancement layers too, which the link need not carry twice.
 		return age > packetlog.FreshKeyframeAge || s.cursor.GetTargetLayer() == 0
 	}
 	s.cursor.SkipThrough(log.GetPosition(start))
 	return false
+}
+
+// allowsHandOverReplay requires a link that can carry the main tile's base layer twice.
+func (s *slot) allowsHandOverReplay() bool {
+	bandwidth := &s.session.bandwidth
+	return s.isFirstTile() && s.session.viewing.reportsPositions && bandwidth.controller.EstimateKbps() >= narrowLinkKbps &&
+		(bandwidth.hasSpareCapacity || s.cursor.GetTargetLayer() == 0)
 }
 
 // reportAwaitedTiles lets the gateway end the tiles that the previous transport sends in vain. That
