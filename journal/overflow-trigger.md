@@ -64,4 +64,4 @@ The guarantee is a load per meeting, not a flag or a higher limit per forwarder.
 
 ## Starting 400 forwarders on one machine
 
-Starting the binary costs about 45 ms of CPU, so 400 starts occupied 8 cores for seconds and made `overflow-400.yaml` invalid. Starting them a few at a time would have made the first one ready sooner than a real boot does. They still start together, but at idle priority. On 10 cores, seed 101 then had a generator delay of 2.8 ms at p99 and rendered a picture 3.3 s after the request, of which 1 s is the boot.
+Starting the binary costs about 45 ms of CPU, so 400 starts occupied 8 cores for seconds and made `overflow-400.yaml` invalid. Starting them a few at a time would have made the first one ready sooner than a real boot does. They still start together, but at idle priority. On 10 cores, seed 101 then had a generator delay of 2.8 ms at p99 and rendered a picture 3.3 s after the request, of which 1 s is the boot. With normal priority restored at each forwarder's first lease, seed 102 had 2.8 ms and 2.0 s.
