@@ -16,7 +16,27 @@ Figures are from real processes on an otherwise idle 32-vCPU AMD EPYC VM, one ru
 | The same, from 110 ms of lateness | Still fired at 67% utilization (ratio 0.83 with 2,200 viewers) |
 | Shed everything only if the process also got less than 0.6 cores | 2,000 lecture viewers pass with a ratio of 1.0 |
 
-The last rule is in use, beside the second. The wrong guess was that a loop can tell from its own timing why it is late. The process's CPU clock tells it directly. `hot-forwarder.yaml` still had a migration freeze of 800 ms afterwards, because a downshift cannot take effect before a keyframe.
+The last rule is in use, beside the second. The wrong guess was that a loop can tell from its own timing why it is late. The process's CPU clock tells it directly. `starved-forwarder.md` continues from there.
+
+## Near saturation
+
+In a school hour at scale 4.3, the handshakes of a failover made 3 of 6 forwarders shed, and they stayed so for over 15 s: 79% of sessions were smooth. Recovery needed a utilization under 92%, but a loop's batches shrink with its load. With 40% fewer bits, one still ran at 93%, while a neighbour served every layer on time at 99%.
+
+- Recovery now follows punctuality: a quarter of the layers every 700 ms while no service is 50 ms late, and half as much after each trial that fails.
+- Shedding saves little CPU, so lateness above 80 ms must also add up to 100 ms for half a second. Lateness under the egress limit sheds as before.
+
+Neither was measured alone. A run at scale 4.4 with both, and with 15% less CPU per viewer, had 98.8% smooth sessions.
+
+## Narrow links are served first
+
+`assembly.yaml` was 98.0% smooth on real processes and 100% in virtual time, which had no egress limit. Under the limit, one keyframe for 300 viewers takes over 100 ms to send, twice a second. A wide link makes up for its wait at once. A link at 90% stands idle, needs a second to recover, and overflows a 50 ms queue with the burst that its lateness earns.
+
+Sessions whose estimate is under 2.5 times their rate now go first, by at most 200 ms. Simulation with the egress limit, 400 viewers, three seeds:
+
+| Order | Smooth sessions |
+|---|---|
+| By due time | 98.5%, 97.0%, 97.8% |
+| Narrow links first | 100%, 100%, 100% |
 
 ## Related findings
 
@@ -25,3 +45,4 @@ The last rule is in use, beside the second. The wrong guess was that a loop can 
 - Recovery by the square of the spare capacity took over 25 s when base layers alone used 80% of the egress limit. Admission has reserved the egress of every layer, so recovery is now linear in the spare capacity.
 - Capacity was assumed to be 2.5 Gbit/s per loop below 50% utilization. In a school hour, utilization is nearly proportional to load from 30% on (250 viewers at 0.27, 450 at 0.50, 745 at 0.76 to 0.92), and the true figure is about 1.6 Gbit/s. Capacity is now measured from 30%.
 - A gallery on a link at 88% froze for 7 s after a move. All tiles shared the link equally, so all became late, paused, and restarted with keyframes. Backlogged base-layer tiles are now served by priority. A reduced scenario did not reproduce the freeze; its migration freeze at p99 was 267 ms before and 133 ms after, in one run each.
+- A forwarder with four loops lost a third of its egress when two more started on its cores and took its refused members. The guess was the write lock of the shared relay socket. A lock-free send gave one better and one worse run, and a profile showed the cores 97% busy, so it was not kept.

@@ -23,4 +23,26 @@ The second row assumed that a keyframe rarely falls between the new transport's 
 
 The gateway marks the new admission `is_successor`, and sends `hand_over` to the old forwarder when the new transport has keys. Each tile then changes transports at one keyframe. Clients need no part in it, so browsers gain too.
 
-Most of the remaining long freezes that were inspected coincide with packet loss at the start of the new transport. A receiver cannot know that the first packets of a slot are missing, so it waits for another keyframe.
+## Lost first packets
+
+In an assembly of 700, 4 of 543 moved viewers froze for over 500 ms, each after a loss at the start of the new transport. A receiver sends no NACK for packets before the first that it receives.
+
+The Go client first requested them, because a slot starts at sequence number 0. That was withdrawn: no browser does so, and the figures must hold for browsers. In libwebrtc, `PacketBuffer::InsertPacket` accepts older packets until a frame is decoded, and `OnAssembledFrame` requests a keyframe if the first frame is none. So the forwarder answers such a request with the slot's first 6 packets, and the Go client behaves like libwebrtc. This was checked against the source, not in a browser under loss.
+
+## Tiles that both transports sent
+
+A starved forwarder reads `hand_over` after the keyframes that its successor has requested, and then continues those tiles. The client also waited 2.5 s for suspended tiles before it closed the old transport. Galleries on links of 1.4 to 3 Mbit/s had full queues for that long. The successor now reports which tiles it still awaits, the gateway ends the others on the old transport, and clients do not wait for suspended tiles.
+
+## Replaying the main tile
+
+If the old forwarder stalls, nobody delivers the pictures until the next keyframe. A client that reports positions discards duplicates, so its successor may replay the main tile's base layer from a keyframe of up to 600 ms ago. **Browsers report no positions and do not get this.**
+
+Simulation in virtual time: 400 viewers, 40% of them on links that step down to 0.3 to 2 Mbit/s, moved up to six times each. Viewers with a gap over 300 ms, on three seeds:
+
+| Replay | Viewers |
+|---|---|
+| Never | 4, 10, 6 |
+| Always | 16, 16, 9 |
+| From 1 Mbit/s, with spare capacity or a base-layer main tile; old audio ends at the hand-over | 6, 2, 5 |
+
+The last is in use. The rest are links at over 85% on which the old transport's backlog meets the new one's keyframe.
