@@ -125,7 +125,6 @@ func (l *Loop) GetAddress() netip.AddrPort { return l.socket.LocalAddress() }
 
 // SyncMeeting creates a meeting on the loop or replaces its state.
 func (l *Loop) SyncMeeting(state MeetingState) {
-	state.EmitEvent = l.background.deferEvents(state.EmitEvent)
 	l.postTask(func() {
 		if l.meetings[state.Key] == nil {
 			l.meetings[state.Key] = newMeeting(l)
@@ -143,7 +142,6 @@ func (l *Loop) CloseMeeting(key relay.MeetingKey, onClosed func()) {
 			l.builder.releaseReferences()
 		}
 		l.flushBatch()
-		l.background.emitEvents()
 		onClosed()
 	})
 }

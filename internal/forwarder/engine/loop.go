@@ -66,7 +66,6 @@ type Loop struct {
 	batch          sendBatch
 	batching       batchingPolicy
 	builder        burstBuilder
-	background     backgroundWork
 	handshakes     handshakeQueue
 	relayScratch   relayScratch
 	stunCodec      ice.Codec
@@ -138,12 +137,12 @@ func (l *Loop) Run(ctx context.Context) error {
 func (l *Loop) sendOutput() (hasDueSessions bool) {
 	l.notifySubscribers()
 	l.pollStreams()
+	l.advanceHandshakes()
 	if l.now >= l.nextMaintenanceTime {
 		l.runMaintenance()
 	}
 	hasDueSessions = l.serviceDueSessions()
 	l.flushBatch()
-	l.releaseBackgroundWork()
 	l.flushRelayBundles()
 	return hasDueSessions
 }
@@ -230,7 +229,7 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 	if len(l.polledStreams) > 0 {
 		wakeTime = min(wakeTime, l.nextPollTime)
 	}
-	wakeTime = l.findBackgroundTime(wakeTime)
+	wakeTime = l.handshakes.findNextTime(wakeTime)
 	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
 	startTime := readClock()
 	if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
