@@ -119,6 +119,7 @@ func (b *burstBuilder) sendBurst() {
 		ipBytes += loop.commitMessage(message, s.address, run.SegmentBytes, run.PacketCount)
 	}
 	s.paddingCredit = min(s.paddingCredit+int(float64(ipBytes)*loop.config.MaxPaddingShare)-plan.PaddingBytes, maxPaddingCredit)
+	s.hasNarrowLink = !s.bandwidth.controller.HasHeadroom(narrowLinkHeadroom)
 	s.meeting.clientBytes += uint64(ipBytes)
 	loop.counters.PaddingBytes += uint64(plan.PaddingBytes)
 	b.count = 0

@@ -54,7 +54,7 @@ type Loop struct {
 	meetings           map[relay.MeetingKey]*meeting
 	sessionsByAddress  map[netip.AddrPort]*session
 	sessionsByFragment map[string]*session
-	wheel              timerWheel
+	wheel              serviceQueue
 	// updatedSources have new packets of which their subscribers have not been told.
 	updatedSources []*source
 	// polledStreams have repair or keyframe requests to send, from nextPollTime on.
@@ -100,10 +100,10 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 		meetings:           map[relay.MeetingKey]*meeting{},
 		sessionsByAddress:  map[netip.AddrPort]*session{},
 		sessionsByFragment: map[string]*session{},
-		wheel:              timerWheel{tick: convertToTick(now)},
 		ended:              make(chan struct{}),
 		governor:           overload.NewGovernor(now, clock.ReadProcessCPUTime),
 	}
+	l.wheel.setTime(now)
 	l.progressDeadline.Store(int64(now + stallTimeout))
 	l.statistics.Store(&Statistics{})
 	return l
@@ -201,13 +201,12 @@ func (l *Loop) serviceDueSessions() bool {
 		sendDuration = starvedRoundDuration
 	}
 	for endTime := l.now + sendDuration; l.now < endTime && l.now >= l.egressResumeTime; {
-		session := l.wheel.popDueSession(l.now)
+		session, lateness := l.wheel.popDueSession(l.now)
 		if session == nil {
 			l.governor.ObserveLateness(l.now, 0)
 			return false
 		}
-		l.wheel.prefetchNextSessions()
-		session.service(l.wheel.measureLateness(l.now) - toleratedLateness)
+		session.service(lateness - toleratedLateness)
 	}
 	isEgressLimited := l.now < l.egressResumeTime
 	if isEgressLimited {

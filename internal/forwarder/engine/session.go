@@ -23,6 +23,8 @@ type session struct {
 	mainSlot *slot
 	// allowsPeriodicService means that the link carries the packets of one servicePeriod as one burst.
 	allowsPeriodicService bool
+	// hasNarrowLink selects the wheel of the serviceQueue.
+	hasNarrowLink bool
 	// burstInterval is the least coalescing delay, which a link with jitter raises.
 	burstInterval      time.Duration
 	loop               *Loop

@@ -98,7 +98,8 @@ func (s *simulation) Send(messages []udp.Message) int {
 func newSimulation(meetingCount, viewerCount, thumbnailCount int) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(1, 2)), payload: make([]byte, maxPayloadBytes)}
 	s.loop = NewLoops(Config{Host: s, MaxPaddingShare: 0.09}, []udp.Socket{s})[0]
-	s.loop.readClock, s.loop.now, s.loop.wheel.tick = s.getTime, s.getTime(), convertToTick(s.getTime())
+	s.loop.readClock, s.loop.now = s.getTime, s.getTime()
+	s.loop.wheel.setTime(s.getTime())
 	s.loop.governor = overload.NewGovernor(s.getTime(), s.getTime)
 	for meetingIndex := range meetingCount {
 		m := newMeeting(s.loop)

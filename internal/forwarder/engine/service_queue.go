@@ -1,0 +1,54 @@
+package engine
+
+import "time"
+
+// narrowLinkHeadroom is the ratio of the estimate to the allocated rate below which a link is narrow.
+const narrowLinkHeadroom = 2.5
+
+// maxNarrowLinkAdvance bounds the delay that the sessions on narrow links can cause the others.
+const maxNarrowLinkAdvance = 200 * time.Millisecond
+
+// serviceQueue serves the sessions on narrow links first. One keyframe for hundreds of viewers occupies a
+// loop or its egress for over 100 ms. A wide link makes up for that wait at once. A narrow one would
+// stay idle, and needs seconds to recover the time (journal/load-shedding.md).
+type serviceQueue struct {
+	narrow, wide timerWheel
+}
+
+func (q *serviceQueue) setTime(now time.Duration) {
+	q.narrow.tick, q.wide.tick = convertToTick(now), convertToTick(now)
+}
+
+// scheduleSession makes s due at serviceTime, unless it is already due earlier.
+func (q *serviceQueue) scheduleSession(s *session, serviceTime time.Duration) {
+	if s.hasNarrowLink {
+		q.narrow.scheduleSession(s, serviceTime)
+	} else {
+		q.wide.scheduleSession(s, serviceTime)
+	}
+}
+
+// popDueSession returns the next session to serve, or nil, and how long it has been due.
+func (q *serviceQueue) popDueSession(now time.Duration) (*session, time.Duration) {
+	wheels := [...]*timerWheel{&q.narrow, &q.wide}
+	if q.wide.measureLateness(now) > q.narrow.measureLateness(now)+maxNarrowLinkAdvance {
+		wheels[0], wheels[1] = wheels[1], wheels[0]
+	}
+	for _, wheel := range wheels {
+		if s := wheel.popDueSession(now); s != nil {
+			wheel.prefetchNextSessions()
+			return s, wheel.measureLateness(now)
+		}
+	}
+	return nil, 0
+}
+
+// measureLateness returns the longest time for which a session has been due.
+func (q *serviceQueue) measureLateness(now time.Duration) time.Duration {
+	return max(q.narrow.measureLateness(now), q.wide.measureLateness(now))
+}
+
+// findNextTime returns the time of the next entry, or limit if there is none before it.
+func (q *serviceQueue) findNextTime(limit time.Duration) time.Duration {
+	return q.narrow.findNextTime(q.wide.findNextTime(limit))
+}
