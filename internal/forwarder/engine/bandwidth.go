@@ -24,8 +24,7 @@ const (
 	minExtraSpeakerCount = 0.25
 	// replayWindow is the link time that base-layer replays may take at once. Tiles beyond it wait for a new keyframe.
 	replayWindow = 250 * time.Millisecond
-	// Below narrowLinkKbps, replays may use only the rate that the base layers leave. Pictures stay late
-	// until a replay has drained, which there takes longer than the wait for a new keyframe.
+	// narrowLinkKbps is the estimate below which a link has no room for media on two transports.
 	narrowLinkKbps = 1000
 	// paddingHeadroom is how far the estimate must exceed the allocated rate before packets are padded.
 	paddingHeadroom = 1.4
@@ -155,13 +154,8 @@ func (b *bandwidth) getReplayBudget(now time.Duration) int {
 	return int(available.Milliseconds()) * b.getReplayKbps() / 8
 }
 
-func (b *bandwidth) getReplayKbps() int {
-	estimateKbps := b.controller.EstimateKbps()
-	if estimateKbps < narrowLinkKbps {
-		return max(estimateKbps-b.baseKbps, 1)
-	}
-	return estimateKbps
-}
+// getReplayKbps returns the rate that the base layers leave. Pictures stay late until a replay has drained.
+func (b *bandwidth) getReplayKbps() int { return max(b.controller.EstimateKbps()-b.baseKbps, 1) }
 
 func (b *bandwidth) chargeReplay(now time.Duration, replayBytes int) {
 	linkTime := time.Duration(replayBytes*8/b.getReplayKbps()) * time.Millisecond

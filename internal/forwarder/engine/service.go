@@ -9,6 +9,8 @@ import (
 const (
 	// maxCreditedLateness bounds the burst that makes up for a late service.
 	maxCreditedLateness = 100 * time.Millisecond
+	// shallowCreditedLateness replaces it at a shallow queue. With the pacer's own burst it fits 50 ms.
+	shallowCreditedLateness = 20 * time.Millisecond
 	// priorityBacklog is the backlog from which tiles are served by priority instead of equally.
 	priorityBacklog = 120 * time.Millisecond
 )
@@ -31,21 +33,32 @@ func (s *session) service(lateness time.Duration) {
 	builder := &s.loop.builder
 	builder.startBurst(s, now)
 	budgetBytes := controller.GetSendBudget(now)
+	var uncreditedLateness time.Duration
 	if budgetBytes > 0 && lateness > 0 {
 		// The pacer saves only a short burst. Without this credit, a late loop would send less
 		// per service, need more services, and fall further behind.
-		budgetBytes += int(min(lateness, maxCreditedLateness).Milliseconds()) * controller.EstimateKbps() / 8
+		credit := min(lateness, maxCreditedLateness)
+		if credit > shallowCreditedLateness && controller.HasShallowQueue(now) {
+			// The link would drop such a burst, so the next service comes earlier instead.
+			credit, uncreditedLateness = shallowCreditedLateness, credit-shallowCreditedLateness
+		}
+		budgetBytes += int(credit.Milliseconds()) * controller.EstimateKbps() / 8
 	}
 	budgetBytes -= s.collectMainBacklog(lateness, budgetBytes)
 	s.seekReadySlots()
 	deferredSlots := s.deferThumbnails(lateness)
-	s.collectVideo(budgetBytes - s.collectAudio() - s.collectRetransmissions())
+	budgetBytes -= s.collectAudio()
+	if lateness <= 0 && controller.NeedsEveryPacketMeasured() {
+		// A burst's first packet has no spacing, and within one message audio would come last.
+		builder.sendBurst()
+	}
+	s.collectVideo(budgetBytes - s.collectRetransmissions(budgetBytes))
 	s.readySlots |= deferredSlots
 	builder.addRTCP()
 	builder.sendBurst()
 
-	if s.readySlots != 0 {
-		s.scheduleService(controller.GetNextSendTime(now))
+	if s.readySlots != 0 || len(s.retransmissions) > 0 {
+		s.scheduleService(controller.GetNextSendTime(now) - uncreditedLateness)
 	} else if len(s.viewing.tileSlots) > 0 && s.rtxPayloadType != 0 {
 		builder.sendProbe(controller.TakeProbeBytes(now))
 	}
@@ -81,11 +94,12 @@ func (s *session) collectAudio() (ipBytes int) {
 	return ipBytes
 }
 
-func (s *session) collectRetransmissions() (ipBytes int) {
-	for _, request := range s.retransmissions {
-		ipBytes += s.loop.builder.addRetransmission(request)
+func (s *session) collectRetransmissions(budgetBytes int) (ipBytes int) {
+	count := 0
+	for ; count < len(s.retransmissions) && ipBytes < budgetBytes; count++ {
+		ipBytes += s.loop.builder.addRetransmission(s.retransmissions[count])
 	}
-	s.retransmissions = s.retransmissions[:0]
+	s.retransmissions = slices.Delete(s.retransmissions, 0, count)
 	return ipBytes
 }
 

@@ -119,8 +119,10 @@ func (s *session) applySubscriptions() {
 func (s *session) assignAudioSlots() {
 	audioSlots := s.slots[s.videoSlotCount:]
 	selected := make([]uint32, 0, signaling.MaxAudioSlotCount)
+	// Audio needs no keyframe, so a connected successor delivers it already.
+	isListening := s.isWatching() && s.viewing.handOverTime == 0
 	for _, sourceID := range s.meeting.speakers.Loudest {
-		if s.isWatching() && len(selected) < len(audioSlots) && signaling.SourceID(sourceID).GetMemberIndex() != s.config.Key.MemberIndex {
+		if isListening && len(selected) < len(audioSlots) && signaling.SourceID(sourceID).GetMemberIndex() != s.config.Key.MemberIndex {
 			selected = append(selected, sourceID)
 		}
 	}

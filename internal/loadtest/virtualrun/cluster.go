@@ -16,6 +16,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/media/providergroup"
@@ -102,7 +103,8 @@ func (c *cluster) startForwarder(name, zone string) {
 	f := &forwarder{Forwarder: signaling.Forwarder{Incarnation: uint64(len(c.forwarders) + 1), Name: name, Zone: zone}, cluster: c}
 	mediaSocket := c.network.openSocket()
 	mediaSocket.messageCost, mediaSocket.meanStall = c.options.MessageCost, c.options.MeanStall
-	f.loop = engine.NewLoops(engine.Config{Host: f, Certificate: c.certificate, MaxPaddingShare: 0.09, Providers: f}, []udp.Socket{mediaSocket})[0]
+	egress := overload.NewEgressLimiter(uint64(c.plan.Scenario.Cluster.ForwarderEgressLimitMbps * 1000))
+	f.loop = engine.NewLoops(engine.Config{Host: f, Egress: egress, Certificate: c.certificate, MaxPaddingShare: 0.09, Providers: f}, []udp.Socket{mediaSocket})[0]
 	c.forwarders = append(c.forwarders, f)
 	c.writer.WriteRun(&history.Node{At: time.Since(c.startTime), Name: name, Role: history.RoleForwarder, Zone: zone})
 	// Run fails only if its socket does.

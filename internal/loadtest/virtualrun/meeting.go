@@ -8,9 +8,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
-	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
-	"github.com/galewood-learning/galemeet/internal/gateway/negotiation"
-	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
 
 // meeting is the model of a meeting's owner. Its roster lists only the members that have published.
@@ -34,14 +31,9 @@ type member struct {
 	outbox             chan *signaling.ServerMessage
 	// transports has the oldest first.
 	transports []*transport
+	tiles      []*clusterpb.Tile
 	status     *signaling.ViewerStatus
 	demand     *signaling.LayerDemand
-}
-
-type transport struct {
-	key       engine.SessionKey
-	forwarder *forwarder
-	answer    *signaling.Answer
 }
 
 func newMeeting(c *cluster, id string) *meeting {
@@ -167,7 +159,15 @@ func (m *meeting) handleEvent(event *clusterpb.Event) {
 		m.broadcastMessage(&signaling.ServerMessage{Speaker: m.speaker})
 	case *clusterpb.Event_TransportState:
 		if owner := m.findOwner(kind.TransportState.Transport); owner != nil && len(owner.transports) > 1 {
+			owner.transports[0].isSuperseded = true
 			owner.transports[0].forwarder.loop.HandOverSession(m.key, owner.transports[0].key)
+		}
+	case *clusterpb.Event_AwaitedTiles:
+		if owner := m.findOwner(kind.AwaitedTiles.Transport); owner != nil && len(owner.transports) > 1 {
+			tiles := slices.DeleteFunc(slices.Clone(owner.tiles), func(tile *clusterpb.Tile) bool {
+				return tile != owner.tiles[0] && !slices.Contains(kind.AwaitedTiles.SourceIds, tile.SourceId)
+			})
+			owner.transports[0].forwarder.loop.SetTiles(m.key, owner.transports[0].key, tiles, nil)
 		}
 	case *clusterpb.Event_LayerDemand:
 		if owner := m.findOwner(kind.LayerDemand.Transport); owner != nil {
@@ -176,6 +176,9 @@ func (m *meeting) handleEvent(event *clusterpb.Event) {
 		}
 	case *clusterpb.Event_ViewerStatus:
 		owner := m.membersByIndex[kind.ViewerStatus.Transport.MemberIndex]
+		if index := owner.findTransportIndex(uint16(kind.ViewerStatus.Transport.TransportId)); index < 0 || owner.transports[index].isSuperseded {
+			return
+		}
 		owner.status = &signaling.ViewerStatus{TransportID: uint16(kind.ViewerStatus.Transport.TransportId), EstimateKbps: kind.ViewerStatus.EstimateKbps}
 		for _, sourceID := range kind.ViewerStatus.SuspendedSourceIds {
 			owner.status.Suspended = append(owner.status.Suspended, signaling.SourceID(sourceID))
@@ -216,56 +219,5 @@ func (m *meeting) evacuateForwarder(f *forwarder) {
 	if !f.HoldsLease() {
 		delete(m.transportCounts, f)
 		m.announceAssignment()
-	}
-}
-
-func (m *member) findTransportIndex(id uint16) int {
-	return slices.IndexFunc(m.transports, func(t *transport) bool { return t.key.TransportID == id })
-}
-
-func (m *member) answerOffer(offer *signaling.Offer) (*signaling.Answer, error) {
-	if index := m.findTransportIndex(offer.TransportID); index >= 0 {
-		return m.transports[index].answer, nil
-	}
-	parsed, err := negotiation.ParseOffer(offer.SDP)
-	if err != nil {
-		return nil, err
-	}
-	f, credentials := m.meeting.selectForwarder(), ice.GenerateCredentials()
-	added := &transport{key: engine.SessionKey{MemberIndex: m.Index, TransportID: offer.TransportID}, forwarder: f}
-	added.answer = &signaling.Answer{TransportID: offer.TransportID, Forwarder: f.Incarnation, SDP: parsed.WriteAnswer(&clusterpb.Admitted{
-		IceUfrag: credentials.UsernameFragment, IcePassword: credentials.Password, Fingerprint: f.certificate.Fingerprint[:],
-		Candidates: []*clusterpb.Candidate{{Protocol: "udp", Address: f.loop.GetAddress().String()}},
-	})}
-	f.loop.AddSession(m.meeting.key, engine.SessionConfig{
-		Key: added.key, Credentials: credentials, Parameters: parsed.Parameters, InitialEstimateKbps: int(offer.EstimateKbps), IsSuccessor: len(m.transports) > 0,
-	})
-	f.loop.CommitSession(m.meeting.key, added.key)
-	m.transports = append(m.transports, added)
-	m.countTransports(f, 1)
-	return added.answer, nil
-}
-
-func (m *member) closeTransport(id uint16) {
-	if index := m.findTransportIndex(id); index >= 0 {
-		closed := m.transports[index]
-		closed.forwarder.loop.RemoveSession(m.meeting.key, closed.key)
-		m.transports = slices.Delete(m.transports, index, index+1)
-		m.countTransports(closed.forwarder, -1)
-	}
-}
-
-func (m *member) countTransports(f *forwarder, change int) {
-	f.transportCount += change
-	m.meeting.transportCounts[f] += change
-	if m.isPublisher() {
-		m.meeting.syncLoops()
-	}
-}
-
-func (m *member) setTiles(subscription *signaling.Subscribe) {
-	tiles, positions := forwarding.ConvertSubscription(subscription)
-	for _, t := range m.transports {
-		t.forwarder.loop.SetTiles(m.meeting.key, t.key, tiles, positions)
 	}
 }

@@ -108,11 +108,10 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	*c = Controller{estimate: initial, roundTripTime: initialRoundTripTime, drainTime: now, isUplink: config.IsUplink}
 	c.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	if config.InitialKbps > 0 && !config.IsUplink {
-		c.prober.initialProbeCount = initialProbeCount
+		c.prober.initialProbeCount, c.contention.ownLossEnd = initialProbeCount, now+handOverDuration
 	}
 	c.capacity.reset(initial)
 	c.delay.reset()
-	c.contention.ownLossEnd = now + handOverDuration
 	c.pacer.reset(now, initial)
 }
 
@@ -161,7 +160,7 @@ func (c *Controller) GetRoundTripTime() time.Duration { return c.roundTripTime +
 // receiver repeats its request after the round trip of an empty queue.
 func (c *Controller) GetRetransmissionInterval() time.Duration {
 	if c.delay.queueDelay <= standingQueueDelay {
-		return 0
+		return burstDuration
 	}
 	return c.GetRoundTripTime() * 7 / 8
 }

@@ -14,6 +14,8 @@ var ErrUnsentPacket = errors.New("congestion: feedback reports a packet that was
 type report struct {
 	receivedCount, lostCount int32
 	receivedBytes, lostBytes int32
+	// maxDelay is the largest arrival time minus send time.
+	maxDelay time.Duration
 	// firstSendTime and lastSendTime span the reported packets.
 	firstSendTime, lastSendTime time.Duration
 	// sendSpan and arrivalSpan are the time from the previous report's last received packet to this
@@ -36,7 +38,7 @@ func (c *Controller) HandleFeedback(now time.Duration, packet []byte) error {
 		return nil // Reordered or duplicated feedback.
 	}
 	c.isUnanswered = false
-	c.delay.isQueueLikely = c.isCollapsed && now < c.recoveryEnd || c.contention.lossShare > overflowLossShare
+	c.delay.isQueueLikely = now < c.contention.ownLossEnd || c.isCollapsed && now < c.recoveryEnd || c.contention.lossShare > overflowLossShare
 	c.updateEstimate(now, c.readStatuses(now, &parser))
 	return nil
 }
@@ -50,7 +52,7 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 		}
 		c.delay.interruptSequence()
 	}
-	var r report
+	r := report{maxDelay: -unknownDelay}
 	previousSendTime, previousArrival, hasPrevious := c.delay.previousSendTime, c.delay.previousArrival, c.delay.hasPrevious
 	for status, ok := parser.Next(); ok; status, ok = parser.Next() {
 		if status.Sequence != c.history.oldest {
@@ -67,6 +69,7 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 			continue
 		}
 		r.receivedCount++
+		r.maxDelay = max(r.maxDelay, status.Arrival-sendTime)
 		r.receivedBytes += ipBytes
 		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate)
 	}
@@ -99,6 +102,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 			c.capacity.estimate = min(c.capacity.estimate, c.capacity.latest)
 		}
 		c.observeReport(r)
+		c.pacer.observeQueue(now, r.maxDelay-c.delay.baseDelay, r.lostCount)
 	}
 	c.detectContention(now, r)
 	c.updateCeiling(now, r, hasSample)

@@ -27,7 +27,7 @@ const (
 	// up to baseRecoveryShare: the keyframes of the downshift and the queue need the room.
 	recoveryDuration  = time.Second
 	recoveryShare     = 0.89
-	baseRecoveryShare = 0.91
+	baseRecoveryShare = 0.925
 
 	// largeFallShare is the share of the previous estimate below which the capacity has changed.
 	largeFallShare = 0.75
@@ -87,16 +87,15 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 func (c *Controller) getUncertainty() rate { return c.capacity.estimate / c.capacity.lowerBound }
 
 func (c *Controller) getBaseKeepRate(now time.Duration) rate {
-	switch uncertainty := c.getUncertainty(); {
+	switch {
 	case now < c.sheddingEnd && c.isSheddingTiles:
 		return min(c.estimate*keepShare, max(c.estimate*sheddingShare, rateFromKbps(oneTileKbps)))
 	case now < c.recoveryEnd && (c.isCollapsed || now < c.largeFallEnd):
-		// The first measurements are imprecise, and a needless suspension costs another keyframe.
-		return c.estimate * min(baseRecoveryShare*uncertainty, keepShare)
+		return c.estimate * baseRecoveryShare
 	case now-c.drainTime > lastingQueueDuration || c.ceiling.isActive():
 		return c.estimate * keepShare
 	default:
-		return c.estimate * keepShare * min(max(uncertainty-(1-keepShare), 1), maxBaseKeepGain)
+		return c.estimate * keepShare * min(max(c.getUncertainty()-(1-keepShare), 1), maxBaseKeepGain)
 	}
 }
 

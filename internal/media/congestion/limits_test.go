@@ -93,3 +93,17 @@ func TestLossInAForeignQueueLimitsLayersUntilTheQueueIsEmpty(t *testing.T) {
 	controller.detectContention(now+time.Second, lossy)
 	require.Greater(t, controller.GetLimits(now+time.Second).KeepKbps, 900)
 }
+
+func TestQueueIsShallowAfterLossAtAShortDelay(t *testing.T) {
+	for _, queueDuration := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
+		path := newTestPath(1000)
+		config := path.link.GetConfig()
+		config.QueueDuration = queueDuration
+		path.link.SetConfig(path.now, config)
+		for _, packetCount := range []int{50, 5} {
+			packet := path.sendBurst(packetCount)
+			require.NoError(t, path.controller.HandleFeedback(path.now, packet))
+		}
+		require.Equal(t, queueDuration < shallowQueueDelay, path.controller.HasShallowQueue(path.now))
+	}
+}

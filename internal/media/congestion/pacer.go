@@ -25,6 +25,10 @@ const (
 	// minBurstBytes lets two packets leave together, so that their spacing can be measured.
 	minBurstBytes = 1400
 
+	// A queue that loses packets at less than shallowQueueDelay counts as shallow for shallowQueueLifetime.
+	shallowQueueDelay    = 120 * time.Millisecond
+	shallowQueueLifetime = 20 * time.Second
+
 	// maxDebtDuration bounds how long traffic that ignores the budget can block media.
 	maxDebtDuration = 200 * time.Millisecond
 
@@ -51,6 +55,7 @@ type pacer struct {
 	lastSendTime time.Duration
 	// retransmissionDebtEnd is when the granted retransmissions are paid for at their rate.
 	retransmissionDebtEnd time.Duration
+	shallowQueueEnd       time.Duration
 }
 
 func (p *pacer) reset(now time.Duration, estimate rate) {
@@ -82,6 +87,17 @@ func (p *pacer) setEstimate(estimate rate, ownQueueDelay time.Duration) {
 	p.budgetBytes = min(p.budgetBytes, p.getBurstBytes())
 }
 
+func (p *pacer) observeQueue(now, maxQueueDelay time.Duration, lostCount int32) {
+	if maxQueueDelay > shallowQueueDelay {
+		p.shallowQueueEnd = 0
+	} else if lostCount > 1 && maxQueueDelay > standingQueueDelay {
+		p.shallowQueueEnd = now + shallowQueueLifetime
+	}
+}
+
+// HasShallowQueue reports whether the bottleneck has recently dropped packets at a short delay.
+func (c *Controller) HasShallowQueue(now time.Duration) bool { return now < c.pacer.shallowQueueEnd }
+
 // GetSendBudget returns how many bytes may leave at time now. While it is positive, one more packet of
 // any size may be sent. OnPacketSent subtracts from it, so a caller may read it once per burst and
 // subtract the sizes itself.
@@ -100,6 +116,10 @@ func (c *Controller) GetSendBudget(now time.Duration) int {
 func (c *Controller) GetBurstInterval() time.Duration {
 	return min(burstIntervalJitters*c.delay.jitter, maxBurstInterval)
 }
+
+// NeedsEveryPacketMeasured reports whether the link is so narrow that a burst has only one or two video
+// packets. An audio packet should then precede them.
+func (c *Controller) NeedsEveryPacketMeasured() bool { return c.estimate < rateFromKbps(3*oneTileKbps) }
 
 // GetNextSendTime returns when a sender with a backlog should send its next burst. It is after now.
 func (c *Controller) GetNextSendTime(now time.Duration) time.Duration {

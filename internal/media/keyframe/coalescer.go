@@ -27,6 +27,12 @@ const (
 	sustainedInterval = 1100 * time.Millisecond
 	budgetTolerance   = 500 * time.Millisecond
 	maxBudgetDebt     = 2 * time.Second
+	// sustainedUrgentMargin lengthens UrgentInterval at maxBudgetDebt. With the two early keyframes
+	// of a new transport, its publisher then still sends at most 21 in 10 s.
+	sustainedUrgentMargin = 15 * time.Millisecond
+	// retryAdvance sends each retry after the first that much early, so that a downshift survives three
+	// lost requests. The mean interval does not change.
+	retryAdvance = 150 * time.Millisecond
 	// senderInterval is the time after a keyframe in which Chromium discards a request.
 	senderInterval = 300 * time.Millisecond
 	// requestLifetime ends a request whose requester has stopped repeating it.
@@ -43,6 +49,8 @@ type Coalescer struct {
 	earliestSendTimes [PriorityUrgent + 1]time.Duration
 	// budgetTime is when the next keyframe is due at one per sustainedInterval.
 	budgetTime time.Duration
+	// unansweredCount is the number of requests since the latest keyframe.
+	unansweredCount int
 }
 
 // RequestKeyframe records that a viewer needs a keyframe.
@@ -53,6 +61,7 @@ func (c *Coalescer) RequestKeyframe(now time.Duration, priority Priority) {
 // ObserveKeyframe ends all pending requests.
 func (c *Coalescer) ObserveKeyframe(now time.Duration) {
 	clear(c.expiryTimes[:])
+	c.unansweredCount = 0
 	requestTime := max(c.earliestSendTimes[PriorityUrgent]-UrgentInterval, now-senderInterval/2)
 	c.earliestSendTimes[PriorityUrgent] = max(c.earliestSendTimes[PriorityUrgent], now+senderInterval)
 	c.budgetTime = min(max(c.budgetTime, now)+sustainedInterval, now+maxBudgetDebt)
@@ -72,11 +81,17 @@ func (c *Coalescer) GetPendingPriority(now time.Duration) Priority {
 // PollRequest reports whether a request must go to the sender now, and records it as sent.
 func (c *Coalescer) PollRequest(now time.Duration) bool {
 	priority := c.GetPendingPriority(now)
-	if priority == PriorityNone || now < c.earliestSendTimes[priority] {
+	sendTime := c.earliestSendTimes[priority]
+	isDue := now >= sendTime || c.unansweredCount > 1 && now >= sendTime-retryAdvance
+	if priority == PriorityNone || !isDue {
 		return false
 	}
+	c.unansweredCount++
 	// Until the keyframe arrives, every priority retries at the urgent interval.
-	c.earliestSendTimes[PriorityUrgent] = now + UrgentInterval
-	c.earliestSendTimes[PriorityDeferred] = now + UrgentInterval
+	retryTime := max(now, sendTime) + UrgentInterval
+	if c.budgetTime-now > maxBudgetDebt-UrgentInterval-senderInterval/2 {
+		retryTime += sustainedUrgentMargin
+	}
+	c.earliestSendTimes[PriorityUrgent], c.earliestSendTimes[PriorityDeferred] = retryTime, retryTime
 	return true
 }

@@ -33,6 +33,11 @@ func TestLostRequestIsRetriedAndEndsWithTheKeyframe(t *testing.T) {
 	require.Equal(t, []time.Duration{0, UrgentInterval}, collectRequestTimes(PriorityDeferred, 550*time.Millisecond, 1))
 }
 
+func TestLaterRetriesAreEarly(t *testing.T) {
+	expected := []time.Duration{0, UrgentInterval, 2*UrgentInterval - retryAdvance, 3*UrgentInterval - retryAdvance}
+	require.Equal(t, expected, collectRequestTimes(PriorityUrgent, 1380*time.Millisecond, 3))
+}
+
 func TestAbandonedRequestExpires(t *testing.T) {
 	require.Equal(t, []time.Duration{0}, collectRequestTimes(PriorityUrgent, 100*time.Millisecond, 1))
 }
@@ -51,4 +56,22 @@ func TestDeferredRequestsCompensateForUrgentOnes(t *testing.T) {
 		}
 	}
 	require.Less(t, keyframeCount, 60)
+}
+
+func TestPublisherThatMovesUnderUrgentRequestsSendsAtMost21KeyframesIn10s(t *testing.T) {
+	for moveTime := 5 * time.Second; moveTime < 6*time.Second; moveTime += 20 * time.Millisecond {
+		var coalescer Coalescer
+		keyframeCount := 0
+		for now := time.Duration(0); now < 10*time.Second; now += 5 * time.Millisecond {
+			if now == moveTime {
+				coalescer = Coalescer{}
+			}
+			coalescer.RequestKeyframe(now, PriorityUrgent)
+			if now == moveTime || coalescer.PollRequest(now) {
+				coalescer.ObserveKeyframe(now)
+				keyframeCount++
+			}
+		}
+		require.LessOrEqual(t, keyframeCount, 21, "moveTime %v", moveTime)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
 
 // The stream of scenarios/defaults.yaml.
@@ -27,12 +28,8 @@ const (
 	minDeltaShare         = 0.3
 )
 
-// The forwarder's keyframe request policy and the publisher's round trip.
-const (
-	urgentKeyframeInterval  = 500 * time.Millisecond
-	relaxedKeyframeInterval = 950 * time.Millisecond
-	keyframeLatency         = 50 * time.Millisecond
-)
+// keyframeLatency is the publisher's round trip.
+const keyframeLatency = 50 * time.Millisecond
 
 var layerPayloadKbps = [allocation.LayerCount]float64{150, 350, 700}
 
@@ -55,29 +52,29 @@ type source struct {
 	pictureCount int
 	nextCapture  time.Duration
 
-	// lastRequest is the time of the latest request, and keyframeDue when its keyframe is encoded.
-	lastRequest, keyframeDue time.Duration
-	keyframeCount            int
+	requests keyframe.Coalescer
+	// keyframeDue is when a requested keyframe is encoded, or zero.
+	lastKeyframe, keyframeDue time.Duration
+	keyframeCount             int
 	// debtPictures is the size above the mean, in pictures, that later pictures compensate.
 	debtPictures float64
 }
 
 func newSource(random *rand.Rand, requestLossRate float64) *source {
 	return &source{
-		random: random, requestLossRate: requestLossRate, rates: allocation.NominalRates, lastRequest: -time.Hour,
+		random: random, requestLossRate: requestLossRate, rates: allocation.NominalRates,
 		nextCapture: time.Duration(random.Int64N(int64(pictureInterval))),
 	}
 }
 
 func (s *source) getPicture(index int) *sourcePicture { return &s.pictures[index%len(s.pictures)] }
 
-// requestKeyframe is called repeatedly for as long as a viewer waits.
-func (s *source) requestKeyframe(now, minInterval time.Duration) {
-	if now-s.lastRequest < minInterval {
-		return
+// pollRequests sends a due request. With a positive keyframeInterval, other viewers request keyframes too.
+func (s *source) pollRequests(now, keyframeInterval time.Duration) {
+	if keyframeInterval > 0 && now-s.lastKeyframe >= keyframeInterval-keyframeLatency {
+		s.requests.RequestKeyframe(now, keyframe.PriorityUrgent)
 	}
-	s.lastRequest = now
-	if s.random.Float64() >= s.requestLossRate {
+	if s.requests.PollRequest(now) && s.random.Float64() >= s.requestLossRate {
 		s.keyframeDue = now + keyframeLatency
 	}
 }
@@ -95,6 +92,8 @@ func (s *source) capturePicture(now time.Duration) bool {
 	if picture.isKeyframe {
 		scale, s.keyframeDue = keyframeSizeRatio, 0
 		s.keyframeCount++
+		s.lastKeyframe = now
+		s.requests.ObserveKeyframe(now)
 	}
 	s.debtPictures += scale - 1
 	for layer, kbps := range layerPayloadKbps {

@@ -162,10 +162,8 @@ func (r *run) addMeeting(descriptions []Viewer, tracker *providergroup.Tracker) 
 
 // step serves every viewer when the speaker has a new picture, and otherwise only those that are due.
 func (m *meeting) step(now, keyframeInterval time.Duration) {
-	if keyframeInterval > 0 {
-		for _, s := range m.sources {
-			s.requestKeyframe(now, keyframeInterval)
-		}
+	for _, s := range m.sources {
+		s.pollRequests(now, keyframeInterval)
 	}
 	isPictureDue := m.sources[0].capturePicture(now)
 	for index, s := range m.sources[1:] {

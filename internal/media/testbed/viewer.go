@@ -7,6 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/link"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/providergroup"
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
@@ -187,9 +188,9 @@ func (v *viewer) allocate(now time.Duration) {
 		switch target := v.tiles[index].Layer; {
 		case target == allocation.Suspended:
 		case c.layer == allocation.Suspended || target < c.layer || v.score.tiles[index].needsKeyframe:
-			c.source.requestKeyframe(now, urgentKeyframeInterval)
+			c.source.requests.RequestKeyframe(now, keyframe.PriorityUrgent)
 		case target > c.layer:
-			c.source.requestKeyframe(now, relaxedKeyframeInterval)
+			c.source.requests.RequestKeyframe(now, keyframe.PriorityDeferred)
 		}
 	}
 }
