@@ -11,8 +11,10 @@ const (
 	maxCreditedLateness = 100 * time.Millisecond
 	// shallowCreditedLateness replaces it at a shallow queue. With the pacer's own burst it fits 50 ms.
 	shallowCreditedLateness = 20 * time.Millisecond
-	// priorityBacklog is the backlog from which tiles are served by priority instead of equally.
-	priorityBacklog = 120 * time.Millisecond
+	// From oldestFirstBacklog the oldest packet goes first, which keeps all tiles on time for longest.
+	// From priorityBacklog that is no longer possible, and tiles are served by priority.
+	oldestFirstBacklog = 120 * time.Millisecond
+	priorityBacklog    = 400 * time.Millisecond
 )
 
 // service sends what one session has ready: audio, retransmissions, as much
@@ -110,7 +112,7 @@ func (s *session) collectVideo(budgetBytes int) {
 	for s.readySlots != 0 {
 		eligible := s.readySlots
 		if s.isBacklogged {
-			eligible = s.selectSlotsByPriority()
+			eligible = s.selectBackloggedSlots()
 		}
 		// The turn continues after the slot that was served last, also across services.
 		remaining := eligible &^ (1<<s.nextSlotIndex - 1)
@@ -135,9 +137,31 @@ func (s *session) collectVideo(budgetBytes int) {
 }
 
 func (s *session) detectBacklog() {
-	s.isBacklogged = s.readySlots != 0 && slices.ContainsFunc(s.viewing.tileSlots, func(tile *slot) bool {
-		return tile.cursor.MeasureBacklog(s.loop.now) > priorityBacklog
-	})
+	var backlog time.Duration
+	if s.readySlots != 0 {
+		_, backlog = s.findOldestSlot()
+	}
+	s.isBacklogged = backlog > oldestFirstBacklog
+}
+
+// findOldestSlot returns the bit of the ready tile whose next packet has waited for longest, or all ready slots.
+func (s *session) findOldestSlot() (selected uint64, backlog time.Duration) {
+	selected = s.readySlots
+	for _, tile := range s.viewing.tileSlots {
+		if bit := uint64(1) << tile.index; s.readySlots&bit != 0 {
+			if tileBacklog := tile.cursor.MeasureBacklog(s.loop.now); tileBacklog > backlog {
+				selected, backlog = bit, tileBacklog
+			}
+		}
+	}
+	return selected, backlog
+}
+
+func (s *session) selectBackloggedSlots() uint64 {
+	if selected, backlog := s.findOldestSlot(); backlog <= priorityBacklog {
+		return selected
+	}
+	return s.selectSlotsByPriority()
 }
 
 // selectSlotsByPriority returns the ready slots less all base-layer tiles but the first. Served

@@ -157,12 +157,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 		l.isMeasuringTrial, l.excess = !c.delay.hasForeignQueue(), transfer{}
 	case trialRate > c.allocatedRate && c.delay.queueDelay > l.calmQueueDelay+trialQueueDelay+3*c.delay.jitter:
 		// Other flows fill this queue too, so the delivery rate would overstate the free capacity.
-		provenRate := trialRate * trialProvenShare
-		if c.demandRate < c.capacity.estimate && c.capacity.estimate < maxFallenRatio*c.demandRate {
-			// The own link is the bottleneck, and a download fills its queue with or without the trial.
-			provenRate = max(provenRate, min(trialRate, c.capacity.estimate/2))
-		}
-		c.setCeiling(now, max(l.limit, provenRate))
+		c.setCeiling(now, max(l.limit, trialRate*trialProvenShare))
 	case trialRate > 0 && c.hasTrialPassed(r.lastSendTime):
 		l.limit = 0
 	case l.score >= lossScoreThreshold && duration >= minLossDuration && r.lostCount > 0:
