@@ -15,11 +15,19 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
+)
+
+const (
+	// loopHeapBytes is the heap of a full loop.
+	loopHeapBytes = 192 << 20
+	// maxHugePageLoopCount keeps the advised address range within the kernel's overcommit limit.
+	maxHugePageLoopCount = 10
 )
 
 // Options are the settings of one forwarder process. A port of zero selects a free one.
@@ -55,6 +63,10 @@ type forwarder struct {
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
 	if err := options.applyDefaults(environment.Address); err != nil {
 		return err
+	}
+	if len(engine.ListPermittedCores()) == options.LoopCount {
+		// Huge pages save 3% of the CPU. Forwarders that share their cores are many, and need the memory instead.
+		hugepages.AdviseHeap(min(options.LoopCount, maxHugePageLoopCount) * loopHeapBytes)
 	}
 	var sockets ports
 	defer sockets.close()
