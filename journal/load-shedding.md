@@ -31,12 +31,16 @@ Neither was measured alone. A run at scale 4.4 with both, and with 15% less CPU 
 
 `assembly.yaml` was 98.0% smooth on real processes and 100% in virtual time, which had no egress limit. Under the limit, one keyframe for 300 viewers takes over 100 ms to send, twice a second. A wide link makes up for its wait at once. A link at 90% stands idle, needs a second to recover, and overflows a 50 ms queue with the burst that its lateness earns.
 
-Sessions whose estimate is under 2.5 times their rate now go first, by at most 200 ms. Simulation with the egress limit, 400 viewers, three seeds:
+Simulation: an assembly of 400 under an egress limit, one run per seed; and 770 school-hour viewers on one loop that costs 25, 26, 27 and 29 µs per message, one run each.
 
-| Order | Smooth sessions |
-|---|---|
-| By due time | 98.5%, 97.0%, 97.8% |
-| Narrow links first | 100%, 100%, 100% |
+| Order | Assembly, smooth | Saturated loop, smooth |
+|---|---|---|
+| By due time | 98.5%, 97.0%, 97.8% | 99%, not run, 94%, 72% |
+| Estimate under 2.5 times the rate first, by up to 200 ms | 100% on 4 seeds | 100%, 88%, 87%, 49% |
+| The same sessions get every other service | 100% on 4 seeds | 98%, 88%, 81%, 43% |
+| Under 1.75 times the rate, every other service | 99.8%, then 100% on 3 | 100%, 99%, 78%, 66% |
+
+The last is in use. Beyond saturation any preference costs something, because punctual services are small. The second row was worse on real processes: many viewers on clean links keep the initial estimate of 1.8 times their rate, and the others waited 300 ms behind them. Tolerating 130 ms of lateness instead of 80 gave 99%, 97% and 48% at 25, 27 and 29 µs, which is no clear gain.
 
 ## Related findings
 

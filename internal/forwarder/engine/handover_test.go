@@ -69,3 +69,16 @@ func TestSuccessorReplaysOnlyTheMainTileOfAClientWithPositions(t *testing.T) {
 		require.Zero(t, successor.slots[1].cursor.GetSentCount())
 	}
 }
+
+func TestAudioStopsAtTheHandOverAndResumesAfterItsTimeout(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	s.warmUp()
+	session := s.viewers[0].session
+	audio := &session.slots[session.videoSlotCount].cursor
+	packetCount := audio.GetSentCount()
+	session.setHandOverTime(s.getTime())
+	s.runTicks(int(handOverTimeout / tickDuration))
+	require.Equal(t, packetCount, audio.GetSentCount())
+	s.runTicks(int(2 * maintenanceInterval / tickDuration))
+	require.Greater(t, audio.GetSentCount(), packetCount)
+}

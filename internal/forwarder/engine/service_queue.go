@@ -3,16 +3,16 @@ package engine
 import "time"
 
 // narrowLinkHeadroom is the ratio of the estimate to the allocated rate below which a link is narrow.
-const narrowLinkHeadroom = 2.5
-
-// maxNarrowLinkAdvance bounds the delay that the sessions on narrow links can cause the others.
-const maxNarrowLinkAdvance = 200 * time.Millisecond
+const narrowLinkHeadroom = 1.75
 
 // serviceQueue serves the sessions on narrow links first. One keyframe for hundreds of viewers occupies a
 // loop or its egress for over 100 ms. A wide link makes up for that wait at once. A narrow one would
 // stay idle, and needs seconds to recover the time (journal/load-shedding.md).
 type serviceQueue struct {
 	narrow, wide timerWheel
+	// wasNarrowLast limits the preference to every other service. Many narrow links would otherwise
+	// take all the time of a loop that is short of CPU, because punctual services are small and frequent.
+	wasNarrowLast bool
 }
 
 func (q *serviceQueue) setTime(now time.Duration) {
@@ -31,11 +31,12 @@ func (q *serviceQueue) scheduleSession(s *session, serviceTime time.Duration) {
 // popDueSession returns the next session to serve, or nil, and how long it has been due.
 func (q *serviceQueue) popDueSession(now time.Duration) (*session, time.Duration) {
 	wheels := [...]*timerWheel{&q.narrow, &q.wide}
-	if q.wide.measureLateness(now) > q.narrow.measureLateness(now)+maxNarrowLinkAdvance {
+	if q.wasNarrowLast && q.wide.tick < q.narrow.tick {
 		wheels[0], wheels[1] = wheels[1], wheels[0]
 	}
 	for _, wheel := range wheels {
 		if s := wheel.popDueSession(now); s != nil {
+			q.wasNarrowLast = wheel == &q.narrow
 			wheel.prefetchNextSessions()
 			return s, wheel.measureLateness(now)
 		}

@@ -7,19 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestNarrowLinkIsServedFirstUntilTheOthersAreTooLate(t *testing.T) {
-	for lateness, isNarrowFirst := range map[time.Duration]bool{maxNarrowLinkAdvance / 2: true, 2 * maxNarrowLinkAdvance: false} {
-		var queue serviceQueue
-		queue.setTime(time.Hour)
-		wide, narrow, now := &session{}, &session{hasNarrowLink: true}, time.Hour+lateness
-		queue.scheduleSession(wide, time.Hour)
-		require.Nil(t, queue.narrow.popDueSession(now))
-		queue.scheduleSession(narrow, now)
-		require.Equal(t, lateness, queue.measureLateness(now))
-
-		first, _ := queue.popDueSession(now)
-		second, _ := queue.popDueSession(now)
-		require.Equal(t, isNarrowFirst, first == narrow)
-		require.Equal(t, isNarrowFirst, second == wide)
+func TestNarrowLinksGetEveryOtherServiceOfALateLoop(t *testing.T) {
+	var queue serviceQueue
+	queue.setTime(time.Hour)
+	now := time.Hour + 100*time.Millisecond
+	for range 2 {
+		queue.scheduleSession(&session{}, time.Hour)
+		queue.scheduleSession(&session{hasNarrowLink: true}, now)
+	}
+	require.Equal(t, now-time.Hour, queue.measureLateness(now))
+	for _, isNarrow := range []bool{true, false, true, false} {
+		s, lateness := queue.popDueSession(now)
+		require.Equal(t, isNarrow, s.hasNarrowLink)
+		require.Equal(t, isNarrow, lateness == 0)
 	}
 }

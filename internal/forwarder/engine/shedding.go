@@ -9,7 +9,7 @@ const (
 	// sheddingPassInterval limits the passes over all viewers while the shed share grows.
 	sheddingPassInterval = 100 * time.Millisecond
 	// Between these latenesses, a service finds whole pictures that can still be shown.
-	minBacklogLateness, maxBacklogLateness = 20 * time.Millisecond, 400 * time.Millisecond
+	minBacklogLateness, maxBacklogLateness = 20 * time.Millisecond, 550 * time.Millisecond
 )
 
 // applyShedding asks for the keyframes of the downshifts now, not at each viewer's next service, which is late.
@@ -58,17 +58,21 @@ func (s *session) deferThumbnails(lateness time.Duration) (deferredSlots uint64)
 	return deferredSlots
 }
 
-// collectMainBacklog adds the main tile's pictures that its cursor is about to skip for a newer keyframe,
-// and returns their IP size. They have waited for the loop and not for the link, which can carry them.
+// collectMainBacklog adds the pictures that cursors are about to skip for a newer keyframe, the main tile's
+// first, and returns their IP size. They have waited for the loop and not for the link, which can carry them.
 func (s *session) collectMainBacklog(lateness time.Duration, budgetBytes int) (ipBytes int) {
-	if lateness < minBacklogLateness || lateness > maxBacklogLateness || s.mainSlot == nil {
+	if lateness < minBacklogLateness || lateness > maxBacklogLateness {
 		return 0
 	}
-	if newest := s.mainSlot.source.findActiveStream(); newest == nil || !s.mainSlot.cursor.CanSeekKeyframe(newest.log) {
-		return 0
-	}
-	for size := 1; size > 0 && ipBytes < budgetBytes; ipBytes += size {
-		size = s.loop.builder.addMedia(s.mainSlot)
+	isStarved := s.loop.governor.IsStarved(s.loop.now)
+	for _, tile := range s.viewing.tileSlots {
+		newest := tile.source.findActiveStream()
+		if newest == nil || !tile.cursor.CanSeekKeyframe(newest.log) || tile != s.mainSlot && (isStarved || s.hasNarrowLink) {
+			continue
+		}
+		for size := 1; size > 0 && ipBytes < budgetBytes; ipBytes += size {
+			size = s.loop.builder.addMedia(tile)
+		}
 	}
 	return ipBytes
 }
