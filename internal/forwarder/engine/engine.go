@@ -142,6 +142,7 @@ func (l *Loop) CloseMeeting(key relay.MeetingKey, onClosed func()) {
 			l.builder.releaseReferences()
 		}
 		l.flushBatch()
+		l.settleOffer(true)
 		onClosed()
 	})
 }

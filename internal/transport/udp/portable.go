@@ -20,7 +20,6 @@ type portableSocket struct {
 	signal           chan struct{}
 	readerDone       chan struct{}
 	received         []Message
-	segments         []Message
 	receiveDropCount atomic.Uint64
 	sendDropCount    atomic.Uint64
 }
@@ -78,10 +77,10 @@ func (s *portableSocket) Receive() ([]Message, error) {
 }
 
 func (s *portableSocket) Send(messages []Message) int {
-	acceptedCount := len(messages)
+	acceptedCount, segments := len(messages), make([]Message, 0, MaxSegmentCount)
 	for _, message := range messages {
-		s.segments = appendSegments(s.segments[:0], message)
-		for _, segment := range s.segments {
+		segments = appendSegments(segments[:0], message)
+		for _, segment := range segments {
 			if _, err := s.connection.WriteToUDPAddrPort(segment.Payload, segment.Remote); err != nil {
 				s.sendDropCount.Add(1)
 				acceptedCount--
