@@ -19,27 +19,16 @@ type sendBatch struct {
 	// data holds the payloads of messages. It is allocated on first use and never grows.
 	data    []byte
 	ipBytes int
-	// number counts the loop's batches.
-	number uint64
-	// followsOffer means that a destination also has a message in the loop's offered batch.
-	followsOffer bool
-	// isSent is the result of transmitBatch.
-	isSent bool
-}
-
-// reserveSpace flushes the batch unless messageCount further messages of byteCount in total fit.
-func (l *Loop) reserveSpace(messageCount, byteCount int) {
-	if len(l.batch.messages)+messageCount > udp.BatchSize || len(l.batch.data)+byteCount > batchBytes {
-		l.flushBatch()
-	}
 }
 
 // reserveMessage returns an empty buffer with room for maxBytes. The caller fills it and calls commitMessage.
 func (l *Loop) reserveMessage(maxBytes int) []byte {
-	l.reserveSpace(1, maxBytes)
 	batch := &l.batch
 	if batch.data == nil {
 		batch.data = make([]byte, 0, batchBytes)
+	}
+	if len(batch.messages) == udp.BatchSize || len(batch.data)+maxBytes > batchBytes {
+		l.flushBatch()
 	}
 	return batch.data[len(batch.data):len(batch.data)]
 }
@@ -58,39 +47,21 @@ func (l *Loop) queueDatagram(datagram []byte, destination netip.AddrPort) {
 	l.commitMessage(append(l.reserveMessage(len(datagram)), datagram...), destination, 0, 1)
 }
 
-// flushBatch sends the batch or offers it to the other loops.
+// flushBatch sends the batch. The lease is checked when the batch's contents are
+// final, so it was still held after every packet in the batch was received.
 func (l *Loop) flushBatch() {
-	isOfferFree, ipBytes := l.settleOffer(l.batch.followsOffer), l.batch.ipBytes
-	if len(l.batch.messages) == 0 {
+	batch := &l.batch
+	if len(batch.messages) == 0 {
 		return
 	}
-	nextNumber := l.batch.number + 1
-	if isOfferFree && l.offer.isEnabled.Load() {
-		l.batch, l.offer.batch = l.offer.batch, l.batch
-		l.offer.state.Store(offerOpen)
-	} else {
-		l.transmitBatch(&l.batch)
-		l.recycleBatch(&l.batch)
-	}
-	l.batch.number, l.now = nextNumber, l.readClock()
-	l.egressResumeTime = l.config.Egress.ChargeBytes(l.now, ipBytes)
-}
-
-// transmitBatch may run on any loop. The lease is checked when the batch's contents
-// are final, so it was still held after every packet in the batch was received.
-func (l *Loop) transmitBatch(batch *sendBatch) {
-	if batch.isSent = l.config.Host.HoldsLease(); batch.isSent {
+	if l.config.Host.HoldsLease() {
 		l.socket.Send(batch.messages)
-	}
-}
-
-// recycleBatch counts and empties a batch after transmitBatch.
-func (l *Loop) recycleBatch(batch *sendBatch) {
-	if batch.isSent {
 		l.counters.SentMessages += uint64(len(batch.messages))
 		l.counters.SentBytes += uint64(batch.ipBytes)
 	} else {
 		l.counters.UnleasedMessages += uint64(len(batch.messages))
 	}
-	*batch = sendBatch{messages: batch.messages[:0], data: batch.data[:0]}
+	l.now = l.readClock()
+	l.egressResumeTime = l.config.Egress.ChargeBytes(l.now, batch.ipBytes)
+	batch.messages, batch.data, batch.ipBytes = batch.messages[:0], batch.data[:0], 0
 }

@@ -108,12 +108,7 @@ func (b *burstBuilder) sendBurst() {
 	}
 	s, loop := b.session, b.session.loop
 	plan := b.planner.PlanBurst(b.sizes[:b.count], s.computeMessageCost())
-	order, maxBytes, ipBytes := plan.Order, 0, 0
-	for _, run := range plan.Runs {
-		maxBytes += run.PacketCount * run.SegmentBytes
-	}
-	loop.reserveSpace(len(plan.Runs), maxBytes)
-	s.joinBatch()
+	order, ipBytes := plan.Order, 0
 	for _, run := range plan.Runs {
 		message := loop.reserveMessage(run.PacketCount * run.SegmentBytes)
 		for _, index := range order[:run.PacketCount-1] {
@@ -204,7 +199,6 @@ func (b *burstBuilder) sendProbe(ipBytes int) {
 			rtpheader.PutPadding(datagram[rtpheader.DownlinkBytes : probeDatagramBytes-srtp.TagBytes])
 			b.sealRTP(datagram, &header, s.viewing.tileSlots[0].redirectToRTX(&header), false)
 		}
-		s.joinBatch()
 		sentBytes := loop.commitMessage(message, s.address, probeDatagramBytes, count)
 		ipBytes -= sentBytes
 		s.meeting.clientBytes += uint64(sentBytes)

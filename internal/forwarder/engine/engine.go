@@ -142,7 +142,6 @@ func (l *Loop) CloseMeeting(key relay.MeetingKey, onClosed func()) {
 			l.builder.releaseReferences()
 		}
 		l.flushBatch()
-		l.settleOffer(true)
 		onClosed()
 	})
 }

@@ -81,7 +81,6 @@ type Loop struct {
 	rebindingBudget int
 
 	inbox inbox
-	offer batchOffer
 	// ended is closed when Run returns.
 	ended chan struct{}
 	// progressDeadline is the time by which a healthy loop starts its next iteration.
@@ -117,7 +116,6 @@ func (l *Loop) HasProgress() bool { return readClock() < time.Duration(l.progres
 func (l *Loop) Run(ctx context.Context) error {
 	defer close(l.ended)
 	defer l.unbindCore()
-	defer l.withdrawOffers()
 	defer context.AfterFunc(ctx, l.socket.Wake)()
 	defer l.handshakes.group.Wait()
 	defer func() {
@@ -144,7 +142,6 @@ func (l *Loop) sendOutput() (hasDueSessions bool) {
 		l.runMaintenance()
 	}
 	hasDueSessions = l.serviceDueSessions()
-	l.updateOffering(hasDueSessions)
 	l.flushBatch()
 	l.flushRelayBundles()
 	return hasDueSessions
@@ -233,15 +230,8 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 	}
 	wakeTime = l.handshakes.findNextTime(wakeTime)
 	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
-	hasSent, isOfferExpected := l.sendOfferedBatch()
-	if hasSent {
-		return
-	}
 	startTime := readClock()
-	if isOfferExpected && l.isBound {
-		wakeTime = startTime + offerPollInterval
-		sleepThread(offerPollInterval)
-	} else if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
+	if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
 		wakeTime = startTime + pollInterval
 		l.sleepForPollInterval()
 	} else if wakeTime > startTime {

@@ -33,8 +33,6 @@ type session struct {
 	nextReportTime     time.Duration
 	// paddingCredit is the number of padding bytes that the session may still add.
 	paddingCredit int
-	// batchNumber is the last batch with RTP or RTCP for the session.
-	batchNumber uint64
 
 	// slots holds the video slots, then the audio slots.
 	slots           []slot

@@ -20,6 +20,7 @@ type portableSocket struct {
 	signal           chan struct{}
 	readerDone       chan struct{}
 	received         []Message
+	segments         []Message
 	receiveDropCount atomic.Uint64
 	sendDropCount    atomic.Uint64
 }
@@ -77,10 +78,10 @@ func (s *portableSocket) Receive() ([]Message, error) {
 }
 
 func (s *portableSocket) Send(messages []Message) int {
-	acceptedCount, segments := len(messages), make([]Message, 0, MaxSegmentCount)
+	acceptedCount := len(messages)
 	for _, message := range messages {
-		segments = appendSegments(segments[:0], message)
-		for _, segment := range segments {
+		s.segments = appendSegments(s.segments[:0], message)
+		for _, segment := range s.segments {
 			if _, err := s.connection.WriteToUDPAddrPort(segment.Payload, segment.Remote); err != nil {
 				s.sendDropCount.Add(1)
 				acceptedCount--

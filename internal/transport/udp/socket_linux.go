@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -19,7 +18,7 @@ type batchSocket struct {
 	*waiter
 	descriptor   int
 	ipv6         bool
-	segmentation atomic.Bool
+	segmentation bool
 	localAddress netip.AddrPort
 
 	incoming       headerBatch
@@ -28,15 +27,12 @@ type batchSocket struct {
 	// usedHeaderCount is the number of incoming headers that the kernel overwrote in the last call.
 	usedHeaderCount int
 
-	// Send uses outgoing, or spareBatches while another call holds outgoingMutex.
-	outgoing      headerBatch
-	outgoingMutex sync.Mutex
+	outgoing headerBatch
+	segments []Message
 
 	receiveDropCount atomic.Uint64
 	sendDropCount    atomic.Uint64
 }
-
-var spareBatches = sync.Pool{New: func() any { return new(headerBatch) }}
 
 // Listen opens a Socket.
 func Listen(options Options) (Socket, error) {
@@ -89,7 +85,7 @@ func (s *batchSocket) setOptions(options Options) error {
 			setOption(unix.SOL_SOCKET, unix.SO_RCVBUF, options.BufferBytes),
 			setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, options.BufferBytes))
 	}
-	s.segmentation.Store(!options.DisableSegmentation && setOption(unix.IPPROTO_UDP, unix.UDP_SEGMENT, 0) == nil)
+	s.segmentation = !options.DisableSegmentation && setOption(unix.IPPROTO_UDP, unix.UDP_SEGMENT, 0) == nil
 	return err
 }
 
@@ -150,16 +146,9 @@ func (s *batchSocket) Receive() ([]Message, error) {
 }
 
 func (s *batchSocket) Send(messages []Message) int {
-	batch := &s.outgoing
-	if s.outgoingMutex.TryLock() {
-		defer s.outgoingMutex.Unlock()
-	} else {
-		batch = spareBatches.Get().(*headerBatch)
-		defer spareBatches.Put(batch)
-	}
 	acceptedCount := 0
 	for len(messages) > 0 {
-		count, errno := s.sendBatch(batch, messages)
+		count, errno := s.sendBatch(messages)
 		if count > 0 {
 			acceptedCount += count
 			messages = messages[count:]
@@ -170,9 +159,9 @@ func (s *batchSocket) Send(messages []Message) int {
 		}
 		if errno == unix.EIO {
 			// The route's device cannot checksum segments.
-			s.segmentation.Store(false)
+			s.segmentation = false
 		}
-		if isSegmented(&messages[0]) && errno != unix.EAGAIN && s.sendSegmentsSeparately(batch, messages[0]) {
+		if isSegmented(&messages[0]) && errno != unix.EAGAIN && s.sendSegmentsSeparately(messages[0]) {
 			acceptedCount++
 		} else {
 			s.sendDropCount.Add(1)
@@ -183,24 +172,25 @@ func (s *batchSocket) Send(messages []Message) int {
 }
 
 // sendBatch passes the longest sendable prefix of messages to one system call.
-func (s *batchSocket) sendBatch(batch *headerBatch, messages []Message) (int, unix.Errno) {
+func (s *batchSocket) sendBatch(messages []Message) (int, unix.Errno) {
 	count := 0
 	for ; count < min(len(messages), BatchSize); count++ {
 		message := &messages[count]
-		if (!s.segmentation.Load() && isSegmented(message)) || (!s.ipv6 && !message.Remote.Addr().Is4()) {
+		if (!s.segmentation && isSegmented(message)) || (!s.ipv6 && !message.Remote.Addr().Is4()) {
 			break
 		}
-		batch.prepareSend(count, message, s.ipv6)
+		s.outgoing.prepareSend(count, message, s.ipv6)
 	}
 	if count == 0 {
 		return 0, unix.EINVAL
 	}
-	return s.callBatch(unix.SYS_SENDMMSG, batch.headers[:count])
+	return s.callBatch(unix.SYS_SENDMMSG, s.outgoing.headers[:count])
 }
 
-func (s *batchSocket) sendSegmentsSeparately(batch *headerBatch, message Message) bool {
-	for remainder := appendSegments(make([]Message, 0, MaxSegmentCount), message); len(remainder) > 0; {
-		count, _ := s.sendBatch(batch, remainder)
+func (s *batchSocket) sendSegmentsSeparately(message Message) bool {
+	s.segments = appendSegments(s.segments[:0], message)
+	for remainder := s.segments; len(remainder) > 0; {
+		count, _ := s.sendBatch(remainder)
 		if count == 0 {
 			return false
 		}

@@ -51,8 +51,9 @@ type Options struct {
 	DisableSegmentation bool
 }
 
-// Socket is a non-blocking UDP socket. Receive and Wait belong to one goroutine. The other
-// methods are safe from any goroutine. Call Close after all other calls have returned.
+// Socket is a non-blocking UDP socket. Receive and Wait belong to one goroutine
+// and Send to one goroutine, which may be the same. Wake, Statistics and
+// LocalAddress are safe from any goroutine. Call Close after all other calls have returned.
 type Socket interface {
 	// Receive returns up to BatchSize queued datagrams, or none. The caller may
 	// modify them; they are valid until the next call.
