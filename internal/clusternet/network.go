@@ -20,8 +20,6 @@ import (
 const (
 	// maxMessageBytes fits the assignments or load reports of a whole zone in one message.
 	maxMessageBytes = 256 << 20
-	// flowWindowBytes is fixed, which spares the ping that gRPC otherwise sends to size its window.
-	flowWindowBytes = 4 << 20
 	// keepaliveInterval is gRPC's minimum. Leases and stream heartbeats detect failures sooner.
 	keepaliveInterval = 10 * time.Second
 )
@@ -78,14 +76,12 @@ func (n *Network) NewServer(allowedRoles ...pki.Role) *grpc.Server {
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		return checkRole(state, allowedRoles)
 	}
-	return grpc.NewServer(
+	return grpc.NewServer(append(ListServerTuningOptions(),
 		grpc.Creds(credentials.NewTLS(tlsConfig)),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
-		grpc.StaticStreamWindowSize(flowWindowBytes),
-		grpc.StaticConnWindowSize(flowWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
-	)
+	)...)
 }
 
 // Dial returns a gRPC client for the node at address, which must have serverRole.
@@ -95,17 +91,15 @@ func (n *Network) Dial(address string, serverRole pki.Role) (*grpc.ClientConn, e
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		return checkRole(state, []pki.Role{serverRole})
 	}
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+address, append(ListDialTuningOptions(),
 		grpc.WithAuthority(pki.ServerName),
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithContextDialer(n.DialTCP),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
-		grpc.WithStaticStreamWindowSize(flowWindowBytes),
-		grpc.WithStaticConnWindowSize(flowWindowBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveInterval / 2}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
 		}),
-	)
+	)...)
 }

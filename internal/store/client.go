@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 )
 
 const (
@@ -75,10 +76,10 @@ func NewClient(options ClientOptions) (*Client, error) {
 
 func newEtcdClientConfig(address string, options ClientOptions) clientv3.Config {
 	reconnect := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay}
-	dialOptions := []grpc.DialOption{
+	dialOptions := append(clusternet.ListDialTuningOptions(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 3 * time.Second}),
 		grpc.WithNoProxy(),
-	}
+	)
 	if options.TLS != nil && options.TLS.ServerName != "" {
 		// Without it, gRPC verifies the certificate against the member's address.
 		dialOptions = append(dialOptions, grpc.WithAuthority(options.TLS.ServerName))

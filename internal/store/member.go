@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
+
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 )
 
 // leadershipPollInterval bounds the delay in noticing a lost leadership: etcd
@@ -63,7 +65,7 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 		return nil, err
 	}
 	var guard stopGuard
-	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(guard.intercept)}
+	config.GRPCAdditionalServerOptions = append(clusternet.ListServerTuningOptions(), grpc.ChainUnaryInterceptor(guard.intercept))
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)

@@ -148,5 +148,9 @@ func setAddresses(config *embed.Config, options *MemberOptions) error {
 	config.ListenPeerUrls = []url.URL{options.GetURL(cmp.Or(options.PeerListenAddress, ownAddress))}
 	config.AdvertiseClientUrls = []url.URL{options.GetURL(options.ClientAddress)}
 	config.ListenClientUrls = config.AdvertiseClientUrls
+	if options.TLS != nil {
+		// Nothing uses this listener. Without it, etcd serves gRPC through net/http, with three writes per response.
+		config.ListenClientHttpUrls = []url.URL{options.GetURL("localhost:0")}
+	}
 	return nil
 }
