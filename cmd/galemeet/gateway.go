@@ -16,6 +16,7 @@ func newGatewayCommand() *cobra.Command {
 	var options gateway.Options
 	command := newNodeCommand(pki.RoleGateway, "Run a gateway, which clients connect to",
 		func(ctx context.Context, environment *node.Environment) error {
+			prepareGatewayHeap()
 			return gateway.Run(ctx, environment, options)
 		})
 	flags := command.Flags()

@@ -16,6 +16,7 @@ func newGlobalControllerCommand() *cobra.Command {
 	var options globalcontroller.Options
 	command := newNodeCommand(pki.RoleGlobalController, "Run one replica of the global controller and the store",
 		func(ctx context.Context, environment *node.Environment) error {
+			prepareGlobalControllerHeap()
 			return globalcontroller.Run(ctx, environment, options)
 		})
 	command.Flags().StringVar(&options.DataDirectory, "data-directory", "", "directory of the store's log and database")
