@@ -113,7 +113,7 @@ func (m *Member) Done() <-chan struct{} { return m.etcd.Server.StopNotify() }
 // GetClient returns a client that calls this member in process. Close closes it.
 func (m *Member) GetClient() *Client { return m.client }
 
-// GetClientAddress returns the address on which the member accepts clients.
+// GetClientAddress returns the address on which a member without TLS accepts clients.
 func (m *Member) GetClientAddress() string { return m.etcd.Clients[0].Addr().String() }
 
 // GetPeerListenAddress returns the address on which the member accepts its peers.

@@ -150,7 +150,7 @@ func setAddresses(config *embed.Config, options *MemberOptions) error {
 	config.ListenClientUrls = config.AdvertiseClientUrls
 	if options.TLS != nil {
 		// Nothing uses this listener. Without it, etcd serves gRPC through net/http, with three writes per response.
-		config.ListenClientHttpUrls = []url.URL{options.GetURL("localhost:0")}
+		config.ListenClientHttpUrls = []url.URL{options.GetURL("127.0.0.1:0")}
 	}
 	return nil
 }
