@@ -27,7 +27,7 @@ const (
 	// blockBytes is the size at which a shard's buffer becomes a block. Larger blocks mean fewer
 	// reads, but a writer holds one buffer for each of its meetings.
 	blockBytes = 16 << 10
-	// fileBufferBytes keeps one write system call, which runs on a generator's loop, near 50 µs.
+	// fileBufferBytes keeps one write system call, which takes a generator loop's core, near 50 µs.
 	fileBufferBytes = 64 << 10
 )
 
@@ -41,7 +41,7 @@ const WorkerNameSeparator = "-worker-"
 // The write methods do not retain a record; Close returns the first I/O error.
 type Writer struct {
 	mutex  sync.Mutex
-	file   *os.File
+	file   *backgroundFile
 	output *bufio.Writer
 	// shards is nil after Close, and later records are discarded.
 	shards map[uint32]*codec
@@ -56,7 +56,8 @@ func NewWriter(directory, name string) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
-	w := &Writer{file: file, output: bufio.NewWriterSize(file, fileBufferBytes), shards: map[uint32]*codec{}}
+	background := newBackgroundFile(file)
+	w := &Writer{file: background, output: bufio.NewWriterSize(background, fileBufferBytes), shards: map[uint32]*codec{}}
 	_, _ = w.output.WriteString(fileMagic) // bufio.Writer keeps the first error for Flush.
 	return w, nil
 }
