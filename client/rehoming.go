@@ -17,7 +17,9 @@ const (
 	// handoverTimeout closes the old transport of a planned move although some tile has no keyframe on the new one.
 	handoverTimeout = 2500 * time.Millisecond
 	// handoverPollInterval is the delay between the end of a planned move and CloseTransport.
-	handoverPollInterval = 50 * time.Millisecond
+	handoverPollInterval = 25 * time.Millisecond
+	// handoverStallTimeout is the silence of the main tile after which the old transport counts as stalled.
+	handoverStallTimeout = 120 * time.Millisecond
 	// maxFencedTransportCount bounds the closed transports whose arrivals are still reported.
 	maxFencedTransportCount = 2
 )
@@ -205,11 +207,25 @@ func (e *Engine) runMediaTimers(now time.Duration) {
 		return
 	}
 	if now < newest.stateTime+handoverTimeout && !e.isHandoverComplete(now, newest) {
+		e.reportStalledMainTile(now, newest)
 		e.scheduleTimer(now + handoverPollInterval)
 		return
 	}
 	for _, older := range e.media.transports[:len(e.media.transports)-1] {
 		e.releaseTransport(now, older, errReplaced)
+	}
+}
+
+// reportStalledMainTile asks the new transport for a replay if the old one has stopped delivering the main tile.
+func (e *Engine) reportStalledMainTile(now time.Duration, newest *transport) {
+	// The forwarder gets its keys after the client, and discards earlier requests.
+	if len(e.slots.tiles) == 0 || now < newest.stateTime+handoverPollInterval {
+		return
+	}
+	tile := e.slots.tiles[0]
+	source := e.media.sources[tile.SourceID]
+	if source != nil && now-source.deliveryTime > handoverStallTimeout && !newest.receiver.videoSlots[tile.Slot].buffer.isStarted {
+		newest.requestKeyframe(now, tile.Slot)
 	}
 }
 

@@ -78,6 +78,17 @@ func TestCloseOldTransportWithoutWaitingForSuspendedTile(t *testing.T) {
 	require.EqualValues(t, 1, h.takeMessage().CloseTransport.TransportID)
 }
 
+func TestAskSuccessorForReplayOnlyWhileMainTileIsStalled(t *testing.T) {
+	h, old := startConnected(t)
+	old.sendPicture(1, 1, true)
+	successor, _ := h.rehome(1, buildAssignment(2, 1, 2), true)
+	old.sendPicture(2, 1, false)
+	h.advanceTime(handoverStallTimeout)
+	require.Empty(t, takeRTCP[*rtcp.PictureLossIndication](successor))
+	h.advanceTime(handoverPollInterval)
+	require.Len(t, takeRTCP[*rtcp.PictureLossIndication](successor), 1)
+}
+
 func TestSwitchToSlowerSuccessorAfterEqualPicture(t *testing.T) {
 	h, old := startConnected(t)
 	successor, _ := h.rehome(1, buildAssignment(2, 1, 2), true)

@@ -57,6 +57,7 @@ type forwarder struct {
 	registry    *registry
 	providers   *providerexchange.Client
 	relief      reliefRequester
+	collections collectionDeferrer
 }
 
 // Run serves until ctx is canceled and the meetings have moved away, or until a socket fails.
@@ -87,7 +88,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 func newForwarder(
 	environment *node.Environment, options Options, certificate *dtls.Certificate, sockets *ports, providers *providerexchange.Client,
 ) *forwarder {
-	f := &forwarder{environment: environment, providers: providers}
+	f := &forwarder{environment: environment, providers: providers, collections: make(collectionDeferrer)}
 	f.relaySocket = newRelaySocket(sockets.relay, environment.Secrets.ClusterKey, func() bool { return f.HoldsLease() })
 	limitKbps := uint64(math.Ceil(environment.Config.Forwarder.EgressLimitMbps * 1000))
 	loopConfig := engine.Config{
@@ -96,7 +97,7 @@ func newForwarder(
 		Egress:          overload.NewEgressLimiter(limitKbps),
 		Cores:           engine.ListPermittedCores(),
 		MaxPaddingShare: environment.Config.Forwarder.MaxPaddingShare,
-		OnOverload:      func() { f.RequestLoadReport() },
+		OnOverload:      f.handleOverload,
 	}
 	if !environment.Config.Forwarder.DisableProviderGroups {
 		loopConfig.Providers = providers
@@ -129,6 +130,7 @@ func (f *forwarder) serve(ctx context.Context, sockets *ports, drainTimeout time
 	group.Go(func() error { return server.Serve(sockets.control) })
 	group.Go(f.receiveDatagrams)
 	group.Go(func() error { f.relief.run(serveContext, f.environment.GlobalLeader); return nil })
+	group.Go(func() error { f.collections.run(serveContext); return nil })
 	group.Go(func() error { f.providers.Run(serveContext); return nil })
 	group.Go(func() error { sockets.bridge.Run(serveContext); return nil })
 	group.Go(func() error { return f.Run(serveContext) })

@@ -41,6 +41,11 @@ func (f *forwarder) collectLoad() *clusterpb.LoadReport {
 	return &clusterpb.LoadReport{Forwarder: load}
 }
 
+func (f *forwarder) handleOverload() {
+	f.RequestLoadReport()
+	f.collections.requestDeferral()
+}
+
 func (f *forwarder) hasProgress() bool {
 	for _, loop := range f.loops {
 		if !loop.HasProgress() {

@@ -50,7 +50,6 @@ func (s *slot) acceptKeyframe(now time.Duration, log *packetlog.Log) bool {
 		// A fresh keyframe would start the enhancement layers too, which the link need not carry twice.
 		return age > packetlog.FreshKeyframeAge || s.cursor.GetTargetLayer() == 0
 	}
-	s.cursor.SkipThrough(log.GetPosition(start))
 	return false
 }
 
@@ -87,6 +86,10 @@ func (s *session) reportAwaitedTiles() {
 // no NACK for packets before the first that it receives, but it still accepts them.
 func (s *slot) retransmitFirstPackets() {
 	session := s.session
+	if s.cursor.GetSentCount() == 0 {
+		s.replayOnRequest()
+		return
+	}
 	if !s.cursor.IsStarting(session.loop.now) || session.rtxPayloadType == 0 || len(session.retransmissions) > firstPacketCount {
 		return
 	}
@@ -94,4 +97,17 @@ func (s *slot) retransmitFirstPackets() {
 		session.retransmissions = append(session.retransmissions, retransmission{s, sequence})
 	}
 	session.scheduleService(session.loop.now)
+}
+
+// replayOnRequest starts a replay on any link, for a client whose previous transport has stopped delivering.
+func (s *slot) replayOnRequest() {
+	if s.source == nil || !s.session.viewing.reportsPositions {
+		return
+	}
+	now, bandwidth := s.session.loop.now, &s.session.bandwidth
+	if newest := s.source.findActiveStream(); newest != nil {
+		bandwidth.chargeReplay(now, s.cursor.SeekKeyframe(now, newest.log, bandwidth.getReplayBudget(now)))
+		s.session.readySlots |= 1 << s.index
+		s.session.scheduleService(now)
+	}
 }

@@ -82,3 +82,20 @@ func TestAudioStopsAtTheHandOverAndResumesAfterItsTimeout(t *testing.T) {
 	s.runTicks(int(2 * maintenanceInterval / tickDuration))
 	require.Greater(t, audio.GetSentCount(), packetCount)
 }
+
+func TestSuccessorOnNarrowLinkReplaysOnlyOnRequest(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	s.runTicks(200)
+	old := s.viewers[0].session
+	s.addViewer(old.meeting, 200, old.viewing.requestedTiles)
+	successor := s.viewers[1].session
+	successor.config.InitialEstimateKbps = 1600
+	successor.startBandwidthEstimation()
+	successor.viewing.successionTime, successor.viewing.reportsPositions = s.getTime(), true
+	s.runTicks(pictureTickCount)
+	require.Zero(t, s.viewers[1].markerCount)
+
+	successor.handleRTCPPacket(rtcppacket.Packet{Kind: rtcppacket.KindKeyframeRequest, MediaSSRC: successor.slots[0].ssrc})
+	s.runTicks(pictureTickCount)
+	require.Equal(t, s.viewers[0].markerCount, s.viewers[1].markerCount)
+}

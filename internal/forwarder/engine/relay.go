@@ -79,7 +79,7 @@ func (s *stream) sendSubscription() {
 		s.endSubscription()
 		return
 	}
-	if state.last.LayerCount == 0 && loop.governor.IsStarved(loop.now) && s.source.isOnlyThumbnail() {
+	if state.last.LayerCount == 0 && loop.governor.IsStarved(loop.now) && s.isOnlyThumbnail() {
 		// The maintenance subscribes once the loop has time to send thumbnails.
 		return
 	}

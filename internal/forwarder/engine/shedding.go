@@ -37,10 +37,9 @@ func (l *Loop) reportOverload() {
 	}
 }
 
-// isOnlyThumbnail reports whether the source is video that is no viewer's main tile and is not relayed.
-func (s *source) isOnlyThumbnail() bool {
-	return !s.audio && !slices.ContainsFunc(s.streams, func(relayed *stream) bool { return len(relayed.links) > 0 }) &&
-		!slices.ContainsFunc(s.subscribers, func(tile *slot) bool { return tile.isFirstTile() })
+// isOnlyThumbnail reports whether the stream is video that is no viewer's main tile and is not relayed.
+func (s *stream) isOnlyThumbnail() bool {
+	return !s.source.audio && len(s.links) == 0 && !slices.ContainsFunc(s.source.subscribers, (*slot).isFirstTile)
 }
 
 // isFirstTile is also true for a first tile that is being bound.

@@ -67,7 +67,9 @@ func TestStarvedLoopFollowsOnlyMainTilesToAnotherForwarder(t *testing.T) {
 	}
 	m := s.viewers[0].session.meeting
 	state := m.state
+	state.Forwarders = []uint64{2}
 	for _, publisher := range s.publishers {
+		publisher.video.links = []link{{peer: Peer{Incarnation: 2}, layerCount: 1}}
 		moved := relay.StreamID{SourceID: publisher.video.id.SourceID, Generation: 2}
 		state.Routes = append(state.Routes, Route{Stream: moved, Upstream: Peer{Incarnation: 2}})
 	}
