@@ -97,7 +97,9 @@ func (s *session) allocateLayers() {
 		}
 	}
 	s.loop.advanceProviderGroups()
-	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), controller.GetLimits(now))
+	limits := controller.GetLimits(now)
+	limits.EnhancementRaiseKbps -= s.sumUnrequestedKbps()
+	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), limits)
 
 	s.bandwidth.baseKbps, s.burstInterval = result.BaseKbps, controller.GetBurstInterval()
 	s.mainSlot = nil
@@ -123,6 +125,18 @@ func (s *session) allocateLayers() {
 	if len(tiles) > 0 {
 		s.reportStatus(estimateKbps)
 	}
+}
+
+// sumUnrequestedKbps returns the rate of the layers that the viewer no longer requests, such as those of
+// the previous speaker. They use the link until their source's next keyframe.
+func (s *session) sumUnrequestedKbps() (totalKbps int) {
+	for _, slot := range s.viewing.tileSlots {
+		rates := &slot.source.rates
+		if layer := min(int8(slot.cursor.GetLayer()), rates.TopLayer); layer > slot.maxLayer {
+			totalKbps += int(rates.CumulativeKbps[layer] - rates.CumulativeKbps[slot.maxLayer])
+		}
+	}
+	return totalKbps
 }
 
 // estimateAudioKbps counts one speaker in full and smooths the others. A slot keeps its source for a

@@ -46,7 +46,7 @@ func (s *session) service(lateness time.Duration) {
 		}
 		budgetBytes += int(credit.Milliseconds()) * controller.EstimateKbps() / 8
 	}
-	budgetBytes -= s.collectMainBacklog(lateness, budgetBytes)
+	budgetBytes -= s.collectLateBacklog(lateness, budgetBytes)
 	s.seekReadySlots()
 	deferredSlots := s.deferThumbnails(lateness)
 	budgetBytes -= s.collectAudio()

@@ -57,9 +57,9 @@ func (s *session) deferThumbnails(lateness time.Duration) (deferredSlots uint64)
 	return deferredSlots
 }
 
-// collectMainBacklog adds the pictures that cursors are about to skip for a newer keyframe, the main tile's
+// collectLateBacklog adds the pictures that cursors are about to skip for a newer keyframe, the main tile's
 // first, and returns their IP size. They have waited for the loop and not for the link, which can carry them.
-func (s *session) collectMainBacklog(lateness time.Duration, budgetBytes int) (ipBytes int) {
+func (s *session) collectLateBacklog(lateness time.Duration, budgetBytes int) (ipBytes int) {
 	if lateness < minBacklogLateness || lateness > maxBacklogLateness {
 		return 0
 	}

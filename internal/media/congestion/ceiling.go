@@ -3,6 +3,8 @@ package congestion
 import (
 	"math"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
 
 const (
@@ -30,14 +32,6 @@ const (
 	// A link that has fallen to less than maxFallenRatio times the offered rate is the bottleneck.
 	maxFallenRatio = 4
 
-	// If the capacity appears to rise by reboundGain within reboundWindow of an overload, a token
-	// bucket has refilled: real recoveries are rarely so soon.
-	reboundGain   = 1.3
-	reboundWindow = 3 * time.Second
-
-	// An overload of fewer than minOverloadSampleCount samples was a stall of the path or of a host.
-	minOverloadSampleCount = 2
-
 	// A ceiling stays only if bursts pass hiddenLimitGain times faster. Otherwise it came from noise,
 	// and the bursts measure the path well enough.
 	hiddenLimitGain = 2
@@ -57,6 +51,10 @@ const (
 	maxBucketBytes    = 64_000
 	minTrialHoldTime  = 250 * time.Millisecond
 	maxTrialHoldTime  = 1500 * time.Millisecond
+
+	// At a token bucket, the trial first sends maxBucketBytes above the ceiling, so slowly that at most
+	// bucketQueueBytes queue until feedback ends it. Such a trial loses nothing, and needs no backoff.
+	bucketQueueBytes = 4000
 
 	// trialLossScore is the loss score at which a trial fails, and trialQueueDelay the added delay.
 	trialLossScore  = 5
@@ -96,6 +94,11 @@ type lossCeiling struct {
 	// overloadSampleCount is the number of capacity samples since that overload began.
 	overloadSampleCount int32
 
+	// riseTime is when bursts began to pass much faster than overloadCapacity, or 0.
+	riseTime time.Duration
+	// Once isBucketConfirmed, every overload sets a ceiling (isCeilingDue), and only a trial lifts it.
+	isBucketConfirmed, isCeilingDue bool
+
 	// fallenCapacity is the lowest capacity since a large fall, which is recent until fallEnd.
 	fallenCapacity, previousCapacity rate
 	fallEnd                          time.Duration
@@ -111,7 +114,9 @@ type lossCeiling struct {
 
 func (l *lossCeiling) isActive() bool { return l.limit > 0 }
 
-func (l *lossCeiling) isHiddenFromBursts() bool { return l.peakCapacity >= l.limit*hiddenLimitGain }
+func (l *lossCeiling) isHiddenFromBursts() bool {
+	return l.isBucketConfirmed || l.peakCapacity >= l.limit*hiddenLimitGain
+}
 
 // getTrialRate returns the total rate of the trial for packets sent at sendTime, or 0 outside a trial.
 func (c *Controller) getTrialRate(sendTime time.Duration) rate {
@@ -119,8 +124,13 @@ func (c *Controller) getTrialRate(sendTime time.Duration) rate {
 	if !l.isActive() || sendTime < l.trialStart {
 		return 0
 	}
-	doublingCount := min(float64(sendTime-l.trialStart)/float64(trialDoublingTime+2*c.roundTripTime), 10)
-	return min(l.limit*rate(math.Exp2(doublingCount)), c.demandRate*trialHeadroom)
+	startRate, elapsed, doublingTime := l.limit, sendTime-l.trialStart, trialDoublingTime+2*c.roundTripTime
+	if l.isBucketConfirmed {
+		excessRate := rateFromTransfer(bucketQueueBytes, c.roundTripTime+twcc.FeedbackInterval)
+		startRate, elapsed, doublingTime = startRate+excessRate, max(elapsed-excessRate.getDuration(maxBucketBytes), 0), doublingTime/2
+	}
+	doublingCount := min(float64(elapsed)/float64(doublingTime), 10)
+	return min(startRate*rate(math.Exp2(doublingCount)), c.demandRate*trialHeadroom)
 }
 
 func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) {
@@ -150,14 +160,19 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	}
 	duration := r.lastSendTime - l.runStart
 	switch trialRate := c.getTrialRate(r.lastSendTime); {
-	case c.capacity.latest < trialRate && l.peakCapacity < c.capacity.latest*reboundGain:
+	case c.capacity.latest < trialRate && l.peakCapacity < c.capacity.latest*reboundGain && !l.isBucketConfirmed:
 		l.limit = 0 // The trial met the capacity that bursts showed all along.
 	case trialRate > c.allocatedRate && (l.score >= trialLossScore || c.capacity.latest < trialRate):
 		c.setCeiling(now, l.limit)
 		l.isMeasuringTrial, l.excess = !c.delay.hasForeignQueue(), transfer{}
 	case trialRate > c.allocatedRate && c.delay.queueDelay > l.calmQueueDelay+trialQueueDelay+3*c.delay.jitter:
 		// Other flows fill this queue too, so the delivery rate would overstate the free capacity.
-		c.setCeiling(now, max(l.limit, trialRate*trialProvenShare))
+		provenRate := trialRate * trialProvenShare
+		if capacity := c.capacity.estimate; c.demandRate < capacity && capacity < maxFallenRatio*c.demandRate {
+			// The own link is the bottleneck, and a download fills its queue with or without the trial.
+			provenRate = max(provenRate, min(trialRate, capacity/2))
+		}
+		c.setCeiling(now, max(l.limit, provenRate))
 	case trialRate > 0 && c.hasTrialPassed(r.lastSendTime):
 		l.limit = 0
 	case l.score >= lossScoreThreshold && duration >= minLossDuration && r.lostCount > 0:
@@ -226,33 +241,6 @@ func (l *lossCeiling) trackFall(now time.Duration, capacity rate) {
 	}
 }
 
-// detectTokenBucket sets the ceiling to a capacity that was measured during an overload, if bursts
-// pass faster again soon afterwards.
-func (c *Controller) detectTokenBucket(now time.Duration, hasSample bool) {
-	l, capacity := &c.ceiling, c.capacity.estimate
-	switch {
-	case capacity < c.allocatedRate:
-		if now >= l.reboundEnd {
-			l.overloadSampleCount = 0
-		}
-		// The overload explains the loss of the packets in flight.
-		l.overloadCapacity, l.reboundEnd = capacity, now+reboundWindow
-		l.score, l.ignoreUntil, l.isMeasuringTrial = 0, now, false
-	case now >= l.reboundEnd:
-	case capacity > l.overloadCapacity*reboundGain:
-		l.reboundEnd = now
-		// A bucket refills only while its queue is empty.
-		if l.overloadSampleCount >= minOverloadSampleCount && !c.delay.hasForeignQueue() {
-			c.setCeiling(now, l.overloadCapacity)
-		}
-	case c.delay.ownQueueDelay > standingQueueDelay:
-		l.overloadCapacity = capacity
-	}
-	if hasSample && now < l.reboundEnd {
-		l.overloadSampleCount++
-	}
-}
-
 func (c *Controller) updateLossScore(r report) {
 	l := &c.ceiling
 	if r.lastSendTime-r.firstSendTime > minLossDuration {
@@ -285,6 +273,8 @@ func (c *Controller) setCeiling(now time.Duration, limit rate) {
 	maxDelay := maxTrialDelay
 	if c.delay.hasForeignQueue() {
 		maxDelay = maxSharedTrialDelay
+	} else if l.isBucketConfirmed {
+		maxDelay = minTrialDelay
 	}
 	l.trialDelay = min(max(l.trialDelay*trialBackoff, minTrialDelay), maxDelay)
 	l.trialStart = now + c.drawJittered(l.trialDelay)

@@ -42,8 +42,7 @@ type Config struct {
 	// InitialKbps is the estimate until feedback arrives: the previous transport's EstimateKbps after
 	// re-homing. Zero selects DefaultInitialKbps.
 	InitialKbps int
-	// IsUplink means that the feedback shares a client's downlink with the media that it receives. An
-	// overload there delays the feedback, and must not freeze everyone who watches this client.
+	// IsUplink means that a client sends, whose first keyframe tests InitialKbps without a probe.
 	IsUplink bool
 	// Seed makes the probe timing of this transport differ from that of others.
 	Seed uint64
@@ -72,7 +71,6 @@ type Controller struct {
 	isSheddingTiles            bool
 	// drainTime is when the sender last had no backlog, and the bottleneck no queue of this transport.
 	drainTime time.Duration
-	isUplink  bool
 	// controlBytes is the size of the RTCP that has followed the latest RTP packet.
 	controlBytes int
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
@@ -105,7 +103,7 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	if config.InitialKbps > 0 {
 		initial = clampRate(rateFromKbps(config.InitialKbps))
 	}
-	*c = Controller{estimate: initial, roundTripTime: initialRoundTripTime, drainTime: now, isUplink: config.IsUplink}
+	*c = Controller{estimate: initial, roundTripTime: initialRoundTripTime, drainTime: now}
 	c.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	if config.InitialKbps > 0 && !config.IsUplink {
 		c.prober.initialProbeCount, c.contention.ownLossEnd = initialProbeCount, now+handOverDuration

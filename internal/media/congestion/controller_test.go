@@ -112,6 +112,7 @@ func TestMissingFeedbackLimitsBytesInFlightAndThenLayers(t *testing.T) {
 	controller := path.controller
 	controller.SetRates(1300, 1300)
 	path.exchangeBursts(t, 10)
+	controller.delay.queueDelay = 2 * standingQueueDelay
 	start, sentBytes := path.now, 0
 	for ; path.now < start+2*time.Second; path.now += 10 * time.Millisecond {
 		for ; controller.GetSendBudget(path.now) > 0; sentBytes += testPacketBytes {

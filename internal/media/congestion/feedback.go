@@ -111,10 +111,11 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		estimate = min(estimate, c.ceiling.limit)
 	}
 	c.setEstimate(now, estimate)
-	pacedEstimate := c.estimate
+	// A trial's padding must not use up the media's budget.
+	pacedEstimate := max(c.estimate, c.getTrialRate(now))
 	if hasSample {
 		// Pacing follows an unconfirmed decrease until the next feedback. A wrong one delays few packets.
-		pacedEstimate = min(c.estimate, c.capacity.latest)
+		pacedEstimate = min(pacedEstimate, c.capacity.latest)
 	}
 	c.pacer.burstDuration = max(burstDuration, c.GetBurstInterval())
 	c.pacer.setEstimate(pacedEstimate, min(c.delay.ownQueueDelay, c.projectQueueDelay()+standingQueueDelay))

@@ -53,7 +53,7 @@ const (
 
 	// After feedbackTimeout without feedback, the estimate halves every feedbackHalfLife. A shorter
 	// timeout mistakes a burst of lost feedback packets for an outage.
-	feedbackTimeout  = 900 * time.Millisecond
+	feedbackTimeout  = 1100 * time.Millisecond
 	feedbackHalfLife = 150 * time.Millisecond
 )
 

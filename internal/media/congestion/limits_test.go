@@ -51,13 +51,14 @@ func TestRTCPInsideABurstDoesNotLowerTheEstimate(t *testing.T) {
 	require.InEpsilon(t, 300, path.controller.EstimateKbps(), 0.02)
 }
 
-func TestUplinkContinuesWhileItsFeedbackIsLate(t *testing.T) {
-	for _, isUplink := range []bool{false, true} {
-		controller, now := New(0, Config{InitialKbps: 1600, IsUplink: isUplink}), time.Duration(0)
+func TestLateFeedbackStopsSendingOnlyAfterAQueue(t *testing.T) {
+	for _, queueDelay := range []time.Duration{0, 2 * standingQueueDelay} {
+		controller, now := New(0, Config{InitialKbps: 1600}), time.Duration(0)
+		controller.delay.queueDelay = queueDelay
 		for ; now < 700*time.Millisecond; now += 7 * time.Millisecond {
 			controller.RecordSentPacket(now, testPacketBytes)
 		}
-		require.Equal(t, isUplink, controller.GetSendBudget(now) > 0)
+		require.Equal(t, queueDelay == 0, controller.GetSendBudget(now) > 0)
 	}
 }
 

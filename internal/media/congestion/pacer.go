@@ -36,6 +36,10 @@ const (
 	// feedback interval, two lost feedback packets and a short queue.
 	inFlightAllowance = 250 * time.Millisecond
 
+	// emptyQueueAllowance replaces it while no feedback has shown a queue or an overload. Missing feedback
+	// is then more likely lost or delayed on its own path.
+	emptyQueueAllowance = 900 * time.Millisecond
+
 	// inFlightRetryInterval is the time between bursts at the limit on bytes in flight. The receiver
 	// reports a lost packet only after a later one arrives, so sending never stops entirely.
 	inFlightRetryInterval = 150 * time.Millisecond
@@ -145,8 +149,8 @@ func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
 
 func (c *Controller) isInFlightLimitReached() bool {
 	allowance := inFlightAllowance
-	if c.isUplink && c.delay.queueDelay <= standingQueueDelay {
-		allowance = feedbackTimeout
+	if c.delay.queueDelay <= standingQueueDelay && c.pacer.lastSendTime >= c.recoveryEnd {
+		allowance = emptyQueueAllowance
 	}
 	return float32(c.history.bytesInFlight) > c.estimate.getBytesIn(c.roundTripTime+allowance)
 }

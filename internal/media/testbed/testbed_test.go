@@ -51,6 +51,7 @@ func TestLayersFollowStepsBehindTokenBucket(t *testing.T) {
 	summary := runCase(t, "steps-policer")
 	require.GreaterOrEqual(t, summary.DownshiftShareWithin2s, 0.95)
 	require.GreaterOrEqual(t, summary.UpshiftShareWithin5s, 0.85)
+	require.GreaterOrEqual(t, summary.SmoothShare, 0.75)
 	require.GreaterOrEqual(t, summary.EnhancementRatio, 0.9)
 }
 
