@@ -131,7 +131,7 @@ func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
 // RecordControlPacket records an RTCP packet, which feedback does not report. A publisher's RTCP is 5%
 // of a narrow downlink, and delays the packet that follows it.
 func (c *Controller) RecordControlPacket(now time.Duration, ipBytes int) {
-	c.controlBytes = ipBytes
+	c.controlBytes += ipBytes
 	if now != c.pacer.lastSendTime && c.delay.ownQueueDelay <= standingQueueDelay {
 		c.controlBytes = 0
 	}

@@ -42,8 +42,10 @@ func TestRTCPInsideABurstDoesNotLowerTheEstimate(t *testing.T) {
 		for range 2 {
 			arrival, _ := path.link.Send(path.now, packetBytes)
 			path.recorder.RecordPacket(arrival, path.controller.RecordSentPacket(path.now, packetBytes))
-			path.link.Send(path.now, controlBytes)
-			path.controller.RecordControlPacket(path.now, controlBytes)
+			for range 2 {
+				path.link.Send(path.now, controlBytes)
+				path.controller.RecordControlPacket(path.now, controlBytes)
+			}
 		}
 		packet := path.sendBurst(0)
 		require.NoError(t, path.controller.HandleFeedback(path.now, packet))

@@ -99,15 +99,17 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() && c.ceiling.isHiddenFromBursts() || now < p.nextTime && !isRising {
 		return 0
 	}
+	// The queueing delay of a transport that has stopped sending is out of date.
+	if c.delay.ownQueueDelay > probeDuration && now-c.pacer.lastSendTime < probeInterval/2 {
+		return 0
+	}
 	noiseSeconds, recent := c.delay.getSpacingNoise(), c.capacity.recent
 	isMeasured := recent.seconds > measuredDeviations*noiseSeconds*sqrt(max(recent.trainCount, 1)) && !isRising
 	c.capacity.recent = transfer{}
 	stretch := min(max(probeDeviations*noiseSeconds/toSeconds(probeDuration), 1), 2)
 	p.nextTime, p.lastEstimate = now+c.drawJittered(time.Duration(stretch*float32(probeInterval))), c.capacity.estimate
 	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate && !c.ceiling.isActive()
-	// The queueing delay of a transport that has stopped sending is out of date.
-	isQueued := c.delay.ownQueueDelay > probeDuration && now-c.pacer.lastSendTime < probeInterval/2
-	if isMeasured || isProven || isQueued {
+	if isMeasured || isProven {
 		return 0
 	}
 	return clampProbeBytes(min(c.capacity.lowerBound, 2*c.demandRate).getBytesIn(probeDuration) * stretch)
