@@ -63,6 +63,8 @@ func (s *session) collectLateBacklog(lateness time.Duration, budgetBytes int) (i
 	if lateness < minBacklogLateness || lateness > maxBacklogLateness {
 		return 0
 	}
+	// After a downshift, a repair of the earlier pictures would be refused.
+	ipBytes = s.collectRetransmissions(budgetBytes)
 	isStarved := s.loop.governor.IsStarved(s.loop.now)
 	for _, tile := range s.viewing.tileSlots {
 		newest := tile.source.findActiveStream()
