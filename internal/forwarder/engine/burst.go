@@ -8,6 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/media/vp9"
+	"github.com/galewood-learning/galemeet/internal/prefetch"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
@@ -25,6 +26,8 @@ const (
 // into the loop's batch. This is the only copy of a payload that a viewer costs.
 type burstBuilder struct {
 	session *session
+	// isCold means that the previous burst belonged to another meeting, so the payloads are not in the CPU's cache.
+	isCold bool
 	// now is the send time that the congestion controller records for the whole service.
 	now time.Duration
 	// The first count entries of sizes and packets describe the same packets.
@@ -41,6 +44,7 @@ type burstPacket struct {
 }
 
 func (b *burstBuilder) startBurst(s *session, now time.Duration) {
+	b.isCold = b.session == nil || b.session.meeting != s.meeting
 	b.session, b.now, b.count = s, now, 0
 }
 
@@ -71,6 +75,9 @@ func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 		return 0
 	}
 	payloadBytes := len(packet.output.Packet.Payload)
+	if b.isCold {
+		prefetch.LoadSlice(packet.output.Packet.Payload)
+	}
 	packet.slot = slot
 	slot.octetCount += uint32(payloadBytes)
 	isAudio := int(slot.index) >= b.session.videoSlotCount
