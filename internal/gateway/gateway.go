@@ -85,7 +85,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		environment.Logger.Info("the limit of open files lowers gateway.max_connection_count", "max_connection_count", limits.maxConnectionCount)
 	}
 	node.GrowDescriptorTable(limits.maxConnectionCount + limits.maxQueueLength)
-	clientListener, err := listenPublicly(environment.Config, &options, limits.maxQueueLength, counters.shedConnections.Inc)
+	clientListener, err := listenPublicly(environment.Config, &options, limits.maxQueueLength, counters.observeShedConnection)
 	if err != nil {
 		return err
 	}

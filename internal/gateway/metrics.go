@@ -51,7 +51,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		rehomes:    factory.NewCounterVec(prometheus.CounterOpts{Name: "rehomes_total", Help: "Clients told to change their forwarder."}, []string{"planned"}),
 		httpErrors: factory.NewCounter(prometheus.CounterOpts{Name: "http_errors_total", Help: "Failed TLS handshakes and requests."}),
 		shedConnections: factory.NewCounter(prometheus.CounterOpts{
-			Name: "shed_connections_total", Help: "Connections closed or not accepted for lack of processor time or descriptors."}),
+			Name: "shed_connections_total", Help: "Connections refused before their handshake or not accepted for lack of processor time or descriptors."}),
 	}
 	m.addGauge("members", "Members of the owned meetings.", func() int { return int(m.memberCount.Load()) })
 	m.addGauge("pending_joins", "Joins that are being admitted or committed.", func() int { return int(m.pendingJoinCount.Load()) })
@@ -82,6 +82,11 @@ func (m *metrics) ObserveJoin(duration time.Duration, isResume bool) {
 
 func (m *metrics) ObserveRefusal(code signaling.ErrorCode) {
 	m.refusals.WithLabelValues(string(code)).Inc()
+}
+
+func (m *metrics) observeShedConnection() {
+	m.shedConnections.Inc()
+	m.ObserveRefusal(signaling.CodeOverloaded)
 }
 
 func (m *metrics) ObserveCommit(duration time.Duration, status roster.CommitStatus) {

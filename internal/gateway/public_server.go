@@ -80,6 +80,8 @@ func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength in
 func newPublicTLSConfig(certificate *pki.CertificateReloader, isCongested func() bool) *tls.Config {
 	// WebSockets need HTTP/1.1. A client keeps its connection for a lesson, so session tickets save nothing.
 	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true}
+	// A message is useless until it is complete, and each small record would cost a system call.
+	tlsConfig.DynamicRecordSizingDisabled = true
 	classicalConfig := tlsConfig.Clone()
 	classicalConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384}
 	tlsConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {

@@ -48,6 +48,7 @@ type Client struct {
 	isClosed  bool
 	// sentVersion is the roster version that the client has after the queued messages.
 	sentVersion uint64
+	status      statusHold
 }
 
 // Attach gives the meeting a connection whose first message, join, had a token with claims.

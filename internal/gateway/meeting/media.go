@@ -97,7 +97,7 @@ func (m *Meeting) performEffects(effects *forwarding.Effects) {
 	}
 	for _, notification := range effects.Messages {
 		if client := m.sessions.findClient(notification.MemberIndex); client != nil && client.isJoined {
-			client.send(notification.Message)
+			m.sendNotification(client, notification.Message)
 			if rehome := notification.Message.Rehome; rehome != nil {
 				m.services.Observer.ObserveRehome(rehome.Planned)
 			}

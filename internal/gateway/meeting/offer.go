@@ -8,6 +8,7 @@ import (
 // handleOffer replaces any unanswered offer of client, which has given that one up.
 func (m *Meeting) handleOffer(client *Client, message *Message) {
 	client.offer = message
+	client.status.releaseTime = m.now + statusHoldTime
 	m.advanceOffer(client)
 }
 

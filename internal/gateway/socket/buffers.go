@@ -4,24 +4,70 @@ import (
 	"bufio"
 	"net"
 	"net/http"
+	"sync"
 )
 
 const (
 	// readBufferBytes holds a frame header and a small message. TLS has buffered the record already.
 	readBufferBytes = 128
-	// writeBufferBytes lets a delta leave in one system call. A larger message takes two.
-	writeBufferBytes = 1024
+	// writeBufferBytes holds a frame header or a control frame.
+	writeBufferBytes = 128
+	// maxBatchBytes is the content of one TLS record.
+	maxBatchBytes = 16 << 10
 )
 
 // smallBufferWriter replaces the two 4 KiB buffers of net/http, which a WebSocket would
 // keep for a whole lesson and which were a third of its heap.
-type smallBufferWriter struct{ http.ResponseWriter }
+type smallBufferWriter struct {
+	http.ResponseWriter
+	output *batchWriter
+}
 
 func (w smallBufferWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	connection, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
 	if err != nil || buffers.Reader.Buffered() > 0 {
 		return connection, buffers, err
 	}
-	small := bufio.NewReadWriter(bufio.NewReaderSize(connection, readBufferBytes), bufio.NewWriterSize(connection, writeBufferBytes))
+	w.output.connection = connection
+	small := bufio.NewReadWriter(bufio.NewReaderSize(connection, readBufferBytes), bufio.NewWriterSize(w.output, writeBufferBytes))
 	return connection, small, buffers.Flush()
+}
+
+var batchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxBatchBytes) }}
+
+// batchWriter sends the frames between beginBatch and endBatch together. The WebSocket
+// library flushes after each frame, and a system call is most of a message's cost.
+type batchWriter struct {
+	connection net.Conn
+
+	// mutex orders the control frames of other goroutines.
+	mutex sync.Mutex
+	// batch is nil outside a batch.
+	batch *bufio.Writer
+}
+
+func (w *batchWriter) Write(content []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.batch != nil {
+		return w.batch.Write(content)
+	}
+	return w.connection.Write(content)
+}
+
+func (w *batchWriter) beginBatch() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.batch = batchBuffers.Get().(*bufio.Writer)
+	w.batch.Reset(w.connection)
+}
+
+func (w *batchWriter) endBatch() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	err := w.batch.Flush()
+	w.batch.Reset(nil)
+	batchBuffers.Put(w.batch)
+	w.batch = nil
+	return err
 }

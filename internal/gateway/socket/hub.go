@@ -60,8 +60,9 @@ func (h *Hub) GetHeartbeatInterval() time.Duration {
 // Accept completes the WebSocket handshake. On an error it has answered the request.
 // The caller reads from the socket until that fails, and then closes it.
 func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket, error) {
+	output := &batchWriter{}
 	// Any site may embed the client. A join is authorized by its token, never by a cookie.
-	connection, err := websocket.Accept(smallBufferWriter{writer}, request, &websocket.AcceptOptions{Subprotocols: []string{signaling.Subprotocol}, InsecureSkipVerify: true})
+	connection, err := websocket.Accept(smallBufferWriter{writer, output}, request, &websocket.AcceptOptions{Subprotocols: []string{signaling.Subprotocol}, InsecureSkipVerify: true})
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket
 		return nil, err
 	}
 	connection.SetReadLimit(signaling.MaxClientMessageBytes)
-	s := &Socket{hub: h, connection: connection, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
+	s := &Socket{hub: h, connection: connection, output: output, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
 	s.heartbeatDelay, s.announcedInterval = firstHeartbeatDelay, signaling.HeartbeatInterval
 	s.outbox = serial.NewQueue(s.write)
 	now := h.sweepTime.Load()

@@ -29,6 +29,7 @@ var ErrTooManyMessages = errors.New("the connection sends too many messages")
 type Socket struct {
 	hub        *Hub
 	connection *websocket.Conn
+	output     *batchWriter
 	outbox     *serial.Queue[outboundItem]
 	limiter    *rate.Limiter
 
@@ -92,18 +93,24 @@ func (s *Socket) abort() {
 
 // write has no timeout of its own: the hub's ping fails while a write is blocked.
 func (s *Socket) write(items []outboundItem) {
+	var err error
+	isLast := false
+	s.output.beginBatch()
 	for _, item := range items {
-		if item.payload != nil && s.connection.Write(context.Background(), websocket.MessageText, item.payload) != nil {
-			s.abort()
-			return
+		if item.payload != nil {
+			err = s.connection.Write(context.Background(), websocket.MessageText, item.payload)
 		}
 		s.queuedBytes.Add(-int64(len(item.payload)))
-		if item.isLast {
-			// The closing handshake keeps a reset from discarding the last message.
-			_ = s.connection.Close(websocket.StatusNormalClosure, "")
-			s.hub.remove(s)
-			return
+		if isLast = item.isLast; isLast || err != nil {
+			break
 		}
+	}
+	if errors.Join(err, s.output.endBatch()) != nil {
+		s.abort()
+	} else if isLast {
+		// The closing handshake keeps a reset from discarding the last message.
+		_ = s.connection.Close(websocket.StatusNormalClosure, "")
+		s.hub.remove(s)
 	}
 }
 

@@ -73,6 +73,26 @@ func TestCongestedHubAnnouncesLongerHeartbeatIntervalAndItsEnd(t *testing.T) {
 	}
 }
 
+type writeCounter struct {
+	net.Conn
+	writeCount int
+}
+
+func (c *writeCounter) Write(content []byte) (int, error) {
+	c.writeCount++
+	return c.Conn.Write(content)
+}
+
+func TestQueuedMessagesShareOneWrite(t *testing.T) {
+	s, client := connectClient(t, newIdleHub())
+	counter := &writeCounter{Conn: s.output.connection}
+	s.output.connection = counter
+	long := bytes.Repeat([]byte("a"), 4000)
+	s.write([]outboundItem{{payload: []byte("short")}, {payload: long}})
+	require.Equal(t, []string{"short", string(long)}, []string{readText(t, client), readText(t, client)})
+	require.Equal(t, 1, counter.writeCount)
+}
+
 func TestClientThatDoesNotReadIsDisconnectedAlone(t *testing.T) {
 	hub := newIdleHub()
 	stalled, _ := connectClient(t, hub)
