@@ -14,7 +14,7 @@ const (
 	// statusEstimateRatio is the change of the estimate that is worth a report.
 	statusEstimateRatio = 1.3
 	// statusFallRatio is the fall during an overload that is reported at once.
-	statusFallRatio = 0.87
+	statusFallRatio = 0.94
 )
 
 // reportedStatus is what the gateway knows of a viewer.
