@@ -30,6 +30,8 @@ const (
 	sessionHeapBytes   = 200 << 10
 	viewerHeapBytes    = 400 << 10
 	publisherHeapBytes = 2 << 20
+	// memberHeapBytes is for each entry of a session's roster.
+	memberHeapBytes = 400
 )
 
 // ListParticipants returns the participants of the shard's meetings. Shards have nearly equal cost.
@@ -58,6 +60,7 @@ func (s Settings) EstimateLoopCount(participants []*scenario.Participant) int {
 func EstimateHeapBytes(participants []*scenario.Participant) int64 {
 	byteCount := sessionHeapBytes * int64(len(participants))
 	for _, participant := range participants {
+		byteCount += memberHeapBytes * int64(len(participant.Meeting.Members))
 		if participant.Meeting.Group.MediaMode == scenario.MediaFull {
 			byteCount += viewerHeapBytes * int64(len(participant.Sessions))
 			if len(participant.Camera) > 0 {
