@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -165,7 +166,12 @@ func (s *session) deliverArrival(delivered *arrival) {
 		media.Data = copied.payload
 		s.engine.HandleAuthenticatedPacket(s.now, media)
 	case ice.ClassifyDatagram(copied.payload) == ice.ProtocolDTLS:
-		s.loop.handshakeDatagrams = append(s.loop.handshakeDatagrams, handshakeDatagram{s, copied, s.now})
+		s.deferTask(func(now time.Duration) {
+			s.engine.HandleDatagram(now, copied.remote, copied.payload)
+			s.loop.packets.releasePacket(copied)
+			// This runs the handshake's goroutine, so that the loop's never waits behind many of them.
+			runtime.Gosched()
+		})
 		return
 	default:
 		s.engine.HandleDatagram(s.now, copied.remote, copied.payload)

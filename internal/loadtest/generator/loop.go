@@ -51,9 +51,8 @@ type loop struct {
 	packets   packetPool
 	meter     loopMeter
 	// freeArrivals has the arrays of empty arrivalQueues, most recently used last.
-	freeArrivals [][]arrival
-	// handshakeDatagrams have arrived and wait until no event is due.
-	handshakeDatagrams []handshakeDatagram
+	freeArrivals  [][]arrival
+	deferredTasks []deferredTask
 	// bursts is scratch space for the runs of datagrams with one sender and one receiver.
 	bursts [][]receivedDatagram
 
@@ -129,8 +128,9 @@ func (l *loop) run(ctx context.Context) {
 	for ctx.Err() == nil && (!l.meter.isFinished || len(l.sessions) > 0) {
 		startTime := l.generator.readClock()
 		l.network.receiveDatagrams()
-		if l.handleEvents() {
-			l.runHandshakes(startTime + pollInterval)
+		isIdle := l.handleEvents()
+		l.runDeferredTasks(startTime + pollInterval)
+		if isIdle {
 			time.Sleep(startTime + pollInterval - l.clockTime)
 		}
 	}

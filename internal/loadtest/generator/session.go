@@ -40,6 +40,8 @@ type session struct {
 	seed          uint64
 	sourceAddress netip.Addr
 	connection    *signalingConnection
+	// deferredCount is the number of the session's entries in loop.deferredTasks.
+	deferredCount int
 	publisher
 	observations
 }

@@ -49,14 +49,16 @@ func (s *session) OpenConnection(id client.ConnectionID, gatewayURL string) {
 	s.connection = connection
 	connection.webSocket = client.OpenWebSocket(gatewayURL, httpClient,
 		func(message *signaling.ServerMessage, byteCount int) {
-			s.loop.postTask(s, connection.getDeliveryTime(), func(now time.Duration) { s.handleMessage(now, id, message, byteCount) })
+			s.loop.postTask(s, connection.getDeliveryTime(), func(time.Duration) {
+				s.runInOrder(isCostlyMessage(message), func(now time.Duration) { s.handleMessage(now, id, message, byteCount) })
+			})
 		},
 		func(err error) {
-			s.loop.postTask(s, connection.getCloseTime(), func(now time.Duration) {
+			s.loop.postTask(s, connection.getCloseTime(), func(time.Duration) {
 				if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 					s.loop.reportError(err)
 				}
-				s.engine.HandleConnectionClosed(now, id, err)
+				s.runInOrder(false, func(now time.Duration) { s.engine.HandleConnectionClosed(now, id, err) })
 			})
 		})
 }
