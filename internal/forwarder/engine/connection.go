@@ -97,7 +97,7 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	s.noteActivity()
 	if !s.connection.isHandshakeQueued {
 		s.connection.isHandshakeQueued = true
-		l.handshakes.unstarted = append(l.handshakes.unstarted, s)
+		l.handshakes.queueStart(s)
 	}
 	return true
 }

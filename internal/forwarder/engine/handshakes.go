@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,9 +18,11 @@ const (
 	handshakeBurstCount = 16
 	// lateHandshakeFactor slows handshakes while the admitted viewers are served late.
 	lateHandshakeFactor = 4
-	// maxRunningStepCount bounds a loop's runnable handshake goroutines. Go's scheduler has no
+	// These bound a loop's runnable handshake goroutines. Go's scheduler has no
 	// priorities, so the loop and the lease renewal would wait for every one of them.
-	maxRunningStepCount = 3
+	minStepLimit, maxStepLimit = 3, 16
+	// minStormSessionCount keeps the step limit low when a few sessions join a nearly empty loop.
+	minStormSessionCount = 192
 	// stepTimeout ends a step whose handshake stops reading, so that its peer cannot block the others.
 	stepTimeout = 100 * time.Millisecond
 	// maxHandshakeInputCount holds the longest flight. A peer repeats what is dropped.
@@ -33,8 +36,10 @@ type handshakeQueue struct {
 	unstarted, withInput []*session
 	// nextStartTime advances by handshakeInterval for each start.
 	nextStartTime time.Duration
-	steps         [maxRunningStepCount]handshakeStep
-	group         sync.WaitGroup
+	steps         [maxStepLimit]handshakeStep
+	// stepLimit is the number of steps that may run, or zero before the first round.
+	stepLimit int
+	group     sync.WaitGroup
 }
 
 // handshakeStep is running until its deadline, which is zero after it has ended.
@@ -45,7 +50,7 @@ type handshakeStep struct {
 
 // findNextTime returns when the queue next has work, or limit if there is none before it. The end of a step wakes the loop.
 func (q *handshakeQueue) findNextTime(limit time.Duration) time.Duration {
-	for _, step := range q.steps {
+	for _, step := range q.steps[:max(q.stepLimit, minStepLimit)] {
 		if len(q.withInput) > 0 {
 			limit = min(limit, step.deadline)
 		} else if len(q.unstarted) > 0 {
@@ -70,7 +75,12 @@ func popSession(queue *[]*session) *session {
 }
 
 func (l *Loop) advanceHandshakes() {
-	for index := range l.handshakes.steps {
+	// The handshakes' share of the CPU grows with their share of the sessions. After a failover, the
+	// first viewers of an empty loop would otherwise take the CPU from all those that have no media yet.
+	waitingCount := len(l.handshakes.unstarted) + len(l.handshakes.withInput)
+	stepLimit := 2 * maxStepLimit * waitingCount / max(len(l.sessionsByFragment), minStormSessionCount)
+	l.handshakes.stepLimit = min(max(stepLimit, minStepLimit), maxStepLimit)
+	for index := range l.handshakes.stepLimit {
 		if step := &l.handshakes.steps[index]; step.deadline <= l.now {
 			if step.session = l.beginHandshakeStep(); step.session == nil {
 				return
@@ -104,6 +114,16 @@ func (l *Loop) beginHandshakeStep() *session {
 		}
 	}
 	return nil
+}
+
+// queueStart puts a publisher before the waiting viewers, which may have nothing to watch without it.
+func (q *handshakeQueue) queueStart(s *session) {
+	isPublisher := func(queued *session) bool { return len(queued.config.Parameters.UplinkStreams) > 0 }
+	index := len(q.unstarted)
+	for isPublisher(s) && index > 0 && !isPublisher(q.unstarted[index-1]) {
+		index--
+	}
+	q.unstarted = slices.Insert(q.unstarted, index, s)
 }
 
 func (s *session) queueHandshakeInput(datagram []byte) (isQueued bool) {

@@ -67,7 +67,7 @@ func TestSimultaneousFlightsAreAnsweredAFewPerRound(t *testing.T) {
 			loop.drainInbox()
 			s.runTicks(1)
 			synctest.Wait()
-			require.LessOrEqual(t, loop.counters.SentDatagrams-sentCount, uint64(maxRunningStepCount))
+			require.LessOrEqual(t, loop.counters.SentDatagrams-sentCount, uint64(2*maxStepLimit*peerCount/minStormSessionCount))
 		}
 		for range peerCount {
 			runRound()
@@ -85,7 +85,7 @@ func TestSimultaneousFlightsAreAnsweredAFewPerRound(t *testing.T) {
 }
 
 func TestHandshakesThatStopReadingDelayOthersOnlyUntilTheStepTimeout(t *testing.T) {
-	s := newSimulation(1, maxRunningStepCount+1, 0)
+	s := newSimulation(1, minStepLimit+1, 0)
 	for _, viewer := range s.viewers {
 		// A handshake that does not run never reads its input.
 		viewer.session.connection.handshake = dtls.NewHandshake(dtls.Config{})
@@ -96,4 +96,30 @@ func TestHandshakesThatStopReadingDelayOthersOnlyUntilTheStepTimeout(t *testing.
 	require.Equal(t, s.getTime()+stepTimeout, s.loop.handshakes.findNextTime(s.getTime()+time.Second))
 	s.runTicks(int(stepTimeout / tickDuration))
 	require.Empty(t, s.loop.handshakes.withInput)
+}
+
+func TestStepLimitFollowsTheShareOfWaitingSessions(t *testing.T) {
+	const sessionCount = 400
+	for waitingCount, expectedStepCount := range map[int]int{20: minStepLimit, 100: 8, 300: maxStepLimit} {
+		s := newSimulation(1, sessionCount, 0)
+		for _, viewer := range s.viewers[:waitingCount+1] {
+			viewer.session.connection.handshake = dtls.NewHandshake(dtls.Config{})
+			viewer.session.queueHandshakeInput([]byte{22})
+		}
+		s.loop.advanceHandshakes()
+		require.Len(t, s.loop.handshakes.withInput, waitingCount+1-expectedStepCount)
+	}
+}
+
+func TestPublishersStartTheirHandshakesBeforeViewers(t *testing.T) {
+	var queue handshakeQueue
+	var sessions []*session
+	for _, streamCount := range []int{0, 1, 0, 2} {
+		added := &session{config: SessionConfig{Parameters: &clusterpb.TransportParameters{UplinkStreams: make([]*clusterpb.UplinkStream, streamCount)}}}
+		sessions = append(sessions, added)
+		queue.queueStart(added)
+	}
+	for index, expectedIndex := range []int{1, 3, 0, 2} {
+		require.Same(t, sessions[expectedIndex], queue.unstarted[index])
+	}
 }
