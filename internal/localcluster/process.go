@@ -39,6 +39,8 @@ type Process struct {
 	isDeferred           bool
 	startsAtIdlePriority bool
 	unpinnedCoreCount    int
+	// sharedCoreCount, if positive, is the process's part of CPUs that others also use.
+	sharedCoreCount int
 
 	mutex  sync.Mutex
 	binary string
@@ -119,6 +121,8 @@ func (p *Process) newCommand() *exec.Cmd {
 	command := exec.Command(p.binary, arguments...)
 	if p.CPUs == nil {
 		command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", p.unpinnedCoreCount))
+	} else if p.sharedCoreCount > 0 {
+		command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", p.sharedCoreCount))
 	}
 	return command
 }

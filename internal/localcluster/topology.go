@@ -49,7 +49,27 @@ func (c *Cluster) planTopology() error {
 	for _, forwarder := range c.SelectRole(pki.RoleForwarder) {
 		forwarder.unpinnedCoreCount = min(max(runtime.NumCPU()/(2*planner.forwarderCount), 1), 2)
 	}
+	c.divideSharedCPUs()
 	return nil
+}
+
+// divideSharedCPUs gives forwarders that start together on the same CPUs about one event loop per CPU in total.
+// With one loop per CPU each, their threads wait so long for a CPU that leases expire.
+func (c *Cluster) divideSharedCPUs() {
+	groups := map[string][]*Process{}
+	for _, forwarder := range c.SelectRole(pki.RoleForwarder) {
+		if key := fmt.Sprint(forwarder.CPUs, forwarder.isDeferred); len(forwarder.CPUs) > 1 {
+			groups[key] = append(groups[key], forwarder)
+		}
+	}
+	for _, group := range groups {
+		if cpuCount := len(group[0].CPUs); len(group) > 1 {
+			for _, forwarder := range group {
+				forwarder.sharedCoreCount = (cpuCount + len(group) - 1) / len(group)
+			}
+			c.Notes = append(c.Notes, fmt.Sprintf("%d forwarders share %d cores, with %d event loops each", len(group), cpuCount, group[0].sharedCoreCount))
+		}
+	}
 }
 
 type topologyPlanner struct {
