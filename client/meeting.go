@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -67,9 +68,14 @@ func (e *Engine) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
 		e.requestSnapshot()
 		return
 	}
-	for _, id := range delta.Removed {
-		m.removeMember(id)
+	removedIDs := slices.Clone(delta.Removed)
+	for _, member := range delta.Updated {
+		// A new session of a participant replaces the old one under a new index.
+		if _, isPresent := m.findMember(member); !isPresent {
+			removedIDs = append(removedIDs, member.ID)
+		}
 	}
+	m.removeMembers(removedIDs)
 	for _, member := range delta.Updated {
 		m.updateMember(member)
 	}
@@ -91,24 +97,36 @@ var memberIDSeed = maphash.MakeSeed()
 
 func hashMemberID(id string) uint32 { return uint32(maphash.String(memberIDSeed, id)) }
 
-func (m *meetingState) removeMember(id string) {
-	expectedHash := hashMemberID(id)
-	for index, hash := range m.idHashes {
-		if hash == expectedHash && m.members[index].ID == id {
+// removeMembers scans the roster once, however many ids a delta has.
+func (m *meetingState) removeMembers(ids []string) {
+	var isCandidate [1 << 14]bool
+	for _, id := range ids {
+		isCandidate[hashMemberID(id)%uint32(len(isCandidate))] = true
+	}
+	for index := len(m.idHashes) - 1; index >= 0; index-- {
+		if isCandidate[m.idHashes[index]%uint32(len(isCandidate))] && slices.Contains(ids, m.members[index].ID) {
 			m.members, m.idHashes = slices.Delete(m.members, index, index+1), slices.Delete(m.idHashes, index, index+1)
-			return
 		}
 	}
 }
 
+func (m *meetingState) findMember(member signaling.Member) (index int, isPresent bool) {
+	if count := len(m.members); count == 0 || m.members[count-1].Index < member.Index {
+		return count, false
+	}
+	return slices.BinarySearchFunc(m.members, member, compareMembers)
+}
+
 func (m *meetingState) updateMember(member signaling.Member) {
-	if index, isPresent := slices.BinarySearchFunc(m.members, member, compareMembers); isPresent {
+	index, isPresent := m.findMember(member)
+	if isPresent {
 		m.members[index] = member
 		return
 	}
-	// A new session of a participant replaces the old one under a new index.
-	m.removeMember(member.ID)
-	index, _ := slices.BinarySearchFunc(m.members, member, compareMembers)
+	if count := len(m.members); count == cap(m.members) {
+		// With a fixed growth, all engines of one process and meeting would copy their rosters at the same delta.
+		m.members = append(make([]signaling.Member, 0, count+count/4+1+rand.N(count/2+1)), m.members...)
+	}
 	m.members, m.idHashes = slices.Insert(m.members, index, member), slices.Insert(m.idHashes, index, hashMemberID(member.ID))
 }
 
