@@ -21,6 +21,10 @@ const (
 	// broadcast, and replace it. Meetings that are due within deferralResolution share their proxy batches.
 	deferralMargin     = 100 * time.Millisecond
 	deferralResolution = 10 * time.Millisecond
+	// A large meeting gets them in steps of about stepMemberCount members, so that no answer to a join
+	// waits behind thousands of writes. A member's stripe is its index modulo stripeCount.
+	stepMemberCount = 100
+	stripeCount     = 32
 	// maxPendingChatCount bounds one broadcast of chat messages.
 	maxPendingChatCount = 100
 )
@@ -34,9 +38,9 @@ var (
 type broadcastState struct {
 	// isPending means that some member may lack the roster's version or chat.
 	isPending bool
-	// hasDeferrableChange means the same for changes that may wait until deferredTime.
-	hasDeferrableChange bool
-	chat                []signaling.ChatMessage
+	// pendingStripeCount stripes, from nextStripe on, may lack changes that can wait until deferredTime.
+	pendingStripeCount, nextStripe int
+	chat                           []signaling.ChatMessage
 	// nextTime is the earliest time of the next broadcast, and deferredTime the latest.
 	nextTime, deferredTime time.Duration
 	speaker                signaling.Speaker
@@ -94,7 +98,7 @@ func NewPromptMessageLimiter() *rate.Limiter {
 
 // addChanges schedules the broadcast of a commit.
 func (b *broadcastState) addChanges(changes []roster.RecordChange, areSettingsChanged bool) {
-	b.hasDeferrableChange = true
+	b.pendingStripeCount = stripeCount
 	if areSettingsChanged || slices.ContainsFunc(changes, isUrgentChange) {
 		b.isPending = true
 	}
@@ -108,33 +112,46 @@ func isUrgentChange(change roster.RecordChange) bool {
 
 func (m *Meeting) flushBroadcast() {
 	b := &m.broadcast
-	if !b.isPending && !b.hasDeferrableChange {
-		return
-	}
-	if m.now < b.nextTime {
+	memberCount := m.roster.GetMemberCount()
+	switch {
+	case !b.isPending && b.pendingStripeCount == 0:
+	case !b.isPending && m.now >= b.deferredTime:
+		m.sendToStripes(min(max(stripeCount*stepMemberCount/max(memberCount, 1), 1), stripeCount), nil)
+	case m.now < b.nextTime:
 		m.requestWake(b.nextTime)
-		return
+	case b.isPending || m.services.PromptMessages.AllowN(time.Now(), memberCount):
+		var message *signaling.ServerMessage
+		if b.chat != nil {
+			message = &signaling.ServerMessage{Chat: b.chat}
+		}
+		b.isPending, b.chat, b.nextTime = false, nil, m.now+time.Duration(memberCount)*intervalPerMember
+		m.sendToMembers(message)
 	}
-	if !b.isPending && m.now < b.deferredTime && !m.services.PromptMessages.AllowN(time.Now(), m.roster.GetMemberCount()) {
+	if b.pendingStripeCount > 0 && !b.isPending {
 		m.requestWake(b.deferredTime)
-		return
 	}
-	b.hasDeferrableChange, b.deferredTime = false, (m.now + m.services.GetHeartbeatInterval() - deferralMargin).Truncate(deferralResolution)
-	var message *signaling.ServerMessage
-	if b.chat != nil {
-		message = &signaling.ServerMessage{Chat: b.chat}
-	}
-	b.isPending, b.chat, b.nextTime = false, nil, m.now+time.Duration(m.roster.GetMemberCount())*intervalPerMember
-	m.sendToMembers(message)
 }
 
-// sendToMembers sends message, which may be nil, and the missing roster changes to every
-// joined client. It encodes one payload for all clients that have the same roster version.
+// sendToMembers sends message, which may be nil, and the missing roster changes to every joined client.
 func (m *Meeting) sendToMembers(message *signaling.ServerMessage) {
+	m.sendToStripes(stripeCount, message)
+}
+
+// sendToStripes is sendToMembers for the next count stripes. It encodes one payload for all
+// clients that have the same roster version.
+func (m *Meeting) sendToStripes(count int, message *signaling.ServerMessage) {
+	b, firstStripe := &m.broadcast, m.broadcast.nextStripe
+	b.nextStripe, b.pendingStripeCount = (firstStripe+count)%stripeCount, max(b.pendingStripeCount-count, 0)
+	stepInterval := (m.services.GetHeartbeatInterval() - deferralMargin) * time.Duration(count) / stripeCount
+	b.deferredTime = (m.now + stepInterval).Round(deferralResolution)
 	version := m.roster.GetVersion()
 	payloads := map[uint64][]byte{}
 	for client := range m.clients {
 		if !client.isJoined || (message == nil && client.sentVersion == version) {
+			continue
+		}
+		// A client that has only a preview does not wait for its stripe.
+		if client.sentVersion != 0 && (int(client.session.index)+stripeCount-firstStripe)%stripeCount >= count {
 			continue
 		}
 		fromVersion := client.sentVersion

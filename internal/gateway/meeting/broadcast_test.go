@@ -25,13 +25,13 @@ func TestAnswerInLargeMeetingHasPreviewAndSnapshotFollows(t *testing.T) {
 		for _, participantID := range []string{"student", "teacher", "presenter"} {
 			require.Contains(t, preview.Members, participantID)
 		}
-		c.advance(503 * intervalPerMember)
+		c.advance(signaling.HeartbeatInterval)
 		require.Equal(t, c.readStoredRoster(), student.receive().replica)
 
 		// This is the state of a client whose connection ended between the two messages.
 		student.replica = preview
 		student.resume()
-		c.advance(503 * intervalPerMember)
+		c.advance(signaling.HeartbeatInterval)
 		require.Equal(t, c.readStoredRoster(), student.receive().replica)
 	})
 }
@@ -61,5 +61,30 @@ func TestBusyGatewayDefersOnlyChangesThatAffectNoTile(t *testing.T) {
 		requireCurrentRoster()
 		publisher.request(signaling.ClientMessage{Leave: &signaling.Empty{}})
 		requireCurrentRoster()
+	})
+}
+
+func TestDeferrableChangeReachesLargeMeetingInSteps(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		c.promptMessages.SetBurst(0)
+		students := c.storeStudents(400)
+		for _, student := range students {
+			student.prepareResume()
+			student.connect(c.owner)
+		}
+		c.advance(2 * signaling.HeartbeatInterval)
+		countCurrentReplicas := func() (count int) {
+			expectedVersion := c.readStoredRoster().Version
+			for _, student := range students {
+				if student.receive().replica.Version == expectedVersion {
+					count++
+				}
+			}
+			return count
+		}
+		c.addStudent("late")
+		require.InDelta(t, len(students)/2, countCurrentReplicas(), stepMemberCount)
+		c.advance(signaling.HeartbeatInterval)
+		require.Equal(t, len(students), countCurrentReplicas())
 	})
 }

@@ -16,12 +16,12 @@ const (
 )
 
 // addFirstRoster is addRosterUpdate for the answer to a join. A new member of a large meeting
-// gets a preview, and then the snapshot of the next broadcast, which all new members share.
+// gets a preview, and then a snapshot with the next broadcast, which new members share.
 func (m *Meeting) addFirstRoster(client *Client, answer *signaling.ServerMessage) *signaling.ServerMessage {
 	if client.sentVersion != 0 || m.roster.GetMemberCount() <= maxInlineMemberCount {
 		return m.addRosterUpdate(client, answer)
 	}
-	answer.Roster, m.broadcast.isPending = m.buildPreview(client.session.index), true
+	answer.Roster, m.broadcast.pendingStripeCount = m.buildPreview(client.session.index), stripeCount
 	return answer
 }
 
