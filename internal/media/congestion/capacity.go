@@ -66,8 +66,7 @@ func (e *capacityEstimator) reset(initial rate) {
 
 // discardSamples makes the next sample count as the first. Until then only provenRate is proven.
 func (e *capacityEstimator) discardSamples(provenRate rate) {
-	e.sampleCount, e.lowerBound = 0, min(e.lowerBound, provenRate)
-	e.provenRate = e.lowerBound
+	e.sampleCount, e.provenRate = 0, min(e.provenRate, provenRate)
 }
 
 // addSample updates the estimate, and reports whether it used the sample. noiseSeconds is the standard

@@ -136,6 +136,9 @@ func (c *Controller) getTrialRate(sendTime time.Duration) rate {
 func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) {
 	l := &c.ceiling
 	if c.shared.IsCongested {
+		if l.isActive() {
+			c.capacity.provenRate = c.capacity.lowerBound // The loss was not on the viewer's own link.
+		}
 		*l = lossCeiling{ignoreUntil: now}
 		return
 	}

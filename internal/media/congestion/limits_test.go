@@ -110,3 +110,17 @@ func TestQueueIsShallowAfterLossAtAShortDelay(t *testing.T) {
 		require.Equal(t, queueDuration < shallowQueueDelay, path.controller.HasShallowQueue(path.now))
 	}
 }
+
+func TestLossAtASharedBottleneckDoesNotLimitRaises(t *testing.T) {
+	var controller Controller
+	controller.capacity.reset(rateFromKbps(5000))
+	controller.ceiling.runReceivedBytes, controller.ceiling.runLostBytes = 2500, 50_000
+	controller.reactToLoss(time.Second, minLossDuration)
+
+	controller.shared.IsCongested = true
+	controller.updateCeiling(1100*time.Millisecond, report{}, false)
+
+	if capacity := controller.capacity; capacity.provenRate != capacity.estimate || capacity.lowerBound != capacity.estimate {
+		t.Errorf("provenRate = %v, lowerBound = %v, expected the estimate %v", capacity.provenRate, capacity.lowerBound, capacity.estimate)
+	}
+}

@@ -36,6 +36,8 @@ type group struct {
 	// shareKbps moves to targetKbps by raiseStepKbps per tick. measuredKbps is this loop's own view of
 	// the right share, which it publishes.
 	shareKbps, targetKbps, raiseStepKbps, measuredKbps float32
+	// steadyCount is the number of consecutive measurements that were smoothed into measuredKbps.
+	steadyCount int
 	// maxDemandKbps is the highest demand of a limited member since the ramp started.
 	maxDemandKbps float32
 	// The latest ramp pads the packets sent in [rampStart, rampEnd).
@@ -216,7 +218,7 @@ func (g *group) getRampKbps(sendTime time.Duration) float32 {
 	}
 	seconds := float32((sendTime - g.rampStart).Seconds())
 	lateSeconds := max(seconds-float32(rampKnee.Seconds()), 0)
-	return g.shareKbps * (rampSlope*seconds + rampAcceleration*lateSeconds*lateSeconds)
+	return g.shareKbps * (rampStep + rampSlope*seconds + rampAcceleration*lateSeconds*lateSeconds)
 }
 
 func (g *group) getControl() congestion.SharedControl {

@@ -43,6 +43,8 @@ func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bo
 	capacityKbps, lossShare := g.measureCapacity(isFirst)
 	isExceeded = lossShare > entryLossShare || capacityKbps < g.shareKbps && g.measurement.getQueueDelay() > 3*congestedQueueDelay
 	shareKbps := capacityKbps * targetLoad
+	steadyCount := g.steadyCount
+	g.steadyCount = 0
 	switch {
 	case lossShare > overloadLossShare && (isFirst || capacityKbps < g.shareKbps):
 		shareKbps = capacityKbps * overloadLoad
@@ -53,6 +55,9 @@ func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bo
 		shareKbps = capacityKbps * decisiveLoad
 	case !isExceeded && g.ineffectiveCutCount == 0 && shareKbps <= g.measuredKbps*smoothingRange:
 		shareKbps = g.measuredKbps + smoothingGain*(shareKbps-g.measuredKbps)
+		g.steadyCount = steadyCount + 1
+	case !isExceeded && steadyCount >= steadyMeasurementCount && g.measuredKbps < shareKbps && shareKbps < g.measuredKbps*urgentRaiseGain:
+		shareKbps = g.measuredKbps
 	}
 	g.measuredKbps = max(shareKbps, minShareKbps)
 	return isExceeded

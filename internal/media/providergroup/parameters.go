@@ -54,6 +54,10 @@ const (
 	smoothingGain  = 0.4
 	smoothingRange = 1.12
 
+	// After steadyMeasurementCount such measurements, a higher one below urgentRaiseGain counts only if
+	// the next one repeats it. A queue that drains after a stall looks like more capacity.
+	steadyMeasurementCount = 2
+
 	// urgentRaiseGain is the rise of the share that starts before the fleet has agreed on it.
 	urgentRaiseGain = 1.5
 
@@ -68,7 +72,10 @@ const (
 	// raiseDuration spreads the keyframes of a raise.
 	raiseDuration = 800 * time.Millisecond
 
-	// The ramp rises by rampSlope of the share per second, which reaches an unchanged capacity gently.
+	// The ramp starts at rampStep of the share, which is still below an unchanged capacity.
+	rampStep = 0.08
+
+	// It rises by rampSlope of the share per second, which reaches an unchanged capacity gently.
 	// After rampKnee the capacity has changed, and rampAcceleration per second squared is added.
 	rampSlope        = 0.3
 	rampKnee         = 700 * time.Millisecond
