@@ -20,7 +20,35 @@ The second design kept the members' rosters current, within 0.85 s, and looked s
 
 Not tried: a short kernel backlog. It would shed for free, but drops SYNs in the harmless burst after a gateway failover.
 
-A shed connection gets no error code, which the promise checker counts as a violation. No design here avoids that: the refusal would cost the handshake.
+## A refusal that needs no handshake
+
+The gate first closed a connection without an error code, which broke promise 4. The belief that any refusal costs the handshake was wrong: a TLS alert may precede it.
+
+An error inside TLS was not built. TLS and the upgrade are 44% of a join's CPU, so refusing four joins of five that way needs more than the whole gateway. The alert costs an accept, a read, a write and a close: 21% of the core at five times capacity. The read is needed, because closing a socket with unread data sends a reset. The wait fell from 1.8 to 1 s, below the client's timeout, and clients now back off to 6 s instead of 0.8 s.
+
+A gateway alone on one core, with classes of 24 that arrive in 10 s and keep retrying. One run each.
+
+| Design | Offered joins/s | Joined at 5, 10, 20 s | Violations | Longest roster delay |
+|---|---|---|---|---|
+| Close after 1.8 s. Invalid: the retries overloaded the generator | 2,410 | 3,090, 4,441, 7,816 | 138,786 | 12.4 s |
+| Alert, backoff, X25519 while congested | 2,410 | 3,878, 6,209, 10,748 | 0 | 0.1 s |
+| The same with the savings below | 3,630 | 3,421, 5,613, 11,686 | 0 | 2.9 s |
+| The same, near capacity | 720 | 3,094, 6,632, all | 0 | 2.9 s |
+
+Goodput at five times capacity is thus 85% of that at capacity, and 62% in the worst 5 s. Two limits remain. A browser does not expose the alert, so its client makes up `unavailable`. And a resuming member is refused like a newcomer; it only retries sooner.
+
+A gateway without a free descriptor could not refuse at all, so its connection limit now follows the limit of open files.
+
+## Savings during congestion
+
+At 275 joins per second, one core for two gateways, the store and all controllers admitted only about 190. WebSocket writes were 17% of that core, and the store 33%, mostly per Raft proposal. A congested gateway now announces heartbeats of 3 s, defers deltas to match and starts a commit group every 60 ms. These were measured only together, and with a lower budget for prompt deltas, in one run each:
+
+| | Joined at 10 s | Acknowledgement p99 | Smooth |
+|---|---|---|---|
+| Before | 1,914 | 16.2 s | 57.6% |
+| After | 2,747 | 2.6 s | 99.1% |
+
+The price is that clients notice a congested gateway's silent failure after 4 s instead of 2 s.
 
 ## Heartbeats
 
@@ -41,6 +69,6 @@ Target: 10,000 per second with p99 under 100 ms. `BenchmarkDurableJoins` on 16 v
 | The same with `GOGC=300` in all processes | 24, 26 ms | 123, 124 ms |
 | Classes start throughout the run instead of in its first seconds | 41 ms | 158 ms |
 
-The latency target is missed on this machine. `GOGC=300` saves 6% of the CPU for 70% more memory per member and is not the default. The guess that the burst of new meetings makes the tail was wrong, as the last row shows. etcd's single apply thread was 64% busy, and 42% of that was the three comparisons of each commit. The next idea is to compare the cluster generation once per group instead of once per meeting.
+The latency target is missed on this machine. `GOGC=300` saves 6% of the CPU for 70% more memory per member and is not the default. The guess that the burst of new meetings makes the tail was wrong, as the last row shows. etcd's single apply thread was 64% busy, and 42% of that was the three comparisons of each commit. [One guard per group](store-group-commit.md#one-guard-per-group) followed.
 
 With TLS the rate does not fit one machine: a join costs about 2.5 ms in the gateways and as much in the generator, with a flat profile.

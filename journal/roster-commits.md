@@ -6,7 +6,7 @@ An acknowledged change must survive every crash, a refused one must be absent, a
 
 ## Design
 
-- A commit is guarded by the owner epoch and the roster version. One is in flight per meeting; later requests share the next.
+- A commit is guarded by the owner epoch and the roster version. One is in flight per meeting; later requests share the next. The store [omits both comparisons](store-group-commit.md#one-guard-per-group) while nothing can have falsified them.
 - A timed-out commit is sent again unchanged. If its version guard fails while the owner guard holds, the earlier attempt applied, because an owner epoch has one writer. The alternative, a write that only advances the version, would make every join during an election fail and retry. The price is a member who was told `outcome_unknown`, gave up, and stays until the member timeout.
 - The first draft stored a commit ID in a head record, for three keys per join. The single-writer argument made the ID unnecessary, and allocating member indexes in blocks of 64 left two keys.
 - A refusal that depends on the roster goes through a guard-only transaction. Otherwise a deposed owner could tell a member of its successor that the session has ended.
