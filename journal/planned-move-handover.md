@@ -44,5 +44,8 @@ Simulation in virtual time: 400 viewers, 40% of them on links that step down to 
 | Never | 4, 10, 6 |
 | Always | 16, 16, 9 |
 | From 1 Mbit/s, with spare capacity or a base-layer main tile; old audio ends at the hand-over | 6, 2, 5 |
+| The same, and on any link if the client asks after 120 ms without a picture | 2, 4, 4 |
 
-The last is in use. The rest are links at over 85% on which the old transport's backlog meets the new one's keyframe.
+The last is in use. The rest are links at over 85% on which the old transport's backlog meets the new one's keyframe. Without the request, 8 of 131 viewers of a starved forwarder froze for over 300 ms, 7 of them on narrow links.
+
+Serving the main tile first on either transport during the hand-over changed nothing for galleries in simulation, and was not kept.

@@ -19,6 +19,8 @@ Real processes on a 32-vCPU AMD EPYC VM with AVX-512, shared with other work. Th
 | Send rounds of 40 ms; no thumbnail relays while the services are late | 467, 500 |
 | The successor replays the main tile | 233; 133 with a pre-faulted heap of 128 MB |
 | No thumbnail relays while starved; receive rounds of at most 40 ms | 167, 267, 233 |
+| No replay on narrow links unless the client asks; a heap with huge pages | 367, 500 |
+| A relay of a publisher's old stream no longer causes a subscription to its new one | 167, 267 |
 
 The third row was luck and the fourth no regression: later traces showed stalls that have nothing to do with that step.
 
@@ -28,10 +30,11 @@ The third row was luck and the fourth no regression: later traces showed stalls 
 - During the move, one round of receiving took up to 131 ms of CPU, against 1 ms of sending. The forwarder replayed up to 1.2 s of each stream to its successors, and subscribed to 58 moved publishers whose thumbnails it had no time to send.
 - Lateness was the wrong condition for refusing that work. Commands arrive just after a round of sending, when nothing is late. The condition is now starvation within the last second.
 - One relay datagram cost about 16 µs to send, and most carried a 30-byte subscription, status or placeholder. Relays took a third of the throttled CPU.
+- A stall let up to 2.7 MB of relay messages queue up, and a garbage collection then took about 25 ms of CPU, or 130 ms under the throttle. An overload now doubles GOGC for 3 s. That was not measured alone.
 - Stopping and continuing the process takes about a tenth of its quota.
 
 The cost: thumbnails on a starved forwarder are late or pause until their viewers have moved, which takes about a second. Before, all tiles did.
 
 ## Re-homing on saturated machines
 
-Utilization counts denied time, so a forwarder on a saturated host measured a capacity below its own load and refused re-homing members (`node-faults.yaml`, seed 7303). Their limit now follows the CPU time that the process really uses: none below 70% of its cores, and 1.3 times the extrapolated capacity above. The egress limit still applies. Unit tests cover it; the saturated run was not repeated.
+Utilization counts denied time, so a forwarder on a saturated host measured a capacity below its own load and refused re-homing members (`node-faults.yaml`, seed 7303). Their limit now follows the CPU time that the process really uses: none below 70% of its cores, and 1.3 times the extrapolated capacity above. The egress limit still applies. Unit tests cover it. Seed 7303 now passes on 6 cores, but those were no longer saturated.

@@ -101,11 +101,13 @@ func (s *slot) retransmitFirstPackets() {
 
 // replayOnRequest starts a replay on any link, for a client whose previous transport has stopped delivering.
 func (s *slot) replayOnRequest() {
-	if s.source == nil || !s.session.viewing.reportsPositions {
+	if s.source == nil || !s.session.viewing.reportsPositions || s.session.viewing.successionTime == 0 {
 		return
 	}
 	now, bandwidth := s.session.loop.now, &s.session.bandwidth
 	if newest := s.source.findActiveStream(); newest != nil {
+		// The client may have that keyframe already. It discards the replay up to its last picture.
+		s.cursor.Detach(0)
 		bandwidth.chargeReplay(now, s.cursor.SeekKeyframe(now, newest.log, bandwidth.getReplayBudget(now)))
 		s.session.readySlots |= 1 << s.index
 		s.session.scheduleService(now)

@@ -94,6 +94,7 @@ func TestSuccessorOnNarrowLinkReplaysOnlyOnRequest(t *testing.T) {
 	successor.viewing.successionTime, successor.viewing.reportsPositions = s.getTime(), true
 	s.runTicks(pictureTickCount)
 	require.Zero(t, s.viewers[1].markerCount)
+	successor.slots[0].cursor.SkipThrough(old.slots[0].cursor.GetPosition())
 
 	successor.handleRTCPPacket(rtcppacket.Packet{Kind: rtcppacket.KindKeyframeRequest, MediaSSRC: successor.slots[0].ssrc})
 	s.runTicks(pictureTickCount)
