@@ -30,6 +30,9 @@ const (
 	minProbeBytes = 600
 	maxProbeBytes = 12_000
 
+	// minNoisyProbeBytes applies where the sample of one spacing would be discarded as noise.
+	minNoisyProbeBytes = paddingPacketBytes + minSampleBytes
+
 	// maxCauseProbeBytes bounds a probe into a standing delay. Faster media has such bursts itself.
 	maxCauseProbeBytes = 2000
 
@@ -112,7 +115,11 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if isMeasured || isProven {
 		return 0
 	}
-	return clampProbeBytes(min(c.capacity.lowerBound, 2*c.demandRate).getBytesIn(probeDuration) * stretch)
+	probeBytes := min(c.capacity.lowerBound, 2*c.demandRate).getBytesIn(probeDuration) * stretch
+	if paddingPacketBytes/float32(c.capacity.estimate) < noiseSeconds*minSampleDeviations {
+		probeBytes = max(probeBytes, minNoisyProbeBytes)
+	}
+	return clampProbeBytes(probeBytes)
 }
 
 // takePaddingBytes returns the whole padding packets that have accrued at paddingRate. The remainder
