@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -18,6 +19,8 @@ const (
 	// meetings to other zones, if their forwarders stay minCrossZoneGain emptier.
 	crowdedUtilization = 0.86
 	minCrossZoneGain   = 0.07
+	// From minUnbalancedUtilization, a CPU-bound forwarder does so for idleCrossZoneGain, as after a restart.
+	idleCrossZoneGain = 0.2
 	// settlingTime is how long after its last growth a meeting may make an optional move.
 	settlingTime = 4 * time.Second
 	// endingShareOfPeak is the size below which a meeting is about to free its load anyway.
@@ -87,9 +90,28 @@ func (f *Fleet) moveShareTo(share *Share, reason MoveReason, forwarder *Forwarde
 	f.startMove(share, reason)
 }
 
-func (f *Fleet) isCrowded(forwarder *Forwarder) bool {
-	utilization := float64(forwarder.load.Present) / float64(forwarder.capacityKbps)
-	return utilization > f.getUsableShare() || forwarder.IsCPUBound && utilization > crowdedUtilization
+// getCrossZoneGain returns how much emptier a forwarder of another zone must stay to get a meeting of source.
+func (f *Fleet) getCrossZoneGain(source *Forwarder) float64 {
+	switch utilization := float64(source.load.Present) / float64(source.capacityKbps); {
+	case utilization > f.getUsableShare() || source.IsCPUBound && utilization > crowdedUtilization:
+		return minCrossZoneGain
+	case source.IsCPUBound && utilization > minUnbalancedUtilization:
+		return idleCrossZoneGain
+	default:
+		return math.Inf(1)
+	}
+}
+
+func (f *Fleet) findLowestUtilization() float64 {
+	lowest := math.Inf(1)
+	for _, zone := range f.zones {
+		for _, forwarder := range zone.forwarders {
+			if forwarder.IsActive() {
+				lowest = min(lowest, forwarder.getUtilization())
+			}
+		}
+	}
+	return lowest
 }
 
 // balanceForwarder moves one small meeting within the zone or, off a crowded forwarder, to any zone.
@@ -100,8 +122,8 @@ func (f *Fleet) balanceForwarder(source *Forwarder, ceiling float64) (moved *Mee
 	if source.getUtilization() > ceiling {
 		moved = f.moveToEmptiest(source, []*Zone{source.zone}, minBalanceGain)
 	}
-	if moved == nil && f.isCrowded(source) {
-		moved = f.moveToEmptiest(source, f.zones, minCrossZoneGain)
+	if gain := f.getCrossZoneGain(source); moved == nil && gain < source.getUtilization() {
+		moved = f.moveToEmptiest(source, f.zones, gain)
 	}
 	return moved
 }

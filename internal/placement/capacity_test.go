@@ -61,5 +61,5 @@ func TestCrowdedForwarderGivesMeetingsToAnotherZone(t *testing.T) {
 	fleet.AddForwarder(2, fleet.zones[1], forwarderKbps)
 	require.Zero(t, runMoves(fleet, time.Minute), "the usable share of an egress limit is no reason to leave the zone")
 	fleet.forwarders[1].IsCPUBound = true
-	require.Equal(t, 1, runMoves(fleet, time.Minute))
+	require.Equal(t, 2, runMoves(fleet, time.Minute))
 }

@@ -35,7 +35,7 @@ const (
 // PlanMoves starts planned moves and returns the meetings whose shares changed. A
 // move marks shares as leaving and allots their load elsewhere; CompleteMove ends it.
 // In order of precedence, it empties draining forwarders, relieves hot ones,
-// reunites split meetings and evens out each zone.
+// reunites split meetings and evens out the forwarders.
 func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 	f.now = now
 	moved := f.PlanDrains(now)
@@ -49,10 +49,10 @@ func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 			moved = append(moved, f.PlanRelief(now, forwarder)...)
 		}
 	}
-	optional := f.consolidateMeetings(ceilings)
+	optional, lowestUtilization := f.consolidateMeetings(ceilings), f.findLowestUtilization()
 	for _, zone := range f.zones {
 		for _, forwarder := range zone.forwarders {
-			isUnbalanced := forwarder.overCeiling.update(now, forwarder.getUtilization() > ceilings[zone] || f.isCrowded(forwarder))
+			isUnbalanced := forwarder.overCeiling.update(now, forwarder.getUtilization() > min(ceilings[zone], lowestUtilization+f.getCrossZoneGain(forwarder)))
 			if isUnbalanced && len(optional) < maxOptionalMovesPerPass {
 				if meeting := f.balanceForwarder(forwarder, ceilings[zone]); meeting != nil {
 					optional = append(optional, meeting)
