@@ -45,5 +45,25 @@ Pinned, with 7 to 9 harness cores, on a 32-vCPU AMD EPYC VM with AVX-512, shared
 | `cb4c39b`, a copy of 62 s | 4.3, 101 | 386 | 79.4% | 83%, 94% | The handshakes made three forwarders shed, and their layers never recovered |
 | Layers recover while the loop is punctual; invalid | 4.4, 102 | 509 | 96.3% | 82%, 66 to 99% | A forwarder that had just been relieved after a stall got no part of the failover |
 | `f51a051`: no relief after a passing stall, cheaper packets and handshakes | 4.4, 102 | 522 | 98.8% | 77%, 90% | The two control cores during the arrivals; 3 late downshifts; 9 base-layer freezes |
+| `abc20f8`: stalls no longer starve tiles; 23 harness cores | 4.4, 102 | 528 | 99.92% | 73%, 86% | 1 base-layer freeze, after two speaker changes |
+| The same, with further changes to media scheduling | 4.4, 103 | **500** | 99.94% | 62%, 72% | **Passes** |
+| | 4.4, 104 | 490 | 99.83% | 68%, 95% | 7 base-layer freezes, while every core was 20% slower |
+| `e3ae3b3` | 4.5, 105 | 514 | 98.46% | 73%, 82% | 12 base-layer freezes, 7 of them during the failover's handshakes; first frame 1,647 ms at p99 |
+| | 4.5, 106 | 530 | 99.92% | 73%, 85% | 6 such freezes; first frame 1,579 ms |
+| `b41b901`, and a restarted forwarder is refilled from every zone | 4.4, 105 | **494** | 99.98% | 68%, 78% | **Passes** |
 
-None of these passed. In the first, refusals in dips split over 30 meetings during the arrivals, which led to the fifth row of the table above. The last run made 3 moves before the kill instead of 33.
+In the first run, refusals in dips split over 30 meetings during the arrivals, which led to the fifth row of the table above. The third run made 3 moves before the kill instead of 33.
+
+With seed 105 at scale 4.5, the restarted forwarder stayed at 35% for 25 s while those of other zones ran at 85 to 93%, just below the threshold of their smoothed capacity. A CPU-bound forwarder above 72% now gives meetings to any that stays 20 points emptier. In the last run that took 4 s. In simulation it costs 14 moves instead of 7 at scale 3.6, and 21 instead of 18 at scale 4.
+
+## What is left of the imbalance
+
+A core's speed on this machine changes by 20% for seconds at a time. In three runs, the error of predicting a forwarder's relative capacity over the next 15 s was:
+
+| Predictor | Root mean square error |
+|---|---|
+| Mean over 5 s, as built | 7.5%, 4.5%, 7.5% |
+| Mean over 20 s | 6.5%, 3.9%, 6.6% |
+| Mean over 5 s, taken halfway to the fleet's mean | 5.5%, 3.4%, 6.9% |
+
+The last would overload the slower machines of a mixed fleet, so it was not built.
