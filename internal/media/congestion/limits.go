@@ -91,6 +91,9 @@ func (c *Controller) getBaseKeepRate(now time.Duration) rate {
 	case now < c.sheddingEnd && c.isSheddingTiles:
 		return min(c.estimate*keepShare, max(c.estimate*sheddingShare, rateFromKbps(oneTileKbps)))
 	case now < c.recoveryEnd && (c.isCollapsed || now < c.largeFallEnd):
+		if c.delay.queueDelay < 2*standingQueueDelay {
+			return c.estimate * keepShare // The queue has drained, so a lower estimate is probably noise.
+		}
 		return c.estimate * baseRecoveryShare
 	case now-c.drainTime > lastingQueueDuration || c.ceiling.isActive():
 		return c.estimate * keepShare

@@ -124,3 +124,11 @@ func TestLossAtASharedBottleneckDoesNotLimitRaises(t *testing.T) {
 		t.Errorf("provenRate = %v, lowerBound = %v, expected the estimate %v", capacity.provenRate, capacity.lowerBound, capacity.estimate)
 	}
 }
+
+func TestRecoveryMarginOfBaseLayersEndsWhenTheQueueHasDrained(t *testing.T) {
+	controller := New(0, Config{InitialKbps: 800})
+	controller.recoveryEnd, controller.isCollapsed = time.Second, true
+	require.Greater(t, controller.GetLimits(0).KeepKbps, 760)
+	controller.delay.queueDelay = pauseQueueDelay
+	require.Less(t, controller.GetLimits(0).KeepKbps, 745)
+}
