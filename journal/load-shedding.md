@@ -42,6 +42,8 @@ Simulation: an assembly of 400 under an egress limit, one run per seed; and 770 
 
 The last is in use. Beyond saturation any preference costs something, because punctual services are small. The second row was worse on real processes: many viewers on clean links keep the initial estimate of 1.8 times their rate, and the others waited 300 ms behind them. Tolerating 130 ms of lateness instead of 80 gave 99%, 97% and 48% at 25, 27 and 29 µs, which is no clear gain.
 
+On real processes, `assembly.yaml` was then 99.97% smooth on seeds 102 and 103, with a migration freeze of 167 and 133 ms at p99. The first run was invalid, because the generator was late during the joins.
+
 ## Related findings
 
 - The pacer saves only 20 ms of budget. A loop that is 60 ms late then sends a fraction of each viewer's rate and falls further behind. A late service now gets the budget of its lateness, up to 100 ms. This was found by reading the code and was not measured alone.

@@ -38,3 +38,17 @@ The cost: thumbnails on a starved forwarder are late or pause until their viewer
 ## Re-homing on saturated machines
 
 Utilization counts denied time, so a forwarder on a saturated host measured a capacity below its own load and refused re-homing members (`node-faults.yaml`, seed 7303). Their limit now follows the CPU time that the process really uses: none below 70% of its cores, and 1.3 times the extrapolated capacity above. The egress limit still applies. Unit tests cover it. Seed 7303 now passes on 6 cores, but those were no longer saturated.
+
+## Results
+
+One run per seed, on the same machine, with the builds that followed the last step. Every run is valid and passes. Seed 203 had been used for tuning.
+
+| Workload | Seeds | Migration freeze p99, ms |
+|---|---|---|
+| The whole fleet and population in 43 s, on 13 pinned cores | 203 to 207, 209, 210 | 267, 267, 200, 233, 34, 300, 267 |
+| `hot-forwarder.yaml`, fully pinned | 207 | 300 |
+
+The margin is at most one picture in most runs, so some seeds will fail. Two kinds of gap remain:
+
+- A packet is lost just after the throttle, and the keyframe of the downshift arrives before the late forwarder's repair. Serving sessions with a NACK first is the next idea.
+- A gallery on a narrow link gets 25 keyframes while its old forwarder stalls.
