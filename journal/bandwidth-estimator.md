@@ -49,11 +49,62 @@ Simulation, the steps case unless stated, seed 1.
 - Skipping to a keyframe at 400 ms of backlog kept a gallery of 25 tiles late for 7 s, since every skip costs a keyframe. Tiles now skip only just after a collapse, and otherwise the lowest priorities are shed. The test bed did not reproduce this fault, so only a unit test covers the change.
 - Beside a download the estimate was three times the capacity. The download's queue had inflated the jitter, and with it the correction. Jitter is now frozen while a foreign queue stands. Retransmissions also raised the offered rate to the capacity, which was taken to explain the loss. With these fixed, and a floor at half the link for 3 s after a fall, `unstable-links.yaml` went from 6 or 7 late downshifts to 3 (seed 31), and passed on seed 7101. One of the 3 exceeds a 60 kB token bucket's rate by 2 kbps, which no sender can detect in 2 s. The others are drops beside a download, at 2.1 s.
 - Repairs of the old layers used up the retransmission budget just before the keyframe of a downshift. When that keyframe lost a packet, the viewer's request waited as a deferred one: 2.2 s for 9 of 3,114 viewers. The budget now restarts at a downshift, and such a request is urgent.
-- After re-homing on a link that had just fallen, a replay kept pictures late for a second. Below 1,000 kbps, replays now use only the spare rate. That fixed one of two seeds of `school-hour.yaml`. On two of three seeds it raised the longest fault freeze to 1.5 s. In the other failing seed the viewer had just become the speaker, and the previous speaker's silent audio was still reserved; releasing it sooner is the next idea.
+- After re-homing on a link that had just fallen, a replay kept pictures late for a second. Below 1,000 kbps, replays now use only the spare rate. That fixed one of two seeds of `school-hour.yaml`. On two of three seeds it raised the longest fault freeze to 1.5 s. In the other failing seed the viewer had just become the speaker, and the previous speaker's silent audio was still reserved. It is now released after 450 ms.
 
 ## Wrong guesses and failures
 
 - Counting every delayed packet as queued behind its predecessor looks simpler, but after a step in the round trip it measures the send rate and calls it the capacity. Bursts now decide whose queue a standing delay is.
-- Raising the ceiling to half of a failed trial's rate passed a token bucket's burst for capacity. The delivery rate after the failure is used instead. Reversals behind a bucket fell from 19 to about 7 per minute (p95), but only 58% of those viewers are smooth, because each trial loses media packets. The next idea is to learn the bucket's size and stop a trial just before it is empty.
+- Raising the ceiling to half of a failed trial's rate passed a token bucket's burst for capacity. The delivery rate after the failure is used instead. Reversals behind a bucket fell from 19 to about 7 per minute (p95), but only 58% of those viewers were smooth, because each trial lost media packets. See [token buckets](#token-buckets).
 - For a drop beside a TCP download (91 to 94% within 2 s), ignoring loss for a second after the drop changed nothing in the test bed, and neither did pacing the retransmissions. Both were discarded. The floor at half the link had no effect there either; it was kept for the failures seen on real processes. The next idea is forward error correction for base layers.
 - More headroom for sources with frequent keyframes had no measurable effect in the test bed and was discarded.
+
+## The tail of downshifts
+
+Real processes had one downshift in 1,000 above 2 s, and the test bed one in 20,000. The test bed has no speaker changes, page changes, RTCP, publisher loss or re-homing. `internal/loadtest/virtualrun` therefore runs the production loop, client, generator and scorer in virtual time. Its first runs had the real rate: 2 of 1,685. Downshifts above 1.4 s were then traced and their causes removed. At commit a69fcb3, unused seeds had none above 1.7 s in 12,265, without faults. With faults, long queues or token buckets, [some remain](../docs/bandwidth.md#scenarios-in-virtual-time).
+
+Each row removes one change. Unless stated, the case is 5,572 drops to between 200 and 1,000 kbps on mobile and cable links, where all changes together left 8 above 1.4 s and 92.8% of upshifts within 2 s. Counts this small are noisy.
+
+| Change | Without it |
+|---|---|
+| Under jitter, bursts are up to 36 ms apart, so that they are long enough to measure | 18 above 1.4 s; 85.9% of upshifts |
+| RTCP inside a burst counts towards its bytes | 2 above 2 s |
+| Audio leaves first below 840 kbps | 90.3% of upshifts |
+| Retransmissions are paced and not duplicated, and none precede a keyframe that was sent | 12 above 1.4 s; p99 from 1.13 to 1.21 s |
+| The keyframe request waits until the queue is about to drain | No change. With 800 ms queues, 11 instead of 6 above 2 s. In a provider's collapse, a median of 1.22 instead of 1.12 s |
+| Layers use 60% of the capacity beside a download that overflows the queue | On unstable links, 25 instead of 12 of 2,191 above 2 s |
+| A fall needs five deviations or a queue; hysteresis by tile rank | No measurable change. Each fixes a traced case |
+
+Reporting a fallen estimate to the client at once, and probing it on the next transport, were the main changes for planned moves: from 11 of 1,009 above 2 s to 2 of 2,007.
+
+One downshift never completed. The viewer was the speaker, so it received no audio, and all its tiles were suspended. The smallest probe gave one spacing, which jitter above 5 ms discarded as noise, so the estimate stayed at 118 kbps. A case built for this (small meetings, 100 to 260 kbps) had 11 of 4,597 above 2 s, and none of 9,194 with probes of three packets.
+
+Discarded: at most 8 kB in flight on a new transport (26 instead of 17 late around kills), remembering that a queue was the transport's own (no effect), and an earlier first retry of a keyframe request (it broke the limit of the request rate).
+
+## Lost base layers
+
+Two causes looked like server load. A false fall of the estimate by 12% suspended a tile, so base layers are now kept within the estimate's uncertainty until a queue lasts 600 ms. And after a stall of the loop, strict priority gave a nearly full link's spare rate to the first tiles, while the last thumbnail stayed late.
+
+| Change | Effect in virtual time |
+|---|---|
+| Serve the oldest packet first between 120 and 400 ms of backlog | With stalls of 40 ms per second: from 83 to 7 unexplained freezes. Ending at 240 ms gained nothing |
+| After a late service, send at most 20 ms extra if the queue is shallow | On a late loop: from 37 to 24 sessions with freezes. The same limit for all queues: 73 |
+| Serve all sessions earlier | Cost about 0.1 of the enhancement ratio. Discarded |
+
+Seven unexplained freezes remained in 8,100 sessions with a step every 5 s. In the longest (1.9 s), jitter lowered the estimate by 30% with no queue, and the rebound was taken for a token bucket. The next idea is to require a queue or loss for both. Another followed ten consecutive lost uplink packets.
+
+A budget of keyframe requests per viewer was not built. Such requests were already deferred, and joins and downshifts set the keyframe rate of a large meeting.
+
+## Token buckets
+
+| Change, cumulative | Smooth in virtual time |
+|---|---|
+| Before | 63% |
+| A trial first sends 64 kB above the ceiling, so slowly that only 4 kB queue | 77% |
+| After two overloads at one rate, only a trial lifts the ceiling | 87% |
+| The pacer follows the trial's rate | 98% |
+
+The cost is the upshift: within 2 s from 47% to 12%, although within 5 s from 95% to 99.7%.
+
+## Downloads
+
+Results in the test bed are mixed. With steps beside a download, smooth viewers rose from 30% to 53% and downshifts within 2 s from 94% to 98%, but upshifts within 2 s fell from 65% to 50%. Beside a steady download, smooth viewers fell from 46% to 39%, and the single run of RFC 8867 5.6 went from 8% to 23% frozen. Which change caused that was not isolated. Forward error correction for base layers is still untried.

@@ -38,6 +38,12 @@ Simulation, 3,000 viewers on the link.
 
 The dither is per meeting, not per viewer, because a keyframe goes to the whole meeting: otherwise a change of the share by 3% would touch most meetings.
 
+## Margins
+
+A full-size run had 3 of 4,938 downshifts at 2.2 s. In virtual time with the production loop and client, the changes for [the tail of downshifts](bandwidth-estimator.md#the-tail-of-downshifts) took the median from 1.32 to about 1.05 s and p99 from 1.61 to 1.16 s. A tenth of a second of that came from requesting keyframes only when the shared queue is about to drain.
+
+Seed 4107 at scale 0.3 then failed on real processes with a variation of 0.0525, after one high measurement of the share. After two steady measurements, a rise below 50% must now be repeated. The ramp also starts at 8% of the share instead of 0. Together these took the variation in six virtual runs from between 0.033 and 0.045 to between 0.024 and 0.036. Seed 4109 on real processes had 0.027.
+
 ## False detection
 
 - TCP downloads on many separate lines looked like one queue, and viewers lost half their enhancement layers. Requiring similar delays (a coefficient of variation below 0.25) fixed that for mixed lines.
