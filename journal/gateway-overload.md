@@ -48,6 +48,15 @@ At 275 joins per second, one core for two gateways, the store and all controller
 | Before | 1,914 | 16.2 s | 57.6% |
 | After | 2,747 | 2.6 s | 99.1% |
 
+The longer groups and X25519 at first ended as soon as the wait fell below 100 ms, so the queue stayed there, and bursts reached the refusal. Congestion now lasts for at least 2 s. At 306 joins per second, in three alternating pairs:
+
+| | First frame p50 | First frame p99 |
+|---|---|---|
+| No minimum | 541, 605, 651 ms | 3.6, 3.7, 4.1 s |
+| 2 s (chosen) | 473, 476, 641 ms | 1.1, 1.1, 8.5 s |
+
+In the last run, 6% were not admitted within 5 s. The generator's delay doubled in it too, which suggests other work on the machine; that was not verified.
+
 The price is that clients notice a congested gateway's silent failure after 4 s instead of 2 s.
 
 ## Heartbeats

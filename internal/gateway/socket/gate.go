@@ -12,6 +12,8 @@ import (
 const (
 	// congestedDelay is the wait at which the gateway starts to save processor time at the cost of latency.
 	congestedDelay = 100 * time.Millisecond
+	// minCongestionTime lets the savings empty the queue, which would otherwise stay at congestedDelay.
+	minCongestionTime = 2 * time.Second
 	// reorderDelay is the wait at which the gate serves the newest connection first. In
 	// arrival order, an overload would make every client wait until it has given up.
 	reorderDelay = 300 * time.Millisecond
@@ -41,6 +43,8 @@ type Gate struct {
 	// queue is in order of arrival.
 	queue    []queuedConnection
 	isClosed bool
+	// recoveryTime ends the congestion.
+	recoveryTime time.Time
 }
 
 type queuedConnection struct {
@@ -112,7 +116,11 @@ func (g *Gate) refuseConnection(connection net.Conn) {
 func (g *Gate) IsCongested() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.isAnyWaitAbove(congestedDelay)
+	now := time.Now()
+	if g.isAnyWaitAbove(congestedDelay) {
+		g.recoveryTime = now.Add(minCongestionTime)
+	}
+	return now.Before(g.recoveryTime)
 }
 
 // isAnyWaitAbove requires g.mutex.

@@ -188,5 +188,9 @@ func TestCongestedGateServesNewestAndRefusesOldest(t *testing.T) {
 		_, err := gate.Accept()
 		require.ErrorIs(t, err, net.ErrClosed)
 		require.EqualValues(t, 5, shedCount.Load())
+
+		require.True(t, gate.IsCongested(), "the congestion outlasts the queue")
+		time.Sleep(minCongestionTime)
+		require.False(t, gate.IsCongested())
 	})
 }
