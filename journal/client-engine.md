@@ -14,7 +14,7 @@ The load generator needs 20,000 viewers (3 million packets/s) on 16 cores, and 1
 
 `BenchmarkReceive`, one core of a 32-vCPU AMD EPYC VM shared with other work, one run: 332, 333 and 487 ns per 1,000-byte packet with 1, 1,250 and 20,000 sessions, and no allocation. Decryption is about 40% of it. Three choices keep it there: the reorder buffer has no memory until there is a gap, each slot caches its source's state, and one timer per session is moved only when a deadline gets earlier.
 
-The benchmark flatters it. In the load generator (1,079 viewers on six event loops, real processes, the same VM at a load average near 90), `HandleDatagram` took 30% of the generator's CPU, roughly 4 µs per packet with the generator's own recording, which is about a quarter of that. Nearly all of it is cache misses along the chain of engine, transport, receiver, slot, keys and arrival times. Putting those in one allocation is the next idea; it was not tried.
+The benchmark flatters it. In the load generator (1,079 viewers on six event loops, real processes, the same VM at a load average near 90), `HandleDatagram` took 30% of the generator's CPU, roughly 4 µs per packet with the generator's own recording, which is about a quarter of that. Nearly all of it is cache misses along the chain of engine, transport, receiver, slot, keys and arrival times. The generator now prefetches that chain; see `load-generator.md`.
 
 The DTLS handshake is the exception to "no I/O": pion runs it on goroutines, which post their results to the event loop. Both ends together take about 2 ms, of which about half is public-key arithmetic, and allocate about 250 kB. Writing an offer and parsing an answer with eight slots takes 0.06 ms.
 

@@ -1,0 +1,51 @@
+# The two largest scenarios on one machine
+
+Figures are from real processes on a 32-vCPU AMD EPYC VM with AVX-512, shared with other work at idle priority. Each row is one run on the scenario's own seed, which was also used for tuning.
+
+## Problem
+
+`provider-collapse.yaml` and `forwarder-crash-20k.yaml` had run only at scales 0.5 and 0.35, because the generator fell behind. Once it did not ([load-generator.md](load-generator.md)), the servers' limits appeared.
+
+## Provider collapse, 10,958 viewers
+
+| Version | Generator delay | Result |
+|---|---|---|
+| First valid run | 2.9 ms | Every criterion of the shared link holds. The 2 control cores are saturated by 550 joins/s: 1,039 joins get no answer in 5 s, and 92% of the sessions are smooth |
+| `f4d8b42`: a congested gateway sends fewer heartbeats, deltas and commit groups | 2.5 ms | **Passes**: 99.99% smooth, utilization 88%, throughput variation 0.039, recovery in 3.5 s |
+
+The control cores are still full during the joins, and the slowest takes 3.9 of the permitted 5 s.
+
+## Forwarder crash
+
+Cores are those of the forwarders, the control nodes and the harness. Rows with fewer than 32 cores are shorter copies with fewer successors. Other parts of the product also changed between rows.
+
+| Viewers | Cores | Change | Smooth | Freeze p99 | Other findings |
+|---|---|---|---|---|---|
+| 10,109 | 7, 2, 8 | | 0.6% | 4.5 s | 14% refused. Two successors lose their leases, with every handshake runnable at once |
+| 10,109 | 7, 2, 8 | DTLS without the library, removed since | 32% | 3.2 s | Invalid. 1.7% refused |
+| 11,243 | 9, 2, 11 | pion, 3 handshake steps per round | 92% | 5.9 s | Early viewers take the CPU from the remaining handshakes. 927 base-layer freezes, 0.4% refused |
+| 10,549 | 9, 2, 11 | Up to 24 steps, publishers first | 99.4% | 4.0 s | One successor loses its lease, with 54 loops on 9 cores |
+| 10,549 | 9, 2, 11 | Successors divide the cores: 2 loops each | 99.3% | 3.8 s | 7.2 cores after the failover, in place of 8.2 |
+| **12,187** | 13, 3, 16 | Up to 16 steps; `--scale 0.6` | 100% | **2.4 s** | Valid, no violation. Only the viewer count fails |
+| 20,573 | 13, 3, 16 | `4c8faff`, full size | 96.9% | 5.1 s | Invalid at 10.9 ms. 3% refused, 977 base-layer freezes |
+
+Three approaches to the handshakes were compared on one binary, with 4,810 viewers on 4 forwarder cores. The time is from the p99 of the answers to the p99 of the first media.
+
+| Variant | Time | Freeze p99 | Cores afterwards |
+|---|---|---|---|
+| 3 steps per round | 2.4 s | 2.9 s | 3.7 |
+| One loop per successor | 2.1 s | 2.9 s | 3.2 |
+| Steps that grow with the waiting sessions | 1.2 s | 2.3 s | 3.6 |
+| The same, and only base layers while handshakes wait | 1.4 s | 2.3 s | 3.5 |
+
+Withholding layers was expected to gain most. It gained nothing and was not kept.
+
+### Why the full size fails
+
+| Limit | Measurement |
+|---|---|
+| The forwarder's CPU | It carries 20,000 viewers and 3.05 million packets/s in 12.4 of 13 cores. It has no room for the last seconds of 800 handshakes/s, and the first base-layer freezes are at that time |
+| The gateways in the failover | About 0.4 ms per member, beside 1.6 cores for 20,000 idle members. The answers arrive after 2.1 s at the median and 4.2 s at p99 |
+| The handshakes | 20,000 of them at 0.55 ms or more are about a second of all forwarder cores, which the returning media also needs |
+
+The next ideas are to make an idle member cheaper on the gateway, and to answer a re-homing without parsing and writing a full SDP.
