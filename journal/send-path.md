@@ -29,8 +29,8 @@ Forwarder cores for 600 lecture viewers and 350 class viewers, on one pinned cor
 The control row was meant to measure VAES, but this machine cannot run that code; `vector-aes-gcm.md` has its figures.
 
 - **GSO saves about 40%, and padding 20 to 25%.** Padding costs 3.6% of a lecture's bytes and 6.4% of a class's.
-- **Padding in the header extension** lifts RTP's limit of 255 bytes, so that a picture can be one message. It saved 11% of a lecture's messages and no CPU. The expected gain was small anyway: each audio packet must end a message, and there are 1.67 per picture. Commit `ac27eee` has it; it was removed.
-- **Huge pages** helped the load generator and did nothing here. Commit `fb1ab39` has them; they were removed.
+- **Padding in the header extension** lifts RTP's limit of 255 bytes, so that a picture can be one message. It saved 11% of a lecture's messages and no CPU. The expected gain was small anyway: each audio packet must end a message, and there are 1.67 per picture. Commit `ac27eee` has it; it was removed, and returned for audio (`forwarder-cpu.md`).
+- **Huge pages** helped the load generator and did nothing here. Commit `fb1ab39` has them; they were removed, and returned after a finer measurement (`forwarder-cpu.md`).
 - **Prefetching** is not resolved at this load, where the viewers fit the cache. With 4,000 class viewers in virtual time and no kernel (`BenchmarkLoop`, on a shared VM with AVX-512), a picture took 8.6 to 9.5 µs instead of 11.8 to 13.2. It stays.
 - **Coalescing was not measured alone.** With a delay of zero the loop rescheduled one publisher forever without reading the clock. That latent livelock is fixed, but the variant was not run again. Coalescing adds about 9 ms to the median delay of a class's pictures, compared with a lecture's.
 
@@ -54,8 +54,6 @@ A profile at 75 to 85% utilization has 68 to 74% of the samples in the kernel, m
 1. Headroom of 15 to 25% for the keyframes and handshakes of the arrivals, which the p99 limit of 100 ms requires.
 2. Input, which the roofline omits: one feedback packet per two pictures, and the publishers.
 3. Cursors, estimation and allocation.
-
-Next ideas: a 256-bit VAES core for this CPU (at most 6%), a cheaper handshake than pion's, and `AF_XDP`, which needs privileges and was not tried.
 
 ## Large runs that failed
 

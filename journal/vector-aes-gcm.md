@@ -20,6 +20,18 @@ Considered and not built:
 - One pass that interleaves AES and GHASH. The packet is in the L1 cache after the first pass, and the remaining 150 ns are 6% of a packet's cost.
 - 80 hash powers, for one reduction per packet instead of five. It adds 16 cache lines per viewer, which are cold at every picture.
 
+## Without AVX-512
+
+AMD family 25, model 1 has VAES on 256-bit vectors only. That code has no byte masks, so Go handles the partial blocks. One run of the same benchmark on the family 26 machine, in ns per packet:
+
+| Implementation | 80 bytes | 630 bytes | 975 bytes |
+|---|---|---|---|
+| `crypto/cipher` | 235 | 374 | 641 |
+| 256-bit vectors | 113 | 149 | 213 |
+| 512-bit vectors | 74 | 159 | 139 |
+
+`golang.org/x/sys/cpu` reports VAES only together with AVX-512, so the package reads CPUID itself. The code ran in the family 25 capacity runs of `forwarder-cpu.md`; its gain there was not measured alone.
+
 ## Choice
 
-The vector code where the CPU has the instructions, else the standard library. The test compares both with `crypto/cipher` at every text and header length up to 1,600 bytes, and checks that no byte beyond the tag is written.
+The widest vector code that the CPU can run, else the standard library. The test compares each with `crypto/cipher` at every text and header length up to 1,600 bytes, and checks that no byte beyond the tag is written.
