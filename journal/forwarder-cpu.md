@@ -74,7 +74,7 @@ Alternating runs on an otherwise idle 32-vCPU AMD EPYC VM without AVX-512, with 
 | Lecture | **1,100 passes** (1.85, 98 ms); 1,200 fails; 1,100 fails (101 ms) | 1,300 fails (137 ms); **1,200 passes** (1.58, 79 ms); 1,300 fails (143 ms) |
 | Class | **675 passes** (1.62, 59 ms); 750 fails; **675 passes** | **825 passes** (1.72, 89 ms); 900 fails (231 ms); 825 fails (106 ms) |
 
-With both scenarios side by side on 16 cores each (seeds 41 to 43, `503a15f`), 1,200 and 750 passed against 1,000 and 600 before, and 1,300 and 825 failed twice. On the shared machine, a 30 s copy of the lecture passed once at 1,300 and failed once.
+With both scenarios side by side on 16 cores each (seeds 41 to 43, `503a15f`), 1,200 and 750 passed against 1,000 and 600 before, and 1,300 and 825 failed twice. On the shared machine, a 30 s copy of the lecture passed once at 1,300 and failed once, with the handshake of `dbd30fd`.
 
 The roofline in the runs of the table was 1,960 (1,800 to 2,274) and 1,430 (1,296 to 1,839). The passing loads are 61% and 58% of it, so **the target of 70% is still missed.** Per CPU-second they reach 78% and 67%. The loads that fail use only 83 to 93% of their cores on average. In traced runs on the shared machine, the failure came at the end of the arrivals, where joins take another 10 to 18% of the CPU, or in a second in which one core was slow.
 
@@ -88,6 +88,6 @@ The roofline in the runs of the table was 1,960 (1,800 to 2,274) and 1,430 (1,29
 
 - **One meeting on 8 loops:** 2,400 viewers cost 1,058 per core, against 992 for 300 on one loop. All were smooth, but the generator's delay of 28 ms made the run invalid, and the loops were only 27% busy. At 4,800 the generator saturated.
 - **Garbage collection** stops one loop for at most 0.2 ms, and stopped 8 loops for up to 5 ms in the sampled half of a run's collections. Marking shares the core for up to 80 ms, and ran only during joins. The p99.9 delay was not measured.
-- **130 re-homing handshakes** on a school-hour forwarder at 80% still froze a few of its other viewers' tiles for 200 to 800 ms, in two runs. The two sessions examined had mobile links of twice their rate.
+- **130 re-homing handshakes** on a school-hour forwarder at 80% still froze a few of its other viewers' tiles for 200 to 800 ms, in two runs. The two sessions examined had mobile links of twice their rate. Serving backlogged links of up to 4 times their rate first did not help: in virtual time, with stalls of 40 and 100 ms, the p99 delay rose in five of six runs.
 
 Next ideas: joins that cost less outside pion, and a measurement on a network card, where the sender does not pay for the receivers' segmentation and freeing (38% here).
