@@ -80,6 +80,8 @@ One downshift never completed. The viewer was the speaker, so it received no aud
 
 Discarded: at most 8 kB in flight on a new transport (26 instead of 17 late around kills), remembering that a queue was the transport's own (no effect), and an earlier first retry of a keyframe request (it broke the limit of the request rate).
 
+On real processes, `school-hour.yaml --seed 4114` still failed: a drop 0.4 s before the kill took 2.03 s, and the fault freezes' p99 was 1.67 s. `unstable-links.yaml` failed on seeds 4104, 4111 and 4112. Three of those six late downshifts are a suspected artifact of the scorer, which was left unchanged. A publisher turned its camera on during its own outage, so no viewer could subscribe, but the tile was due.
+
 ## Lost base layers
 
 Two causes looked like server load. A false fall of the estimate by 12% suspended a tile, so base layers are now kept within the estimate's uncertainty until a queue lasts 600 ms. And after a stall of the loop, strict priority gave a nearly full link's spare rate to the first tiles, while the last thumbnail stayed late.
