@@ -116,7 +116,7 @@ func (m *Meeting) flushBroadcast() {
 	switch {
 	case !b.isPending && b.pendingStripeCount == 0:
 	case !b.isPending && m.now >= b.deferredTime:
-		m.sendToStripes(min(max(stripeCount*stepMemberCount/max(memberCount, 1), 1), stripeCount), nil)
+		m.sendToStripes(m.countStripesPerStep(), nil)
 	case m.now < b.nextTime:
 		m.requestWake(b.nextTime)
 	case b.isPending || m.services.PromptMessages.AllowN(time.Now(), memberCount):
@@ -132,6 +132,10 @@ func (m *Meeting) flushBroadcast() {
 	}
 }
 
+func (m *Meeting) countStripesPerStep() int {
+	return min(max(stripeCount*stepMemberCount/max(m.roster.GetMemberCount(), 1), 1), stripeCount)
+}
+
 // sendToMembers sends message, which may be nil, and the missing roster changes to every joined client.
 func (m *Meeting) sendToMembers(message *signaling.ServerMessage) {
 	m.sendToStripes(stripeCount, message)
@@ -142,7 +146,9 @@ func (m *Meeting) sendToMembers(message *signaling.ServerMessage) {
 func (m *Meeting) sendToStripes(count int, message *signaling.ServerMessage) {
 	b, firstStripe := &m.broadcast, m.broadcast.nextStripe
 	b.nextStripe, b.pendingStripeCount = (firstStripe+count)%stripeCount, max(b.pendingStripeCount-count, 0)
-	stepInterval := (m.services.GetHeartbeatInterval() - deferralMargin) * time.Duration(count) / stripeCount
+	// The interval does not depend on count, so that all steps fit one heartbeat interval after a full broadcast too.
+	stepCount := (stripeCount-1)/m.countStripesPerStep() + 1
+	stepInterval := (m.services.GetHeartbeatInterval() - deferralMargin) / time.Duration(stepCount)
 	b.deferredTime = (m.now + stepInterval).Round(deferralResolution)
 	version := m.roster.GetVersion()
 	payloads := map[uint64][]byte{}

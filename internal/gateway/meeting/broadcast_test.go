@@ -3,6 +3,7 @@ package meeting
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,27 +65,46 @@ func TestBusyGatewayDefersOnlyChangesThatAffectNoTile(t *testing.T) {
 	})
 }
 
+// connectStudents returns a function that counts the students whose replica has the stored version.
+func (c *fakeCluster) connectStudents(studentCount int) (countCurrentReplicas func() int) {
+	students := c.storeStudents(studentCount)
+	for _, student := range students {
+		student.prepareResume()
+		student.connect(c.owner)
+	}
+	c.advance(2 * c.heartbeatInterval)
+	return func() (count int) {
+		expectedVersion := c.readStoredRoster().Version
+		for _, student := range students {
+			if student.receive().replica.Version == expectedVersion {
+				count++
+			}
+		}
+		return count
+	}
+}
+
 func TestDeferrableChangeReachesLargeMeetingInSteps(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		const studentCount = 400
 		c.promptMessages.SetBurst(0)
-		students := c.storeStudents(400)
-		for _, student := range students {
-			student.prepareResume()
-			student.connect(c.owner)
-		}
-		c.advance(2 * signaling.HeartbeatInterval)
-		countCurrentReplicas := func() (count int) {
-			expectedVersion := c.readStoredRoster().Version
-			for _, student := range students {
-				if student.receive().replica.Version == expectedVersion {
-					count++
-				}
-			}
-			return count
-		}
+		countCurrentReplicas := c.connectStudents(studentCount)
 		c.addStudent("late")
-		require.InDelta(t, len(students)/2, countCurrentReplicas(), stepMemberCount)
+		require.InDelta(t, studentCount/2, countCurrentReplicas(), stepMemberCount)
 		c.advance(signaling.HeartbeatInterval)
-		require.Equal(t, len(students), countCurrentReplicas())
+		require.Equal(t, studentCount, countCurrentReplicas())
+	})
+}
+
+func TestDeferrableChangeAfterUrgentOneTakesOneHeartbeatInterval(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		const studentCount = 500
+		c.promptMessages.SetBurst(0)
+		c.heartbeatInterval = 3 * time.Second
+		countCurrentReplicas := c.connectStudents(studentCount)
+		c.addTeacher()
+		c.addStudent("late")
+		c.advance(c.heartbeatInterval)
+		require.Equal(t, studentCount, countCurrentReplicas())
 	})
 }

@@ -30,7 +30,8 @@ const (
 
 // fakeCluster is the store, the global leader and the forwarders of one meeting, in virtual time.
 type fakeCluster struct {
-	promptMessages *rate.Limiter
+	promptMessages    *rate.Limiter
+	heartbeatInterval time.Duration
 	clusterpb.GlobalControllerClient
 	t         *testing.T
 	store     *rostertest.Store
@@ -73,7 +74,7 @@ type fakeForwarder struct {
 func runMeeting(t *testing.T, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &fakeCluster{t: t, store: rostertest.NewStore(), startTime: time.Now().Add(-time.Hour), forwarders: map[uint64]*fakeForwarder{}, maxJoinCount: 1000}
-		c.promptMessages = NewPromptMessageLimiter()
+		c.promptMessages, c.heartbeatInterval = NewPromptMessageLimiter(), signaling.HeartbeatInterval
 		c.assignment = &clusterpb.Assignment{MeetingId: "math", Forwarders: []*clusterpb.AssignedForwarder{assignForwarder(1)}}
 		c.replaceOwner()
 		test(t, c)
@@ -131,7 +132,7 @@ func (c *fakeCluster) startOwner() (previous *Meeting) {
 	services := &Services{
 		GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
 		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages,
-		GetHeartbeatInterval: func() time.Duration { return signaling.HeartbeatInterval },
+		GetHeartbeatInterval: func() time.Duration { return c.heartbeatInterval },
 		ReadClock:            func() time.Duration { return time.Since(c.startTime) },
 	}
 	c.update(func() {
