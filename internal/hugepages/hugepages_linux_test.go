@@ -3,6 +3,7 @@ package hugepages
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"runtime"
 	"runtime/metrics"
 	"testing"
@@ -46,4 +47,18 @@ func TestAllocationsWithinTheReservationCauseNoPageFaults(t *testing.T) {
 		return goal[0].Value.Uint64() >= reservedBytes*9/10 && goal[0].Value.Uint64() <= reservedBytes*2
 	}, time.Minute, 10*time.Millisecond)
 	runtime.KeepAlive(used)
+}
+
+// The limit stands for a machine with less memory than the advice. It applies to a child process.
+func TestAdviceBeyondMemoryLimitDoesNotEndProcess(t *testing.T) {
+	const childVariable, limitBytes = "GALEMEET_TEST_DATA_LIMIT", 2 << 30
+	if os.Getenv(childVariable) != "" {
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: limitBytes, Max: limitBytes}))
+		require.False(t, AdviseHeap(2*limitBytes))
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1")
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
