@@ -6,7 +6,7 @@ The check was made by a model that wrote none of the servers. Figures are from r
 
 `internal/promisecheck` imports nothing from `internal/loadtest` and reads no server state. It hosts the Go client's engine, records every signaling message and every packet before and after the client's filter, and rebuilds the rosters from the messages. Each frame names its meeting, its publisher and its capture time.
 
-Each meeting has a teacher who mutes, removes, bans and locks, and seven others who change state, leave, vanish and rejoin. All meetings use the same participant IDs. Clients are uncooperative: a viewer and a muted student publish the loudest audio, and a removed member keeps its transport for 8 s. Half of the clients send no source positions, as a browser does.
+Each meeting has a teacher who mutes, removes, bans and locks, and seven others who change state, leave, vanish and rejoin. All meetings use the same participant IDs. Clients are uncooperative: a viewer and a muted student publish the loudest audio, and a removed member keeps its transport for 8 s. Half of the clients send no source positions, as a browser does. A long run without `-relays` has a seventh meeting, with 220 more members who have no media and only leave and rejoin, so that it gets previews and deferred deltas.
 
 A fault is one of 12 actions on one of 12 targets, alone or in pairs: kill, kill with an empty or stale disk, pause, SIGTERM, and partitions in one or both directions from everything or from one role. A single fault of a redundant target must be survived while it lasts. The last step restores a backup that is 3 s old.
 
@@ -19,7 +19,8 @@ go test ./internal/promisecheck -v -args -script kill:owner+pause:leader,restore
 | Promise | Checked as |
 |---|---|
 | Saved only once acknowledged; survives any crash | Every roster that anyone saw has exactly the acknowledged joins, leaves, camera changes, mutes, bans and locks up to its version. A refused request has no effect, and one with an unknown outcome at most one. Versions follow real time. Nobody is evicted |
-| Same roster | Equal versions are equal, none decreases, deltas have no gap, and everyone catches up after each fault. Members who vanish expire |
+| Same roster | Equal versions are equal, none decreases, deltas have no gap, and everyone catches up after each fault. Members who vanish expire. All have the last write 5 s after the workload stops |
+| Preview | It has its receiver, and a snapshot precedes any delta |
 | One assignment; no stale forwarder | One set per epoch, and no packet captured after any client saw its forwarder omitted |
 | Order and switches | Increasing frame numbers, layer changes only across a keyframe, and no replay of shown pictures on a new transport |
 | Explicit refusal | With the store down, media continues and requests get a retryable error |
@@ -27,7 +28,7 @@ go test ./internal/promisecheck -v -args -script kill:owner+pause:leader,restore
 | Isolation | A packet comes from the same meeting, and from the member that its source ID names |
 | Restore | Members from before the backup stay, and versions and epochs still increase |
 
-`TestReportInjectedViolations` shows that 22 kinds of violation are reported. Promises 4 and 5 need emulated links and load, so they were checked with two new scenarios, `unstable-links.yaml` and `relay-faults.yaml`. A killed process keeps its page cache, so this check does not lose unsynced writes.
+`TestReportInjectedViolations` shows that 24 kinds of violation are reported. Promises 4 and 5 need emulated links and load, so they were checked with two new scenarios, `unstable-links.yaml` and `relay-faults.yaml`. A killed process keeps its page cache, so this check does not lose unsynced writes.
 
 ## Findings
 

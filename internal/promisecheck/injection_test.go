@@ -66,11 +66,13 @@ func (e *exampleRecord) receivePicture(frame stamp) {
 func TestReportInjectedViolations(t *testing.T) {
 	picture := stamp{SessionNumber: 1, Number: 1}
 	for expected, inject := range map[string]func(*exampleRecord){
-		"version decreased": func(e *exampleRecord) { e.showRoster(2, e.teacher, e.student); e.showRoster(1, e.teacher) },
-		"rosters differ":    func(e *exampleRecord) { e.showRoster(2, e.teacher, e.student); e.showRoster(2, e.teacher) },
-		"lost member":       func(e *exampleRecord) { e.showRoster(3, e.teacher) },
-		"unexpected member": func(e *exampleRecord) { e.showRoster(1, e.teacher, e.student) },
-		"not linearizable":  func(e *exampleRecord) { e.joinSession(guestID, signaling.RoleStudent, 2) },
+		"version decreased":            func(e *exampleRecord) { e.showRoster(2, e.teacher, e.student); e.showRoster(1, e.teacher) },
+		"rosters differ":               func(e *exampleRecord) { e.showRoster(2, e.teacher, e.student); e.showRoster(2, e.teacher) },
+		"lost member":                  func(e *exampleRecord) { e.showRoster(3, e.teacher) },
+		"unexpected member":            func(e *exampleRecord) { e.showRoster(1, e.teacher, e.student) },
+		"not linearizable":             func(e *exampleRecord) { e.joinSession(guestID, signaling.RoleStudent, 2) },
+		"no convergence":               func(e *exampleRecord) { e.showRoster(2, e.teacher, e.student); e.checkConvergence(2, readClock()) },
+		"preview without the receiver": func(e *exampleRecord) { e.showRoster(0, e.student) },
 		"member without a join": func(e *exampleRecord) {
 			e.showRoster(3, e.teacher, e.student, e.addSession(guestID, signaling.RoleStudent))
 		},

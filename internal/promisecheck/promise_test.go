@@ -67,13 +67,13 @@ func TestKeepPromisesDuringFaults(t *testing.T) {
 	r.isLong = isLong
 	require.NotContains(t, script, restoreStep+",", "restore must be the last step, because rosters are not compared with the requests after it")
 	r.testCluster = startCluster(t, isLong)
-	meetingCount := 2
+	passiveCounts := []int{0, 0}
 	if isLong && !*relaysFlag {
-		meetingCount = 6
+		passiveCounts = []int{0, 0, 0, 0, 0, 0, passiveMemberCount}
 	}
 	t.Logf("the clock starts at %s", processStartTime.Format(time.StampMilli))
 	defer r.checkRecords()
-	defer r.startWorkloads(meetingCount)()
+	defer r.startWorkloads(passiveCounts)()
 	r.waitUntil("start", (*workload).findMissingService)
 	r.applyToProcesses(r.SelectRole(pki.RoleGlobalController), (*localcluster.Process).SaveDisk)
 	for step := range strings.SplitSeq(script, ",") {
@@ -81,10 +81,11 @@ func TestKeepPromisesDuringFaults(t *testing.T) {
 		r.runStep(step)
 	}
 	for _, w := range r.workloads {
-		w.runLocked(func() { w.isEnding = true })
+		w.runLocked(func() { w.isEnding, w.requestInterval = true, classRequestInterval })
 	}
 	if isLong {
 		r.waitUntil("departure", (*workload).findRemainingMember)
+		r.checkFinalConvergence()
 	}
 }
 
@@ -138,11 +139,16 @@ func startCluster(t *testing.T, isLong bool) *testCluster {
 	return cluster
 }
 
-func (r *run) startWorkloads(meetingCount int) (stop func()) {
+// startWorkloads starts one meeting for each entry of passiveCounts.
+func (r *run) startWorkloads(passiveCounts []int) (stop func()) {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var goroutines sync.WaitGroup
-	for number := range uint32(meetingCount) {
+	for number := range uint32(len(passiveCounts)) {
 		w := &workload{meeting: newMeeting(number), cluster: r.testCluster, random: rand.New(rand.NewPCG(*seedFlag, uint64(number)+1)), current: map[string]*session{}}
+		w.passiveCount, w.requestInterval = passiveCounts[number], classRequestInterval
+		if w.passiveCount > 0 {
+			w.requestInterval = largeMeetingRequestInterval
+		}
 		r.workloads = append(r.workloads, w)
 		goroutines.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(pictureInterval) {
@@ -252,8 +258,8 @@ func (r *run) checkRecords() {
 			if cause != nil {
 				r.t.Logf("%s: longest exposure %v, after %+v at %v", w.id, exposure, *cause.message.Moderate, cause.endTime)
 			}
-			r.t.Logf("%s: %d sessions, %d requests, %d roster versions, %d epochs, %d packets (%d relayed)",
-				w.id, len(w.sessions), len(w.requests), len(w.rosters), len(w.assignments), w.packetCount, w.relayedPacketCount)
+			r.t.Logf("%s: %d sessions, %d requests, %d roster versions, %d previews, %d epochs, %d packets (%d relayed)",
+				w.id, len(w.sessions), len(w.requests), len(w.rosters), w.previewCount, len(w.assignments), w.packetCount, w.relayedPacketCount)
 			for kind, description := range w.violations {
 				r.t.Errorf("%s: %s: %s", w.id, kind, description)
 			}

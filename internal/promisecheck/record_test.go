@@ -31,8 +31,8 @@ type meeting struct {
 	// trace has one line for each signaling message and client event.
 	trace []byte
 	// violations has the first description of each kind.
-	violations                      map[string]string
-	packetCount, relayedPacketCount int
+	violations                                    map[string]string
+	packetCount, relayedPacketCount, previewCount int
 }
 
 // request is a join, leave, change or moderation, with all its attempts.
@@ -116,7 +116,9 @@ func (s *session) recordMessage(message *signaling.ServerMessage) {
 	if message.Assignment != nil {
 		s.recordAssignment(message.Assignment)
 	}
-	if message.Roster != nil || message.Delta != nil {
+	if message.Roster != nil && message.Roster.Version == 0 {
+		s.recordPreview(message)
+	} else if message.Roster != nil || message.Delta != nil {
 		s.recordRoster(message)
 	}
 	if message.Error != nil && message.Error.Code == "" {

@@ -23,7 +23,8 @@ const (
 	// A guest has a new ID at each join, so that the lock applies to it.
 	guestID = "guest"
 
-	videoSlotCount = 5
+	videoSlotCount       = 5
+	classRequestInterval = 700 * time.Millisecond
 	// lingerDuration is how long a removed client keeps publishing and receiving.
 	lingerDuration = 8 * time.Second
 )
@@ -41,6 +42,10 @@ type workload struct {
 	random  *rand.Rand
 	// current has the newest session of each participant ID, and of guestID.
 	current map[string]*session
+	// requestInterval is the mean time between the requests of a member that is not passive.
+	requestInterval time.Duration
+	// passiveCount is the number of passive participants that leave and join.
+	passiveCount int
 	// isEnding makes the churning participants leave for good.
 	isEnding bool
 }
@@ -72,6 +77,7 @@ func (w *workload) runStep(now time.Duration) {
 			w.sendRequest(now, s, isChurning)
 		}
 	}
+	w.updatePassiveMembers(now)
 }
 
 // isDue returns true once per meanInterval on average.
@@ -93,6 +99,9 @@ func (w *workload) startSession(id string) {
 	w.random.Shuffle(len(urls), func(left, right int) { urls[left], urls[right] = urls[right], urls[left] })
 	sources := signaling.MemberState{Camera: true, Microphone: true}
 	config := client.Config{GatewayURLs: urls, SlotLayers: make([]uint32, videoSlotCount), AudioSlotCount: 3, Senders: sources, State: sources}
+	if isPassiveID(id) {
+		claims.Role, config = signaling.RoleViewer, client.Config{GatewayURLs: urls, DisableMedia: true}
+	}
 	var err error
 	if config.Token, err = w.cluster.keyring.IssueToken(claims); err == nil {
 		w.current[id] = w.addSession(claims.ParticipantID, claims.Role)
@@ -108,7 +117,7 @@ func (w *workload) updateTiles(now time.Duration, s *session) {
 	if !w.isDue(time.Second) {
 		return
 	}
-	otherIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.roster.members)), func(id string) bool { return slices.Contains(steadyPublisherIDs, id) })
+	otherIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.roster.members)), func(id string) bool { return slices.Contains(steadyPublisherIDs, id) || isPassiveID(id) })
 	w.random.Shuffle(len(otherIDs), func(left, right int) { otherIDs[left], otherIDs[right] = otherIDs[right], otherIDs[left] })
 	var tiles []client.Subscription
 	for _, id := range slices.Concat(steadyPublisherIDs, otherIDs) {
@@ -122,7 +131,7 @@ func (w *workload) updateTiles(now time.Duration, s *session) {
 }
 
 func (w *workload) sendRequest(now time.Duration, s *session, isChurning bool) {
-	if s.isRequestPending || !w.isDue(700*time.Millisecond) {
+	if s.isRequestPending || !w.isDue(w.requestInterval) {
 		return
 	}
 	s.isRequestPending = true
@@ -167,7 +176,7 @@ func (w *workload) findMissingMedia(since time.Duration) string {
 				return fmt.Sprintf("%s/%s is not a member", w.id, id)
 			}
 			received := s.streams[streamKey{publisher, signaling.SourceCamera}]
-			if s.isMember() && s.join.endTime < since && s != publisher && (received == nil || received.lastPicture.CaptureTime < since) {
+			if s.isMember() && !isPassiveID(s.participantID) && s.join.endTime < since && s != publisher && (received == nil || received.lastPicture.CaptureTime < since) {
 				return fmt.Sprintf("%v has no picture of %v", s, publisher)
 			}
 		}
@@ -200,7 +209,7 @@ func (w *workload) findMissingRefusal(since time.Duration) string {
 // findRemainingMember requires that everyone who left or closed is gone from the teacher's roster.
 func (w *workload) findRemainingMember(time.Duration) string {
 	for id := range w.current[teacherID].roster.members {
-		if !slices.Contains([]string{teacherID, steadyID, mutedID, viewerID}, id) {
+		if !slices.Contains([]string{teacherID, steadyID, mutedID, viewerID}, id) && !isPassiveID(id) {
 			return fmt.Sprintf("%s/%s is still in the roster", w.id, id)
 		}
 	}
