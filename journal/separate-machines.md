@@ -80,6 +80,32 @@ Half of the re-homed participants went to the overflow zone, whose 400 forwarder
 
 These are offered loads, not capacities. Latency is flat. The only cost found to grow faster than the load was the client's roster search. At 1/4, the four failing sessions examined were on one machine and froze at the same instants.
 
+### One eighth, after the later fixes
+
+One run at commit 438e553, with `--scale 0.125`, seed 31 and 50 forwarders per zone, on 42 machines with 151 vCPUs and 20 to 60 ms between zones. Full size was not repeated. There were 22,610 sessions, 615 of them with full media, and one assembly of 1,327; the peak was 489 joins per second. The leader lost power at 47.2 s. At 124.2 s two machines did, each with 13 of its zone's 50 forwarders. The overflow zone's one machine was already running, and its processes started 30 s after the request.
+
+| Figure | Value |
+|---|---|
+| Generator delay, p99 | 3.9 ms |
+| Violations; not admitted within 5 s | 0; 0 |
+| First frame p50, p99, outside the leader's loss | 406, 991 ms |
+| First frame p99, all joins | 1,252 ms |
+| Acknowledgement p99, outside the leader's loss; all joins | 621 ms; 1,017 ms |
+| Smooth full-media viewers | 615 of 615 |
+| 2,323 re-homed: first picture at p50, p99, of the 2,255 who watch somebody | 1.2, 2.0 s |
+| Fault freeze of 84 full-media viewers: p50, longest | 747, 1,300 ms |
+| Overflow activation | 31.4 s |
+| Meetings moved; small meetings split | 57; 0.7% |
+
+The run fails one bound: 900 ms for the acknowledgement of all joins. Of the 226 slowest acknowledgements, 219 are around the leader's loss. Three machines exceeded half of their CPU, with at most 62% over 5 s; the hosts measured up to 75%.
+
+| Outside the leader's loss | Count | Median time to the acknowledgement, and after it | Who |
+|---|---|---|---|
+| Slowest 1% of joins | 187 | 756 ms, 382 ms | 91% on mobile links; 7% in the assembly |
+| Slowest 0.1% | 18 | 934 ms, 568 ms | 15 on mobile links; 1 in the assembly |
+
+With the [answer before the snapshot](join-cost.md#the-answer-before-the-snapshot), the assembly has about its share of the slowest joins: 7%, for 6% of the sessions. This assembly was smaller than the typical one of run 3. Mobile links have 9% of the sessions.
+
 ## 10,000 durable joins per second
 
 `durable-joins.yaml` with 18 gateways, 36 forwarders and three store members admitted all 180,253 sessions without a violation, but missed its bound of 100 ms.
@@ -90,3 +116,5 @@ These are offered loads, not capacities. Latency is flat. The only cost found to
 | 2 | 208, 987 ms |
 
 In run 2 the gateways used 25.5 cores and 35 KB per participant, the store 5.5 cores and 1.4 KB per participant and member, and the forwarders 5.1 cores. One gateway's commits took 161 ms of a mean join of 170 ms. The bottleneck is etcd's one apply goroutine, which was 85% busy on the leader: 38% of that evaluates guards and 34% writes keys. Next ideas: fewer guards and keys per commit, a longer group interval under load, or a second store for rosters.
+
+[Later runs](join-cost.md) reached 147 ms at p99.
