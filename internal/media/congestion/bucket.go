@@ -17,7 +17,7 @@ const (
 
 // detectTokenBucket sets the ceiling to a capacity that was measured during an overload, if bursts
 // pass faster again soon afterwards.
-func (c *Controller) detectTokenBucket(now time.Duration, hasSample bool) {
+func (c *Controller) detectTokenBucket(now time.Duration, hasSample, hasLoss bool) {
 	l, capacity := &c.ceiling, c.capacity.estimate
 	l.confirmTokenBucket(now, &c.capacity)
 	switch {
@@ -42,7 +42,8 @@ func (c *Controller) detectTokenBucket(now time.Duration, hasSample bool) {
 	case c.delay.ownQueueDelay > standingQueueDelay:
 		l.overloadCapacity = capacity
 	}
-	if hasSample && now < l.reboundEnd {
+	// An empty bucket delays or drops packets. Slow samples with neither are jitter.
+	if hasSample && now < l.reboundEnd && (hasLoss || c.delay.queueDelay > 3*c.delay.jitter) {
 		l.overloadSampleCount++
 	}
 }

@@ -28,12 +28,16 @@ const (
 	marginalShare = 0.72
 	marginalDecay = 0.97
 
-	// The same holds for a fall by less than significantDeviations of the window's noise.
+	// The same holds for a fall by less than significantDeviations of the window's noise, or one seen only in short trains.
 	significantDeviations = 5
 
 	// modelError is the relative error of a sample that averaging does not remove.
 	modelError = 0.02
 )
+
+// hasLongTrains reports whether the mean train has minSampleBytes. Shorter ones are used only when
+// they are slow, so they select the outliers of the jitter.
+func (t *transfer) hasLongTrains() bool { return t.byteCount >= minSampleBytes*t.trainCount }
 
 type capacitySample struct {
 	transfer
@@ -99,7 +103,7 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	if e.sampleCount == 1 && window.seconds > significantDeviations*deviation {
 		confirmed = latest // The initial value is no measurement.
 	}
-	isSignificant := window.seconds-window.byteCount/float32(e.estimate) > significantDeviations*deviation
+	isSignificant := window.hasLongTrains() && window.seconds-window.byteCount/float32(e.estimate) > significantDeviations*deviation
 	if !isOverloadLikely && (confirmed > e.estimate*marginalShare || !isSignificant) {
 		confirmed = max(confirmed, e.estimate*marginalDecay)
 	}

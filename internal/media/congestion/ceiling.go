@@ -142,7 +142,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 		*l = lossCeiling{ignoreUntil: now}
 		return
 	}
-	c.detectTokenBucket(now, hasSample)
+	c.detectTokenBucket(now, hasSample, r.lostCount > 0)
 	l.trackFall(now, c.capacity.estimate)
 	l.peakCapacity = max(l.peakCapacity, c.capacity.provenRate)
 	if l.isActive() && now >= l.trialStart && !l.isHiddenFromBursts() {

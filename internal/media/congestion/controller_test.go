@@ -256,3 +256,36 @@ func BenchmarkFeedbackInterval(b *testing.B) {
 		path.controller.GetLimits(path.now)
 	}
 }
+
+// exchangePair sends two packets that arrive spacing apart, the first with no queueing delay.
+func (p *testPath) exchangePair(t *testing.T, secondBytes int, spacing time.Duration) {
+	arrival, _ := p.link.Send(p.now, testPacketBytes)
+	p.recorder.RecordPacket(arrival, p.controller.RecordSentPacket(p.now, testPacketBytes))
+	p.recorder.RecordPacket(arrival+spacing, p.controller.RecordSentPacket(p.now, secondBytes))
+	packet := p.sendBurst(0)
+	require.NoError(t, p.controller.HandleFeedback(p.now, packet))
+}
+
+func TestJitterOfAudioPacketsDoesNotCollapseTheEstimate(t *testing.T) {
+	for _, reboundDuration := range []time.Duration{0, reboundWindow} {
+		path := newTestPath(2000)
+		path.exchangeBursts(t, 20)
+		path.controller.ceiling.overloadCapacity, path.controller.ceiling.reboundEnd = rateFromKbps(2000), path.now+reboundDuration
+		for range 3 {
+			path.exchangePair(t, 160, 10*time.Millisecond)
+		}
+		require.Greater(t, path.controller.EstimateKbps(), 1700)
+	}
+}
+
+func TestSlowSamplesWithoutQueueOrLossAreNoTokenBucket(t *testing.T) {
+	path := newTestPath(2000)
+	path.controller.SetRates(1300, 1300)
+	path.exchangeBursts(t, 20)
+	for range 4 {
+		path.exchangePair(t, testPacketBytes, 12*time.Millisecond)
+	}
+	require.Less(t, path.controller.EstimateKbps(), 1000)
+	path.exchangeBursts(t, 3)
+	require.Greater(t, path.controller.EstimateKbps(), 1700)
+}

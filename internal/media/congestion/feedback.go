@@ -95,7 +95,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		}
 
 		serialized := c.delay.finishReport(now)
-		isOverloadLikely := c.delay.ownQueueDelay > standingQueueDelay || r.lostCount > 1 || now < c.ceiling.reboundEnd
+		isOverloadLikely := c.delay.ownQueueDelay > standingQueueDelay || r.lostCount > 1 || now < c.ceiling.reboundEnd && serialized.hasLongTrains()
 		hasSample = c.capacity.addSample(now, serialized, c.delay.getSpacingNoise(), isOverloadLikely)
 		if !hasSample && r.lostCount > 1 && c.delay.ownQueueDelay > standingQueueDelay {
 			// A full queue may pass no two consecutive packets. Its loss confirms the last sample instead.
