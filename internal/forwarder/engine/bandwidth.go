@@ -28,6 +28,8 @@ const (
 	narrowLinkKbps = 1000
 	// paddingHeadroom is how far the estimate must exceed the allocated rate before packets are padded.
 	paddingHeadroom = 1.4
+	// failoverReservationDuration is how much later than a viewer its publishers usually finish re-homing, at most.
+	failoverReservationDuration = 600 * time.Millisecond
 )
 
 // bandwidth connects a session to its congestion controller and to the allocator.
@@ -38,6 +40,8 @@ type bandwidth struct {
 	extraSpeakerCount float32
 	// baseKbps is the rate of audio and base layers in the latest allocation.
 	baseKbps int
+	// reservationEndTime is the time until which silent sources keep their bandwidth after a failover.
+	reservationEndTime time.Duration
 	// replayEndTime advances by twice the link time of each replay.
 	replayEndTime time.Duration
 	member        providergroup.Member
@@ -63,6 +67,9 @@ func (l *Loop) advanceProviderGroups() {
 // startBandwidthEstimation runs when the handshake completes.
 func (s *session) startBandwidthEstimation() {
 	s.bandwidth.controller.Reset(s.loop.now, congestion.Config{InitialKbps: s.config.InitialEstimateKbps, Seed: rand.Uint64()})
+	if s.config.InitialEstimateKbps > 0 && !s.config.IsSuccessor {
+		s.bandwidth.reservationEndTime = s.loop.now + failoverReservationDuration
+	}
 	s.nextAllocationTime = 0
 }
 
@@ -99,7 +106,15 @@ func (s *session) allocateLayers() {
 	s.loop.advanceProviderGroups()
 	limits := controller.GetLimits(now)
 	limits.EnhancementRaiseKbps -= s.sumUnrequestedKbps()
-	result := s.bandwidth.member.Allocate(controller, now, tiles, s.estimateAudioKbps(), limits)
+	audioKbps := s.estimateAudioKbps()
+	if now < s.bandwidth.reservationEndTime {
+		reserveSilentSources(tiles, audioKbps, &limits)
+	}
+	if s.viewing.handOverTime != 0 && controller.HasCollapsed(now) {
+		// The link's queue must drain before the successor's keyframes arrive.
+		limits.KeepKbps = 0
+	}
+	result := s.bandwidth.member.Allocate(controller, now, tiles, audioKbps, limits)
 
 	s.bandwidth.baseKbps, s.burstInterval = result.BaseKbps, controller.GetBurstInterval()
 	s.mainSlot = nil
@@ -114,7 +129,7 @@ func (s *session) allocateLayers() {
 			// The tile continues until the keyframe, because its backlog may drain sooner.
 			slot.cursor.ExpediteViewerRequest()
 		}
-		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && tiles[index].Rates.TopLayer != allocation.Suspended {
+		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && slot.source.rates.TopLayer != allocation.Suspended {
 			s.mainSlot = slot
 		}
 	}
@@ -123,8 +138,17 @@ func (s *session) allocateLayers() {
 		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
 	s.allowsPeriodicService = s.bandwidth.hasSpareCapacity && estimateKbps > periodicServiceHeadroom*result.AllocatedKbps
 	if len(tiles) > 0 {
-		s.reportStatus(estimateKbps)
+		s.reportStatus(estimateKbps, result.AllocatedKbps)
 	}
+}
+
+// reserveSilentSources counts the base layers and audio of publishers that are still re-homing. A layer
+// that took their bandwidth would overload the link until its source's next keyframe.
+func reserveSilentSources(tiles []allocation.Tile, audioKbps int, limits *allocation.Limits) {
+	for index := range tiles {
+		tiles[index].Rates.TopLayer = max(tiles[index].Rates.TopLayer, 0)
+	}
+	limits.EnhancementRaiseKbps -= max(audioSlotKbps-audioKbps, 0)
 }
 
 // sumUnrequestedKbps returns the rate of the layers that the viewer no longer requests, such as those of

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 )
@@ -31,4 +33,46 @@ func TestNewMainTileWaitsUntilThePreviousOneHasReleasedItsLayers(t *testing.T) {
 	previous.cursor.Pause()
 	session.allocateLayers()
 	require.Equal(t, packetlog.TopLayer, current.cursor.GetTargetLayer())
+}
+
+func TestRehomedViewerReservesBandwidthForSilentSources(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	s.runTicks(200)
+	first := s.viewers[0].session
+	silentTile := &clusterpb.Tile{Slot: 1, SourceId: uint32(signaling.MakeSourceID(9, signaling.SourceCamera))}
+	s.addViewer(first.meeting, 200, []*clusterpb.Tile{first.viewing.requestedTiles[0], silentTile})
+	session := s.viewers[1].session
+	session.slots[1].source.refreshRates()
+	// Audio and the middle layer fit, but not together with another base layer.
+	session.config.InitialEstimateKbps = 800
+	session.startBandwidthEstimation()
+	session.allocateLayers()
+	require.Zero(t, session.slots[0].cursor.GetTargetLayer())
+	s.loop.now += failoverReservationDuration
+	session.allocateLayers()
+	require.Equal(t, 1, session.slots[0].cursor.GetTargetLayer())
+}
+
+func TestHandOverEndsVideoAtOnceOnlyOnCollapsedLink(t *testing.T) {
+	for capacityKbps, expectedLayer := range map[int]int{400: packetlog.NoLayer, 8000: packetlog.TopLayer} {
+		s := newSimulation(1, 1, 0)
+		s.runTicks(1000)
+		s.viewers[0].capacityKbps = capacityKbps
+		s.runTicks(500)
+		session := s.viewers[0].session
+		require.NotEqual(t, packetlog.NoLayer, session.slots[0].cursor.GetTargetLayer())
+		session.setHandOverTime(s.getTime())
+		session.allocateLayers()
+		require.Equal(t, expectedLayer, session.slots[0].cursor.GetTargetLayer())
+	}
+}
+
+func TestFallTowardsTheAllocatedRateIsReportedAtOnce(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	s.runTicks(1000)
+	s.viewers[0].capacityKbps = 2000
+	s.runTicks(500)
+	session := s.viewers[0].session
+	require.False(t, session.bandwidth.controller.IsRecovering(s.getTime()))
+	require.InEpsilon(t, 2000, session.viewing.status.estimateKbps, statusEstimateRatio-1)
 }

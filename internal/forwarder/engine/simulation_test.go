@@ -65,6 +65,15 @@ type simulatedViewer struct {
 	feedback      []byte
 	markerCount   int
 	lastArrivalAt time.Duration
+	// capacityKbps is zero for an ideal link.
+	capacityKbps int
+}
+
+func (v *simulatedViewer) computeSerializationTime(datagramBytes int) time.Duration {
+	if v.capacityKbps == 0 {
+		return 80 * time.Microsecond
+	}
+	return time.Duration(datagramBytes+ipOverheadBytes) * 8 * time.Millisecond / time.Duration(v.capacityKbps)
 }
 
 func (s *simulation) HoldsLease() bool              { return true }
@@ -82,7 +91,7 @@ func (s *simulation) Send(messages []udp.Message) int {
 			var header rtpheader.Header
 			if datagram := message.Payload[offset:]; ice.ClassifyDatagram(datagram) == ice.ProtocolRTP &&
 				header.Parse(datagram, viewer.session.extensionIDs) == nil {
-				viewer.lastArrivalAt = max(viewer.lastArrivalAt, s.getTime()) + 80*time.Microsecond
+				viewer.lastArrivalAt = max(viewer.lastArrivalAt, s.getTime()) + viewer.computeSerializationTime(min(len(datagram), message.SegmentBytes))
 				viewer.recorder.RecordPacket(viewer.lastArrivalAt, header.TransportSequence)
 				if header.Marker && header.SSRC == signaling.GetVideoSlotSSRC(0) {
 					viewer.markerCount++

@@ -15,6 +15,8 @@ const (
 	statusEstimateRatio = 1.3
 	// statusFallRatio is the fall during an overload that is reported at once.
 	statusFallRatio = 0.94
+	// statusHeadroom is the multiple of the allocated rate below which a fall by statusEstimateRatio is also reported at once.
+	statusHeadroom = 2
 )
 
 // reportedStatus is what the gateway knows of a viewer.
@@ -28,7 +30,7 @@ type reportedStatus struct {
 }
 
 // reportStatus runs after each allocation, and emits a ViewerStatus if one is due.
-func (s *session) reportStatus(estimateKbps int) {
+func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
 	suspended, layerSum := make([]uint32, 0, 8), 0
 	for _, slot := range s.viewing.tileSlots {
 		layerSum += slot.cursor.GetTargetLayer() + 1
@@ -39,8 +41,9 @@ func (s *session) reportStatus(estimateKbps int) {
 	last := &s.viewing.status
 	hasChanged := layerSum != last.layerSum ||
 		float64(max(estimateKbps, last.estimateKbps)) > statusEstimateRatio*float64(min(estimateKbps, last.estimateKbps))
-	// The next transport starts from the reported estimate, so a fall that has cost layers is urgent.
-	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps)
+	// The next transport starts from the reported estimate, so a fall that costs layers, or soon may, is urgent.
+	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps) ||
+		estimateKbps < statusHeadroom*allocatedKbps && statusEstimateRatio*float64(estimateKbps) < float64(last.estimateKbps)
 	if !last.isStale && !hasFallen && slices.Equal(suspended, last.suspendedSourceIDs) && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
 		return
 	}

@@ -129,7 +129,7 @@ func (c *Controller) ObserveBacklog(now, backlog time.Duration) (shouldSkip bool
 	if !isPaced || min(c.delay.ownQueueDelay, c.projectQueueDelay())+backlog <= lateQueueDelay {
 		return false
 	}
-	if c.isCollapsed && now < c.recoveryEnd+recoveryDuration {
+	if c.HasCollapsed(now) {
 		return true
 	}
 	if now >= c.sheddingEnd {
@@ -143,6 +143,11 @@ func (c *Controller) ObserveBacklog(now, backlog time.Duration) (shouldSkip bool
 // keyframe would wait behind them, and the next one is granted only after an interval.
 func (c *Controller) IsDraining(now time.Duration) bool {
 	return now < c.shared.drainEnd || c.isCollapsed && now < c.recoveryEnd && c.isInFlightLimitReached()
+}
+
+// HasCollapsed reports whether the estimate has recently been below collapseShare of the allocated rate.
+func (c *Controller) HasCollapsed(now time.Duration) bool {
+	return c.isCollapsed && now < c.recoveryEnd+recoveryDuration
 }
 
 // IsRecovering reports whether the path has just been overloaded. A receiver's request for a keyframe
