@@ -82,6 +82,28 @@ Discarded: at most 8 kB in flight on a new transport (26 instead of 17 late arou
 
 On real processes, `school-hour.yaml --seed 4114` still failed: a drop 0.4 s before the kill took 2.03 s, and the fault freezes' p99 was 1.67 s. `unstable-links.yaml` failed on seeds 4104, 4111 and 4112. Three of those six late downshifts are a suspected artifact of the scorer, which was left unchanged. A publisher turned its camera on during its own outage, so no viewer could subscribe, but the tile was due.
 
+## Drops just before a failover or a planned move
+
+In virtual time, 70% of the viewers dropped to between 400 and 2,500 kbps in the 1.4 s before each of three kills, or three rolling restarts, of one of two forwarders. The new assignment followed a kill after 400 to 550 ms, as on real processes. Runs of one seed differ, so small differences are noise.
+
+| Change, alone | Downshifts above 2 s, of 2,925 | Kept |
+|---|---|---|
+| Kills, before | 21 | |
+| Report a fall at once when the estimate is below twice the allocated rate | 19 | Yes: three of seven traced cases restarted from a stale estimate |
+| Reserve the rate of sources that are still re-homing | 19 | Yes |
+| Only base layers until the first capacity sample | 15, but with the two above and the ignored loss below, 28 instead of 20 of 4,466. Reversals rose from 8 to 13 per minute | No |
+| Planned moves, before | 17 | |
+| The old transport stops its video at the hand-over if its link has collapsed | 2 | Yes |
+| The old transport adds no layer | 10 | No: no gain in combination |
+| The new transport ignores loss for 500 ms | 11 | No: no gain in combination |
+| Only base layers until the first capacity sample | 8, and twice the reversals | No |
+
+Deferring the thumbnails' replays until the first sample also gained nothing (26 instead of 20 of 4,466).
+
+On fresh seeds, commit f7eff17 took planned moves from 16 to 4 late of 3,030. Kills went only from 40 to 33 of 5,972, which is within the noise; sessions that were not smooth there fell from 58 to 40 of 4,004. **The promise can still be broken.** In about half of the late cases the drop precedes the kill by 0.8 s or more, the downshift is unfinished, and the failover adds about 1 s, more on mobile links. In many others the forwarder dies before it has measured the drop, and the new transport sends 40 to 80 kB before its first feedback. Four virtual school hours had one such case (2.02 s) in 932, and none before the change.
+
+The fault freezes of `school-hour.yaml --seed 4114` had another cause. One forwarder took about 170 viewers, and its last handshakes ended 1 s after their answers, about 5 ms apart, although it used at most 51% of a core. That matches the pace at which a late loop starts handshakes; the run was unpinned on six cores. The pace was not changed, because it protects the admitted viewers' base layers. The five slowest viewers then also waited for a keyframe. A second run of that seed at f7eff17 killed another forwarder and passed, with a p99 of 1,175 ms.
+
 ## Lost base layers
 
 Two causes looked like server load. A false fall of the estimate by 12% suspended a tile, so base layers are now kept within the estimate's uncertainty until a queue lasts 600 ms. And after a stall of the loop, strict priority gave a nearly full link's spare rate to the first tiles, while the last thumbnail stayed late.
@@ -92,7 +114,9 @@ Two causes looked like server load. A false fall of the estimate by 12% suspende
 | After a late service, send at most 20 ms extra if the queue is shallow | On a late loop: from 37 to 24 sessions with freezes. The same limit for all queues: 73 |
 | Serve all sessions earlier | Cost about 0.1 of the enhancement ratio. Discarded |
 
-Seven unexplained freezes remained in 8,100 sessions with a step every 5 s. In the longest (1.9 s), jitter lowered the estimate by 30% with no queue, and the rebound was taken for a token bucket. The next idea is to require a queue or loss for both. Another followed ten consecutive lost uplink packets.
+Seven unexplained freezes remained in 8,100 sessions with a step every 5 s. In the longest (1.9 s), jitter lowered the estimate by 30% with no queue, and the rebound was taken for a token bucket. Another followed ten consecutive lost uplink packets.
+
+An assembly showed a worse case: 127 kbps on a steady link of 1,220 kbps, a second after the join, and a freeze of 2 s. Rapid rejoins on mobile links reproduced such collapses. A train of one audio packet counts as a sample only when it is slow, so it selects the jitter's outliers, and the rebound then set a ceiling. Now short trains lower the estimate only gradually unless there is a queue or loss, and a token bucket needs delay or loss. Of 15,940 sessions on 400 to 1,300 kbps, 2 instead of 12 fell below 260 kbps, for 3 instead of 110 allocations. A slower decrease of the measured jitter had no effect.
 
 A budget of keyframe requests per viewer was not built. Such requests were already deferred, and joins and downshifts set the keyframe rate of a large meeting.
 
@@ -109,4 +133,4 @@ The cost is the upshift: within 2 s from 47% to 12%, although within 5 s from 95
 
 ## Downloads
 
-Results in the test bed are mixed. With steps beside a download, smooth viewers rose from 30% to 53% and downshifts within 2 s from 94% to 98%, but upshifts within 2 s fell from 65% to 50%. Beside a steady download, smooth viewers fell from 46% to 39%, and the single run of RFC 8867 5.6 went from 8% to 23% frozen. Which change caused that was not isolated. Forward error correction for base layers is still untried.
+Results in the test bed are mixed. With steps beside a download, smooth viewers rose from 30% to 53% and downshifts within 2 s from 94% to 98%, but upshifts within 2 s fell from 65% to 50%. Beside a steady download, smooth viewers fell from 46% to 39%, and the single run of RFC 8867 5.6 went from 8% to 23% frozen. It is 41% at f7eff17. Removing the limit of 60% gave 42%, the higher ceiling after a trial 35%, and the floor after a fall or the spacing of retransmissions 41%, so the cause remains unknown. Forward error correction for base layers is still untried.
