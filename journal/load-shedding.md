@@ -44,6 +44,38 @@ The last is in use. Beyond saturation any preference costs something, because pu
 
 On real processes, `assembly.yaml` was then 99.97% smooth on seeds 102 and 103, with a migration freeze of 167 and 133 ms at p99. The first run was invalid, because the generator was late during the joins.
 
+## Base layers on a late loop
+
+A loop that was 150 to 250 ms late delivered some pictures after 600 ms. What a service could not send, and every retransmission, waited for the whole queue again.
+
+Simulation: about 315 school-hour viewers on one loop for 42 s. An uncommitted patch doubled the cost of sending for 1 s in every 7, and disabled the starvation rule. Cells are unexplained freezes at two loads, one run each. Repeats differ by a factor of 2 or more. The first cost model charges only messages, and overstates padding. The second also charges datagrams and bytes.
+
+| Variant | First model | Second model |
+|---|---|---|
+| Before | 58, 160 | 267, 750 |
+| Urgent sessions (a backlog, a NACK, or little headroom) get a third of the lateness | 8, 599 | |
+| Their lead is at most 150 ms, and narrow links also wait beyond that | 2, 76 | |
+| Also up to 250 or 300 ms of pacer credit | 12, 9 | 120, 657 |
+| Only borrowed padding: up to 63 KB per wide link while 60 ms late | | 53, 52 |
+| All of these, with half the wait for narrow links | | 18, 82 |
+| Also shed after 300 ms if 160 ms late | | 7, 18 |
+
+**None of these is in the product.** The candidate was the last row, with 180 ms, and with at most three urgent services per wide one. On three new seeds, freezes fell from 151, 67 and 77 to 8, 2 and 2, and the enhancement ratio rose from 0.74 to 0.81. A constant load just below saturation stayed 100% smooth, as did the simulated assembly on 3 seeds.
+
+**Real processes did not confirm the gain.** On 6 cores of the shared VM, the variation between runs hid any difference:
+
+| Run | Product | Candidate |
+|---|---|---|
+| 130 joins at once on a forwarder at 70 to 75%: violations | 0, 0 | 0, 0 |
+| One of two forwarders is killed, and about 500 members re-home to a core that is then full: violations | 0, 2, 34, 1,050 | 0, 0, 905, 991 |
+| The same: fault freeze p99 in s | 1.6, 2.3, 3.3, 2.7 | 2.3, 1.7, 3.0, 2.9 |
+| A hot-forwarder of 3 forwarders: violations | 0, 0 | 0, 0, 0 |
+| One of 8 unpinned forwarders, both invalid | 0 | 415 |
+| Classes at 1.75 and 2.1 times one core's capacity | 0; 74 (invalid) | not run; 0 |
+| Lectures at 1.8 times | 0 | not run |
+
+Admission can overshoot during fast arrivals: at 1.75 times, it took 1,046 class viewers, and shedding left 22% of them smooth. Slower handshakes were not tried, because the school hour's fault freeze is already 1.3 to 1.4 of the permitted 1.5 s. The next idea is to shed when re-homing commits more than the capacity, before the loop is late.
+
 ## Related findings
 
 - The pacer saves only 20 ms of budget. A loop that is 60 ms late then sends a fraction of each viewer's rate and falls further behind. A late service now gets the budget of its lateness, up to 100 ms. This was found by reading the code and was not measured alone.
