@@ -84,6 +84,29 @@ Requiring the current epoch in a stop confirmation (35611e9) does not block a mo
 | The scorer and the checker | Not loosened | Only names changed |
 | The 17 given scenario files | Unchanged | They are byte for byte the originals |
 
+## The repeat after the speed work
+
+A third model that wrote none of the code read the product changes from 7a73250 to 1a51ea1, added the large meeting, and repeated the check. Each pair of runs shared 6 cores. The seeds were new, and each ran once and ended with a restore.
+
+| Commit | Arguments | Faults | Sessions | Requests | Previews | Packets | Violations |
+|---|---|---|---|---|---|---|---|
+| 3a81077 | `-faults 14 -seed 77101` | 22 | 1,431 | 6,326 | 809 | 460,767 | 0 |
+| 3a81077 | `-faults 14 -seed 77102 -relays` | 24 | 201 | 1,710 | | 112,272, of which 64,261 relayed | 0 |
+| 1a51ea1, after the last fixes | `-faults 18 -seed 77103` | 26 | 1,702 | 7,146 | 918 | 696,740 | 0 |
+| 1a51ea1 | `-faults 18 -seed 77104 -relays` | 30 | 290 | 2,088 | | 153,754, of which 101,003 relayed | 0 |
+
+The restores took 5.9 to 6.3 s. The slowest recovery took 9.8 s, after all forwarders were killed and an owner was isolated.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| After a broadcast to all members, a large meeting waited one heartbeat interval and then spread a deferrable delta over another. On a congested gateway that is up to 5.7 s by calculation, and rosters must converge in 5 s | From reading. In a unit test, 191 of 500 members had the change after one interval | 438e553 |
+| A global controller allocated 4 GiB to advise huge pages, and exited at its start if the kernel refused the mapping, as on a small machine | From reading. Reproduced with `RLIMIT_DATA` | 8ff41ff |
+| After a restore, resuming members of a large meeting also get a preview, so version 0 follows a higher one | The traces | None. Both clients ignore it, and the snapshot follows |
+
+The same model wrote both fixes, before these runs.
+
+These were only read, with no finding: a congested gateway's refusals and longer heartbeats, guaranteed admissions, starved loops, the repair of first packets, and the browser client. The runs have no overload, packet loss or browser, so they say nothing about promises 4 and 5 beyond explicit refusals. The barrier, relay bundles, handshake steps and shared log pages were read and also run. The placement policy, most of the bandwidth estimator and the AES assembly were not reviewed.
+
 ## The checker's readings
 
 | Reading | Verdict | Why |
