@@ -112,7 +112,7 @@ func (c *Controller) projectQueueDelay() time.Duration {
 // picture boundary instead of continuing on the old layer. backlog is how long that tile's oldest
 // unsent packet has waited at the sender.
 func (c *Controller) ShouldPause(now, backlog time.Duration) bool {
-	if c.isCollapsed {
+	if c.HasCollapsed(now) {
 		return now < c.shared.drainEnd || max(c.delay.ownQueueDelay, c.projectQueueDelay())+backlog > pauseQueueDelay
 	}
 	return now < c.shared.drainEnd || c.delay.ownQueueDelay+backlog > marginalPauseQueueDelay

@@ -132,3 +132,11 @@ func TestRecoveryMarginOfBaseLayersEndsWhenTheQueueHasDrained(t *testing.T) {
 	controller.delay.queueDelay = pauseQueueDelay
 	require.Less(t, controller.GetLimits(0).KeepKbps, 745)
 }
+
+func TestAnEarlierCollapseDoesNotPauseALaterDownshift(t *testing.T) {
+	controller, backlog := New(0, Config{InitialKbps: 3000}), 2*pauseQueueDelay
+	controller.SetRates(1300, 1300)
+	controller.setEstimate(time.Second, rateFromKbps(900))
+	require.True(t, controller.ShouldPause(time.Second, backlog))
+	require.False(t, controller.ShouldPause(time.Minute, backlog))
+}
