@@ -1,6 +1,6 @@
 # Baseline
 
-The first whole version is commit `2ca52ec`, tagged `baseline`. Later versions are measured against it.
+The first whole version is commit `2ca52ec`. Later versions are measured against it.
 
 `galemeet bench scenarios/school-hour.yaml`, seed 2, scale 1: real processes on 12 reserved vCPUs of a 32-vCPU AMD EPYC (family 26) VM shared with other work, without the scenario's pinning. One run. It passed.
 

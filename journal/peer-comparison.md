@@ -4,7 +4,9 @@ The target is five times the smooth viewers per core of the best existing SFU. T
 
 All figures are from real processes on one 32-vCPU AMD EPYC VM that was shared with builds, simulations and other benchmarks. The peers are LiveKit v1.13.5 and Galène 1.1 (9e03b36b). galemeet is f58c0a3, and 5f6b290 on seed 13.
 
-## Result
+The current figures are in the [second series](#second-series).
+
+## Result of the first series
 
 Largest load that met every criterion on 2 pinned cores, with the smallest failing load in parentheses. Seeds 21 and 22 were not used for tuning.
 
@@ -125,6 +127,23 @@ Galène has `fast-ramp` and `GOGC=off`; LiveKit has `GOGC=400`. galemeet's cores
 | class | LiveKit | 22 | 100 | pass | 1.000 | 1.000 | 13 / 34 | 1.13 | 29,800 | 410 | 2.8 | 22 |
 | class | LiveKit | 22 | 125 | fail | 1.000 | 0.999 | 15 / 188 | 1.25 | 33,800 | 523 | 3.6 | 24 |
 | class | LiveKit | 22 | 150 | fail | 0.013 | 0.969 | 14 / 442 | 1.39 | 36,000 | 618 | 3.5 | 24 |
+
+## Second series
+
+galemeet `0c1f6d0`, on a 32-vCPU AMD EPYC VM with AVX-512. Each scenario had 10 reserved CPUs, on whose first two the three servers ran in turn. The two scenarios ran side by side, and other work used up to 12 further CPUs. Cells are meeting counts (a lecture has 99 viewers, a class 25), with the p99 delay in ms. Bold is the largest pass.
+
+| Seed | galemeet | Galène | LiveKit |
+|---|---|---|---|
+| Lecture 9001 | **25** (21); 26 fails twice (113, 152) | **5** (71); 6 fails (104) | 3 (61); **4** (52); 5 not finished |
+| 9002 | 25, 26, 27, **28** (75); 29 fails (130) | 5; **6** (98); 7 collapses, invalid | **2** (51); 3 fails (166) |
+| 9003 | **24** (88); 25 fails twice (one refusal; 108) | **4** (73); 5 fails (324) | **2** (37); 3 fails (483) |
+| Class 9001 | **64** (46); 68 fails twice (103, 219) | **12** (75); 13 fails (108) | 8; **9** (34); 10 not finished |
+| 9002 | 64, 68, 72, **76** (73); 80 fails (215) | **12** (62); 13 fails (104) | **7** (59); 8 fails (102) |
+| 9003 | **64** fails once (121) and passes twice (80); 68 fails (172) | **11** (92); 12 fails (122) | **7** (45); 8 fails (217) |
+
+The median ratios to Galène are 5.0 and 5.8. **The lecture's has no margin**: one step is a fifth of Galène's capacity, and Galène missed 6 lectures by 4 ms on seed 9001. On a trial seed (41), Galène passed 13 classes and failed 11.
+
+The host's speed varied. The same 25 lectures took 1.30 to 1.84 cores, and the roofline read 1,190 to 2,130 and 1,000 to 1,950 within four minutes, so no share of it is claimed for this machine. On seed 9001, six runs of galemeet with 20 to 24 lectures and 56 to 64 classes were invalid (generator delay 20 to 34 ms), and 18 and 52 then passed. The class run at 64 had 763 violations. After that, a run of any server was repeated if the host withheld over 40 CPU-seconds; the repeated runs are in the table. galemeet's last failing runs on seeds 9001 and 9002 came 13 minutes or more after its passing ones, with a slower host.
 
 ## Repeating it
 

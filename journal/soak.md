@@ -19,4 +19,15 @@ The three store databases took 48 / 49 / 53 MB. They hold attendance events for 
 
 A forwarder with no meeting still held 14 MB of packet logs after a collection. The loop's burst builder kept pointers to the slots of earlier bursts, and through them whole ended meetings. That is bounded by the builder's size, but fills slowly. Closing a meeting now clears the builder. After six classes had ended, the live heap of one forwarder was 16.8 MB without the change and 4.2 MB with it.
 
-The soak has not been repeated since that change.
+## Second run
+
+Commit `3a81077`, seed 9045, on a 5-vCPU AMD EPYC VM of its own. It passed: 21,152 sessions, no violation, no refusal, longest fault freeze 1,077 ms. 34 sessions were not smooth, 23 of them for a late first picture; they were not examined.
+
+| Role | Resident MB, period 1 / 8 / 15 | Heap in use, MB | Goroutines | File descriptors |
+|---|---|---|---|---|
+| 9 forwarders | 413 / 452 / 458 | 122 / 140 / 156 | 421 / 399 / 395 | 179 / 171 / 167 |
+| 6 gateways | 531 / 545 / 547 | 214 / 241 / 209 | 637 / 674 / 593 | 140 / 144 / 135 |
+| 9 zone controllers | 320 / 329 / 332 | 49 / 51 / 54 | 459 / 541 / 545 | 143 / 162 / 165 |
+| 3 global controllers | 383 / 411 / 420 | 171 / 152 / 176 | 710 / 687 / 668 | 209 / 201 / 194 |
+
+The databases took 50 / 52 / 56 MB. In the second half, the forwarders' resident memory grew by 1% instead of 10%. Their heap, which is read without a collection, still rose by 2 MB each. Gateways and global controllers now start with a resident minimum heap.
