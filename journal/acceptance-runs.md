@@ -37,3 +37,41 @@ On the last commit, 10,000 further seeds of the fault simulation (from 500000) h
 - `node-faults` needs more than 8 cores on some seeds. On saturated machines (7104, 7303) the forwarders measured almost no capacity and refused re-homing, which check 8 reports. Seed 7104 no longer did so on `866e2a5`; 7303 did on `8fcc0e6`.
 - `herding` on 8 cores stalled its publishers for seconds, and 22 viewers switched layers between keyframes. The Go client had discarded the rest of a started picture after its sent packets had left the history. That is fixed and has a test.
 - `forwarder-crash` on 16 local cores was valid twice. Seed 7102 passed. In 7101 a stall at 11 s made the leader move 33 meetings during the arrivals, and one publisher sent 13 keyframes in 10 s against a limit of 12.
+
+## After the work on tails, moves and CPU
+
+The same method. Every run is counted. `hot-forwarder`, the full `provider-collapse` and the scaled `school-hour` had their pinning.
+
+| Scenario | `f7eff17`, seeds 9101 up | `1c347e0`, 9201 up |
+|---|---|---|
+| `smoke`, `relay-faults`, `overlapping-faults`, `overflow-400` | 1 of 1 each | |
+| `node-faults` | Invalid on 8 cores; passes on 16 | |
+| `forwarder-crash` | 2 of 2 | |
+| `link-steps`, `school-hour` | 3 of 3 each; scale 4.6 passes with 527 per core | 3 of 3 each |
+| `unstable-links` | 1 of 3: three downshifts of 2.0 to 2.2 s | |
+| `provider-collapse --scale 0.3` | 3 pass, 5 invalid; the full size passes | 3 of 3 |
+| `herding` | 3 of 3 | 1 of 1 |
+| `period-change` | 3 of 3 | 3 of 3, two after an invalid run |
+| `overflow` | 3 of 3; none starts a zone at scale 0.3 | 3 of 3, each after an invalid run |
+| `overload` | 3 of 5: seeds 9102 and 9104 have one base-layer freeze | 3 of 3 |
+| `hot-forwarder` | 2 of 3: migration freeze 200, 300, 467 ms. `7a73250`, alternating: 1,667, 467, 1,033 | 1 of 1: 200 ms |
+| `assembly` | 3 of 3. `7a73250`, alternating: 0 of 3 | 1 of 1 |
+| `school-day`, simulated | Passes on its own seed. Seed 9101 has no violation or refusal, but draws only 2,397,369 sessions | |
+
+During the five invalid provider runs, the host withheld over 3 vCPUs. Three of them also had only 8 cores. The invalid `overflow` and `period-change` runs shared 8 cores with each other; `overflow` 9202 then had two base-layer freezes of about 200 ms.
+
+The independent promise check also passed on `1c347e0`, with seed 77105 and 18 faults.
+
+### The freezes of `overload`
+
+Both came while cameras were being switched, and a second run of 9102 had none. A virtual-time scenario concentrated the case: ten classes with a strip of thumbnails on 1.1 to 2.4 Mbit/s, in which 90% of the cameras are turned on twice. Unexplained freezes in three seeds:
+
+| Variant | Freezes |
+|---|---|
+| `f7eff17` | 71 |
+| Reserve a stopped tile's rate for 600 ms | 69 |
+| Start new thumbnails only after the main tile's downshift | 51 |
+| **End the collapsed state after the recovery** | 2 |
+| The last two together | 1 |
+
+My first two guesses assumed an overloaded link. The timelines showed a main tile that paused with only 166 ms of delay. `ShouldPause` read a flag that stayed set after a collapse, so every later downshift of that viewer paused at 120 instead of 550 ms of queue. Only that line was changed; the other variants were discarded without a commit. Seed 9104's main tile had also risen into the rate of a briefly absent thumbnail, which can still happen.
