@@ -1,8 +1,6 @@
 package generator
 
 import (
-	"math"
-
 	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/prefetch"
 )
@@ -13,8 +11,6 @@ import (
 
 // pictureArrivalCount is the number of packets of a usual picture.
 const pictureArrivalCount = 6
-
-func loadField[T any](field *T) { prefetch.LoadValue(field, math.MaxUint16) }
 
 // updateWorkingSet lists the memory that the session's packets and timers use at present.
 func (s *session) updateWorkingSet() {
@@ -32,10 +28,10 @@ func (s *session) updateWorkingSet() {
 }
 
 func (s *session) prefetchReceiveFields() {
-	loadField(&s.sessionHeader)
-	loadField(&s.workingSet.Authentication)
-	loadField(&s.downlink)
-	loadField(&s.linkSample)
+	prefetch.LoadWhole(&s.sessionHeader)
+	prefetch.LoadWhole(&s.workingSet.Authentication)
+	prefetch.LoadWhole(&s.downlink)
+	prefetch.LoadWhole(&s.linkSample)
 }
 
 func (s *session) prefetchReceiveState() {
@@ -48,16 +44,16 @@ func (s *session) prefetchReceiveState() {
 func (e *event) prefetchFields() {
 	switch e.kind {
 	case eventUplinkPacket:
-		loadField(e.packet)
+		prefetch.LoadWhole(e.packet)
 	case eventArrivals:
-		loadField(&e.session.sessionHeader)
-		loadField(&e.session.workingSet.Delivery)
-		loadField(&e.session.viewer)
+		prefetch.LoadWhole(&e.session.sessionHeader)
+		prefetch.LoadWhole(&e.session.workingSet.Delivery)
+		prefetch.LoadWhole(&e.session.viewer)
 	case eventEngineTimer:
-		loadField(&e.session.sessionHeader)
-		loadField(&e.session.workingSet.Timer)
-		loadField(&e.session.linkSample)
-		loadField(&e.session.uplink)
+		prefetch.LoadWhole(&e.session.sessionHeader)
+		prefetch.LoadWhole(&e.session.workingSet.Timer)
+		prefetch.LoadWhole(&e.session.linkSample)
+		prefetch.LoadWhole(&e.session.uplink)
 	case eventTask:
 	}
 }
@@ -66,7 +62,7 @@ func (e *event) prefetchFields() {
 func (e *event) prefetchState() {
 	switch e.kind {
 	case eventUplinkPacket:
-		loadField(e.packet.endpoint)
+		prefetch.LoadWhole(e.packet.endpoint)
 		prefetch.LoadSlice(e.packet.payload)
 	case eventArrivals:
 		e.session.prefetchDeliveryState()
