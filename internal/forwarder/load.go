@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 )
 
@@ -53,10 +54,11 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 	maps.DeleteFunc(r.closedMeetings, func(_ string, m closedMeeting) bool { return now.Sub(m.closeTime) > closedMeetingLifetime })
 
 	r.load = overload.Load{LoopCount: len(r.loops), LimitKbps: r.limitKbps, CommittedKbps: report.CommittedKbps, MeasuredKbps: report.MeasuredKbps}
+	cpuTime := clock.ReadProcessCPUTime()
+	r.load.CPUShare, r.cpuTime = float64((cpuTime-r.cpuTime).Milliseconds())/float64(elapsedMs)/float64(len(r.loops)), cpuTime
 	for _, loop := range r.loops {
 		statistics := loop.GetStatistics()
 		r.load.Utilization += statistics.Utilization / float64(len(r.loops))
-		r.load.CPUShare = max(r.load.CPUShare, statistics.ProcessCoreCount/float64(len(r.loops)))
 		r.load.Shedding = r.load.Shedding || statistics.Shedding
 		report.Shedding = report.Shedding || statistics.NeedsRelief
 		report.LoopUtilization = max(report.LoopUtilization, float32(statistics.Utilization))

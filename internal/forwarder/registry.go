@@ -44,6 +44,7 @@ type registry struct {
 	ledger         *admission.Ledger
 	// load is the last measurement. Admission uses the capacity that follows from it.
 	load         overload.Load
+	cpuTime      time.Duration
 	loadTime     time.Time
 	relayKbps    uint64
 	isDraining   bool

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
@@ -44,8 +45,11 @@ type bandwidth struct {
 	reservationEndTime time.Duration
 	// replayEndTime advances by twice the link time of each replay.
 	replayEndTime time.Duration
-	member        providergroup.Member
-	controller    congestion.Controller
+	claim         overload.Claim
+	// hasExcess means that the viewer's sources send more than its tiles have reserved.
+	hasExcess  bool
+	member     providergroup.Member
+	controller congestion.Controller
 }
 
 // providerGroups holds the provider groups of one loop.
@@ -95,14 +99,11 @@ func (s *session) allocateLayers() {
 	s.nextAllocationTime = now + congestion.UpdateInterval
 
 	var storage [signaling.MaxVideoSlotCount]allocation.Tile
-	tiles, layerLimit := storage[:len(s.viewing.tileSlots)], int8(s.loop.governor.GetLayerLimit(s.viewing.sheddingRank))
+	tiles := storage[:len(s.viewing.tileSlots)]
 	for index, slot := range s.viewing.tileSlots {
-		tiles[index] = allocation.Tile{
-			Rates:    slot.source.rates,
-			MaxLayer: min(slot.maxLayer, layerLimit),
-			Layer:    int8(slot.cursor.GetTargetLayer()),
-		}
+		tiles[index] = allocation.Tile{Rates: slot.source.rates, Layer: int8(slot.cursor.GetTargetLayer())}
 	}
+	s.limitTiles(tiles)
 	s.loop.advanceProviderGroups()
 	limits := controller.GetLimits(now)
 	limits.EnhancementRaiseKbps -= s.sumUnrequestedKbps()
@@ -134,6 +135,7 @@ func (s *session) allocateLayers() {
 		}
 	}
 	estimateKbps := controller.EstimateKbps()
+	s.claimTiles(tiles, audioKbps, estimateKbps-result.AllocatedKbps)
 	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && !s.bandwidth.member.IsLimited() &&
 		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
 	s.allowsPeriodicService = s.bandwidth.hasSpareCapacity && estimateKbps > periodicServiceHeadroom*result.AllocatedKbps

@@ -61,11 +61,17 @@ func (s *session) computeMessageCost() int {
 // findPeriodicServiceTime returns the time of the meeting's next periodic service, or zero if it has none.
 // All its viewers share that time, so that they read the same packets while those are in the CPU's cache.
 func (m *meeting) findPeriodicServiceTime() time.Duration {
-	const goldenRatio, rankCount = 0x9e3779b97f4a7c15, 1 << 10
-	hash := uint64(m.state.Key) * goldenRatio >> 16
+	const rankCount = 1 << 10
+	hash := m.hashKey()
 	if float64(hash%rankCount) >= m.loop.batching.periodicShare*rankCount {
 		return 0
 	}
 	now := m.loop.now.Truncate(tickDuration)
 	return now + servicePeriod - (now+time.Duration(hash/rankCount).Truncate(tickDuration))%servicePeriod
+}
+
+// hashKey returns 48 uniform bits that identify the meeting.
+func (m *meeting) hashKey() uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return uint64(m.state.Key) * goldenRatio >> 16
 }

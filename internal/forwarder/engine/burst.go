@@ -128,6 +128,7 @@ func (b *burstBuilder) sendBurst() {
 	s.paddingCredit = min(s.paddingCredit+int(float64(ipBytes)*loop.config.MaxPaddingShare)-plan.PaddingBytes, maxPaddingCredit)
 	s.hasNarrowLink = !s.bandwidth.controller.HasHeadroom(narrowLinkHeadroom)
 	s.meeting.clientBytes += uint64(ipBytes)
+	loop.mediaBytes += uint64(ipBytes - plan.PaddingBytes)
 	loop.counters.PaddingBytes += uint64(plan.PaddingBytes)
 	b.count = 0
 }

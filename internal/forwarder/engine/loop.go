@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
@@ -61,17 +60,19 @@ type Loop struct {
 	polledStreams       []*stream
 	nextPollTime        time.Duration
 	nextMaintenanceTime time.Duration
-	nextSheddingTime    time.Duration
 
-	batch          sendBatch
-	batching       batchingPolicy
-	builder        burstBuilder
-	handshakes     handshakeQueue
-	relayScratch   relayScratch
-	stunCodec      ice.Codec
-	received       inboxContent
-	governor       overload.Governor
-	counters       Counters
+	batch        sendBatch
+	batching     batchingPolicy
+	builder      burstBuilder
+	handshakes   handshakeQueue
+	relayScratch relayScratch
+	stunCodec    ice.Codec
+	received     inboxContent
+	governor     overload.Governor
+	shedding     sheddingScratch
+	counters     Counters
+	// mediaBytes is the IP size of all bursts, less their padding.
+	mediaBytes     uint64
 	providerGroups providerGroups
 	// egressResumeTime is when the egress limit and the lease allow the next service.
 	egressResumeTime time.Duration
@@ -101,7 +102,7 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 		sessionsByAddress:  map[netip.AddrPort]*session{},
 		sessionsByFragment: map[string]*session{},
 		ended:              make(chan struct{}),
-		governor:           overload.NewGovernor(now, clock.ReadProcessCPUTime),
+		governor:           overload.NewGovernor(now),
 	}
 	l.wheel.setTime(now)
 	l.progressDeadline.Store(int64(now + stallTimeout))
@@ -192,7 +193,7 @@ func (l *Loop) serviceDueSessions() bool {
 	if !l.config.Host.HoldsLease() {
 		// flushBatch enforces the lease. This check keeps the cursors in place, so that a short lapse loses nothing.
 		l.egressResumeTime = l.now + leasePollInterval
-		l.governor.ObserveLateness(l.now, 0)
+		l.observeLateness(0)
 		return false
 	}
 	sendDuration := maxSendDuration
@@ -203,19 +204,13 @@ func (l *Loop) serviceDueSessions() bool {
 	for endTime := l.now + sendDuration; l.now < endTime && l.now >= l.egressResumeTime; {
 		session, lateness := l.wheel.popDueSession(l.now)
 		if session == nil {
-			l.governor.ObserveLateness(l.now, 0)
+			l.observeLateness(0)
 			return false
 		}
 		session.service(lateness - toleratedLateness)
 	}
-	isEgressLimited := l.now < l.egressResumeTime
-	if isEgressLimited {
-		l.governor.ObserveEgressWait()
-	}
-	if l.governor.ObserveLateness(l.now, l.wheel.measureLateness(l.now)) {
-		l.applyShedding()
-	}
-	return !isEgressLimited
+	l.observeLateness(l.wheel.measureLateness(l.now))
+	return l.now >= l.egressResumeTime
 }
 
 func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
@@ -246,7 +241,7 @@ func (l *Loop) runMaintenance() {
 		l.nextMaintenanceTime = l.now + emptyMaintenanceInterval
 	}
 	l.rebindingBudget = maxRebindingTrialCount
-	l.governor.Update(l.now, l.config.Egress.GetUtilization(l.now))
+	l.updateGovernor()
 	l.updateBinding()
 	l.batching = selectBatching(l.now, &l.governor)
 	for _, meeting := range l.meetings {

@@ -105,6 +105,9 @@ func (s *session) queueRetransmissions(packet rtcppacket.Packet) {
 	if slot == nil || s.rtxPayloadType == 0 {
 		return
 	}
+	if len(s.retransmissions) == 0 && s.loop.governor.IsLate() {
+		s.loop.wheel.expediteSession(s)
+	}
 	for sequence := range packet.IterateLostSequences {
 		if len(s.retransmissions) == maxPendingRetransmissionCount {
 			break

@@ -46,6 +46,9 @@ func (s *session) service(lateness time.Duration) {
 		}
 		budgetBytes += int(credit.Milliseconds()) * controller.EstimateKbps() / 8
 	}
+	if s.bandwidth.hasExcess && s.loop.governor.IsLate() {
+		budgetBytes = min(budgetBytes, s.computeReservedBytes(lateness))
+	}
 	budgetBytes -= s.collectLateBacklog(lateness, budgetBytes)
 	s.seekReadySlots()
 	deferredSlots := s.deferThumbnails(lateness)

@@ -1,6 +1,10 @@
 package engine
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // narrowLinkHeadroom is the ratio of the estimate to the allocated rate below which a link is narrow.
 const narrowLinkHeadroom = 1.75
@@ -13,6 +17,8 @@ type serviceQueue struct {
 	// wasNarrowLast limits the preference to every other service. Many narrow links would otherwise
 	// take all the time of a loop that is short of CPU, because punctual services are small and frequent.
 	wasNarrowLast bool
+	// expedited sessions go before all others.
+	expedited []*session
 }
 
 func (q *serviceQueue) setTime(now time.Duration) {
@@ -28,8 +34,18 @@ func (q *serviceQueue) scheduleSession(s *session, serviceTime time.Duration) {
 	}
 }
 
+// expediteSession serves s next. A repair is a round trip older than the pictures that wait, so its deadline is the earliest.
+func (q *serviceQueue) expediteSession(s *session) { q.expedited = append(q.expedited, s) }
+
 // popDueSession returns the next session to serve, or nil, and how long it has been due.
 func (q *serviceQueue) popDueSession(now time.Duration) (*session, time.Duration) {
+	if len(q.expedited) > 0 {
+		s := q.expedited[0]
+		q.expedited = slices.Delete(q.expedited, 0, 1)
+		dueTick := cmp.Or(s.serviceTick, convertToTick(now))
+		s.serviceTick = 0
+		return s, now - time.Duration(dueTick)*tickDuration
+	}
 	wheels := [...]*timerWheel{&q.narrow, &q.wide}
 	if q.wasNarrowLast && q.wide.tick < q.narrow.tick {
 		wheels[0], wheels[1] = wheels[1], wheels[0]

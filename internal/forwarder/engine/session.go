@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -84,7 +83,7 @@ func (m *meeting) addSession(config SessionConfig) {
 		opusPayloadType: uint8(parameters.OpusPayloadType),
 		lastReceiveTime: m.loop.now,
 	}
-	s.viewing.sheddingRank = rand.Float64()
+	s.bandwidth.claim.Rank = m.computeSheddingRank(config.Key.MemberIndex)
 	s.createSlots(int(parameters.VideoSlotCount), int(parameters.AudioSlotCount))
 	s.createUplinks(parameters.UplinkStreams)
 	m.sessions[config.Key] = s

@@ -3,28 +3,82 @@ package engine
 import (
 	"slices"
 	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
 )
 
 const (
-	// sheddingPassInterval limits the passes over all viewers while the shed share grows.
-	sheddingPassInterval = 100 * time.Millisecond
+	// idleLoopKbps is the rate that a loop is expected to carry before it has measured its own.
+	idleLoopKbps = 1_200_000
 	// Between these latenesses, a service finds whole pictures that can still be shown.
 	minBacklogLateness, maxBacklogLateness = 20 * time.Millisecond, 550 * time.Millisecond
+	// mainTileLateness is half of a picture's deadline. From it on, a starved loop serves main tiles before all others.
+	mainTileLateness = 200 * time.Millisecond
+	// rankMemberCount consecutive members of a meeting share a shedding rank. A
+	// change of layers costs a keyframe for all viewers, so it should touch few meetings.
+	rankMemberCount = 32
 )
 
-// applyShedding asks for the keyframes of the downshifts now, not at each viewer's next service, which is late.
-func (l *Loop) applyShedding() {
-	l.reportOverload()
-	if l.now < l.nextSheddingTime {
+// sheddingScratch holds the subscriptions of the session that is being allocated.
+type sheddingScratch [signaling.MaxVideoSlotCount]overload.Subscription
+
+func (m *meeting) computeSheddingRank(memberIndex uint32) uint8 {
+	return uint8((m.hashKey() + uint64(memberIndex/rankMemberCount)) % overload.RankCount)
+}
+
+func (l *Loop) updateGovernor() {
+	egress := l.config.Egress
+	l.governor.Update(l.now, l.mediaBytes, overload.Supply{
+		IdleLoopKbps: idleLoopKbps, EgressKbps: egress.GetPacedKbps(), EgressUtilization: egress.GetUtilization(l.now),
+	})
+}
+
+// observeLateness ends a round of sending. It asks for the keyframes of downshifts now, not at each viewer's late service.
+func (l *Loop) observeLateness(lateness time.Duration) {
+	if !l.governor.ObserveRound(l.now, lateness, l.mediaBytes) {
 		return
 	}
-	l.nextSheddingTime = l.now + sheddingPassInterval
+	l.reportOverload()
 	for _, session := range l.sessionsByFragment {
 		if session.isConnected() {
 			session.allocateLayers()
 			session.requestKeyframes()
 		}
 	}
+}
+
+// limitTiles sets the MaxLayer of each tile to what the viewer requests, its source may send and the loop has time for.
+func (s *session) limitTiles(tiles []allocation.Tile) {
+	subscriptions := s.loop.shedding[:len(tiles)]
+	s.bandwidth.hasExcess = s.bandwidth.claim.HasExcess()
+	for index, slot := range s.viewing.tileSlots {
+		source := slot.source
+		if slot.cursor.GetLayer() > int(source.permittedLayer) {
+			// A publisher that ignores its rate limit may ignore keyframe requests too.
+			slot.cursor.Pause()
+		}
+		subscriptions[index] = overload.Subscription{
+			RequestedLayer: slot.maxLayer, PermittedLayer: min(slot.maxLayer, source.permittedLayer), ForwardedLayer: int8(slot.cursor.GetLayer()),
+		}
+		s.bandwidth.hasExcess = s.bandwidth.hasExcess || source.isBursting
+	}
+	s.loop.governor.LimitTiles(&s.bandwidth.claim, tiles, subscriptions)
+}
+
+// claimTiles enters the result of the allocation that followed limitTiles in the loop's ledger.
+func (s *session) claimTiles(tiles []allocation.Tile, audioKbps, spareLinkKbps int) {
+	s.loop.governor.RecordTiles(&s.bandwidth.claim, tiles, s.loop.shedding[:len(tiles)], audioKbps, spareLinkKbps)
+}
+
+// computeReservedBytes returns what the viewer's tiles have reserved for one round of a loop that is late by lateness.
+func (s *session) computeReservedBytes(lateness time.Duration) int {
+	reservedKbps := 0
+	for _, slot := range s.viewing.tileSlots {
+		reservedKbps += int(allocation.NominalRates.CumulativeKbps[slot.maxLayer])
+	}
+	return reservedKbps * int((max(lateness, 0) + s.loop.governor.GetCoalescingDelay()).Milliseconds()) / 8
 }
 
 // reportOverload asks for moves without the wait for the next maintenance and the next load report.
@@ -50,7 +104,7 @@ func (s *slot) isFirstTile() bool {
 
 // deferThumbnails removes all video slots but the main tile's from readySlots if the loop is starved, and returns them.
 func (s *session) deferThumbnails(lateness time.Duration) (deferredSlots uint64) {
-	if s.mainSlot != nil && s.loop.governor.PrefersMainTiles(s.loop.now, lateness) {
+	if s.mainSlot != nil && lateness > mainTileLateness && s.loop.governor.IsStarved(s.loop.now) {
 		deferredSlots = s.readySlots & (1<<s.videoSlotCount - 1) &^ (1 << s.mainSlot.index)
 		s.readySlots &^= deferredSlots
 	}

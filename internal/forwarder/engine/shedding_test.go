@@ -9,8 +9,15 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
-	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
+
+// starveLoop makes the loop deliver nothing while it is late.
+func (s *simulation) starveLoop() {
+	s.loop.observeLateness(time.Second)
+	s.tickCount += 100
+	s.loop.now = s.getTime()
+	s.loop.observeLateness(time.Second)
+}
 
 func TestStarvedLoopReportsAtOnceAndSendsEveryPictureOfTheMainTileFirst(t *testing.T) {
 	const pictureCount = 7
@@ -20,19 +27,15 @@ func TestStarvedLoopReportsAtOnceAndSendsEveryPictureOfTheMainTileFirst(t *testi
 	thumbnail := &viewer.session.slots[1].cursor
 	thumbnailPacketCount := thumbnail.GetSentCount()
 	s.loop.config.OnOverload = func() { reportCount++ }
-	s.loop.governor = overload.NewGovernor(s.getTime(), func() time.Duration { return 0 })
 
 	stallStart := s.getTime()
-	for tick := range pictureCount * pictureTickCount {
+	for range pictureCount * pictureTickCount {
 		s.tickCount++
 		s.loop.now = s.getTime()
 		for _, publisher := range s.publishers {
 			s.publishMedia(publisher)
 		}
-		if tick%10 == 0 && s.loop.governor.ObserveLateness(s.getTime(), s.getTime()-stallStart) {
-			s.loop.applyShedding()
-			require.Equal(t, keyframe.PriorityUrgent, s.publishers[0].video.keyframes.GetPendingPriority(s.getTime()))
-		}
+		s.loop.observeLateness(s.getTime() - stallStart)
 	}
 	require.Equal(t, 1, reportCount)
 	require.True(t, s.loop.GetStatistics().NeedsRelief)
@@ -61,10 +64,7 @@ func TestStarvedLoopFollowsOnlyMainTilesToAnotherForwarder(t *testing.T) {
 	s.warmUp()
 	recorder := &bundleRecorder{Host: s}
 	s.loop.config.Host = recorder
-	s.loop.governor = overload.NewGovernor(s.getTime(), func() time.Duration { return 0 })
-	for age := 200 * time.Millisecond; age > 0; age -= 10 * time.Millisecond {
-		s.loop.governor.ObserveLateness(s.getTime()-age, time.Second)
-	}
+	s.starveLoop()
 	m := s.viewers[0].session.meeting
 	state := m.state
 	state.Forwarders = []uint64{2}
@@ -78,7 +78,7 @@ func TestStarvedLoopFollowsOnlyMainTilesToAnotherForwarder(t *testing.T) {
 		require.Equal(t, index == 0, publisher.video.source.streams[0].isAwaitingAnswer())
 	}
 
-	s.loop.governor = overload.NewGovernor(s.getTime(), s.getTime)
+	s.loop.governor = overload.NewGovernor(s.getTime())
 	m.runMaintenance()
 	for _, publisher := range s.publishers {
 		require.True(t, publisher.video.source.streams[0].isAwaitingAnswer())

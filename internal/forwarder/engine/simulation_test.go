@@ -56,6 +56,8 @@ type simulatedPublisher struct {
 	layerCount   int
 	phase        int
 	pictureID    uint16
+	// extraSizeFactor is the multiple of the nominal rate that the publisher sends besides.
+	extraSizeFactor int
 }
 
 type simulatedViewer struct {
@@ -109,7 +111,7 @@ func newSimulation(meetingCount, viewerCount, thumbnailCount int) *simulation {
 	s.loop = NewLoops(Config{Host: s, MaxPaddingShare: 0.09}, []udp.Socket{s})[0]
 	s.loop.readClock, s.loop.now = s.getTime, s.getTime()
 	s.loop.wheel.setTime(s.getTime())
-	s.loop.governor = overload.NewGovernor(s.getTime(), s.getTime)
+	s.loop.governor = overload.NewGovernor(s.getTime())
 	for meetingIndex := range meetingCount {
 		m := newMeeting(s.loop)
 		s.loop.meetings[relay.MeetingKey(meetingIndex)] = m
@@ -155,28 +157,36 @@ func (s *simulation) addViewer(m *meeting, memberIndex uint32, tiles []*clusterp
 }
 
 func (s *simulation) runTicks(tickCount int) {
-	// Every session has the zero master key.
-	sealer := srtp.NewContext(srtp.MasterKey{})
 	for range tickCount {
-		s.tickCount++
-		s.loop.now = s.getTime()
-		for index := s.tickCount % feedbackTickCount; index < len(s.viewers); index += feedbackTickCount {
-			viewer := s.viewers[index]
-			if viewer.feedback = viewer.recorder.AppendFeedback(viewer.feedback[:0], 7, 0); len(viewer.feedback) > 0 {
-				viewer.rtcpIndex++
-				viewer.feedback = sealer.SealRTCP(viewer.feedback, viewer.rtcpIndex)
-			}
-		}
+		s.receiveTick()
 		startTime := time.Now()
-		for index := s.tickCount % feedbackTickCount; index < len(s.viewers); index += feedbackTickCount {
-			s.loop.handleDatagram(s.viewers[index].feedback, s.viewers[index].session.address, s.getTime())
-		}
-		for _, publisher := range s.publishers {
-			s.publishMedia(publisher)
-		}
 		s.loop.sendOutput()
 		s.loopTime += time.Since(startTime)
 	}
+}
+
+// feedbackSealer has the zero master key, as every session does.
+var feedbackSealer = srtp.NewContext(srtp.MasterKey{})
+
+// receiveTick advances the clock, and gives the loop the feedback and the media of one tick.
+func (s *simulation) receiveTick() {
+	s.tickCount++
+	s.loop.now = s.loop.readClock()
+	for index := s.tickCount % feedbackTickCount; index < len(s.viewers); index += feedbackTickCount {
+		viewer := s.viewers[index]
+		if viewer.feedback = viewer.recorder.AppendFeedback(viewer.feedback[:0], 7, 0); len(viewer.feedback) > 0 {
+			viewer.rtcpIndex++
+			viewer.feedback = feedbackSealer.SealRTCP(viewer.feedback, viewer.rtcpIndex)
+		}
+	}
+	startTime := time.Now()
+	for index := s.tickCount % feedbackTickCount; index < len(s.viewers); index += feedbackTickCount {
+		s.loop.handleDatagram(s.viewers[index].feedback, s.viewers[index].session.address, s.getTime())
+	}
+	for _, publisher := range s.publishers {
+		s.publishMedia(publisher)
+	}
+	s.loopTime += time.Since(startTime)
 }
 
 func (s *simulation) publishMedia(p *simulatedPublisher) {
@@ -191,7 +201,7 @@ func (s *simulation) publishMedia(p *simulatedPublisher) {
 	isKeyframe := p.pictureID == 0 || p.video.keyframes.PollRequest(s.getTime())
 	p.pictureID++
 	for layer := range p.layerCount {
-		frameBytes := int(float64(layerFrameBytes[layer]) * max(0.3, 1+0.2*s.random.NormFloat64()))
+		frameBytes := int(float64(layerFrameBytes[layer]*(1+p.extraSizeFactor)) * max(0.3, 1+0.2*s.random.NormFloat64()))
 		partCount := (frameBytes + 1169) / 1170
 		for part := range partCount {
 			descriptor := vp9.Descriptor{

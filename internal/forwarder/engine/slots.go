@@ -38,9 +38,7 @@ type viewing struct {
 	positions []sourcePosition
 	// reportsPositions is false for a browser, which cannot read them.
 	reportsPositions bool
-	// sheddingRank, in [0, 1), orders viewers for load shedding; the lowest loses a layer first.
-	sheddingRank float64
-	status       reportedStatus
+	status           reportedStatus
 	// handOverTime is when the successor of the transport connected, or zero.
 	handOverTime time.Duration
 	// successionTime is when the transport connected if it is a successor, or zero.
@@ -90,6 +88,8 @@ func (s *session) applySubscriptions() {
 	var tiles []*clusterpb.Tile
 	if s.isWatching() {
 		tiles = s.viewing.requestedTiles
+	} else {
+		s.loop.governor.RemoveClaim(&s.bandwidth.claim)
 	}
 	// Sources are released first, so that one that changes its slot resumes after its last position.
 	for index := range s.videoSlotCount {

@@ -28,6 +28,9 @@ type source struct {
 	streamCount int
 	subscribers []*slot
 	rates       allocation.Rates
+	// permittedLayer and isBursting come from the policer of the active stream.
+	permittedLayer int8
+	isBursting     bool
 
 	// layerCount is the demand of the subscribers and relay links. It may fall from demandHoldEnd on.
 	layerCount    int
@@ -41,7 +44,7 @@ type source struct {
 
 func newSource(meeting *meeting, id uint32) *source {
 	source := &source{meeting: meeting, id: id, audio: signaling.SourceID(id).GetKind() == signaling.SourceMicrophone}
-	source.rates = new(allocation.Meter).GetRates(meeting.loop.now)
+	source.rates, source.permittedLayer = new(allocation.Meter).GetRates(meeting.loop.now), packetlog.TopLayer
 	return source
 }
 
@@ -99,13 +102,13 @@ func (s *source) findActiveStream() *stream {
 
 // refreshRates updates rates. When a layer starts or stops, the viewers allocate again before their next packet.
 func (s *source) refreshRates() {
-	previousTopLayer := s.rates.TopLayer
+	previousTopLayer, previousPermittedLayer, wasBursting := s.rates.TopLayer, s.permittedLayer, s.isBursting
 	if stream := s.findActiveStream(); stream != nil && !s.audio {
-		s.rates = stream.measureRates()
+		s.rates, s.permittedLayer, s.isBursting = stream.measureRates(), stream.policer.GetPermittedLayer(), stream.policer.IsBursting()
 	} else {
 		s.rates.TopLayer = allocation.Suspended
 	}
-	if s.rates.TopLayer != previousTopLayer {
+	if s.rates.TopLayer != previousTopLayer || s.permittedLayer != previousPermittedLayer || s.isBursting != wasBursting {
 		for _, slot := range s.subscribers {
 			slot.session.nextAllocationTime = 0
 		}

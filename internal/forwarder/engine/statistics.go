@@ -27,11 +27,9 @@ type Statistics struct {
 	SessionCount int
 	// Utilization is the smoothed share of time in which the loop was not waiting.
 	Utilization float64
-	// ProcessCoreCount is the smoothed CPU time of the whole process per unit of time.
-	ProcessCoreCount float64
 	// Shedding reports that some viewers are denied enhancement layers because of overload.
 	Shedding bool
-	// NeedsRelief reports that the shedding is more than a passing one.
+	// NeedsRelief reports that the shortage is large enough to move meetings.
 	NeedsRelief bool
 }
 
@@ -41,12 +39,11 @@ func (l *Loop) GetStatistics() *Statistics { return l.statistics.Load() }
 func (l *Loop) publishStatistics() {
 	socket := l.socket.GetStatistics()
 	l.statistics.Store(&Statistics{
-		Counters:         l.counters,
-		SocketDrops:      socket.ReceiveDropCount + socket.SendDropCount,
-		SessionCount:     len(l.sessionsByFragment),
-		Utilization:      l.governor.GetUtilization(),
-		ProcessCoreCount: l.governor.GetProcessCoreCount(),
-		Shedding:         l.governor.IsShedding(),
-		NeedsRelief:      l.governor.NeedsRelief(),
+		Counters:     l.counters,
+		SocketDrops:  socket.ReceiveDropCount + socket.SendDropCount,
+		SessionCount: len(l.sessionsByFragment),
+		Utilization:  l.governor.GetUtilization(),
+		Shedding:     l.governor.IsShedding(),
+		NeedsRelief:  l.governor.NeedsRelief(),
 	})
 }

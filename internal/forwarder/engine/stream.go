@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/keyframe"
@@ -27,6 +28,7 @@ type stream struct {
 	id           relay.StreamID
 	log          *packetlog.Log
 	meter        allocation.Meter
+	policer      overload.Policer
 	keyframes    keyframe.Coalescer
 	clockMapping rtcppacket.ClockMapping
 
@@ -110,8 +112,11 @@ func (s *stream) ingestPacket(packet *packetlog.Packet) bool {
 }
 
 func (s *stream) observeVideo(entry *packetlog.Packet) {
-	now := s.getLoop().now
-	s.meter.AddPacket(now, int(entry.Layer), len(entry.Payload)+rtpOverheadBytes+ipOverheadBytes)
+	now, ipBytes := s.getLoop().now, len(entry.Payload)+rtpOverheadBytes+ipOverheadBytes
+	s.meter.AddPacket(now, int(entry.Layer), ipBytes)
+	if s.policer.AddPacket(now, int(entry.Layer), ipBytes) {
+		s.source.refreshRates()
+	}
 	if entry.IsKeyframeStart() && entry == s.log.FindKeyframe() {
 		s.keyframes.ObserveKeyframe(now)
 		s.source.refreshRates()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
@@ -25,6 +26,9 @@ const (
 	maxNACKCount = 48
 	// rtxHeaderBytes is the original sequence number at the start of an RTX payload (RFC 4588).
 	rtxHeaderBytes = 2
+	// publisherLimitKbps is announced to a publisher whose source exceeds overload.MaxSourceKbps. It
+	// applies to the payload of all its sources together, and leaves room for headers and overshoot.
+	publisherLimitKbps = overload.MaxSourceKbps * 4 / 5
 )
 
 // publishing is the receiving side of a session.
@@ -193,6 +197,9 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 		if u.needsKeyframe {
 			compound = rtcppacket.AppendPictureLoss(compound, forwarderSSRC, u.ssrc)
 			loop.counters.KeyframeRequests++
+		}
+		if u.stream.policer.IsBursting() {
+			compound = rtcppacket.AppendRateLimit(compound, forwarderSSRC, u.ssrc, publisherLimitKbps)
 		}
 		if u.senderReportTime != 0 {
 			compound = rtcppacket.AppendReceiverReport(compound, forwarderSSRC, u.ssrc,

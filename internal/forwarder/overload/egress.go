@@ -64,3 +64,11 @@ func (e *EgressLimiter) GetUtilization(now time.Duration) float64 {
 	}
 	return e.utilization
 }
+
+// GetPacedKbps returns the rate at which sending is paced, or zero for no limit.
+func (e *EgressLimiter) GetPacedKbps() float64 {
+	if e == nil {
+		return 0
+	}
+	return 8e6 / e.nanosecondsPerByte
+}

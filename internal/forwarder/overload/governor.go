@@ -11,78 +11,67 @@ const (
 	// maxCoalescingDelay exceeds a picture interval, so that a viewer is served once per picture of its main tile.
 	maxCoalescingDelay = 40 * time.Millisecond
 	// The coalescing delay rises from its minimum to its maximum between these utilizations.
-	// Padding, which also trades a viewer's resources for CPU, starts at the lower one.
+	// Padding, which also trades a viewer's resources for CPU, starts at the lower one and ends at paddingEgress.
 	lowUtilization, highUtilization = 0.2, 0.4
+	paddingEgress                   = 0.7
 	// busyUtilization is where polling becomes cheaper than a wake-up per datagram.
 	busyUtilization = 0.05
 	// wakeUpSlack is the part of an overlong wait that is ordinary timer latency. The rest means that the CPU was denied.
 	wakeUpSlack = 3 * time.Millisecond
-	// utilizationTime is the time constant of the smoothed utilization.
-	utilizationTime = time.Second
+	// smoothingTime is the time constant of the smoothed measurements.
+	smoothingTime = time.Second
 
-	// A loop is overloaded when its services stay overloadLateness late for overloadDuration. Keyframes and
-	// garbage collections cause passing delays, and a needless step costs viewers a layer for seconds.
-	overloadLateness = 80 * time.Millisecond
-	overloadDuration = 300 * time.Millisecond
-	// Shedding saves little CPU and its keyframes cost some. Unless the egress limit is the cause, the lateness above
-	// overloadLateness must therefore also add up to this integral, in seconds squared: 100 ms for half a second.
-	overloadLatenessIntegral = 0.05
-	// fullSheddingLateness is the lateness at which one step sheds every enhancement layer. Pictures are then too late to be shown.
-	fullSheddingLateness = 400 * time.Millisecond
-	// overloadEgress and recoveryEgress are shares of the egress limit.
-	overloadEgress, recoveryEgress = 0.97, 0.93
-	paddingEgress                  = 0.7
-	recoveryUtilization            = 0.92
-	// sheddingInterval lets one step take effect, which needs keyframes, before the next.
-	sheddingInterval = 700 * time.Millisecond
-	// sheddingStep and recoveryStep are shares of all enhancement layers.
-	sheddingStep, recoveryStep = 0.12, 0.03
-	maxRecoveryStep            = 0.5
-	// A loop with no idle time still has capacity while it is at most punctualLateness late, because its batches grow
-	// with its load. It restores maxTrialStep at a time, or half as much after each trial that overloaded it within trialDuration.
-	punctualLateness = 50 * time.Millisecond
-	maxTrialStep     = 0.25
-	trialDuration    = 4 * time.Second
-	// reliefShare is above one step for the least standing lateness, and below two steps for egress.
-	reliefShare = 0.23
-
+	// A late loop batches more, so it carries more. Up to half of targetLateness it takes on further layers, and
+	// above targetLateness it gives up as many as would remove the difference within drainDuration.
+	targetLateness = 60 * time.Millisecond
+	drainDuration  = 400 * time.Millisecond
+	// throughputWindow is the time over which a late loop measures what it delivers. It is one period of a CPU quota.
+	throughputWindow = 100 * time.Millisecond
+	// raiseEgress is the share of the paced egress up to which layers are added.
+	raiseEgress = 0.97
 	// starvationHoldTime bridges the moments in which a starved loop is on time.
 	starvationHoldTime = time.Second
-	// mainTileLateness is the lateness above which a starved loop serves main tiles before all others.
-	mainTileLateness = 50 * time.Millisecond
 )
 
-// Governor adapts one event loop to its load.
+// Governor measures one event loop, and derives the rates that its Ledger may grant. Rates count the media
+// that the loop sends to clients, at the IP level and without padding.
 type Governor struct {
-	utilization       float64
-	egressUtilization float64
-	coalescingDelay   time.Duration
-	// shedShare is the share of enhancement layers that is withheld: 0.5 is every layer 2, and 1 also every layer 1.
-	shedShare    float64
-	lastStepTime time.Duration
-	// stepShare is the size of the last shedding step.
-	stepShare float64
-	// lateSince is when the services became later than overloadLateness, or zero if they are not.
-	lateSince time.Duration
-	// latenessIntegral and isEgressLimited cover the time from lateSince to lastLateTime.
-	latenessIntegral float64
-	isEgressLimited  bool
-	lastLateTime     time.Duration
-	// trialStep is the size of a recovery step on a loop with no idle time.
-	trialStep        float64
-	lastRecoveryTime time.Duration
-	starvation       starvationDetector
-	// starvedUntil is starvationHoldTime after the last starved round.
-	starvedUntil time.Duration
+	Ledger
 
-	// These cover the time since intervalStart.
-	intervalStart, idleTime, peakLateness time.Duration
+	utilization, egressUtilization float64
+	mediaKbps                      float64
+	coalescingDelay                time.Duration
+	// interval ends at the next Update. lateWindow is the current throughputWindow; it is zero on a punctual loop.
+	interval, lateWindow window
+	// idleTime and latenessIntegral, in seconds squared, cover interval.
+	idleTime         time.Duration
+	latenessIntegral float64
+	lastRoundTime    time.Duration
+	lateness         time.Duration
+	starvedUntil     time.Duration
 }
 
-// NewGovernor returns the governor of a loop that starts at now. readCPUTime returns the CPU time of the process.
-func NewGovernor(now time.Duration, readCPUTime func() time.Duration) Governor {
-	starvation := starvationDetector{readCPUTime: readCPUTime, intervalCPUTime: readCPUTime()}
-	return Governor{coalescingDelay: minCoalescingDelay, trialStep: maxTrialStep, intervalStart: now, starvation: starvation}
+// window is the start of a measurement of the media rate.
+type window struct {
+	startTime  time.Duration
+	startBytes uint64
+}
+
+func (w window) measureKbps(now time.Duration, mediaBytes uint64) float64 {
+	return float64(mediaBytes-w.startBytes) * 8 / 1000 / (now - w.startTime).Seconds()
+}
+
+// Supply describes the resources of a loop.
+type Supply struct {
+	// IdleLoopKbps is the rate that the loop is expected to carry. The loop's own measurement replaces it as the loop fills.
+	IdleLoopKbps float64
+	// EgressKbps is the paced egress of all loops, or zero for no limit. EgressUtilization is the share in use.
+	EgressKbps, EgressUtilization float64
+}
+
+// NewGovernor returns the governor of a loop that starts at now.
+func NewGovernor(now time.Duration) Governor {
+	return Governor{Ledger: NewLedger(), coalescingDelay: minCoalescingDelay, interval: window{startTime: now}, lastRoundTime: now}
 }
 
 // ObserveWait records that the loop waited for elapsed, having asked for at most requested.
@@ -90,97 +79,76 @@ func (g *Governor) ObserveWait(elapsed, requested time.Duration) {
 	g.idleTime += min(elapsed, max(requested, 0)+wakeUpSlack)
 }
 
-// ObserveLateness records how long the next due viewer had waited at the end of a round of sending.
-// Standing lateness sheds layers at once, in proportion to it.
-// The result reports whether more layers are shed than before, or the process has just lost CPU.
-func (g *Governor) ObserveLateness(now, lateness time.Duration) bool {
-	previousShare, previousUtilization := g.shedShare, g.utilization
-	g.peakLateness = max(g.peakLateness, lateness)
-	switch supply := g.starvation.observeRound(now, lateness); {
-	case supply == cpuLost && g.utilization < recoveryUtilization:
-		// The smoothed value would take a second to show the saturation, and no meeting moves before it does.
-		g.utilization, g.coalescingDelay, g.idleTime = 1, maxCoalescingDelay, 0
-		fallthrough
-	case supply != cpuSufficient:
-		g.starvedUntil = now + starvationHoldTime
-		g.shedLayers(now, 1)
-	case lateness <= overloadLateness:
-		g.lateSince = 0
-	case g.lateSince == 0:
-		g.lateSince, g.lastLateTime, g.latenessIntegral, g.isEgressLimited = now, now, 0, false
-	default:
-		g.latenessIntegral += (lateness - overloadLateness).Seconds() * (now - g.lastLateTime).Seconds()
-		g.lastLateTime = now
-		if now-g.lateSince >= overloadDuration && (g.isEgressLimited || g.latenessIntegral >= overloadLatenessIntegral) {
-			g.shedLayers(now, float64(lateness)/float64(fullSheddingLateness))
+// ObserveRound records how long the next due viewer had waited at the end of a round of sending, and the
+// loop's total of mediaBytes. A late loop never waits for work, so whatever holds it back, the rate that it
+// delivers is the rate that it can carry. The result reports whether viewers must give up layers.
+func (g *Governor) ObserveRound(now, lateness time.Duration, mediaBytes uint64) bool {
+	g.latenessIntegral += min(lateness, g.lateness).Seconds() * (now - g.lastRoundTime).Seconds()
+	g.lastRoundTime, g.lateness = now, lateness
+	switch {
+	case lateness <= targetLateness:
+		if g.lateWindow.startTime != 0 {
+			g.lateWindow = window{}
+			g.SetLimits(NoLimit, g.raiseLimitKbps)
 		}
+		return false
+	case g.lateWindow.startTime == 0:
+		g.lateWindow = window{now, mediaBytes}
+		return false
+	case now-g.lateWindow.startTime < throughputWindow:
+		return false
 	}
-	return g.shedShare > previousShare || g.utilization > previousUtilization
+	deliveredKbps := g.lateWindow.measureKbps(now, mediaBytes)
+	g.lateWindow = window{now, mediaBytes}
+	if deliveredKbps < float64(g.baseKbps) {
+		g.starvedUntil = now + starvationHoldTime
+	}
+	keepKbps := int(deliveredKbps * computeDrainFactor(lateness-targetLateness))
+	g.SetLimits(keepKbps, g.raiseLimitKbps)
+	if keepKbps >= g.demandKbps {
+		return false
+	}
+	// The smoothed values would take a second to show the saturation.
+	g.utilization, g.mediaKbps, g.coalescingDelay = max(g.utilization, 1-g.idleTime.Seconds()/(now-g.interval.startTime).Seconds()), deliveredKbps, maxCoalescingDelay
+	return true
 }
 
-// ObserveEgressWait records that the egress limit holds the loop back. Such waits are no lack of CPU.
-func (g *Governor) ObserveEgressWait() { g.starvation.lateSince, g.isEgressLimited = 0, true }
-
-// IsLate reports whether the services are so late that other work should wait.
-func (g *Governor) IsLate() bool { return g.starvation.lateSince != 0 }
-
-// IsStarved reports whether the loop has recently been late because its process was denied the CPU.
-func (g *Governor) IsStarved(now time.Duration) bool { return now < g.starvedUntil }
-
-// PrefersMainTiles reports whether a service that is late by lateness should leave the other tiles to the next one.
-// Every enhancement layer is shed by then, and serving all tiles equally would make all of them late.
-func (g *Governor) PrefersMainTiles(now, lateness time.Duration) bool {
-	return g.IsStarved(now) && lateness > mainTileLateness
+// computeDrainFactor returns the share of its throughput at which a loop loses excessLateness within drainDuration.
+func computeDrainFactor(excessLateness time.Duration) float64 {
+	return max(1-float64(excessLateness)/float64(drainDuration), 0)
 }
 
-// shedLayers starts a step of share. Within sheddingInterval of the last step, it only enlarges that step to share.
-func (g *Governor) shedLayers(now time.Duration, share float64) {
-	if g.lastRecoveryTime != 0 && now-g.lastRecoveryTime < trialDuration {
-		g.trialStep, g.lastRecoveryTime = g.trialStep/2, 0
-	}
-	if now-g.lastStepTime >= sheddingInterval || g.stepShare == 0 {
-		g.lastStepTime, g.stepShare = now, 0
-	}
-	if share > g.stepShare {
-		g.shedShare, g.stepShare = min(g.shedShare+share-g.stepShare, 1), share
-	}
-}
-
-// Update closes a measurement interval. egressUtilization is EgressLimiter.GetUtilization.
-func (g *Governor) Update(now time.Duration, egressUtilization float64) {
-	elapsed := now - g.intervalStart
+// Update closes a measurement interval, and offers the loop's spare time and egress to enhancement layers.
+func (g *Governor) Update(now time.Duration, mediaBytes uint64, supply Supply) {
+	elapsed := now - g.interval.startTime
 	if elapsed <= 0 {
 		return
 	}
-	busyShare := max(0, 1-float64(g.idleTime)/float64(elapsed))
-	weight := 1 - math.Exp(-float64(elapsed)/float64(utilizationTime))
-	g.utilization += (busyShare - g.utilization) * weight
-	g.starvation.updateUsage(elapsed, weight)
-	g.egressUtilization = egressUtilization
+	weight := 1 - math.Exp(-float64(elapsed)/float64(smoothingTime))
+	g.utilization += (max(0, 1-float64(g.idleTime)/float64(elapsed)) - g.utilization) * weight
+	g.egressUtilization += (supply.EgressUtilization - g.egressUtilization) * weight
+	g.mediaKbps += (g.interval.measureKbps(now, mediaBytes) - g.mediaKbps) * weight
+	meanLateness := time.Duration(g.latenessIntegral / elapsed.Seconds() * float64(time.Second))
+	g.interval, g.idleTime, g.latenessIntegral = window{now, mediaBytes}, 0, 0
+
 	pressure := min(max((g.utilization-lowUtilization)/(highUtilization-lowUtilization), 0), 1)
 	g.coalescingDelay = minCoalescingDelay + time.Duration(pressure*float64(maxCoalescingDelay-minCoalescingDelay))
 
-	isPunctual := g.peakLateness <= punctualLateness && !g.IsStarved(now)
-	g.intervalStart, g.idleTime, g.peakLateness = now, 0, 0
-	hasSpareCPU := isPunctual || g.utilization < recoveryUtilization
-
-	switch {
-	case egressUtilization > overloadEgress:
-		g.shedLayers(now, sheddingStep)
-	case g.shedShare > 0 && now-g.lastStepTime >= sheddingInterval && hasSpareCPU && egressUtilization < recoveryEgress:
-		// The step grows with the spare capacity, so that a passing overload is soon forgotten.
-		// Restoring every layer at most doubles the CPU, and admission has reserved the egress for it.
-		step := max(recoveryStep, min(max(1-g.utilization, g.trialStep), 1.5*(overloadEgress-egressUtilization), maxRecoveryStep))
-		g.shedShare, g.stepShare, g.lastStepTime, g.lastRecoveryTime = max(g.shedShare-step, 0), 0, now, now
-	case g.shedShare == 0 && now-g.lastRecoveryTime >= trialDuration:
-		g.trialStep = maxTrialStep
+	// Wake-ups dominate the time of a nearly idle loop, so its own rate says little about its capacity.
+	idleShare := 1 - g.utilization
+	capacityKbps := max(g.mediaKbps/max(g.utilization, busyUtilization), supply.IdleLoopKbps*idleShare*idleShare)
+	spareKbps := (computeDrainFactor(meanLateness-targetLateness/2) - g.utilization) * capacityKbps
+	if supply.EgressKbps > 0 {
+		spareKbps = min(spareKbps, (raiseEgress-g.egressUtilization)*supply.EgressKbps)
 	}
+	g.SetLimits(g.keepLimitKbps, int(g.mediaKbps+spareKbps))
 }
 
-// GetLayerLimit returns the highest layer for a viewer with a fixed random rank in [0, 1).
-func (g *Governor) GetLayerLimit(rank float64) int {
-	return min(int(rank+2*(1-g.shedShare)), 2)
-}
+// IsLate reports whether the services are so late that other work should wait.
+func (g *Governor) IsLate() bool { return g.lateness > targetLateness/2 }
+
+// IsStarved reports whether the loop has recently delivered less than its audio and base layers while it was late.
+func (g *Governor) IsStarved(now time.Duration) bool { return now < g.starvedUntil }
 
 // GetCoalescingDelay returns how long a packet may wait for a viewer's next service.
 func (g *Governor) GetCoalescingDelay() time.Duration { return g.coalescingDelay }
@@ -193,14 +161,5 @@ func (g *Governor) AllowsPadding() bool {
 // IsBusy reports whether the loop should poll its socket instead of waiting for it.
 func (g *Governor) IsBusy() bool { return g.utilization > busyUtilization }
 
-// IsShedding reports whether enhancement layers are withheld.
-func (g *Governor) IsShedding() bool { return g.shedShare > 0 }
-
-// NeedsRelief reports whether the overload has outlasted or exceeded the smallest shedding step.
-func (g *Governor) NeedsRelief() bool { return g.shedShare > reliefShare }
-
 // GetUtilization returns the smoothed share of time in which the loop was working or was denied the CPU.
 func (g *Governor) GetUtilization() float64 { return g.utilization }
-
-// GetProcessCoreCount returns the smoothed CPU time of the whole process per unit of time.
-func (g *Governor) GetProcessCoreCount() float64 { return g.starvation.usedCoreCount }

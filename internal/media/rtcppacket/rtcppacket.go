@@ -30,6 +30,7 @@ const (
 	formatTransportWide = 15
 	formatPictureLoss   = 1
 	formatFullIntra     = 4
+	formatApplication   = 15
 
 	feedbackHeaderBytes = 12
 	// SenderReportBytes is the size that AppendSenderReport adds.
@@ -124,6 +125,13 @@ func AppendReceiverReport(buffer []byte, senderSSRC, mediaSSRC, highestSequence 
 // AppendPictureLoss appends a request for a keyframe.
 func AppendPictureLoss(buffer []byte, senderSSRC, mediaSSRC uint32) []byte {
 	return appendPacket(buffer, formatPictureLoss, typePayloadFeedback, senderSSRC, mediaSSRC)
+}
+
+// AppendRateLimit appends a receiver estimated maximum bitrate (draft-alvestrand-rmcat-remb) of less than 2^18 kbps.
+func AppendRateLimit(buffer []byte, senderSSRC, mediaSSRC, limitKbps uint32) []byte {
+	const identifier, ssrcCount, exponent = 'R'<<24 | 'E'<<16 | 'M'<<8 | 'B', 1, 10
+	return appendPacket(buffer, formatApplication, typePayloadFeedback,
+		senderSSRC, 0, identifier, ssrcCount<<24|exponent<<18|limitKbps*1000>>exponent, mediaSSRC)
 }
 
 // AppendNACK appends a request for the ascending extended sequence numbers, in at most 12 + 4*len(sequences) bytes.

@@ -28,6 +28,12 @@ func TestWrittenPacketsAreReadByPion(t *testing.T) {
 		packets[3].(*rtcp.ReceiverReport).Reports)
 }
 
+func TestRateLimitIsReadByPion(t *testing.T) {
+	packets, err := rtcp.Unmarshal(AppendRateLimit(nil, 1, 9, 2048))
+	require.NoError(t, err)
+	require.Equal(t, []rtcp.Packet{&rtcp.ReceiverEstimatedMaximumBitrate{SenderSSRC: 1, Bitrate: 2_048_000, SSRCs: []uint32{9}}}, packets)
+}
+
 func TestCompoundIsSplitByKind(t *testing.T) {
 	fullIntra, err := (&rtcp.FullIntraRequest{FIR: []rtcp.FIREntry{{SSRC: 12}}}).Marshal()
 	require.NoError(t, err)

@@ -1,0 +1,63 @@
+package overload
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+)
+
+type testViewer struct {
+	claim Claim
+	tile  [1]allocation.Tile
+}
+
+func allocateViewers(ledger *Ledger, viewers []testViewer) (layers []int8) {
+	for index := range viewers {
+		viewer := &viewers[index]
+		subscriptions := []Subscription{{RequestedLayer: 2, PermittedLayer: 2, ForwardedLayer: viewer.tile[0].Layer}}
+		ledger.LimitTiles(&viewer.claim, viewer.tile[:], subscriptions)
+		allocation.Allocate(viewer.tile[:], 0, allocation.NewLimits(allocation.NoLimit, allocation.NoLimit))
+		ledger.RecordTiles(&viewer.claim, viewer.tile[:], subscriptions, 0, allocation.NoLimit)
+		layers = append(layers, viewer.tile[0].Layer)
+	}
+	return layers
+}
+
+func newTestViewers(count int) []testViewer {
+	viewers := make([]testViewer, count)
+	for index := range viewers {
+		viewers[index] = testViewer{Claim{Rank: uint8(index)}, [1]allocation.Tile{{Rates: allocation.NominalRates, Layer: allocation.Suspended}}}
+	}
+	return viewers
+}
+
+func TestLedgerShedsExcessThenTopLayersAndNeverAReservedBaseLayer(t *testing.T) {
+	ledger, viewers := NewLedger(), newTestViewers(3)
+	viewers[0].tile[0].Rates.CumulativeKbps = [3]int32{170, 556, 2500}
+	require.Equal(t, []int8{2, 2, 2}, allocateViewers(&ledger, viewers))
+	for _, step := range []struct {
+		limitKbps int
+		expected  []int8
+	}{{5000, []int8{1, 2, 2}}, {3000, []int8{1, 2, 1}}, {1300, []int8{1, 1, 0}}, {0, []int8{0, 0, 0}}} {
+		ledger.SetLimits(step.limitKbps, NoLimit)
+		require.Equal(t, step.expected, allocateViewers(&ledger, viewers), "limit %d kbps", step.limitKbps)
+		require.True(t, ledger.IsShedding())
+	}
+	for index := range viewers {
+		ledger.RemoveClaim(&viewers[index].claim)
+	}
+	require.Zero(t, ledger.priorityKbps)
+	require.Zero(t, ledger.demandKbps|ledger.baseKbps|ledger.forwardedKbps)
+}
+
+func TestNewViewersGetOnlyTheLayersThatRemain(t *testing.T) {
+	ledger, viewers := NewLedger(), newTestViewers(4)
+	ledger.SetLimits(NoLimit, 3300)
+	require.Equal(t, []int8{2, 2, 1, 0}, allocateViewers(&ledger, viewers))
+	require.True(t, ledger.NeedsRelief())
+	ledger.SetLimits(NoLimit, 6000)
+	require.Equal(t, []int8{2, 2, 2, 2}, allocateViewers(&ledger, viewers))
+	require.False(t, ledger.IsShedding())
+}
