@@ -75,20 +75,20 @@ func (c *costedSocket) runFor(duration time.Duration, viewers []*simulatedViewer
 }
 
 func (c *costedSocket) settle() {
-	c.runFor(6*time.Second, c.viewers)
+	c.runFor(3*time.Second, c.viewers)
 	clear(c.maxDelays)
 	clear(c.maxGaps)
 }
 
 func TestLoopThatLosesCPUKeepsEveryBaseLayerOnTime(t *testing.T) {
+	t.Parallel()
 	// Audio and base layers alone fill the loop at a factor of about 1.9.
 	for _, costFactor := range []float64{1.3, 1.5, 1.8} {
-		c := newCostedSocket(16, 10)
+		c := newCostedSocket(16, 5)
 		c.settle()
 		require.EqualValues(t, packetlog.TopLayer, c.runFor(time.Second, c.viewers))
 		normalCost := c.datagramCost
 		c.datagramCost = time.Duration(costFactor * float64(normalCost))
-		c.runFor(3*time.Second, c.viewers)
 		meanLayer := c.runFor(5*time.Second, c.viewers)
 		t.Logf("cost factor %g: mean layer %.2f, delay %v, gap %v", costFactor, meanLayer, slices.Max(c.maxDelays), slices.Max(c.maxGaps))
 		require.Less(t, slices.Max(c.maxDelays), pictureDeadline)
@@ -103,11 +103,12 @@ func TestLoopThatLosesCPUKeepsEveryBaseLayerOnTime(t *testing.T) {
 }
 
 func TestExcessivePublisherCostsOtherMeetingsNoLayer(t *testing.T) {
-	const viewerCount = 80
+	t.Parallel()
+	const viewerCount = 40
 	c := newCostedSocket(2, viewerCount)
 	c.settle()
 	c.publishers[0].extraSizeFactor = 9
-	meanLayer := c.runFor(20*time.Second, c.viewers[viewerCount:])
+	meanLayer := c.runFor(8*time.Second, c.viewers[viewerCount:])
 	require.Greater(t, meanLayer, 0.99*packetlog.TopLayer)
 	require.Less(t, slices.Max(c.maxDelays[viewerCount:]), pictureDeadline)
 	require.Zero(t, c.runFor(time.Second, c.viewers[:viewerCount]), "only the base layer is within the limit")

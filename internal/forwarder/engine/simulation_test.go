@@ -45,6 +45,8 @@ type simulation struct {
 	// viewers is indexed by the port of the viewer's address.
 	viewers []*simulatedViewer
 	payload []byte
+	// feedbackSealer has the zero master key, as every session does.
+	feedbackSealer *srtp.Context
 	// loopTime is the real time spent in the loop's own code.
 	loopTime time.Duration
 	// blockedTickCount is the virtual time that the next Send takes.
@@ -107,7 +109,7 @@ func (s *simulation) Send(messages []udp.Message) int {
 
 // newSimulation returns meetings whose viewers watch a speaker at the top layer and thumbnailCount other publishers.
 func newSimulation(meetingCount, viewerCount, thumbnailCount int) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(1, 2)), payload: make([]byte, maxPayloadBytes)}
+	s := &simulation{random: rand.New(rand.NewPCG(1, 2)), payload: make([]byte, maxPayloadBytes), feedbackSealer: srtp.NewContext(srtp.MasterKey{})}
 	s.loop = NewLoops(Config{Host: s, MaxPaddingShare: 0.09}, []udp.Socket{s})[0]
 	s.loop.readClock, s.loop.now = s.getTime, s.getTime()
 	s.loop.wheel.setTime(s.getTime())
@@ -165,9 +167,6 @@ func (s *simulation) runTicks(tickCount int) {
 	}
 }
 
-// feedbackSealer has the zero master key, as every session does.
-var feedbackSealer = srtp.NewContext(srtp.MasterKey{})
-
 // receiveTick advances the clock, and gives the loop the feedback and the media of one tick.
 func (s *simulation) receiveTick() {
 	s.tickCount++
@@ -176,7 +175,7 @@ func (s *simulation) receiveTick() {
 		viewer := s.viewers[index]
 		if viewer.feedback = viewer.recorder.AppendFeedback(viewer.feedback[:0], 7, 0); len(viewer.feedback) > 0 {
 			viewer.rtcpIndex++
-			viewer.feedback = feedbackSealer.SealRTCP(viewer.feedback, viewer.rtcpIndex)
+			viewer.feedback = s.feedbackSealer.SealRTCP(viewer.feedback, viewer.rtcpIndex)
 		}
 	}
 	startTime := time.Now()

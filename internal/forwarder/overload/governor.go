@@ -25,6 +25,8 @@ const (
 	// above targetLateness it gives up as many as would remove the difference within drainDuration.
 	targetLateness = 60 * time.Millisecond
 	drainDuration  = 400 * time.Millisecond
+	// baseCostRatio is the CPU time of a bit of audio or base layer over that of any other bit: their packets are smaller.
+	baseCostRatio = 2
 	// throughputWindow is the time over which a late loop measures what it delivers. It is one period of a CPU quota.
 	throughputWindow = 100 * time.Millisecond
 	// raiseEgress is the share of the paced egress up to which layers are added.
@@ -86,7 +88,7 @@ func (g *Governor) ObserveRound(now, lateness time.Duration, mediaBytes uint64) 
 	g.latenessIntegral += min(lateness, g.lateness).Seconds() * (now - g.lastRoundTime).Seconds()
 	g.lastRoundTime, g.lateness = now, lateness
 	switch {
-	case lateness <= targetLateness:
+	case !g.IsLate():
 		if g.lateWindow.startTime != 0 {
 			g.lateWindow = window{}
 			g.SetLimits(NoLimit, g.raiseLimitKbps)
@@ -103,11 +105,12 @@ func (g *Governor) ObserveRound(now, lateness time.Duration, mediaBytes uint64) 
 	if deliveredKbps < float64(g.baseKbps) {
 		g.starvedUntil = now + starvationHoldTime
 	}
-	keepKbps := int(deliveredKbps * computeDrainFactor(lateness-targetLateness))
-	g.SetLimits(keepKbps, g.raiseLimitKbps)
-	if keepKbps >= g.demandKbps {
+	share := deliveredKbps * computeDrainFactor(lateness-targetLateness) / float64(max(g.forwardedKbps, 1))
+	if lateness <= targetLateness || share >= 1 {
+		g.SetLimits(NoLimit, g.raiseLimitKbps)
 		return false
 	}
+	g.SetLimits(int(share*float64(g.forwardedKbps)-(1-share)*(baseCostRatio-1)*float64(g.baseKbps)), g.raiseLimitKbps)
 	// The smoothed values would take a second to show the saturation.
 	g.utilization, g.mediaKbps, g.coalescingDelay = max(g.utilization, 1-g.idleTime.Seconds()/(now-g.interval.startTime).Seconds()), deliveredKbps, maxCoalescingDelay
 	return true
