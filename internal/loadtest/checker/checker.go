@@ -7,6 +7,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -35,8 +36,10 @@ const (
 	CheckCount = int(CheckOverflow)
 )
 
-// maxExampleCount is the number of violations of each check that are described.
+// maxExampleCount is the number of violations of each type that are described.
 const maxExampleCount = 10
+
+var formatVerb = regexp.MustCompile(`%[#.0-9]*[a-z]`)
 
 var promises = [CheckCount]string{
 	"Saved only once acknowledged", "Roster survives any crash", "Members see the same roster",
@@ -52,8 +55,10 @@ type Result struct {
 	// ObservationCount is how many records the check examined; with none, it could not have failed.
 	ObservationCount int `json:"observation_count"`
 	ViolationCount   int `json:"violation_count"`
-	// Examples has the earliest violations.
+	// Examples has the earliest violations of each type.
 	Examples []Violation `json:"examples,omitempty"`
+	// TypeCounts has the number of violations of each Violation.Type.
+	TypeCounts map[string]int `json:"type_counts,omitempty"`
 }
 
 // Violation describes one violation.
@@ -62,6 +67,8 @@ type Violation struct {
 	// Subject is the session, meeting or zone at which it was observed.
 	Subject string `json:"subject"`
 	Message string `json:"message"`
+	// Type is Message with an underscore in place of each value.
+	Type string `json:"type"`
 }
 
 // String formats the violation on one line.
@@ -86,7 +93,7 @@ type Checker struct {
 func New(scorer *score.Scorer) *Checker {
 	c := &Checker{scorer: scorer, tolerance: scorer.Manifest.ClockTolerance}
 	for index, promise := range promises {
-		c.Results[index] = Result{Check: Check(index + 1), Promise: promise}
+		c.Results[index] = Result{Check: Check(index + 1), Promise: promise, TypeCounts: map[string]int{}}
 	}
 	return c
 }
@@ -129,6 +136,9 @@ func (c *Checker) Merge(other *Checker) {
 		result.ObservationCount += source.ObservationCount
 		result.ViolationCount += source.ViolationCount
 		result.Examples = append(result.Examples, source.Examples...)
+		for violationType, count := range source.TypeCounts {
+			result.TypeCounts[violationType] += count
+		}
 	}
 	c.capacityRefusals = append(c.capacityRefusals, other.capacityRefusals...)
 	c.coverage.merge(other.coverage)
@@ -142,8 +152,11 @@ func (c *Checker) countObservations(check Check, count int) {
 
 func (c *Checker) reportViolation(check Check, at time.Duration, subject, format string, arguments ...any) {
 	result := c.getResult(check)
+	violationType := formatVerb.ReplaceAllLiteralString(format, "_")
 	result.ViolationCount++
-	if result.Examples = append(result.Examples, Violation{at, subject, fmt.Sprintf(format, arguments...)}); len(result.Examples) >= 4*maxExampleCount {
+	result.TypeCounts[violationType]++
+	result.Examples = append(result.Examples, Violation{at, subject, fmt.Sprintf(format, arguments...), violationType})
+	if len(result.Examples) >= 4*maxExampleCount*len(result.TypeCounts) {
 		result.trimExamples()
 	}
 }
@@ -152,7 +165,11 @@ func (r *Result) trimExamples() {
 	slices.SortFunc(r.Examples, func(a, b Violation) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.Message, b.Message))
 	})
-	r.Examples = r.Examples[:min(len(r.Examples), maxExampleCount)]
+	counts := map[string]int{}
+	r.Examples = slices.DeleteFunc(r.Examples, func(example Violation) bool {
+		counts[example.Type]++
+		return counts[example.Type] > maxExampleCount
+	})
 }
 
 func describeSession(id history.SessionID) string { return fmt.Sprintf("session %d", id) }

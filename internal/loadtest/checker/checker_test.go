@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history/historytest"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/score"
 )
 
@@ -285,12 +286,18 @@ func TestReorderingAndDuplicatesAreReported(t *testing.T) {
 	})
 }
 
+// dropInQueue lets the viewer's downlink drop the pictures of source.
+func dropInQueue(f *fixture, source history.SessionID, period scenario.Interval) {
+	f.DropPictures(viewer, source, period)
+	f.GetSession(viewer).LinkSamples = []history.LinkSample{{Interval: period, Downlink: history.LinkCounters{DroppedPacketCount: 1}}}
+}
+
 func TestSwitchWithoutKeyframeIsReported(t *testing.T) {
 	runInjections(t, []injection{
 		{name: "both switches are at keyframes", edit: func(f *fixture) { f.SetLayer(viewer, 0, makePeriod(10, 20), 1) }},
 		{name: "keyframe of the switch is lost", edit: func(f *fixture) {
 			f.SetLayer(viewer, 0, makePeriod(10, 20), 1)
-			f.DropPictures(viewer, 0, makePeriod(10, 10.1))
+			dropInQueue(f, 0, makePeriod(10, 10.1))
 		}},
 		{name: "downshift", check: CheckKeyframeSwitch, message: "from layer 2 to 1", edit: func(f *fixture) { f.SetLayer(viewer, 0, makePeriod(10.2, 20), 1) }},
 		{name: "upshift", check: CheckKeyframeSwitch, message: "from layer 0 to 2", edit: func(f *fixture) { f.SetLayer(viewer, 0, makePeriod(10, 20.2), 0) }},
@@ -356,6 +363,7 @@ func loadForwarder(f *fixture, forwarder history.Forwarder, second int) {
 }
 
 func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
+	const kill = "faults: [{at_s: 16, type: kill, target: forwarder_with_most_viewers}]"
 	freeze := func(f *fixture) { f.DropPictures(viewer, 1, makePeriod(20, 21)) }
 	runInjections(t, []injection{
 		{name: "egress is at its limit", check: CheckBaseLayer, message: "was loaded", edit: func(f *fixture) {
@@ -366,9 +374,30 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 			freeze(f)
 			f.Manifest.ForwarderCoreCount, f.Run.NodeSamples[20].CPUTime = 1, time.Second
 		}},
-		{name: "another forwarder is loaded", edit: func(f *fixture) {
+		{name: "no load is measured", check: CheckBaseLayer, message: "froze for 1033 ms on unimpaired links, with no fault or move", edit: freeze},
+		{name: "reference tile is suspended", check: CheckBaseLayer, message: "was suspended", edit: func(f *fixture) {
 			freeze(f)
-			loadForwarder(f, historytest.SecondForwarder, 20)
+			session := f.GetSession(viewer)
+			session.Suspensions = append(session.Suspensions, history.Suspension{At: 20 * time.Second, Sources: []history.SessionID{1}})
+		}},
+		{name: "freeze outlasts the exclusion of a kill", sections: kill, edit: func(f *fixture) {
+			f.InjectFault(0, historytest.FirstForwarder.Name)
+			f.DropPictures(viewer, 1, makePeriod(16, 21))
+		}},
+		{name: "freeze outlasts the exclusion of a kill under load", sections: kill, check: CheckBaseLayer, message: "was loaded", edit: func(f *fixture) {
+			f.InjectFault(0, historytest.FirstForwarder.Name)
+			f.DropPictures(viewer, 1, makePeriod(16, 21))
+			loadForwarder(f, historytest.FirstForwarder, 19)
+		}},
+		{name: "another forwarder is killed", sections: kill, check: CheckBaseLayer, message: "no fault or move", edit: func(f *fixture) {
+			f.InjectFault(0, historytest.SecondForwarder.Name)
+			freeze(f)
+		}},
+		{name: "generator stalls", edit: func(f *fixture) {
+			freeze(f)
+			stall := history.GeneratorSample{At: 21 * time.Second}
+			stall.SchedulingDelays.Add(300 * time.Millisecond)
+			f.Run.GeneratorSamples = append(f.Run.GeneratorSamples, stall)
 		}},
 		{name: "access link lost packets", edit: func(f *fixture) {
 			freeze(f)
@@ -413,8 +442,8 @@ func TestSlowDownshiftIsReported(t *testing.T) {
 	runInjections(t, []injection{
 		{name: "layers fit after 1.5 s", sections: reduction, edit: func(f *fixture) { f.SetLayer(viewer, 0, makePeriod(10, 11.5), 2) }},
 		{name: "layers fit after 2.5 s", sections: reduction, check: CheckLayerFit, message: "2550 ms", edit: func(f *fixture) { f.SetLayer(viewer, 0, makePeriod(10, 12.5), 2) }},
-		{name: "pausing is not fitting", sections: reduction, check: CheckLayerFit, message: "from 10000 to 800 kbps", edit: func(f *fixture) { f.DropPictures(viewer, 0, makePeriod(10, 13)) }},
-		{name: "reference thumbnail does not render", sections: reduction, check: CheckLayerFit, message: "never", edit: func(f *fixture) { f.DropPictures(viewer, 1, makePeriod(10, 20)) }},
+		{name: "pausing is not fitting", sections: reduction, check: CheckLayerFit, message: "from 10000 to 800 kbps", edit: func(f *fixture) { dropInQueue(f, 0, makePeriod(10, 13)) }},
+		{name: "reference thumbnail does not render", sections: reduction, check: CheckLayerFit, message: "never", edit: func(f *fixture) { dropInQueue(f, 1, makePeriod(10, 20)) }},
 		{name: "tiles are suspended explicitly", sections: belowBaseRate, edit: func(*fixture) {}},
 		{name: "tiles stop without a suspension", sections: belowBaseRate, check: CheckLayerFit, message: "never", edit: func(f *fixture) { f.GetSession(viewer).Suspensions = nil }},
 		{name: "change is inside a fault exclusion", sections: reduction + "\nfaults: [{at_s: 9, type: kill, target: forwarder_with_most_viewers}]", edit: func(f *fixture) {

@@ -74,19 +74,25 @@ func (c *Checker) checkSwitches(meeting *history.Meeting, session *history.Sessi
 
 func isKeyframe(picture history.SentPicture) bool { return picture.IsKeyframe }
 
-// checkBaseLayers runs check 9: a freeze is due to server load if nothing on the clients' side
-// explains it and a forwarder on its path was loaded when it began.
+// checkBaseLayers runs check 9: a freeze that no link, fault or move explains is due to the servers.
+// While a forwarder on its path is loaded, only the media's own links or a move explain it.
 func (c *Checker) checkBaseLayers(summary *score.Summary) {
-	c.countObservations(CheckBaseLayer, int(summary.Metrics["admitted_session_count"]))
+	c.countObservations(CheckBaseLayer, int(summary.Metrics["admitted_session_count"]+summary.Metrics["late_admitted_session_count"]))
 	loads := map[string]*score.ForwarderLoad{}
 	for _, load := range summary.Forwarders {
 		loads[load.Name] = load
 	}
 	for _, freeze := range summary.UnexplainedFreezes {
 		onset := scenario.Interval{Start: freeze.Start - time.Second, End: min(freeze.End, freeze.Start+time.Second)}
-		if index := slices.IndexFunc(freeze.Forwarders, func(name string) bool { return loads[name] != nil && loads[name].IsLoaded(onset) }); index >= 0 {
-			c.reportViolation(CheckBaseLayer, freeze.Start, describeSession(freeze.Session), "the tile of session %d froze for %d ms on unimpaired links while forwarder %s was loaded",
-				freeze.Source, freeze.GetDuration().Milliseconds(), freeze.Forwarders[index])
+		subject, milliseconds := describeSession(freeze.Session), freeze.GetDuration().Milliseconds()
+		switch index := slices.IndexFunc(freeze.Forwarders, func(name string) bool { return loads[name] != nil && loads[name].IsLoaded(onset) }); {
+		case index >= 0:
+			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links while forwarder %s was loaded", freeze.Source, milliseconds, freeze.Forwarders[index])
+		case freeze.HasIndirectCause:
+		case freeze.IsSuspended:
+			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the reference tile of session %d was suspended for %d ms on unimpaired links, with no fault or move, on forwarders %v", freeze.Source, milliseconds, freeze.Forwarders)
+		default:
+			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links, with no fault or move, on forwarders %v", freeze.Source, milliseconds, freeze.Forwarders)
 		}
 	}
 }

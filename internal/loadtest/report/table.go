@@ -11,6 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/galewood-learning/galemeet/internal/loadtest/checker"
 	"github.com/galewood-learning/galemeet/internal/loadtest/score"
 )
 
@@ -141,8 +142,12 @@ func (r *Report) writeViolations(text *bytes.Buffer) {
 			continue
 		}
 		fmt.Fprintf(text, "\nPROMISE %d BROKEN: %s (violations: %d)\n", check.Check, check.Promise, check.ViolationCount)
-		for _, violation := range check.Examples[:min(len(check.Examples), tableExampleCount)] {
-			fmt.Fprintf(text, "  %s\n", violation)
+		for _, violationType := range slices.Sorted(maps.Keys(check.TypeCounts)) {
+			fmt.Fprintf(text, "  %d of type: %s\n", check.TypeCounts[violationType], violationType)
+			examples := slices.DeleteFunc(slices.Clone(check.Examples), func(example checker.Violation) bool { return example.Type != violationType })
+			for _, violation := range examples[:min(len(examples), tableExampleCount)] {
+				fmt.Fprintf(text, "    %s\n", violation)
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ var countDistributions = []string{"layer_reversals_per_subscription_minute", "re
 
 var scalarMetrics = []string{
 	"safety_violation_count", "promise_violation_count",
-	"session_count", "admitted_session_count", "smooth_session_count", "evicted_session_count",
+	"session_count", "admitted_session_count", "late_admitted_session_count", "smooth_session_count", "evicted_session_count",
 	"smooth_session_share", "smooth_session_share_per_cohort", "unaffected_smooth_session_share",
 	"admitted_smooth_session_share", "admitted_smooth_session_share_before_event",
 	"refused_session_share", "unanswered_join_count", "admission_share_for_members_of_active_classes",

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
@@ -15,10 +14,6 @@ const (
 	moveMargin = 2 * time.Second
 	// maxMoveDuration bounds a move whose old transport was never closed.
 	maxMoveDuration = 10 * time.Second
-	// congestedQueueDelay is the delay in an access link's queue that explains a freeze.
-	congestedQueueDelay = 100 * time.Millisecond
-	// maxLossFreeze is the longest freeze that random loss explains: failed repairs, then a keyframe request.
-	maxLossFreeze = 2 * time.Second
 )
 
 // getMainTime returns the time in which some main tile is due and in the reference allocation.
@@ -133,59 +128,4 @@ func (v *viewer) measureFirstFrame() (duration time.Duration, isMeasured bool) {
 		return max(0, renderedAt-start), true
 	}
 	return Never, v.getMainTime().GetDuration() >= JoinDeadline
-}
-
-// UnexplainedFreeze is a freeze of a reference tile that neither the access links nor a planned
-// move explain. It breaks the overload promise if one of its forwarders was loaded.
-type UnexplainedFreeze struct {
-	Freeze
-	Session history.SessionID
-	// Forwarders names those of the viewer and of the source.
-	Forwarders []string
-}
-
-func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
-	var unexplained []UnexplainedFreeze
-	for _, freeze := range freezes {
-		// The promise covers admitted viewers. A late admission is a refusal, not a lost base layer.
-		if freeze.Start = max(freeze.Start, v.admittedAt+changeExclusion); freeze.GetDuration() < freezeThreshold {
-			continue
-		}
-		source := v.meeting.findViewer(freeze.Source)
-		if v.isExplainedByLinks(source, freeze.Interval) ||
-			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }) {
-			continue
-		}
-		var forwarders []string
-		for _, transport := range slices.Concat(v.transports, source.transports) {
-			if transport.Overlaps(freeze.Interval) {
-				forwarders = append(forwarders, v.meeting.forwarders[transport.Forwarder].Name)
-			}
-		}
-		unexplained = append(unexplained, UnexplainedFreeze{freeze, v.ID, forwarders})
-	}
-	return unexplained
-}
-
-// isExplainedByLinks reports whether a queue on the access links, or a random loss at the start of a
-// short freeze, can have caused it. Most home links lose a packet every few seconds.
-func (v *viewer) isExplainedByLinks(source *viewer, freeze interval) bool {
-	hasSample := func(period interval, matches func(history.LinkCounters) bool) bool {
-		return slices.ContainsFunc(v.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Downlink) }) ||
-			slices.ContainsFunc(source.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Uplink) })
-	}
-	// An exclusion may hide the start of the gap, and with it the cause.
-	earliestStart := freeze.Start - changeExclusion - time.Second
-	if hasSample(makeInterval(earliestStart, freeze.End), func(counters history.LinkCounters) bool {
-		return counters.DroppedPacketCount > 0 || counters.MaxQueueDelay >= congestedQueueDelay
-	}) {
-		return true
-	}
-	onset := makeInterval(earliestStart, freeze.Start+renderDeadline)
-	for _, current := range v.pictures[source.ID].selectCaptured(makeInterval(earliestStart, freeze.Start+1)) {
-		if current.isRendered {
-			onset.Start = current.capturedAt
-		}
-	}
-	return freeze.GetDuration() <= maxLossFreeze && hasSample(onset, func(counters history.LinkCounters) bool { return counters.LostPacketCount > 0 })
 }

@@ -36,6 +36,14 @@ type SessionScore struct {
 // IsSmooth reports whether the session met every condition.
 func (s *SessionScore) IsSmooth() bool { return len(s.Reasons) == 0 }
 
+// IsSmoothOnceAdmitted reports whether the session was admitted, however late, and met every
+// condition from its accepted attempt on.
+func (s *SessionScore) IsSmoothOnceAdmitted() bool {
+	return s.JoinDuration != Never && !slices.ContainsFunc(s.Reasons, isQualityReason)
+}
+
+func isQualityReason(reason Reason) bool { return reason != ReasonNotAdmitted }
+
 // AddMeeting scores one meeting and adds the results to tally.
 func (t *Tally) AddMeeting(records *history.Meeting) {
 	m := t.scorer.newMeeting(records)
@@ -86,13 +94,13 @@ func (t *Tally) addSession(v *viewer) {
 		session.JoinDuration = v.admittedAt - v.Start
 		present := makeInterval(v.admittedAt, v.GetActualEnd())
 		t.getSeries(SeriesAdmittedSessions).addInterval(present, time.Second, 1)
-		if session.IsSmooth() && mode == scenario.MediaFull && quality.TileTime > 0 {
+		if session.IsSmoothOnceAdmitted() && mode == scenario.MediaFull && quality.TileTime > 0 {
 			t.getSeries(SeriesSmoothViewers).addInterval(present, time.Second, 1)
 		}
 	}
-	if horizon := t.scorer.findFirstEvent(); horizon != Never && session.IsAdmitted && v.admittedAt < horizon {
+	if horizon := t.scorer.findFirstEvent(); horizon != Never && v.isAdmitted && v.admittedAt < horizon {
 		earlyQuality, _ := v.measureQuality(horizon, &history.Histogram{})
-		t.addOutcome("admitted_smooth_session_share_before_event", len(v.listReasons(earlyQuality, horizon)) == 0)
+		t.addOutcome("admitted_smooth_session_share_before_event", !slices.ContainsFunc(v.listReasons(earlyQuality, horizon), isQualityReason))
 	}
 	t.Sessions = append(t.Sessions, session)
 }

@@ -36,7 +36,7 @@ type layerPeriod struct {
 // buildSpans derives the tiles that the viewer is due, and their reference allocation.
 func (v *viewer) buildSpans() {
 	m := v.meeting
-	for _, part := range splitInterval(v.Interval, slices.Concat(m.changeTimes, v.Participant.PageChanges)) {
+	for _, part := range splitInterval(makeInterval(v.scoredFrom, v.End), slices.Concat(m.changeTimes, v.Participant.PageChanges)) {
 		current := phase{interval: part}
 		for index, tile := range v.Participant.SelectTiles(part.Start, nil, func(session *scenario.Session) bool {
 			source := m.findViewer(session.ID)

@@ -253,6 +253,26 @@ func TestReservationsCountAsLoadWithoutMedia(t *testing.T) {
 	require.NotContains(t, summary.Metrics, "join_to_first_frame_ms")
 }
 
+func TestLateAdmissionIsRefusedAndScoredFromItsAcceptedAttempt(t *testing.T) {
+	f := historytest.Synthesize(t, historytest.Class)
+	session := f.GetSession(viewerID)
+	refusal := history.Attempt{End: time.Second, Outcome: history.OutcomeRefused, Code: signaling.CodeOverloaded}
+	session.Attempts[0].Start, session.Attempts[0].End = 7*time.Second, 7100*time.Millisecond
+	session.Attempts = append([]history.Attempt{refusal}, session.Attempts...)
+	for source := range session.Pictures {
+		f.DropPictures(viewerID, source, makePeriod(0, 8))
+	}
+	summary := summarize(f)
+	require.Equal(t, []Reason{ReasonNotAdmitted}, summary.Sessions[viewerID].Reasons)
+	require.InDelta(t, 1.0/6, summary.Metrics["refused_session_share"], 1e-9)
+	require.InDelta(t, 1, summary.Metrics["late_admitted_session_count"], 0)
+	require.InDelta(t, 1, summary.Metrics["admitted_smooth_session_share"], 0)
+	require.InDelta(t, 6, summary.Metrics["peak_smooth_viewers"], 1e-9)
+
+	f.DropPictures(viewerID, 0, makePeriod(20, 22))
+	require.InDelta(t, 5.0/6, summarize(f).Metrics["admitted_smooth_session_share"], 1e-9)
+}
+
 func TestRefusalMetrics(t *testing.T) {
 	f := historytest.Synthesize(t, historytest.Class)
 	f.GetSession(viewerID).Attempts[0].Outcome = history.OutcomeRefused

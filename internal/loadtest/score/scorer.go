@@ -64,7 +64,8 @@ type Scorer struct {
 	videoKbps []float64
 	audioKbps float64
 	// sharedLinks has one entry for each provider; it is nil where there is no shared link.
-	sharedLinks []*sharedLink
+	sharedLinks     []*sharedLink
+	generatorStalls intervals
 }
 
 // Fault is an injected fault with its schedule.
@@ -78,12 +79,14 @@ type Fault struct {
 	// SignalingOutage is empty unless a gateway is among the targets. It ends when they return, or with
 	// the exclusion if other gateways can take over.
 	SignalingOutage scenario.Interval
+	// HasControlTarget means that a gateway or a controller is among the targets.
+	HasControlTarget bool
 }
 
 // NewScorer prepares the scoring of a run.
 func NewScorer(manifest history.Manifest, plan *scenario.Plan, run *history.Run) *Scorer {
 	media := plan.Scenario.Media
-	s := &Scorer{Manifest: manifest, Plan: plan, Run: run, audioKbps: media.GetAudioIPKbps()}
+	s := &Scorer{Manifest: manifest, Plan: plan, Run: run, audioKbps: media.GetAudioIPKbps(), generatorStalls: listGeneratorStalls(run)}
 	for layer := range media.CumulativeLayerKbps {
 		s.videoKbps = append(s.videoKbps, media.GetVideoIPKbps(layer))
 	}
@@ -96,6 +99,9 @@ func NewScorer(manifest history.Manifest, plan *scenario.Plan, run *history.Run)
 		injected := Fault{
 			Fault: fault, Type: scheduled.Type, Exclusion: exclusion,
 			Active: makeInterval(fault.At, max(exclusion.End, fault.At+getOutageDuration(scheduled))),
+			HasControlTarget: slices.ContainsFunc(run.Nodes, func(node history.Node) bool {
+				return node.Role != history.RoleForwarder && slices.Contains(fault.Nodes, node.Name)
+			}),
 		}
 		if scheduled.Type != scenario.FaultDelayLoadReports && slices.ContainsFunc(run.Nodes, func(node history.Node) bool {
 			return node.Role == history.RoleGateway && slices.Contains(fault.Nodes, node.Name)

@@ -84,12 +84,13 @@ func (t *Tally) summarizeSessions() {
 		session := &t.Sessions[index]
 		count("session_count", true)
 		count("admitted_session_count", session.IsAdmitted)
+		count("late_admitted_session_count", !session.IsAdmitted && session.JoinDuration != Never)
 		count("smooth_session_count", session.IsSmooth())
 		count("evicted_session_count", slices.Contains(session.Reasons, ReasonEvicted))
 		count("faulted_viewer_count", session.IsFaulted)
 		t.addOutcome("smooth_session_share", session.IsSmooth())
-		if session.IsAdmitted {
-			t.addOutcome("admitted_smooth_session_share", session.IsSmooth())
+		if session.JoinDuration != Never {
+			t.addOutcome("admitted_smooth_session_share", session.IsSmoothOnceAdmitted())
 		}
 		if !session.IsFaulted {
 			t.addOutcome("unaffected_smooth_session_share", session.IsSmooth())

@@ -27,6 +27,8 @@ type viewer struct {
 	link       *accessLink
 	isAdmitted bool
 	admittedAt time.Duration
+	// scoredFrom is the scheduled arrival, or the start of the accepted attempt after a late admission.
+	scoredFrom time.Duration
 	// listedAt is the earliest time at which the roster can have listed the session.
 	listedAt   time.Duration
 	transports []history.Transport
@@ -63,7 +65,11 @@ func (s *Scorer) newMeeting(records *history.Meeting) *meeting {
 			v.link.shared = s.sharedLinks[session.Participant.Provider.Index]
 		}
 		v.admittedAt, v.isAdmitted = session.FindAdmission()
+		v.scoredFrom = v.Start
 		for _, attempt := range session.Attempts {
+			if v.isAdmitted && attempt.Operation == history.OperationJoin && attempt.End == v.admittedAt && !v.isAdmittedOnTime() {
+				v.scoredFrom = attempt.Start
+			}
 			if v.isAdmitted && attempt.Operation == history.OperationJoin && MayApply(attempt) {
 				v.listedAt = min(v.listedAt, attempt.Start)
 			}

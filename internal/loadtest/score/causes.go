@@ -1,0 +1,104 @@
+package score
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
+
+const (
+	// congestedQueueDelay is the delay in an access link's queue, or of a generator loop, that explains a freeze.
+	congestedQueueDelay = 100 * time.Millisecond
+	// maxLossFreeze is the longest freeze that random loss explains: failed repairs, then a keyframe request.
+	maxLossFreeze = 2 * time.Second
+	// hiddenOnset is how long before a scored freeze its cause can lie, because an exclusion may hide the gap's start.
+	hiddenOnset = changeExclusion + time.Second
+)
+
+// UnexplainedFreeze is a freeze of a reference tile that neither the media's own links nor a
+// planned move explain.
+type UnexplainedFreeze struct {
+	Freeze
+	Session history.SessionID
+	// Forwarders names those of the viewer and of the source.
+	Forwarders []string
+	// HasIndirectCause means that a fault, the feedback's links or a late generator can have caused
+	// the freeze. It then breaks the overload promise only if one of its forwarders was loaded.
+	HasIndirectCause bool
+	// IsSuspended means that the forwarder announced the tile's suspension.
+	IsSuspended bool
+}
+
+func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
+	var unexplained []UnexplainedFreeze
+	for _, freeze := range freezes {
+		// The promise covers admitted viewers. A slow admission is not a lost base layer.
+		if freeze.Start = max(freeze.Start, v.admittedAt+changeExclusion); freeze.GetDuration() < freezeThreshold {
+			continue
+		}
+		source := v.meeting.findViewer(freeze.Source)
+		if v.isExplainedByLinks(v, source, source, freeze.Interval) ||
+			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }) {
+			continue
+		}
+		var forwarders []string
+		for _, transport := range slices.Concat(v.transports, source.transports) {
+			if name := v.meeting.forwarders[transport.Forwarder].Name; transport.Overlaps(freeze.Interval) && !slices.Contains(forwarders, name) {
+				forwarders = append(forwarders, name)
+			}
+		}
+		unexplained = append(unexplained, UnexplainedFreeze{
+			Freeze: freeze, Session: v.ID, Forwarders: forwarders, IsSuspended: v.isSuspended(source.ID, (freeze.Start+freeze.End)/2),
+			HasIndirectCause: v.isExplainedByLinks(source, v, source, freeze.Interval) || v.isExplainedByFault(freeze.Start) ||
+				v.meeting.generatorStalls.Overlaps(makeInterval(freeze.Start, freeze.Start+renderDeadline)),
+		})
+	}
+	return unexplained
+}
+
+// isExplainedByLinks reports whether a queue on receiver's downlink or sender's uplink, or a random
+// loss there at the start of a short freeze, can have frozen the tile of source. Most home links lose
+// a packet every few seconds.
+func (v *viewer) isExplainedByLinks(receiver, sender, source *viewer, freeze interval) bool {
+	hasSample := func(period interval, matches func(history.LinkCounters) bool) bool {
+		return slices.ContainsFunc(receiver.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Downlink) }) ||
+			slices.ContainsFunc(sender.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Uplink) })
+	}
+	earliestStart := freeze.Start - hiddenOnset
+	if hasSample(makeInterval(earliestStart, freeze.End), func(counters history.LinkCounters) bool {
+		return counters.DroppedPacketCount > 0 || counters.MaxQueueDelay >= congestedQueueDelay
+	}) {
+		return true
+	}
+	onset := makeInterval(earliestStart, freeze.Start+renderDeadline)
+	for _, current := range v.pictures[source.ID].selectCaptured(makeInterval(earliestStart, freeze.Start+1)) {
+		if current.isRendered {
+			onset.Start = current.capturedAt
+		}
+	}
+	return freeze.GetDuration() <= maxLossFreeze && hasSample(onset, func(counters history.LinkCounters) bool { return counters.LostPacketCount > 0 })
+}
+
+// isExplainedByFault reports whether a freeze that starts at a time can be the result of a fault on
+// the viewer's media path or in the control plane. A throttle is server load, and explains nothing.
+func (v *viewer) isExplainedByFault(start time.Duration) bool {
+	return slices.ContainsFunc(v.meeting.Faults, func(fault Fault) bool {
+		isLoad := fault.Type == scenario.FaultCPUThrottle && !fault.HasControlTarget || fault.Type == scenario.FaultDelayLoadReports
+		return !isLoad && (fault.HasControlTarget || v.hasOnMediaPath(fault)) &&
+			makeInterval(fault.At-renderDeadline, fault.Active.End+changeExclusion).Contains(start)
+	})
+}
+
+// listGeneratorStalls returns the seconds in which a generator loop ran late enough to freeze a tile.
+func listGeneratorStalls(run *history.Run) intervals {
+	var stalls []interval
+	for index := range run.GeneratorSamples {
+		sample := &run.GeneratorSamples[index]
+		if delay := sample.SchedulingDelays.GetPercentile(100); delay >= congestedQueueDelay {
+			stalls = append(stalls, makeInterval(sample.At-time.Second-delay, sample.At))
+		}
+	}
+	return scenario.MergeIntervals(stalls...)
+}
