@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// firstMessageTimeout covers the TCP, TLS and WebSocket handshakes with one lost packet. It
-	// doubles with each failed connection, so that clients do not amplify a gateway's overload.
+	// firstMessageTimeout limits each of the TCP, TLS and WebSocket handshakes, and the wait for the
+	// first message. It doubles with every second failed connection, so that clients do not amplify a
+	// gateway's overload.
 	firstMessageTimeout    = 2 * time.Second
 	maxFirstMessageTimeout = 8 * time.Second
+	// maxRoundTripTime bounds the measured round trip, which includes the delay of a busy gateway.
+	maxRoundTripTime = time.Second
 	// The first reconnection is immediate. Later ones wait a random share of a doubling interval.
 	minReconnectionDelay = 50 * time.Millisecond
 	maxReconnectionDelay = 800 * time.Millisecond
@@ -46,6 +49,10 @@ type connectionState struct {
 	silenceTimeout time.Duration
 	// openTime is when the last connection was opened.
 	openTime time.Duration
+	// progressTime is the end of the connection's latest handshake, or openTime.
+	progressTime time.Duration
+	// roundTripTime comes from the handshakes. It applies to the next connection until that measures one.
+	roundTripTime time.Duration
 	// joinDeadline is never once a join was acknowledged.
 	joinDeadline time.Duration
 	// renewalTime is when a session that is not a member yet takes a new ID, or never.
@@ -56,6 +63,8 @@ type connectionState struct {
 	// failureCount counts the connections since the last acknowledged join or resume.
 	failureCount int
 	isOpen       bool
+	// isOpening implies isOpen, and that the connection has delivered no message.
+	isOpening bool
 	// isJoined implies isOpen, and that the join or resume of this connection was acknowledged.
 	isJoined bool
 }
@@ -65,10 +74,12 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 	if !e.isCurrentConnection(connection) {
 		return
 	}
+	e.followHandshakes()
+	e.connection.isOpening = false
 	if message.HeartbeatIntervalMs != 0 {
 		e.connection.silenceTimeout = signaling.HeartbeatTimeout + time.Duration(message.HeartbeatIntervalMs)*time.Millisecond - signaling.HeartbeatInterval
 	}
-	e.connection.deadline = now + e.connection.silenceTimeout
+	e.connection.deadline = now + e.connection.silenceTimeout + e.connection.getRetransmissionAllowance()
 	e.scheduleTimer(e.connection.deadline)
 	if message.Error != nil && message.RequestID == 0 {
 		e.handleConnectionError(now, message.Error)
@@ -138,7 +149,7 @@ func (e *Engine) handleConnectionError(now time.Duration, refusal *signaling.Err
 func (e *Engine) isGatewayCutOff(now time.Duration, refusal *signaling.Error) bool {
 	c := &e.connection
 	isUnavailable := refusal.Code == signaling.CodeUnavailable || refusal.Code == signaling.CodeOutcomeUnknown
-	return isUnavailable && c.isOpen && len(c.gatewayURLs) > 1 && now >= c.openTime+unavailableGatewayTimeout
+	return isUnavailable && c.isOpen && len(c.gatewayURLs) > 1 && now >= c.progressTime+unavailableGatewayTimeout+c.roundTripTime
 }
 
 func (e *Engine) openConnection(now time.Duration) {
@@ -148,15 +159,42 @@ func (e *Engine) openConnection(now time.Duration) {
 	}
 	c.id++
 	c.isOpen, c.openTime, c.silenceTimeout = true, now, signaling.HeartbeatTimeout
-	c.deadline = now + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout)
+	c.isOpening, c.progressTime = true, now
+	c.deadline = c.getHandshakeDeadline()
 	e.scheduleTimer(c.deadline)
 	e.host.OpenConnection(c.id, c.gatewayURLs[c.gatewayIndex])
 	e.sendJoin(now)
 }
 
+// getRetransmissionAllowance returns what the link adds to a timeout: the round trip of an exchange,
+// and another in which TCP repairs a lost segment.
+func (c *connectionState) getRetransmissionAllowance() time.Duration { return 2 * c.roundTripTime }
+
+func (c *connectionState) getHandshakeDeadline() time.Duration {
+	return c.progressTime + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout) + c.getRetransmissionAllowance()
+}
+
+// followHandshakes restarts the timeouts of an opening connection and its join at its latest handshake.
+func (e *Engine) followHandshakes() {
+	c := &e.connection
+	monitor, isMonitored := e.host.(HandshakeMonitor)
+	if !c.isOpening || !isMonitored {
+		return
+	}
+	progress := monitor.GetHandshakeProgress()
+	if progress.Elapsed == 0 {
+		return
+	}
+	c.progressTime, c.roundTripTime = c.openTime+progress.Elapsed, min(progress.RoundTripTime, maxRoundTripTime)
+	c.deadline = c.getHandshakeDeadline()
+	if join := e.requests.join; join != nil && join.isInFlight {
+		join.startTime, join.deadline = c.progressTime, e.getJoinDeadline(c.progressTime)
+	}
+}
+
 func (e *Engine) closeConnection() {
 	if e.connection.isOpen {
-		e.connection.isOpen, e.connection.isJoined = false, false
+		e.connection.isOpen, e.connection.isOpening, e.connection.isJoined = false, false, false
 		e.host.CloseConnection(e.connection.id)
 	}
 }
@@ -192,6 +230,7 @@ func (e *Engine) runConnectionTimers(now time.Duration) {
 		}
 		e.closeSession(now, fmt.Errorf("%w after %v: %w", ErrJoinTimeout, e.config.JoinTimeout, cause))
 	}
+	e.followHandshakes()
 	if c.isOpen && e.pollDeadline(now, c.deadline) {
 		e.replaceConnection(now, errGatewaySilent, 0)
 	}

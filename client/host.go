@@ -31,6 +31,22 @@ type Host interface {
 	PostTask(task func(now time.Duration))
 }
 
+// HandshakeMonitor is an optional interface of a Host. With it, the engine's timeouts follow the
+// round trip of the link. Without it, all handshakes of a connection share one timeout of 2 s, which
+// doubles with every second failure.
+type HandshakeMonitor interface {
+	// GetHandshakeProgress describes the open connection, for example with WebSocket.GetHandshakeProgress.
+	GetHandshakeProgress() HandshakeProgress
+}
+
+// HandshakeProgress describes the TCP, TLS and WebSocket handshakes of one connection.
+type HandshakeProgress struct {
+	// Elapsed is the time from Host.OpenConnection to the end of the latest completed handshake.
+	Elapsed time.Duration
+	// RoundTripTime is the duration of the fastest completed handshake, or zero if there is none.
+	RoundTripTime time.Duration
+}
+
 // Observer receives the output of one Engine, on its event loop. Its methods may call
 // the engine's getters and commands, but no Handle method. Arguments are valid only
 // during the call, except that an Event's signaling messages are never modified.

@@ -9,6 +9,7 @@ import (
 const (
 	// repairTimeout is how long a missing packet blocks its slot. A late repair still keeps the
 	// reference chain intact, which is faster than a keyframe until about this long.
+	// On a long path the timeout covers two requests instead.
 	repairTimeout = 700 * time.Millisecond
 	// repairMargin is added to the round-trip time between two requests for one packet.
 	repairMargin = 20 * time.Millisecond
@@ -108,9 +109,9 @@ func (b *reorderBuffer) releasePacket(now, roundTripTime time.Duration) *storedP
 // getAbandonTime returns when the first entry, which is missing, is skipped. It gets only
 // one request if a stored keyframe makes it unnecessary.
 func (b *reorderBuffer) getAbandonTime(roundTripTime time.Duration) time.Duration {
-	timeout := repairTimeout
+	timeout := max(repairTimeout, 2*(roundTripTime+repairMargin)+repairMargin)
 	if b.hasKeyframe() {
-		timeout = min(roundTripTime+repairMargin, repairTimeout)
+		timeout = roundTripTime + repairMargin
 	}
 	return b.entries[0].missingSince + timeout
 }

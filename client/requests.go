@@ -11,7 +11,7 @@ import (
 const (
 	// answerTimeout repeats a request on a connection that still has heartbeats. It exceeds a slow commit.
 	answerTimeout = 2 * time.Second
-	// joinAnswerTimeout also covers the connection's handshakes, placement and admission.
+	// joinAnswerTimeout also covers placement and admission.
 	joinAnswerTimeout = 4 * time.Second
 	// joinRepeatDelay is the age at which a join is repeated on a connection that delivers other
 	// messages. It doubles with each repetition, so that a slow store does not multiply the joins.
@@ -106,9 +106,9 @@ func (e *Engine) sendWaitingRequests(now time.Duration) {
 
 func (e *Engine) startAttempt(now time.Duration, r *request, message *signaling.ClientMessage) {
 	message.RequestID = r.id
-	r.message, r.isInFlight, r.deadline = message, true, now+answerTimeout
+	r.message, r.isInFlight, r.deadline = message, true, now+answerTimeout+e.connection.getRetransmissionAllowance()
 	if message.Join != nil {
-		r.deadline = max(now+joinAnswerTimeout, e.connection.deadline)
+		r.deadline = e.getJoinDeadline(now)
 	}
 	r.startTime = now
 	r.attemptCount++
@@ -117,11 +117,17 @@ func (e *Engine) startAttempt(now time.Duration, r *request, message *signaling.
 	e.emitEvent(now, AttemptStartedEvent{Request: message, Attempt: r.attemptCount})
 }
 
+// getJoinDeadline returns the answer timeout of a join that leaves at sendTime.
+func (e *Engine) getJoinDeadline(sendTime time.Duration) time.Duration {
+	return max(sendTime+joinAnswerTimeout+e.connection.getRetransmissionAllowance(), e.connection.deadline)
+}
+
 // repeatOverdueJoin follows each message. A lost acknowledgement then delays the first picture by
 // about one heartbeat instead of joinAnswerTimeout, which still ends the connection.
 func (e *Engine) repeatOverdueJoin(now time.Duration) {
 	r := e.requests.join
-	if r == nil || !r.isInFlight || r.deadline == never || r.message.Join.Resume || now < r.startTime+joinRepeatDelay<<min(r.repeatCount, 8) {
+	if r == nil || !r.isInFlight || r.deadline == never || r.message.Join.Resume ||
+		now < r.startTime+e.connection.roundTripTime+joinRepeatDelay<<min(r.repeatCount, 8) {
 		return
 	}
 	deadline := r.deadline

@@ -71,6 +71,10 @@ func (h *socketHost) OpenConnection(connection ConnectionID, gatewayURL string) 
 		})
 }
 
+func (h *socketHost) GetHandshakeProgress() HandshakeProgress {
+	return h.webSocket.GetHandshakeProgress()
+}
+
 func (h *socketHost) SendMessage(_ ConnectionID, message *signaling.ClientMessage) {
 	h.webSocket.SendMessage(message)
 }

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/segmentio/encoding/json"
@@ -37,6 +39,7 @@ type WebSocket struct {
 	// connection is nil until the handshake completes.
 	connection *websocket.Conn
 	queue      []*signaling.ClientMessage
+	progress   HandshakeProgress
 	isWriting  bool
 	isClosed   bool
 }
@@ -65,6 +68,7 @@ func OpenWebSocket(gatewayURL string, httpClient *http.Client, onMessage Message
 
 func (w *WebSocket) dialGateway(ctx context.Context, gatewayURL string, httpClient *http.Client) (*websocket.Conn, error) {
 	defer w.cancelDial()
+	ctx = httptrace.WithClientTrace(ctx, w.traceHandshakes())
 	options := &websocket.DialOptions{HTTPClient: httpClient, Subprotocols: []string{signaling.Subprotocol}}
 	connection, response, err := websocket.Dial(ctx, strings.TrimSuffix(gatewayURL, "/")+signaling.Path, options) //nolint:bodyclose // Dial closes the body.
 	if isOverloadRefusal(response, err) {
@@ -83,6 +87,36 @@ func (w *WebSocket) dialGateway(ctx context.Context, gatewayURL string, httpClie
 	w.connection = connection
 	w.startWriterLocked()
 	return connection, nil
+}
+
+// traceHandshakes returns the hooks that record the end of each handshake from now on.
+func (w *WebSocket) traceHandshakes() *httptrace.ClientTrace {
+	openTime := time.Now()
+	recordStep := func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		elapsed := time.Since(openTime)
+		if step := elapsed - w.progress.Elapsed; w.progress.RoundTripTime == 0 || step < w.progress.RoundTripTime {
+			w.progress.RoundTripTime = step
+		}
+		w.progress.Elapsed = elapsed
+	}
+	return &httptrace.ClientTrace{
+		TLSHandshakeStart: recordStep,
+		GotConn: func(info httptrace.GotConnInfo) {
+			if !info.Reused {
+				recordStep()
+			}
+		},
+		GotFirstResponseByte: recordStep,
+	}
+}
+
+// GetHandshakeProgress returns the result for HandshakeMonitor.
+func (w *WebSocket) GetHandshakeProgress() HandshakeProgress {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.progress
 }
 
 // isOverloadRefusal reports whether the results of websocket.Dial are a gateway's refusal of the handshakes.

@@ -5,8 +5,16 @@ const SUBPROTOCOL = 'galemeet.v1';
 const DEFAULT_HEARTBEAT_INTERVAL_MS = 1000;
 /** How late a heartbeat may be. */
 const HEARTBEAT_MARGIN_MS = 1000;
-/** Covers the TCP and TLS handshakes and the first message on a slow link. */
-const CONNECT_TIMEOUT_MS = 5000;
+/** The TCP, TLS and WebSocket handshakes take one round trip each. */
+const HANDSHAKE_ROUND_TRIP_COUNT = 3;
+/** Bounds the measured round trip, which includes the delay of a busy gateway. */
+const MAX_ROUND_TRIP_MS = 1000;
+/**
+ * Covers the handshakes at MAX_ROUND_TRIP_MS with a DNS query and one lost packet. A browser does not
+ * show their progress, so the timeout grows by this much with each attempt that it ends.
+ */
+const CONNECT_TIMEOUT_MS = 5500;
+const MAX_CONNECT_TIMEOUT_MS = 3 * CONNECT_TIMEOUT_MS;
 const LIVENESS_INTERVAL_MS = 100;
 const MAX_RECONNECT_DELAY_MS = 3000;
 /** The mean delay after a new session's WebSocket fails to open. It doubles with each failure. */
@@ -55,6 +63,8 @@ export class GatewayConnection {
   /** Counts down with the liveness timer, not with the clock, so that a stalled page does not time out. */
   #remainingSilenceMs = 0;
   #heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
+  #connectTimeoutMs = CONNECT_TIMEOUT_MS;
+  #roundTripMs = 0;
   #livenessTimer = 0;
   #reconnectTimer = 0;
   #lastRequestID = 0;
@@ -119,9 +129,13 @@ export class GatewayConnection {
     url.protocol = url.protocol.replace('http', 'ws');
     const socket = new WebSocket(url, SUBPROTOCOL);
     this.#socket = socket;
-    this.#remainingSilenceMs = CONNECT_TIMEOUT_MS;
+    this.#remainingSilenceMs = this.#connectTimeoutMs;
     this.#heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
+    const startMs = performance.now();
     socket.onopen = () => {
+      this.#roundTripMs = Math.min((performance.now() - startMs) / HANDSHAKE_ROUND_TRIP_COUNT, MAX_ROUND_TRIP_MS);
+      this.#connectTimeoutMs = CONNECT_TIMEOUT_MS;
+      this.#remainingSilenceMs = Math.max(this.#remainingSilenceMs, this.#getSilenceTimeoutMs());
       socket.onclose = () => this.#reconnect(null);
       this.#joinRequestID ||= ++this.#lastRequestID;
       const join = this.#listener.createJoin(++this.#connectionSequence);
@@ -141,10 +155,15 @@ export class GatewayConnection {
     this.#reconnect(this.#hasJoined ? null : new SignalingError(refusal));
   }
 
+  /** Includes the round trip of an exchange, and another in which TCP repairs a lost segment. */
+  #getSilenceTimeoutMs() {
+    return this.#heartbeatIntervalMs + HEARTBEAT_MARGIN_MS + 2 * this.#roundTripMs;
+  }
+
   /** @param {ServerMessage} message */
   #handleMessage(message) {
     this.#heartbeatIntervalMs = message.heartbeat_interval_ms ?? this.#heartbeatIntervalMs;
-    this.#remainingSilenceMs = this.#heartbeatIntervalMs + HEARTBEAT_MARGIN_MS;
+    this.#remainingSilenceMs = this.#getSilenceTimeoutMs();
     const requestID = message.request_id ?? 0;
     if (message.error) {
       this.#handleError(requestID, new SignalingError(message.error));
@@ -186,8 +205,12 @@ export class GatewayConnection {
   #checkLiveness() {
     this.#remainingSilenceMs -= LIVENESS_INTERVAL_MS;
     if (!this.#socket || this.#remainingSilenceMs >= 0) return;
-    if (this.#socket.readyState === WebSocket.CONNECTING) this.#handleUnopenedSocket();
-    else this.#reconnect(null);
+    if (this.#socket.readyState === WebSocket.CONNECTING) {
+      this.#connectTimeoutMs = Math.min(this.#connectTimeoutMs + CONNECT_TIMEOUT_MS, MAX_CONNECT_TIMEOUT_MS);
+      this.#handleUnopenedSocket();
+    } else {
+      this.#reconnect(null);
+    }
   }
 
   /** @param {SignalingError | null} error */

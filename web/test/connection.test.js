@@ -59,3 +59,24 @@ test('an announced heartbeat interval extends the timeout', (context) => {
   assert.equal(errors.length, 1);
   connection.close(new Error('closed'));
 });
+
+test('the timeouts follow a long round trip', (context) => {
+  const { connection, sockets, errors } = openConnection(context);
+  let nowMs = 0;
+  context.mock.method(performance, 'now', () => nowMs);
+  const advanceTime = (durationMs) => {
+    for (const endMs = nowMs + durationMs; nowMs < endMs; nowMs += 100) context.mock.timers.tick(100);
+  };
+  sockets[0].onclose();
+  advanceTime(600);
+  // The handshakes, the join's answer and a heartbeat each lose one segment at a round trip of 1 s.
+  advanceTime(4200);
+  sockets[1].onopen();
+  advanceTime(2200);
+  sockets[1].onmessage({ data: '{}' });
+  advanceTime(2200);
+  assert.equal(errors.length, 1);
+  advanceTime(2000);
+  assert.equal(errors.length, 2);
+  connection.close(new Error('closed'));
+});

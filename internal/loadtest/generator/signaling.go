@@ -63,6 +63,14 @@ func (s *session) OpenConnection(id client.ConnectionID, gatewayURL string) {
 		})
 }
 
+// GetHandshakeProgress implements client.HandshakeMonitor.
+func (s *session) GetHandshakeProgress() client.HandshakeProgress {
+	if s.connection == nil {
+		return client.HandshakeProgress{}
+	}
+	return s.connection.webSocket.GetHandshakeProgress()
+}
+
 // SendMessage implements client.Host.
 func (s *session) SendMessage(id client.ConnectionID, message *signaling.ClientMessage) {
 	if s.connection != nil && s.connection.id == id {
