@@ -44,7 +44,7 @@ func (m *mediaState) findSource(cache **sourceState, id signaling.SourceID) *sou
 	return source
 }
 
-// deliverAudio drops a late packet and does not wait for a missing one, which a decoder conceals.
+// deliverAudio takes the packets of a slot in their order.
 func (e *Engine) deliverAudio(now time.Duration, slot *audioSlot, packet *Packet) {
 	source := e.media.findSource(&slot.source, packet.SourceID)
 	if packet.Position <= source.position {

@@ -36,12 +36,6 @@ type receiver struct {
 	rtcpWindows map[uint32]*srtp.ReplayWindow
 }
 
-type audioSlot struct {
-	window srtp.ReplayWindow
-	// source caches the state of the slot's latest source.
-	source *sourceState
-}
-
 type videoSlot struct {
 	// windows has the media stream's replay window, then the RTX stream's.
 	windows [2]srtp.ReplayWindow
@@ -66,6 +60,9 @@ func (r *receiver) discardPackets() {
 	r.arrivals = nil
 	for index := range r.videoSlots {
 		r.videoSlots[index].buffer = reorderBuffer{}
+	}
+	for index := range r.audioSlots {
+		r.audioSlots[index].entries = nil
 	}
 }
 
@@ -164,13 +161,16 @@ func (t *transport) acceptPacket(now time.Duration, authenticated *Authenticated
 	packet := &e.media.packet
 	*packet = authenticated.Packet
 	packet.Fenced = t.state == TransportClosed
+	if authenticated.isAudioSlot {
+		packet.Retransmission = r.audioSlots[packet.Slot].isRequested(packet.Sequence)
+	}
 	if packet.SourceID != 0 {
 		e.observer.ObserveArrival(now, packet)
 	}
 	switch {
 	case t.state != TransportConnected:
 	case authenticated.isAudioSlot:
-		e.deliverAudio(now, &r.audioSlots[packet.Slot], packet)
+		t.reorderAudio(now, &r.audioSlots[packet.Slot], packet)
 	default:
 		t.reorderVideo(now, &r.videoSlots[packet.Slot], packet)
 	}
@@ -279,6 +279,9 @@ func (t *transport) runReceiverTimers(now time.Duration) {
 		r.repairDeadline = never
 		for index := range r.videoSlots {
 			t.serviceReorderBuffer(now, index)
+		}
+		for index := range r.audioSlots {
+			t.releaseAudio(now, &r.audioSlots[index], now)
 		}
 	}
 }

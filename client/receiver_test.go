@@ -136,15 +136,24 @@ func TestSendTransportFeedbackAtBrowserRate(t *testing.T) {
 	require.InDelta(t, 9900/62, len(feedback), 2)
 }
 
-func TestDropLateAudioWithoutWaiting(t *testing.T) {
+func TestRepairAudioWithNACKAndDeliverInOrder(t *testing.T) {
 	h, forwarder := startConnected(t)
 	var packets []downlinkPacket
-	for sequence := range uint32(3) {
+	for sequence := range uint32(5) {
 		packets = append(packets, forwarder.buildPacket(signaling.GetAudioSlotSSRC(0), teacherMicrophone, sequence, []byte{1}))
 	}
-	forwarder.sendPackets(packets[0], packets[2], packets[1])
-	require.True(t, h.deliveries[1].AfterGap)
-	require.Equal(t, []uint32{0, 2}, h.takeSequences())
+	forwarder.sendPackets(packets[0], packets[2])
+	nacks := takeRTCP[*rtcp.TransportLayerNack](forwarder)
+	require.Len(t, nacks, 1)
+	require.Equal(t, []uint16{uint16(packets[1].index)}, nacks[0].Nacks[0].PacketList())
+	forwarder.sendPackets(packets[1], packets[4])
+	require.Equal(t, []uint32{0, 1, 2}, h.takeSequences())
+	require.Equal(t, []bool{false, true, false}, []bool{h.arrivals[1].Retransmission, h.arrivals[2].Retransmission, h.arrivals[3].Retransmission})
+
+	h.advanceTime(audioRepairTimeout)
+	forwarder.sendPackets(packets[3])
+	require.True(t, h.deliveries[0].AfterGap)
+	require.Equal(t, []uint32{4}, h.takeSequences())
 }
 
 func TestDropForgedReplayedAndMisaddressedPackets(t *testing.T) {

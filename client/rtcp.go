@@ -85,10 +85,13 @@ func (s *sender) handleRTCPPacket(now time.Duration, packet []byte) {
 			stream.isKeyframeRequested = true
 		}
 	case *rtcp.TransportLayerNack:
-		if stream := s.findVideoStream(feedback.MediaSSRC); stream != nil {
-			for _, pair := range feedback.Nacks {
-				for sequence := range pair.Range {
+		stream := s.findVideoStream(feedback.MediaSSRC)
+		for _, pair := range feedback.Nacks {
+			for sequence := range pair.Range {
+				if stream != nil {
 					s.retransmitPacket(now, stream, sequence)
+				} else if feedback.MediaSSRC == s.audio.ssrc {
+					s.retransmitAudio(now, sequence)
 				}
 			}
 		}

@@ -64,6 +64,7 @@ type sender struct {
 	// reportDeadline is never while nothing was sent and the histories are empty.
 	reportDeadline time.Duration
 	controller     congestion.Controller
+	audioHistory   audioHistory
 }
 
 func (t *transport) getSender(now time.Duration) *sender {
@@ -173,14 +174,21 @@ func (s *sender) sendRTX(now time.Duration, stream *videoStream, sequence uint16
 func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.Header, prefix, payload []byte) {
 	t := s.transport
 	extensionIDs := t.description.extensionIDs
-	if stream != &s.audio {
-		extensionIDs.AudioLevel = 0
+	if ipBytes := len(prefix) + len(payload) + uplinkOverheadBytes; stream == &s.audio {
+		// The answer accepts no transport-wide sequence number for the microphone.
+		extensionIDs.TransportSequence = 0
+		s.controller.RecordControlPacket(now, ipBytes)
+	} else {
+		extensionIDs.AudioLevel, header.TransportSequence = 0, s.controller.RecordSentPacket(now, ipBytes)
 	}
 	header.SSRC, header.PayloadType, header.SequenceNumber = stream.ssrc, stream.payloadType, uint16(stream.nextIndex)
-	header.TransportSequence = s.controller.RecordSentPacket(now, len(prefix)+len(payload)+uplinkOverheadBytes)
 	buffer := datagramBuffers.Get().(*datagramBuffer)
 	packet := append(append(header.AppendUplink(buffer[:0], extensionIDs), prefix...), payload...)
-	t.engine.host.SendDatagram(t.remote, t.outbound.SealRTP(packet, rtpheader.UplinkBytes, stream.nextIndex))
+	packet = t.outbound.SealRTP(packet, rtpheader.UplinkBytes, stream.nextIndex)
+	if stream == &s.audio {
+		s.audioHistory.storeDatagram(header.SequenceNumber, packet)
+	}
+	t.engine.host.SendDatagram(t.remote, packet)
 	datagramBuffers.Put(buffer)
 
 	stream.nextIndex++

@@ -499,8 +499,10 @@ type Publisher struct {
 	Microphone           bool                   `protobuf:"varint,3,opt,name=microphone,proto3" json:"microphone,omitempty"`
 	Camera               bool                   `protobuf:"varint,4,opt,name=camera,proto3" json:"camera,omitempty"`
 	Screen               bool                   `protobuf:"varint,5,opt,name=screen,proto3" json:"screen,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A speaking teacher is heard however many others speak.
+	IsTeacher     bool `protobuf:"varint,6,opt,name=is_teacher,json=isTeacher,proto3" json:"is_teacher,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publisher) Reset() {
@@ -564,6 +566,13 @@ func (x *Publisher) GetCamera() bool {
 func (x *Publisher) GetScreen() bool {
 	if x != nil {
 		return x.Screen
+	}
+	return false
+}
+
+func (x *Publisher) GetIsTeacher() bool {
+	if x != nil {
+		return x.IsTeacher
 	}
 	return false
 }
@@ -1770,7 +1779,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06roster\x18\x03 \x01(\v2\".galemeet.cluster.v1.RosterIndexesR\x06roster\x12'\n" +
 	"\x0fkeep_publishers\x18\x04 \x01(\bR\x0ekeepPublishers\"6\n" +
 	"\rRosterIndexes\x12%\n" +
-	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\"\xd1\x01\n" +
+	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\"\xf0\x01\n" +
 	"\tPublisher\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x123\n" +
 	"\x15forwarder_incarnation\x18\x02 \x01(\x04R\x14forwarderIncarnation\x12\x1e\n" +
@@ -1778,7 +1787,9 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"microphone\x18\x03 \x01(\bR\n" +
 	"microphone\x12\x16\n" +
 	"\x06camera\x18\x04 \x01(\bR\x06camera\x12\x16\n" +
-	"\x06screen\x18\x05 \x01(\bR\x06screen\"\xcc\x03\n" +
+	"\x06screen\x18\x05 \x01(\bR\x06screen\x12\x1d\n" +
+	"\n" +
+	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\xcc\x03\n" +
 	"\x05Admit\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12L\n" +
 	"\x0fadmission_class\x18\x02 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12\x1f\n" +

@@ -143,7 +143,8 @@ func appendRoutes(routes []engine.Route, publisher *clusterpb.Publisher, upstrea
 	} {
 		if isEnabled {
 			sourceID := signaling.MakeSourceID(key.MemberIndex, signaling.SourceKind(kind))
-			routes = append(routes, engine.Route{Stream: relay.StreamID{SourceID: uint32(sourceID), Generation: key.TransportID}, Upstream: upstream})
+			stream := relay.StreamID{SourceID: uint32(sourceID), Generation: key.TransportID}
+			routes = append(routes, engine.Route{Stream: stream, Upstream: upstream, IsTeacher: publisher.IsTeacher})
 		}
 	}
 	return routes

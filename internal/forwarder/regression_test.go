@@ -99,7 +99,7 @@ func TestResumeMediaAfterNATRebinding(t *testing.T) {
 	f, publisher := startSingleForwarder(t)
 	viewer := joinClient(f, 2, 1, makeTile(0, 1, 0))
 	viewer.waitForPictures(publisher, 0)
-	createReport := func() []byte { return rtcppacket.AppendReceiverReport(nil, 7, mainSSRC, 0, 0, 0) }
+	createReport := func() []byte { return rtcppacket.AppendReceiverReport(nil, 7, mainSSRC, 0, 0, 0, 0) }
 	oldSocket, newSocket := viewer.socket, listenOnLoopback(t)
 	var delayedPacket []byte
 	viewer.update(func() {

@@ -169,7 +169,7 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 	} else {
 		vp9.OffsetIndexes(body, output.PictureIDOffset, output.TemporalBaseOffset)
 	}
-	b.sealRTP(datagram, &header, packetIndex, size.Short)
+	b.sealRTP(datagram, &header, packetIndex, slot, size.Short)
 	return message
 }
 
@@ -181,14 +181,15 @@ func (s *slot) redirectToRTX(header *rtpheader.Header) uint64 {
 }
 
 // sealRTP writes header to a datagram whose body is in place, and encrypts it.
-func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packetIndex uint64, isAudio bool) {
+func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packetIndex uint64, slot *slot, isAudio bool) {
 	s := b.session
 	ids := s.extensionIDs
-	if !isAudio {
-		ids.AudioLevel = 0
+	if isAudio {
+		header.TransportSequence = slot.recordAudioPacket(b.now, packetIndex, len(datagram))
+	} else {
+		ids.AudioLevel, header.TransportSequence = 0, s.bandwidth.controller.RecordSentPacket(b.now, len(datagram)+ipOverheadBytes)
 	}
 	header.SequenceNumber = uint16(packetIndex)
-	header.TransportSequence = s.bandwidth.controller.RecordSentPacket(b.now, len(datagram)+ipOverheadBytes)
 	header.PutDownlink(datagram, ids)
 	if header.Size > rtpheader.DownlinkBytes {
 		rtpheader.ExtendDownlink(datagram[:header.Size])
@@ -205,7 +206,7 @@ func (b *burstBuilder) sendProbe(ipBytes int) {
 		for offset := 0; offset < len(message); offset += probeDatagramBytes {
 			datagram, header := message[offset:offset+probeDatagramBytes], rtpheader.Header{Size: rtpheader.DownlinkBytes, HasPadding: true}
 			rtpheader.PutPadding(datagram[rtpheader.DownlinkBytes : probeDatagramBytes-srtp.TagBytes])
-			b.sealRTP(datagram, &header, s.viewing.tileSlots[0].redirectToRTX(&header), false)
+			b.sealRTP(datagram, &header, s.viewing.tileSlots[0].redirectToRTX(&header), nil, false)
 		}
 		sentBytes := loop.commitMessage(message, s.address, probeDatagramBytes, count)
 		ipBytes -= sentBytes

@@ -77,6 +77,8 @@ type Route struct {
 	Stream relay.StreamID
 	// Upstream is the loop itself if the publisher's transport is on it.
 	Upstream Peer
+	// IsTeacher is the role of the publisher.
+	IsTeacher bool
 }
 
 // MeetingState is one loop's view of a meeting.

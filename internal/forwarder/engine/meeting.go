@@ -40,7 +40,7 @@ func (m *meeting) applyState(state MeetingState) {
 	upstreams := make(map[relay.StreamID]Peer, len(state.Routes))
 	for _, route := range state.Routes {
 		upstreams[route.Stream] = route.Upstream
-		m.ensureStream(route.Stream)
+		m.ensureStream(route.Stream).isTeacher = route.IsTeacher
 	}
 	for id, stream := range m.streams {
 		upstream, isRouted := upstreams[id]
@@ -106,7 +106,7 @@ func (m *meeting) runMaintenance() {
 // observeAudio ranks an audio packet of stream. It reports whether the stream is among the loudest.
 func (m *meeting) observeAudio(stream *stream, level uint8) bool {
 	sourceID := stream.id.SourceID
-	if m.speakers.ObservePacket(m.loop.now, sourceID, level) {
+	if m.speakers.ObservePacket(m.loop.now, sourceID, level, stream.isTeacher) {
 		for _, session := range m.sessions {
 			session.assignAudioSlots()
 		}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
@@ -14,8 +15,9 @@ const (
 	forwarderSSRC = 1
 	// senderReportInterval bounds how long a viewer's audio and video are unsynchronized after a change of source.
 	senderReportInterval = 2 * time.Second
-	// maxRTCPSenderCount bounds the SSRCs from which one client may send RTCP.
-	maxRTCPSenderCount = 8
+	// maxRTCPSenderCount bounds the SSRCs from which one client may send RTCP. Firefox has one
+	// for each media section, and chooses another when it sees a collision.
+	maxRTCPSenderCount = 2 * (signaling.MaxVideoSlotCount + signaling.MaxAudioSlotCount + int(maxUplinkCount))
 	// maxCompoundBytes is the size from which no further sender report is added.
 	maxCompoundBytes = 1000
 	// maxPendingRetransmissionCount bounds the requests that wait for a session's next service.
@@ -86,6 +88,7 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		return s.handleTransportFeedback(packet.Bytes)
 	case rtcppacket.KindNACK:
 		s.queueRetransmissions(packet)
+		s.handleAudioNACK(packet)
 	case rtcppacket.KindKeyframeRequest:
 		if slot := s.findVideoSlot(packet.MediaSSRC); slot != nil {
 			slot.handleKeyframeRequest(s.loop.now)
@@ -93,7 +96,7 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 	case rtcppacket.KindSenderReport:
 		for _, uplink := range s.getUplinks() {
 			if uplink.ssrc == packet.MediaSSRC {
-				uplink.stream.clockMapping, uplink.senderReportTime = packet.GetClockMapping(), s.loop.now
+				uplink.handleSenderReport(packet.GetClockMapping())
 			}
 		}
 	}

@@ -147,6 +147,10 @@ func (s *slot) bindSource(source *source) {
 	s.source = source
 	s.cursor.Detach(s.session.findPosition(source.id))
 	source.addSubscriber(s)
+	if source.audio && s.session.isConnected() {
+		// The newest packet is the onset of the speech. By the next service there may be several more.
+		s.seekNewestStream(s.session.loop.now)
+	}
 }
 
 func (s *slot) releaseSource() {

@@ -39,6 +39,10 @@ type stream struct {
 	// links are the relay subscriptions that this stream serves.
 	links []link
 
+	// reorderDeadline is when the cursors of an audio stream stop waiting for a missing packet, or zero.
+	reorderDeadline time.Duration
+	// isTeacher gives an audio stream priority while it has speech.
+	isTeacher bool
 	// isRouted means that the gateway lists the stream as enabled.
 	isRouted bool
 	// isForwarded is true while the stream is in source.streams: it is routed and its publisher is committed.
@@ -91,18 +95,15 @@ func (s *stream) ingestPacket(packet *packetlog.Packet) bool {
 	if entry == nil {
 		return true
 	}
+	if s.log.HasPendingRepairs() {
+		s.startPolling()
+	}
 	if s.source.audio {
-		if s.isForwarded && len(entry.Payload) > 0 && s.source.meeting.observeAudio(s, entry.AudioLevel) {
-			s.relayPacket(entry)
-			s.source.markUpdated(0)
-		}
+		s.forwardAudio(entry, isInOrder)
 		return true
 	}
 	if hasVideo {
 		s.observeVideo(entry)
-	}
-	if s.log.HasPendingRepairs() {
-		s.startPolling()
 	}
 	if s.isForwarded {
 		s.relayPacket(entry)
@@ -171,7 +172,8 @@ func (l *Loop) pollStreams() {
 		} else {
 			stream.sendUpstreamRequests()
 		}
-		stream.isPolled = stream.log.HasPendingRepairs() || stream.isAwaitingAnswer() ||
+		stream.pollReorderDeadline()
+		stream.isPolled = stream.log.HasPendingRepairs() || stream.reorderDeadline != 0 || stream.isAwaitingAnswer() ||
 			stream.keyframes.GetPendingPriority(l.now) != keyframe.PriorityNone
 		if stream.isPolled {
 			remaining = append(remaining, stream)

@@ -53,9 +53,13 @@ type uplink struct {
 	reportedLayerCount     int
 
 	// These go into the session's next RTCP packet.
-	lostSequences    []uint32
-	needsKeyframe    bool
+	lostSequences              []uint32
+	needsKeyframe, needsReport bool
+	// senderReport is the publisher's latest clock mapping, which arrived at senderReportTime.
+	senderReport     rtcppacket.ClockMapping
 	senderReportTime time.Duration
+
+	audio audioReception
 }
 
 func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
@@ -152,7 +156,21 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 	if len(payload) == 0 {
 		packet.Layer = packetlog.PaddingLayer
 	}
-	return header.PayloadType == expectedType && u.stream.ingestPacket(&packet)
+	if header.PayloadType != expectedType {
+		return false
+	}
+	if u.stream.source.audio {
+		u.observeAudio(&packet)
+	}
+	return u.stream.ingestPacket(&packet)
+}
+
+func (u *uplink) handleSenderReport(mapping rtcppacket.ClockMapping) {
+	now := u.session.loop.now
+	u.senderReport, u.senderReportTime, u.needsReport = mapping, now, true
+	mapping.Timestamp += u.audio.timestampOffset
+	u.stream.clockMapping = mapping
+	u.session.scheduleFeedback(now + twcc.FeedbackInterval)
 }
 
 // scheduleFeedback makes RTCP for the publisher due at feedbackTime, unless it is due earlier.
@@ -201,11 +219,11 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 		if u.stream.policer.IsBursting() {
 			compound = rtcppacket.AppendRateLimit(compound, forwarderSSRC, u.ssrc, publisherLimitKbps)
 		}
-		if u.senderReportTime != 0 {
-			compound = rtcppacket.AppendReceiverReport(compound, forwarderSSRC, u.ssrc,
-				u.stream.log.GetNextSequence()-1, u.stream.clockMapping.NTPTime, loop.now-u.senderReportTime)
+		if u.needsReport {
+			compound = rtcppacket.AppendReceiverReport(compound, forwarderSSRC, u.ssrc, u.audio.fractionLost,
+				u.stream.log.GetNextSequence()-1, u.senderReport.NTPTime, loop.now-u.senderReportTime)
 		}
-		u.lostSequences, u.needsKeyframe, u.senderReportTime = u.lostSequences[:0], false, 0
+		u.lostSequences, u.needsKeyframe, u.needsReport = u.lostSequences[:0], false, false
 	}
 	return compound
 }

@@ -76,8 +76,9 @@ type Member struct {
 	Index      uint32
 	SlotLayers []uint32
 	// HasMedia is false for a member that holds only a reservation.
-	HasMedia bool
-	Sources  signaling.MemberState
+	HasMedia  bool
+	IsTeacher bool
+	Sources   signaling.MemberState
 }
 
 // New returns the coordinator of an owner that has just loaded the roster with members.

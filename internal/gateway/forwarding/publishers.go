@@ -50,6 +50,7 @@ func (c *Coordinator) refreshPublishers() {
 					Microphone:           m.Sources.Microphone,
 					Camera:               m.Sources.Camera,
 					Screen:               m.Sources.Screen,
+					IsTeacher:            m.IsTeacher,
 				})
 			}
 		}

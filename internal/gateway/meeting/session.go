@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -56,6 +57,7 @@ func describeMember(participant *roster.Participant) forwarding.Member {
 		Index:      participant.Index,
 		SlotLayers: participant.Session.SlotLayers,
 		HasMedia:   participant.Session.HasMedia,
+		IsTeacher:  participant.Role == signaling.RoleTeacher,
 		Sources:    participant.MemberState,
 	}
 }

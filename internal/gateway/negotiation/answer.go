@@ -67,7 +67,9 @@ func (s *section) writeAnswer(answer *strings.Builder) {
 	if s.hasReducedSizeRTCP {
 		answer.WriteString("a=rtcp-rsize\r\n")
 	}
-	writeExtension(answer, s.transportSequenceID, transportSequenceURI)
+	if s.hasTransportFeedback() {
+		writeExtension(answer, s.transportSequenceID, transportSequenceURI)
+	}
 	writeExtension(answer, s.sourcePositionID, signaling.SourcePositionExtensionURI)
 	if s.direction == directionSend {
 		writeExtension(answer, s.audioLevelID, audioLevelURI)
@@ -80,6 +82,12 @@ func (s *section) writeAnswer(answer *strings.Builder) {
 	}
 }
 
+// hasTransportFeedback is false for the microphone. A browser repairs audio with the SRTP index of the first
+// transmission, and a new transport-wide sequence number in the copy would reuse an AES-GCM nonce for other data.
+func (s *section) hasTransportFeedback() bool {
+	return s.transportSequenceID != 0 && (s.isVideo || s.direction == directionReceive)
+}
+
 func writeExtension(answer *strings.Builder, id uint32, uri string) {
 	if id != 0 {
 		fmt.Fprintf(answer, "a=extmap:%d %s\r\n", id, uri)
@@ -90,9 +98,9 @@ func (s *section) writeCodecs(answer *strings.Builder) {
 	if s.isVideo {
 		fmt.Fprintf(answer, "a=rtpmap:%[1]d VP9/90000\r\na=fmtp:%[1]d profile-id=0\r\na=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d nack pli\r\n", s.payloadType)
 	} else {
-		fmt.Fprintf(answer, "a=rtpmap:%[1]d opus/48000/2\r\na=fmtp:%[1]d minptime=10;useinbandfec=1\r\n", s.payloadType)
+		fmt.Fprintf(answer, "a=rtpmap:%[1]d opus/48000/2\r\na=fmtp:%[1]d minptime=10;useinbandfec=1;usedtx=1\r\na=rtcp-fb:%[1]d nack\r\n", s.payloadType)
 	}
-	if s.transportSequenceID != 0 {
+	if s.hasTransportFeedback() {
 		fmt.Fprintf(answer, "a=rtcp-fb:%d transport-cc\r\n", s.payloadType)
 	}
 	if s.rtxPayloadType != 0 {

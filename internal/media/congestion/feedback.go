@@ -63,7 +63,7 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 			r.firstSendTime = sendTime
 		}
 		r.lastSendTime = sendTime
-		if !status.IsReceived {
+		if !status.IsReceived || ipBytes == 0 {
 			r.lostCount++
 			r.lostBytes += ipBytes
 			continue

@@ -36,7 +36,17 @@ func (h *sendHistory) addPacket(now time.Duration, ipBytes int) uint16 {
 
 func (h *sendHistory) isInFlight(sequence uint16) bool { return sequence-h.oldest < h.next-h.oldest }
 
-// removeOldest returns the oldest packet in flight, of which there must be one.
+// RecordRepeatedPacket records a copy of the packet with the transport-wide sequence number, which
+// the receiver has requested. That packet counts as lost: feedback would report the arrival of the copy.
+func (c *Controller) RecordRepeatedPacket(now time.Duration, sequence uint16, ipBytes int) {
+	if h := &c.history; h.isInFlight(sequence) {
+		h.bytesInFlight -= int32(h.entries[sequence%historyCapacity] & historySizeMask)
+		h.entries[sequence%historyCapacity] &^= historySizeMask
+	}
+	c.RecordControlPacket(now, ipBytes)
+}
+
+// removeOldest returns the oldest packet in flight, of which there must be one. ipBytes is zero if it was repeated.
 func (h *sendHistory) removeOldest(now time.Duration) (sendTime time.Duration, ipBytes int32) {
 	entry := h.entries[h.oldest%historyCapacity]
 	h.oldest++

@@ -164,13 +164,6 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 	return !c.insidePicture && c.MeasureBacklog(now) > skipQueueDelay
 }
 
-// SeekNewest starts an audio cursor at the newest packet of log, unless it has already sent that packet.
-func (c *Cursor) SeekNewest(now time.Duration, log *Log) {
-	if newest := log.findEntry(log.head - 1); c.log != log && newest != nil && log.GetPosition(newest) > c.position {
-		c.startAt(now, log, newest, 0)
-	}
-}
-
 func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8) {
 	c.log, c.next, c.startTime, c.insidePicture = log, int64(start.Sequence), now, false
 	c.layer = min(layer, start.CarriedLayer)
@@ -211,22 +204,22 @@ func (c *Cursor) HasBacklog() bool { return c.log != nil && c.next < c.log.head 
 // ReadPacket fills output with the next packet to send and moves past it. It
 // returns false if there is none yet, or if the cursor has paused.
 func (c *Cursor) ReadPacket(now time.Duration, output *Output) bool {
+	if c.log != nil && c.log.audio {
+		return c.readAudioPacket(now, output)
+	}
 	packet := c.findNextPacket(now)
 	if packet == nil {
 		return false
 	}
-	marker := packet.Marker
-	if !c.log.audio {
-		if !c.insidePicture && !c.beginPicture(now, packet) {
-			c.log = nil
-			return false
-		}
-		var known bool
-		if marker, known = c.computeMarker(now, packet); !known {
-			return false
-		}
-		c.insidePicture = !marker
+	if !c.insidePicture && !c.beginPicture(now, packet) {
+		c.log = nil
+		return false
 	}
+	marker, known := c.computeMarker(now, packet)
+	if !known {
+		return false
+	}
+	c.insidePicture = !marker
 	c.next++
 	c.position = c.log.GetPosition(packet)
 	c.rewritePacket(packet, marker, output)
@@ -236,14 +229,11 @@ func (c *Cursor) ReadPacket(now time.Duration, output *Output) bool {
 // findNextPacket passes the entries that the cursor does not forward. It pauses the cursor at a loss that was not repaired.
 func (c *Cursor) findNextPacket(now time.Duration) *Packet {
 	for ; c.HasBacklog(); c.next++ {
-		if c.log.audio {
-			c.next = max(c.next, c.log.tail)
-		}
 		packet := c.log.findEntry(c.next)
 		switch {
 		case packet == nil:
 			c.log = nil
-		case packet.Layer > c.layer || (c.log.audio && len(packet.Payload) == 0):
+		case packet.Layer > c.layer:
 		case len(packet.Payload) > 0:
 			return packet
 		case packet.missing && now-packet.ArrivalTime < RepairTimeout:

@@ -83,7 +83,7 @@ func (l *Log) findEntry(sequence int64) *Packet {
 // Payload records that its sequence number needs no repair.
 func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	sequence := int64(packet.Sequence)
-	if l.entries == nil || sequence-l.head > maxGapLength {
+	if l.entries == nil || sequence-l.head > maxGapLength || l.audio && sequence-l.head > maxAudioGapLength {
 		l.restartAt(packet)
 	}
 	firstMissing := l.head
@@ -98,6 +98,7 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	*entry = *packet
 	entry.Payload, entry.missing = payload, false
 	if l.audio {
+		l.addRepairs(now, firstMissing, sequence)
 		return entry
 	}
 	if entry.IsKeyframeStart() && sequence > l.keyframe {

@@ -31,6 +31,11 @@ func (l *Log) updateGaps(now time.Duration, firstMissing, sequence int64) {
 	} else {
 		l.inferLayers(before, after)
 	}
+	l.addRepairs(now, firstMissing, sequence)
+}
+
+// addRepairs lists the missing entries from firstMissing up to sequence.
+func (l *Log) addRepairs(now time.Duration, firstMissing, sequence int64) {
 	for candidate := firstMissing; candidate < sequence; candidate++ {
 		if entry := l.findEntry(candidate); entry != nil && entry.missing {
 			l.repairs = append(l.repairs, repair{candidate, now})

@@ -54,16 +54,17 @@ type sentPacket struct {
 	retransmissionTick uint8
 }
 
-// rewriter numbers the packets of one slot without gaps.
+// rewriter numbers the packets of one slot. Only missing audio packets leave gaps.
 type rewriter struct {
 	nextIndex       uint64
 	lastArrivalTime time.Duration
 	lastTimestamp   uint32
 	lastPictureID   uint16
 	lastTemporal    uint8
-	// history is indexed by index mod historyLength. Audio slots have none.
-	history *[historyLength]sentPacket
-	current mapping
+	// history is indexed by index mod historyLength. Audio slots have audioHistory instead.
+	history      *[historyLength]sentPacket
+	audioHistory *[audioHistoryLength]AudioRecord
+	current      mapping
 	// previous serves retransmissions of the packets just before a switch.
 	previous mapping
 }
@@ -85,6 +86,8 @@ func (r *rewriter) startMapping(log *Log, start *Packet) {
 	}
 	if r.history == nil && !log.audio {
 		r.history = new([historyLength]sentPacket)
+	} else if r.audioHistory == nil && log.audio {
+		r.audioHistory = new([audioHistoryLength]AudioRecord)
 	}
 	if r.hasSentInMapping() {
 		r.previous = r.current
@@ -144,20 +147,29 @@ func (r *rewriter) GetSentCount() uint64 { return r.nextIndex }
 // GetTimestampOffset returns the difference between the slot's timestamps and those of its log.
 func (r *rewriter) GetTimestampOffset() uint32 { return r.current.timestampOffset }
 
+// findMapping returns the index of an RTP sequence number among the last maxAge, and its mapping or nil.
+func (r *rewriter) findMapping(sequence uint16, maxAge uint64) (index uint64, source *mapping) {
+	age := uint64(uint16(r.nextIndex) - sequence)
+	index, source = r.nextIndex-age, &r.current
+	if index < source.firstIndex {
+		source = &r.previous
+	}
+	if age == 0 || age > min(maxAge, r.nextIndex) || source.log == nil || index < source.firstIndex {
+		return 0, nil
+	}
+	return index, source
+}
+
 // ReadRetransmission fills output with the packet that was sent with the RTP
 // sequence number. It returns false if the packet is no longer stored or has
 // reached its limit of retransmissions.
 func (r *rewriter) ReadRetransmission(sequence uint16, output *Output) bool {
-	age := uint64(uint16(r.nextIndex) - sequence)
-	if r.history == nil || age == 0 || age > min(historyLength, r.nextIndex) {
+	index, source := r.findMapping(sequence, historyLength)
+	if source == nil {
 		return false
 	}
-	index, source := r.nextIndex-age, &r.current
-	if index < source.firstIndex {
-		source = &r.previous
-	}
 	sent := &r.history[index%historyLength]
-	if source.log == nil || index < source.firstIndex || sent.flags&^markerFlag == maxRetransmissionCount {
+	if sent.flags&^markerFlag == maxRetransmissionCount {
 		return false
 	}
 	packet := source.log.FindPacket(source.log.ExtendSequence(sent.sequence))

@@ -116,10 +116,11 @@ func AppendSenderReport(buffer []byte, ssrc uint32, mapping ClockMapping, packet
 
 // AppendReceiverReport appends a receiver report that answers the sender report
 // with ntpTime after delay, from which the sender computes its round-trip time.
-// It reports no loss or jitter: transport-wide feedback carries those.
-func AppendReceiverReport(buffer []byte, senderSSRC, mediaSSRC, highestSequence uint32, ntpTime uint64, delay time.Duration) []byte {
+// fractionLost is in units of 1/256. The cumulative loss is reported as zero: a browser would lower its
+// rate for it, although transport-wide feedback tells it more about congestion.
+func AppendReceiverReport(buffer []byte, senderSSRC, mediaSSRC uint32, fractionLost uint8, highestSequence uint32, ntpTime uint64, delay time.Duration) []byte {
 	return appendPacket(buffer, 1, typeReceiverReport,
-		senderSSRC, mediaSSRC, 0, highestSequence, 0, uint32(ntpTime>>16), uint32(delay*65536/time.Second))
+		senderSSRC, mediaSSRC, uint32(fractionLost)<<24, highestSequence, 0, uint32(ntpTime>>16), uint32(delay*65536/time.Second))
 }
 
 // AppendPictureLoss appends a request for a keyframe.

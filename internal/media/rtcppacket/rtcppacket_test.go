@@ -15,7 +15,7 @@ func buildCompound() []byte {
 	compound := AppendSenderReport(nil, 7, testMapping, 10, 11)
 	compound = AppendNACK(compound, 1, 8, []uint32{65535, 65536, 65551, 65552})
 	compound = AppendPictureLoss(compound, 1, 9)
-	return AppendReceiverReport(compound, 1, 7, 100, testMapping.NTPTime, time.Second)
+	return AppendReceiverReport(compound, 1, 7, 0, 100, testMapping.NTPTime, time.Second)
 }
 
 func TestWrittenPacketsAreReadByPion(t *testing.T) {

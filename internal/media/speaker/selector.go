@@ -16,33 +16,51 @@ const (
 	smoothingTime = 250 * time.Millisecond
 	// packetDuration is the audio that one packet is assumed to hold.
 	packetDuration = 20 * time.Millisecond
-	// noiseLevel, in -dBov, and anything quieter adds nothing to a score.
+	// noiseLevel, in -dBov, and anything quieter is silence.
 	noiseLevel = 65
+	// speechLevel, in -dBov, and anything louder gives a teacher priority. It is above the noise of a classroom.
+	speechLevel = 50
 	// dominantScore is the least score of a new dominant speaker: about 100 ms of speech at -35 dBov.
 	dominantScore = 10
-	// incumbentFactor is how much louder a source must be to replace a selected or dominant one.
-	incumbentFactor = 1.4
+	// incumbentScoreFactor is how much higher a score must be to replace the dominant speaker.
+	incumbentScoreFactor = 1.4
+	// incumbentPowerFactor, 3 dB, is how much louder a source must be to replace a selected one.
+	incumbentPowerFactor = 2
 	// rankingInterval limits the cost of ranking.
 	rankingInterval = 40 * time.Millisecond
-	// idleTimeout removes a source that has stopped sending. Opus sends every 400 ms during silence.
-	idleTimeout = time.Second
+	// holdTime is how long a source stays a candidate in silence, and a teacher keeps priority. It spans the pauses within speech.
+	holdTime = time.Second
+)
+
+// The tiers of the ranking, highest last. Within a tier the power decides.
+const (
+	tierOrdinary = iota
+	tierTeacher
+	tierLoudest
 )
 
 type talker struct {
-	sourceID       uint32
-	score          float64
-	lastPacketTime time.Duration
-	// rank is the score at the last ranking, with the incumbent's advantage.
+	sourceID uint32
+	// score is the smoothed level above noiseLevel in dB, which favours sustained speech over a short, loud noise.
+	// power is the smoothed power relative to full scale, which the pauses between words lower little.
+	// Both have decayed until updateTime.
+	score, power float64
+	updateTime   time.Duration
+	// soundEndTime and priorityEndTime are holdTime after the last sound, and after a teacher's last speech.
+	soundEndTime, priorityEndTime time.Duration
+	// tier and rank are the results of the last ranking.
+	tier int
 	rank float64
 }
 
-func (t *talker) computeScore(now time.Duration) float64 {
-	return t.score * math.Exp(float64(t.lastPacketTime-now)/float64(smoothingTime))
+func (t *talker) applyDecay(now time.Duration) {
+	decay := math.Exp(float64(t.updateTime-now) / float64(smoothingTime))
+	t.score, t.power, t.updateTime = t.score*decay, t.power*decay, now
 }
 
 // Selector holds the scores of one meeting. The zero value is ready for use.
 type Selector struct {
-	// Loudest has at most LoudestCount source IDs, loudest first.
+	// Loudest has at most LoudestCount sources that are not silent: the loudest, the speaking teachers, then the others by loudness.
 	Loudest []uint32
 	// Dominant is the source ID of the last dominant speaker, or zero before the first.
 	Dominant uint32
@@ -53,31 +71,48 @@ type Selector struct {
 
 // ObservePacket records an audio packet with its level in -dBov. It reports
 // whether the members of Loudest, or the last one of a full list, changed.
-func (s *Selector) ObservePacket(now time.Duration, sourceID uint32, level uint8) bool {
-	index := slices.IndexFunc(s.talkers, func(t talker) bool { return t.sourceID == sourceID })
-	if index < 0 {
-		index, s.talkers = len(s.talkers), append(s.talkers, talker{sourceID: sourceID, lastPacketTime: now})
-		s.nextRankingTime = now
+func (s *Selector) ObservePacket(now time.Duration, sourceID uint32, level uint8, isTeacher bool) bool {
+	if level < noiseLevel {
+		s.addSound(now, sourceID, level, isTeacher)
 	}
-	current := &s.talkers[index]
-	loudness := float64(max(0, noiseLevel-int(level)))
-	current.score = current.computeScore(now) + loudness*float64(packetDuration)/float64(smoothingTime)
-	current.lastPacketTime = now
 	if now < s.nextRankingTime {
 		return false
 	}
 	s.nextRankingTime = now + rankingInterval
-	s.talkers = slices.DeleteFunc(s.talkers, func(t talker) bool { return now-t.lastPacketTime > idleTimeout })
-	s.updateDominant(now)
+	s.talkers = slices.DeleteFunc(s.talkers, func(t talker) bool { return now > t.soundEndTime })
+	for index := range s.talkers {
+		s.talkers[index].applyDecay(now)
+	}
+	s.updateDominant()
 	return s.updateLoudest(now)
 }
 
-func (s *Selector) updateDominant(now time.Duration) {
+func (s *Selector) addSound(now time.Duration, sourceID uint32, level uint8, isTeacher bool) {
+	const weight = float64(packetDuration) / float64(smoothingTime)
+	index := slices.IndexFunc(s.talkers, func(t talker) bool { return t.sourceID == sourceID })
+	if index < 0 {
+		index, s.talkers = len(s.talkers), append(s.talkers, talker{sourceID: sourceID, updateTime: now})
+		s.nextRankingTime = now
+	}
+	current := &s.talkers[index]
+	current.applyDecay(now)
+	current.score += weight * float64(noiseLevel-level)
+	current.power += weight * math.Exp(-float64(level)*math.Ln10/10)
+	current.soundEndTime = now + holdTime
+	if isTeacher && level <= speechLevel {
+		if now >= current.priorityEndTime {
+			s.nextRankingTime = now
+		}
+		current.priorityEndTime = now + holdTime
+	}
+}
+
+func (s *Selector) updateDominant() {
 	bestScore, bestSourceID := float64(dominantScore), s.Dominant
 	for index := range s.talkers {
-		score := s.talkers[index].computeScore(now)
+		score := s.talkers[index].score
 		if s.talkers[index].sourceID == s.Dominant {
-			score *= incumbentFactor
+			score *= incumbentScoreFactor
 		}
 		if score > bestScore {
 			bestScore, bestSourceID = score, s.talkers[index].sourceID
@@ -86,15 +121,29 @@ func (s *Selector) updateDominant(now time.Duration) {
 	s.Dominant = bestSourceID
 }
 
-func (s *Selector) updateLoudest(now time.Duration) (changed bool) {
+func (s *Selector) rankTalkers(now time.Duration) {
+	var loudest *talker
 	for index := range s.talkers {
 		current := &s.talkers[index]
-		current.rank = current.computeScore(now)
+		current.tier, current.rank = tierOrdinary, current.power
+		if now < current.priorityEndTime {
+			current.tier = tierTeacher
+		}
 		if position := slices.Index(s.Loudest, current.sourceID); position >= 0 && position < LoudestCount-1 {
-			current.rank *= incumbentFactor
+			current.rank *= incumbentPowerFactor
+		}
+		if loudest == nil || current.power > loudest.power {
+			loudest = current
 		}
 	}
-	slices.SortStableFunc(s.talkers, func(a, b talker) int { return cmp.Compare(b.rank, a.rank) })
+	if loudest != nil {
+		loudest.tier = tierLoudest
+	}
+	slices.SortStableFunc(s.talkers, func(a, b talker) int { return cmp.Or(cmp.Compare(b.tier, a.tier), cmp.Compare(b.rank, a.rank)) })
+}
+
+func (s *Selector) updateLoudest(now time.Duration) (changed bool) {
+	s.rankTalkers(now)
 	selected := s.talkers[:min(len(s.talkers), LoudestCount)]
 	changed = len(selected) != len(s.Loudest) ||
 		(len(selected) == LoudestCount && selected[LoudestCount-1].sourceID != s.Loudest[LoudestCount-1]) ||

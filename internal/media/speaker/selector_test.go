@@ -11,13 +11,14 @@ type conversation struct {
 	Selector
 	now         time.Duration
 	changeCount int
+	teacherID   int
 }
 
 // sendAudio sends packets for duration; levels[index] is the level of source index+1, and zero sends nothing.
 func (c *conversation) sendAudio(duration time.Duration, levels ...uint8) {
 	for end := c.now + duration; c.now < end; c.now += packetDuration {
 		for index, level := range levels {
-			if level != 0 && c.ObservePacket(c.now, uint32(index+1), level) {
+			if level != 0 && c.ObservePacket(c.now, uint32(index+1), level, index+1 == c.teacherID) {
 				c.changeCount++
 			}
 		}
@@ -44,4 +45,24 @@ func TestDominantSpeakerIgnoresNoiseAndShortInterruptions(t *testing.T) {
 	require.Equal(t, uint32(1), meeting.Dominant)
 	meeting.sendAudio(300*time.Millisecond, 0, 30)
 	require.Equal(t, uint32(2), meeting.Dominant)
+}
+
+func TestLoudestSourceAndSpeakingTeacherReplaceIncumbents(t *testing.T) {
+	meeting := conversation{teacherID: 5}
+	meeting.sendAudio(time.Second, 30, 31, 32, 0, 60)
+	require.Equal(t, []uint32{1, 2, 3, 5}, meeting.Loudest, "the noise of a teacher's room has no priority")
+	meeting.sendAudio(packetDuration, 30, 31, 32, 0, 45)
+	require.Equal(t, []uint32{1, 5, 2, 3}, meeting.Loudest)
+	meeting.sendAudio(time.Second, 30, 31, 32, 29, 45)
+	require.Equal(t, []uint32{4, 5, 1, 2}, meeting.Loudest)
+}
+
+func TestSilentSourcesAreNotSelected(t *testing.T) {
+	var meeting conversation
+	meeting.sendAudio(time.Second, 30, 70, 127)
+	require.Equal(t, []uint32{1}, meeting.Loudest)
+	meeting.sendAudio(holdTime/2, 70, 70, 127)
+	require.Equal(t, []uint32{1}, meeting.Loudest)
+	meeting.sendAudio(holdTime, 70, 70, 127)
+	require.Empty(t, meeting.Loudest)
 }

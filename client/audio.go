@@ -1,0 +1,121 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+const (
+	// audioRepairTimeout is how long a missing audio packet holds back the later ones, as a jitter buffer does.
+	audioRepairTimeout = 200 * time.Millisecond
+	// audioRequestInterval is Chromium's interval between requests for all missing audio packets.
+	audioRequestInterval = 100 * time.Millisecond
+	// audioHistoryLength is the number of sent audio packets that can be repeated, and of received ones that can be requested.
+	audioHistoryLength = 32
+)
+
+// audioSlot releases the packets of one slot by increasing sequence number.
+type audioSlot struct {
+	window srtp.ReplayWindow
+	// source caches the state of the slot's latest source.
+	source *sourceState
+	// entries[i] has the sequence number endSequence-len(entries)+i. The last entry is never missing.
+	entries []reorderEntry
+	// endSequence follows the newest packet. requested has bit n set if endSequence-1-n was requested.
+	endSequence uint16
+	isStarted   bool
+	requested   uint64
+	// nextRequestTime is when the requests for all missing packets may be repeated.
+	nextRequestTime time.Duration
+}
+
+// isRequested reports whether a packet with the sequence number answers a NACK.
+func (s *audioSlot) isRequested(sequence uint16) bool {
+	return s.requested>>(s.endSequence-1-sequence)&1 != 0
+}
+
+// reorderAudio delivers packet in its order, and requests the packets that are missing before it.
+func (t *transport) reorderAudio(now time.Duration, slot *audioSlot, packet *Packet) {
+	gapLength := int(int16(packet.Sequence - slot.endSequence))
+	if !slot.isStarted || gapLength >= audioHistoryLength {
+		t.releaseAudio(now, slot, never)
+		slot.isStarted, slot.requested, gapLength = true, 0, 0
+	}
+	if gapLength >= 0 {
+		slot.endSequence, slot.requested = packet.Sequence+1, (slot.requested<<gapLength|(1<<gapLength-1))<<1
+		if gapLength == 0 && len(slot.entries) == 0 {
+			t.engine.deliverAudio(now, slot, packet)
+			return
+		}
+		slot.entries = append(slot.entries, slices.Repeat([]reorderEntry{{missingSince: now}}, gapLength+1)...)
+	}
+	if index := len(slot.entries) - int(slot.endSequence-packet.Sequence); index >= 0 {
+		stored := storedPackets.Get().(*storedPacket)
+		stored.Packet = *packet
+		stored.Data = append(stored.buffer[:0], packet.Data...)
+		slot.entries[index].packet = stored
+	}
+	t.releaseAudio(now, slot, now)
+	t.requestAudio(now, packet.Slot, max(gapLength, 0))
+}
+
+// requestAudio requests the newCount packets before the newest one, and all that are missing if that is due.
+func (t *transport) requestAudio(now time.Duration, slotIndex uint8, newCount int) {
+	slot := &t.receiver.audioSlots[slotIndex]
+	firstIndex, isRepeated := len(slot.entries)-1-newCount, now >= slot.nextRequestTime
+	var missing []uint16
+	for index, entry := range slot.entries {
+		if entry.packet == nil && (isRepeated || index >= firstIndex) {
+			missing = append(missing, slot.endSequence-uint16(len(slot.entries)-index))
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	if isRepeated {
+		slot.nextRequestTime = now + audioRequestInterval
+	}
+	t.sendNACK(signaling.GetAudioSlotSSRC(int(slotIndex)), missing)
+}
+
+// releaseAudio delivers the stored packets, up to one that is missing and can still be repaired at abandonTime.
+func (t *transport) releaseAudio(now time.Duration, slot *audioSlot, abandonTime time.Duration) {
+	for len(slot.entries) > 0 && t.state == TransportConnected {
+		entry := slot.entries[0]
+		if deadline := entry.missingSince + audioRepairTimeout; entry.packet == nil && abandonTime < deadline {
+			t.receiver.repairDeadline = min(t.receiver.repairDeadline, deadline)
+			t.engine.scheduleTimer(deadline)
+			return
+		}
+		slot.entries = slot.entries[1:]
+		if entry.packet != nil {
+			t.engine.deliverAudio(now, slot, &entry.packet.Packet)
+			storedPackets.Put(entry.packet)
+		}
+	}
+	slot.entries = nil
+}
+
+// audioHistory holds the latest sent audio datagrams, by sequence number. A repair repeats one unchanged.
+type audioHistory [audioHistoryLength]struct {
+	datagram []byte
+	sequence uint16
+	// nextRetransmissionTime is the earliest time of the datagram's next repair.
+	nextRetransmissionTime time.Duration
+}
+
+func (h *audioHistory) storeDatagram(sequence uint16, datagram []byte) {
+	entry := &h[sequence%audioHistoryLength]
+	entry.datagram, entry.sequence, entry.nextRetransmissionTime = append(entry.datagram[:0], datagram...), sequence, 0
+}
+
+func (s *sender) retransmitAudio(now time.Duration, sequence uint16) {
+	t, entry := s.transport, &s.audioHistory[sequence%audioHistoryLength]
+	if entry.datagram != nil && entry.sequence == sequence && now >= entry.nextRetransmissionTime {
+		entry.nextRetransmissionTime = now + t.checker.roundTripTime
+		t.engine.host.SendDatagram(t.remote, entry.datagram)
+	}
+}

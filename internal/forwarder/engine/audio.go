@@ -1,0 +1,131 @@
+package engine
+
+import (
+	"math"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/burst"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+)
+
+const (
+	// minAudioPause is the least delay of one packet against the previous one that counts as a pause of the sender's clock.
+	minAudioPause = 120 * time.Millisecond
+	// audioFrameDuration is the unit by which timestamps are shifted, so that frames stay aligned.
+	audioFrameDuration = 20 * time.Millisecond
+	// lossReportPacketCount is the number of audio packets that one receiver report covers: a second of speech.
+	lossReportPacketCount = 50
+)
+
+// audioReception is the state of a microphone's uplink.
+type audioReception struct {
+	// lastArrivalTime and lastTimestamp are those of the newest packet, as the publisher sent it.
+	lastArrivalTime time.Duration
+	lastTimestamp   uint32
+	// timestampOffset is the sum of the pauses of the publisher's clock.
+	timestampOffset uint32
+	// expectedCount and lostCount count first transmissions since fractionLost was computed.
+	expectedCount, lostCount uint32
+	// fractionLost is in units of 1/256. The publisher's Opus encoder adds in-band FEC while it is not zero.
+	fractionLost uint8
+}
+
+// observeAudio counts the losses before packet, and makes its timestamp follow real time. Chromium's
+// timestamps stand still while it has no track, and a receiver would take each pause for network jitter.
+func (u *uplink) observeAudio(packet *packetlog.Packet) {
+	a, log := &u.audio, u.stream.log
+	if packet.Sequence >= log.GetNextSequence() && len(packet.Payload) > 0 {
+		if !log.IsEmpty() {
+			step := time.Duration(int32(packet.Timestamp-a.lastTimestamp)) * time.Second / packetlog.AudioClockRate
+			if pause := packet.ArrivalTime - a.lastArrivalTime - step; pause >= minAudioPause {
+				a.timestampOffset += log.ConvertToTicks(pause.Round(audioFrameDuration))
+			}
+			u.countAudioLoss(packet.Sequence - log.GetNextSequence())
+		}
+		a.lastArrivalTime, a.lastTimestamp = packet.ArrivalTime, packet.Timestamp
+	}
+	packet.Timestamp += a.timestampOffset
+}
+
+func (u *uplink) countAudioLoss(gapLength uint32) {
+	a := &u.audio
+	a.expectedCount, a.lostCount = a.expectedCount+gapLength+1, a.lostCount+gapLength
+	if a.expectedCount < lossReportPacketCount {
+		return
+	}
+	if fractionLost := uint8(min(a.lostCount*256/a.expectedCount, math.MaxUint8)); fractionLost != 0 || a.fractionLost != 0 {
+		a.fractionLost, u.needsReport = fractionLost, true
+		u.session.scheduleFeedback(u.session.loop.now)
+	}
+	a.expectedCount, a.lostCount = 0, 0
+}
+
+// forwardAudio passes on a new entry of an audio stream, if its source is among the loudest.
+func (s *stream) forwardAudio(entry *packetlog.Packet, isInOrder bool) {
+	if !s.isForwarded || len(entry.Payload) == 0 || !s.source.meeting.observeAudio(s, entry.AudioLevel) {
+		return
+	}
+	s.relayPacket(entry)
+	s.source.markUpdated(0)
+	if isInOrder {
+		if previous := s.log.FindPacket(entry.Sequence - 1); previous != nil && previous.IsMissing() {
+			s.reorderDeadline = s.getLoop().now + packetlog.AudioReorderTimeout
+			s.startPolling()
+		}
+		return
+	}
+	for _, slot := range s.source.subscribers {
+		if sequence, isAwaited := slot.cursor.FindAwaitedAudio(entry); isAwaited {
+			slot.sendAudioRepair(sequence)
+		}
+	}
+}
+
+// pollReorderDeadline serves the viewers whose cursors have waited long enough for a missing audio packet.
+func (s *stream) pollReorderDeadline() {
+	if s.reorderDeadline != 0 && s.getLoop().now >= s.reorderDeadline {
+		s.reorderDeadline = 0
+		s.source.markUpdated(0)
+	}
+}
+
+// handleAudioNACK answers at once, because a repair that waits for the next service may miss its playout time.
+func (s *session) handleAudioNACK(packet rtcppacket.Packet) {
+	for index := s.videoSlotCount; index < len(s.slots); index++ {
+		if slot := &s.slots[index]; slot.ssrc == packet.MediaSSRC && slot.source != nil {
+			for sequence := range packet.IterateLostSequences {
+				slot.sendAudioRepair(sequence)
+			}
+		}
+	}
+}
+
+// sendAudioRepair sends the packet with the slot's RTP sequence number, as a copy of its first transmission if there was one.
+func (s *slot) sendAudioRepair(sequence uint16) {
+	session, loop := s.session, s.session.loop
+	builder := &loop.builder
+	builder.startBurst(session, loop.now)
+	packet := &builder.packets[0]
+	if !session.isConnected() || !s.cursor.ReadAudioRepair(sequence, &packet.output) {
+		return
+	}
+	packet.slot = s
+	builder.sizes[0] = burst.Packet{Bytes: rtpOverheadBytes + len(packet.output.Packet.Payload), Lane: s.index, Short: true}
+	datagramBytes := max(int(s.cursor.GetAudioRecord(packet.output.Index).DatagramBytes), builder.sizes[0].Bytes)
+	datagram := builder.appendDatagram(loop.reserveMessage(datagramBytes), 0, datagramBytes)
+	session.meeting.clientBytes += uint64(loop.commitMessage(datagram, session.address, datagramBytes, 1))
+	loop.counters.Retransmissions++
+}
+
+// recordAudioPacket returns the transport-wide sequence number of the audio datagram with the index.
+func (s *slot) recordAudioPacket(now time.Duration, index uint64, datagramBytes int) uint16 {
+	record, controller := s.cursor.GetAudioRecord(index), &s.session.bandwidth.controller
+	if record.DatagramBytes == 0 {
+		record.DatagramBytes = uint16(datagramBytes)
+		record.TransportSequence = controller.RecordSentPacket(now, datagramBytes+ipOverheadBytes)
+	} else {
+		controller.RecordRepeatedPacket(now, record.TransportSequence, datagramBytes+ipOverheadBytes)
+	}
+	return record.TransportSequence
+}

@@ -1,0 +1,96 @@
+package packetlog
+
+import "time"
+
+const (
+	// AudioReorderTimeout is how long an audio cursor waits for a missing packet. It then leaves
+	// the packet's index unused, so that the viewer can request it while the others play on time.
+	AudioReorderTimeout = 15 * time.Millisecond
+	// maxAudioGapLength is the longest run of lost audio packets that is repaired: 300 ms.
+	maxAudioGapLength = 15
+	// maxAudioStartAge is the oldest packet that an audio cursor starts at. A receiver
+	// would take the age of an older one for network jitter, and enlarge its buffer.
+	maxAudioStartAge = 100 * time.Millisecond
+	// audioHistoryLength is the number of a slot's packets that can be requested: 640 ms.
+	audioHistoryLength = 32
+	// maxAudioRepairCount bounds the traffic that a viewer can cause per audio packet.
+	maxAudioRepairCount = 3
+)
+
+// AudioRecord describes one index of an audio slot. Browsers have no RTX stream for audio, so
+// a repair has the SRTP index, and therefore the AES-GCM nonce, of the first transmission.
+// It must repeat every byte of that datagram, or the two would reveal the authentication key.
+type AudioRecord struct {
+	sequence uint32
+	// TransportSequence and DatagramBytes are the sender's. DatagramBytes is zero until the index is sent.
+	TransportSequence, DatagramBytes uint16
+	repairCount                      uint8
+	// isAwaited means that the viewer has requested the packet before the log received it.
+	isAwaited bool
+}
+
+// SeekNewest starts an audio cursor at the newest packet of log, if that is recent and was not sent yet.
+func (c *Cursor) SeekNewest(now time.Duration, log *Log) {
+	if c.log == log {
+		return
+	}
+	if newest := log.findEntry(log.head - 1); newest != nil && log.GetPosition(newest) > c.position && now-newest.ArrivalTime <= maxAudioStartAge {
+		c.startAt(now, log, newest, 0)
+	}
+}
+
+func (c *Cursor) readAudioPacket(now time.Duration, output *Output) bool {
+	for c.next = max(c.next, c.log.tail); c.next < c.log.head; {
+		packet := c.log.findEntry(c.next)
+		if packet.missing && now-packet.ArrivalTime < AudioReorderTimeout {
+			return false
+		}
+		c.next++
+		if !packet.missing && len(packet.Payload) == 0 {
+			continue
+		}
+		*c.GetAudioRecord(c.nextIndex) = AudioRecord{sequence: packet.Sequence}
+		if packet.missing {
+			c.nextIndex++
+			continue
+		}
+		c.position = c.log.GetPosition(packet)
+		c.rewritePacket(packet, packet.Marker, output)
+		return true
+	}
+	return false
+}
+
+// GetAudioRecord returns the record of a recent Output.Index of an audio slot.
+func (r *rewriter) GetAudioRecord(index uint64) *AudioRecord {
+	return &r.audioHistory[index%audioHistoryLength]
+}
+
+// ReadAudioRepair fills output with the audio packet that the viewer requests by its RTP sequence number.
+// It returns false if the packet is too old or was repaired too often. It also does if the packet is
+// missing in the log; FindAwaitedAudio then reports the request.
+func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output) bool {
+	index, source := r.findMapping(sequence, audioHistoryLength)
+	if source == nil {
+		return false
+	}
+	record := r.GetAudioRecord(index)
+	packet := source.log.FindPacket(record.sequence)
+	record.isAwaited = packet != nil && packet.missing
+	if packet == nil || len(packet.Payload) == 0 || record.repairCount == maxAudioRepairCount {
+		return false
+	}
+	record.repairCount++
+	source.fillOutput(packet, index, packet.Marker, output)
+	return true
+}
+
+// FindAwaitedAudio returns the RTP sequence number by which the viewer has requested a packet that has now arrived.
+func (r *rewriter) FindAwaitedAudio(packet *Packet) (sequence uint16, isAwaited bool) {
+	for age := uint64(1); age <= min(audioHistoryLength, r.nextIndex); age++ {
+		if record := r.GetAudioRecord(r.nextIndex - age); record.sequence == packet.Sequence {
+			return uint16(r.nextIndex - age), record.isAwaited
+		}
+	}
+	return 0, false
+}
