@@ -41,7 +41,7 @@ func newCountingViewer(t testing.TB) *countingViewer {
 	require.NoError(t, err)
 	engine.addTransport()
 	transport := engine.media.transports[0]
-	transport.remote, transport.state, transport.checker = benchmarkAddress, TransportConnected, newConnectivityChecker(0)
+	transport.remote, transport.state, transport.checker = benchmarkAddress, TransportConnected, newConnectivityChecker(0, 0)
 	transport.outbound, transport.receiver = srtp.NewContext(srtp.MasterKey{}), newReceiver(srtp.MasterKey{}, 5, offeredExtensionIDs)
 	viewer.engine = engine
 	return viewer

@@ -9,6 +9,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -46,6 +47,8 @@ type Config struct {
 	MaxPayloadBytes int
 	// JoinTimeout ends the session with ErrJoinTimeout if no attempt is acknowledged in time. Zero retries forever.
 	JoinTimeout time.Duration
+	// Random, if set, makes retry delays and initial sequence numbers repeatable. Keys and the session ID never use it.
+	Random rand.Source
 }
 
 func (c *Config) validate() error {

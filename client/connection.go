@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -114,7 +113,7 @@ func (e *Engine) HandleConnectionClosed(now time.Duration, connection Connection
 	case !e.isCurrentConnection(connection):
 	case errors.Is(cause, errGatewayOverloaded) && e.meeting.memberIndex == 0:
 		mean := min(overloadRetryInterval<<min(e.connection.failureCount, 8), maxOverloadRetryInterval)
-		retryAfter := mean/2 + rand.N(mean)
+		retryAfter := mean/2 + time.Duration(e.random.Int64N(int64(mean)))
 		e.handleConnectionError(now, &signaling.Error{Code: signaling.CodeOverloaded, Message: cause.Error(), RetryAfterMs: uint32(retryAfter.Milliseconds())})
 	default:
 		// A member also gets here after a refused handshake. It must find a gateway before it expires.
@@ -205,7 +204,7 @@ func (e *Engine) replaceConnection(now time.Duration, cause error, minDelay time
 	var delay time.Duration
 	if c.failureCount > 0 {
 		limit := min(minReconnectionDelay<<min(c.failureCount, 8), maxReconnectionDelay)
-		delay = limit/2 + rand.N(limit/2)
+		delay = limit/2 + time.Duration(e.random.Int64N(int64(limit/2)))
 	}
 	c.deadline = now + max(delay, minDelay)
 	if join := e.requests.join; join != nil && !join.isInFlight {
@@ -271,18 +270,18 @@ func (e *Engine) completeJoin(request *signaling.Join, joined *signaling.Joined)
 	c := &e.connection
 	c.isJoined, c.failureCount, c.joinDeadline, c.renewalTime = true, 0, never, never
 	e.meeting.memberIndex, e.meeting.isResyncPending = joined.MemberIndex, false
-	c.gatewayURLs, c.gatewayIndex = mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], joined.GatewayURLs, e.config.GatewayURLs), 0
+	c.gatewayURLs, c.gatewayIndex = e.mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], joined.GatewayURLs), 0
 	if request.Resume {
 		e.resendChangedTiles(request.Subscribe.Tiles)
 	}
 }
 
-// mergeGatewayURLs lists current, then announced from a random index, then configured, without
+// mergeGatewayURLs lists current, then announced from a random index, then the configured URLs, without
 // duplicates. The random index spreads the clients of a failed gateway.
-func mergeGatewayURLs(current string, announced, configured []string) []string {
-	offset := rand.N(max(len(announced), 1))
+func (e *Engine) mergeGatewayURLs(current string, announced []string) []string {
+	offset := e.random.IntN(max(len(announced), 1))
 	merged := []string{current}
-	for _, url := range slices.Concat(announced[offset:], announced[:offset], configured) {
+	for _, url := range slices.Concat(announced[offset:], announced[:offset], e.config.GatewayURLs) {
 		if !slices.Contains(merged, url) {
 			merged = append(merged, url)
 		}

@@ -3,7 +3,6 @@ package client
 import (
 	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
@@ -50,14 +49,14 @@ type connectivityChecker struct {
 	transactionMask uint64
 }
 
-func newConnectivityChecker(now time.Duration) connectivityChecker {
+func newConnectivityChecker(now time.Duration, transactionMask uint64) connectivityChecker {
 	return connectivityChecker{
 		lastArrivalTime:   now,
 		lastMediaTime:     -1,
 		unansweredSince:   never,
 		silenceReportTime: -1,
 		roundTripTime:     initialRoundTripTime,
-		transactionMask:   rand.Uint64(),
+		transactionMask:   transactionMask,
 	}
 }
 
@@ -84,7 +83,7 @@ func (t *transport) sendCheck(now time.Duration) {
 	c.lastCheckTime, c.unansweredSince = now, min(c.unansweredSince, now)
 	var id ice.TransactionID
 	binary.BigEndian.PutUint64(id[:], uint64(now)^c.transactionMask)
-	binary.BigEndian.PutUint32(id[8:], rand.Uint32())
+	binary.BigEndian.PutUint32(id[8:], t.engine.random.Uint32())
 	codec, buffer := stunCodecs.Get().(*ice.Codec), datagramBuffers.Get().(*datagramBuffer)
 	request := codec.AppendRequest(buffer[:0], id, t.localCredentials.UsernameFragment, t.description.credentials)
 	for _, candidate := range t.description.candidates {

@@ -1,11 +1,14 @@
 package client
 
 import (
-	"crypto/rand"
+	"cmp"
+	cryptorand "crypto/rand"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/system"
 )
 
 // never is the deadline of a timer that is not running.
@@ -28,6 +31,7 @@ type Engine struct {
 	meeting    meetingState
 	slots      slotMap
 	sessionID  string
+	random     *rand.Rand
 	config     Config
 }
 
@@ -42,7 +46,8 @@ func NewEngine(config Config, host Host, observer Observer) (*Engine, error) {
 	if _, err := loadCertificate(); err != nil {
 		return nil, err
 	}
-	engine := &Engine{host: host, observer: observer, scheduledDeadline: never, sessionID: rand.Text(), config: config}
+	engine := &Engine{host: host, observer: observer, scheduledDeadline: never, sessionID: cryptorand.Text(), config: config}
+	engine.random = rand.New(cmp.Or[rand.Source](config.Random, system.Real{}))
 	engine.connection = connectionState{gatewayURLs: config.GatewayURLs, deadline: never, joinDeadline: never, renewalTime: never}
 	engine.media.offerDeadline = never
 	return engine, nil

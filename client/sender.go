@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -41,8 +40,8 @@ type rtpStream struct {
 	lastTimestampTime time.Duration
 }
 
-func newRTPStream(ssrc uint32, payloadType uint8) rtpStream {
-	return rtpStream{ssrc: ssrc, payloadType: payloadType, nextIndex: 1 + rand.Uint64N(1<<14)}
+func (e *Engine) newRTPStream(ssrc uint32, payloadType uint8) rtpStream {
+	return rtpStream{ssrc: ssrc, payloadType: payloadType, nextIndex: 1 + e.random.Uint64N(1<<14)}
 }
 
 func (r *rtpStream) isActive(now time.Duration) bool {
@@ -72,13 +71,13 @@ func (t *transport) getSender(now time.Duration) *sender {
 		return t.sender
 	}
 	s := &sender{transport: t, pacingDeadline: never, reportDeadline: never}
-	s.audio = newRTPStream(getUplinkSSRC(signaling.SourceMicrophone), opusPayloadType)
+	s.audio = t.engine.newRTPStream(getUplinkSSRC(signaling.SourceMicrophone), opusPayloadType)
 	for index := range s.video {
 		stream, ssrc := &s.video[index], getUplinkSSRC(signaling.SourceCamera+signaling.SourceKind(index))
-		stream.rtpStream, stream.rtx = newRTPStream(ssrc, vp9PayloadType), newRTPStream(ssrc+1, rtxPayloadType)
-		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(rand.Uint32())
+		stream.rtpStream, stream.rtx = t.engine.newRTPStream(ssrc, vp9PayloadType), t.engine.newRTPStream(ssrc+1, rtxPayloadType)
+		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(t.engine.random.Uint32())
 	}
-	s.controller.Reset(now, congestion.Config{InitialKbps: t.engine.getPublisher().uplinkKbps, IsUplink: true, Seed: rand.Uint64()})
+	s.controller.Reset(now, congestion.Config{InitialKbps: t.engine.getPublisher().uplinkKbps, IsUplink: true, Seed: t.engine.random.Uint64()})
 	t.sender = s
 	return s
 }

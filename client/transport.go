@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"context"
 	"net/netip"
 	"slices"
 	"sync"
@@ -59,9 +58,13 @@ type transport struct {
 	finalFlight []byte
 }
 
+// handshakeHost is a Host that replaces dtls.Start.
+type handshakeHost interface {
+	StartHandshake(config dtls.Config, timeout time.Duration, onEnd func(dtls.Result, error)) dtls.Exchange
+}
+
 type pendingHandshake struct {
-	*dtls.Handshake
-	cancel         context.CancelFunc
+	dtls.Exchange
 	earlyDatagrams [][]byte
 }
 
@@ -97,7 +100,7 @@ func (t *transport) getReference() signaling.TransportReference {
 
 func (t *transport) startConnecting(now time.Duration, description remoteDescription) {
 	t.description, t.state, t.stateTime = description, TransportConnecting, now
-	t.checker = newConnectivityChecker(now)
+	t.checker = newConnectivityChecker(now, t.engine.random.Uint64())
 	t.sendCheck(now)
 	t.runTimers(now)
 	t.engine.emitEvent(now, TransportEvent{TransportReference: t.getReference(), State: t.state, Remote: description.candidates[0]})
@@ -137,8 +140,12 @@ func (t *transport) handleDTLS(remote netip.AddrPort, datagram []byte) {
 func (t *transport) startHandshake() {
 	host := t.engine.host
 	certificate, _ := loadCertificate() // NewEngine has checked the error.
-	ctx, cancel := context.WithCancel(context.Background())
-	handshake := dtls.NewHandshake(dtls.Config{
+	start := dtls.Start
+	if simulated, isSimulated := host.(handshakeHost); isSimulated {
+		start = simulated.StartHandshake
+	}
+	t.handshake = &pendingHandshake{}
+	t.handshake.Exchange = start(dtls.Config{
 		Role:              dtls.RoleServer,
 		Certificate:       certificate,
 		RemoteFingerprint: t.description.fingerprint,
@@ -149,13 +156,9 @@ func (t *transport) startHandshake() {
 				}
 			})
 		},
-	})
-	t.handshake = &pendingHandshake{Handshake: handshake, cancel: cancel}
-	go func() {
-		defer cancel()
-		result, err := handshake.Run(ctx)
+	}, handshakeTimeout, func(result dtls.Result, err error) {
 		host.PostTask(func(now time.Duration) { t.completeHandshake(now, result, err) })
-	}()
+	})
 }
 
 func (t *transport) completeHandshake(now time.Duration, result dtls.Result, err error) {
@@ -198,7 +201,7 @@ func (t *transport) runTimers(now time.Duration) {
 func (t *transport) releaseResources() {
 	t.state = TransportClosed
 	if t.handshake != nil {
-		t.handshake.cancel()
+		t.handshake.Cancel()
 	}
 	if t.receiver != nil {
 		t.receiver.discardPackets()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,16 +22,12 @@ const (
 type eventQueue struct {
 	// streamNumber increases with each stream that the forwarder accepts.
 	streamNumber uint64
+	onEvent      func()
 
 	mutex  sync.Mutex
 	events []*clusterpb.Event
 	// isClosed means that the stream has ended or overflowed; events are discarded.
 	isClosed bool
-	signal   chan struct{}
-}
-
-func newEventQueue(streamNumber uint64) *eventQueue {
-	return &eventQueue{streamNumber: streamNumber, signal: make(chan struct{}, 1)}
 }
 
 func (q *eventQueue) addEvent(event *clusterpb.Event) {
@@ -41,10 +36,7 @@ func (q *eventQueue) addEvent(event *clusterpb.Event) {
 	if q.isClosed = q.isClosed || len(q.events) == maxQueuedEventCount; !q.isClosed {
 		q.events = append(q.events, event)
 	}
-	select {
-	case q.signal <- struct{}{}:
-	default:
-	}
+	q.onEvent()
 }
 
 // takeEvents removes the next batch. It returns false if the queue has overflowed.
@@ -68,29 +60,34 @@ func (q *eventQueue) close() {
 // controlServer serves the gateways' command streams.
 type controlServer struct {
 	clusterpb.UnimplementedForwarderServer
-	registry    *registry
-	streamCount atomic.Uint64
+	core *Core
 }
 
 // Control implements clusterpb.ForwarderServer.
 func (c *controlServer) Control(stream clusterpb.Forwarder_ControlServer) error {
-	queue := newEventQueue(c.streamCount.Add(1))
-	defer queue.close()
+	signal := make(chan struct{}, 1)
+	control := c.core.OpenStream(func() {
+		select {
+		case signal <- struct{}{}:
+		default:
+		}
+	})
+	defer control.Close()
 	receiveError := make(chan error, 1)
-	go func() { receiveError <- c.receiveCommands(stream, queue) }()
+	go func() { receiveError <- c.receiveCommands(stream, control) }()
 	for {
 		select {
 		case err := <-receiveError:
 			return err
-		case <-queue.signal:
-			if err := sendEvents(stream, queue); err != nil {
+		case <-signal:
+			if err := sendEvents(stream, control); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer, queue *eventQueue) error {
+func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer, control ControlStream) error {
 	for {
 		batch, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -100,7 +97,10 @@ func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer
 			return err
 		}
 		for _, command := range batch.Commands {
-			if !c.registry.executeCommand(command, queue) {
+			for _, loop := range c.core.Loops {
+				loop.WaitForTaskCapacity()
+			}
+			if !control.ExecuteCommand(command) {
 				// If the gateway still uses this stream, it opens another and synchronizes.
 				return status.Error(codes.Aborted, "a newer stream of the same owner has commanded the meeting")
 			}
@@ -108,9 +108,9 @@ func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer
 	}
 }
 
-func sendEvents(stream clusterpb.Forwarder_ControlServer, queue *eventQueue) error {
+func sendEvents(stream clusterpb.Forwarder_ControlServer, control ControlStream) error {
 	for {
-		events, ok := queue.takeEvents()
+		events, ok := control.TakeEvents()
 		if !ok {
 			return status.Errorf(codes.ResourceExhausted, "more than %d events were unread", maxQueuedEventCount)
 		}

@@ -13,7 +13,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
-	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
@@ -34,7 +35,6 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 
 // testForwarder is a forwarder on loopback sockets whose lease and gateway the test controls.
 type testForwarder struct {
-	*relaySocket
 	t           *testing.T
 	registry    *registry
 	node        *clusterpb.Node
@@ -62,17 +62,21 @@ func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKb
 
 	f := &testForwarder{t: t, queue: newEventQueue(2), epochs: epochs{assignment: 10, owner: 10}}
 	f.node = &clusterpb.Node{Incarnation: incarnation, RelayAddress: datagrams.GetAddress().String()}
-	f.relaySocket = newRelaySocket(datagrams, []byte("cluster key"), f.HoldsLease)
-	loops := engine.NewLoops(engine.Config{Host: f, Certificate: certificate, MaxPaddingShare: 0.09}, sockets)
-	f.registry = newRegistry(registryConfig{loops, f.relaySocket, certificate.Fingerprint, []netip.Addr{loopback}, 443, limitKbps, 0.1})
+	cluster := config.NewCluster()
+	cluster.Forwarder.EgressLimitMbps, cluster.Placement.FailoverReserve = float64(limitKbps)/1000, 0.1
+	core := NewCore(CoreOptions{
+		System: system.Real{}, Cluster: cluster, Lease: f, MediaSockets: sockets, SendRelayDatagram: datagrams.Send,
+		ClusterKey: []byte("cluster key"), PublicAddresses: []netip.Addr{loopback}, TCPPort: 443, Certificate: certificate,
+	})
+	f.registry = core.registry
 	f.registry.startIncarnation(incarnation)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	for _, loop := range loops {
+	for _, loop := range core.Loops {
 		group.Go(func() { _ = loop.Run(ctx) })
 	}
-	group.Go(func() { _ = f.receiveDatagrams() })
+	group.Go(func() { core.relays.receiveDatagrams(datagrams) })
 	t.Cleanup(func() {
 		cancel()
 		require.NoError(t, datagrams.Close())
@@ -80,6 +84,10 @@ func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKb
 		closeSockets(t, sockets...)
 	})
 	return f
+}
+
+func newEventQueue(streamNumber uint64) *eventQueue {
+	return &eventQueue{streamNumber: streamNumber, onEvent: func() {}}
 }
 
 func closeSockets(t *testing.T, sockets ...udp.Socket) {

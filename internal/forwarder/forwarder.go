@@ -14,12 +14,12 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
-	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
+	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 )
 
@@ -48,13 +48,11 @@ type Options struct {
 	DrainTimeout time.Duration
 }
 
-// forwarder is the state of one process. It implements engine.Host.
+// forwarder is the state of one process.
 type forwarder struct {
 	*membership.Membership
-	*relaySocket
+	*Core
 	environment *node.Environment
-	loops       []*engine.Loop
-	registry    *registry
 	providers   *providerexchange.Client
 	relief      reliefRequester
 	collections collectionDeferrer
@@ -89,31 +87,22 @@ func newForwarder(
 	environment *node.Environment, options Options, certificate *dtls.Certificate, sockets *ports, providers *providerexchange.Client,
 ) *forwarder {
 	f := &forwarder{environment: environment, providers: providers, collections: make(collectionDeferrer)}
-	f.relaySocket = newRelaySocket(sockets.relay, environment.Secrets.ClusterKey, func() bool { return f.HoldsLease() })
-	limitKbps := uint64(math.Ceil(environment.Config.Forwarder.EgressLimitMbps * 1000))
-	loopConfig := engine.Config{
-		Host:            f,
-		Certificate:     certificate,
-		Egress:          overload.NewEgressLimiter(limitKbps),
-		Cores:           engine.ListPermittedCores(),
-		MaxPaddingShare: environment.Config.Forwarder.MaxPaddingShare,
-		OnOverload:      f.handleOverload,
-	}
-	if !environment.Config.Forwarder.DisableProviderGroups {
-		loopConfig.Providers = providers
-	}
-	f.loops = engine.NewLoops(loopConfig, sockets.media)
-	f.registry = newRegistry(registryConfig{
-		loops:           f.loops,
-		relays:          f.relaySocket,
-		fingerprint:     certificate.Fingerprint,
-		publicAddresses: options.PublicAddresses,
-		tcpPort:         sockets.bridge.GetAddress().Port(),
-		limitKbps:       limitKbps,
-		failoverReserve: environment.Config.Placement.FailoverReserve,
+	f.Core = NewCore(CoreOptions{
+		System:            system.Real{},
+		Cluster:           environment.Config,
+		Lease:             f,
+		MediaSockets:      sockets.media,
+		SendRelayDatagram: sockets.relay.Send,
+		ClusterKey:        environment.Secrets.ClusterKey,
+		PublicAddresses:   options.PublicAddresses,
+		TCPPort:           sockets.bridge.GetAddress().Port(),
+		Certificate:       certificate,
+		Cores:             engine.ListPermittedCores(),
+		Providers:         providers,
+		OnOverload:        f.handleOverload,
 	})
 	f.createMembership(sockets.control.Addr().String(), sockets.relay.GetAddress().String())
-	environment.Metrics.MustRegister(&metricsCollector{f.loops, f.registry, sockets.bridge})
+	environment.Metrics.MustRegister(&metricsCollector{f.Loops, f.registry, sockets.bridge})
 	return f
 }
 
@@ -122,13 +111,13 @@ func (f *forwarder) serve(ctx context.Context, sockets *ports, drainTimeout time
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	group, serveContext := errgroup.WithContext(serveContext)
-	for _, loop := range f.loops {
+	for _, loop := range f.Loops {
 		group.Go(func() error { return loop.Run(serveContext) })
 	}
 	server := f.environment.Network.NewServer(pki.RoleGateway)
-	clusterpb.RegisterForwarderServer(server, &controlServer{registry: f.registry})
+	clusterpb.RegisterForwarderServer(server, &controlServer{core: f.Core})
 	group.Go(func() error { return server.Serve(sockets.control) })
-	group.Go(f.receiveDatagrams)
+	group.Go(func() error { f.relays.receiveDatagrams(sockets.relay); return nil })
 	group.Go(func() error { f.relief.run(serveContext, f.environment.GlobalLeader); return nil })
 	group.Go(func() error { f.collections.run(serveContext); return nil })
 	group.Go(func() error { f.providers.Run(serveContext); return nil })

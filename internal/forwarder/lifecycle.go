@@ -21,22 +21,15 @@ const (
 func (f *forwarder) createMembership(controlAddress, relayAddress string) {
 	f.relief = make(reliefRequester, 1)
 	f.Membership = membership.New(f.environment, membership.Options{
-		Registration: &clusterpb.RegisterNodeRequest{Node: &clusterpb.Node{
-			Role:           clusterpb.NodeRole_NODE_ROLE_FORWARDER,
-			Name:           f.environment.Name,
-			Zone:           f.environment.Zone,
-			ControlAddress: controlAddress,
-			RelayAddress:   relayAddress,
-			CapacityKbps:   f.registry.getCapacityKbps(),
-		}},
-		HasProgress: f.hasProgress,
-		CollectLoad: f.collectLoad,
-		OnEvent:     f.handleMembershipEvent,
+		Registration: &clusterpb.RegisterNodeRequest{Node: f.BuildRegistration(f.environment.Name, f.environment.Zone, controlAddress, relayAddress)},
+		HasProgress:  f.HasProgress,
+		CollectLoad:  f.collectLoad,
+		OnEvent:      f.handleMembershipEvent,
 	})
 }
 
 func (f *forwarder) collectLoad() *clusterpb.LoadReport {
-	load := f.registry.collectLoad(time.Now())
+	load := f.CollectLoad()
 	f.relief.offerLoad(load)
 	return &clusterpb.LoadReport{Forwarder: load}
 }
@@ -46,19 +39,10 @@ func (f *forwarder) handleOverload() {
 	f.collections.requestDeferral()
 }
 
-func (f *forwarder) hasProgress() bool {
-	for _, loop := range f.loops {
-		if !loop.HasProgress() {
-			return false
-		}
-	}
-	return true
-}
-
 func (f *forwarder) handleMembershipEvent(event membership.Event) {
 	switch event.Kind {
 	case membership.Registered:
-		f.registry.startIncarnation(event.Incarnation)
+		f.StartIncarnation(event.Incarnation)
 	case membership.Fenced:
 		f.registry.endIncarnation()
 	case membership.Acquired, membership.Expired:
@@ -70,7 +54,7 @@ func (f *forwarder) handleMembershipEvent(event membership.Event) {
 func (f *forwarder) drainMeetings(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	f.registry.startDraining()
+	f.StartDraining()
 	f.RequestLoadReport()
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
@@ -83,7 +67,7 @@ func (f *forwarder) drainMeetings(ctx context.Context, timeout time.Duration) {
 		if f.HoldsLease() {
 			lastLeasedTime = time.Now()
 		}
-		meetingCount := f.registry.countMeetings()
+		meetingCount := f.CountMeetings()
 		if meetingCount == 0 {
 			return
 		}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
 func (r *registry) getCapacityKbps() uint64 {
@@ -32,7 +32,7 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 	elapsedMs := uint64(max(now.Sub(r.loadTime), 250*time.Millisecond).Milliseconds())
 	r.loadTime, r.relayKbps = now, 0
 	report := &clusterpb.ForwarderLoad{Incarnation: r.incarnation, Draining: r.isDraining}
-	for _, m := range r.meetings {
+	for _, m := range ordered.Entries(r.meetings) {
 		r.releaseUncommitted(m, now)
 		m.clientKbps = (m.clientKbps + m.usage.ClientBytes.Swap(0)*8/elapsedMs) / 2
 		m.relayKbps = (m.relayKbps + m.usage.RelayBytes.Swap(0)*8/elapsedMs) / 2
@@ -54,7 +54,7 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 	maps.DeleteFunc(r.closedMeetings, func(_ string, m closedMeeting) bool { return now.Sub(m.closeTime) > closedMeetingLifetime })
 
 	r.load = overload.Load{LoopCount: len(r.loops), LimitKbps: r.limitKbps, CommittedKbps: report.CommittedKbps, MeasuredKbps: report.MeasuredKbps}
-	cpuTime := clock.ReadProcessCPUTime()
+	cpuTime := r.system.ReadProcessCPUTime()
 	r.load.CPUShare, r.cpuTime = float64((cpuTime-r.cpuTime).Milliseconds())/float64(elapsedMs)/float64(len(r.loops)), cpuTime
 	for _, loop := range r.loops {
 		statistics := loop.GetStatistics()
@@ -68,7 +68,7 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 }
 
 func (r *registry) releaseUncommitted(m *meeting, now time.Time) {
-	for key, transport := range m.transports {
+	for key, transport := range m.listTransports() {
 		if !transport.isCommitted && now.Sub(transport.admitTime) > commitTimeout {
 			r.releaseTransport(m, key)
 		}

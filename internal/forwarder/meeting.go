@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
 // meeting is the control state of one meeting. The registry's mutex guards it.
@@ -29,6 +31,10 @@ type meeting struct {
 	clientKbps, relayKbps uint64
 	// guaranteedKbps is that of this forwarder in the assignment.
 	guaranteedKbps uint64
+}
+
+func (m *meeting) listTransports() iter.Seq2[engine.SessionKey, *transport] {
+	return ordered.SortEntries(m.transports, engine.SessionKey.Compare)
 }
 
 func (m *meeting) emitEvent(event *clusterpb.Event) {
@@ -86,7 +92,7 @@ func (r *registry) ensureMeeting(meetingID string, sender epochs) *meeting {
 func (r *registry) reconcileTransports(m *meeting, memberIndexes []uint32) *clusterpb.MeetingSynced {
 	slices.Sort(memberIndexes)
 	synced := &clusterpb.MeetingSynced{}
-	for key, transport := range m.transports {
+	for key, transport := range m.listTransports() {
 		if _, isMember := slices.BinarySearch(memberIndexes, key.MemberIndex); isMember && transport.isCommitted {
 			synced.Transports = append(synced.Transports, key.ConvertToProto())
 		} else {

@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 )
 
@@ -21,6 +22,7 @@ import (
 const closedMeetingLifetime = 10 * time.Minute
 
 type registryConfig struct {
+	system          system.System
 	loops           []*engine.Loop
 	relays          *relaySocket
 	fingerprint     dtls.Fingerprint
@@ -71,19 +73,23 @@ func newRegistry(config registryConfig) *registry {
 		closedMeetings: map[string]closedMeeting{},
 		ledger:         admission.NewLedger(len(config.loops)),
 		load:           overload.Load{LoopCount: len(config.loops), LimitKbps: config.limitKbps},
-		loadTime:       time.Now(),
+		loadTime:       config.system.ReadWallClock(),
 	}
 }
 
 func newRefusal(code signaling.ErrorCode, format string, arguments ...any) *clusterpb.Event {
 	refusal := &clusterpb.Refusal{Code: string(code), Message: fmt.Sprintf(format, arguments...)}
-	switch code {
-	case signaling.CodeOverloaded:
-		refusal.RetryAfterMs = 1000 + rand.Uint32N(2000)
-	case signaling.CodeUnavailable:
-		refusal.RetryAfterMs = 100 + rand.Uint32N(200)
-	}
 	return &clusterpb.Event{Kind: &clusterpb.Event_Refusal{Refusal: refusal}}
+}
+
+// addRetryInterval completes a refusal after which a retry can succeed. refusal may be nil.
+func (r *registry) addRetryInterval(refusal *clusterpb.Refusal) {
+	switch signaling.ErrorCode(refusal.GetCode()) {
+	case signaling.CodeOverloaded:
+		refusal.RetryAfterMs = 1000 + rand.New(r.system).Uint32N(2000)
+	case signaling.CodeUnavailable:
+		refusal.RetryAfterMs = 100 + rand.New(r.system).Uint32N(200)
+	}
 }
 
 // executeCommand applies one command and answers it on queue. It returns false,
@@ -92,6 +98,7 @@ func (r *registry) executeCommand(command *clusterpb.Command, queue *eventQueue)
 	sendAnswer := func(answer *clusterpb.Event) {
 		if command.RequestId != 0 {
 			answer.MeetingId, answer.RequestId = command.MeetingId, command.RequestId
+			r.addRetryInterval(answer.GetRefusal())
 			queue.addEvent(answer)
 		}
 	}
@@ -141,7 +148,7 @@ func (r *registry) checkEpochs(command *clusterpb.Command, newest epochs) *clust
 
 // closeMeeting calls onClosed once no loop can send another packet of the meeting.
 func (r *registry) closeMeeting(meetingID string, sender epochs, onClosed func()) {
-	r.closedMeetings[meetingID] = closedMeeting{sender, time.Now()}
+	r.closedMeetings[meetingID] = closedMeeting{sender, r.system.ReadWallClock()}
 	r.removeMeeting(meetingID, onClosed)
 }
 

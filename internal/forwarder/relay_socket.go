@@ -14,11 +14,12 @@ import (
 )
 
 // relaySocket exchanges encrypted relay messages with the other forwarders of this forwarder's meetings.
+// It implements engine.Host.
 type relaySocket struct {
-	socket     *clusternet.DatagramSocket
-	clusterKey []byte
-	holdsLease func() bool
-	buffers    sync.Pool
+	Lease
+	sendDatagram func([]byte, netip.AddrPort)
+	clusterKey   []byte
+	buffers      sync.Pool
 
 	mutex       sync.RWMutex
 	incarnation uint64
@@ -39,14 +40,14 @@ type relayedMeeting struct {
 	peers       []*relayPeer
 }
 
-func newRelaySocket(socket *clusternet.DatagramSocket, clusterKey []byte, holdsLease func() bool) *relaySocket {
+func newRelaySocket(sendDatagram func([]byte, netip.AddrPort), clusterKey []byte, lease Lease) *relaySocket {
 	return &relaySocket{
-		socket:     socket,
-		clusterKey: clusterKey,
-		holdsLease: holdsLease,
-		buffers:    sync.Pool{New: func() any { return new([udp.MaxDatagramBytes]byte) }},
-		peers:      map[uint64]*relayPeer{},
-		meetings:   map[relay.MeetingKey]relayedMeeting{},
+		sendDatagram: sendDatagram,
+		clusterKey:   clusterKey,
+		Lease:        lease,
+		buffers:      sync.Pool{New: func() any { return new([udp.MaxDatagramBytes]byte) }},
+		peers:        map[uint64]*relayPeer{},
+		meetings:     map[relay.MeetingKey]relayedMeeting{},
 	}
 }
 
@@ -107,27 +108,32 @@ func (r *relaySocket) SendRelayMessage(incarnation uint64, message []byte) {
 	}
 	buffer, _ := r.buffers.Get().(*[udp.MaxDatagramBytes]byte)
 	defer r.buffers.Put(buffer)
-	if datagram := peer.cipher.Seal(buffer[:0], message); r.holdsLease() {
-		r.socket.Send(datagram, peer.address)
+	if datagram := peer.cipher.Seal(buffer[:0], message); r.HoldsLease() {
+		r.sendDatagram(datagram, peer.address)
 	}
 }
 
-// receiveDatagrams passes authenticated messages to their meeting's primary loop, until the socket closes.
-func (r *relaySocket) receiveDatagrams() error {
+// receiveDatagrams returns when socket closes.
+func (r *relaySocket) receiveDatagrams(socket *clusternet.DatagramSocket) {
 	buffer := make([]byte, udp.MaxDatagramBytes)
 	for {
-		length, _, err := r.socket.Receive(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return nil
+		if length, _, err := socket.Receive(buffer); err == nil {
+			r.handleDatagram(buffer[:length])
+		} else if errors.Is(err, net.ErrClosed) {
+			return
 		}
-		peer := r.findPeer(relay.PeekSender(buffer[:max(length, 0)]))
-		if err != nil || peer == nil {
-			continue
-		}
-		if message, err := peer.cipher.Open(buffer[:length]); err == nil {
-			if loop := r.findPrimaryLoop(relay.PeekMeetingKey(message)); loop != nil {
-				loop.DeliverRelayMessage(peer.incarnation, message)
-			}
+	}
+}
+
+// handleDatagram passes an authenticated message to its meeting's primary loop.
+func (r *relaySocket) handleDatagram(datagram []byte) {
+	peer := r.findPeer(relay.PeekSender(datagram))
+	if peer == nil {
+		return
+	}
+	if message, err := peer.cipher.Open(datagram); err == nil {
+		if loop := r.findPrimaryLoop(relay.PeekMeetingKey(message)); loop != nil {
+			loop.DeliverRelayMessage(peer.incarnation, message)
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 		cost:        cost,
 		reservation: cost,
 		parameters:  admit.Parameters,
-		admitTime:   time.Now(),
+		admitTime:   r.system.ReadWallClock(),
 	}
 	m.transports[key] = added
 	r.ledger.AddCost(added.loopIndex, cost)

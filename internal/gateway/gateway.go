@@ -32,6 +32,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/web"
 )
 
@@ -123,6 +124,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		cluster:     &clusterView{zone: environment.Zone},
 	}
 	g.registry = newRegistry(&meeting.Services{
+		System:               system.Real{},
 		GatewayName:          environment.Name,
 		RosterOptions:        roster.Options{MemberTimeout: environment.Config.Gateway.MemberTimeout},
 		Rosters:              rosters,

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -70,7 +69,7 @@ func (l *Loop) advanceProviderGroups() {
 
 // startBandwidthEstimation runs when the handshake completes.
 func (s *session) startBandwidthEstimation() {
-	s.bandwidth.controller.Reset(s.loop.now, congestion.Config{InitialKbps: s.config.InitialEstimateKbps, Seed: rand.Uint64()})
+	s.bandwidth.controller.Reset(s.loop.now, congestion.Config{InitialKbps: s.config.InitialEstimateKbps, Seed: s.loop.config.System.Uint64()})
 	if s.config.InitialEstimateKbps > 0 && !s.config.IsSuccessor {
 		s.bandwidth.reservationEndTime = s.loop.now + failoverReservationDuration
 	}
@@ -82,7 +81,7 @@ func (s *session) noteAddressChange() {
 	s.nextAllocationTime = 0
 	s.leaveProviderGroup()
 	if providers := s.loop.config.Providers; providers != nil {
-		s.loop.providerGroups.tracker.Join(&s.bandwidth.member, providers.FindKey(s.address.Addr()), uint64(s.meeting.state.Key), rand.Uint64())
+		s.loop.providerGroups.tracker.Join(&s.bandwidth.member, providers.FindKey(s.address.Addr()), uint64(s.meeting.state.Key), s.loop.config.System.Uint64())
 	}
 }
 

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"runtime"
-	"time"
 )
 
 // A loop binds itself to its own core above both bindUtilization and minBoundSessionCount, until it
@@ -50,6 +49,6 @@ func (l *Loop) sleepForPollInterval() {
 	if l.isBound {
 		sleepThread(pollInterval)
 	} else {
-		time.Sleep(pollInterval)
+		l.config.System.Sleep(pollInterval)
 	}
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"net/netip"
 	"slices"
 	"time"
@@ -31,9 +30,8 @@ type connection struct {
 	addressChangeTime time.Duration
 
 	isHandshakeQueued bool
-	// handshake and cancelHandshake are set while the handshake runs.
-	handshake       *dtls.Handshake
-	cancelHandshake context.CancelFunc
+	// handshake is set while it runs.
+	handshake dtls.Exchange
 	// handshakeInput waits for the handshake's next step.
 	handshakeInput [][]byte
 	earlyDatagrams []earlyDatagram
@@ -154,8 +152,8 @@ func (s *session) selectAddress(address netip.AddrPort) {
 }
 
 func (s *session) releaseConnection() {
-	if s.connection.cancelHandshake != nil {
-		s.connection.cancelHandshake()
+	if s.connection.handshake != nil {
+		s.connection.handshake.Cancel()
 	}
 	for _, address := range s.connection.addresses {
 		s.unregisterAddress(address)

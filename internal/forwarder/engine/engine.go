@@ -8,6 +8,7 @@
 package engine
 
 import (
+	"cmp"
 	"net/netip"
 	"sync/atomic"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/providergroup"
+	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
@@ -42,8 +44,12 @@ type ProviderExchange interface {
 
 // Config is shared by the loops of one forwarder.
 type Config struct {
+	// System is the only source of time and randomness. The default is system.Real.
+	System      system.System
 	Host        Host
 	Certificate *dtls.Certificate
+	// StartHandshake is dtls.Start by default.
+	StartHandshake dtls.StartFunc
 	// Egress limits the bytes of all loops together.
 	Egress *overload.EgressLimiter
 	// MaxPaddingShare is the most padding that may be added to save system call work, as a share of a viewer's bytes.
@@ -58,6 +64,12 @@ type Config struct {
 
 // NewLoops returns one loop for each socket. The caller runs them and closes the sockets afterwards.
 func NewLoops(config Config, sockets []udp.Socket) []*Loop {
+	if config.System == nil {
+		config.System = system.Real{}
+	}
+	if config.StartHandshake == nil {
+		config.StartHandshake = dtls.Start
+	}
 	loops := make([]*Loop, len(sockets))
 	for index, socket := range sockets {
 		loops[index] = newLoop(config, index, socket, loops)
@@ -105,6 +117,11 @@ type Usage struct {
 type SessionKey struct {
 	MemberIndex uint32
 	TransportID uint16
+}
+
+// Compare orders keys by member and then by transport.
+func (k SessionKey) Compare(other SessionKey) int {
+	return cmp.Or(cmp.Compare(k.MemberIndex, other.MemberIndex), cmp.Compare(k.TransportID, other.TransportID))
 }
 
 // ConvertToProto returns the key as the control protocol writes it.
@@ -190,6 +207,13 @@ func (l *Loop) WaitForTasks() {
 	select {
 	case <-done:
 	case <-l.ended:
+	}
+}
+
+// WaitForTaskCapacity blocks while maxInboxTaskCount tasks are queued. Whoever turns input into tasks calls it first.
+func (l *Loop) WaitForTaskCapacity() {
+	if l.inbox.countTasks() >= maxInboxTaskCount {
+		l.WaitForTasks()
 	}
 }
 

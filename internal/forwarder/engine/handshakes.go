@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -139,7 +138,8 @@ func (s *session) queueHandshakeInput(datagram []byte) (isQueued bool) {
 
 func (s *session) startHandshake() {
 	loop := s.loop
-	handshake := dtls.NewHandshake(dtls.Config{
+	loop.handshakes.group.Add(1)
+	s.connection.handshake = loop.config.StartHandshake(dtls.Config{
 		Role:              dtls.RoleClient,
 		Certificate:       loop.config.Certificate,
 		RemoteFingerprint: dtls.Fingerprint(s.config.Parameters.RemoteFingerprint),
@@ -151,19 +151,15 @@ func (s *session) startHandshake() {
 			})
 		},
 		OnIdle: func() { loop.postTask(func() { loop.handshakes.endStep(s) }) },
-	})
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-	s.connection.handshake, s.connection.cancelHandshake = handshake, cancel
-	loop.handshakes.group.Go(func() {
-		defer cancel()
-		result, err := handshake.Run(ctx)
+	}, handshakeTimeout, func(result dtls.Result, err error) {
+		defer loop.handshakes.group.Done()
 		loop.postTask(func() { s.finishHandshake(result, err) })
 	})
 }
 
 func (s *session) finishHandshake(result dtls.Result, err error) {
 	earlyDatagrams := s.connection.earlyDatagrams
-	s.connection.handshake, s.connection.cancelHandshake, s.connection.handshakeInput, s.connection.earlyDatagrams = nil, nil, nil, nil
+	s.connection.handshake, s.connection.handshakeInput, s.connection.earlyDatagrams = nil, nil, nil
 	s.loop.handshakes.endStep(s)
 	if s.isClosed {
 		return

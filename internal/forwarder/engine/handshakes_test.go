@@ -88,7 +88,7 @@ func TestHandshakesThatStopReadingDelayOthersOnlyUntilTheStepTimeout(t *testing.
 	s := newSimulation(1, minStepLimit+1, 0)
 	for _, viewer := range s.viewers {
 		// A handshake that does not run never reads its input.
-		viewer.session.connection.handshake = dtls.NewHandshake(dtls.Config{})
+		viewer.session.connection.handshake = idleExchange{}
 		viewer.session.queueHandshakeInput([]byte{22})
 	}
 	s.loop.advanceHandshakes()
@@ -103,7 +103,7 @@ func TestStepLimitFollowsTheShareOfWaitingSessions(t *testing.T) {
 	for waitingCount, expectedStepCount := range map[int]int{20: minStepLimit, 100: 8, 300: maxStepLimit} {
 		s := newSimulation(1, sessionCount, 0)
 		for _, viewer := range s.viewers[:waitingCount+1] {
-			viewer.session.connection.handshake = dtls.NewHandshake(dtls.Config{})
+			viewer.session.connection.handshake = idleExchange{}
 			viewer.session.queueHandshakeInput([]byte{22})
 		}
 		s.loop.advanceHandshakes()
@@ -123,3 +123,8 @@ func TestPublishersStartTheirHandshakesBeforeViewers(t *testing.T) {
 		require.Same(t, sessions[expectedIndex], queue.unstarted[index])
 	}
 }
+
+type idleExchange struct{}
+
+func (idleExchange) DeliverDatagram([]byte) {}
+func (idleExchange) Cancel()                {}

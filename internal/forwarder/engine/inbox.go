@@ -5,8 +5,12 @@ import (
 	"sync/atomic"
 )
 
-// maxInboxBytes bounds the relay messages queued for a stalled loop. Further ones count as packet loss.
-const maxInboxBytes = 8 << 20
+const (
+	// maxInboxBytes bounds the relay messages queued for a stalled loop. Further ones count as packet loss.
+	maxInboxBytes = 8 << 20
+	// maxInboxTaskCount holds the commands of a full loop's failover. No task may be dropped, so the control streams wait.
+	maxInboxTaskCount = 16384
+)
 
 // inbox carries tasks and relay messages from other goroutines to a loop.
 type inbox struct {
@@ -32,6 +36,12 @@ func (i *inbox) appendTask(task func()) {
 	defer i.mutex.Unlock()
 	i.pending.tasks = append(i.pending.tasks, task)
 	i.hasContent.Store(true)
+}
+
+func (i *inbox) countTasks() int {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return len(i.pending.tasks)
 }
 
 func (i *inbox) appendMessage(sender Peer, message []byte) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
@@ -33,11 +34,6 @@ const (
 	// stallTimeout is how long a loop may be overdue before the forwarder stops renewing its lease.
 	stallTimeout = 500 * time.Millisecond
 )
-
-// clockOrigin precedes the start of the process, so that no time is near zero, the value of unset times.
-var clockOrigin = time.Now().Add(-time.Hour)
-
-func readClock() time.Duration { return time.Since(clockOrigin) }
 
 // Loop is one event loop. Its unexported fields and methods belong to the goroutine of Run.
 type Loop struct {
@@ -90,13 +86,13 @@ type Loop struct {
 }
 
 func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loop {
-	now := readClock()
+	now := config.System.ReadClock()
 	l := &Loop{
 		config:             config,
 		index:              index,
 		socket:             socket,
 		siblings:           siblings,
-		readClock:          readClock,
+		readClock:          config.System.ReadClock,
 		now:                now,
 		meetings:           map[relay.MeetingKey]*meeting{},
 		sessionsByAddress:  map[netip.AddrPort]*session{},
@@ -111,7 +107,7 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 }
 
 // HasProgress reports whether the loop is running on schedule, even if saturated.
-func (l *Loop) HasProgress() bool { return readClock() < time.Duration(l.progressDeadline.Load()) }
+func (l *Loop) HasProgress() bool { return l.readClock() < time.Duration(l.progressDeadline.Load()) }
 
 // Run serves the loop's socket until ctx ends or the socket fails.
 func (l *Loop) Run(ctx context.Context) error {
@@ -120,7 +116,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, l.socket.Wake)()
 	defer l.handshakes.group.Wait()
 	defer func() {
-		for _, meeting := range l.meetings {
+		for _, meeting := range ordered.Entries(l.meetings) {
 			meeting.close()
 		}
 	}()
@@ -225,14 +221,14 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 	}
 	wakeTime = l.handshakes.findNextTime(wakeTime)
 	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
-	startTime := readClock()
+	startTime := l.readClock()
 	if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
 		wakeTime = startTime + pollInterval
 		l.sleepForPollInterval()
 	} else if wakeTime > startTime {
 		l.socket.Wait(wakeTime - startTime)
 	}
-	l.governor.ObserveWait(readClock()-startTime, wakeTime-startTime)
+	l.governor.ObserveWait(l.readClock()-startTime, wakeTime-startTime)
 }
 
 func (l *Loop) runMaintenance() {
@@ -244,7 +240,7 @@ func (l *Loop) runMaintenance() {
 	l.updateGovernor()
 	l.updateBinding()
 	l.batching = selectBatching(l.now, &l.governor)
-	for _, meeting := range l.meetings {
+	for _, meeting := range ordered.Entries(l.meetings) {
 		meeting.runMaintenance()
 	}
 	l.publishStatistics()

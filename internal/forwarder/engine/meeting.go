@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/speaker"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
 // meeting is the part of a meeting that one loop serves.
@@ -35,6 +38,27 @@ func newMeeting(loop *Loop) *meeting {
 	}
 }
 
+func (m *meeting) listSessions() iter.Seq2[SessionKey, *session] {
+	return ordered.SortEntries(m.sessions, SessionKey.Compare)
+}
+
+func (m *meeting) listStreams() iter.Seq2[relay.StreamID, *stream] {
+	return ordered.SortEntries(m.streams, func(a, b relay.StreamID) int {
+		return cmp.Or(cmp.Compare(a.SourceID, b.SourceID), cmp.Compare(a.Generation, b.Generation))
+	})
+}
+
+// listSessions yields the sessions of all meetings. The keys of sessionsByFragment are random, so they give no order.
+func (l *Loop) listSessions(yield func(*session) bool) {
+	for _, meeting := range ordered.Entries(l.meetings) {
+		for _, session := range meeting.listSessions() {
+			if !yield(session) {
+				return
+			}
+		}
+	}
+}
+
 func (m *meeting) applyState(state MeetingState) {
 	m.state = state
 	upstreams := make(map[relay.StreamID]Peer, len(state.Routes))
@@ -42,14 +66,14 @@ func (m *meeting) applyState(state MeetingState) {
 		upstreams[route.Stream] = route.Upstream
 		m.ensureStream(route.Stream).isTeacher = route.IsTeacher
 	}
-	for id, stream := range m.streams {
+	for id, stream := range m.listStreams() {
 		upstream, isRouted := upstreams[id]
 		stream.links = slices.DeleteFunc(stream.links, func(l link) bool { return !m.acceptsPeer(l.peer) })
 		stream.setRoute(upstream, isRouted)
 	}
 	if state.RepeatEvents {
 		m.reportedSpeaker = relay.StreamID{}
-		for _, session := range m.sessions {
+		for _, session := range m.listSessions() {
 			session.repeatEvents()
 		}
 	}
@@ -74,24 +98,24 @@ func (m *meeting) ensureStream(id relay.StreamID) *stream {
 }
 
 func (m *meeting) close() {
-	for _, stream := range m.streams {
+	for _, stream := range m.listStreams() {
 		stream.setRoute(Peer{}, false)
 	}
-	for _, session := range m.sessions {
+	for _, session := range m.listSessions() {
 		session.close()
 	}
 	m.loop.flushRelayBundles()
 }
 
 func (m *meeting) runMaintenance() {
-	for _, session := range m.sessions {
+	for _, session := range m.listSessions() {
 		session.checkSilence()
 		session.checkHandOver()
 	}
-	for _, stream := range m.streams {
+	for _, stream := range m.listStreams() {
 		stream.expireLinks()
 	}
-	for id, source := range m.sources {
+	for id, source := range ordered.Entries(m.sources) {
 		source.refreshRates()
 		source.recomputeDemand()
 		if source.streamCount == 0 && len(source.subscribers) == 0 {
@@ -107,7 +131,7 @@ func (m *meeting) runMaintenance() {
 func (m *meeting) observeAudio(stream *stream, level uint8) bool {
 	sourceID := stream.id.SourceID
 	if m.speakers.ObservePacket(m.loop.now, sourceID, level, stream.isTeacher) {
-		for _, session := range m.sessions {
+		for _, session := range m.listSessions() {
 			session.assignAudioSlots()
 		}
 	}

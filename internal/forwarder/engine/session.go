@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
 
@@ -91,7 +92,7 @@ func (m *meeting) addSession(config SessionConfig) {
 	if len(m.sessions) == 1 {
 		// The first session on a loop needs the audio sources, and the loop may have been idle.
 		m.loop.nextMaintenanceTime = min(m.loop.nextMaintenanceTime, m.loop.now+maintenanceInterval)
-		for _, source := range m.sources {
+		for _, source := range ordered.Entries(m.sources) {
 			source.recomputeDemand()
 		}
 	}

@@ -41,7 +41,7 @@ func (l *Loop) observeLateness(lateness time.Duration) {
 		return
 	}
 	l.reportOverload()
-	for _, session := range l.sessionsByFragment {
+	for session := range l.listSessions {
 		if session.isConnected() {
 			session.allocateLayers()
 			session.requestKeyframes()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
 // Coordinator is the media state of one meeting at its owner. It is not safe for concurrent use.
@@ -117,13 +118,13 @@ func (c *Coordinator) Flush(now time.Duration) Effects {
 
 // Tick handles timeouts. The caller calls it about twice a second.
 func (c *Coordinator) Tick(now time.Duration) {
-	for _, admitting := range c.requests {
+	for _, admitting := range ordered.Entries(c.requests) {
 		if f := admitting.forwarder; now >= admitting.deadline {
 			c.failAdmission(admitting, errNoForwarder)
 			c.probeForwarder(now, f)
 		}
 	}
-	for expired := range c.expiring {
+	for expired := range ordered.SortEntries(c.expiring, compareTransports) {
 		if now >= expired.releaseTime {
 			c.releaseTransport(expired)
 			c.queueMove(expired.member)

@@ -58,9 +58,11 @@ func (f *forwarder) attachTransport(t *transport) {
 
 // listTransports returns a copy of the transports, in the order in which the members joined.
 func (f *forwarder) listTransports() []*transport {
-	return slices.SortedFunc(maps.Keys(f.transports), func(a, b *transport) int {
-		return cmp.Or(cmp.Compare(a.member.Index, b.member.Index), cmp.Compare(a.id, b.id))
-	})
+	return slices.SortedFunc(maps.Keys(f.transports), compareTransports)
+}
+
+func compareTransports(a, b *transport) int {
+	return cmp.Or(cmp.Compare(a.member.Index, b.member.Index), cmp.Compare(a.id, b.id))
 }
 
 func (c *Coordinator) findForwarder(incarnation uint64) *forwarder {
@@ -161,7 +163,7 @@ func (c *Coordinator) sendRosterSync(now time.Duration, f *forwarder) {
 		}
 	}
 	f.requestID, f.requestTime, f.isRefused = c.sendRequest(f, c.buildSync(roster)), now, false
-	for t := range f.transports {
+	for _, t := range f.listTransports() {
 		c.sendSubscription(t, t.member.subscription)
 	}
 }

@@ -85,7 +85,7 @@ func (m *Meeting) handleChat(client *Client, message *Message) {
 	default:
 		s.lastChatRequestID, b.isPending = message.RequestID, true
 		b.chat = append(b.chat, signaling.ChatMessage{
-			ParticipantID: s.key.participantID, Name: client.claims.Name, Text: message.Chat.Text, UnixMs: time.Now().UnixMilli(),
+			ParticipantID: s.key.participantID, Name: client.claims.Name, Text: message.Chat.Text, UnixMs: m.services.System.ReadWallClock().UnixMilli(),
 		})
 	}
 	client.send(&signaling.ServerMessage{RequestID: message.RequestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: client.sentVersion}})
@@ -119,7 +119,7 @@ func (m *Meeting) flushBroadcast() {
 		m.sendToStripes(m.countStripesPerStep(), nil)
 	case m.now < b.nextTime:
 		m.requestWake(b.nextTime)
-	case b.isPending || m.services.PromptMessages.AllowN(time.Now(), memberCount):
+	case b.isPending || m.services.PromptMessages.AllowN(m.services.System.ReadWallClock(), memberCount):
 		var message *signaling.ServerMessage
 		if b.chat != nil {
 			message = &signaling.ServerMessage{Chat: b.chat}

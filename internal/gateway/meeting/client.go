@@ -1,10 +1,14 @@
 package meeting
 
 import (
+	"cmp"
+	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -14,6 +18,7 @@ const UnjoinedTimeout = 15 * time.Second
 
 var (
 	errNotJoined     = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the connection has no acknowledged join"}
+	errQueueFull     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting has too many queued messages; reconnect and repeat any unanswered request", SameGateway: true}
 	errRosterMissing = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the roster cannot be loaded"}
 )
 
@@ -32,9 +37,13 @@ type Client struct {
 	// claims and origin come from the first join, and hold for the whole connection.
 	claims auth.Claims
 	origin roster.Origin
+	// isShed means that a message was dropped, so no later one may be handled.
+	isShed atomic.Bool
 
 	// The remaining fields belong to the meeting's tasks.
 
+	// number increases with each client of the meeting.
+	number uint64
 	// session is nil unless session.client is this client.
 	session *session
 	// join and offer are the unanswered requests of their kind, or nil.
@@ -51,10 +60,14 @@ type Client struct {
 	status      statusHold
 }
 
+func sortClients[V any](clients map[*Client]V) iter.Seq2[*Client, V] {
+	return ordered.SortEntries(clients, func(a, b *Client) int { return cmp.Compare(a.number, b.number) })
+}
+
 // Attach gives the meeting a connection whose first message, join, had a token with claims.
-// It returns nil if the meeting no longer takes connections; the caller then looks for its owner again.
+// It returns nil if the meeting takes no connections now; the caller then looks for its owner again.
 func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claims, join *Message) *Client {
-	if m.isRejecting.Load() {
+	if m.isRejecting.Load() || m.isQueueFull() {
 		return nil
 	}
 	client := &Client{
@@ -67,9 +80,11 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() {
 			client.isClosed = true
-			connection.Close(EncodeError(0, ErrReconnect))
+			connection.Close(m.encodeError(0, ErrReconnect))
 			return
 		}
+		m.attachCount++
+		client.number = m.attachCount
 		m.clients[client], m.unjoined[client] = struct{}{}, struct{}{}
 		if newest := m.newestClients[claims.ParticipantID]; newest == nil || newest.source.OpenTime <= source.OpenTime {
 			m.newestClients[claims.ParticipantID] = client
@@ -81,8 +96,14 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 
 // Deliver passes on a later message of the connection. It does not keep payload.
 func (c *Client) Deliver(payload []byte) {
-	message, err := ParseMessage(payload)
 	m := c.meeting
+	if c.isShed.Load() || m.isQueueFull() {
+		if !c.isShed.Swap(true) {
+			m.queueTask(func() { m.closeClient(c, errQueueFull) })
+		}
+		return
+	}
+	message, err := ParseMessage(payload)
 	m.queueTask(func() {
 		switch {
 		case c.isClosed:
@@ -109,7 +130,7 @@ func (c *Client) send(message *signaling.ServerMessage) {
 
 func (m *Meeting) handleMessage(client *Client, message *Message) {
 	switch {
-	case !m.limiter.allowMessage(client.origin.ParticipantID, message):
+	case !m.limiter.allowMessage(m.services.System.ReadWallClock(), client.origin.ParticipantID, message):
 		m.refuseExcess(client, message)
 	case message.Join != nil:
 		m.handleJoin(client, message)
@@ -149,19 +170,19 @@ func (m *Meeting) refuseExcess(client *Client, message *Message) {
 func (m *Meeting) sendError(client *Client, requestID uint64, err *signaling.Error) {
 	if !client.isClosed {
 		m.services.Observer.ObserveRefusal(err.Code)
-		client.connection.Send(EncodeError(requestID, err))
+		client.connection.Send(m.encodeError(requestID, err))
 	}
 }
 
 func (m *Meeting) closeClient(client *Client, err *signaling.Error) {
 	if !client.isClosed {
-		client.connection.Close(EncodeError(0, err))
+		client.connection.Close(m.encodeError(0, err))
 		m.removeClient(client)
 	}
 }
 
 func (m *Meeting) closeClients() {
-	for client := range m.clients {
+	for client := range sortClients(m.clients) {
 		m.closeClient(client, ErrReconnect)
 	}
 }
@@ -179,7 +200,7 @@ func (m *Meeting) removeClient(client *Client) {
 }
 
 func (m *Meeting) expireUnjoinedClients() {
-	for client := range m.unjoined {
+	for client := range sortClients(m.unjoined) {
 		switch age := m.now - client.joinTime; {
 		case client.join == nil && age > UnjoinedTimeout:
 			m.closeClient(client, errNotJoined)

@@ -1,8 +1,6 @@
 package meeting
 
 import (
-	"time"
-
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -36,7 +34,7 @@ func (m *Meeting) submitRequest(client *Client, message *Message) {
 }
 
 func (m *Meeting) beginCommit() {
-	commit := m.roster.BeginCommit(time.Now())
+	commit := m.roster.BeginCommit(m.services.System.ReadWallClock())
 	if commit == nil {
 		return
 	}
@@ -74,7 +72,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	}
 	// A teacher who ends the meeting gets the acknowledgement before the connection closes.
 	m.deliverOutcomes(update.Outcomes)
-	for client, reason := range expelled {
+	for client, reason := range sortClients(expelled) {
 		m.closeClient(client, reason.ToError())
 	}
 	for _, s := range joining {

@@ -51,7 +51,7 @@ func (m *Meeting) requestEnd() {
 	}
 	m.ending.isCallActive = true
 	request := &clusterpb.EndMeetingRequest{MeetingId: m.id, OwnerEpoch: m.ownerEpoch, Epoch: m.assignment.Epoch}
-	go func() {
+	m.services.System.StartTask(func() {
 		ctx, cancel := context.WithTimeout(m.ctx, leaderCallTimeout)
 		defer cancel()
 		// Only the store confirms the deletion. A deposed leader reports success for a meeting that it
@@ -59,5 +59,5 @@ func (m *Meeting) requestEnd() {
 		_, _ = m.services.Leader.EndMeeting(ctx, request)
 		m.VerifyOwnership()
 		m.postAfter(tickInterval, func() { m.ending.isCallActive = false })
-	}()
+	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
+	"github.com/galewood-learning/galemeet/internal/system"
 )
 
 const (
@@ -130,7 +131,7 @@ func (c *fakeCluster) replaceOwner() {
 
 func (c *fakeCluster) startOwner() (previous *Meeting) {
 	services := &Services{
-		GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
+		System: system.Real{}, GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
 		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages,
 		GetHeartbeatInterval: func() time.Duration { return c.heartbeatInterval },
 		ReadClock:            func() time.Duration { return time.Since(c.startTime) },

@@ -1,8 +1,6 @@
 package meeting
 
 import (
-	"time"
-
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -41,7 +39,7 @@ func (m *Meeting) startJoin(client *Client) {
 		}
 		return
 	}
-	if s == nil && !time.Now().Before(client.claims.ExpiresAt) {
+	if s == nil && !m.services.System.ReadWallClock().Before(client.claims.ExpiresAt) {
 		m.refuseJoin(client, ErrTokenExpired)
 		return
 	}
@@ -220,7 +218,7 @@ func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
 	request, s := client.join, client.session
 	// Every other retryable code promises that the join was not applied.
 	if s != nil && (s.isCommitted || s.isSubmitted) && !request.Join.Resume && retryIntervalsMs[err.Code] != 0 {
-		err = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: err.Message, RetryAfterMs: AddRetryInterval(err).RetryAfterMs}
+		err = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: err.Message, RetryAfterMs: addRetryInterval(m.services.System, err).RetryAfterMs}
 	}
 	client.join, client.joinTime = nil, m.now
 	m.sendError(client, request.RequestID, err)

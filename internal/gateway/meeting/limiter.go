@@ -28,7 +28,7 @@ type identityLimiter struct {
 	buckets map[string]*rate.Limiter
 }
 
-func (l *identityLimiter) allowMessage(participantID string, message *Message) bool {
+func (l *identityLimiter) allowMessage(now time.Time, participantID string, message *Message) bool {
 	bucket := l.buckets[participantID]
 	if bucket == nil {
 		if l.buckets == nil {
@@ -37,7 +37,7 @@ func (l *identityLimiter) allowMessage(participantID string, message *Message) b
 		bucket = rate.NewLimiter(tokensPerSecond, maxTokenCount)
 		l.buckets[participantID] = bucket
 	}
-	return bucket.AllowN(time.Now(), getMessageCost(message))
+	return bucket.AllowN(now, getMessageCost(message))
 }
 
 func getMessageCost(message *Message) int {
@@ -54,9 +54,9 @@ func getMessageCost(message *Message) int {
 }
 
 // pruneBuckets drops the full buckets, which equal new ones.
-func (l *identityLimiter) pruneBuckets() {
+func (l *identityLimiter) pruneBuckets(now time.Time) {
 	for participantID, bucket := range l.buckets {
-		if bucket.Tokens() >= maxTokenCount {
+		if bucket.TokensAt(now) >= maxTokenCount {
 			delete(l.buckets, participantID)
 		}
 	}

@@ -21,12 +21,20 @@ func (m *Meeting) SetAssignment(assignment *clusterpb.Assignment) {
 
 // HandleForwarderEvent implements forwarderlink.Handler.
 func (m *Meeting) HandleForwarderEvent(incarnation uint64, event *clusterpb.Event) {
+	if m.isQueueFull() {
+		m.HandleStreamReset(incarnation)
+		return
+	}
 	m.queueTask(func() { m.media.HandleEvent(m.now, incarnation, event) })
 }
 
 // HandleStreamReset implements forwarderlink.Handler.
 func (m *Meeting) HandleStreamReset(incarnation uint64) {
+	if _, isQueued := m.resettingStreams.LoadOrStore(incarnation, struct{}{}); isQueued {
+		return
+	}
 	m.queueTask(func() {
+		m.resettingStreams.Delete(incarnation)
 		// The commands up to here belong to the old stream.
 		m.flushMedia()
 		if channel := m.channels[incarnation]; channel != nil {
@@ -107,10 +115,12 @@ func (m *Meeting) performEffects(effects *forwarding.Effects) {
 		m.announceSpeaker(index)
 	}
 	if effects.Extension != nil {
-		go m.extendAssignment(effects.Extension)
+		request := effects.Extension
+		m.services.System.StartTask(func() { m.extendAssignment(request) })
 	}
 	for _, incarnation := range effects.Stopped {
-		go m.confirmStopped(incarnation, m.assignment.Epoch)
+		epoch := m.assignment.Epoch
+		m.services.System.StartTask(func() { m.confirmStopped(incarnation, epoch) })
 	}
 	for _, incarnation := range effects.Suspects {
 		m.services.Cluster.ReportSuspicion(incarnation)

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
 	"github.com/galewood-learning/galemeet/internal/gateway/serial"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 )
@@ -27,6 +29,9 @@ const (
 	tickInterval = 500 * time.Millisecond
 	// storeRetryInterval separates attempts while the store has no leader.
 	storeRetryInterval = 50 * time.Millisecond
+	// maxQueuedTaskCount holds the failover of the largest meeting several times. Beyond it, input from clients
+	// and forwarders is refused. Every other task answers something that a task has started.
+	maxQueuedTaskCount = 65536
 )
 
 // Meeting is one meeting during one owner epoch. Its exported methods are safe for
@@ -43,6 +48,8 @@ type Meeting struct {
 	onStop func(*Meeting)
 	// isRejecting is set once the meeting ends or stops.
 	isRejecting atomic.Bool
+	// resettingStreams has the forwarder incarnations whose events are dropped until a queued task synchronizes them.
+	resettingStreams sync.Map
 
 	// The remaining fields belong to the tasks.
 	now        time.Duration
@@ -55,6 +62,8 @@ type Meeting struct {
 
 	// clients has every attached client, and unjoined those that are not joined.
 	clients, unjoined map[*Client]struct{}
+	// attachCount numbers the clients.
+	attachCount uint64
 	// newestClients has each participant's most recently opened connection.
 	newestClients map[string]*Client
 	sessions      sessionTable
@@ -86,6 +95,7 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tasks = serial.NewQueue(m.runTasks)
+	m.tasks.StartTask = services.System.StartTask
 	if isNew {
 		m.queueTask(func() { m.restoreState(roster.State{}) })
 	} else {
@@ -117,6 +127,8 @@ func (m *Meeting) VerifyOwnership() {
 	})
 }
 
+func (m *Meeting) isQueueFull() bool { return m.tasks.GetLength() >= maxQueuedTaskCount }
+
 // queueTask queues a task that does not run after the meeting has stopped.
 func (m *Meeting) queueTask(task func()) {
 	m.tasks.Push(func() {
@@ -127,7 +139,7 @@ func (m *Meeting) queueTask(task func()) {
 }
 
 func (m *Meeting) postAfter(delay time.Duration, task func()) {
-	time.AfterFunc(delay, func() { m.queueTask(task) })
+	m.services.System.ScheduleTask(delay, func() { m.queueTask(task) })
 }
 
 // requestWake makes flush run at wakeTime or earlier.
@@ -186,7 +198,7 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.updateChannels()
 	m.media = forwarding.New(m.now, m.assignment, members)
 	m.ending.lastUseTime = m.now
-	for client := range m.unjoined {
+	for client := range sortClients(m.unjoined) {
 		if client.join != nil {
 			m.startJoin(client)
 		}
@@ -196,7 +208,7 @@ func (m *Meeting) restoreState(state roster.State) {
 func (m *Meeting) tick() {
 	m.postAfter(tickInterval, m.tick)
 	m.expireUnjoinedClients()
-	m.limiter.pruneBuckets()
+	m.limiter.pruneBuckets(m.services.System.ReadWallClock())
 	if m.roster == nil {
 		return
 	}
@@ -210,7 +222,7 @@ func (m *Meeting) stop() {
 	m.closeClients()
 	m.isStopped = true
 	m.cancel()
-	for _, channel := range m.channels {
+	for _, channel := range ordered.Entries(m.channels) {
 		channel.Close()
 	}
 	if m.roster != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/negotiation"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/system"
 )
 
 const (
@@ -152,16 +153,24 @@ func Encode(message *signaling.ServerMessage) []byte {
 
 // AddRetryInterval returns err with a jittered retry interval, if a retry can succeed and it has none.
 func AddRetryInterval(err *signaling.Error) *signaling.Error {
+	return addRetryInterval(system.Real{}, err)
+}
+
+func addRetryInterval(random rand.Source, err *signaling.Error) *signaling.Error {
 	meanMs := retryIntervalsMs[err.Code]
 	if meanMs == 0 || err.RetryAfterMs != 0 {
 		return err
 	}
 	completed := *err
-	completed.RetryAfterMs = meanMs/2 + rand.N(meanMs)
+	completed.RetryAfterMs = meanMs/2 + rand.New(random).Uint32N(meanMs)
 	return &completed
 }
 
 // EncodeError returns the payload that refuses a request, or with a requestID of zero ends a connection.
 func EncodeError(requestID uint64, err *signaling.Error) []byte {
 	return Encode(&signaling.ServerMessage{RequestID: requestID, Error: AddRetryInterval(err)})
+}
+
+func (m *Meeting) encodeError(requestID uint64, err *signaling.Error) []byte {
+	return EncodeError(requestID, addRetryInterval(m.services.System, err))
 }

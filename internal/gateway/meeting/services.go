@@ -10,10 +10,13 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/system"
 )
 
 // Services is what the meetings of one gateway share. No function in it may block.
 type Services struct {
+	// System is the only source of wall time, timers, goroutines and randomness.
+	System        system.System
 	GatewayName   string
 	RosterOptions roster.Options
 	Rosters       RosterStore

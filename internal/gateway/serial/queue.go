@@ -7,6 +7,8 @@ import "sync"
 // goroutine and no buffer, so a process can keep one per connection.
 type Queue[T any] struct {
 	consume func([]T)
+	// StartTask, if it is set before the first Push, replaces the go statement.
+	StartTask func(task func())
 
 	mutex     sync.Mutex
 	items     []T
@@ -23,8 +25,19 @@ func (q *Queue[T]) Push(item T) int {
 	q.items = append(q.items, item)
 	if !q.isRunning {
 		q.isRunning = true
-		go q.drain()
+		if q.StartTask != nil {
+			q.StartTask(q.drain)
+		} else {
+			go q.drain()
+		}
 	}
+	return len(q.items)
+}
+
+// GetLength returns the number of items that wait for the consumer.
+func (q *Queue[T]) GetLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	return len(q.items)
 }
 

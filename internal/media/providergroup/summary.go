@@ -1,6 +1,10 @@
 package providergroup
 
-import "time"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/ordered"
+)
 
 const (
 	// ExchangeInterval is how often a node publishes its summaries and reads the fleet's totals.
@@ -59,7 +63,7 @@ func (t *Table) Replace(now time.Duration, source string, summaries []Summary) {
 // SumTotals returns the totals of every source, and forgets the sources that have expired.
 func (t *Table) SumTotals(now time.Duration) Totals {
 	totals := Totals{}
-	for name, source := range t.sources {
+	for name, source := range ordered.Entries(t.sources) {
 		if now >= source.expiry {
 			delete(t.sources, name)
 			continue
