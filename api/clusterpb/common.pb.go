@@ -250,9 +250,11 @@ type Assignment struct {
 	// Expected member count, or zero if none was declared.
 	DeclaredSize uint32 `protobuf:"varint,8,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
 	// The commit of this epoch created the meeting, with an empty roster.
-	IsCreation    bool `protobuf:"varint,15,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCreation bool `protobuf:"varint,15,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
+	// The meeting's schedule whose start is nearest, if it has one.
+	ScheduledLesson *ScheduledLesson `protobuf:"bytes,16,opt,name=scheduled_lesson,json=scheduledLesson,proto3" json:"scheduled_lesson,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -348,6 +350,174 @@ func (x *Assignment) GetIsCreation() bool {
 	return false
 }
 
+func (x *Assignment) GetScheduledLesson() *ScheduledLesson {
+	if x != nil {
+		return x.ScheduledLesson
+	}
+	return nil
+}
+
+type ScheduledLesson struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartUnixMs   int64                  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	Policy        *LessonPolicy          `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduledLesson) Reset() {
+	*x = ScheduledLesson{}
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduledLesson) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduledLesson) ProtoMessage() {}
+
+func (x *ScheduledLesson) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduledLesson.ProtoReflect.Descriptor instead.
+func (*ScheduledLesson) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ScheduledLesson) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *ScheduledLesson) GetPolicy() *LessonPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+// LessonPolicy is signaling.LessonPolicy.
+type LessonPolicy struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	MuteAll            bool                   `protobuf:"varint,1,opt,name=mute_all,json=muteAll,proto3" json:"mute_all,omitempty"`
+	Locked             bool                   `protobuf:"varint,2,opt,name=locked,proto3" json:"locked,omitempty"`
+	Lobby              bool                   `protobuf:"varint,3,opt,name=lobby,proto3" json:"lobby,omitempty"`
+	ChatDisabled       bool                   `protobuf:"varint,4,opt,name=chat_disabled,json=chatDisabled,proto3" json:"chat_disabled,omitempty"`
+	CamerasDisabled    bool                   `protobuf:"varint,5,opt,name=cameras_disabled,json=camerasDisabled,proto3" json:"cameras_disabled,omitempty"`
+	ScreensDisabled    bool                   `protobuf:"varint,6,opt,name=screens_disabled,json=screensDisabled,proto3" json:"screens_disabled,omitempty"`
+	TeacherAbsence     string                 `protobuf:"bytes,7,opt,name=teacher_absence,json=teacherAbsence,proto3" json:"teacher_absence,omitempty"`
+	BannedIds          []string               `protobuf:"bytes,8,rep,name=banned_ids,json=bannedIds,proto3" json:"banned_ids,omitempty"`
+	OpenWithoutTeacher bool                   `protobuf:"varint,9,opt,name=open_without_teacher,json=openWithoutTeacher,proto3" json:"open_without_teacher,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LessonPolicy) Reset() {
+	*x = LessonPolicy{}
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LessonPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LessonPolicy) ProtoMessage() {}
+
+func (x *LessonPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LessonPolicy.ProtoReflect.Descriptor instead.
+func (*LessonPolicy) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LessonPolicy) GetMuteAll() bool {
+	if x != nil {
+		return x.MuteAll
+	}
+	return false
+}
+
+func (x *LessonPolicy) GetLocked() bool {
+	if x != nil {
+		return x.Locked
+	}
+	return false
+}
+
+func (x *LessonPolicy) GetLobby() bool {
+	if x != nil {
+		return x.Lobby
+	}
+	return false
+}
+
+func (x *LessonPolicy) GetChatDisabled() bool {
+	if x != nil {
+		return x.ChatDisabled
+	}
+	return false
+}
+
+func (x *LessonPolicy) GetCamerasDisabled() bool {
+	if x != nil {
+		return x.CamerasDisabled
+	}
+	return false
+}
+
+func (x *LessonPolicy) GetScreensDisabled() bool {
+	if x != nil {
+		return x.ScreensDisabled
+	}
+	return false
+}
+
+func (x *LessonPolicy) GetTeacherAbsence() string {
+	if x != nil {
+		return x.TeacherAbsence
+	}
+	return ""
+}
+
+func (x *LessonPolicy) GetBannedIds() []string {
+	if x != nil {
+		return x.BannedIds
+	}
+	return nil
+}
+
+func (x *LessonPolicy) GetOpenWithoutTeacher() bool {
+	if x != nil {
+		return x.OpenWithoutTeacher
+	}
+	return false
+}
+
 type AssignedForwarder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -367,7 +537,7 @@ type AssignedForwarder struct {
 
 func (x *AssignedForwarder) Reset() {
 	*x = AssignedForwarder{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +549,7 @@ func (x *AssignedForwarder) String() string {
 func (*AssignedForwarder) ProtoMessage() {}
 
 func (x *AssignedForwarder) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +562,7 @@ func (x *AssignedForwarder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignedForwarder.ProtoReflect.Descriptor instead.
 func (*AssignedForwarder) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AssignedForwarder) GetNode() *Node {
@@ -436,7 +606,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +618,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +631,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refusal) GetCode() string {
@@ -507,7 +677,7 @@ type ForwarderLoad struct {
 
 func (x *ForwarderLoad) Reset() {
 	*x = ForwarderLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +689,7 @@ func (x *ForwarderLoad) String() string {
 func (*ForwarderLoad) ProtoMessage() {}
 
 func (x *ForwarderLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +702,7 @@ func (x *ForwarderLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwarderLoad.ProtoReflect.Descriptor instead.
 func (*ForwarderLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwarderLoad) GetIncarnation() uint64 {
@@ -606,7 +776,7 @@ type MeetingLoad struct {
 
 func (x *MeetingLoad) Reset() {
 	*x = MeetingLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +788,7 @@ func (x *MeetingLoad) String() string {
 func (*MeetingLoad) ProtoMessage() {}
 
 func (x *MeetingLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +801,7 @@ func (x *MeetingLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingLoad.ProtoReflect.Descriptor instead.
 func (*MeetingLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MeetingLoad) GetMeetingId() string {
@@ -684,7 +854,7 @@ type GatewayLoad struct {
 
 func (x *GatewayLoad) Reset() {
 	*x = GatewayLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +866,7 @@ func (x *GatewayLoad) String() string {
 func (*GatewayLoad) ProtoMessage() {}
 
 func (x *GatewayLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +879,7 @@ func (x *GatewayLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayLoad.ProtoReflect.Descriptor instead.
 func (*GatewayLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GatewayLoad) GetIncarnation() uint64 {
@@ -768,7 +938,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\rrelay_address\x18\x06 \x01(\tR\frelayAddress\x12\x1d\n" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
-	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\"\xd6\x02\n" +
+	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\"\xa7\x03\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -785,7 +955,22 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"originZone\x12#\n" +
 	"\rdeclared_size\x18\b \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
-	"isCreation\"\xaa\x01\n" +
+	"isCreation\x12O\n" +
+	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"p\n" +
+	"\x0fScheduledLesson\x12\"\n" +
+	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x129\n" +
+	"\x06policy\x18\x02 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xcc\x02\n" +
+	"\fLessonPolicy\x12\x19\n" +
+	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
+	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +
+	"\x05lobby\x18\x03 \x01(\bR\x05lobby\x12#\n" +
+	"\rchat_disabled\x18\x04 \x01(\bR\fchatDisabled\x12)\n" +
+	"\x10cameras_disabled\x18\x05 \x01(\bR\x0fcamerasDisabled\x12)\n" +
+	"\x10screens_disabled\x18\x06 \x01(\bR\x0fscreensDisabled\x12'\n" +
+	"\x0fteacher_absence\x18\a \x01(\tR\x0eteacherAbsence\x12\x1d\n" +
+	"\n" +
+	"banned_ids\x18\b \x03(\tR\tbannedIds\x120\n" +
+	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"\xaa\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +
@@ -842,29 +1027,33 @@ func file_galemeet_cluster_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_galemeet_cluster_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_galemeet_cluster_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_galemeet_cluster_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_galemeet_cluster_v1_common_proto_goTypes = []any{
 	(NodeRole)(0),             // 0: galemeet.cluster.v1.NodeRole
 	(AdmissionClass)(0),       // 1: galemeet.cluster.v1.AdmissionClass
 	(*Node)(nil),              // 2: galemeet.cluster.v1.Node
 	(*Assignment)(nil),        // 3: galemeet.cluster.v1.Assignment
-	(*AssignedForwarder)(nil), // 4: galemeet.cluster.v1.AssignedForwarder
-	(*Refusal)(nil),           // 5: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),     // 6: galemeet.cluster.v1.ForwarderLoad
-	(*MeetingLoad)(nil),       // 7: galemeet.cluster.v1.MeetingLoad
-	(*GatewayLoad)(nil),       // 8: galemeet.cluster.v1.GatewayLoad
+	(*ScheduledLesson)(nil),   // 4: galemeet.cluster.v1.ScheduledLesson
+	(*LessonPolicy)(nil),      // 5: galemeet.cluster.v1.LessonPolicy
+	(*AssignedForwarder)(nil), // 6: galemeet.cluster.v1.AssignedForwarder
+	(*Refusal)(nil),           // 7: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),     // 8: galemeet.cluster.v1.ForwarderLoad
+	(*MeetingLoad)(nil),       // 9: galemeet.cluster.v1.MeetingLoad
+	(*GatewayLoad)(nil),       // 10: galemeet.cluster.v1.GatewayLoad
 }
 var file_galemeet_cluster_v1_common_proto_depIdxs = []int32{
 	0, // 0: galemeet.cluster.v1.Node.role:type_name -> galemeet.cluster.v1.NodeRole
 	2, // 1: galemeet.cluster.v1.Assignment.owner:type_name -> galemeet.cluster.v1.Node
-	4, // 2: galemeet.cluster.v1.Assignment.forwarders:type_name -> galemeet.cluster.v1.AssignedForwarder
-	2, // 3: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
-	7, // 4: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 2: galemeet.cluster.v1.Assignment.forwarders:type_name -> galemeet.cluster.v1.AssignedForwarder
+	4, // 3: galemeet.cluster.v1.Assignment.scheduled_lesson:type_name -> galemeet.cluster.v1.ScheduledLesson
+	5, // 4: galemeet.cluster.v1.ScheduledLesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	2, // 5: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
+	9, // 6: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_common_proto_init() }
@@ -878,7 +1067,7 @@ func file_galemeet_cluster_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_common_proto_rawDesc), len(file_galemeet_cluster_v1_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

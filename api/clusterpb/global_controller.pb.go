@@ -969,7 +969,8 @@ type Schedule struct {
 	StartUnixMs  int64                  `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
 	DeclaredSize uint32                 `protobuf:"varint,3,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
 	// A home zone.
-	OriginZone    string `protobuf:"bytes,4,opt,name=origin_zone,json=originZone,proto3" json:"origin_zone,omitempty"`
+	OriginZone    string        `protobuf:"bytes,4,opt,name=origin_zone,json=originZone,proto3" json:"origin_zone,omitempty"`
+	Policy        *LessonPolicy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1031,13 @@ func (x *Schedule) GetOriginZone() string {
 		return x.OriginZone
 	}
 	return ""
+}
+
+func (x *Schedule) GetPolicy() *LessonPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
 }
 
 type SetScheduleRequest struct {
@@ -1883,14 +1891,15 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x0fSetDrainRequest\x128\n" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +
-	"\x10SetDrainResponse\"\x93\x01\n" +
+	"\x10SetDrainResponse\"\xce\x01\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x03R\vstartUnixMs\x12#\n" +
 	"\rdeclared_size\x18\x03 \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vorigin_zone\x18\x04 \x01(\tR\n" +
-	"originZone\"g\n" +
+	"originZone\x129\n" +
+	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"g\n" +
 	"\x12SetScheduleRequest\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x15\n" +
@@ -2018,6 +2027,7 @@ var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*Assignment)(nil),               // 32: galemeet.cluster.v1.Assignment
 	(*Refusal)(nil),                  // 33: galemeet.cluster.v1.Refusal
 	(*ForwarderLoad)(nil),            // 34: galemeet.cluster.v1.ForwarderLoad
+	(*LessonPolicy)(nil),             // 35: galemeet.cluster.v1.LessonPolicy
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
 	30, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
@@ -2028,44 +2038,45 @@ var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
 	30, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
 	34, // 6: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
 	14, // 7: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
-	17, // 8: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	17, // 9: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	25, // 10: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	26, // 11: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	27, // 12: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	24, // 13: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	30, // 14: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	32, // 15: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	30, // 16: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	0,  // 17: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	2,  // 18: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	3,  // 19: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	4,  // 20: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	6,  // 21: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	8,  // 22: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	10, // 23: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	12, // 24: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	15, // 25: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	18, // 26: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	20, // 27: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	22, // 28: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	1,  // 29: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	5,  // 30: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 31: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 32: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	7,  // 33: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	9,  // 34: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	11, // 35: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	13, // 36: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	16, // 37: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	19, // 38: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	21, // 39: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	23, // 40: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	35, // 8: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	17, // 9: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
+	17, // 10: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	25, // 11: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	26, // 12: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	27, // 13: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	24, // 14: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	30, // 15: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	32, // 16: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	30, // 17: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	0,  // 18: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	2,  // 19: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	3,  // 20: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	4,  // 21: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	6,  // 22: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	8,  // 23: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	10, // 24: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	12, // 25: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	15, // 26: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	18, // 27: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	20, // 28: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	22, // 29: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	1,  // 30: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	5,  // 31: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 32: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 33: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	7,  // 34: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	9,  // 35: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	11, // 36: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	13, // 37: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	16, // 38: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	19, // 39: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	21, // 40: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	23, // 41: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }

@@ -22,18 +22,26 @@ const (
 )
 
 type RosterHeadRecord struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	IndexLimit     uint32                 `protobuf:"varint,1,opt,name=index_limit,json=indexLimit,proto3" json:"index_limit,omitempty"`
-	LastHandOrder  uint32                 `protobuf:"varint,2,opt,name=last_hand_order,json=lastHandOrder,proto3" json:"last_hand_order,omitempty"`
-	Ended          bool                   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
-	PrunedVersion  uint64                 `protobuf:"varint,4,opt,name=pruned_version,json=prunedVersion,proto3" json:"pruned_version,omitempty"`
-	MuteAll        bool                   `protobuf:"varint,5,opt,name=mute_all,json=muteAll,proto3" json:"mute_all,omitempty"`
-	Locked         bool                   `protobuf:"varint,6,opt,name=locked,proto3" json:"locked,omitempty"`
-	Lobby          bool                   `protobuf:"varint,7,opt,name=lobby,proto3" json:"lobby,omitempty"`
-	ChatDisabled   bool                   `protobuf:"varint,8,opt,name=chat_disabled,json=chatDisabled,proto3" json:"chat_disabled,omitempty"`
-	TeacherAbsence string                 `protobuf:"bytes,9,opt,name=teacher_absence,json=teacherAbsence,proto3" json:"teacher_absence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	IndexLimit          uint32                 `protobuf:"varint,1,opt,name=index_limit,json=indexLimit,proto3" json:"index_limit,omitempty"`
+	LastHandOrder       uint32                 `protobuf:"varint,2,opt,name=last_hand_order,json=lastHandOrder,proto3" json:"last_hand_order,omitempty"`
+	Ended               bool                   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	PrunedVersion       uint64                 `protobuf:"varint,4,opt,name=pruned_version,json=prunedVersion,proto3" json:"pruned_version,omitempty"`
+	MuteAll             bool                   `protobuf:"varint,5,opt,name=mute_all,json=muteAll,proto3" json:"mute_all,omitempty"`
+	Locked              bool                   `protobuf:"varint,6,opt,name=locked,proto3" json:"locked,omitempty"`
+	Lobby               bool                   `protobuf:"varint,7,opt,name=lobby,proto3" json:"lobby,omitempty"`
+	ChatDisabled        bool                   `protobuf:"varint,8,opt,name=chat_disabled,json=chatDisabled,proto3" json:"chat_disabled,omitempty"`
+	TeacherAbsence      string                 `protobuf:"bytes,9,opt,name=teacher_absence,json=teacherAbsence,proto3" json:"teacher_absence,omitempty"`
+	CamerasDisabled     bool                   `protobuf:"varint,10,opt,name=cameras_disabled,json=camerasDisabled,proto3" json:"cameras_disabled,omitempty"`
+	ScreensDisabled     bool                   `protobuf:"varint,11,opt,name=screens_disabled,json=screensDisabled,proto3" json:"screens_disabled,omitempty"`
+	LessonNumber        uint32                 `protobuf:"varint,12,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
+	LessonId            int64                  `protobuf:"varint,13,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	ClosedLessonId      int64                  `protobuf:"varint,14,opt,name=closed_lesson_id,json=closedLessonId,proto3" json:"closed_lesson_id,omitempty"`
+	ScheduleStartUnixMs int64                  `protobuf:"varint,15,opt,name=schedule_start_unix_ms,json=scheduleStartUnixMs,proto3" json:"schedule_start_unix_ms,omitempty"`
+	ScheduleDigest      uint64                 `protobuf:"varint,16,opt,name=schedule_digest,json=scheduleDigest,proto3" json:"schedule_digest,omitempty"`
+	HasChat             bool                   `protobuf:"varint,17,opt,name=has_chat,json=hasChat,proto3" json:"has_chat,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -129,6 +137,62 @@ func (x *RosterHeadRecord) GetTeacherAbsence() string {
 	return ""
 }
 
+func (x *RosterHeadRecord) GetCamerasDisabled() bool {
+	if x != nil {
+		return x.CamerasDisabled
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetScreensDisabled() bool {
+	if x != nil {
+		return x.ScreensDisabled
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetLessonNumber() uint32 {
+	if x != nil {
+		return x.LessonNumber
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetLessonId() int64 {
+	if x != nil {
+		return x.LessonId
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetClosedLessonId() int64 {
+	if x != nil {
+		return x.ClosedLessonId
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetScheduleStartUnixMs() int64 {
+	if x != nil {
+		return x.ScheduleStartUnixMs
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetScheduleDigest() uint64 {
+	if x != nil {
+		return x.ScheduleDigest
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetHasChat() bool {
+	if x != nil {
+		return x.HasChat
+	}
+	return false
+}
+
 // The participant ID is part of the key.
 type ParticipantRecord struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
@@ -144,6 +208,7 @@ type ParticipantRecord struct {
 	Banned        bool                         `protobuf:"varint,10,opt,name=banned,proto3" json:"banned,omitempty"`
 	Session       *ParticipantRecord_Session   `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
 	EndedSessions []*ParticipantRecord_Session `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	LessonNumber  uint32                       `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +325,13 @@ func (x *ParticipantRecord) GetEndedSessions() []*ParticipantRecord_Session {
 		return x.EndedSessions
 	}
 	return nil
+}
+
+func (x *ParticipantRecord) GetLessonNumber() uint32 {
+	if x != nil {
+		return x.LessonNumber
+	}
+	return 0
 }
 
 // RosterEventsRecord has the events of one commit.
@@ -527,7 +599,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xaf\x02\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xea\x04\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -538,7 +610,16 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x06locked\x18\x06 \x01(\bR\x06locked\x12\x14\n" +
 	"\x05lobby\x18\a \x01(\bR\x05lobby\x12#\n" +
 	"\rchat_disabled\x18\b \x01(\bR\fchatDisabled\x12'\n" +
-	"\x0fteacher_absence\x18\t \x01(\tR\x0eteacherAbsence\"\xfe\x05\n" +
+	"\x0fteacher_absence\x18\t \x01(\tR\x0eteacherAbsence\x12)\n" +
+	"\x10cameras_disabled\x18\n" +
+	" \x01(\bR\x0fcamerasDisabled\x12)\n" +
+	"\x10screens_disabled\x18\v \x01(\bR\x0fscreensDisabled\x12#\n" +
+	"\rlesson_number\x18\f \x01(\rR\flessonNumber\x12\x1b\n" +
+	"\tlesson_id\x18\r \x01(\x03R\blessonId\x12(\n" +
+	"\x10closed_lesson_id\x18\x0e \x01(\x03R\x0eclosedLessonId\x123\n" +
+	"\x16schedule_start_unix_ms\x18\x0f \x01(\x03R\x13scheduleStartUnixMs\x12'\n" +
+	"\x0fschedule_digest\x18\x10 \x01(\x04R\x0escheduleDigest\x12\x19\n" +
+	"\bhas_chat\x18\x11 \x01(\bR\ahasChat\"\xa3\x06\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -557,7 +638,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x06banned\x18\n" +
 	" \x01(\bR\x06banned\x12H\n" +
 	"\asession\x18\v \x01(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\asession\x12U\n" +
-	"\x0eended_sessions\x18\f \x03(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\rendedSessions\x1a\xc6\x02\n" +
+	"\x0eended_sessions\x18\f \x03(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\rendedSessions\x12#\n" +
+	"\rlesson_number\x18\r \x01(\rR\flessonNumber\x1a\xc6\x02\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +

@@ -11,6 +11,8 @@ const (
 	CodeInvalidRequest ErrorCode = "invalid_request"
 	CodeInvalidToken   ErrorCode = "invalid_token"
 	CodeTokenExpired   ErrorCode = "token_expired"
+	// CodeTokenNotYetValid means that the token's nbf claim is in the future.
+	CodeTokenNotYetValid ErrorCode = "token_not_yet_valid"
 	// CodeForbidden is a request that the member's role does not permit.
 	CodeForbidden ErrorCode = "forbidden"
 	// CodeMeetingFull means that the roster has MaxMeetingSize members.
@@ -25,7 +27,7 @@ const (
 	CodeBanned ErrorCode = "banned"
 	// CodeLocked means that the meeting takes no new participants.
 	CodeLocked ErrorCode = "locked"
-	// CodeMeetingEnded means that a teacher ended the meeting for all.
+	// CodeMeetingEnded means that the lesson was ended for all.
 	CodeMeetingEnded ErrorCode = "meeting_ended"
 )
 

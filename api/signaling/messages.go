@@ -70,8 +70,14 @@ type ServerMessage struct {
 	Waiting *Empty `json:"waiting,omitempty"`
 	// Lobby is sent to teachers, with Joined and after each change.
 	Lobby *Lobby `json:"lobby,omitempty"`
-	// Chat has new chat messages in order, the receiver's own included.
+	// Bans is sent to teachers, with Joined and after each change.
+	Bans *Bans `json:"bans,omitempty"`
+	// ChatGap says that messages before those of Chat may be missing.
+	ChatGap bool `json:"chat_gap,omitempty"`
+	// Chat has chat messages in order, the receiver's own included.
 	Chat []ChatMessage `json:"chat,omitempty"`
+	// ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
+	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
 	HeartbeatIntervalMs uint32 `json:"heartbeat_interval_ms,omitempty"`
 	// Error without a RequestID ends the connection.
@@ -105,6 +111,11 @@ type Join struct {
 	Offer *Offer `json:"offer,omitempty"`
 	// Subscribe restores the tiles of a resuming client.
 	Subscribe *Subscribe `json:"subscribe,omitempty"`
+	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all.
+	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
+	// LessonID is set by a client that replaces an expired session on its own. The join is
+	// refused with CodeMeetingEnded if that lesson was ended for all.
+	LessonID int64 `json:"lesson_id,omitempty"`
 }
 
 // Joined acknowledges a Join after its commit. The same message carries Assignment,
@@ -114,6 +125,8 @@ type Joined struct {
 	RosterVersion uint64 `json:"roster_version"`
 	ParticipantID string `json:"participant_id"`
 	MemberIndex   uint32 `json:"member_index"`
+	// LessonID identifies the lesson among those of the meeting. It is its start in Unix milliseconds.
+	LessonID int64 `json:"lesson_id"`
 	// Gateway and OwnerGateway are the names of the connected gateway and of the roster's writer.
 	Gateway      string `json:"gateway"`
 	OwnerGateway string `json:"owner_gateway"`

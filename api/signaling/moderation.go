@@ -1,24 +1,35 @@
 package signaling
 
 const (
-	// MaxChatBytes limits the text of one chat message.
-	MaxChatBytes = 1000
+	// MaxPolicyBanCount is the most entries of LessonPolicy.BannedIDs.
+	MaxPolicyBanCount = 100
 	// MaxListedLobbyCount is the most entries of Lobby.Participants.
 	MaxListedLobbyCount = 100
 )
 
-// Settings is the state of a meeting that teachers control. It is part of the roster.
+// Settings is the state of a lesson that teachers control. It is part of the roster.
 type Settings struct {
 	// MuteAll denies microphone and screen to students without PermissionSpeak.
 	MuteAll bool `json:"mute_all,omitempty"`
-	// Locked refuses students and viewers who have not been members before.
+	// Locked refuses students and viewers who have not been members of the lesson.
 	Locked bool `json:"locked,omitempty"`
-	// Lobby makes students and viewers who have not been members before wait for ActionAdmit.
+	// Lobby makes students and viewers who have not been members of the lesson wait for ActionAdmit.
 	Lobby bool `json:"lobby,omitempty"`
 	// ChatDisabled restricts the chat to teachers.
 	ChatDisabled bool `json:"chat_disabled,omitempty"`
+	// CamerasDisabled and ScreensDisabled restrict those sources to teachers.
+	CamerasDisabled bool `json:"cameras_disabled,omitempty"`
+	ScreensDisabled bool `json:"screens_disabled,omitempty"`
 	// TeacherAbsence applies when the last teacher leaves the roster. Empty is AbsenceContinue.
 	TeacherAbsence AbsencePolicy `json:"teacher_absence,omitempty"`
+}
+
+// LessonPolicy is the state with which a scheduled lesson starts.
+type LessonPolicy struct {
+	Settings
+	BannedIDs []string `json:"banned_ids,omitempty"`
+	// OpenWithoutTeacher lets students and viewers join while no teacher is present.
+	OpenWithoutTeacher bool `json:"open_without_teacher,omitempty"`
 }
 
 // AbsencePolicy says what happens to a meeting that loses its last teacher.
@@ -31,7 +42,7 @@ const (
 	AbsenceEnd      AbsencePolicy = "end"
 )
 
-// Permission is a teacher's decision about one participant. It outlives the participant's sessions.
+// Permission is a teacher's decision about one participant. It holds until the lesson ends.
 type Permission string
 
 // The permissions. The empty one leaves the decision to the role and to Settings.MuteAll.
@@ -40,7 +51,7 @@ const (
 	PermissionMuted Permission = "muted"
 )
 
-// CanSpeak reports whether the member may turn on its microphone and share its screen.
+// CanSpeak reports whether the member may turn on its microphone.
 func (m *Member) CanSpeak(settings Settings) bool {
 	if m.Role == RoleTeacher || m.Permission == PermissionSpeak {
 		return true
@@ -49,8 +60,13 @@ func (m *Member) CanSpeak(settings Settings) bool {
 }
 
 // CanUseCamera reports whether the member may turn on its camera.
-func (m *Member) CanUseCamera() bool {
-	return m.Role != RoleViewer || m.Permission == PermissionSpeak
+func (m *Member) CanUseCamera(settings Settings) bool {
+	return m.Role == RoleTeacher || !settings.CamerasDisabled && (m.Role == RoleStudent || m.Permission == PermissionSpeak)
+}
+
+// CanShareScreen reports whether the member may share its screen.
+func (m *Member) CanShareScreen(settings Settings) bool {
+	return m.Role == RoleTeacher || !settings.ScreensDisabled && m.CanSpeak(settings)
 }
 
 // Action is the verb of a Moderate request.
@@ -71,7 +87,7 @@ const (
 	ActionLowerHand Action = "lower_hand"
 	// ActionRemove ends the participant's session or its wait in the lobby. It may join again.
 	ActionRemove Action = "remove"
-	// ActionBan is ActionRemove, and refuses the participant's joins until ActionUnban.
+	// ActionBan is ActionRemove, and refuses the participant's joins until ActionUnban or the end of the lesson.
 	ActionBan   Action = "ban"
 	ActionUnban Action = "unban"
 )
@@ -90,9 +106,14 @@ const (
 	ActionDisableLobby Action = "disable_lobby"
 	ActionEnableChat   Action = "enable_chat"
 	ActionDisableChat  Action = "disable_chat"
+	// ActionDisableCameras and ActionDisableScreens also turn off what is no longer permitted.
+	ActionDisableCameras Action = "disable_cameras"
+	ActionEnableCameras  Action = "enable_cameras"
+	ActionDisableScreens Action = "disable_screens"
+	ActionEnableScreens  Action = "enable_screens"
 	// ActionSetTeacherAbsence sets Settings.TeacherAbsence to Moderate.Policy.
 	ActionSetTeacherAbsence Action = "set_teacher_absence"
-	// ActionEnd removes every member. Only a teacher's join starts the meeting again.
+	// ActionEnd ends the lesson and removes every member. Only a teacher's join starts the next one.
 	ActionEnd Action = "end"
 )
 
@@ -111,22 +132,13 @@ type Lobby struct {
 	Participants []LobbyParticipant `json:"participants,omitempty"`
 }
 
-// LobbyParticipant is one entry of a Lobby.
+// LobbyParticipant is one entry of a Lobby or of Bans.
 type LobbyParticipant struct {
 	ID   string `json:"id"`
 	Name string `json:"name,omitempty"`
 }
 
-// Chat sends a text to the connected members. Servers do not store it.
-type Chat struct {
-	Text string `json:"text"`
-}
-
-// ChatMessage is a relayed Chat.
-type ChatMessage struct {
-	ParticipantID string `json:"participant_id"`
-	Name          string `json:"name,omitempty"`
-	Text          string `json:"text"`
-	// UnixMs is the gateway's time of receipt.
-	UnixMs int64 `json:"unix_ms"`
+// Bans replaces a teacher's list of the lesson's banned participants.
+type Bans struct {
+	Participants []LobbyParticipant `json:"participants,omitempty"`
 }

@@ -71,7 +71,7 @@ type pendingCommit struct {
 // do. After StatusUnknown it returns the same write again: once that has applied or its
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
-	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0) {
+	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.hasLessonChange(wallTime.UnixMilli())) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -89,7 +89,9 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		d.endSession(d.editRecord(r.presence.expiredIDs[0]), ReasonExpired)
 		r.presence.expiredIDs = r.presence.expiredIDs[1:]
 	}
-	for len(r.queue) > 0 && len(d.edited) < maxBatchRecordCount {
+	d.applyLessonInput()
+	// The end of a lesson ends the batch, because only its commit makes the lesson's decisions void.
+	for len(r.queue) > 0 && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
 		queued := r.queue[0]
 		r.queue = r.queue[1:]
 		version, err := d.applyRequest(queued.request)
@@ -105,7 +107,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		pending.commit.DeletedIDs = d.pruneRecords()
 	}
 	// A request without a record, such as an operator's, still needs a version of its own.
-	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) {
+	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || (len(d.edited) > 0 && r.isHeadUnwritten) {
 		pending.commit.Head = &d.head
 	}
 	return pending
@@ -146,8 +148,9 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	if !commit.IsReadOnly() {
 		r.version = version
 	}
+	previousLessonNumber := r.head.LessonNumber
 	if commit.Head != nil {
-		r.head = *commit.Head
+		r.head, r.isHeadUnwritten = *commit.Head, false
 		r.head.Version = version
 	}
 	for _, written := range commit.Participants {
@@ -158,6 +161,9 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	}
 	for _, participantID := range commit.DeletedIDs {
 		r.deleteRecord(participantID)
+	}
+	if r.head.LessonNumber != previousLessonNumber {
+		r.clearVoidDecisions()
 	}
 	for index := range update.Outcomes {
 		if outcome := &update.Outcomes[index]; outcome.Err == nil {

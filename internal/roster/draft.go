@@ -50,6 +50,7 @@ func (d *draft) editRecord(participantID string) *Participant {
 	if committed := d.roster.FindParticipant(participantID); committed != nil {
 		participant = cloneRecord(committed)
 	}
+	participant.LessonNumber = d.head.LessonNumber
 	d.edited = append(d.edited, participant)
 	d.editedByID[participantID] = participant
 	return participant
@@ -154,7 +155,11 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if participant.hasRenewalOf(origin.SessionID) {
 		return ReasonReplaced.ToError()
 	}
-	if participant != nil && participant.IsBanned {
+	if join.LessonID != 0 && join.LessonID <= d.head.ClosedLessonID {
+		return ReasonMeetingEnded.ToError()
+	}
+	policy := d.getStartPolicy()
+	if participant != nil && participant.IsBanned || slices.Contains(policy.BannedIDs, origin.ParticipantID) {
 		return ReasonBanned.ToError()
 	}
 	if !participant.IsMember() && d.memberCount >= d.roster.options.MaxMemberCount {
@@ -163,15 +168,15 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	switch {
 	case join.Member.Role == signaling.RoleTeacher:
 		return nil
-	case d.head.IsEnded && join.NeedsTeacher:
+	case d.head.IsEnded && (!policy.OpenWithoutTeacher || d.roster.lessonInput.schedule.startUnixMs == d.head.Lesson.ScheduleStartUnixMs):
 		return ErrWaiting
-	case d.head.IsEnded:
-		return ReasonMeetingEnded.ToError()
 	case participant != nil && participant.IsAdmitted:
 		return nil
-	case d.head.Settings.Locked:
+	case d.head.Settings.Locked || policy.Locked:
 		return errLocked
-	case d.head.Settings.Lobby || (join.NeedsTeacher && d.teacherCount == 0):
+	case d.head.Settings.Lobby || policy.Lobby:
+		return ErrWaiting
+	case d.teacherCount == 0 && (join.NeedsTeacher || d.roster.lessonInput.schedule.needsTeacher()):
 		return ErrWaiting
 	}
 	return nil
@@ -182,7 +187,11 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	if err := d.checkJoin(request.Origin, join); err != nil {
 		return err
 	}
+	if d.head.Lesson.ID == 0 {
+		d.startLesson()
+	}
 	participant := d.editRecord(request.ParticipantID)
+	handOrder := participant.HandOrder
 	d.endSession(participant, ReasonReplaced)
 	participant.Member = signaling.Member{
 		ID:          request.ParticipantID,
@@ -191,6 +200,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		Role:        join.Member.Role,
 		MemberState: join.Member.MemberState,
 		Permission:  participant.Permission,
+		HandOrder:   handOrder,
 	}
 	participant.MemberState = restrictState(&participant.Member, d.head.Settings)
 	participant.IsAdmitted = true
@@ -204,7 +214,6 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	d.memberCount++
 	if participant.isTeacher() {
 		d.teacherCount++
-		d.head.IsEnded = false
 	}
 	if participant.Index > d.head.IndexLimit {
 		d.head.IndexLimit = participant.Index + indexBlockSize
@@ -261,6 +270,7 @@ func (d *draft) logSessionEvent(kind EventKind, participant *Participant, reason
 	d.events = append(d.events, Event{
 		Kind:          kind,
 		UnixMs:        d.unixMs,
+		LessonID:      d.head.Lesson.ID,
 		ParticipantID: participant.ID,
 		Name:          participant.Name,
 		Role:          participant.Role,

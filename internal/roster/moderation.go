@@ -18,14 +18,18 @@ var participantActions = map[signaling.Action]func(*draft, *Participant){
 	signaling.ActionStopVideo:       func(_ *draft, p *Participant) { p.Camera, p.Screen = false, false },
 	signaling.ActionLowerHand:       func(_ *draft, p *Participant) { p.HandOrder = 0 },
 	signaling.ActionRemove:          func(d *draft, p *Participant) { d.evictParticipant(p, ReasonRemoved) },
-	signaling.ActionBan:             func(d *draft, p *Participant) { d.evictParticipant(p, ReasonBanned); p.IsBanned = true },
+	signaling.ActionBan:             (*draft).banParticipant,
 	signaling.ActionUnban:           func(_ *draft, p *Participant) { p.IsBanned = false },
 }
 
 var meetingActions = map[signaling.Action]func(*draft, *Request){
 	signaling.ActionAdmitAll:          (*draft).admitAll,
-	signaling.ActionMuteAll:           (*draft).muteAll,
-	signaling.ActionEnd:               (*draft).endMeeting,
+	signaling.ActionMuteAll:           func(d *draft, _ *Request) { d.head.Settings.MuteAll = true; d.restrictMembers(true) },
+	signaling.ActionEnd:               func(d *draft, _ *Request) { d.closeLesson(); d.head.IsEnded = true },
+	signaling.ActionDisableCameras:    func(d *draft, _ *Request) { d.head.Settings.CamerasDisabled = true; d.restrictMembers(false) },
+	signaling.ActionEnableCameras:     func(d *draft, _ *Request) { d.head.Settings.CamerasDisabled = false },
+	signaling.ActionDisableScreens:    func(d *draft, _ *Request) { d.head.Settings.ScreensDisabled = true; d.restrictMembers(false) },
+	signaling.ActionEnableScreens:     func(d *draft, _ *Request) { d.head.Settings.ScreensDisabled = false },
 	signaling.ActionUnmuteAll:         func(d *draft, _ *Request) { d.head.Settings.MuteAll = false },
 	signaling.ActionLock:              func(d *draft, _ *Request) { d.head.Settings.Locked = true },
 	signaling.ActionUnlock:            func(d *draft, _ *Request) { d.head.Settings.Locked = false },
@@ -62,13 +66,13 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
 	}
 	target := d.findRecord(moderate.ParticipantID)
-	if target != nil && target.Role == signaling.RoleTeacher && request.OperatorID == "" && moderate.Action != signaling.ActionLowerHand {
+	if target != nil && target.Role == signaling.RoleTeacher && request.ParticipantID != "" && moderate.Action != signaling.ActionLowerHand {
 		return &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher cannot moderate a teacher"}
 	}
 	if moderate.Action == signaling.ActionBan && d.roster.banCount >= signaling.MaxMeetingSize {
-		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("the meeting has reached its limit of %d bans", signaling.MaxMeetingSize)}
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("the lesson has reached its limit of %d bans", signaling.MaxMeetingSize)}
 	}
-	event := Event{Kind: EventModerated, UnixMs: d.unixMs, ParticipantID: moderate.ParticipantID, Detail: string(moderate.Action), ActorID: actorID}
+	event := Event{Kind: EventModerated, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: moderate.ParticipantID, Detail: string(moderate.Action), ActorID: actorID}
 	if moderate.Action == signaling.ActionSetTeacherAbsence {
 		event.Detail += ":" + string(moderate.Policy)
 	}
@@ -89,32 +93,42 @@ func (d *draft) evictParticipant(participant *Participant, reason EndReason) {
 	participant.IsAdmitted = false
 }
 
+// banParticipant keeps the name, for the teachers' list of bans.
+func (d *draft) banParticipant(participant *Participant) {
+	name := participant.Name
+	d.evictParticipant(participant, ReasonBanned)
+	participant.Name, participant.IsBanned = name, true
+}
+
+// ListBans returns the lesson's banned participants, by ascending record version.
+func (r *Roster) ListBans() *signaling.Bans {
+	bans := &signaling.Bans{}
+	for element := r.history.Front(); element != nil && len(bans.Participants) < r.banCount; element = element.Next() {
+		if participant := element.Value.(*Participant); participant.IsBanned {
+			bans.Participants = append(bans.Participants, signaling.LobbyParticipant{ID: participant.ID, Name: participant.Name})
+		}
+	}
+	return bans
+}
+
 func (d *draft) admitAll(request *Request) {
 	for _, participantID := range request.LobbyIDs {
 		d.editRecord(participantID).IsAdmitted = true
 	}
 }
 
-// muteAll writes only the records that it changes, which are few in a large meeting.
-func (d *draft) muteAll(*Request) {
-	d.head.Settings.MuteAll = true
+// restrictMembers turns off the sources that the settings deny. It writes only the records
+// that it changes, which are few in a large meeting.
+func (d *draft) restrictMembers(revokesSpeak bool) {
 	for _, participant := range d.listMembers() {
 		member := participant.Member
-		if member.Permission == signaling.PermissionSpeak {
+		if revokesSpeak && member.Permission == signaling.PermissionSpeak {
 			member.Permission = ""
 		}
 		member.MemberState = restrictState(&member, d.head.Settings)
 		if member != participant.Member {
 			d.editRecord(member.ID).Member = member
 		}
-	}
-}
-
-func (d *draft) endMeeting(*Request) {
-	d.head.IsEnded = true
-	d.head.Settings.Locked, d.head.Settings.MuteAll = false, false
-	for _, participant := range d.listMembers() {
-		d.evictParticipant(d.editRecord(participant.ID), ReasonMeetingEnded)
 	}
 }
 

@@ -42,7 +42,7 @@ func TestOnlyTeacherModeratesAndNotAnotherTeacher(t *testing.T) {
 	w.requireCode(signaling.CodeInvalidRequest, w.makeRequest("teacher", roster.Request{Moderate: &signaling.Moderate{Action: signaling.ActionMute}}))
 	w.requireCode("", &roster.Request{OperatorID: "portal", Moderate: ban})
 	events := w.store.ListEvents()
-	require.Equal(t, roster.Event{Kind: roster.EventModerated, UnixMs: 1000_000, ParticipantID: "colleague", Detail: "ban", ActorID: "api/portal"}, events[len(events)-2])
+	require.Equal(t, roster.Event{Kind: roster.EventModerated, UnixMs: 1000_000, LessonID: 1000_000, ParticipantID: "colleague", Detail: "ban", ActorID: "api/portal"}, events[len(events)-2])
 }
 
 func TestMuteOutlivesSessionAndMuteAllHasExceptions(t *testing.T) {
@@ -97,20 +97,20 @@ func TestLockLobbyAndBanDecideWhoMayJoin(t *testing.T) {
 	w.moderate(signaling.ActionDisableLobby, "")
 
 	w.moderate(signaling.ActionBan, "b")
-	require.True(t, w.HasRestrictions())
+	require.True(t, w.HasLessonState())
 	w.requireCode(signaling.CodeBanned, w.makeRejoin("b", "second"))
 	w.moderate(signaling.ActionUnban, "b")
 	w.requireCode("", w.makeRejoin("b", "second"))
-	require.False(t, w.HasRestrictions())
+	require.False(t, w.HasLessonState())
 }
 
-func TestEndedMeetingRefusesStudentsUntilTeacherReturns(t *testing.T) {
+func TestStudentsWaitAfterEndUntilTeacherReturns(t *testing.T) {
 	w := startClass(t)
 	end := w.makeRequest("teacher", roster.Request{Moderate: &signaling.Moderate{Action: signaling.ActionEnd}})
 	require.Equal(t, w.runRequest(end), w.runRequest(end), "the retry is acknowledged although the session has ended")
 	require.Zero(t, w.GetMemberCount())
 	w.takeOver()
-	w.requireCode(signaling.CodeMeetingEnded, w.makeRejoin("a", "second"))
+	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("a", "second")).Err)
 	w.addMembers(signaling.RoleTeacher, "next-teacher")
 	w.requireCode("", w.makeRejoin("a", "second"))
 }

@@ -37,6 +37,8 @@ type Join struct {
 	HasMedia   bool
 	// NeedsTeacher keeps the participant in the lobby while the roster has no teacher.
 	NeedsTeacher bool
+	// LessonID is signaling.Join.LessonID.
+	LessonID int64
 }
 
 // Outcome is the answer to a request. Each request gets exactly one.
@@ -76,6 +78,8 @@ const (
 type Event struct {
 	Kind   EventKind
 	UnixMs int64
+	// LessonID is zero for a moderation between two lessons.
+	LessonID int64
 	// ParticipantID is empty for an action on the whole meeting.
 	ParticipantID string
 	Name          string
@@ -84,6 +88,6 @@ type Event struct {
 	JoinUnixMs int64
 	// Detail is the EndReason of EventLeft, or the signaling.Action of EventModerated.
 	Detail string
-	// ActorID is the teacher's participant ID, "api/" and the caller's ID, or "policy/teacher_absence".
+	// ActorID is the teacher's participant ID, "api/" and the caller's ID, "policy/teacher_absence" or "policy/schedule".
 	ActorID string
 }

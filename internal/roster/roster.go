@@ -41,6 +41,9 @@ type Roster struct {
 	memberCount, teacherCount int
 	banCount                  int
 	lastIndex                 uint32
+	// isHeadUnwritten is set while head differs from the stored one, which predates lessons.
+	isHeadUnwritten bool
+	lessonInput     lessonInput
 
 	presence presence
 	queue    []queuedRequest
@@ -67,10 +70,12 @@ func New(state State, options Options, now time.Duration) *Roster {
 		lastIndex: max(state.Head.IndexLimit, getFirstIndex(state.Version)),
 		presence:  newPresence(),
 	}
+	r.migrateHead(state.Participants)
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {
 		r.putRecord(now, participant)
 	}
+	r.clearVoidDecisions()
 	return r
 }
 
@@ -89,11 +94,6 @@ func (r *Roster) GetSettings() signaling.Settings { return r.head.Settings }
 
 // GetMemberCount returns the number of committed members.
 func (r *Roster) GetMemberCount() int { return r.memberCount }
-
-// HasRestrictions reports whether the roster refuses joins that a new meeting would accept.
-func (r *Roster) HasRestrictions() bool {
-	return r.head.IsEnded || r.head.Settings.Locked || r.head.Settings.Lobby || r.banCount > 0
-}
 
 // IsIdle reports whether no request is waiting and no commit can still apply.
 func (r *Roster) IsIdle() bool { return r.pending == nil && len(r.queue) == 0 }

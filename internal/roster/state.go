@@ -27,11 +27,16 @@ type State struct {
 // Head is the state that belongs to no participant.
 type Head struct {
 	Settings signaling.Settings
+	Lesson   Lesson
+	// LessonNumber counts the ends of lessons. Decisions in a record with a lower one are void.
+	LessonNumber uint32
+	// ClosedLessonID is the last lesson that signaling.ActionEnd or a schedule has ended.
+	ClosedLessonID int64
 	// IndexLimit is at least every member index that was ever committed.
 	IndexLimit uint32
 	// LastHandOrder is at least every Member.HandOrder.
 	LastHandOrder uint32
-	// IsEnded holds from signaling.ActionEnd until a teacher joins.
+	// IsEnded makes students and viewers wait until a teacher starts the next lesson.
 	IsEnded bool
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.
 	PrunedVersion uint64
@@ -50,6 +55,8 @@ type Participant struct {
 	// IsAdmitted lets the participant pass the lobby and the lock.
 	IsAdmitted bool
 	IsBanned   bool
+	// LessonNumber is the Head.LessonNumber to which IsAdmitted, IsBanned and Permission belong.
+	LessonNumber uint32
 	// Version is the version of the commit that last wrote the record.
 	Version uint64
 }
@@ -93,9 +100,9 @@ func (r EndReason) ToError() *signaling.Error {
 	case ReasonRemoved:
 		return &signaling.Error{Code: signaling.CodeRemoved, Message: "a teacher removed the participant"}
 	case ReasonBanned:
-		return &signaling.Error{Code: signaling.CodeBanned, Message: "a teacher banned the participant from this meeting"}
+		return &signaling.Error{Code: signaling.CodeBanned, Message: "a teacher banned the participant from this lesson"}
 	case ReasonMeetingEnded:
-		return &signaling.Error{Code: signaling.CodeMeetingEnded, Message: "a teacher ended the meeting"}
+		return &signaling.Error{Code: signaling.CodeMeetingEnded, Message: "the lesson has ended"}
 	default:
 		return &signaling.Error{Code: signaling.CodeSessionEnded, Message: "the session is not in the roster"}
 	}
@@ -152,10 +159,9 @@ func (p *Participant) isTeacher() bool { return p.IsMember() && p.Role == signal
 
 // restrictState turns off the sources that the member may not use.
 func restrictState(member *signaling.Member, settings signaling.Settings) signaling.MemberState {
-	canSpeak := member.CanSpeak(settings)
 	return signaling.MemberState{
-		Microphone: member.Microphone && canSpeak,
-		Camera:     member.Camera && member.CanUseCamera(),
-		Screen:     member.Screen && canSpeak,
+		Microphone: member.Microphone && member.CanSpeak(settings),
+		Camera:     member.Camera && member.CanUseCamera(settings),
+		Screen:     member.Screen && member.CanShareScreen(settings),
 	}
 }

@@ -25,13 +25,6 @@ const (
 	// waits behind thousands of writes. A member's stripe is its index modulo stripeCount.
 	stepMemberCount = 100
 	stripeCount     = 32
-	// maxPendingChatCount bounds one broadcast of chat messages.
-	maxPendingChatCount = 100
-)
-
-var (
-	errChatDisabled = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher has turned the chat off"}
-	errChatBusy     = &signaling.Error{Code: signaling.CodeRateLimited, Message: "the meeting has too many chat messages"}
 )
 
 // broadcastState has what every member is still to be told.
@@ -40,10 +33,12 @@ type broadcastState struct {
 	isPending bool
 	// pendingStripeCount stripes, from nextStripe on, may lack changes that can wait until deferredTime.
 	pendingStripeCount, nextStripe int
-	chat                           []signaling.ChatMessage
 	// nextTime is the earliest time of the next broadcast, and deferredTime the latest.
 	nextTime, deferredTime time.Duration
 	speaker                signaling.Speaker
+	// updates has the encoded roster update from each version to updateVersion.
+	updates       map[uint64][]byte
+	updateVersion uint64
 }
 
 func (b *broadcastState) getSpeaker() *signaling.Speaker {
@@ -70,25 +65,6 @@ func (m *Meeting) announceSpeaker(index uint32) {
 		// The roster goes with it, so that clients know the speaker's entry.
 		m.sendToMembers(&signaling.ServerMessage{Speaker: m.broadcast.getSpeaker()})
 	}
-}
-
-func (m *Meeting) handleChat(client *Client, message *Message) {
-	s, b := client.session, &m.broadcast
-	switch {
-	case message.RequestID <= s.lastChatRequestID:
-	case m.roster.GetSettings().ChatDisabled && client.claims.Role != signaling.RoleTeacher:
-		m.sendError(client, message.RequestID, errChatDisabled)
-		return
-	case len(b.chat) >= maxPendingChatCount && client.claims.Role != signaling.RoleTeacher:
-		m.sendError(client, message.RequestID, errChatBusy)
-		return
-	default:
-		s.lastChatRequestID, b.isPending = message.RequestID, true
-		b.chat = append(b.chat, signaling.ChatMessage{
-			ParticipantID: s.key.participantID, Name: client.claims.Name, Text: message.Chat.Text, UnixMs: m.services.System.ReadWallClock().UnixMilli(),
-		})
-	}
-	client.send(&signaling.ServerMessage{RequestID: message.RequestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: client.sentVersion}})
 }
 
 // NewPromptMessageLimiter returns the value for Services.PromptMessages.
@@ -120,12 +96,9 @@ func (m *Meeting) flushBroadcast() {
 	case m.now < b.nextTime:
 		m.requestWake(b.nextTime)
 	case b.isPending || m.services.PromptMessages.AllowN(m.services.System.ReadWallClock(), memberCount):
-		var message *signaling.ServerMessage
-		if b.chat != nil {
-			message = &signaling.ServerMessage{Chat: b.chat}
-		}
-		b.isPending, b.chat, b.nextTime = false, nil, m.now+time.Duration(memberCount)*intervalPerMember
-		m.sendToMembers(message)
+		b.isPending, b.nextTime = false, m.now+time.Duration(memberCount)*intervalPerMember
+		m.sendToMembers(m.chat.takePending(m.ownerEpoch))
+		m.acknowledgeChat()
 	}
 	if b.pendingStripeCount > 0 && !b.isPending {
 		m.requestWake(b.deferredTime)
@@ -160,17 +133,35 @@ func (m *Meeting) sendToStripes(count int, message *signaling.ServerMessage) {
 		if client.sentVersion != 0 && (int(client.session.index)+stripeCount-firstStripe)%stripeCount >= count {
 			continue
 		}
+		if message == nil {
+			m.sendRosterUpdate(client)
+			continue
+		}
 		fromVersion := client.sentVersion
 		if payloads[fromVersion] == nil {
-			var combined signaling.ServerMessage
-			if message != nil {
-				combined = *message
-			}
+			combined := *message
 			payloads[fromVersion] = Encode(m.addRosterUpdate(client, &combined))
 		}
 		client.sentVersion = version
 		client.connection.Send(payloads[fromVersion])
 	}
+}
+
+// sendRosterUpdate brings a joined client's roster up to date. All clients with the same
+// version share the payload until the tasks of the batch have run.
+func (m *Meeting) sendRosterUpdate(client *Client) {
+	b, fromVersion, version := &m.broadcast, client.sentVersion, m.roster.GetVersion()
+	if !client.isJoined || fromVersion == version {
+		return
+	}
+	if b.updates == nil || b.updateVersion != version {
+		b.updates, b.updateVersion = map[uint64][]byte{}, version
+	}
+	if b.updates[fromVersion] == nil {
+		b.updates[fromVersion] = Encode(m.addRosterUpdate(client, &signaling.ServerMessage{}))
+	}
+	client.sentVersion = version
+	client.connection.Send(b.updates[fromVersion])
 }
 
 // addRosterUpdate adds what brings a joined client's roster up to date to message, which the caller must send.

@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -106,5 +107,33 @@ func TestDeferrableChangeAfterUrgentOneTakesOneHeartbeatInterval(t *testing.T) {
 		c.addStudent("late")
 		c.advance(c.heartbeatInterval)
 		require.Equal(t, studentCount, countCurrentReplicas())
+	})
+}
+
+func TestAcknowledgementsOfOneCommitShareTheirDelta(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		students := c.storeStudents(300)
+		for _, student := range students {
+			student.prepareResume()
+			student.connect(c.owner)
+		}
+		c.advance(2 * c.heartbeatInterval)
+		for _, student := range students {
+			student.connection.takePayloads()
+			student.notify(signaling.ClientMessage{RequestID: 2, Change: &signaling.Change{Hand: new(true)}})
+		}
+		c.advance(time.Second)
+		deltas, acknowledgementCount := map[*byte]bool{}, 0
+		for _, student := range students {
+			for _, payload := range student.connection.takePayloads() {
+				if bytes.HasPrefix(payload, []byte(`{"request_id":2,"acknowledgement":`)) {
+					acknowledgementCount++
+				} else {
+					deltas[&payload[0]] = true
+				}
+			}
+		}
+		require.Equal(t, len(students), acknowledgementCount)
+		require.Less(t, len(deltas), 30)
 	})
 }

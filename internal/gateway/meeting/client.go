@@ -152,7 +152,7 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 		m.media.ReportSilence(m.now, client.session.index, message.ReportSilence.TransportID)
 	case message.Resync != nil:
 		client.sentVersion = 0
-		client.send(m.addRosterUpdate(client, &signaling.ServerMessage{}))
+		m.sendRosterUpdate(client)
 	}
 }
 

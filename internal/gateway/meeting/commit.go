@@ -57,7 +57,11 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 		return
 	}
 	previousCount, previousSettings := m.roster.GetMemberCount(), m.roster.GetSettings()
+	previousLessonID := m.roster.GetLesson().ID
 	update := m.roster.FinishCommit(m.now, status, version)
+	if m.roster.GetLesson().ID != previousLessonID {
+		m.chat.clearHistory()
+	}
 	m.services.Observer.AddMembers(m.roster.GetMemberCount() - previousCount)
 
 	var joining []*session
@@ -80,6 +84,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	}
 	if status == roster.StatusApplied {
 		m.broadcast.addChanges(update.Changes, m.roster.GetSettings() != previousSettings)
+		m.announceBans(update.Changes)
 		m.reviewLobby()
 	}
 }
@@ -110,14 +115,14 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 			if outcome.Err != nil {
 				m.sendError(tag.client, request.ID, outcome.Err)
 			} else {
-				acknowledgement := &signaling.Acknowledgement{RosterVersion: outcome.Version}
-				tag.client.send(m.addRosterUpdate(tag.client, &signaling.ServerMessage{RequestID: request.ID, Acknowledgement: acknowledgement}))
+				m.sendRosterUpdate(tag.client)
+				tag.client.send(&signaling.ServerMessage{RequestID: request.ID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}})
 			}
 		case operatorRequest:
 			tag.replies <- m.buildReply(tag.call, outcome)
 		}
-		if outcome.Err == nil && request.Moderate != nil && request.Moderate.Action == signaling.ActionRemove {
-			m.denyEntry(request.Moderate.ParticipantID)
+		if outcome.Err == nil && request.Moderate != nil && outcome.Version == m.roster.GetVersion() {
+			m.denyEntries(request.Moderate)
 		}
 	}
 }

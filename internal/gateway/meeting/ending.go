@@ -12,14 +12,16 @@ const (
 	unusedTimeout = 3 * time.Second
 	// emptyTimeout keeps the ended sessions for longer than a request can be delayed.
 	emptyTimeout = 10 * time.Second
-	// restrictedTimeout keeps the bans, the lock and the end of a meeting in force after
-	// its last member has left.
+	// restrictedTimeout keeps a lesson's decisions and chat after its last member has left,
+	// and makes students wait for a teacher after signaling.ActionEnd.
 	restrictedTimeout = 10 * time.Minute
 )
 
 type endingState struct {
 	// lastUseTime is when the meeting last had a member or a waiting participant.
 	lastUseTime time.Duration
+	// lastMemberTime is when it last had a member. Students who wait do not prolong a lesson.
+	lastMemberTime time.Duration
 	// isEnding is never cleared. A call of EndMeeting that timed out may still delete the
 	// roster, so no join may be committed after the first call.
 	isEnding     bool
@@ -30,11 +32,19 @@ func (m *Meeting) checkEmptiness() {
 	if m.roster.GetMemberCount() > 0 || len(m.lobby.sessions) > 0 {
 		m.ending.lastUseTime = m.now
 	}
+	if m.roster.GetMemberCount() > 0 {
+		m.ending.lastMemberTime = m.now
+		return
+	}
 	timeout := emptyTimeout
 	if m.roster.GetVersion() == 0 {
 		timeout = unusedTimeout
-	} else if m.roster.HasRestrictions() {
+	} else if m.roster.HasLessonState() {
 		timeout = restrictedTimeout
+	}
+	if m.roster.GetLesson().ID != 0 && m.now-m.ending.lastMemberTime >= timeout && m.now-m.ending.lastUseTime < timeout {
+		// Those who wait keep the meeting, whose deletion would otherwise end the lesson.
+		m.roster.EndEmptyLesson()
 	}
 	if !m.ending.isEnding && m.now-m.ending.lastUseTime >= timeout && len(m.sessions.byKey) == 0 && m.roster.IsIdle() {
 		m.ending.isEnding = true

@@ -152,6 +152,7 @@ func describeJoin(s *session) *roster.Join {
 		SlotLayers:   join.SlotLayers,
 		HasMedia:     join.Offer != nil,
 		NeedsTeacher: claims.Lobby,
+		LessonID:     join.LessonID,
 	}
 }
 
@@ -184,6 +185,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 			RosterVersion: participant.Session.JoinVersion,
 			ParticipantID: participant.ID,
 			MemberIndex:   s.index,
+			LessonID:      m.roster.GetLesson().ID,
 			Gateway:       client.source.GatewayName,
 			OwnerGateway:  m.services.GatewayName,
 			GatewayURLs:   m.services.Cluster.GetGatewayURLs(),
@@ -199,7 +201,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		m.media.Subscribe(s.index, join.Subscribe)
 	}
 	if participant.Role == signaling.RoleTeacher {
-		reply.Lobby = m.lobby.describe()
+		reply.Lobby, reply.Bans = m.lobby.describe(), m.roster.ListBans()
 	}
 	// A version from before the session belongs to another meeting with the same ID.
 	client.sentVersion = 0
@@ -209,6 +211,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	client.join, client.isJoined, client.hasJoined = nil, true, true
 	delete(m.unjoined, client)
 	client.send(m.addFirstRoster(client, reply))
+	m.replayChat(client, join.ChatPosition)
 	m.media.Connect(s.index)
 	m.services.Observer.ObserveJoin(m.now-client.joinTime, join.Resume)
 }

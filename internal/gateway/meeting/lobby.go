@@ -61,9 +61,14 @@ func (m *Meeting) reviewLobby() {
 	}
 }
 
-func (m *Meeting) denyEntry(participantID string) {
-	if s := m.lobby.byParticipant[participantID]; s != nil {
+// denyEntries refuses the waiting joins that a committed moderation excludes. Whoever
+// waited for a lesson that was ended must not enter the next one unasked.
+func (m *Meeting) denyEntries(moderate *signaling.Moderate) {
+	if s := m.lobby.byParticipant[moderate.ParticipantID]; s != nil && moderate.Action == signaling.ActionRemove {
 		m.refuseJoin(s.client, roster.ReasonRemoved.ToError())
+	}
+	for moderate.Action == signaling.ActionEnd && len(m.lobby.sessions) > 0 {
+		m.refuseJoin(m.lobby.sessions[len(m.lobby.sessions)-1].client, roster.ReasonMeetingEnded.ToError())
 	}
 }
 
@@ -97,7 +102,19 @@ func (m *Meeting) flushLobby() {
 		return
 	}
 	l.isChanged, l.nextTime = false, m.now+lobbyInterval
-	payload := Encode(&signaling.ServerMessage{Lobby: l.describe()})
+	m.sendToTeachers(&signaling.ServerMessage{Lobby: l.describe()})
+}
+
+func (m *Meeting) announceBans(changes []roster.RecordChange) {
+	if slices.ContainsFunc(changes, func(change roster.RecordChange) bool {
+		return change.Current.IsBanned != (change.Previous != nil && change.Previous.IsBanned)
+	}) {
+		m.sendToTeachers(&signaling.ServerMessage{Bans: m.roster.ListBans()})
+	}
+}
+
+func (m *Meeting) sendToTeachers(message *signaling.ServerMessage) {
+	payload := Encode(message)
 	for client := range m.clients {
 		if client.isJoined && client.claims.Role == signaling.RoleTeacher {
 			client.connection.Send(payload)

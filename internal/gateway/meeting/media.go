@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
@@ -52,11 +54,22 @@ func (m *Meeting) applyAssignment(assignment *clusterpb.Assignment) {
 		m.stop()
 		return
 	}
-	m.assignment = assignment
+	m.setAssignment(assignment)
 	if m.media != nil {
 		m.sendToMembers(&signaling.ServerMessage{Assignment: describeAssignment(assignment)})
 		m.updateChannels()
-		m.media.SetAssignment(m.now, assignment)
+		m.media.SetAssignment(m.now, m.assignment)
+		if m.roster.SetSchedule(m.scheduledLesson) {
+			m.reviewLobby()
+		}
+	}
+}
+
+// setAssignment separates the schedule, whose participant IDs the forwarders do not need.
+func (m *Meeting) setAssignment(assignment *clusterpb.Assignment) {
+	if m.assignment, m.scheduledLesson = assignment, assignment.ScheduledLesson; m.scheduledLesson != nil {
+		m.assignment = proto.CloneOf(assignment)
+		m.assignment.ScheduledLesson = nil
 	}
 }
 

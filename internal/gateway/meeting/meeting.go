@@ -55,6 +55,8 @@ type Meeting struct {
 	now        time.Duration
 	isStopped  bool
 	assignment *clusterpb.Assignment
+	// scheduledLesson is nil if the meeting has no schedule.
+	scheduledLesson *clusterpb.ScheduledLesson
 	// roster and media are nil until the roster is loaded.
 	roster   *roster.Roster
 	media    *forwarding.Coordinator
@@ -68,6 +70,7 @@ type Meeting struct {
 	newestClients map[string]*Client
 	sessions      sessionTable
 	broadcast     broadcastState
+	chat          chatLog
 	lobby         lobbyState
 	ending        endingState
 	limiter       identityLimiter
@@ -85,7 +88,6 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 		ownerEpoch: assignment.OwnerEpoch,
 		logger:     services.Logger.With("owner_epoch", assignment.OwnerEpoch),
 		onStop:     onStop,
-		assignment: assignment,
 		channels:   map[uint64]forwarderlink.Channel{},
 		clients:    map[*Client]struct{}{},
 		unjoined:   map[*Client]struct{}{},
@@ -93,6 +95,7 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 
 		newestClients: map[string]*Client{},
 	}
+	m.setAssignment(assignment)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tasks = serial.NewQueue(m.runTasks)
 	m.tasks.StartTask = services.System.StartTask
@@ -162,6 +165,7 @@ func (m *Meeting) runTasks(tasks []func()) {
 	if !m.isStopped && m.roster != nil {
 		m.flush()
 	}
+	m.broadcast.updates = nil
 }
 
 // flush starts the I/O that the tasks have made necessary.
@@ -197,7 +201,9 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.services.Observer.AddMembers(len(members))
 	m.updateChannels()
 	m.media = forwarding.New(m.now, m.assignment, members)
-	m.ending.lastUseTime = m.now
+	m.ending.lastUseTime, m.ending.lastMemberTime = m.now, m.now
+	m.chat.hasLostHistory = m.roster.GetLesson().HasChat
+	m.roster.SetSchedule(m.scheduledLesson)
 	for client := range sortClients(m.unjoined) {
 		if client.join != nil {
 			m.startJoin(client)

@@ -112,7 +112,7 @@ func TestTeacherAdmitsOrDeniesAcrossFailover(t *testing.T) {
 	})
 }
 
-func TestBanAndEndStopMediaAndOutlastEmptyMeeting(t *testing.T) {
+func TestBanAndEndStopMediaAndEndOutlastsEmptyMeeting(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, banned, other := c.addTeacher(), c.addStudent("banned"), c.addStudent("other")
 		teacher.moderate(signaling.ActionBan, "banned")
@@ -124,7 +124,8 @@ func TestBanAndEndStopMediaAndOutlastEmptyMeeting(t *testing.T) {
 		require.Empty(t, c.forwarders[1].transports)
 		c.advance(restrictedTimeout / 2)
 		banned.join.SessionID = "second"
-		require.Equal(t, signaling.CodeBanned, banned.sendJoin().Error.Code)
+		require.NotNil(t, banned.sendJoin().Waiting)
+		banned.upstream.Detach()
 		c.advance(restrictedTimeout)
 		require.Equal(t, 1, c.endCount)
 	})

@@ -32,6 +32,9 @@ type Description struct {
 	Assignment   *signaling.Assignment     `json:"assignment"`
 	Roster       *signaling.RosterSnapshot `json:"roster"`
 	Lobby        *signaling.Lobby          `json:"lobby"`
+	Bans         *signaling.Bans           `json:"bans"`
+	// LessonID is absent between two lessons.
+	LessonID int64 `json:"lesson_id,omitempty"`
 }
 
 // ParticipantDescription is one member with its connections.
@@ -94,7 +97,9 @@ func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 	case call.ParticipantID != "":
 		return &Reply{Participant: m.describeParticipant(call.ParticipantID)}
 	default:
-		return &Reply{Meeting: &Description{m.id, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), m.lobby.describe()}}
+		return &Reply{Meeting: &Description{
+			m.id, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), m.lobby.describe(), m.roster.ListBans(), m.roster.GetLesson().ID,
+		}}
 	}
 }
 

@@ -20,8 +20,7 @@ type session struct {
 	// isCounted is set between Observer.BeginJoin and EndJoin.
 	isCounted bool
 	// client is nil while the session has no connection.
-	client            *Client
-	lastChatRequestID uint64
+	client *Client
 }
 
 type sessionTable struct {

@@ -18,6 +18,15 @@ func convertHead(head *roster.Head) *clusterpb.RosterHeadRecord {
 		Lobby:          head.Settings.Lobby,
 		ChatDisabled:   head.Settings.ChatDisabled,
 		TeacherAbsence: string(head.Settings.TeacherAbsence),
+
+		CamerasDisabled:     head.Settings.CamerasDisabled,
+		ScreensDisabled:     head.Settings.ScreensDisabled,
+		LessonNumber:        head.LessonNumber,
+		ClosedLessonId:      head.ClosedLessonID,
+		LessonId:            head.Lesson.ID,
+		ScheduleStartUnixMs: head.Lesson.ScheduleStartUnixMs,
+		ScheduleDigest:      head.Lesson.ScheduleDigest,
+		HasChat:             head.Lesson.HasChat,
 	}
 }
 
@@ -25,33 +34,39 @@ func decodeHead(value []byte, version uint64) (roster.Head, error) {
 	record := &clusterpb.RosterHeadRecord{}
 	err := store.DecodeRecord(value, record)
 	return roster.Head{
-		IndexLimit:    record.IndexLimit,
-		LastHandOrder: record.LastHandOrder,
-		IsEnded:       record.Ended,
-		PrunedVersion: record.PrunedVersion,
-		Version:       version,
+		IndexLimit:     record.IndexLimit,
+		LastHandOrder:  record.LastHandOrder,
+		IsEnded:        record.Ended,
+		PrunedVersion:  record.PrunedVersion,
+		Version:        version,
+		LessonNumber:   record.LessonNumber,
+		ClosedLessonID: record.ClosedLessonId,
+		Lesson:         roster.Lesson{ID: record.LessonId, ScheduleStartUnixMs: record.ScheduleStartUnixMs, ScheduleDigest: record.ScheduleDigest, HasChat: record.HasChat},
 		Settings: signaling.Settings{
-			MuteAll:        record.MuteAll,
-			Locked:         record.Locked,
-			Lobby:          record.Lobby,
-			ChatDisabled:   record.ChatDisabled,
-			TeacherAbsence: signaling.AbsencePolicy(record.TeacherAbsence),
+			MuteAll:         record.MuteAll,
+			Locked:          record.Locked,
+			Lobby:           record.Lobby,
+			ChatDisabled:    record.ChatDisabled,
+			CamerasDisabled: record.CamerasDisabled,
+			ScreensDisabled: record.ScreensDisabled,
+			TeacherAbsence:  signaling.AbsencePolicy(record.TeacherAbsence),
 		},
 	}, err
 }
 
 func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantRecord {
 	record := &clusterpb.ParticipantRecord{
-		Index:      participant.Index,
-		Name:       participant.Name,
-		Role:       string(participant.Role),
-		Microphone: participant.Microphone,
-		Camera:     participant.Camera,
-		Screen:     participant.Screen,
-		Permission: string(participant.Permission),
-		HandOrder:  participant.HandOrder,
-		Admitted:   participant.IsAdmitted,
-		Banned:     participant.IsBanned,
+		Index:        participant.Index,
+		Name:         participant.Name,
+		Role:         string(participant.Role),
+		Microphone:   participant.Microphone,
+		Camera:       participant.Camera,
+		Screen:       participant.Screen,
+		Permission:   string(participant.Permission),
+		HandOrder:    participant.HandOrder,
+		Admitted:     participant.IsAdmitted,
+		Banned:       participant.IsBanned,
+		LessonNumber: participant.LessonNumber,
 	}
 	if participant.IsMember() {
 		record.Session = convertSession(&participant.Session)
@@ -77,9 +92,10 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 			Permission:  signaling.Permission(record.Permission),
 			HandOrder:   record.HandOrder,
 		},
-		Session:    restoreSession(record.Session),
-		IsAdmitted: record.Admitted,
-		IsBanned:   record.Banned,
+		Session:      restoreSession(record.Session),
+		IsAdmitted:   record.Admitted,
+		IsBanned:     record.Banned,
+		LessonNumber: record.LessonNumber,
 	}
 	for _, ended := range record.EndedSessions {
 		participant.EndedSessions = append(participant.EndedSessions, restoreSession(ended))

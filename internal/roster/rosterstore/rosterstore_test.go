@@ -65,7 +65,8 @@ func TestNewOwnerLoadsEveryFieldAndFencesOldOwner(t *testing.T) {
 		makeJoin(r, "teacher", "1", signaling.RoleTeacher), makeJoin(r, "a", "1", signaling.RoleStudent), makeJoin(r, "a", "2", signaling.RoleStudent),
 		makeJoin(r, "b", "1", signaling.RoleStudent), makeModeration(signaling.ActionBan, "b"), makeModeration(signaling.ActionMuteAll, ""),
 		makeModeration(signaling.ActionAllowToSpeak, "a"), makeModeration(signaling.ActionLock, ""), makeModeration(signaling.ActionEnableLobby, ""),
-		makeModeration(signaling.ActionDisableChat, ""), makeModeration(signaling.ActionSetTeacherAbsence, ""),
+		makeModeration(signaling.ActionDisableChat, ""), makeModeration(signaling.ActionDisableCameras, ""), makeModeration(signaling.ActionDisableScreens, ""),
+		makeModeration(signaling.ActionSetTeacherAbsence, ""),
 		&roster.Request{Origin: roster.Origin{ParticipantID: "a", SessionID: "2", ConnectionSequence: 4}, ID: 2, Change: &signaling.Change{Hand: new(true)}})
 
 	newEpoch := storetest.SetOwner(t, s.client, meetingID, "new")
@@ -73,7 +74,7 @@ func TestNewOwnerLoadsEveryFieldAndFencesOldOwner(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []*roster.Participant{r.FindParticipant("a"), r.FindParticipant("b"), r.FindParticipant("teacher")}, state.Participants)
 	require.Equal(t, r.GetSnapshot(), roster.New(state, roster.Options{}, 0).GetSnapshot())
-	require.Equal(t, roster.Head{Settings: r.GetSettings(), IndexLimit: 65, LastHandOrder: 1, Version: r.GetVersion()}, state.Head)
+	require.Equal(t, roster.Head{Settings: r.GetSettings(), Lesson: r.GetLesson(), IndexLimit: 65, LastHandOrder: 1, Version: r.GetVersion()}, state.Head)
 
 	_, err = loadState(s, oldEpoch)
 	require.ErrorIs(t, err, ErrOwnerChanged)

@@ -1,0 +1,136 @@
+package roster
+
+import (
+	"math"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// Lesson is one instance of a meeting ID. It starts with its first member. The settings,
+// admissions, permissions and bans are its own; those made between lessons are the next one's.
+type Lesson struct {
+	// ID is the start in Unix milliseconds. It is zero between lessons.
+	ID int64
+	// ScheduleStartUnixMs and ScheduleDigest identify the last schedule whose policy was applied.
+	// ScheduleStartUnixMs stays until the next lesson starts.
+	ScheduleStartUnixMs int64
+	ScheduleDigest      uint64
+	// HasChat tells a later owner that it lacks chat messages.
+	HasChat bool
+}
+
+// lessonInput is what the caller has reported for the next commits.
+type lessonInput struct {
+	// schedule is nil if the meeting has none.
+	schedule *schedule
+	// chatLessonID is the last lesson in which the caller received a chat message.
+	chatLessonID int64
+	// isEndRequested holds for one commit.
+	isEndRequested bool
+}
+
+// GetLesson returns the committed lesson, whose ID is zero between lessons.
+func (r *Roster) GetLesson() Lesson { return r.head.Lesson }
+
+// HasLessonState reports whether a member could tell this roster from that of a new meeting.
+func (r *Roster) HasLessonState() bool {
+	if r.head.IsEnded || r.head.Settings != (signaling.Settings{}) || r.head.Lesson.HasChat || r.banCount > 0 {
+		return true
+	}
+	for _, element := range r.records {
+		if element.Value.(*Participant).Permission != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// RecordChat makes a later commit set Lesson.HasChat.
+func (r *Roster) RecordChat() { r.lessonInput.chatLessonID = r.head.Lesson.ID }
+
+// EndEmptyLesson makes the next commit end the lesson if it has no member. The caller repeats
+// the call while the lesson continues.
+func (r *Roster) EndEmptyLesson() { r.lessonInput.isEndRequested = true }
+
+func (r *Roster) hasLessonChange(unixMs int64) bool {
+	input, lesson := &r.lessonInput, &r.head.Lesson
+	return input.isEndRequested || lesson.ID != 0 && (input.chatLessonID == lesson.ID && !lesson.HasChat || input.schedule.isDue(lesson, r.memberCount, unixMs))
+}
+
+func (d *draft) applyLessonInput() {
+	input, lesson := &d.roster.lessonInput, &d.head.Lesson
+	isEndRequested := input.isEndRequested
+	input.isEndRequested = false
+	if lesson.ID == 0 {
+		return
+	}
+	lesson.HasChat = lesson.HasChat || input.chatLessonID == lesson.ID
+	switch {
+	case isEndRequested && d.memberCount == 0:
+		// The end of the lobby must not admit those who wait in it.
+		d.head.IsEnded = d.head.Settings.Lobby
+		d.endLesson()
+	case !input.schedule.isDue(lesson, d.memberCount, d.unixMs):
+	case d.teacherCount == 0 && input.schedule.startUnixMs != lesson.ScheduleStartUnixMs:
+		d.closeLesson()
+	default:
+		d.applyPolicy(input.schedule)
+	}
+}
+
+func (d *draft) startLesson() {
+	d.head.Lesson, d.head.IsEnded = Lesson{ID: max(d.unixMs, d.head.ClosedLessonID+1)}, false
+	if schedule := d.roster.lessonInput.schedule; schedule != nil {
+		d.applyPolicy(schedule)
+	}
+}
+
+// closeLesson ends the lesson for all, including those who would replace an expired session.
+func (d *draft) closeLesson() {
+	d.head.ClosedLessonID = max(d.head.ClosedLessonID, d.head.Lesson.ID)
+	for _, participant := range d.listMembers() {
+		d.endSession(d.editRecord(participant.ID), ReasonMeetingEnded)
+	}
+	d.endLesson()
+}
+
+// endLesson writes no record of a former member: the higher LessonNumber makes its decisions void.
+func (d *draft) endLesson() {
+	d.head.Lesson, d.head.Settings = Lesson{ScheduleStartUnixMs: d.head.Lesson.ScheduleStartUnixMs}, signaling.Settings{}
+	d.head.LessonNumber++
+}
+
+// clearVoidDecisions removes the decisions of earlier lessons from the records in memory.
+func (r *Roster) clearVoidDecisions() {
+	for _, element := range r.records {
+		if participant := element.Value.(*Participant); participant.LessonNumber < r.head.LessonNumber {
+			cleared := *participant
+			cleared.IsAdmitted, cleared.IsBanned, cleared.Permission, cleared.LessonNumber = false, false, "", r.head.LessonNumber
+			r.countRecord(participant, -1)
+			r.countRecord(&cleared, 1)
+			element.Value = &cleared
+		}
+	}
+}
+
+// migrateHead gives a roster that was stored without a lesson one that started with its first join.
+func (r *Roster) migrateHead(participants []*Participant) {
+	if r.head.LessonNumber != 0 || r.head.Lesson.ID != 0 {
+		return
+	}
+	if r.head.IsEnded {
+		r.head.LessonNumber, r.head.Settings, r.isHeadUnwritten = 1, signaling.Settings{}, true
+		return
+	}
+	firstUnixMs := int64(math.MaxInt64)
+	for _, participant := range participants {
+		if len(participant.EndedSessions) > 0 {
+			firstUnixMs = min(firstUnixMs, participant.EndedSessions[0].JoinUnixMs)
+		} else if participant.IsMember() {
+			firstUnixMs = min(firstUnixMs, participant.Session.JoinUnixMs)
+		}
+	}
+	if firstUnixMs != math.MaxInt64 {
+		r.head.Lesson.ID, r.isHeadUnwritten = firstUnixMs, true
+	}
+}
