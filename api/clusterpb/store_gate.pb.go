@@ -21,6 +21,78 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AllowBootstrapRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowBootstrapRequest) Reset() {
+	*x = AllowBootstrapRequest{}
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowBootstrapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowBootstrapRequest) ProtoMessage() {}
+
+func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
+func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{0}
+}
+
+type AllowBootstrapResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowBootstrapResponse) Reset() {
+	*x = AllowBootstrapResponse{}
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowBootstrapResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowBootstrapResponse) ProtoMessage() {}
+
+func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
+func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{1}
+}
+
 type GetLogStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A running member without a leader first advances to this Raft term.
@@ -33,7 +105,7 @@ type GetLogStatusRequest struct {
 
 func (x *GetLogStatusRequest) Reset() {
 	*x = GetLogStatusRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[0]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +117,7 @@ func (x *GetLogStatusRequest) String() string {
 func (*GetLogStatusRequest) ProtoMessage() {}
 
 func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[0]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +130,7 @@ func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetLogStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{0}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetLogStatusRequest) GetMinTerm() uint64 {
@@ -91,7 +163,7 @@ type GetLogStatusResponse struct {
 
 func (x *GetLogStatusResponse) Reset() {
 	*x = GetLogStatusResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +175,7 @@ func (x *GetLogStatusResponse) String() string {
 func (*GetLogStatusResponse) ProtoMessage() {}
 
 func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +188,7 @@ func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetLogStatusResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetLogStatusResponse) GetRunning() bool {
@@ -164,7 +236,7 @@ type ExportStateRequest struct {
 
 func (x *ExportStateRequest) Reset() {
 	*x = ExportStateRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +248,7 @@ func (x *ExportStateRequest) String() string {
 func (*ExportStateRequest) ProtoMessage() {}
 
 func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +261,7 @@ func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateRequest.ProtoReflect.Descriptor instead.
 func (*ExportStateRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExportStateRequest) GetAfterBarrier() bool {
@@ -213,7 +285,7 @@ type ExportStateResponse struct {
 
 func (x *ExportStateResponse) Reset() {
 	*x = ExportStateResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +297,7 @@ func (x *ExportStateResponse) String() string {
 func (*ExportStateResponse) ProtoMessage() {}
 
 func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +310,7 @@ func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateResponse.ProtoReflect.Descriptor instead.
 func (*ExportStateResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExportStateResponse) GetHeader() *StateHeader {
@@ -273,7 +345,7 @@ type StateHeader struct {
 
 func (x *StateHeader) Reset() {
 	*x = StateHeader{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +357,7 @@ func (x *StateHeader) String() string {
 func (*StateHeader) ProtoMessage() {}
 
 func (x *StateHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +370,7 @@ func (x *StateHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader.ProtoReflect.Descriptor instead.
 func (*StateHeader) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StateHeader) GetCurrentTerm() uint64 {
@@ -326,7 +398,9 @@ var File_galemeet_cluster_v1_store_gate_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\n" +
-	"$galemeet/cluster/v1/store_gate.proto\x12\x13galemeet.cluster.v1\"M\n" +
+	"$galemeet/cluster/v1/store_gate.proto\x12\x13galemeet.cluster.v1\"\x17\n" +
+	"\x15AllowBootstrapRequest\"\x18\n" +
+	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
 	"\bmin_term\x18\x01 \x01(\x04R\aminTerm\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\xae\x01\n" +
@@ -348,10 +422,11 @@ const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\fcurrent_term\x18\x01 \x01(\x04R\vcurrentTerm\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId2\xd4\x01\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId2\xbf\x02\n" +
 	"\tStoreGate\x12c\n" +
 	"\fGetLogStatus\x12(.galemeet.cluster.v1.GetLogStatusRequest\x1a).galemeet.cluster.v1.GetLogStatusResponse\x12b\n" +
-	"\vExportState\x12'.galemeet.cluster.v1.ExportStateRequest\x1a(.galemeet.cluster.v1.ExportStateResponse0\x01B5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\vExportState\x12'.galemeet.cluster.v1.ExportStateRequest\x1a(.galemeet.cluster.v1.ExportStateResponse0\x01\x12i\n" +
+	"\x0eAllowBootstrap\x12*.galemeet.cluster.v1.AllowBootstrapRequest\x1a+.galemeet.cluster.v1.AllowBootstrapResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_store_gate_proto_rawDescOnce sync.Once
@@ -365,22 +440,26 @@ func file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_store_gate_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_store_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_galemeet_cluster_v1_store_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_galemeet_cluster_v1_store_gate_proto_goTypes = []any{
-	(*GetLogStatusRequest)(nil),  // 0: galemeet.cluster.v1.GetLogStatusRequest
-	(*GetLogStatusResponse)(nil), // 1: galemeet.cluster.v1.GetLogStatusResponse
-	(*ExportStateRequest)(nil),   // 2: galemeet.cluster.v1.ExportStateRequest
-	(*ExportStateResponse)(nil),  // 3: galemeet.cluster.v1.ExportStateResponse
-	(*StateHeader)(nil),          // 4: galemeet.cluster.v1.StateHeader
+	(*AllowBootstrapRequest)(nil),  // 0: galemeet.cluster.v1.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil), // 1: galemeet.cluster.v1.AllowBootstrapResponse
+	(*GetLogStatusRequest)(nil),    // 2: galemeet.cluster.v1.GetLogStatusRequest
+	(*GetLogStatusResponse)(nil),   // 3: galemeet.cluster.v1.GetLogStatusResponse
+	(*ExportStateRequest)(nil),     // 4: galemeet.cluster.v1.ExportStateRequest
+	(*ExportStateResponse)(nil),    // 5: galemeet.cluster.v1.ExportStateResponse
+	(*StateHeader)(nil),            // 6: galemeet.cluster.v1.StateHeader
 }
 var file_galemeet_cluster_v1_store_gate_proto_depIdxs = []int32{
-	4, // 0: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
-	0, // 1: galemeet.cluster.v1.StoreGate.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
-	2, // 2: galemeet.cluster.v1.StoreGate.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
-	1, // 3: galemeet.cluster.v1.StoreGate.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
-	3, // 4: galemeet.cluster.v1.StoreGate.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
+	6, // 0: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
+	2, // 1: galemeet.cluster.v1.StoreGate.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
+	4, // 2: galemeet.cluster.v1.StoreGate.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
+	0, // 3: galemeet.cluster.v1.StoreGate.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
+	3, // 4: galemeet.cluster.v1.StoreGate.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
+	5, // 5: galemeet.cluster.v1.StoreGate.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
+	1, // 6: galemeet.cluster.v1.StoreGate.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -397,7 +476,7 @@ func file_galemeet_cluster_v1_store_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_store_gate_proto_rawDesc), len(file_galemeet_cluster_v1_store_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

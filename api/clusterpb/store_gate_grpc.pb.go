@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StoreGate_GetLogStatus_FullMethodName = "/galemeet.cluster.v1.StoreGate/GetLogStatus"
-	StoreGate_ExportState_FullMethodName  = "/galemeet.cluster.v1.StoreGate/ExportState"
+	StoreGate_GetLogStatus_FullMethodName   = "/galemeet.cluster.v1.StoreGate/GetLogStatus"
+	StoreGate_ExportState_FullMethodName    = "/galemeet.cluster.v1.StoreGate/ExportState"
+	StoreGate_AllowBootstrap_FullMethodName = "/galemeet.cluster.v1.StoreGate/AllowBootstrap"
 )
 
 // StoreGateClient is the client API for StoreGate service.
@@ -33,6 +34,8 @@ type StoreGateClient interface {
 	GetLogStatus(ctx context.Context, in *GetLogStatusRequest, opts ...grpc.CallOption) (*GetLogStatusResponse, error)
 	// Streams a copy of the member's database and log.
 	ExportState(ctx context.Context, in *ExportStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportStateResponse], error)
+	// Lets the member create a new store within the next seconds, if no member has ever had one.
+	AllowBootstrap(ctx context.Context, in *AllowBootstrapRequest, opts ...grpc.CallOption) (*AllowBootstrapResponse, error)
 }
 
 type storeGateClient struct {
@@ -72,6 +75,16 @@ func (c *storeGateClient) ExportState(ctx context.Context, in *ExportStateReques
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StoreGate_ExportStateClient = grpc.ServerStreamingClient[ExportStateResponse]
 
+func (c *storeGateClient) AllowBootstrap(ctx context.Context, in *AllowBootstrapRequest, opts ...grpc.CallOption) (*AllowBootstrapResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AllowBootstrapResponse)
+	err := c.cc.Invoke(ctx, StoreGate_AllowBootstrap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreGateServer is the server API for StoreGate service.
 // All implementations must embed UnimplementedStoreGateServer
 // for forward compatibility.
@@ -82,6 +95,8 @@ type StoreGateServer interface {
 	GetLogStatus(context.Context, *GetLogStatusRequest) (*GetLogStatusResponse, error)
 	// Streams a copy of the member's database and log.
 	ExportState(*ExportStateRequest, grpc.ServerStreamingServer[ExportStateResponse]) error
+	// Lets the member create a new store within the next seconds, if no member has ever had one.
+	AllowBootstrap(context.Context, *AllowBootstrapRequest) (*AllowBootstrapResponse, error)
 	mustEmbedUnimplementedStoreGateServer()
 }
 
@@ -97,6 +112,9 @@ func (UnimplementedStoreGateServer) GetLogStatus(context.Context, *GetLogStatusR
 }
 func (UnimplementedStoreGateServer) ExportState(*ExportStateRequest, grpc.ServerStreamingServer[ExportStateResponse]) error {
 	return status.Error(codes.Unimplemented, "method ExportState not implemented")
+}
+func (UnimplementedStoreGateServer) AllowBootstrap(context.Context, *AllowBootstrapRequest) (*AllowBootstrapResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AllowBootstrap not implemented")
 }
 func (UnimplementedStoreGateServer) mustEmbedUnimplementedStoreGateServer() {}
 func (UnimplementedStoreGateServer) testEmbeddedByValue()                   {}
@@ -148,6 +166,24 @@ func _StoreGate_ExportState_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type StoreGate_ExportStateServer = grpc.ServerStreamingServer[ExportStateResponse]
 
+func _StoreGate_AllowBootstrap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AllowBootstrapRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreGateServer).AllowBootstrap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreGate_AllowBootstrap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreGateServer).AllowBootstrap(ctx, req.(*AllowBootstrapRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreGate_ServiceDesc is the grpc.ServiceDesc for StoreGate service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +194,10 @@ var StoreGate_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetLogStatus",
 			Handler:    _StoreGate_GetLogStatus_Handler,
+		},
+		{
+			MethodName: "AllowBootstrap",
+			Handler:    _StoreGate_AllowBootstrap_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -16,11 +16,17 @@ func newGlobalControllerCommand() *cobra.Command {
 	var options globalcontroller.Options
 	command := newNodeCommand(pki.RoleGlobalController, "Run one replica of the global controller and the store",
 		func(ctx context.Context, environment *node.Environment) error {
+			// A local cluster passes the flag to the first start only. A unit file passes it to every start.
+			if options.Bootstrap && environment.StatusOutput == nil {
+				options.Bootstrap = false
+				environment.Logger.Warn("--bootstrap has no effect; galemeet bootstrap creates the store of a new cluster")
+			}
 			prepareGlobalControllerHeap()
 			return globalcontroller.Run(ctx, environment, options)
 		})
 	command.Flags().StringVar(&options.DataDirectory, "data-directory", "", "directory of the store's log and database")
-	command.Flags().BoolVar(&options.Bootstrap, "bootstrap", false, "create a new store; pass it to every replica at the cluster's first start only")
+	command.Flags().BoolVar(&options.Bootstrap, "bootstrap", false, "with --supervised, create a new store")
+	cobra.CheckErr(command.Flags().MarkHidden("bootstrap"))
 	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
 	return command
 }

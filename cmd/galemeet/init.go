@@ -14,7 +14,8 @@ import (
 func init() { registerCommand(newInitCommand) }
 
 func newInitCommand() *cobra.Command {
-	var zoneSpecifications, publicHosts []string
+	var zoneSpecifications, overflowSpecifications, publicHosts []string
+	var overflowCommand string
 	command := &cobra.Command{
 		Use:     "init DIRECTORY",
 		Short:   "Write a cluster file with its keys and certificates",
@@ -24,6 +25,11 @@ func newInitCommand() *cobra.Command {
 			cluster, err := config.Generate(zoneSpecifications)
 			if err != nil {
 				return err
+			}
+			for _, specification := range overflowSpecifications {
+				if err := cluster.AddOverflowZone(specification, overflowCommand); err != nil {
+					return err
+				}
 			}
 			cluster.Directory = arguments[0]
 			configPath, secretsDirectory := filepath.Join(cluster.Directory, config.FileName), cluster.ResolvePath(cluster.SecretsDirectory)
@@ -39,12 +45,16 @@ func newInitCommand() *cobra.Command {
 			if err := cluster.Write(configPath); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s.\nReplace public.crt and public.key there with a certificate that browsers trust.\n",
+			fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s.\nReplace public.crt and public.key there with a certificate that browsers trust.\n"+
+				"Then start the global controllers, and run galemeet bootstrap once.\n",
 				configPath, secretsDirectory)
 			return nil
 		},
 	}
 	command.Flags().StringArrayVar(&zoneSpecifications, "zone", nil, "NAME=IP[,IP,IP]: a home zone and the hosts of its controllers (repeatable)")
+	command.Flags().StringArrayVar(&overflowSpecifications, "overflow-zone", nil, "NAME=IP[,IP,IP]: the same for a zone that starts on demand (repeatable)")
+	command.Flags().StringVar(&overflowCommand, "overflow-command", "./overflow.sh",
+		"`PROGRAM` that the global leader runs in DIRECTORY with the argument start or stop, such as deploy/overflow.sh")
 	command.Flags().StringSliceVar(&publicHosts, "public-host", []string{"localhost"}, "names or IP addresses at which clients reach the gateways")
 	cobra.CheckErr(command.MarkFlagRequired("zone"))
 	return command

@@ -39,13 +39,23 @@ func newRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	normalizeFlags(root)
 	return root
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal starts an orderly stop. A second one ends the process.
-	context.AfterFunc(ctx, stop)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	// nohup ignores SIGHUP, and that must stay so.
+	if !signal.Ignored(syscall.SIGHUP) {
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
+	// The first signal starts an orderly stop. A second one ends the process, except for SIGHUP,
+	// which a closing terminal and its shell both send.
+	context.AfterFunc(ctx, func() {
+		signal.Ignore(syscall.SIGHUP)
+		stop()
+	})
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "galemeet:", err)
 		os.Exit(1)

@@ -73,6 +73,8 @@ func runNode(ctx context.Context, options nodeFlags, run runFunc) error {
 		return err
 	}
 	defer environment.Close()
+	environment.Version = getVersion()
+	environment.Logger.Info("node starts", "version", environment.Version)
 	if options.supervised {
 		environment.StatusOutput = os.Stdout
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/provision"
 )
 
 // executeCommand runs a command line in this process. No argument may contain a space.
@@ -32,7 +33,7 @@ func initializeCluster(t *testing.T) {
 
 func TestNoNodeStartsWithoutItsSecrets(t *testing.T) {
 	for role, flags := range map[string]string{
-		"global-controller": "--name global-1 --bootstrap --data-directory data",
+		"global-controller": "--name global-1 --data-directory data",
 		"zone-controller":   "--name main-controller-1",
 		"forwarder":         "--name forwarder-1 --zone main --address 127.0.0.1",
 		"gateway":           "--name gateway-1 --zone main --address 127.0.0.1 --listen 127.0.0.1:0 --control-port 0",
@@ -67,6 +68,10 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 		"token --meeting m --participant p --role admin":                   "expected teacher, student or viewer",
 		"token --meeting m --participant p --lifetime 1ms":                 "expected at least 1s",
 		"token --meeting m --participant p --link http://meet.example.org": "expected an https URL",
+		"token --meeting m --participant p --size 1.000":                   "expected a whole decimal number",
+		"token --meeting m --participant p --size 06000":                   "declared size is 6000",
+		"init other --zone a=127.0.0.1 --overflow-zone a=127.0.0.2":        "repeats the zone name",
+		"bootstrap --timeout 200ms":                                        "it needs all 3 global controllers, and 0 answer",
 		"status --config missing.yaml":                                     "GALEMEET_CONFIG",
 	} {
 		_, err := executeCommand(t, commandLine)
@@ -79,4 +84,33 @@ func TestMeetingLinkAcceptsTrailingSlash(t *testing.T) {
 	link, err := executeCommand(t, "token --meeting m --participant p --link https://meet.example.org/")
 	require.NoError(t, err)
 	require.Regexp(t, `^https://meet\.example\.org/#token=\S+\n$`, link)
+}
+
+func TestExampleOverflowCommandRunsWhatInitWrites(t *testing.T) {
+	script, err := os.ReadFile("../../deploy/overflow.sh")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	t.Chdir(directory)
+	_, err = executeCommand(t, "init . --zone main=127.0.0.1 --overflow-zone spare=127.0.0.2")
+	require.NoError(t, err)
+	_, err = executeCommand(t, "global-controller --config galemeet.yaml --name global-1 --data-directory data")
+	require.ErrorContains(t, err, `start_command of zone "spare" cannot run`)
+
+	// This ssh records its arguments, and opens no connection.
+	t.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH"))
+	require.NoError(t, os.WriteFile("ssh", []byte("#!/bin/sh\necho ssh \"$@\" >>calls\n"), 0o700))
+	require.NoError(t, os.WriteFile("overflow.sh", script, 0o700))
+	cluster, err := config.Load(config.FileName)
+	require.NoError(t, err)
+	provisioner := provision.CommandProvisioner{Cluster: cluster}
+	require.NoError(t, provisioner.CheckCommands())
+	require.ErrorContains(t, provisioner.StartZone(t.Context(), "spare"), "spare.hosts")
+	require.NoError(t, os.WriteFile("spare.hosts", []byte("# Controllers\r\n127.0.0.2 spare-controller-1\r\n\r\n127.0.0.3 spare-forwarder-1"), 0o600))
+	require.NoError(t, provisioner.StartZone(t.Context(), "spare"))
+	require.NoError(t, provisioner.StopZone(t.Context(), "spare"))
+	calls, err := os.ReadFile("calls")
+	require.NoError(t, err)
+	require.Equal(t, 4, strings.Count(string(calls), "\n"))
+	require.Contains(t, string(calls), "127.0.0.3 systemctl start galemeet@spare-forwarder-1\n")
+	require.Contains(t, string(calls), "127.0.0.2 systemctl stop galemeet@spare-controller-1\n")
 }

@@ -2,7 +2,6 @@
 package config
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -104,12 +103,14 @@ func (c *Cluster) decode(content []byte) error {
 	if err != nil {
 		return err
 	}
+	// This refuses a recursive alias, which checkSchema would follow without end.
+	if err := root.Decode(new(any)); err != nil {
+		return err
+	}
 	if err := checkSchema(root, "", reflect.TypeFor[Cluster]()); err != nil {
 		return err
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	return decoder.Decode(c)
+	return root.Decode(c)
 }
 
 // Write stores the cluster file at path.

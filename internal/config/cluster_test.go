@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
@@ -44,8 +45,13 @@ func TestParseNamesCauseOfError(t *testing.T) {
 		{"192.0.2.1:7001", "192.0.2.1:7000", "repeats the address 192.0.2.1:7000"},
 		{"zone: south", "zone: east", `global_controllers[1].zone is "east"`},
 		{"name: global-2", "name: ../global", `name "../global" must be`},
-		{"zone_duration: 10s", "zone_duration: 10", `lease.zone_duration: expected a duration with a unit of ms, s, m or h, got "10"`},
+		{"zone_duration: 10s", "zone_duration: 10", `lease.zone_duration: expected a duration with a unit of ms, s, m, h or d, got "10"`},
 		{"count: 50000", "count: '50000'", `gateway.max_connection_count: expected a number, got the quoted string "50000"`},
+		{"count: 50000", "count: 50.000", `gateway.max_connection_count: expected a whole decimal number without a period or comma, got "50.000"`},
+		{"count: 50000", "count: 50,000", `expected a whole decimal number`},
+		{"max_padding_share: 0.09", "egress_limit_mbps: 10.000", `"10.000" is ambiguous; write 10000`},
+		{"max_padding_share: 0.09", "<<: {egress_limit: 1}", `forwarder.egress_limit: unknown key`},
+		{"forwarder:\n", "forwarder: &loop\n    <<: *loop\n", `contains itself`},
 		{"    member_timeout", "\tmember_timeout", "is indented with a tab"},
 		{"    member_timeout", "\u00a0\u00a0member_timeout", "has a no-break space"},
 		{"member_timeout: ", "member_timeout:\u00a0", "has a no-break space"},
@@ -58,6 +64,17 @@ func TestParseNamesCauseOfError(t *testing.T) {
 		_, err := Parse([]byte(strings.Replace(content, testCase.old, testCase.replacement, 1)))
 		require.ErrorContains(t, err, testCase.expectedError)
 	}
+}
+
+func TestParseReadsDecimalNumbersAndDays(t *testing.T) {
+	_, content := writeClusterFile(t)
+	cluster, err := Parse([]byte(strings.NewReplacer("count: 50000", "count: 050000", "max_padding_share: 0.09", "egress_limit_mbps: 01000",
+		"member_timeout: 15s", "member_timeout: 30d", "overflow_idle_timeout: 15m0s", "overflow_idle_timeout: 1d12h").Replace(content)))
+	require.NoError(t, err)
+	require.Equal(t, 50_000, cluster.Gateway.MaxConnectionCount)
+	require.InDelta(t, 1000, cluster.Forwarder.EgressLimitMbps, 0)
+	require.Equal(t, 30*24*time.Hour, cluster.Gateway.MemberTimeout)
+	require.Equal(t, 36*time.Hour, cluster.Placement.OverflowIdleTimeout)
 }
 
 func TestGenerateSpreadsGlobalControllers(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"time"
 )
 
 // Ports of a generated cluster. Each replica has its own, so that replicas may share a host.
@@ -13,24 +14,19 @@ const (
 	firstZoneControllerPort   = 7100
 )
 
+// generatedBootTime leaves 15 s of the minute within which an overflow zone must take meetings.
+const generatedBootTime = 45 * time.Second
+
 // Generate returns a cluster of home zones. Each specification is "NAME=IP[,IP...]" and lists
 // the hosts of a zone's controllers. With five or more zones there are five global controllers, else three.
 func Generate(zoneSpecifications []string) (*Cluster, error) {
 	cluster := NewCluster()
 	var hostsByZone [][]netip.Addr
-	for zoneIndex, specification := range zoneSpecifications {
-		name, hosts, err := parseZoneSpecification(specification)
+	for _, specification := range zoneSpecifications {
+		hosts, err := cluster.addZone(specification, ZoneRoleHome, Provisioner{})
 		if err != nil {
 			return nil, err
 		}
-		zone := Zone{Name: name, Role: ZoneRoleHome}
-		for index := range ZoneControllerCount {
-			zone.Controllers = append(zone.Controllers, ZoneController{
-				Name:    fmt.Sprintf("%s-controller-%d", name, index+1),
-				Address: formatAddress(hosts[index%len(hosts)], firstZoneControllerPort+zoneIndex*ZoneControllerCount+index),
-			})
-		}
-		cluster.Zones = append(cluster.Zones, zone)
 		hostsByZone = append(hostsByZone, hosts)
 	}
 	zoneCount, replicaCount := len(cluster.Zones), 3
@@ -49,6 +45,32 @@ func Generate(zoneSpecifications []string) (*Cluster, error) {
 		})
 	}
 	return cluster, cluster.Validate()
+}
+
+// AddOverflowZone adds a zone in the syntax of Generate, which the program at commandPath starts and stops.
+func (c *Cluster) AddOverflowZone(specification, commandPath string) error {
+	provisioner := Provisioner{StartCommand: []string{commandPath, "start"}, StopCommand: []string{commandPath, "stop"}, BootTime: generatedBootTime}
+	if _, err := c.addZone(specification, ZoneRoleOverflow, provisioner); err != nil {
+		return err
+	}
+	return c.Validate()
+}
+
+// addZone returns the hosts of the zone's controllers.
+func (c *Cluster) addZone(specification string, role ZoneRole, provisioner Provisioner) ([]netip.Addr, error) {
+	name, hosts, err := parseZoneSpecification(specification)
+	if err != nil {
+		return nil, err
+	}
+	zone := Zone{Name: name, Role: role, Provisioner: provisioner}
+	for index := range ZoneControllerCount {
+		zone.Controllers = append(zone.Controllers, ZoneController{
+			Name:    fmt.Sprintf("%s-controller-%d", name, index+1),
+			Address: formatAddress(hosts[index%len(hosts)], firstZoneControllerPort+len(c.Zones)*ZoneControllerCount+index),
+		})
+	}
+	c.Zones = append(c.Zones, zone)
+	return hosts, nil
 }
 
 func parseZoneSpecification(specification string) (name string, hosts []netip.Addr, err error) {

@@ -51,7 +51,7 @@ type Provisioner struct {
 }
 
 func (p Provisioner) validate() error {
-	if len(p.StartCommand) == 0 || len(p.StopCommand) == 0 {
+	if len(p.StartCommand) == 0 || len(p.StopCommand) == 0 || p.StartCommand[0] == "" || p.StopCommand[0] == "" {
 		return errors.New("an overflow zone needs start_command and stop_command")
 	}
 	if p.BootTime < 0 || p.CommandTimeout < 0 {

@@ -12,11 +12,14 @@ import (
 	"github.com/galewood-learning/galemeet/internal/yamlfile"
 )
 
-// checkSchema returns the line, key and cause of the first value below node that does not fit valueType.
-// The YAML library's own errors name Go types instead of keys.
+// checkSchema normalizes the numbers and durations below node, and returns the line, key and cause of
+// the first value that does not fit valueType. The YAML library's own errors name Go types instead of keys.
 func checkSchema(node *yaml.Node, path string, valueType reflect.Type) error {
 	if node.Kind == yaml.AliasNode {
 		node = node.Alias
+	}
+	if err := normalizeScalar(node, valueType); err != nil {
+		return newSchemaError(node, path, err.Error())
 	}
 	switch {
 	case node.Kind == yaml.MappingNode && valueType.Kind() == reflect.Struct:
@@ -33,6 +36,28 @@ func checkSchema(node *yaml.Node, path string, valueType reflect.Type) error {
 	return nil
 }
 
+func normalizeScalar(node *yaml.Node, valueType reflect.Type) error {
+	if node.Kind != yaml.ScalarNode || node.ShortTag() == "!!null" {
+		return nil
+	}
+	var normalize func(string) (string, error)
+	switch isQuoted := node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0; {
+	case valueType == reflect.TypeFor[time.Duration]():
+		normalize = NormalizeDuration
+	case valueType.Kind() == reflect.Int && !isQuoted:
+		normalize = NormalizeInteger
+	case valueType.Kind() == reflect.Float64 && !isQuoted:
+		normalize = normalizeFraction
+	default:
+		return nil
+	}
+	normalized, err := normalize(node.Value)
+	if err == nil && normalized != node.Value {
+		node.Value, node.Tag = normalized, ""
+	}
+	return err
+}
+
 func checkMapping(node *yaml.Node, path string, structType reflect.Type) error {
 	var keys []string
 	var fieldTypes []reflect.Type
@@ -44,7 +69,13 @@ func checkMapping(node *yaml.Node, path string, structType reflect.Type) error {
 	for entry := range slices.Chunk(node.Content, 2) {
 		key, value := entry[0], entry[1]
 		if key.ShortTag() == "!!merge" {
-			// The decoder checks the keys that are merged.
+			mergedType := structType
+			if value.Kind == yaml.SequenceNode {
+				mergedType = reflect.SliceOf(structType)
+			}
+			if err := checkSchema(value, path, mergedType); err != nil {
+				return err
+			}
 			continue
 		}
 		childPath, index := yamlfile.JoinPath(path, key.Value), slices.Index(keys, key.Value)
@@ -67,7 +98,7 @@ func newSchemaError(node *yaml.Node, path, cause string) error {
 
 func describeType(valueType reflect.Type) string {
 	if valueType == reflect.TypeFor[time.Duration]() {
-		return "a duration with a unit of ms, s, m or h"
+		return "a duration with a unit of ms, s, m, h or d"
 	}
 	switch valueType.Kind() {
 	case reflect.Struct:

@@ -46,6 +46,9 @@ func (t *topologyCheck) checkZones(c *Cluster) {
 		switch zone.Role {
 		case ZoneRoleHome:
 			homeZoneCount++
+			if len(zone.Provisioner.StartCommand)+len(zone.Provisioner.StopCommand) > 0 {
+				t.addError("%s has a provisioner and the role home, which never starts or stops; expected the role overflow", key)
+			}
 		case ZoneRoleOverflow:
 			if err := zone.Provisioner.validate(); err != nil {
 				t.addError("%s.provisioner: %w", key, err)

@@ -57,7 +57,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("the cluster file has no global controller with the name %q", environment.Name)
 	}
 	if options.Provisioner == nil {
-		options.Provisioner = provision.CommandProvisioner{Cluster: environment.Config}
+		provisioner := provision.CommandProvisioner{Cluster: environment.Config}
+		if err := provisioner.CheckCommands(); err != nil {
+			return err
+		}
+		options.Provisioner = provisioner
 	}
 	self := &replica{environment: environment, provisioner: options.Provisioner}
 	self.metrics = newMetrics(environment.Metrics, self.term.Load)
@@ -96,6 +100,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 		if err != nil {
 			return err
 		}
+		registerStoreMetrics(r.environment.Metrics, member, options.DataDirectory)
 		return r.serveWithMember(ctx, member)
 	})
 	return tasks.Wait()
@@ -104,6 +109,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 // serveWithMember mirrors the store and leads when elected, until ctx ends or member stops.
 func (r *replica) serveWithMember(ctx context.Context, member *store.Member) error {
 	r.member, r.mirror = member, newMirror(r.environment.Logger)
+	r.environment.SetReadinessCheck(r.checkStore)
 	r.environment.SetStatus(node.Status{Ready: true})
 	client := member.GetClient()
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -119,6 +125,17 @@ func (r *replica) serveWithMember(ctx context.Context, member *store.Member) err
 		}
 	})
 	return tasks.Wait()
+}
+
+// checkStore returns an error while the store cannot commit a join.
+func (r *replica) checkStore() error {
+	switch {
+	case r.member.GetLeaderName() == "":
+		return errors.New("the store has no leader")
+	case r.member.HasAlarm():
+		return errors.New("the store has an alarm and refuses writes")
+	}
+	return nil
 }
 
 // leadWhenElected runs terms for as long as this replica's member leads the store.

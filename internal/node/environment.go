@@ -3,6 +3,7 @@ package node
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -38,8 +39,11 @@ type Environment struct {
 	Metrics      *prometheus.Registry
 	// StatusOutput, if set, gets one JSON Status line per call of SetStatus.
 	StatusOutput io.Writer
+	// Version is that of the binary.
+	Version string
 
-	isReady atomic.Bool
+	isReady        atomic.Bool
+	readinessCheck atomic.Pointer[func() error]
 }
 
 // Status is what a node tells its supervisor and its readiness endpoint.
@@ -93,6 +97,19 @@ func (e *Environment) SetStatus(status Status) {
 
 // IsReady returns the last Status.Ready.
 func (e *Environment) IsReady() bool { return e.isReady.Load() }
+
+// SetReadinessCheck makes /readyz fail while check returns an error, whatever the last Status says.
+func (e *Environment) SetReadinessCheck(check func() error) { e.readinessCheck.Store(&check) }
+
+func (e *Environment) checkReadiness() error {
+	if !e.IsReady() {
+		return errors.New("not ready")
+	}
+	if check := e.readinessCheck.Load(); check != nil {
+		return (*check)()
+	}
+	return nil
+}
 
 // Close releases the environment's connections.
 func (e *Environment) Close() error { return e.GlobalLeader.Close() }

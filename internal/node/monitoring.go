@@ -25,12 +25,21 @@ func (e *Environment) ServeMonitoring(address string) (io.Closer, error) {
 		Name: "galemeet_certificate_expiry_timestamp_seconds",
 		Help: "When the node's certificate for connections between nodes expires, as a Unix time.",
 	}, func() float64 { return float64(e.Secrets.GetCertificateExpiry().Unix()) }))
+	e.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "galemeet_build_info", Help: "1, with the version of the node's binary.", ConstLabels: prometheus.Labels{"version": e.Version},
+	}, func() float64 { return 1 }))
+	e.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "galemeet_ready", Help: "1 while /readyz answers 200."}, func() float64 {
+		if e.checkReadiness() != nil {
+			return 0
+		}
+		return 1
+	}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if !e.IsReady() {
-			http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		if err := e.checkReadiness(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(writer, "ready")

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/config"
@@ -38,6 +39,25 @@ type Provisioner interface {
 // directory of the cluster file, with GALEMEET_ZONE set to the zone's name.
 type CommandProvisioner struct {
 	Cluster *config.Cluster
+}
+
+// CheckCommands returns an error if this process cannot run the program of a start_command or stop_command.
+func (p CommandProvisioner) CheckCommands() error {
+	for _, zone := range p.Cluster.Zones {
+		if zone.Role != config.ZoneRoleOverflow {
+			continue
+		}
+		for index, program := range []string{zone.Provisioner.StartCommand[0], zone.Provisioner.StopCommand[0]} {
+			if filepath.Base(program) != program && !filepath.IsAbs(program) {
+				// filepath.Join would remove the "./" that keeps LookPath from searching PATH.
+				program = cmp.Or(p.Cluster.Directory, ".") + string(filepath.Separator) + program
+			}
+			if _, err := exec.LookPath(program); err != nil {
+				return fmt.Errorf("%s of zone %q cannot run: %w", []string{"start_command", "stop_command"}[index], zone.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // StartZone implements Provisioner.

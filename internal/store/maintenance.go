@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 )
@@ -18,57 +17,53 @@ const (
 	maintenanceInterval = 30 * time.Second
 	// maintenanceTimeout bounds the Raft requests of one maintenance pass.
 	maintenanceTimeout = 10 * time.Second
-	// defragmentationQuotaDivisor sets the free space that justifies a
-	// defragmentation, as a fraction of the quota. The database reuses free pages,
-	// and a defragmentation blocks the member, so small gains are not worth it.
-	defragmentationQuotaDivisor = 16
+	// minReclaimedBytes is the free space that justifies a defragmentation. The database
+	// reuses free pages, and a defragmentation blocks the member, so small gains are not worth it.
+	minReclaimedBytes = 512 << 20
 )
-
-var errNoSpace = rpctypes.ErrNoSpace
 
 func (m *Member) runMaintenance(ctx context.Context) {
 	for clock.Sleep(ctx, maintenanceInterval+rand.N(maintenanceInterval)) {
-		if err := m.ReclaimSpace(ctx); err != nil && ctx.Err() == nil {
+		if err := m.ReclaimSpace(ctx, minReclaimedBytes); err != nil && ctx.Err() == nil {
 			m.logger.Error("store maintenance failed", "error", err)
 		}
 	}
 }
 
-// ReclaimSpace defragments a mostly empty database, unless this member leads a
-// working store, and clears this member's quota alarm once it has space again.
-// The member calls it periodically.
-func (m *Member) ReclaimSpace(ctx context.Context) error {
-	server := m.etcd.Server
-	quotaBytes, hasAlarm := server.Cfg.QuotaBackendBytes, m.hasQuotaAlarm()
-	totalBytes, usedBytes := server.Backend().Size(), server.Backend().SizeInUse()
-	freeBytes := totalBytes - usedBytes
-	isFragmented := freeBytes > quotaBytes/defragmentationQuotaDivisor
-	isNearQuota := hasAlarm || totalBytes > quotaBytes*3/4
-	if isFragmented && (isNearQuota || freeBytes > usedBytes && !m.IsLeader()) {
-		if err := server.Defragment(); err != nil {
+// ReclaimSpace clears the quota alarms, and defragments a mostly empty database with over minFreeBytes
+// of free pages unless this member leads. The member calls it periodically.
+func (m *Member) ReclaimSpace(ctx context.Context, minFreeBytes int64) error {
+	totalBytes, usedBytes := m.GetSize()
+	if totalBytes-usedBytes > max(minFreeBytes, usedBytes) && !m.IsLeader() {
+		if err := m.etcd.Server.Defragment(); err != nil {
 			return fmt.Errorf("defragment %d bytes with %d in use: %w", totalBytes, usedBytes, err)
 		}
-		m.logger.Info("store defragmented", "bytes_before", totalBytes, "bytes_after", server.Backend().Size())
-	}
-	if !hasAlarm || server.Backend().Size() > quotaBytes*9/10 {
-		return nil
+		m.logger.Info("store defragmented", "bytes_before", totalBytes, "bytes_after", m.etcd.Server.Backend().Size())
 	}
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()
-	_, err := server.Alarm(ctx, &etcdserverpb.AlarmRequest{
-		Action: etcdserverpb.AlarmRequest_DEACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: uint64(server.MemberID()),
-	})
-	if err != nil {
-		return fmt.Errorf("clear the quota alarm: %w", err)
-	}
-	return nil
+	return m.clearQuotaAlarms(ctx)
 }
 
-func (m *Member) hasQuotaAlarm() bool {
+// GetSize returns the size of the database file, and the part of it that holds data.
+func (m *Member) GetSize() (totalBytes, usedBytes int64) {
+	backend := m.etcd.Server.Backend()
+	return backend.Size(), backend.SizeInUse()
+}
+
+// HasAlarm reports whether etcd refuses all writes.
+func (m *Member) HasAlarm() bool { return len(m.etcd.Server.Alarms()) > 0 }
+
+// clearQuotaAlarms lets a store that has reached etcd's quota take writes again. The alarm is stored, so it outlasts the quota.
+func (m *Member) clearQuotaAlarms(ctx context.Context) error {
 	for _, alarm := range m.etcd.Server.Alarms() {
-		if alarm.Alarm == etcdserverpb.AlarmType_NOSPACE && alarm.MemberID == uint64(m.etcd.Server.MemberID()) {
-			return true
+		if alarm.Alarm != etcdserverpb.AlarmType_NOSPACE {
+			continue
+		}
+		request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, Alarm: alarm.Alarm, MemberID: alarm.MemberID}
+		if _, err := m.etcd.Server.Alarm(ctx, request); err != nil {
+			return fmt.Errorf("clear the quota alarm of member %x: %w", alarm.MemberID, err)
 		}
 	}
-	return false
+	return nil
 }

@@ -65,7 +65,7 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 		return nil, err
 	}
 	var guard stopGuard
-	config.GRPCAdditionalServerOptions = append(clusternet.ListServerTuningOptions(), grpc.ChainUnaryInterceptor(guard.intercept))
+	config.GRPCAdditionalServerOptions = append(clusternet.ListServerTuningOptions(), grpc.ChainUnaryInterceptor(guard.intercept, guard.interceptLimitedRange))
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
@@ -89,11 +89,11 @@ func (m *Member) WaitUntilReady(ctx context.Context) error {
 		return fmt.Errorf("wait for a store quorum: %w", ctx.Err())
 	}
 	return m.client.Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+		if err := m.clearQuotaAlarms(ctx); err != nil {
+			return err
+		}
 		_, err := etcd.Txn(ctx).If(GuardVersion(GenerationKey, 0)...).
 			Then(clientv3.OpPut(GenerationKey, FormatGeneration(FirstGeneration))).Commit()
-		if errors.Is(err, errNoSpace) {
-			return nil // A full store was initialized long ago, and maintenance needs the member running.
-		}
 		return err
 	})
 }

@@ -20,8 +20,9 @@ const (
 	heartbeatsPerElectionTimeout = 10
 	// DefaultClusterToken is the default of MemberOptions.ClusterToken.
 	DefaultClusterToken = "galemeet"
-	// DefaultQuotaBytes is the largest database that etcd recommends.
-	DefaultQuotaBytes = 8 << 30
+	// QuotaBytes is the largest database that etcd recommends. Alerts watch it, and etcd does not enforce it:
+	// etcd would refuse every write, also those of a leader's takeover and of a join (journal/event-storage.md).
+	QuotaBytes = 8 << 30
 	// historyRetention is how far a watch may fall behind before it needs a snapshot.
 	historyRetention = time.Minute
 
@@ -82,7 +83,6 @@ type MemberOptions struct {
 	ElectionTimeout time.Duration
 	// RequestTimeout applies to the client that Member.GetClient returns.
 	RequestTimeout time.Duration
-	QuotaBytes     int64
 	// Logger receives etcd's errors, and its warnings at debug level.
 	Logger *slog.Logger
 }
@@ -122,7 +122,7 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	// etcd subtracts a group's operation count from the limit of each nested transaction.
 	config.MaxTxnOps = MaxTransactionOperationCount + maxGroupOperationCount + groupOverheadOperationCount
 	config.MaxRequestBytes = maxRequestBytes
-	config.QuotaBackendBytes = cmp.Or(options.QuotaBytes, DefaultQuotaBytes)
+	config.QuotaBackendBytes = -1 // See QuotaBytes.
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
 	config.EnableGRPCGateway = false
 	config.SocketOpts.ReuseAddress = true

@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -132,30 +135,60 @@ func TestReadReturnsEveryPageOfOnePrefix(t *testing.T) {
 	require.Len(t, snapshot.Entries, 11_000)
 }
 
-func TestReclaimSpaceRestoresWritesAfterQuotaAlarm(t *testing.T) {
-	member, err := store.StartMember(t.Context(), store.MemberOptions{
+func TestStoreWithQuotaAlarmTakesWritesAfterRestart(t *testing.T) {
+	options := store.MemberOptions{
 		Name: "a", DataDirectory: t.TempDir(), ClientAddress: "127.0.0.1:0", Peers: []store.Peer{{Name: "a", Address: "127.0.0.1:0"}},
-		Mode: store.StartModeBootstrap, QuotaBytes: 4 << 20, RequestTimeout: storetest.RequestTimeout,
-	})
+		Mode: store.StartModeBootstrap, RequestTimeout: storetest.RequestTimeout,
+	}
+	member, err := store.StartMember(t.Context(), options)
+	require.NoError(t, err)
+	_, err = member.GetServer().Alarm(t.Context(), &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: 7})
+	require.NoError(t, err)
+	require.True(t, member.HasAlarm())
+	member.Close()
+
+	member, err = store.StartMember(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(member.Close)
-	committer := startCommitter(t, member.GetClient(), store.CommitterOptions{})
-	write := newPut("key", strings.Repeat("x", 256<<10))
-	require.Eventually(t, func() bool {
-		_, err := committer.Commit(t.Context(), write)
-		return err != nil
-	}, testTimeout, time.Millisecond)
+	require.False(t, member.HasAlarm())
+	putUntilAcknowledged(t, member.GetClient(), "key")
+	quota := storage.NewBackendQuota(zap.NewNop(), member.GetServer().Cfg.QuotaBackendBytes, member.GetServer().Backend(), "test")
+	require.Equal(t, 0, quota.Cost(&etcdserverpb.PutRequest{Value: make([]byte, 1<<20)}), "no write counts against a quota")
+}
 
-	require.NoError(t, member.GetClient().Attempt(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
-		_, err := etcd.Compact(ctx, member.GetServer().KV().Rev(), clientv3.WithCompactPhysical())
+func TestReclaimSpaceShrinksFollower(t *testing.T) {
+	members := startThreeMembers(t)
+	committer := startCommitter(t, members[0].GetClient(), store.CommitterOptions{})
+	for range 16 {
+		_, _ = committer.Commit(t.Context(), newPut("key", strings.Repeat("x", 256<<10)))
+	}
+	require.NoError(t, members[0].GetClient().Retry(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
+		_, err := etcd.Compact(ctx, members[0].GetServer().KV().Rev(), clientv3.WithCompactPhysical())
 		return err
 	}))
+	follower := members[slices.IndexFunc(members, func(member *store.Member) bool { return !member.IsLeader() })]
 	require.Eventually(t, func() bool {
-		member.GetServer().Backend().ForceCommit()
-		if member.ReclaimSpace(t.Context()) != nil {
-			return false
-		}
-		_, err := committer.Commit(t.Context(), write)
-		return err == nil
+		// Free pages count after the next commit of the database.
+		putUntilAcknowledged(t, follower.GetClient(), fmt.Sprint("k/", time.Now().UnixNano()))
+		follower.GetServer().Backend().ForceCommit()
+		require.NoError(t, follower.ReclaimSpace(t.Context(), 1<<20))
+		totalBytes, _ := follower.GetSize()
+		return totalBytes < 1<<20
 	}, testTimeout, 10*time.Millisecond)
+}
+
+func TestReadPageDoesNotCountItsRange(t *testing.T) {
+	client := storetest.Connect(t, storetest.StartMember(t))
+	for index := range 10 {
+		putUntilAcknowledged(t, client, fmt.Sprint("k/", index))
+	}
+	require.NoError(t, client.Attempt(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
+		pairs, err := store.ReadPage(ctx, etcd, "k/3", "k0", 2)
+		require.NoError(t, err)
+		require.Equal(t, []string{"k/3", "k/4"}, []string{string(pairs[0].Key), string(pairs[len(pairs)-1].Key)})
+		response, err := etcd.Get(ctx, "k/", clientv3.WithPrefix(), clientv3.WithLimit(2))
+		require.True(t, response.More)
+		require.LessOrEqual(t, response.Count, int64(3), "the store visited only the page and one more key")
+		return err
+	}))
 }

@@ -82,7 +82,7 @@ func decideStart(own memberStatus, others []memberStatus, memberCount int, allow
 	case answerCount <= minDataCount:
 		return decision{}, fmt.Errorf("the store has no leader, and %d of the %d required global controllers answer", answerCount, minDataCount+1)
 	case dataCount == 0:
-		return decision{}, fmt.Errorf("none of %d global controllers has a store; start them with --bootstrap, or run galemeet restore", answerCount)
+		return decision{}, fmt.Errorf("none of %d global controllers has a store; mount their disks or run galemeet restore, or for a new cluster galemeet bootstrap", answerCount)
 	case dataCount < minDataCount && !highest.last.isRestored():
 		return decision{}, fmt.Errorf("%d global controllers have a store and %d are required, so acknowledged writes may be missing; run galemeet restore",
 			dataCount, minDataCount)

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -48,6 +49,8 @@ type Gate struct {
 	identity    clusterIdentity
 	// stopEmulation is nil unless the network is emulated.
 	stopEmulation func()
+	// bootstrapDeadline is the boot time at which the permission of AllowBootstrap ends.
+	bootstrapDeadline atomic.Int64
 
 	// mutex is held for writing while the directory is replaced or the member starts or stops.
 	mutex sync.RWMutex

@@ -25,7 +25,7 @@ const (
 func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartMode, error) {
 	own := g.readStoppedStatus()
 	decide := func(others []memberStatus) (decision, error) {
-		return decideStart(own, others, len(g.options.Peers), g.options.Mode == store.StartModeBootstrap)
+		return decideStart(own, others, len(g.options.Peers), g.allowsBootstrap())
 	}
 	others := collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{})
 	choice, err := decide(others)

@@ -23,7 +23,7 @@ import (
 
 const (
 	// barrierKey is never written. Deleting it passes through Raft without
-	// changing the revision, also while the quota alarm refuses other writes.
+	// changing the revision, also while an alarm refuses other writes.
 	barrierKey = "gate/barrier"
 	// barrierTimeout ends a barrier that was forwarded to a dead leader.
 	barrierTimeout = 2 * time.Second

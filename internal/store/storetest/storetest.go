@@ -34,6 +34,15 @@ func StartMember(t testing.TB) *store.Member {
 	return member
 }
 
+// Connect returns a client that calls member over the network, as a gateway does.
+func Connect(t testing.TB, member *store.Member) *store.Client {
+	t.Helper()
+	client, err := store.NewClient(store.ClientOptions{Addresses: []string{member.GetClientAddress()}, RequestTimeout: RequestTimeout})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	return client
+}
+
 // SetOwner makes gatewayName the owner of a meeting, as the global leader does, and
 // returns the new owner epoch.
 func SetOwner(t testing.TB, client *store.Client, meetingID, gatewayName string) uint64 {

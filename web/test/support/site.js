@@ -71,9 +71,10 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
     return stopWithTest(context, spawn(BINARY, nodeArguments, { stdio: ['ignore', log, log], env: { ...process.env, GOMAXPROCS: '2' } }));
   };
   for (const index of [1, 2, 3]) {
-    startNode('global-controller', `global-${index}`, '--bootstrap', '--data-directory', join(directory, `global-${index}`));
+    startNode('global-controller', `global-${index}`, '--data-directory', join(directory, `global-${index}`));
     startNode('zone-controller', `main-controller-${index}`);
   }
+  execFileSync(BINARY, ['bootstrap', '--config', configPath]);
   startNode('gateway', 'gateway-1', '--zone', 'main', '--address', GATEWAY_ADDRESS, '--listen', `${GATEWAY_ADDRESS}:443`);
   const forwarders = FORWARDER_ADDRESSES.map((address, index) => {
     const mediaFlags = ['--media-address', mediaAddresses[index], '--public-address', publicAddresses[index]];

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+)
+
+// normalizedValue is a flag value whose text passes through normalize first.
+type normalizedValue struct {
+	pflag.Value
+	normalize func(string) (string, error)
+}
+
+func (v normalizedValue) Set(text string) error {
+	normalized, err := v.normalize(text)
+	if err != nil {
+		return err
+	}
+	return v.Value.Set(normalized)
+}
+
+// normalizeFlags gives the integers and durations of command and its subcommands the syntax of the cluster file.
+func normalizeFlags(command *cobra.Command) {
+	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		switch strings.TrimRight(flag.Value.Type(), "0123456789") {
+		case "int", "uint":
+			flag.Value = normalizedValue{flag.Value, config.NormalizeInteger}
+		case "duration":
+			flag.Value = normalizedValue{flag.Value, config.NormalizeDuration}
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		normalizeFlags(subcommand)
+	}
+}

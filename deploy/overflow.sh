@@ -1,0 +1,12 @@
+#!/bin/sh
+# An example of an overflow zone's start_command and stop_command: overflow.sh start|stop
+#
+# It starts or stops systemd units over SSH. ZONE.hosts, beside the cluster file, has one
+# "HOST NODE_NAME" line per zone controller, gateway and forwarder of the zone.
+# Where machines boot on demand, call the hosting provider's tool instead.
+set -eu
+action=$1
+grep -v '^[[:space:]]*\(#\|$\)' "$GALEMEET_ZONE.hosts" >/dev/null ||
+  { echo "$GALEMEET_ZONE.hosts lists no node" >&2; exit 1; }
+tr -d '\r' <"$GALEMEET_ZONE.hosts" | awk -v action="$action" 'NF && $1 !~ /^#/ { print $1, "systemctl", action, "galemeet@" $2 }' |
+  xargs -L 1 -P 64 ssh -n -o BatchMode=yes -o ConnectTimeout=10
