@@ -35,7 +35,7 @@ func TestStartDecision(t *testing.T) {
 		"three of five":          {[]memberStatus{long, long, highest}, 5, false, decision{}, "3 of the 4 required"},
 		"two empty disks":        {[]memberStatus{empty, empty, highest}, 3, true, decision{}, "run galemeet restore"},
 		"restored":               {[]memberStatus{empty, empty, restored}, 3, false, decision{actionCopyHighestLog, restored, restored.currentTerm + 1}, ""},
-		"no bootstrap flag":      {[]memberStatus{empty, empty, empty}, 3, false, decision{}, "--bootstrap"},
+		"no bootstrap flag":      {[]memberStatus{empty, empty, empty}, 3, false, decision{}, "galemeet bootstrap"},
 		"bootstrap":              {[]memberStatus{empty, unused, empty}, 3, true, decision{action: actionBootstrap}, ""},
 		"bootstrap, one missing": {[]memberStatus{empty, empty, empty, empty}, 5, true, decision{}, "bootstrap needs all 5"},
 	} {
