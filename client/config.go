@@ -42,6 +42,8 @@ type Config struct {
 	State signaling.MemberState
 	// DisableMedia joins the roster and reserves SlotLayers, but opens no transport.
 	DisableMedia bool
+	// DisableAdoption keeps the SRTP keys on one forwarder. Each failover or move then needs a new handshake.
+	DisableAdoption bool
 
 	// MaxPayloadBytes limits a published RTP payload, with its descriptor. Zero selects DefaultMaxPayloadBytes.
 	MaxPayloadBytes int

@@ -176,4 +176,7 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 		e.emitEvent(now, RehomeEvent{*message.Rehome})
 		e.applyRehome(now, *message.Rehome)
 	}
+	if message.Adopt != nil {
+		e.applyAdopt(now, message.Adopt)
+	}
 }

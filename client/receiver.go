@@ -29,7 +29,9 @@ type receiver struct {
 	// repairDeadline is the earliest timer of any slot's reorder buffer, or never.
 	repairDeadline time.Duration
 	// arrivals is nil until the first RTP packet, and after the transport has closed.
-	arrivals     *twcc.Recorder
+	arrivals *twcc.Recorder
+	// ssrcBase is what the forwarder adds to the SSRC of each slot.
+	ssrcBase     uint32
 	extensionIDs rtpheader.ExtensionIDs
 	audioSlots   [signaling.MaxAudioSlotCount]audioSlot
 	// rtcpWindows has one entry per sender SSRC, of which a forwarder uses few.
@@ -121,10 +123,12 @@ func (e *Engine) HandleAuthenticatedPacket(now time.Duration, packet *Authentica
 }
 
 // parseHeader returns the replay window of an RTP packet, or nil if it is malformed or of no slot.
+// It removes ssrcBase from header.SSRC.
 func (r *receiver) parseHeader(datagram []byte, header *rtpheader.Header) *srtp.ReplayWindow {
 	if header.Parse(datagram, r.extensionIDs) != nil {
 		return nil
 	}
+	header.SSRC -= r.ssrcBase
 	return r.findReplayWindow(header.SSRC)
 }
 
@@ -160,7 +164,7 @@ func (t *transport) acceptPacket(now time.Duration, authenticated *Authenticated
 	}
 	packet := &e.media.packet
 	*packet = authenticated.Packet
-	packet.Fenced = t.state == TransportClosed
+	packet.Fenced = t.state == TransportClosed || t.isSuperseded
 	if authenticated.isAudioSlot {
 		packet.Retransmission = r.audioSlots[packet.Slot].isRequested(packet.Sequence)
 	}
@@ -168,7 +172,7 @@ func (t *transport) acceptPacket(now time.Duration, authenticated *Authenticated
 		e.observer.ObserveArrival(now, packet)
 	}
 	switch {
-	case t.state != TransportConnected:
+	case packet.Fenced || t.state != TransportConnected:
 	case authenticated.isAudioSlot:
 		t.reorderAudio(now, &r.audioSlots[packet.Slot], packet)
 	default:

@@ -40,8 +40,10 @@ type mediaState struct {
 	// packet is scratch space for the packet that is being received.
 	packet Packet
 	// fenced has closed transports that can still authenticate a stale forwarder's packets.
-	fenced  []*transport
-	sources map[signaling.SourceID]*sourceState
+	fenced []*transport
+	// adoptable is the last transport that connected, unless the session itself has given it up. It may be fenced.
+	adoptable *transport
+	sources   map[signaling.SourceID]*sourceState
 	// publisher is nil until the session publishes.
 	publisher *publisherState
 	// offerDeadline is when the session replaces a lost transport unasked, or never.
@@ -83,6 +85,7 @@ func (e *Engine) buildOffer() *signaling.Offer {
 		SDP:          writeOfferSDP(&e.config, transport.localCredentials, certificate.Fingerprint),
 		Subscribe:    e.buildSubscribe(),
 		EstimateKbps: e.media.viewerStatus.EstimateKbps,
+		Adoptable:    !e.config.DisableAdoption,
 	}
 }
 
@@ -156,6 +159,9 @@ func (e *Engine) offerTransport(now time.Duration) {
 
 // releaseTransport closes a transport that its forwarder may still hold.
 func (e *Engine) releaseTransport(now time.Duration, transport *transport, cause error) {
+	if transport == e.media.adoptable {
+		e.media.adoptable = nil
+	}
 	if transport.isAnswered() {
 		reference := transport.getReference()
 		e.sendMessage(&signaling.ClientMessage{CloseTransport: &reference})

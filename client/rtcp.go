@@ -29,17 +29,17 @@ func (t *transport) sendRTCPPacket(packet rtcp.Packet) {
 func (t *transport) sendTransportFeedback() {
 	buffer := datagramBuffers.Get().(*datagramBuffer)
 	for arrivals := t.receiver.arrivals; arrivals.HasPending(); {
-		t.sendRTCP(arrivals.AppendFeedback(buffer[:0], feedbackSSRC, signaling.FirstVideoSlotSSRC))
+		t.sendRTCP(arrivals.AppendFeedback(buffer[:0], feedbackSSRC, t.receiver.ssrcBase+signaling.FirstVideoSlotSSRC))
 	}
 	datagramBuffers.Put(buffer)
 }
 
 func (t *transport) sendNACK(ssrc uint32, sequences []uint16) {
-	t.sendRTCPPacket(&rtcp.TransportLayerNack{SenderSSRC: feedbackSSRC, MediaSSRC: ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(sequences)})
+	t.sendRTCPPacket(&rtcp.TransportLayerNack{SenderSSRC: feedbackSSRC, MediaSSRC: t.receiver.ssrcBase + ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(sequences)})
 }
 
 func (t *transport) sendPLI(ssrc uint32) {
-	t.sendRTCPPacket(&rtcp.PictureLossIndication{SenderSSRC: feedbackSSRC, MediaSSRC: ssrc})
+	t.sendRTCPPacket(&rtcp.PictureLossIndication{SenderSSRC: feedbackSSRC, MediaSSRC: t.receiver.ssrcBase + ssrc})
 }
 
 func (t *transport) handleRTCP(now time.Duration, datagram []byte) {

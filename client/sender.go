@@ -78,6 +78,7 @@ func (t *transport) getSender(now time.Duration) *sender {
 		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(t.engine.random.Uint32())
 	}
 	s.controller.Reset(now, congestion.Config{InitialKbps: t.engine.getPublisher().uplinkKbps, IsUplink: true, Seed: t.engine.random.Uint64()})
+	s.continueStreams()
 	t.sender = s
 	return s
 }

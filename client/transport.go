@@ -53,19 +53,24 @@ type transport struct {
 	localCredentials ice.Credentials
 	description      remoteDescription
 	// handshake is set from the first DTLS datagram until the result arrives.
-	handshake *pendingHandshake
+	handshake dtls.Exchange
 	// finalFlight is sent again whenever the forwarder repeats its last flight.
 	finalFlight []byte
+	// earlyDatagrams holds the SRTP packets that overtake the keys.
+	earlyDatagrams [][]byte
+
+	inboundKey srtp.MasterKey
+	// predecessor is the transport that this one adopts, until it has connected.
+	predecessor *transport
+	// closedSender is the last sender that used outbound, while sender is nil.
+	closedSender *sender
+	// isSuperseded means that an adoption has begun. The transport still publishes, but delivers nothing.
+	isSuperseded bool
 }
 
 // handshakeHost is a Host that replaces dtls.Start.
 type handshakeHost interface {
 	StartHandshake(config dtls.Config, timeout time.Duration, onEnd func(dtls.Result, error)) dtls.Exchange
-}
-
-type pendingHandshake struct {
-	dtls.Exchange
-	earlyDatagrams [][]byte
 }
 
 // HandleDatagram processes a UDP datagram, which it modifies. It drops what it cannot authenticate.
@@ -114,17 +119,19 @@ func (t *transport) handleDatagram(now time.Duration, remote netip.AddrPort, dat
 	case protocol == ice.ProtocolRTCP && t.receiver != nil:
 		t.handleRTCP(now, datagram)
 	case protocol == ice.ProtocolSTUN:
-		t.handleCheckResponse(now, remote, datagram)
-	case protocol == ice.ProtocolDTLS:
+		if t.handleCheckResponse(now, remote, datagram); t.predecessor != nil && t.remote.IsValid() {
+			t.completeAdoption(now)
+		}
+	case protocol == ice.ProtocolDTLS && t.predecessor == nil:
 		t.handleDTLS(remote, datagram)
-	case protocol != ice.ProtocolUnknown && t.handshake != nil && len(t.handshake.earlyDatagrams) < maxEarlyDatagramCount:
-		t.handshake.earlyDatagrams = append(t.handshake.earlyDatagrams, bytes.Clone(datagram))
+	case protocol != ice.ProtocolUnknown && (t.handshake != nil || t.predecessor != nil) && len(t.earlyDatagrams) < maxEarlyDatagramCount:
+		t.earlyDatagrams = append(t.earlyDatagrams, bytes.Clone(datagram))
 	}
 }
 
 func (t *transport) handleDTLS(remote netip.AddrPort, datagram []byte) {
 	if t.state == TransportConnected {
-		if datagram[0] != dtlsAlertContentType {
+		if datagram[0] != dtlsAlertContentType && t.finalFlight != nil {
 			t.engine.host.SendDatagram(t.remote, t.finalFlight)
 		}
 		return
@@ -144,8 +151,7 @@ func (t *transport) startHandshake() {
 	if simulated, isSimulated := host.(handshakeHost); isSimulated {
 		start = simulated.StartHandshake
 	}
-	t.handshake = &pendingHandshake{}
-	t.handshake.Exchange = start(dtls.Config{
+	t.handshake = start(dtls.Config{
 		Role:              dtls.RoleServer,
 		Certificate:       certificate,
 		RemoteFingerprint: t.description.fingerprint,
@@ -169,10 +175,17 @@ func (t *transport) completeHandshake(now time.Duration, result dtls.Result, err
 		t.engine.releaseTransport(now, t, err)
 		return
 	}
-	earlyDatagrams := t.handshake.earlyDatagrams
 	t.handshake, t.finalFlight = nil, result.FinalFlight
-	t.outbound = srtp.NewContext(result.LocalKey)
-	t.receiver = newReceiver(result.RemoteKey, len(t.engine.config.SlotLayers), t.description.extensionIDs)
+	t.outbound, t.inboundKey = srtp.NewContext(result.LocalKey), result.RemoteKey
+	t.markConnected(now, 0)
+}
+
+// markConnected starts to receive the slots' streams, whose SSRCs count from ssrcBase.
+func (t *transport) markConnected(now time.Duration, ssrcBase uint32) {
+	earlyDatagrams := t.earlyDatagrams
+	t.earlyDatagrams, t.engine.media.adoptable = nil, t
+	t.receiver = newReceiver(t.inboundKey, len(t.engine.config.SlotLayers), t.description.extensionIDs)
+	t.receiver.ssrcBase = ssrcBase
 	t.state, t.stateTime = TransportConnected, now
 	t.checker.recordArrival(now)
 	t.engine.scheduleTimer(now)
@@ -197,7 +210,7 @@ func (t *transport) runTimers(now time.Duration) {
 	}
 }
 
-// releaseResources closes the transport. It keeps only what authenticates later arrivals.
+// releaseResources closes the transport. It keeps what authenticates later arrivals, and what an adoption continues.
 func (t *transport) releaseResources() {
 	t.state = TransportClosed
 	if t.handshake != nil {
@@ -206,5 +219,8 @@ func (t *transport) releaseResources() {
 	if t.receiver != nil {
 		t.receiver.discardPackets()
 	}
-	t.handshake, t.sender, t.outbound = nil, nil, nil
+	if t.sender != nil {
+		t.closedSender = t.sender
+	}
+	t.handshake, t.sender, t.predecessor, t.earlyDatagrams = nil, nil, nil, nil
 }

@@ -594,7 +594,11 @@ type Admit struct {
 	InitialEstimateKbps uint32 `protobuf:"varint,7,opt,name=initial_estimate_kbps,json=initialEstimateKbps,proto3" json:"initial_estimate_kbps,omitempty"`
 	// Another transport delivers the tiles until hand_over. This one then replays nothing:
 	// it starts each tile at the first keyframe after its handshake.
-	IsSuccessor   bool `protobuf:"varint,8,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
+	IsSuccessor bool `protobuf:"varint,8,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
+	// signaling.Offer.Adoptable. The forwarder then reports TransportState.association.
+	IsAdoptable bool `protobuf:"varint,20,opt,name=is_adoptable,json=isAdoptable,proto3" json:"is_adoptable,omitempty"`
+	// If set, the transport continues this association and has no DTLS handshake.
+	Adopted       *Association `protobuf:"bytes,21,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,8 +689,22 @@ func (x *Admit) GetIsSuccessor() bool {
 	return false
 }
 
+func (x *Admit) GetIsAdoptable() bool {
+	if x != nil {
+		return x.IsAdoptable
+	}
+	return false
+}
+
+func (x *Admit) GetAdopted() *Association {
+	if x != nil {
+		return x.Adopted
+	}
+	return nil
+}
+
 // TransportParameters is the result of the SDP negotiation. Downlink SSRCs follow
-// from the slot index (signaling.GetVideoSlotSSRC and GetAudioSlotSSRC).
+// from the slot index (signaling.GetVideoSlotSSRC, GetAudioSlotSSRC and GetAdoptedSSRCBase).
 type TransportParameters struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	RemoteIceUfrag string                 `protobuf:"bytes,1,opt,name=remote_ice_ufrag,json=remoteIceUfrag,proto3" json:"remote_ice_ufrag,omitempty"`
@@ -812,6 +830,69 @@ func (x *TransportParameters) GetUplinkStreams() []*UplinkStream {
 	return nil
 }
 
+// Association is what a successor needs to adopt a transport. It holds secrets: never log or store it.
+type Association struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SRTP master key and salt of the forwarder's direction, then those of the client's.
+	Keys []byte `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// A recent transport-wide sequence number of the downlink.
+	TransportSequence uint32               `protobuf:"varint,2,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
+	Parameters        *TransportParameters `protobuf:"bytes,3,opt,name=parameters,proto3" json:"parameters,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Association) Reset() {
+	*x = Association{}
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Association) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Association) ProtoMessage() {}
+
+func (x *Association) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Association.ProtoReflect.Descriptor instead.
+func (*Association) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Association) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Association) GetTransportSequence() uint32 {
+	if x != nil {
+		return x.TransportSequence
+	}
+	return 0
+}
+
+func (x *Association) GetParameters() *TransportParameters {
+	if x != nil {
+		return x.Parameters
+	}
+	return nil
+}
+
 type UplinkStream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signaling.SourceKind.
@@ -824,7 +905,7 @@ type UplinkStream struct {
 
 func (x *UplinkStream) Reset() {
 	*x = UplinkStream{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +917,7 @@ func (x *UplinkStream) String() string {
 func (*UplinkStream) ProtoMessage() {}
 
 func (x *UplinkStream) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +930,7 @@ func (x *UplinkStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkStream.ProtoReflect.Descriptor instead.
 func (*UplinkStream) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{9}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UplinkStream) GetKind() uint32 {
@@ -885,7 +966,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +978,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +991,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{10}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Subscribe) GetTransport() *TransportKey {
@@ -946,7 +1027,7 @@ type Tile struct {
 
 func (x *Tile) Reset() {
 	*x = Tile{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1039,7 @@ func (x *Tile) String() string {
 func (*Tile) ProtoMessage() {}
 
 func (x *Tile) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1052,7 @@ func (x *Tile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tile.ProtoReflect.Descriptor instead.
 func (*Tile) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{11}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tile) GetSlot() uint32 {
@@ -1006,7 +1087,7 @@ type SourcePosition struct {
 
 func (x *SourcePosition) Reset() {
 	*x = SourcePosition{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1099,7 @@ func (x *SourcePosition) String() string {
 func (*SourcePosition) ProtoMessage() {}
 
 func (x *SourcePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1112,7 @@ func (x *SourcePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourcePosition.ProtoReflect.Descriptor instead.
 func (*SourcePosition) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{12}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SourcePosition) GetSourceId() uint32 {
@@ -1058,7 +1139,7 @@ type CloseMeeting struct {
 
 func (x *CloseMeeting) Reset() {
 	*x = CloseMeeting{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1151,7 @@ func (x *CloseMeeting) String() string {
 func (*CloseMeeting) ProtoMessage() {}
 
 func (x *CloseMeeting) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1164,7 @@ func (x *CloseMeeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseMeeting.ProtoReflect.Descriptor instead.
 func (*CloseMeeting) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{13}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{14}
 }
 
 type Event struct {
@@ -1108,7 +1189,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1201,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1214,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{14}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Event) GetMeetingId() string {
@@ -1291,7 +1372,7 @@ type MeetingSynced struct {
 
 func (x *MeetingSynced) Reset() {
 	*x = MeetingSynced{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1384,7 @@ func (x *MeetingSynced) String() string {
 func (*MeetingSynced) ProtoMessage() {}
 
 func (x *MeetingSynced) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1397,7 @@ func (x *MeetingSynced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingSynced.ProtoReflect.Descriptor instead.
 func (*MeetingSynced) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{15}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MeetingSynced) GetTransports() []*TransportKey {
@@ -1340,7 +1421,7 @@ type Admitted struct {
 
 func (x *Admitted) Reset() {
 	*x = Admitted{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1433,7 @@ func (x *Admitted) String() string {
 func (*Admitted) ProtoMessage() {}
 
 func (x *Admitted) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1446,7 @@ func (x *Admitted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admitted.ProtoReflect.Descriptor instead.
 func (*Admitted) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{16}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Admitted) GetIceUfrag() string {
@@ -1408,7 +1489,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1501,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1514,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{17}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Candidate) GetProtocol() string {
@@ -1455,14 +1536,16 @@ type TransportState struct {
 	Transport *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
 	// True once SRTP keys are installed. False if the handshake failed or the client
 	// is silent; the reservation stays until the release command.
-	Connected     bool `protobuf:"varint,2,opt,name=connected,proto3" json:"connected,omitempty"`
+	Connected bool `protobuf:"varint,2,opt,name=connected,proto3" json:"connected,omitempty"`
+	// Set while an adoptable transport is connected. The event is repeated as transport_sequence advances.
+	Association   *Association `protobuf:"bytes,3,opt,name=association,proto3" json:"association,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransportState) Reset() {
 	*x = TransportState{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1557,7 @@ func (x *TransportState) String() string {
 func (*TransportState) ProtoMessage() {}
 
 func (x *TransportState) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1570,7 @@ func (x *TransportState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransportState.ProtoReflect.Descriptor instead.
 func (*TransportState) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{18}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransportState) GetTransport() *TransportKey {
@@ -1502,6 +1585,13 @@ func (x *TransportState) GetConnected() bool {
 		return x.Connected
 	}
 	return false
+}
+
+func (x *TransportState) GetAssociation() *Association {
+	if x != nil {
+		return x.Association
+	}
+	return nil
 }
 
 // ViewerStatus is sent when suspended_source_ids changes, and at a low rate when
@@ -1520,7 +1610,7 @@ type ViewerStatus struct {
 
 func (x *ViewerStatus) Reset() {
 	*x = ViewerStatus{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1622,7 @@ func (x *ViewerStatus) String() string {
 func (*ViewerStatus) ProtoMessage() {}
 
 func (x *ViewerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1635,7 @@ func (x *ViewerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewerStatus.ProtoReflect.Descriptor instead.
 func (*ViewerStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{19}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ViewerStatus) GetTransport() *TransportKey {
@@ -1588,7 +1678,7 @@ type AwaitedTiles struct {
 
 func (x *AwaitedTiles) Reset() {
 	*x = AwaitedTiles{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1690,7 @@ func (x *AwaitedTiles) String() string {
 func (*AwaitedTiles) ProtoMessage() {}
 
 func (x *AwaitedTiles) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1703,7 @@ func (x *AwaitedTiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedTiles.ProtoReflect.Descriptor instead.
 func (*AwaitedTiles) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{20}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AwaitedTiles) GetTransport() *TransportKey {
@@ -1643,7 +1733,7 @@ type LayerDemand struct {
 
 func (x *LayerDemand) Reset() {
 	*x = LayerDemand{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1745,7 @@ func (x *LayerDemand) String() string {
 func (*LayerDemand) ProtoMessage() {}
 
 func (x *LayerDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1758,7 @@ func (x *LayerDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerDemand.ProtoReflect.Descriptor instead.
 func (*LayerDemand) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LayerDemand) GetTransport() *TransportKey {
@@ -1703,7 +1793,7 @@ type Speaker struct {
 
 func (x *Speaker) Reset() {
 	*x = Speaker{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1805,7 @@ func (x *Speaker) String() string {
 func (*Speaker) ProtoMessage() {}
 
 func (x *Speaker) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1818,7 @@ func (x *Speaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speaker.ProtoReflect.Descriptor instead.
 func (*Speaker) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Speaker) GetMemberIndex() uint32 {
@@ -1789,7 +1879,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06camera\x18\x04 \x01(\bR\x06camera\x12\x16\n" +
 	"\x06screen\x18\x05 \x01(\bR\x06screen\x12\x1d\n" +
 	"\n" +
-	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\xcc\x03\n" +
+	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\xab\x04\n" +
 	"\x05Admit\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12L\n" +
 	"\x0fadmission_class\x18\x02 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12\x1f\n" +
@@ -1801,7 +1891,9 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x05tiles\x18\x05 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\x12A\n" +
 	"\tpositions\x18\x06 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\x122\n" +
 	"\x15initial_estimate_kbps\x18\a \x01(\rR\x13initialEstimateKbps\x12!\n" +
-	"\fis_successor\x18\b \x01(\bR\visSuccessor\"\xcd\x04\n" +
+	"\fis_successor\x18\b \x01(\bR\visSuccessor\x12!\n" +
+	"\fis_adoptable\x18\x14 \x01(\bR\visAdoptable\x12:\n" +
+	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadopted\"\xcd\x04\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -1814,7 +1906,13 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x10video_slot_count\x18\t \x01(\rR\x0evideoSlotCount\x12(\n" +
 	"\x10audio_slot_count\x18\n" +
 	" \x01(\rR\x0eaudioSlotCount\x12H\n" +
-	"\x0euplink_streams\x18\v \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\ruplinkStreams\"Q\n" +
+	"\x0euplink_streams\x18\v \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\ruplinkStreams\"\x9f\x01\n" +
+	"\vAssociation\x12\x17\n" +
+	"\x04keys\x18\x01 \x01(\fB\x03\x80\x01\x01R\x04keys\x12-\n" +
+	"\x12transport_sequence\x18\x02 \x01(\rR\x11transportSequence\x12H\n" +
+	"\n" +
+	"parameters\x18\x03 \x01(\v2(.galemeet.cluster.v1.TransportParametersR\n" +
+	"parameters\"Q\n" +
 	"\fUplinkStream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12\x19\n" +
@@ -1859,10 +1957,11 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"candidates\"A\n" +
 	"\tCandidate\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"o\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb3\x01\n" +
 	"\x0eTransportState\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1c\n" +
-	"\tconnected\x18\x02 \x01(\bR\tconnected\"\xd7\x01\n" +
+	"\tconnected\x18\x02 \x01(\bR\tconnected\x12B\n" +
+	"\vassociation\x18\x03 \x01(\v2 .galemeet.cluster.v1.AssociationR\vassociation\"\xd7\x01\n" +
 	"\fViewerStatus\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12#\n" +
 	"\restimate_kbps\x18\x02 \x01(\rR\festimateKbps\x120\n" +
@@ -1894,7 +1993,7 @@ func file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_forwarder_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*CommandBatch)(nil),        // 0: galemeet.cluster.v1.CommandBatch
 	(*EventBatch)(nil),          // 1: galemeet.cluster.v1.EventBatch
@@ -1905,69 +2004,73 @@ var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*Publisher)(nil),           // 6: galemeet.cluster.v1.Publisher
 	(*Admit)(nil),               // 7: galemeet.cluster.v1.Admit
 	(*TransportParameters)(nil), // 8: galemeet.cluster.v1.TransportParameters
-	(*UplinkStream)(nil),        // 9: galemeet.cluster.v1.UplinkStream
-	(*Subscribe)(nil),           // 10: galemeet.cluster.v1.Subscribe
-	(*Tile)(nil),                // 11: galemeet.cluster.v1.Tile
-	(*SourcePosition)(nil),      // 12: galemeet.cluster.v1.SourcePosition
-	(*CloseMeeting)(nil),        // 13: galemeet.cluster.v1.CloseMeeting
-	(*Event)(nil),               // 14: galemeet.cluster.v1.Event
-	(*MeetingSynced)(nil),       // 15: galemeet.cluster.v1.MeetingSynced
-	(*Admitted)(nil),            // 16: galemeet.cluster.v1.Admitted
-	(*Candidate)(nil),           // 17: galemeet.cluster.v1.Candidate
-	(*TransportState)(nil),      // 18: galemeet.cluster.v1.TransportState
-	(*ViewerStatus)(nil),        // 19: galemeet.cluster.v1.ViewerStatus
-	(*AwaitedTiles)(nil),        // 20: galemeet.cluster.v1.AwaitedTiles
-	(*LayerDemand)(nil),         // 21: galemeet.cluster.v1.LayerDemand
-	(*Speaker)(nil),             // 22: galemeet.cluster.v1.Speaker
-	(*Assignment)(nil),          // 23: galemeet.cluster.v1.Assignment
-	(AdmissionClass)(0),         // 24: galemeet.cluster.v1.AdmissionClass
-	(*Refusal)(nil),             // 25: galemeet.cluster.v1.Refusal
+	(*Association)(nil),         // 9: galemeet.cluster.v1.Association
+	(*UplinkStream)(nil),        // 10: galemeet.cluster.v1.UplinkStream
+	(*Subscribe)(nil),           // 11: galemeet.cluster.v1.Subscribe
+	(*Tile)(nil),                // 12: galemeet.cluster.v1.Tile
+	(*SourcePosition)(nil),      // 13: galemeet.cluster.v1.SourcePosition
+	(*CloseMeeting)(nil),        // 14: galemeet.cluster.v1.CloseMeeting
+	(*Event)(nil),               // 15: galemeet.cluster.v1.Event
+	(*MeetingSynced)(nil),       // 16: galemeet.cluster.v1.MeetingSynced
+	(*Admitted)(nil),            // 17: galemeet.cluster.v1.Admitted
+	(*Candidate)(nil),           // 18: galemeet.cluster.v1.Candidate
+	(*TransportState)(nil),      // 19: galemeet.cluster.v1.TransportState
+	(*ViewerStatus)(nil),        // 20: galemeet.cluster.v1.ViewerStatus
+	(*AwaitedTiles)(nil),        // 21: galemeet.cluster.v1.AwaitedTiles
+	(*LayerDemand)(nil),         // 22: galemeet.cluster.v1.LayerDemand
+	(*Speaker)(nil),             // 23: galemeet.cluster.v1.Speaker
+	(*Assignment)(nil),          // 24: galemeet.cluster.v1.Assignment
+	(AdmissionClass)(0),         // 25: galemeet.cluster.v1.AdmissionClass
+	(*Refusal)(nil),             // 26: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	2,  // 0: galemeet.cluster.v1.CommandBatch.commands:type_name -> galemeet.cluster.v1.Command
-	14, // 1: galemeet.cluster.v1.EventBatch.events:type_name -> galemeet.cluster.v1.Event
+	15, // 1: galemeet.cluster.v1.EventBatch.events:type_name -> galemeet.cluster.v1.Event
 	4,  // 2: galemeet.cluster.v1.Command.sync_meeting:type_name -> galemeet.cluster.v1.SyncMeeting
 	7,  // 3: galemeet.cluster.v1.Command.admit:type_name -> galemeet.cluster.v1.Admit
 	3,  // 4: galemeet.cluster.v1.Command.commit:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 5: galemeet.cluster.v1.Command.release:type_name -> galemeet.cluster.v1.TransportKey
-	10, // 6: galemeet.cluster.v1.Command.subscribe:type_name -> galemeet.cluster.v1.Subscribe
-	13, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
+	11, // 6: galemeet.cluster.v1.Command.subscribe:type_name -> galemeet.cluster.v1.Subscribe
+	14, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
 	3,  // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.TransportKey
-	23, // 9: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
+	24, // 9: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
 	6,  // 10: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
 	5,  // 11: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
 	3,  // 12: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 13: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
-	24, // 14: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	25, // 14: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
 	8,  // 15: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	11, // 16: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
-	12, // 17: galemeet.cluster.v1.Admit.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	9,  // 18: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
-	3,  // 19: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
-	11, // 20: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
-	12, // 21: galemeet.cluster.v1.Subscribe.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	25, // 22: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
-	15, // 23: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
-	16, // 24: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
-	18, // 25: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
-	19, // 26: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	21, // 27: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	22, // 28: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	20, // 29: galemeet.cluster.v1.Event.awaited_tiles:type_name -> galemeet.cluster.v1.AwaitedTiles
-	3,  // 30: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	17, // 31: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 32: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 33: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	11, // 34: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 35: galemeet.cluster.v1.AwaitedTiles.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 36: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 37: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 38: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	12, // 16: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
+	13, // 17: galemeet.cluster.v1.Admit.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	9,  // 18: galemeet.cluster.v1.Admit.adopted:type_name -> galemeet.cluster.v1.Association
+	10, // 19: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
+	8,  // 20: galemeet.cluster.v1.Association.parameters:type_name -> galemeet.cluster.v1.TransportParameters
+	3,  // 21: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 22: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
+	13, // 23: galemeet.cluster.v1.Subscribe.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	26, // 24: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	16, // 25: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
+	17, // 26: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
+	19, // 27: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
+	20, // 28: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
+	22, // 29: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	23, // 30: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	21, // 31: galemeet.cluster.v1.Event.awaited_tiles:type_name -> galemeet.cluster.v1.AwaitedTiles
+	3,  // 32: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	18, // 33: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 34: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 35: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 36: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 37: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 38: galemeet.cluster.v1.AwaitedTiles.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 39: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 40: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 41: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	41, // [41:42] is the sub-list for method output_type
+	40, // [40:41] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -1985,7 +2088,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Command_CloseMeeting)(nil),
 		(*Command_HandOver)(nil),
 	}
-	file_galemeet_cluster_v1_forwarder_proto_msgTypes[14].OneofWrappers = []any{
+	file_galemeet_cluster_v1_forwarder_proto_msgTypes[15].OneofWrappers = []any{
 		(*Event_Refusal)(nil),
 		(*Event_MeetingSynced)(nil),
 		(*Event_Admitted)(nil),
@@ -2001,7 +2104,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_forwarder_proto_rawDesc), len(file_galemeet_cluster_v1_forwarder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

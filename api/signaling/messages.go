@@ -62,6 +62,7 @@ type ServerMessage struct {
 	Acknowledgement *Acknowledgement `json:"acknowledgement,omitempty"`
 	Answer          *Answer          `json:"answer,omitempty"`
 	Rehome          *Rehome          `json:"rehome,omitempty"`
+	Adopt           *Adopt           `json:"adopt,omitempty"`
 	Speaker         *Speaker         `json:"speaker,omitempty"`
 	ViewerStatus    *ViewerStatus    `json:"viewer_status,omitempty"`
 	LayerDemand     *LayerDemand     `json:"layer_demand,omitempty"`
@@ -174,6 +175,8 @@ type Offer struct {
 	Subscribe Subscribe `json:"subscribe,omitzero"`
 	// EstimateKbps is the last ViewerStatus.EstimateKbps of the session.
 	EstimateKbps uint32 `json:"estimate_kbps,omitempty"`
+	// Adoptable declares that the client handles Adopt. Otherwise it always gets Rehome.
+	Adoptable bool `json:"adoptable,omitempty"`
 }
 
 // Answer completes an Offer.

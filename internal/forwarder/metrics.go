@@ -51,6 +51,8 @@ var loopMetrics = []loopMetric{
 		func(s *engine.Statistics) uint64 { return s.UnleasedMessages }),
 	newLoopCounter("handshakes", "Completed DTLS handshakes.",
 		func(s *engine.Statistics) uint64 { return s.CompletedHandshakes }),
+	newLoopCounter("adoptions", "Transports continued from another forwarder without a handshake.",
+		func(s *engine.Statistics) uint64 { return s.Adoptions }),
 	newLoopCounter("failed_handshakes", "DTLS handshakes that failed or timed out.",
 		func(s *engine.Statistics) uint64 { return s.FailedHandshakes }),
 	{describeMetric("transports", "Admitted client transports."), prometheus.GaugeValue,

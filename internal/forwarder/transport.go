@@ -108,6 +108,8 @@ func (r *registry) startSession(m *meeting, key engine.SessionKey, added *transp
 		Parameters:          added.parameters,
 		InitialEstimateKbps: int(admit.InitialEstimateKbps),
 		IsSuccessor:         admit.IsSuccessor,
+		IsAdoptable:         admit.IsAdoptable,
+		Adopted:             admit.Adopted,
 	})
 	r.setTiles(m, key, admit.Tiles, admit.Positions)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 )
 
 const (
@@ -31,6 +32,11 @@ func validateAdmit(admit *clusterpb.Admit) error {
 	}
 	if admit.Parameters == nil {
 		return nil
+	}
+	// Transport 0 would adopt with the SSRCs of the transport that made the handshake.
+	if adopted := admit.Adopted; adopted != nil && (len(adopted.Keys) != engine.AssociationKeyBytes || admit.Transport.TransportId == 0) {
+		return fmt.Errorf("adopted.keys has %d bytes and transport_id is %d; expected %d and at least 1",
+			len(adopted.Keys), admit.Transport.TransportId, engine.AssociationKeyBytes)
 	}
 	return errors.Join(
 		validateParameters(admit.Parameters),

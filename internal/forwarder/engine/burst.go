@@ -139,8 +139,7 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 	message = message[:len(message)+datagramBytes]
 	datagram := message[len(message)-datagramBytes:]
 	if size.Lane == rtcpLane {
-		s.sendContext.SealRTCP(datagram[:copy(datagram, b.rtcp)], s.rtcp.nextIndex)
-		s.rtcp.nextIndex++
+		s.sealRTCP(datagram[:copy(datagram, b.rtcp)])
 		s.bandwidth.controller.RecordControlPacket(b.now, datagramBytes+ipOverheadBytes)
 		return message
 	}

@@ -29,12 +29,18 @@ type connection struct {
 	previousAddress   netip.AddrPort
 	addressChangeTime time.Duration
 
-	isHandshakeQueued bool
+	// isChecked is set by the first authenticated connectivity check.
+	isChecked bool
 	// handshake is set while it runs.
 	handshake dtls.Exchange
 	// handshakeInput waits for the handshake's next step.
 	handshakeInput [][]byte
 	earlyDatagrams []earlyDatagram
+
+	// keys is clusterpb.Association.Keys, or nil unless the session is adoptable and has them.
+	keys []byte
+	// reportedSequence is the last reported clusterpb.Association.TransportSequence.
+	reportedSequence uint16
 }
 
 type earlyDatagram struct {
@@ -80,7 +86,8 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 		return false
 	}
 	s := l.sessionsByFragment[string(request.LocalFragment)]
-	if s == nil || string(request.RemoteFragment) != s.config.Parameters.RemoteIceUfrag ||
+	// Firefox changes its own username fragment for an adoption.
+	if s == nil || s.config.Adopted == nil && string(request.RemoteFragment) != s.config.Parameters.RemoteIceUfrag ||
 		l.stunCodec.VerifyIntegrity(s.config.Credentials.Password) != nil {
 		return false
 	}
@@ -93,9 +100,13 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 		s.selectAddress(origin)
 	}
 	s.noteActivity()
-	if !s.connection.isHandshakeQueued {
-		s.connection.isHandshakeQueued = true
-		l.handshakes.queueStart(s)
+	if !s.connection.isChecked {
+		s.connection.isChecked = true
+		if s.config.Adopted != nil {
+			s.completeAdoption()
+		} else {
+			l.handshakes.queueStart(s)
+		}
 	}
 	return true
 }

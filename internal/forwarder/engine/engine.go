@@ -137,6 +137,9 @@ type SessionConfig struct {
 	InitialEstimateKbps int
 	// IsSuccessor is Admit.is_successor.
 	IsSuccessor bool
+	// IsAdoptable is Admit.is_adoptable, and Adopted is Admit.adopted.
+	IsAdoptable bool
+	Adopted     *clusterpb.Association
 }
 
 // GetAddress returns the address of the loop's socket.

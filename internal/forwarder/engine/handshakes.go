@@ -170,15 +170,7 @@ func (s *session) finishHandshake(result dtls.Result, err error) {
 		return
 	}
 	s.loop.counters.CompletedHandshakes++
-	s.sendContext, s.receiveContext = &s.contexts.send, &s.contexts.receive
-	s.sendContext.SetMasterKey(result.LocalKey)
-	s.receiveContext.SetMasterKey(result.RemoteKey)
-	s.startBandwidthEstimation()
-	if s.config.IsSuccessor {
-		s.viewing.successionTime = s.loop.now
-	}
-	s.reportTransportState()
-	s.scheduleService(s.loop.now)
+	s.installKeys(result.LocalKey, result.RemoteKey)
 	for _, datagram := range earlyDatagrams {
 		s.handleRTP(datagram.content, datagram.arrivalTime)
 	}

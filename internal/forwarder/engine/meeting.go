@@ -111,6 +111,7 @@ func (m *meeting) runMaintenance() {
 	for _, session := range m.listSessions() {
 		session.checkSilence()
 		session.checkHandOver()
+		session.refreshAssociation()
 	}
 	for _, stream := range m.listStreams() {
 		stream.expireLinks()

@@ -146,7 +146,7 @@ func (s *session) setSilent(isSilent bool) {
 
 func (s *session) reportTransportState() {
 	s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_TransportState{
-		TransportState: &clusterpb.TransportState{Transport: s.config.Key.ConvertToProto(), Connected: s.isConnected()},
+		TransportState: &clusterpb.TransportState{Transport: s.config.Key.ConvertToProto(), Connected: s.isConnected(), Association: s.describeAssociation()},
 	}})
 }
 

@@ -56,9 +56,9 @@ type sourcePosition struct {
 func (s *session) createSlots(videoCount, audioCount int) {
 	s.slots, s.videoSlotCount = make([]slot, videoCount+audioCount), videoCount
 	for index := range s.slots {
-		s.slots[index] = slot{session: s, index: uint8(index), ssrc: signaling.GetVideoSlotSSRC(index)}
+		s.slots[index] = slot{session: s, index: uint8(index), ssrc: s.getSSRCBase() + signaling.GetVideoSlotSSRC(index)}
 		if index >= videoCount {
-			s.slots[index].ssrc = signaling.GetAudioSlotSSRC(index - videoCount)
+			s.slots[index].ssrc = s.getSSRCBase() + signaling.GetAudioSlotSSRC(index-videoCount)
 		} else {
 			s.slots[index].cursor.SetTargetLayer(packetlog.NoLayer)
 		}

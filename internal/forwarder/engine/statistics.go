@@ -17,6 +17,7 @@ type Counters struct {
 	// UnleasedMessages were discarded because the lease was not held.
 	UnleasedMessages                      uint64
 	CompletedHandshakes, FailedHandshakes uint64
+	Adoptions                             uint64
 }
 
 // Statistics is a snapshot of one loop, at most one maintenance interval old.

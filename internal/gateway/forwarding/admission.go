@@ -40,6 +40,10 @@ type Request struct {
 	// Subscription replaces the member's tiles when the admission starts.
 	Subscription *signaling.Subscribe
 	EstimateKbps uint32
+	// IsAdoptable is signaling.Offer.Adoptable.
+	IsAdoptable bool
+	// adopted is set only by the coordinator.
+	adopted *clusterpb.Association
 }
 
 // Grant is a forwarder's admission.
@@ -79,9 +83,12 @@ func (c *Coordinator) Acquire(now time.Duration, index uint32, request Request) 
 			Message: fmt.Sprintf("transport_id is %d, but the session has used %d", request.TransportID, m.lastTransportID)}
 	}
 	remoteUfrag := request.Parameters.GetRemoteIceUfrag()
-	t := m.findTransport(func(t *transport) bool { return t.id == request.TransportID && t.remoteUfrag == remoteUfrag })
+	t := m.findTransport(func(t *transport) bool {
+		return t.id == request.TransportID && t.remoteUfrag == remoteUfrag && !t.isAdopted
+	})
 	if t == nil {
 		c.releaseTransports(m, func(t *transport) bool { return t.id == request.TransportID || t.state != stateActive })
+		m.discardAssociation()
 		m.subscription = cmp.Or(request.Subscription, m.subscription)
 		c.startAdmission(now, m, request)
 		return nil, nil
@@ -229,6 +236,8 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 		SlotLayers:          t.member.SlotLayers,
 		Parameters:          t.request.Parameters,
 		InitialEstimateKbps: t.request.EstimateKbps,
+		IsAdoptable:         t.request.IsAdoptable,
+		Adopted:             t.request.adopted,
 	}
 	if t.id != 0 && t.member.subscription != nil {
 		admit.Tiles, admit.Positions = ConvertSubscription(t.member.subscription)
@@ -247,7 +256,9 @@ func (c *Coordinator) handleAdmitAnswer(now time.Duration, t *transport, event *
 	case "":
 		delete(c.requests, t.requestID)
 		t.state, t.grant = stateAdmitted, event.GetAdmitted()
-		if t.isMove {
+		if t.isAdopted {
+			c.activateAdoption(now, t)
+		} else if t.isMove {
 			c.activateTransport(now, t)
 			c.notifyMember(t.member, &signaling.ServerMessage{Reservation: &signaling.Reservation{Forwarder: f.incarnation}})
 		} else {
@@ -267,6 +278,12 @@ func (c *Coordinator) handleAdmitAnswer(now time.Duration, t *transport, event *
 
 func (c *Coordinator) failAdmission(t *transport, err *signaling.Error) {
 	c.releaseTransport(t)
+	if t.isAdopted {
+		// An offer gets the refusal and its retry interval to the client.
+		t.member.discardAssociation()
+		c.queueMove(t.member)
+		return
+	}
 	if t.isMove {
 		c.moves.failed = append(c.moves.failed, t.member)
 		return

@@ -22,6 +22,7 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 	case *clusterpb.Event_TransportState:
 		if t := c.findTransport(f, kind.TransportState.Transport); t != nil {
 			t.hasKeys = kind.TransportState.Connected
+			c.recordAssociation(t, kind.TransportState.Association)
 			if old := t.findPredecessor(); old != nil && t.hasKeys {
 				c.sendCommand(old.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_HandOver{HandOver: old.getKey()}})
 			}
@@ -64,7 +65,7 @@ func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clust
 }
 
 func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
-	t.viewerStatus = status
+	t.viewerStatus, t.member.adoption.estimateKbps = status, status.EstimateKbps
 	relayed := &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps}
 	for _, sourceID := range status.SuspendedSourceIds {
 		relayed.Suspended = append(relayed.Suspended, signaling.SourceID(sourceID))

@@ -175,7 +175,7 @@ func (c *Coordinator) reconcileTransports(now time.Duration, f *forwarder, syncR
 		t := c.findTransport(f, key)
 		m := c.members[key.MemberIndex]
 		if t == nil && !f.hasReported && m != nil && m.isCommitted && (key.TransportId == 0 || !m.hasListedTransports) {
-			t = c.adoptTransport(m, uint16(key.TransportId), f)
+			t = c.recoverTransport(m, uint16(key.TransportId), f)
 			if t != nil && t.id == 0 && m.isConnected {
 				c.notifyMember(m, &signaling.ServerMessage{Reservation: &signaling.Reservation{Forwarder: f.incarnation}})
 			}

@@ -26,6 +26,7 @@ type member struct {
 	transports []*transport
 	// subscription is nil until the client has sent one to this owner.
 	subscription *signaling.Subscribe
+	adoption     adoptionState
 }
 
 type transportState uint8
@@ -57,6 +58,9 @@ type transport struct {
 	remoteUfrag string
 	// hasKeys is true while the forwarder reports the transport as connected.
 	hasKeys bool
+	// isAdopted means that the transport continues the previous one. isAwaitingCheck is set from its
+	// announcement until its client has reached the forwarder.
+	isAdopted, isAwaitingCheck bool
 	// silenceTime is when the client last reported that it receives nothing, or zero.
 	silenceTime time.Duration
 	// releaseTime is when a replaced or leaving transport is released unasked.
@@ -153,6 +157,11 @@ func (c *Coordinator) Disconnect(index uint32) {
 func (c *Coordinator) Resume(index uint32, used []signaling.TransportReference) {
 	m := c.members[index]
 	m.hasListedTransports = true
+	if !slices.ContainsFunc(used, func(reference signaling.TransportReference) bool {
+		return reference.TransportID == m.adoption.transportID
+	}) {
+		m.discardAssociation()
+	}
 	c.releaseTransports(m, func(t *transport) bool {
 		return t.id != 0 && t.state == stateActive && !slices.Contains(used, signaling.TransportReference{TransportID: t.id, Forwarder: t.forwarder.incarnation})
 	})
@@ -160,7 +169,7 @@ func (c *Coordinator) Resume(index uint32, used []signaling.TransportReference) 
 		m.HasMedia = true
 		f := c.findForwarder(reference.Forwarder)
 		if f != nil && !f.hasReported && reference.TransportID != 0 {
-			c.adoptTransport(m, reference.TransportID, f)
+			c.recoverTransport(m, reference.TransportID, f)
 		}
 	}
 }
@@ -176,7 +185,11 @@ func (c *Coordinator) Subscribe(index uint32, subscription *signaling.Subscribe)
 
 // CloseTransport releases a transport that the client has closed.
 func (c *Coordinator) CloseTransport(index uint32, transportID uint16) {
-	c.releaseTransports(c.members[index], func(t *transport) bool { return t.id == transportID && t.id != 0 && t.state == stateActive })
+	m := c.members[index]
+	if transportID == m.adoption.transportID {
+		m.discardAssociation()
+	}
+	c.releaseTransports(m, func(t *transport) bool { return t.id == transportID && t.id != 0 && t.state == stateActive })
 }
 
 // FindReservation returns the incarnation that holds the reservation of a member without media, or zero.
@@ -207,9 +220,9 @@ func ConvertSubscription(subscription *signaling.Subscribe) (tiles []*clusterpb.
 	return tiles, positions
 }
 
-// adoptTransport records an active transport that an earlier owner admitted. It returns
+// recoverTransport records an active transport that an earlier owner admitted. It returns
 // nil if the member has a transport with that ID already.
-func (c *Coordinator) adoptTransport(m *member, id uint16, f *forwarder) *transport {
+func (c *Coordinator) recoverTransport(m *member, id uint16, f *forwarder) *transport {
 	if m.findTransport(func(t *transport) bool { return t.id == id }) != nil {
 		return nil
 	}

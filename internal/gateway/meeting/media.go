@@ -121,6 +121,9 @@ func (m *Meeting) performEffects(effects *forwarding.Effects) {
 			m.sendNotification(client, notification.Message)
 			if rehome := notification.Message.Rehome; rehome != nil {
 				m.services.Observer.ObserveRehome(rehome.Planned)
+			} else if adopt := notification.Message.Adopt; adopt != nil {
+				client.status.releaseTime = m.now + statusHoldTime
+				m.services.Observer.ObserveRehome(adopt.Planned)
 			}
 		}
 	}

@@ -35,6 +35,7 @@ func (m *Meeting) acquireTransport(s *session, offer *signaling.Offer, request *
 		Parameters:   request.offer.Parameters,
 		Subscription: &offer.Subscribe,
 		EstimateKbps: offer.EstimateKbps,
+		IsAdoptable:  offer.Adoptable,
 	})
 }
 

@@ -5,9 +5,9 @@ const replayWindowSize = 128
 
 // ReplayWindow tracks the authenticated indexes of one SSRC. The zero value is ready for use.
 type ReplayWindow struct {
-	// guessesRollover alternates until a packet authenticates. A sender may start just before the wrap,
+	// rolloverGuess changes until a packet authenticates. Even a new sender may start just before the wrap,
 	// and if those packets are lost, the first one to arrive has rollover count 1.
-	guessesRollover bool
+	rolloverGuess uint16
 	// nextIndex is one more than the highest accepted index, or zero before the first.
 	nextIndex uint64
 	// accepted has the bit (index mod replayWindowSize) set for each accepted index in the window.
@@ -55,12 +55,17 @@ func (c *Context) OpenNextRTP(packet []byte, headerBytes int, window *ReplayWind
 		return nil, false
 	}
 	index := window.EstimateIndex(uint16(packet[2])<<8 | uint16(packet[3]))
-	if window.nextIndex == 0 && window.guessesRollover {
-		index += 1 << 16
+	if window.nextIndex == 0 && c.isAdopted {
+		var isFound bool
+		if index, isFound = c.searchRolloverCount(packet, headerBytes, window); !isFound {
+			return nil, false
+		}
+	} else if window.nextIndex == 0 {
+		index += uint64(window.rolloverGuess) << 16
 	}
 	plaintext, err := c.OpenRTP(packet, headerBytes, index)
 	if err != nil && window.nextIndex == 0 {
-		window.guessesRollover = !window.guessesRollover
+		window.rolloverGuess ^= 1
 	}
 	if err != nil || !window.AcceptIndex(index) {
 		return nil, false

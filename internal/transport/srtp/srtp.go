@@ -17,6 +17,8 @@ const (
 	TagBytes = aesgcm.TagBytes
 	// RTCPOverheadBytes is the size that SealRTCP adds to a packet.
 	RTCPOverheadBytes = TagBytes + 4
+	// MasterKeyBytes is the size of an encoded MasterKey.
+	MasterKeyBytes = keyBytes + saltBytes
 
 	keyBytes        = 16
 	saltBytes       = 12
@@ -43,11 +45,22 @@ type MasterKey struct {
 	Salt [saltBytes]byte
 }
 
+// AppendTo appends the MasterKeyBytes that ParseMasterKey reads.
+func (k MasterKey) AppendTo(buffer []byte) []byte {
+	return append(append(buffer, k.Key[:]...), k.Salt[:]...)
+}
+
+// ParseMasterKey decodes the first MasterKeyBytes of encoded.
+func ParseMasterKey(encoded []byte) MasterKey {
+	return MasterKey{Key: [keyBytes]byte(encoded), Salt: [saltBytes]byte(encoded[keyBytes:])}
+}
+
 // Context protects one direction of a transport. It is not safe for concurrent use.
 type Context struct {
 	rtp, rtcp sessionKey
 	// rtcpAssociatedData is scratch space; a local array would escape to the heap.
 	rtcpAssociatedData [rtcpHeaderBytes + 4]byte
+	isAdopted          bool
 }
 
 type sessionKey struct {

@@ -1,0 +1,28 @@
+package signaling
+
+// Adopt tells a client that another forwarder continues its transport with the ID TransportID-1,
+// under the same SRTP keys and without a DTLS handshake.
+//
+// A client must ignore it unless that transport is its newest. It thereby sends connectivity checks to
+// at most one forwarder per TransportID, on which the uniqueness of the downlink's nonces rests.
+type Adopt struct {
+	TransportID uint16 `json:"transport_id"`
+	// Forwarder is the successor's incarnation.
+	Forwarder   uint64      `json:"forwarder"`
+	ICEUfrag    string      `json:"ice_ufrag"`
+	ICEPassword string      `json:"ice_password"`
+	Candidates  []Candidate `json:"candidates"`
+	// Planned means that the previous forwarder still receives. The client publishes to it until the successor answers a check.
+	Planned bool `json:"planned,omitempty"`
+}
+
+// Candidate is one media address of a forwarder. A list has the highest priority first.
+type Candidate struct {
+	// Protocol is "udp" or "tcp".
+	Protocol string `json:"protocol"`
+	Address  string `json:"address"`
+	Port     uint16 `json:"port"`
+}
+
+// GetAdoptedSSRCBase returns what an adopted transport adds to each downlink SSRC. A transport with a handshake adds 0.
+func GetAdoptedSSRCBase(transportID uint16) uint32 { return uint32(transportID) << 16 }

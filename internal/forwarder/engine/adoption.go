@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"encoding/binary"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+// An adopted session encrypts with a key that other forwarders hold too. Its nonces are its own because
+// (1) every SSRC that it seals starts with its transport ID, and (2) it has no key installed before an
+// authenticated connectivity check. docs/guarantees.md has the whole argument.
+
+const (
+	// AssociationKeyBytes is the length of clusterpb.Association.Keys.
+	AssociationKeyBytes = 2 * srtp.MasterKeyBytes
+
+	// sequenceReportInterval is the number of packets between two reports of the transport-wide sequence number.
+	sequenceReportInterval = 4096
+	// adoptedSequenceStep puts a successor's transport-wide sequence numbers ahead of all that its
+	// client has received. A browser's feedback cannot follow a step backwards.
+	adoptedSequenceStep = 2 * sequenceReportInterval
+)
+
+// getSSRCBase returns what the session adds to each SSRC that it sends.
+func (s *session) getSSRCBase() uint32 {
+	if s.config.Adopted == nil {
+		return 0
+	}
+	return signaling.GetAdoptedSSRCBase(s.config.Key.TransportID)
+}
+
+// sealRTCP encrypts compound in place. The nonce contains the first packet's sender, which is forced into the session's range.
+func (s *session) sealRTCP(compound []byte) {
+	binary.BigEndian.PutUint16(compound[4:], uint16(s.getSSRCBase()>>16))
+	s.sendContext.SealRTCP(compound, s.rtcp.nextIndex)
+	s.rtcp.nextIndex++
+}
+
+// installKeys connects the session. It runs once, because the packet indexes start at zero.
+func (s *session) installKeys(localKey, remoteKey srtp.MasterKey) {
+	s.sendContext, s.receiveContext = &s.contexts.send, &s.contexts.receive
+	s.sendContext.SetMasterKey(localKey)
+	s.receiveContext.SetMasterKey(remoteKey)
+	if s.config.IsAdoptable {
+		s.connection.keys = remoteKey.AppendTo(localKey.AppendTo(nil))
+	}
+	s.startBandwidthEstimation()
+	if adopted := s.config.Adopted; adopted != nil {
+		s.receiveContext.AdoptStreams()
+		s.bandwidth.controller.StartSequenceAt(uint16(adopted.TransportSequence + adoptedSequenceStep))
+	}
+	if s.config.IsSuccessor {
+		s.viewing.successionTime = s.loop.now
+	}
+	s.reportTransportState()
+	s.scheduleService(s.loop.now)
+}
+
+// completeAdoption follows the first authenticated connectivity check of an adopted session.
+func (s *session) completeAdoption() {
+	keys := s.config.Adopted.Keys
+	s.loop.counters.Adoptions++
+	s.installKeys(srtp.ParseMasterKey(keys), srtp.ParseMasterKey(keys[srtp.MasterKeyBytes:]))
+	// The client changes its path when the check's response arrives, so this request saves a round trip.
+	for _, uplink := range s.getUplinks() {
+		if stream := uplink.stream; stream.isRouted && !stream.source.audio {
+			stream.keyframes.RequestKeyframe(s.loop.now, keyframe.PriorityUrgent)
+			uplink.needsKeyframe = stream.keyframes.PollRequest(s.loop.now)
+			s.scheduleFeedback(s.loop.now)
+		}
+	}
+}
+
+// describeAssociation returns what a successor needs, or nil if the session cannot be adopted now.
+func (s *session) describeAssociation() *clusterpb.Association {
+	if s.connection.keys == nil || !s.isConnected() {
+		return nil
+	}
+	s.connection.reportedSequence = s.bandwidth.controller.GetNextSequence()
+	return &clusterpb.Association{Keys: s.connection.keys, TransportSequence: uint32(s.connection.reportedSequence), Parameters: s.config.Parameters}
+}
+
+// refreshAssociation keeps the gateway's copy of the transport-wide sequence number within adoptedSequenceStep.
+func (s *session) refreshAssociation() {
+	if s.connection.keys != nil && s.isConnected() && s.bandwidth.controller.GetNextSequence()-s.connection.reportedSequence >= sequenceReportInterval {
+		s.reportTransportState()
+	}
+}

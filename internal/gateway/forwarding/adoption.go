@@ -1,0 +1,76 @@
+package forwarding
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// adoptionTimeout is how long a client may take to reach its successor. It is then told to open a new connection.
+const adoptionTimeout = 2 * time.Second
+
+// adoptionState is what a successor needs to continue a member's newest transport. It outlives
+// that transport's forwarder, exists only in memory, and is zero if the member needs a new connection.
+type adoptionState struct {
+	transportID  uint16
+	association  *clusterpb.Association
+	estimateKbps uint32
+}
+
+// recordAssociation follows each report of t's state. It keeps association, which may be nil, if t is its member's newest transport.
+func (c *Coordinator) recordAssociation(t *transport, association *clusterpb.Association) {
+	if t.isAwaitingCheck && t.hasKeys {
+		t.isAwaitingCheck, t.releaseTime = false, 0
+		delete(c.expiring, t)
+		c.queueMove(t.member)
+	}
+	if m := t.member; t.id >= m.lastTransportID {
+		m.adoption.transportID, m.adoption.association = t.id, association
+	}
+}
+
+// isAdoptable reports whether the newest transport that m's client knows has reported its association.
+func (m *member) isAdoptable() bool {
+	return m.adoption.association != nil && m.adoption.transportID == m.lastTransportID && m.lastTransportID < math.MaxUint16
+}
+
+// discardAssociation makes m's next move a new connection.
+func (m *member) discardAssociation() { m.adoption.association = nil }
+
+// startAdoption admits the transport that continues m's newest one. The client is told when a forwarder has accepted it.
+func (c *Coordinator) startAdoption(now time.Duration, m *member) {
+	association := m.adoption.association
+	t := c.startAdmission(now, m, Request{
+		TransportID:  m.lastTransportID + 1,
+		Parameters:   association.Parameters,
+		EstimateKbps: m.adoption.estimateKbps,
+		IsAdoptable:  true,
+		adopted:      &clusterpb.Association{Keys: association.Keys, TransportSequence: association.TransportSequence},
+	})
+	t.isAdopted = true
+}
+
+// activateAdoption starts t and gives the client its credentials. That raises lastTransportID,
+// so this owner announces no other forwarder for the same transport ID.
+func (c *Coordinator) activateAdoption(now time.Duration, t *transport) {
+	c.activateTransport(now, t)
+	t.releaseTime, c.expiring[t] = now+adoptionTimeout, struct{}{}
+	t.isAwaitingCheck = true
+	adopt := &signaling.Adopt{
+		TransportID: t.id,
+		Forwarder:   t.forwarder.incarnation,
+		ICEUfrag:    t.grant.IceUfrag,
+		ICEPassword: t.grant.IcePassword,
+		Planned:     t.findPredecessor() != nil,
+	}
+	for _, candidate := range t.grant.Candidates {
+		if address, err := netip.ParseAddrPort(candidate.Address); err == nil {
+			adopt.Candidates = append(adopt.Candidates,
+				signaling.Candidate{Protocol: candidate.Protocol, Address: address.Addr().String(), Port: address.Port()})
+		}
+	}
+	c.notifyMember(t.member, &signaling.ServerMessage{Adopt: adopt})
+}
