@@ -7,6 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/burst"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
 
 const (
@@ -94,7 +95,24 @@ func (s *stream) pollReorderDeadline() {
 func (s *session) handleAudioNACK(packet rtcppacket.Packet) {
 	for index := s.videoSlotCount; index < len(s.slots); index++ {
 		if slot := &s.slots[index]; slot.ssrc == packet.MediaSSRC && slot.source != nil {
+			s.rtcp.sendsAudioNACK = true
 			for sequence := range packet.IterateLostSequences {
+				slot.sendAudioRepair(sequence)
+			}
+		}
+	}
+}
+
+// repairReportedAudio answers the losses in a transport-wide feedback packet as it would a NACK, which Firefox does not send for audio.
+func (s *session) repairReportedAudio(feedback []byte) {
+	var parser twcc.Parser
+	if parser.Reset(feedback) != nil {
+		return
+	}
+	for status, ok := parser.Next(); ok; status, ok = parser.Next() {
+		for index := s.videoSlotCount; index < len(s.slots) && !status.IsReceived; index++ {
+			slot := &s.slots[index]
+			if sequence, isSent := slot.cursor.FindSentAudio(status.Sequence); isSent && slot.source != nil {
 				slot.sendAudioRepair(sequence)
 			}
 		}

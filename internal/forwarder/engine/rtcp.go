@@ -28,6 +28,8 @@ type rtcpState struct {
 	senders []rtcpSender
 	// nextIndex is the SRTCP index of the next sent packet, shared by all SSRCs.
 	nextIndex uint32
+	// sendsAudioNACK means that the client has requested an audio packet.
+	sendsAudioNACK bool
 }
 
 type rtcpSender struct {
@@ -85,7 +87,12 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 	switch packet.Kind {
 	case rtcppacket.KindTransportFeedback:
-		return s.handleTransportFeedback(packet.Bytes)
+		lostCount := s.bandwidth.controller.GetCounters().LostPackets
+		isValid := s.handleTransportFeedback(packet.Bytes)
+		if s.bandwidth.controller.GetCounters().LostPackets != lostCount && !s.rtcp.sendsAudioNACK {
+			s.repairReportedAudio(packet.Bytes)
+		}
+		return isValid
 	case rtcppacket.KindNACK:
 		s.queueRetransmissions(packet)
 		s.handleAudioNACK(packet)

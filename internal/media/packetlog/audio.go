@@ -87,9 +87,20 @@ func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output) bool {
 
 // FindAwaitedAudio returns the RTP sequence number by which the viewer has requested a packet that has now arrived.
 func (r *rewriter) FindAwaitedAudio(packet *Packet) (sequence uint16, isAwaited bool) {
-	for age := uint64(1); age <= min(audioHistoryLength, r.nextIndex); age++ {
-		if record := r.GetAudioRecord(r.nextIndex - age); record.sequence == packet.Sequence {
-			return uint16(r.nextIndex - age), record.isAwaited
+	return r.findAudioRecord(func(record *AudioRecord) bool { return record.isAwaited && record.sequence == packet.Sequence })
+}
+
+// FindSentAudio returns the RTP sequence number of the recent packet that had the transport-wide sequence number.
+func (r *rewriter) FindSentAudio(transportSequence uint16) (sequence uint16, isSent bool) {
+	return r.findAudioRecord(func(record *AudioRecord) bool {
+		return record.DatagramBytes != 0 && record.TransportSequence == transportSequence
+	})
+}
+
+func (r *rewriter) findAudioRecord(matches func(*AudioRecord) bool) (sequence uint16, isFound bool) {
+	for age := uint64(1); r.audioHistory != nil && age <= min(audioHistoryLength, r.nextIndex); age++ {
+		if matches(r.GetAudioRecord(r.nextIndex - age)) {
+			return uint16(r.nextIndex - age), true
 		}
 	}
 	return 0, false

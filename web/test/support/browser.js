@@ -38,6 +38,7 @@ export function launchFirefox(context) {
       'media.navigator.streams.fake': true,
       'media.navigator.permission.disabled': true,
       'media.peerconnection.ice.obfuscate_host_addresses': false,
+      'media.autoplay.default': 0,
       'media.gmp-manager.updateEnabled': false,
     },
   });

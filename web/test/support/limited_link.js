@@ -4,33 +4,53 @@ import { once } from 'node:events';
 const QUEUE_LIMIT_MS = 200;
 const IP_AND_UDP_HEADER_BYTES = 28;
 
-// A UDP relay between one page and its forwarders, with a rate limit and a tail-drop queue on the downlink.
+// Loses a share of the datagrams, independently or in bursts of a mean length.
+class Loss {
+  share = 0;
+  burstLength = 1;
+  #isLosing = false;
+
+  drawLoss() {
+    if (this.burstLength === 1) return Math.random() < this.share;
+    const probability = this.#isLosing ? 1 - 1 / this.burstLength : this.share / (1 - this.share) / this.burstLength;
+    return (this.#isLosing = Math.random() < probability);
+  }
+}
+
+// A UDP relay between one page and its forwarders, with a delay, loss, and a rate limit with a tail-drop queue on the downlink.
 export class LimitedLink {
   downlinkKbps = Infinity;
+  uplinkLoss = new Loss();
+  downlinkLoss = new Loss();
   forwarderAddress = '';
   #idleTime = 0;
   #sockets = [];
+  #address;
+  #oneWayMs;
 
-  constructor(context) {
+  // address is the relay's. Firefox sends nothing to a loopback address.
+  constructor(context, { address = '127.0.0.1', roundTripMs = 0 } = {}) {
+    this.#address = address;
+    this.#oneWayMs = roundTripMs / 2;
     context.after(() => this.#sockets.splice(0).forEach((socket) => socket.close()));
   }
 
   // Makes the page's answers name the relay instead of the forwarder.
   async attach(page) {
     await page.exposeFunction('openRelay', (address, port) => this.#openRelay(address, port));
-    await page.evaluateOnNewDocument(() => {
+    await page.evaluateOnNewDocument((relayAddress) => {
       const { setRemoteDescription } = RTCPeerConnection.prototype;
       RTCPeerConnection.prototype.setRemoteDescription = async function ({ type, sdp }) {
         const [, address, port] = sdp.match(/ udp \d+ (\S+) (\d+) typ host/i);
         const relayPort = await globalThis.openRelay(address, Number(port));
         const udpOnly = sdp.replace(/a=candidate:\S+ \d+ tcp .*\r\n/gi, '');
-        return setRemoteDescription.call(this, { type, sdp: udpOnly.replaceAll(` ${address} ${port} typ`, ` 127.0.0.1 ${relayPort} typ`) });
+        return setRemoteDescription.call(this, { type, sdp: udpOnly.replaceAll(` ${address} ${port} typ`, ` ${relayAddress} ${relayPort} typ`) });
       };
-    });
+    }, this.#address);
   }
 
   async #openSocket() {
-    const socket = createSocket('udp4').bind(0, '127.0.0.1');
+    const socket = createSocket('udp4').bind(0, this.#address);
     this.#sockets.push(socket);
     await once(socket, 'listening');
     return socket;
@@ -43,21 +63,24 @@ export class LimitedLink {
     pageSide.on('message', (datagram, source) => {
       // The browser tries each of its interfaces. The relay is a path for the first only.
       page ??= source;
-      if (source.port === page.port) forwarderSide.send(datagram, port, address);
+      if (source.port === page.port && !this.uplinkLoss.drawLoss()) this.#sendDatagram(this.#oneWayMs, forwarderSide, datagram, { port, address });
     });
-    forwarderSide.on('message', (datagram) => {
-      this.#enqueue(datagram, () => this.#sockets.includes(pageSide) && pageSide.send(datagram, page.port, page.address));
-    });
+    forwarderSide.on('message', (datagram) => this.#enqueue(pageSide, datagram, page));
     return pageSide.address().port;
   }
 
-  #enqueue(datagram, deliver) {
+  #enqueue(socket, datagram, destination) {
     const now = performance.now();
     const queueMs = Math.max(this.#idleTime - now, 0);
-    if (queueMs > QUEUE_LIMIT_MS) return;
+    if (queueMs > QUEUE_LIMIT_MS || this.downlinkLoss.drawLoss()) return;
     const delayMs = queueMs + ((datagram.length + IP_AND_UDP_HEADER_BYTES) * 8) / this.downlinkKbps;
     this.#idleTime = now + delayMs;
-    if (delayMs === 0) deliver();
-    else setTimeout(deliver, delayMs);
+    this.#sendDatagram(delayMs + this.#oneWayMs, socket, datagram, destination);
+  }
+
+  #sendDatagram(delayMs, socket, datagram, { port, address }) {
+    const send = () => this.#sockets.includes(socket) && socket.send(datagram, port, address);
+    if (delayMs === 0) send();
+    else setTimeout(send, delayMs);
   }
 }

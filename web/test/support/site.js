@@ -10,7 +10,7 @@ import { join } from 'node:path';
 import { findExecutable, waitUntil } from './browser.js';
 import { BINARY, createOperator } from './cluster.js';
 
-const CONTROLLER_ADDRESS = '192.0.2.1';
+export const CONTROLLER_ADDRESS = '192.0.2.1';
 const GATEWAY_ADDRESS = '192.0.2.2';
 export const FORWARDER_ADDRESSES = ['192.0.2.3', '192.0.2.4'];
 export const FORWARDER_IPV6_ADDRESSES = ['2001:db8::3', '2001:db8::4'];
@@ -87,5 +87,5 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
     });
   }
   const killForwarder = (address) => forwarders[publicAddresses.indexOf(address)].kill('SIGKILL');
-  return { ...createOperator(configPath, `https://${GATEWAY_ADDRESS}`), killForwarder };
+  return { ...createOperator(configPath, `https://${GATEWAY_ADDRESS}`), gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder };
 }
