@@ -80,7 +80,7 @@ const (
 	AdmissionClass_ADMISSION_CLASS_NEW_MEETING AdmissionClass = 1
 	// A new member of a meeting that has members.
 	AdmissionClass_ADMISSION_CLASS_RUNNING_MEETING AdmissionClass = 2
-	// An existing member that changes forwarder. It may use the failover reserve.
+	// An existing member that changes forwarder. It needs only its base cost, and may use the reserve.
 	AdmissionClass_ADMISSION_CLASS_REHOMING AdmissionClass = 3
 )
 
@@ -251,6 +251,8 @@ type Assignment struct {
 	DeclaredSize uint32 `protobuf:"varint,8,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
 	// The commit of this epoch created the meeting, with an empty roster.
 	IsCreation bool `protobuf:"varint,15,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
+	// The fleet's reserve at this epoch. A forwarder applies that of the newest epoch that it has seen.
+	Reserve *Reserve `protobuf:"bytes,30,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	// The meeting's schedule whose start is nearest, if it has one.
 	ScheduledLesson *ScheduledLesson `protobuf:"bytes,16,opt,name=scheduled_lesson,json=scheduledLesson,proto3" json:"scheduled_lesson,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -348,6 +350,13 @@ func (x *Assignment) GetIsCreation() bool {
 		return x.IsCreation
 	}
 	return false
+}
+
+func (x *Assignment) GetReserve() *Reserve {
+	if x != nil {
+		return x.Reserve
+	}
+	return nil
 }
 
 func (x *Assignment) GetScheduledLesson() *ScheduledLesson {
@@ -518,6 +527,59 @@ func (x *LessonPolicy) GetOpenWithoutTeacher() bool {
 	return false
 }
 
+// Reserve is the wire form of budget.Reserve, which documents the fields.
+type Reserve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BaseShare     float64                `protobuf:"fixed64,1,opt,name=base_share,json=baseShare,proto3" json:"base_share,omitempty"`
+	IsOpen        bool                   `protobuf:"varint,2,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reserve) Reset() {
+	*x = Reserve{}
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserve) ProtoMessage() {}
+
+func (x *Reserve) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
+func (*Reserve) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reserve) GetBaseShare() float64 {
+	if x != nil {
+		return x.BaseShare
+	}
+	return 0
+}
+
+func (x *Reserve) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
 type AssignedForwarder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -526,18 +588,14 @@ type AssignedForwarder struct {
 	Leaving bool `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// Load that placement reserved for the meeting here. The owner distributes
 	// members in proportion to it.
-	ReservedKbps uint64 `protobuf:"varint,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
-	// Load of this meeting that the forwarder admits even beyond its admission
-	// limit, provided that all base layers fit. It bridges a failover or the boot
-	// of an overflow zone.
-	GuaranteedKbps uint64 `protobuf:"varint,4,opt,name=guaranteed_kbps,json=guaranteedKbps,proto3" json:"guaranteed_kbps,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReservedKbps  uint64 `protobuf:"varint,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AssignedForwarder) Reset() {
 	*x = AssignedForwarder{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +607,7 @@ func (x *AssignedForwarder) String() string {
 func (*AssignedForwarder) ProtoMessage() {}
 
 func (x *AssignedForwarder) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +620,7 @@ func (x *AssignedForwarder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignedForwarder.ProtoReflect.Descriptor instead.
 func (*AssignedForwarder) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AssignedForwarder) GetNode() *Node {
@@ -586,13 +644,6 @@ func (x *AssignedForwarder) GetReservedKbps() uint64 {
 	return 0
 }
 
-func (x *AssignedForwarder) GetGuaranteedKbps() uint64 {
-	if x != nil {
-		return x.GuaranteedKbps
-	}
-	return 0
-}
-
 // Refusal is an explicit negative answer that reaches the client unchanged.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -606,7 +657,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +669,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +682,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Refusal) GetCode() string {
@@ -661,11 +712,11 @@ type ForwarderLoad struct {
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The lower of the configured egress limit and the measured CPU capacity.
 	CapacityKbps uint64 `protobuf:"varint,2,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
-	// The counter that admission uses: the sum of the meetings' committed_kbps.
+	// The sum of the meetings' committed_kbps.
 	CommittedKbps uint64 `protobuf:"varint,3,opt,name=committed_kbps,json=committedKbps,proto3" json:"committed_kbps,omitempty"`
 	MeasuredKbps  uint64 `protobuf:"varint,4,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
-	// Busy share of the busiest event loop, from 0 to 1.
-	LoopUtilization float32 `protobuf:"fixed32,5,opt,name=loop_utilization,json=loopUtilization,proto3" json:"loop_utilization,omitempty"`
+	// The host denies the process the CPU time that it needs. All its meetings should move.
+	Starved bool `protobuf:"varint,30,opt,name=starved,proto3" json:"starved,omitempty"`
 	// The forwarder is shedding enhancement layers and asks for a move.
 	Shedding bool `protobuf:"varint,6,opt,name=shedding,proto3" json:"shedding,omitempty"`
 	// The process received SIGTERM and asks for all its meetings to move.
@@ -677,7 +728,7 @@ type ForwarderLoad struct {
 
 func (x *ForwarderLoad) Reset() {
 	*x = ForwarderLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +740,7 @@ func (x *ForwarderLoad) String() string {
 func (*ForwarderLoad) ProtoMessage() {}
 
 func (x *ForwarderLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +753,7 @@ func (x *ForwarderLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwarderLoad.ProtoReflect.Descriptor instead.
 func (*ForwarderLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwarderLoad) GetIncarnation() uint64 {
@@ -733,11 +784,11 @@ func (x *ForwarderLoad) GetMeasuredKbps() uint64 {
 	return 0
 }
 
-func (x *ForwarderLoad) GetLoopUtilization() float32 {
+func (x *ForwarderLoad) GetStarved() bool {
 	if x != nil {
-		return x.LoopUtilization
+		return x.Starved
 	}
-	return 0
+	return false
 }
 
 func (x *ForwarderLoad) GetShedding() bool {
@@ -767,7 +818,7 @@ type MeetingLoad struct {
 	// The newest assignment epoch that the forwarder has seen.
 	Epoch       uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MemberCount uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	// Expected cost of the admitted members' layouts at full quality, and of relays.
+	// The meeting's cost in the unit of capacity_kbps (budget.Budget.ConvertToKbps).
 	CommittedKbps uint64 `protobuf:"varint,4,opt,name=committed_kbps,json=committedKbps,proto3" json:"committed_kbps,omitempty"`
 	MeasuredKbps  uint64 `protobuf:"varint,5,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -776,7 +827,7 @@ type MeetingLoad struct {
 
 func (x *MeetingLoad) Reset() {
 	*x = MeetingLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +839,7 @@ func (x *MeetingLoad) String() string {
 func (*MeetingLoad) ProtoMessage() {}
 
 func (x *MeetingLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +852,7 @@ func (x *MeetingLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingLoad.ProtoReflect.Descriptor instead.
 func (*MeetingLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeetingLoad) GetMeetingId() string {
@@ -854,7 +905,7 @@ type GatewayLoad struct {
 
 func (x *GatewayLoad) Reset() {
 	*x = GatewayLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +917,7 @@ func (x *GatewayLoad) String() string {
 func (*GatewayLoad) ProtoMessage() {}
 
 func (x *GatewayLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +930,7 @@ func (x *GatewayLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayLoad.ProtoReflect.Descriptor instead.
 func (*GatewayLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GatewayLoad) GetIncarnation() uint64 {
@@ -938,7 +989,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\rrelay_address\x18\x06 \x01(\tR\frelayAddress\x12\x1d\n" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
-	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\"\xa7\x03\n" +
+	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\"\xdf\x03\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -955,7 +1006,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"originZone\x12#\n" +
 	"\rdeclared_size\x18\b \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
-	"isCreation\x12O\n" +
+	"isCreation\x126\n" +
+	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12O\n" +
 	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"p\n" +
 	"\x0fScheduledLesson\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x129\n" +
@@ -970,25 +1022,28 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x0fteacher_absence\x18\a \x01(\tR\x0eteacherAbsence\x12\x1d\n" +
 	"\n" +
 	"banned_ids\x18\b \x03(\tR\tbannedIds\x120\n" +
-	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"\xaa\x01\n" +
+	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"A\n" +
+	"\aReserve\x12\x1d\n" +
+	"\n" +
+	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x17\n" +
+	"\ais_open\x18\x02 \x01(\bR\x06isOpen\"\x87\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +
-	"\rreserved_kbps\x18\x03 \x01(\x04R\freservedKbps\x12'\n" +
-	"\x0fguaranteed_kbps\x18\x04 \x01(\x04R\x0eguaranteedKbps\"]\n" +
+	"\rreserved_kbps\x18\x03 \x01(\x04R\freservedKbpsJ\x04\b\x04\x10\x05\"]\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xc3\x02\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xb8\x02\n" +
 	"\rForwarderLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
 	"\rcapacity_kbps\x18\x02 \x01(\x04R\fcapacityKbps\x12%\n" +
 	"\x0ecommitted_kbps\x18\x03 \x01(\x04R\rcommittedKbps\x12#\n" +
-	"\rmeasured_kbps\x18\x04 \x01(\x04R\fmeasuredKbps\x12)\n" +
-	"\x10loop_utilization\x18\x05 \x01(\x02R\x0floopUtilization\x12\x1a\n" +
+	"\rmeasured_kbps\x18\x04 \x01(\x04R\fmeasuredKbps\x12\x18\n" +
+	"\astarved\x18\x1e \x01(\bR\astarved\x12\x1a\n" +
 	"\bshedding\x18\x06 \x01(\bR\bshedding\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12<\n" +
-	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\"\xb1\x01\n" +
+	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetingsJ\x04\b\x05\x10\x06\"\xb1\x01\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1027,7 +1082,7 @@ func file_galemeet_cluster_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_galemeet_cluster_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_galemeet_cluster_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_galemeet_cluster_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_galemeet_cluster_v1_common_proto_goTypes = []any{
 	(NodeRole)(0),             // 0: galemeet.cluster.v1.NodeRole
 	(AdmissionClass)(0),       // 1: galemeet.cluster.v1.AdmissionClass
@@ -1035,25 +1090,27 @@ var file_galemeet_cluster_v1_common_proto_goTypes = []any{
 	(*Assignment)(nil),        // 3: galemeet.cluster.v1.Assignment
 	(*ScheduledLesson)(nil),   // 4: galemeet.cluster.v1.ScheduledLesson
 	(*LessonPolicy)(nil),      // 5: galemeet.cluster.v1.LessonPolicy
-	(*AssignedForwarder)(nil), // 6: galemeet.cluster.v1.AssignedForwarder
-	(*Refusal)(nil),           // 7: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),     // 8: galemeet.cluster.v1.ForwarderLoad
-	(*MeetingLoad)(nil),       // 9: galemeet.cluster.v1.MeetingLoad
-	(*GatewayLoad)(nil),       // 10: galemeet.cluster.v1.GatewayLoad
+	(*Reserve)(nil),           // 6: galemeet.cluster.v1.Reserve
+	(*AssignedForwarder)(nil), // 7: galemeet.cluster.v1.AssignedForwarder
+	(*Refusal)(nil),           // 8: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),     // 9: galemeet.cluster.v1.ForwarderLoad
+	(*MeetingLoad)(nil),       // 10: galemeet.cluster.v1.MeetingLoad
+	(*GatewayLoad)(nil),       // 11: galemeet.cluster.v1.GatewayLoad
 }
 var file_galemeet_cluster_v1_common_proto_depIdxs = []int32{
-	0, // 0: galemeet.cluster.v1.Node.role:type_name -> galemeet.cluster.v1.NodeRole
-	2, // 1: galemeet.cluster.v1.Assignment.owner:type_name -> galemeet.cluster.v1.Node
-	6, // 2: galemeet.cluster.v1.Assignment.forwarders:type_name -> galemeet.cluster.v1.AssignedForwarder
-	4, // 3: galemeet.cluster.v1.Assignment.scheduled_lesson:type_name -> galemeet.cluster.v1.ScheduledLesson
-	5, // 4: galemeet.cluster.v1.ScheduledLesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	2, // 5: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
-	9, // 6: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: galemeet.cluster.v1.Node.role:type_name -> galemeet.cluster.v1.NodeRole
+	2,  // 1: galemeet.cluster.v1.Assignment.owner:type_name -> galemeet.cluster.v1.Node
+	7,  // 2: galemeet.cluster.v1.Assignment.forwarders:type_name -> galemeet.cluster.v1.AssignedForwarder
+	6,  // 3: galemeet.cluster.v1.Assignment.reserve:type_name -> galemeet.cluster.v1.Reserve
+	4,  // 4: galemeet.cluster.v1.Assignment.scheduled_lesson:type_name -> galemeet.cluster.v1.ScheduledLesson
+	5,  // 5: galemeet.cluster.v1.ScheduledLesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	2,  // 6: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
+	10, // 7: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_common_proto_init() }
@@ -1067,7 +1124,7 @@ func file_galemeet_cluster_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_common_proto_rawDesc), len(file_galemeet_cluster_v1_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

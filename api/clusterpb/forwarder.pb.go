@@ -1182,6 +1182,7 @@ type Event struct {
 	//	*Event_LayerDemand
 	//	*Event_Speaker
 	//	*Event_AwaitedTiles
+	//	*Event_LayoutState
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1310,6 +1311,15 @@ func (x *Event) GetAwaitedTiles() *AwaitedTiles {
 	return nil
 }
 
+func (x *Event) GetLayoutState() *LayoutState {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_LayoutState); ok {
+			return x.LayoutState
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -1346,6 +1356,10 @@ type Event_AwaitedTiles struct {
 	AwaitedTiles *AwaitedTiles `protobuf:"bytes,17,opt,name=awaited_tiles,json=awaitedTiles,proto3,oneof"`
 }
 
+type Event_LayoutState struct {
+	LayoutState *LayoutState `protobuf:"bytes,30,opt,name=layout_state,json=layoutState,proto3,oneof"`
+}
+
 func (*Event_Refusal) isEvent_Kind() {}
 
 func (*Event_MeetingSynced) isEvent_Kind() {}
@@ -1361,6 +1375,8 @@ func (*Event_LayerDemand) isEvent_Kind() {}
 func (*Event_Speaker) isEvent_Kind() {}
 
 func (*Event_AwaitedTiles) isEvent_Kind() {}
+
+func (*Event_LayoutState) isEvent_Kind() {}
 
 type MeetingSynced struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1666,6 +1682,60 @@ func (x *ViewerStatus) GetTiles() []*Tile {
 	return nil
 }
 
+// LayoutState answers tiles that exceed the viewer's reservation, if the forwarder has no capacity for
+// the difference. It forwards the part that is reserved, and reports again when that ends.
+type LayoutState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transport     *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
+	IsRefused     bool                   `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayoutState) Reset() {
+	*x = LayoutState{}
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayoutState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayoutState) ProtoMessage() {}
+
+func (x *LayoutState) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayoutState.ProtoReflect.Descriptor instead.
+func (*LayoutState) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LayoutState) GetTransport() *TransportKey {
+	if x != nil {
+		return x.Transport
+	}
+	return nil
+}
+
+func (x *LayoutState) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
 // AwaitedTiles lists the tiles of a successor that still wait for their first keyframe. The previous
 // transport need not deliver the others, which have started or do not fit the link.
 type AwaitedTiles struct {
@@ -1678,7 +1748,7 @@ type AwaitedTiles struct {
 
 func (x *AwaitedTiles) Reset() {
 	*x = AwaitedTiles{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1760,7 @@ func (x *AwaitedTiles) String() string {
 func (*AwaitedTiles) ProtoMessage() {}
 
 func (x *AwaitedTiles) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1773,7 @@ func (x *AwaitedTiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedTiles.ProtoReflect.Descriptor instead.
 func (*AwaitedTiles) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AwaitedTiles) GetTransport() *TransportKey {
@@ -1733,7 +1803,7 @@ type LayerDemand struct {
 
 func (x *LayerDemand) Reset() {
 	*x = LayerDemand{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1815,7 @@ func (x *LayerDemand) String() string {
 func (*LayerDemand) ProtoMessage() {}
 
 func (x *LayerDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1828,7 @@ func (x *LayerDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerDemand.ProtoReflect.Descriptor instead.
 func (*LayerDemand) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LayerDemand) GetTransport() *TransportKey {
@@ -1793,7 +1863,7 @@ type Speaker struct {
 
 func (x *Speaker) Reset() {
 	*x = Speaker{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1875,7 @@ func (x *Speaker) String() string {
 func (*Speaker) ProtoMessage() {}
 
 func (x *Speaker) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1888,7 @@ func (x *Speaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speaker.ProtoReflect.Descriptor instead.
 func (*Speaker) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{23}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Speaker) GetMemberIndex() uint32 {
@@ -1928,7 +1998,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0eSourcePosition\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x0e\n" +
-	"\fCloseMeeting\"\xf6\x04\n" +
+	"\fCloseMeeting\"\xbd\x05\n" +
 	"\x05Event\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1d\n" +
@@ -1942,7 +2012,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\rviewer_status\x18\x0e \x01(\v2!.galemeet.cluster.v1.ViewerStatusH\x00R\fviewerStatus\x12E\n" +
 	"\flayer_demand\x18\x0f \x01(\v2 .galemeet.cluster.v1.LayerDemandH\x00R\vlayerDemand\x128\n" +
 	"\aspeaker\x18\x10 \x01(\v2\x1c.galemeet.cluster.v1.SpeakerH\x00R\aspeaker\x12H\n" +
-	"\rawaited_tiles\x18\x11 \x01(\v2!.galemeet.cluster.v1.AwaitedTilesH\x00R\fawaitedTilesB\x06\n" +
+	"\rawaited_tiles\x18\x11 \x01(\v2!.galemeet.cluster.v1.AwaitedTilesH\x00R\fawaitedTiles\x12E\n" +
+	"\flayout_state\x18\x1e \x01(\v2 .galemeet.cluster.v1.LayoutStateH\x00R\vlayoutStateB\x06\n" +
 	"\x04kind\"R\n" +
 	"\rMeetingSynced\x12A\n" +
 	"\n" +
@@ -1966,7 +2037,11 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12#\n" +
 	"\restimate_kbps\x18\x02 \x01(\rR\festimateKbps\x120\n" +
 	"\x14suspended_source_ids\x18\x03 \x03(\rR\x12suspendedSourceIds\x12/\n" +
-	"\x05tiles\x18\x04 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\"n\n" +
+	"\x05tiles\x18\x04 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\"m\n" +
+	"\vLayoutState\x12?\n" +
+	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"n\n" +
 	"\fAwaitedTiles\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
 	"\n" +
@@ -1993,7 +2068,7 @@ func file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_forwarder_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*CommandBatch)(nil),        // 0: galemeet.cluster.v1.CommandBatch
 	(*EventBatch)(nil),          // 1: galemeet.cluster.v1.EventBatch
@@ -2016,12 +2091,13 @@ var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*Candidate)(nil),           // 18: galemeet.cluster.v1.Candidate
 	(*TransportState)(nil),      // 19: galemeet.cluster.v1.TransportState
 	(*ViewerStatus)(nil),        // 20: galemeet.cluster.v1.ViewerStatus
-	(*AwaitedTiles)(nil),        // 21: galemeet.cluster.v1.AwaitedTiles
-	(*LayerDemand)(nil),         // 22: galemeet.cluster.v1.LayerDemand
-	(*Speaker)(nil),             // 23: galemeet.cluster.v1.Speaker
-	(*Assignment)(nil),          // 24: galemeet.cluster.v1.Assignment
-	(AdmissionClass)(0),         // 25: galemeet.cluster.v1.AdmissionClass
-	(*Refusal)(nil),             // 26: galemeet.cluster.v1.Refusal
+	(*LayoutState)(nil),         // 21: galemeet.cluster.v1.LayoutState
+	(*AwaitedTiles)(nil),        // 22: galemeet.cluster.v1.AwaitedTiles
+	(*LayerDemand)(nil),         // 23: galemeet.cluster.v1.LayerDemand
+	(*Speaker)(nil),             // 24: galemeet.cluster.v1.Speaker
+	(*Assignment)(nil),          // 25: galemeet.cluster.v1.Assignment
+	(AdmissionClass)(0),         // 26: galemeet.cluster.v1.AdmissionClass
+	(*Refusal)(nil),             // 27: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	2,  // 0: galemeet.cluster.v1.CommandBatch.commands:type_name -> galemeet.cluster.v1.Command
@@ -2033,12 +2109,12 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	11, // 6: galemeet.cluster.v1.Command.subscribe:type_name -> galemeet.cluster.v1.Subscribe
 	14, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
 	3,  // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.TransportKey
-	24, // 9: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
+	25, // 9: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
 	6,  // 10: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
 	5,  // 11: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
 	3,  // 12: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 13: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
-	25, // 14: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	26, // 14: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
 	8,  // 15: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
 	12, // 16: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
 	13, // 17: galemeet.cluster.v1.Admit.positions:type_name -> galemeet.cluster.v1.SourcePosition
@@ -2048,29 +2124,31 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	3,  // 21: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
 	12, // 22: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
 	13, // 23: galemeet.cluster.v1.Subscribe.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	26, // 24: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	27, // 24: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
 	16, // 25: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
 	17, // 26: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
 	19, // 27: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
 	20, // 28: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	22, // 29: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	23, // 30: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	21, // 31: galemeet.cluster.v1.Event.awaited_tiles:type_name -> galemeet.cluster.v1.AwaitedTiles
-	3,  // 32: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	18, // 33: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 34: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 35: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 36: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 37: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 38: galemeet.cluster.v1.AwaitedTiles.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 39: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 40: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 41: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	41, // [41:42] is the sub-list for method output_type
-	40, // [40:41] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 29: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	24, // 30: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	22, // 31: galemeet.cluster.v1.Event.awaited_tiles:type_name -> galemeet.cluster.v1.AwaitedTiles
+	21, // 32: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
+	3,  // 33: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	18, // 34: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 35: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 36: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 37: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 38: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 39: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 40: galemeet.cluster.v1.AwaitedTiles.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 41: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 42: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 43: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	43, // [43:44] is the sub-list for method output_type
+	42, // [42:43] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -2097,6 +2175,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Event_LayerDemand)(nil),
 		(*Event_Speaker)(nil),
 		(*Event_AwaitedTiles)(nil),
+		(*Event_LayoutState)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2104,7 +2183,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_forwarder_proto_rawDesc), len(file_galemeet_cluster_v1_forwarder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

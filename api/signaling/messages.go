@@ -240,6 +240,9 @@ type ViewerStatus struct {
 	EstimateKbps uint32 `json:"estimate_kbps"`
 	// Suspended lists the subscribed sources that are paused for lack of bandwidth.
 	Suspended []SourceID `json:"suspended,omitempty"`
+	// LayoutRefused means that the tiles exceed Join.SlotLayers and the forwarder is full. It
+	// sends the part that is reserved, and the rest as soon as it has capacity.
+	LayoutRefused bool `json:"layout_refused,omitempty"`
 }
 
 // LayerDemand tells a publisher how many layers of a source are watched. It may stop the others.

@@ -1,11 +1,13 @@
 package forwarder
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"sync/atomic"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
@@ -32,6 +34,13 @@ type CoreOptions struct {
 	PublicAddresses   []netip.Addr
 	TCPPort           uint16
 
+	// CostFactor is that of budget.Options. The default is 1.
+	CostFactor float64
+	// InterfaceKbps, unless zero, is the egress limit if the cluster file has none.
+	InterfaceKbps int64
+	// ReadCoreCount returns the CPU time per second that the process may use. The default is one core per loop.
+	ReadCoreCount func() float64
+
 	// These are the fields of engine.Config.
 	Certificate    *dtls.Certificate
 	StartHandshake dtls.StartFunc
@@ -53,14 +62,21 @@ type Core struct {
 // NewCore returns a forwarder that has no incarnation yet.
 func NewCore(options CoreOptions) *Core {
 	settings := options.Cluster.Forwarder
-	limitKbps := uint64(math.Ceil(settings.EgressLimitMbps * 1000))
+	limitKbps := cmp.Or(int64(math.Ceil(settings.EgressLimitMbps*1000)), options.InterfaceKbps)
+	if options.ReadCoreCount == nil {
+		options.ReadCoreCount = func() float64 { return math.Inf(1) }
+	}
+	capacity := budget.New(budget.Options{
+		LoopCount: len(options.MediaSockets), CoreCount: options.ReadCoreCount(), CostFactor: cmp.Or(options.CostFactor, 1),
+		EgressKbps: limitKbps, FailoverReserve: options.Cluster.Placement.FailoverReserve,
+	})
 	c := &Core{relays: newRelaySocket(options.SendRelayDatagram, options.ClusterKey, options.Lease)}
 	loopConfig := engine.Config{
 		System:          options.System,
 		Host:            c.relays,
 		Certificate:     options.Certificate,
 		StartHandshake:  options.StartHandshake,
-		Egress:          overload.NewEgressLimiter(limitKbps),
+		Egress:          overload.NewEgressLimiter(uint64(limitKbps)),
 		Cores:           options.Cores,
 		MaxPaddingShare: settings.MaxPaddingShare,
 		OnOverload:      options.OnOverload,
@@ -76,8 +92,8 @@ func NewCore(options CoreOptions) *Core {
 		fingerprint:     options.Certificate.Fingerprint,
 		publicAddresses: options.PublicAddresses,
 		tcpPort:         options.TCPPort,
-		limitKbps:       limitKbps,
-		failoverReserve: options.Cluster.Placement.FailoverReserve,
+		budget:          capacity,
+		readCoreCount:   options.ReadCoreCount,
 	})
 	return c
 }

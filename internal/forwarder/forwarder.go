@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"os"
 	"runtime"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+	"github.com/galewood-learning/galemeet/internal/forwarder/machine"
 	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -80,12 +82,20 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
-	return newForwarder(environment, options, certificate, &sockets, providers).serve(ctx, &sockets, options.DrainTimeout)
+	costFactor, err := machine.MeasureCostFactor(environment.Address, environment.Config.Forwarder.DisableSegmentation)
+	if err != nil {
+		return fmt.Errorf("measure the cost of sending: %w", err)
+	}
+	return newForwarder(environment, options, certificate, &sockets, providers, costFactor).serve(ctx, &sockets, options.DrainTimeout)
 }
 
 func newForwarder(
-	environment *node.Environment, options Options, certificate *dtls.Certificate, sockets *ports, providers *providerexchange.Client,
+	environment *node.Environment, options Options, certificate *dtls.Certificate, sockets *ports, providers *providerexchange.Client, costFactor float64,
 ) *forwarder {
+	root, egressAddress := os.DirFS("/"), options.MediaAddress
+	if egressAddress.IsUnspecified() {
+		egressAddress = environment.Address
+	}
 	f := &forwarder{environment: environment, providers: providers, collections: make(collectionDeferrer)}
 	f.Core = NewCore(CoreOptions{
 		System:            system.Real{},
@@ -96,6 +106,9 @@ func newForwarder(
 		ClusterKey:        environment.Secrets.ClusterKey,
 		PublicAddresses:   options.PublicAddresses,
 		TCPPort:           sockets.bridge.GetAddress().Port(),
+		CostFactor:        costFactor,
+		InterfaceKbps:     machine.ReadInterfaceKbps(root, egressAddress),
+		ReadCoreCount:     func() float64 { return min(machine.ReadCPUQuota(root), float64(runtime.NumCPU())) },
 		Certificate:       certificate,
 		Cores:             engine.ListPermittedCores(),
 		Providers:         providers,

@@ -5,72 +5,100 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/budget"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 )
+
+// minMeasurementInterval is how often the loops publish their counters. A shorter interval would exaggerate the rates.
+const minMeasurementInterval = 250 * time.Millisecond
+
+// workMeter turns cumulative counters into the samples that calibrate the budget.
+type workMeter struct {
+	sample budget.Sample
+	// snapshots and cpuTime are the readings at which the measurements of sample ended.
+	snapshots        []engine.Statistics
+	cpuTime, elapsed time.Duration
+}
+
+func newWorkMeter(loopCount int, cpuTime time.Duration) workMeter {
+	return workMeter{sample: budget.Sample{Loops: make([]budget.LoopSample, loopCount)}, snapshots: make([]engine.Statistics, loopCount), cpuTime: cpuTime}
+}
+
+// measureWork returns the sample of the last interval. A rate that the interval is too short for keeps its previous value.
+func (w *workMeter) measureWork(interval, cpuTime time.Duration, loops []*engine.Loop) budget.Sample {
+	w.sample.Duration = interval
+	if w.elapsed += interval; w.elapsed >= minMeasurementInterval {
+		w.sample.UsedCores = float64(cpuTime-w.cpuTime) / float64(w.elapsed)
+		w.cpuTime, w.elapsed = cpuTime, 0
+	}
+	for index, loop := range loops {
+		current, previous, measured := loop.GetStatistics(), &w.snapshots[index], &w.sample.Loops[index]
+		measured.Utilization, measured.IsShedding = current.Utilization, current.Shedding
+		if duration := current.Time - previous.Time; duration >= minMeasurementInterval {
+			work := budget.Work{
+				ViewerTime:        time.Duration(current.SessionCount) * duration,
+				SentDatagrams:     int64(current.SentDatagrams - previous.SentDatagrams),
+				ReceivedDatagrams: int64(current.ReceivedDatagrams - previous.ReceivedDatagrams),
+				RelayBytes:        int64(current.RelayBytes - previous.RelayBytes),
+				Handshakes:        int64(current.CompletedHandshakes - previous.CompletedHandshakes),
+			}
+			measured.WorkCores, *previous = float64(work.ComputeCPUTime())/float64(duration), *current
+		}
+	}
+	return w.sample
+}
 
 func (r *registry) getCapacityKbps() uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.load.EstimateCapacityKbps()
+	return uint64(r.budget.GetCapacityKbps())
 }
 
-// computeLimitKbps returns the committed rate up to which a class is admitted.
-func (r *registry) computeLimitKbps(class clusterpb.AdmissionClass) uint64 {
-	limitKbps := uint64(float64(r.load.EstimateCapacityKbps()) * (1 - r.failoverReserve))
-	if class == clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING {
-		limitKbps = r.load.EstimateRehomingLimitKbps()
-	}
-	return limitKbps - min(r.relayKbps, limitKbps)
-}
-
-// collectLoad measures the load since the last call, which updates the capacity for admission, and expires old state.
+// collectLoad measures the load since the last call, calibrates the budget with it, and expires old state.
 func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
+	coreCount := r.readCoreCount()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// The loops publish their bytes four times a second, so shorter intervals would exaggerate the rates.
-	elapsedMs := uint64(max(now.Sub(r.loadTime), 250*time.Millisecond).Milliseconds())
-	r.loadTime, r.relayKbps = now, 0
-	report := &clusterpb.ForwarderLoad{Incarnation: r.incarnation, Draining: r.isDraining}
+	interval := now.Sub(r.loadTime)
+	sample := r.meter.measureWork(interval, r.system.ReadProcessCPUTime(), r.loops)
+	r.loadTime, sample.CoreCount = now, coreCount
+	r.budget.Calibrate(sample)
+	report := &clusterpb.ForwarderLoad{
+		Incarnation: r.incarnation, Draining: r.isDraining, CapacityKbps: uint64(r.budget.GetCapacityKbps()), Starved: r.budget.IsStarved(),
+	}
 	for _, m := range ordered.Entries(r.meetings) {
-		r.releaseUncommitted(m, now)
-		m.clientKbps = (m.clientKbps + m.usage.ClientBytes.Swap(0)*8/elapsedMs) / 2
-		m.relayKbps = (m.relayKbps + m.usage.RelayBytes.Swap(0)*8/elapsedMs) / 2
-		load := &clusterpb.MeetingLoad{
-			MeetingId:     m.id,
-			Epoch:         m.assignment,
-			MemberCount:   uint32(len(m.transports)),
-			CommittedKbps: m.relayKbps,
-			MeasuredKbps:  m.clientKbps + m.relayKbps,
-		}
-		for _, transport := range m.transports {
-			load.CommittedKbps += transport.cost.ExpectedKbps
-		}
-		r.relayKbps += m.relayKbps
+		load := r.collectMeetingLoad(m, now, max(interval, minMeasurementInterval))
 		report.CommittedKbps += load.CommittedKbps
 		report.MeasuredKbps += load.MeasuredKbps
 		report.Meetings = append(report.Meetings, load)
 	}
 	maps.DeleteFunc(r.closedMeetings, func(_ string, m closedMeeting) bool { return now.Sub(m.closeTime) > closedMeetingLifetime })
-
-	r.load = overload.Load{LoopCount: len(r.loops), LimitKbps: r.limitKbps, CommittedKbps: report.CommittedKbps, MeasuredKbps: report.MeasuredKbps}
-	cpuTime := r.system.ReadProcessCPUTime()
-	r.load.CPUShare, r.cpuTime = float64((cpuTime-r.cpuTime).Milliseconds())/float64(elapsedMs)/float64(len(r.loops)), cpuTime
 	for _, loop := range r.loops {
-		statistics := loop.GetStatistics()
-		r.load.Utilization += statistics.Utilization / float64(len(r.loops))
-		r.load.Shedding = r.load.Shedding || statistics.Shedding
-		report.Shedding = report.Shedding || statistics.NeedsRelief
-		report.LoopUtilization = max(report.LoopUtilization, float32(statistics.Utilization))
+		loop.SetExpectedKbps(r.budget.GetLoopKbps())
+		report.Shedding = report.Shedding || loop.GetStatistics().NeedsRelief
 	}
-	report.CapacityKbps = r.load.EstimateCapacityKbps()
+	report.Shedding = report.Shedding || report.Starved
 	return report
 }
 
-func (r *registry) releaseUncommitted(m *meeting, now time.Time) {
+func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.Duration) *clusterpb.MeetingLoad {
 	for key, transport := range m.listTransports() {
 		if !transport.isCommitted && now.Sub(transport.admitTime) > commitTimeout {
 			r.releaseTransport(m, key)
+		} else {
+			r.retryRefusedLayout(m, key, transport)
 		}
+	}
+	previous, intervalMs := m.computeCost(), uint64(interval.Milliseconds())
+	m.clientKbps = (m.clientKbps + m.usage.ClientBytes.Swap(0)*8/intervalMs) / 2
+	m.relayKbps = (m.relayKbps + m.usage.RelayBytes.Swap(0)*8/intervalMs) / 2
+	cost, measuredKbps := m.computeCost(), m.clientKbps+m.relayKbps
+	r.budget.ReplaceCost(previous, cost)
+	// Placement also sees a meeting that sends more than it has reserved.
+	cost.Full.Kbps = max(cost.Full.Kbps, int64(measuredKbps))
+	return &clusterpb.MeetingLoad{
+		MeetingId: m.id, Epoch: m.assignment, MemberCount: uint32(len(m.transports)),
+		CommittedKbps: uint64(r.budget.ConvertToKbps(cost)), MeasuredKbps: measuredKbps,
 	}
 }

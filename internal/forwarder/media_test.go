@@ -178,7 +178,7 @@ func TestRelaysCarryMediaAcrossLoopsAndForwardersWithOneRequestStream(t *testing
 	for _, f := range forwarders {
 		viewers = append(viewers, joinClient(f, uint32(2+len(viewers)), 1, makeTile(0, 1, 0)))
 		// These reservations fill the meeting's first loop, so that the next clients are on the other one.
-		for index := range uint32(4) {
+		for index := range uint32(7) {
 			f.executeAdmit(&clusterpb.Admit{Transport: &clusterpb.TransportKey{MemberIndex: 100 + index}, SlotLayers: slices.Repeat([]uint32{2}, 32)})
 		}
 		viewers = append(viewers, joinClient(f, uint32(2+len(viewers)), 1, makeTile(0, 1, 0)))

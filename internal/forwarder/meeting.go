@@ -7,6 +7,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/ordered"
@@ -29,8 +30,9 @@ type meeting struct {
 	usage       engine.Usage
 	// clientKbps and relayKbps are the smoothed rates of usage.
 	clientKbps, relayKbps uint64
-	// guaranteedKbps is that of this forwarder in the assignment.
-	guaranteedKbps uint64
+	// viewerCost is the sum of the transports' costs. publisherCount of them can send media.
+	viewerCost     budget.Cost
+	publisherCount int
 }
 
 func (m *meeting) listTransports() iter.Seq2[engine.SessionKey, *transport] {
@@ -56,7 +58,8 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	}
 	m := r.ensureMeeting(meetingID, sender)
 	m.events.Store(queue)
-	m.guaranteedKbps = findGuaranteedKbps(sync.GetAssignment(), r.incarnation)
+	reserve := sync.GetAssignment().GetReserve()
+	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), IsOpen: reserve.GetIsOpen()})
 	m.otherForwarders = nil
 	for _, node := range others {
 		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())
@@ -82,7 +85,7 @@ func (r *registry) ensureMeeting(meetingID string, sender epochs) *meeting {
 			key:         relay.ComputeMeetingKey(meetingID),
 			epochs:      sender,
 			transports:  map[engine.SessionKey]*transport{},
-			loopIndexes: []int{r.ledger.AddMeeting()},
+			loopIndexes: []int{r.balancer.addMeeting()},
 		}
 	}
 	return r.meetings[meetingID]

@@ -68,12 +68,12 @@ var loopMetrics = []loopMetric{
 
 var (
 	meetingsMetric       = describeMetric("meetings", "Meetings on this forwarder.")
-	capacityMetric       = describeMetric("capacity_kbps", "The lower of the egress limit and the measured CPU capacity.")
-	committedMetric      = describeMetric("committed_kbps", "Expected egress of the admitted members.")
+	capacityMetric       = describeMetric("capacity_kbps", "The lower of the egress limit and the calibrated CPU capacity.")
+	committedMetric      = describeMetric("committed_kbps", "Reserved cost of the admitted members, in the unit of capacity_kbps.")
 	utilizationMetric    = describeMetric("loop_utilization", "Mean busy share of the event loops.")
 	tcpConnectionsMetric = describeMetric("tcp_connections", "Open connections of clients that use TCP.")
 	tcpRejectionsMetric  = describeMetric("tcp_rejections_total", "TCP connections refused for their number or their first frame.")
-	refusalsMetric       = describeMetric("refusals_total", "Admissions refused for capacity.")
+	refusalsMetric       = describeMetric("refusals_total", "Admissions and larger layouts refused for capacity.")
 )
 
 // metricsCollector reads the loops' snapshots when it is scraped, so that metrics cost the send path nothing.
@@ -97,16 +97,21 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		metrics <- prometheus.MustNewConstMetric(metric.description, metric.kind, float64(total))
 	}
+	var utilization float64
+	for _, loop := range c.loops {
+		utilization += loop.GetStatistics().Utilization / float64(len(c.loops))
+	}
 	connectionCount, rejectedCount := c.bridge.GetCounts()
 	metrics <- prometheus.MustNewConstMetric(tcpConnectionsMetric, prometheus.GaugeValue, float64(connectionCount))
 	metrics <- prometheus.MustNewConstMetric(tcpRejectionsMetric, prometheus.CounterValue, float64(rejectedCount))
 
 	c.registry.mutex.Lock()
-	meetingCount, load, refusalCount := len(c.registry.meetings), c.registry.load, c.registry.refusalCount
+	meetingCount, refusalCount, capacity := len(c.registry.meetings), c.registry.refusalCount, c.registry.budget
+	capacityKbps, committedKbps := capacity.GetCapacityKbps(), capacity.ConvertToKbps(capacity.GetCommitted())
 	c.registry.mutex.Unlock()
 	metrics <- prometheus.MustNewConstMetric(meetingsMetric, prometheus.GaugeValue, float64(meetingCount))
-	metrics <- prometheus.MustNewConstMetric(capacityMetric, prometheus.GaugeValue, float64(load.EstimateCapacityKbps()))
-	metrics <- prometheus.MustNewConstMetric(committedMetric, prometheus.GaugeValue, float64(load.CommittedKbps))
-	metrics <- prometheus.MustNewConstMetric(utilizationMetric, prometheus.GaugeValue, load.Utilization)
+	metrics <- prometheus.MustNewConstMetric(capacityMetric, prometheus.GaugeValue, float64(capacityKbps))
+	metrics <- prometheus.MustNewConstMetric(committedMetric, prometheus.GaugeValue, float64(committedKbps))
+	metrics <- prometheus.MustNewConstMetric(utilizationMetric, prometheus.GaugeValue, utilization)
 	metrics <- prometheus.MustNewConstMetric(refusalsMetric, prometheus.CounterValue, float64(refusalCount))
 }

@@ -10,9 +10,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
-	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
@@ -28,9 +27,10 @@ type registryConfig struct {
 	fingerprint     dtls.Fingerprint
 	publicAddresses []netip.Addr
 	tcpPort         uint16
-	// limitKbps is the configured egress limit, or zero.
-	limitKbps       uint64
-	failoverReserve float64
+	// budget is guarded by the registry's mutex.
+	budget *budget.Budget
+	// readCoreCount returns budget.Sample.CoreCount.
+	readCoreCount func() float64
 }
 
 // registry holds the control state of the current incarnation: its meetings,
@@ -43,15 +43,12 @@ type registry struct {
 	incarnation    uint64
 	meetings       map[string]*meeting
 	closedMeetings map[string]closedMeeting
-	ledger         *admission.Ledger
-	// load is the last measurement. Admission uses the capacity that follows from it.
-	load         overload.Load
-	cpuTime      time.Duration
-	loadTime     time.Time
-	relayKbps    uint64
-	isDraining   bool
-	isStopped    bool
-	refusalCount uint64
+	balancer       *loopBalancer
+	meter          workMeter
+	loadTime       time.Time
+	isDraining     bool
+	isStopped      bool
+	refusalCount   uint64
 }
 
 // epochs orders the senders of a meeting's commands.
@@ -71,8 +68,8 @@ func newRegistry(config registryConfig) *registry {
 		registryConfig: config,
 		meetings:       map[string]*meeting{},
 		closedMeetings: map[string]closedMeeting{},
-		ledger:         admission.NewLedger(len(config.loops)),
-		load:           overload.Load{LoopCount: len(config.loops), LimitKbps: config.limitKbps},
+		balancer:       newLoopBalancer(len(config.loops)),
+		meter:          newWorkMeter(len(config.loops), config.system.ReadProcessCPUTime()),
 		loadTime:       config.system.ReadWallClock(),
 	}
 }
@@ -157,9 +154,10 @@ func (r *registry) removeMeeting(meetingID string, onClosed func()) {
 	key := relay.ComputeMeetingKey(meetingID)
 	if meeting := r.meetings[meetingID]; meeting != nil {
 		for _, transport := range meeting.transports {
-			r.ledger.RemoveCost(transport.loopIndex, transport.cost)
+			r.freeTransport(meeting, transport)
 		}
-		r.ledger.RemoveMeeting(meeting.loopIndexes[0])
+		r.budget.ReplaceCost(meeting.computeCost(), budget.Cost{})
+		r.balancer.removeMeeting(meeting.loopIndexes[0])
 		r.relays.removeMeeting(key)
 		delete(r.meetings, meetingID)
 	}

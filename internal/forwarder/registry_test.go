@@ -8,7 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 const (
@@ -65,17 +65,38 @@ func TestFailoverReserveIsLeftToRehoming(t *testing.T) {
 	refused := f.reserve(10, runningClass)
 	requireRefusal(t, refused, signaling.CodeOverloaded, "of 12600 kbps")
 	require.Positive(t, refused.GetRefusal().RetryAfterMs)
-	require.NotNil(t, f.reserve(10, rehomingClass).GetAdmitted())
-	requireRefusal(t, f.reserve(11, rehomingClass), signaling.CodeOverloaded, "of 14000 kbps")
+	for memberIndex := range uint32(42) {
+		require.NotNil(t, f.reserve(10+memberIndex, rehomingClass).GetAdmitted())
+	}
+	requireRefusal(t, f.reserve(100, rehomingClass), signaling.CodeOverloaded, "base egress would be 12064 of 11900 kbps")
+	require.Nil(t, f.executeClose().GetRefusal())
+	require.Zero(t, f.registry.budget.GetCommitted())
 }
 
-func TestStarvedForwarderRefusesNewMembersButNotRehoming(t *testing.T) {
-	f := startTestForwarder(t, 1, 1, 0)
+func TestLargerLayoutIsRefusedUntilItFits(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 3000)
 	syncAll([]*testForwarder{f})
 	require.NotNil(t, f.reserve(1, runningClass).GetAdmitted())
-	f.registry.load = overload.Load{LoopCount: 1, CommittedKbps: 1372, Utilization: 1, CPUShare: 0.1, Shedding: true}
-	requireRefusal(t, f.reserve(2, runningClass), signaling.CodeOverloaded, "committed 1372")
-	require.NotNil(t, f.reserve(2, rehomingClass).GetAdmitted())
+	key, tiles := &clusterpb.TransportKey{MemberIndex: 2, TransportId: 1}, []*clusterpb.Tile{makeTile(0, 3, 2), makeTile(1, 4, 0)}
+	require.NotNil(t, f.executeAdmit(&clusterpb.Admit{
+		Transport: key, SlotLayers: []uint32{1}, Tiles: tiles,
+		Parameters: &clusterpb.TransportParameters{RemoteFingerprint: make([]byte, 32), VideoSlotCount: 2},
+	}).GetAdmitted())
+	getLayoutState := func() *clusterpb.LayoutState {
+		return f.findLastEvent(func(event *clusterpb.Event) bool { return event.GetLayoutState() != nil }).GetLayoutState()
+	}
+	require.True(t, getLayoutState().IsRefused)
+	require.EqualValues(t, 1372+618, f.registry.budget.GetCommitted().Full.Kbps)
+
+	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: &clusterpb.TransportKey{MemberIndex: 1}}})
+	f.registry.collectLoad(time.Now())
+	require.False(t, getLayoutState().IsRefused)
+	require.EqualValues(t, 1542, f.registry.budget.GetCommitted().Full.Kbps)
+}
+
+func TestReducedLayoutKeepsBaseLayersBeforeHigherOnes(t *testing.T) {
+	tiles := []*clusterpb.Tile{makeTile(0, 1, 2), makeTile(1, 2, 2), makeTile(2, 3, 2), makeTile(3, 4, 0)}
+	require.Equal(t, []uint32{2, 1, 0}, listTileLayers(reduceTiles(tiles, budget.ComputeViewerCost([]uint32{0, 1, 2}))))
 }
 
 func TestAdmissionsWithoutDurableMemberAreReleased(t *testing.T) {

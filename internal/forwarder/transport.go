@@ -8,7 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/icetcp"
@@ -19,13 +19,15 @@ const commitTimeout = 10 * time.Second
 
 // transport is one admission: a reservation and, if it has parameters, a session on a loop.
 type transport struct {
-	loopIndex   int
-	cost        admission.Cost
-	reservation admission.Cost
-	parameters  *clusterpb.TransportParameters
-	credentials ice.Credentials
-	admitTime   time.Time
-	isCommitted bool
+	loopIndex int
+	// reservation covers the declared layout, and cost also the admitted tiles.
+	reservation, cost budget.Cost
+	// refusedTiles is the viewer's layout while the budget refuses it, else nil.
+	refusedTiles []*clusterpb.Tile
+	parameters   *clusterpb.TransportParameters
+	credentials  ice.Credentials
+	admitTime    time.Time
+	isCommitted  bool
 }
 
 func convertToSessionKey(key *clusterpb.TransportKey) engine.SessionKey {
@@ -71,21 +73,11 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 		}
 		r.releaseTransport(m, key)
 	}
-	cost := admission.ComputeCost(admit.SlotLayers, int(admit.Parameters.GetVideoSlotCount()))
-	if limitKbps := r.computeLimitKbps(admit.AdmissionClass); !r.canAdmit(m, cost, limitKbps) {
-		r.refusalCount++
-		return newRefusal(signaling.CodeOverloaded, "the forwarder has committed %d of %d kbps and the member needs %d",
-			r.ledger.Total.ExpectedKbps, limitKbps, cost.ExpectedKbps)
-	}
-	added := &transport{
-		loopIndex:   r.ledger.SelectLoop(m.loopIndexes),
-		cost:        cost,
-		reservation: cost,
-		parameters:  admit.Parameters,
-		admitTime:   r.system.ReadWallClock(),
+	added := &transport{parameters: admit.Parameters, admitTime: r.system.ReadWallClock()}
+	if err := r.reserveTransport(m, added, admit); err != nil {
+		return newRefusal(signaling.CodeOverloaded, "the forwarder is full: %v", err)
 	}
 	m.transports[key] = added
-	r.ledger.AddCost(added.loopIndex, cost)
 	if added.parameters != nil {
 		r.startSession(m, key, added, admit)
 	}
@@ -168,26 +160,13 @@ func (r *registry) subscribeTransport(m *meeting, subscribe *clusterpb.Subscribe
 	return &clusterpb.Event{}
 }
 
-// setTiles also charges a viewer that requests more than it reserved.
-func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
-	transport := m.transports[key]
-	layers := make([]uint32, len(tiles))
-	for index, tile := range tiles {
-		layers[index] = tile.MaxLayer
-	}
-	r.ledger.RemoveCost(transport.loopIndex, transport.cost)
-	transport.cost.ExpectedKbps = max(transport.reservation.ExpectedKbps, admission.ComputeCost(layers, 0).ExpectedKbps)
-	r.ledger.AddCost(transport.loopIndex, transport.cost)
-	r.loops[transport.loopIndex].SetTiles(m.key, key, tiles, positions)
-}
-
 func (r *registry) releaseTransport(m *meeting, key engine.SessionKey) {
 	transport := m.transports[key]
 	if transport == nil {
 		return
 	}
 	delete(m.transports, key)
-	r.ledger.RemoveCost(transport.loopIndex, transport.cost)
+	r.freeTransport(m, transport)
 	r.loops[transport.loopIndex].RemoveSession(m.key, key)
 	if m.hasPublisher(key) {
 		r.syncLoops(m, false)

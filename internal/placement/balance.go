@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 )
@@ -15,12 +14,8 @@ const (
 	// minBalanceGain is the utilization by which a move must lower the fuller of two
 	// forwarders. It rules out a move that a later one would reverse.
 	minBalanceGain = 0.03
-	// A forwarder beyond its usable capacity, or CPU-bound and beyond crowdedUtilization, also gives
-	// meetings to other zones, if their forwarders stay minCrossZoneGain emptier.
-	crowdedUtilization = 0.86
-	minCrossZoneGain   = 0.07
-	// From minUnbalancedUtilization, a CPU-bound forwarder does so for idleCrossZoneGain, as after a restart.
-	idleCrossZoneGain = 0.2
+	// minCrossZoneGain replaces it for a move to another zone.
+	minCrossZoneGain = 0.07
 	// settlingTime is how long after its last growth a meeting may make an optional move.
 	settlingTime = 4 * time.Second
 	// endingShareOfPeak is the size below which a meeting is about to free its load anyway.
@@ -41,7 +36,7 @@ func (m *Meeting) canMoveOptionally(now time.Duration) bool {
 		return false
 	}
 	return !slices.ContainsFunc(m.Shares, func(share *Share) bool {
-		return !share.Forwarder.IsActive() || share.Forwarder.reportedAt <= m.growth.CreatedAt
+		return !share.Forwarder.IsActive() || share.Forwarder.report.MeasuredAt <= m.growth.CreatedAt
 	}) && slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.reportedMemberCount > 0 })
 }
 
@@ -90,40 +85,14 @@ func (f *Fleet) moveShareTo(share *Share, reason MoveReason, forwarder *Forwarde
 	f.startMove(share, reason)
 }
 
-// getCrossZoneGain returns how much emptier a forwarder of another zone must stay to get a meeting of source.
-func (f *Fleet) getCrossZoneGain(source *Forwarder) float64 {
-	switch utilization := float64(source.load.Present) / float64(source.capacityKbps); {
-	case utilization > f.getUsableShare() || source.IsCPUBound && utilization > crowdedUtilization:
-		return minCrossZoneGain
-	case source.IsCPUBound && utilization > minUnbalancedUtilization:
-		return idleCrossZoneGain
-	default:
-		return math.Inf(1)
-	}
-}
-
-func (f *Fleet) findLowestUtilization() float64 {
-	lowest := math.Inf(1)
-	for _, zone := range f.zones {
-		for _, forwarder := range zone.forwarders {
-			if forwarder.IsActive() {
-				lowest = min(lowest, forwarder.getUtilization())
-			}
-		}
-	}
-	return lowest
-}
-
-// balanceForwarder moves one small meeting within the zone or, off a crowded forwarder, to any zone.
-func (f *Fleet) balanceForwarder(source *Forwarder, ceiling float64) (moved *Meeting) {
-	if !source.IsActive() || source.leavingKbps > 0 || f.now < source.handshakesEndAt {
+// balanceForwarder moves one small meeting within the zone or, off a forwarder beyond its usable capacity, to any zone.
+func (f *Fleet) balanceForwarder(source *Forwarder) *Meeting {
+	if !source.IsActive() || source.leavingKbps > 0 || f.now < source.settledAt-reportTime {
 		return nil
 	}
-	if source.getUtilization() > ceiling {
-		moved = f.moveToEmptiest(source, []*Zone{source.zone}, minBalanceGain)
-	}
-	if gain := f.getCrossZoneGain(source); moved == nil && gain < source.getUtilization() {
-		moved = f.moveToEmptiest(source, f.zones, gain)
+	moved := f.moveToEmptiest(source, []*Zone{source.zone}, minBalanceGain)
+	if moved == nil && source.load.Present > scaleKbps(source.capacityKbps, f.getUsableShare()) {
+		moved = f.moveToEmptiest(source, f.zones, minCrossZoneGain)
 	}
 	return moved
 }
@@ -137,7 +106,7 @@ func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone, minGain float64
 		return nil
 	}
 	// On a large forwarder, no class amounts to minBalanceGain.
-	minKbps := min(scaleKbps(source.capacityKbps, minBalanceGain), int64(typicalMemberCount*f.memberCost.estimateMemberKbps(0, 0)/2))
+	minKbps := min(scaleKbps(source.capacityKbps, minBalanceGain), int64(f.estimateClassKbps()/2))
 	var best *Meeting
 	bestUtilization := source.getUtilization()
 	for _, share := range source.shares {

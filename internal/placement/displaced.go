@@ -16,11 +16,9 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 	}
 	isReplaced := f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1)
 	if isReplaced {
-		// The handshakes lower the capacity that the forwarders measure, for which they would refuse the last members.
 		for _, share := range meeting.Shares {
 			if share.AllottedKbps > share.load.Imminent && !share.IsLeaving {
-				share.raiseGuarantee(share.AllottedKbps)
-				share.Forwarder.handshakesEndAt = f.now + handshakeTime
+				share.Forwarder.settledAt = f.now + handshakeTime
 			}
 		}
 	} else {

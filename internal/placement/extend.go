@@ -19,9 +19,6 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 	if extension.IsRehoming {
 		growthKbps = 0
 	}
-	if f.overruleRefusal(meeting, requiredKbps) {
-		return nil
-	}
 	preference := f.getZonePreference(meeting.getZone())
 	query := search{kbps: requiredKbps + growthKbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare(), meeting: meeting}
 	if meeting.growth.MemberCount > largeMeetingMemberCount {
@@ -29,19 +26,16 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 		query.kbps = requiredKbps + growthKbps/minShareDivisor
 	}
 	forwarder := f.findForwarder(preference, query)
-	if forwarder == nil && f.extendWithGuarantee(meeting, requiredKbps) {
-		return nil
-	}
 	if forwarder == nil {
 		query.kbps = requiredKbps / int64(max(extension.WaitingMemberCount, 1))
 		query.fitHorizon, query.rankHorizon, query.includesAvoided = horizonPresent, horizonPresent, true
-		if extension.IsRehoming {
+		if extension.IsRehoming || f.reserve.IsOpen {
 			query.maxUtilization = 1
 		}
 		forwarder = f.findInZones(f.zones, &query)
 	}
 	if forwarder == nil && extension.IsRehoming {
-		// Reported capacities are old and can be far too low, so the forwarders' own counters decide.
+		// Only the base cost must fit, which the forwarders decide on their own counters.
 		query.maxUtilization = unboundedUtilization
 		if forwarder = f.findInZones(f.zones, &query); forwarder == nil && f.cancelMove(meeting) {
 			return nil
@@ -96,7 +90,7 @@ func (f *Fleet) allotGrowth(meeting *Meeting) bool {
 			missingKbps -= share.AllottedKbps
 		}
 	}
-	if missingKbps <= 0 || meeting.growth.getRecentJoinCount(f.now) < 1 {
+	if missingKbps <= 0 || meeting.growth.getJoinRate(f.now)*joinRateTimeConstant.Seconds() < 1 {
 		return false
 	}
 	// Steps in proportion to the size keep the number of new epochs logarithmic.

@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 // maxDecayCountPerCall bounds the time of one AdvanceClock to a few milliseconds. It
@@ -49,14 +51,14 @@ type Options struct {
 	Random *rand.Rand
 }
 
-// Load is a load in IP egress kbps at three horizons. Present <= Imminent <= Reserved.
+// Load is a cost in the unit of budget.Budget.ConvertToKbps, at three horizons. Present <= Imminent <= Reserved.
 type Load struct {
 	// Present covers the members in the roster, reported or not.
 	Present int64
 	// Imminent adds the growth that recent joins predict for the next seconds. It
 	// decides refusals, moves and overflow, where an overestimate does harm.
 	Imminent int64
-	// Reserved adds all growth up to the declared or typical size. With Imminent,
+	// Reserved adds all growth up to the declared or expected size. With Imminent,
 	// it ranks forwarders, where an underestimate does harm.
 	Reserved int64
 }
@@ -90,39 +92,25 @@ type Forwarder struct {
 	IsUnavailable bool
 	// IsDraining keeps new load off the forwarder and moves its meetings.
 	IsDraining bool
-	// IsCPUBound says that the capacity is an estimate of the CPU's, not an egress limit.
-	IsCPUBound bool
 
-	zone *Zone
-	// capacityKbps is the smoothed reportedCapacityKbps.
-	capacityKbps, reportedCapacityKbps int64
-	// cpuUtilization is that of the latest report.
-	cpuUtilization float64
-	baseline       baseline
-	shares         []*Share
+	zone         *Zone
+	capacityKbps int64
+	// report is the latest one, without its Meetings.
+	report Report
+	shares []*Share
 	// load is the sum over the shares that are not leaving, plus unattributedKbps.
 	load Load
 	// leavingKbps is the reported load of the leaving shares.
 	leavingKbps int64
 	// unattributedKbps is reported load of meetings that no report has listed yet.
 	unattributedKbps int64
-	reportedKbps     int64
-	measuredKbps     int64
-	// reportedAt is when the latest report was measured.
-	reportedAt time.Duration
-	isShedding bool
-	// sheddingSince is when the current run of reports with shedding began.
-	sheddingSince time.Duration
-	// avoidedUntil keeps new load off a forwarder that recently shed layers.
+	// avoidedUntil keeps new load off a forwarder that was recently starved.
 	avoidedUntil time.Duration
-	// relievedAt is when a move last started or ended here. Earlier reports overstate the load.
-	relievedAt time.Duration
-	// handshakesEndAt is when the members of the latest failover have connected here.
-	handshakesEndAt time.Duration
+	// settledAt is when the latest move or failover has had its effect here. Earlier reports overstate the load.
+	settledAt time.Duration
 	// reliefEndsAt is when this forwarder stops delaying the relief of others.
-	reliefEndsAt time.Duration
-	// overCapacity and overCeiling filter out a passing dip of the reported capacity.
-	overCapacity, overCeiling sustainedCondition
+	reliefEndsAt    time.Duration
+	hot, unbalanced sustainedCondition
 }
 
 // Fleet is the global leader's model of all forwarders and meetings. It is not
@@ -137,12 +125,11 @@ type Fleet struct {
 	// splitMeetings holds every meeting that has more than one share.
 	splitMeetings []*Meeting
 	// unservedMeetings holds every meeting that lost a share and found no replacement.
-	unservedMeetings []*Meeting
-	memberCost       costEstimator
-	// advancedAt is the time of the latest AdvanceClock.
-	now, advancedAt time.Duration
-
-	bootEndsAt, overcommitEndsAt, failoverShortageEndsAt time.Duration
+	unservedMeetings     []*Meeting
+	memberCost           costEstimator
+	history              growthHistory
+	reserve              budget.Reserve
+	now, reserveClosesAt time.Duration
 }
 
 // NewFleet returns a fleet with no zones.
@@ -172,7 +159,7 @@ func (f *Fleet) FindZone(name string) *Zone {
 
 // AddForwarder adds an idle forwarder to zone.
 func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64) *Forwarder {
-	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1), reportedCapacityKbps: max(capacityKbps, 1)}
+	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1)}
 	f.forwarders[incarnation] = forwarder
 	zone.forwarders = append(zone.forwarders, forwarder)
 	return forwarder
@@ -206,8 +193,9 @@ func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 	slices.SortStableFunc(affected, func(a, b *Meeting) int { return int(b.unservedKbps - a.unservedKbps) })
 	for _, meeting := range affected {
 		f.replaceLostShares(meeting)
-		f.failoverShortageEndsAt = f.now + failoverShortageTime
+		f.reserveClosesAt = f.now + openReserveTime
 	}
+	f.updateReserve()
 	return affected
 }
 
@@ -220,26 +208,25 @@ func (f *Fleet) AdvanceClock(now time.Duration) {
 	for _, meeting := range due {
 		if meeting.isListedAsGrowing = false; !meeting.isRemoved {
 			f.updateLoad(meeting)
-			f.listAsGrowing(meeting)
+			if f.listAsGrowing(meeting); !meeting.isListedAsGrowing {
+				f.history.recordSize(&meeting.growth)
+			}
 		}
 	}
 	for _, zone := range f.zones {
 		zone.recordDemand(now)
-		for _, forwarder := range zone.forwarders {
-			forwarder.smoothCapacity(now - f.advancedAt)
-		}
 	}
-	f.advancedAt = now
+	f.updateReserve()
 }
 
 // GetLoad returns the forwarder's estimated load, without the meetings that are leaving it.
 func (w *Forwarder) GetLoad() Load { return w.load }
 
-// GetCapacityKbps returns the forwarder's smoothed capacity.
+// GetCapacityKbps returns the forwarder's latest reported capacity.
 func (w *Forwarder) GetCapacityKbps() int64 { return w.capacityKbps }
 
 // GetMeasuredKbps returns the forwarder's latest reported egress.
-func (w *Forwarder) GetMeasuredKbps() int64 { return w.measuredKbps }
+func (w *Forwarder) GetMeasuredKbps() int64 { return w.report.MeasuredKbps }
 
 // GetShares returns the forwarder's shares. The caller must not modify the slice.
 func (w *Forwarder) GetShares() []*Share { return w.shares }
@@ -275,13 +262,6 @@ func (z *Zone) HasAvailableForwarder() bool {
 // HasMeetings reports whether any forwarder of the zone is in an assignment.
 func (z *Zone) HasMeetings() bool {
 	return slices.ContainsFunc(z.forwarders, func(forwarder *Forwarder) bool { return len(forwarder.shares) > 0 })
-}
-
-// getUsableShare returns the share of a forwarder's capacity that joins may fill.
-func (f *Fleet) getUsableShare() float64 { return 1 - f.options.FailoverReserve }
-
-func (f *Fleet) getComfortableUtilization() float64 {
-	return comfortableShareOfUsable * f.getUsableShare()
 }
 
 func scaleKbps(kbps int64, factor float64) int64 { return int64(float64(kbps) * factor) }

@@ -88,11 +88,11 @@ func TestBurstSpreadsEvenlyBeforeAnyReport(t *testing.T) {
 func TestReservationDecaysAndLateGrowthRenewsIt(t *testing.T) {
 	fleet := newTestFleet(1)
 	meeting := placeMeeting(t, fleet, 0, 2)
-	require.EqualValues(t, typicalMemberCount*memberKbps, meeting.load.Reserved)
+	require.EqualValues(t, initialMemberCount*memberKbps, meeting.load.Reserved)
 	fleet.AdvanceClock(time.Minute)
 	require.Equal(t, Load{2 * memberKbps, 2 * memberKbps, 2 * memberKbps}, fleet.forwarders[1].GetLoad())
 	fleet.SetMemberCount(time.Minute, meeting, 3)
-	require.EqualValues(t, typicalMemberCount*memberKbps, fleet.forwarders[1].GetLoad().Reserved)
+	require.EqualValues(t, initialMemberCount*memberKbps, fleet.forwarders[1].GetLoad().Reserved)
 }
 
 func TestLeavesFreeCapacityBeforeTheNextReport(t *testing.T) {
@@ -153,15 +153,13 @@ func TestBalancingConvergesWithFewMoves(t *testing.T) {
 
 func TestReliefMatchesTheCauseOfShedding(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		measuredKbps      int64
-		cpuUtilization    float64
+		isStarved         bool
 		duration          time.Duration
 		expectedMoveCount int
 	}{
-		"passing stall":    {80 * memberKbps, 0.4, 3 * time.Second, 0},
-		"lasting stalls":   {80 * memberKbps, 0.4, sustainedSheddingTime, 1},
-		"lost CPU":         {80 * memberKbps, 0.9, 0, 4},
-		"saturated egress": {forwarderKbps, 0.4, 0, 1},
+		"passing stall":  {false, sustainedTime - time.Second, 0},
+		"lasting stalls": {false, sustainedTime, 1},
+		"lost CPU":       {true, 0, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleet := newTestFleet(3)
@@ -171,16 +169,18 @@ func TestReliefMatchesTheCauseOfShedding(t *testing.T) {
 			runMoves(fleet, time.Minute)
 			shedding, moveCount := fleet.forwarders[1], 0
 			for end := fleet.now + testCase.duration; fleet.now <= end; fleet.now += time.Second {
-				report := Report{MeasuredAt: fleet.now, MeasuredKbps: testCase.measuredKbps, CPUUtilization: testCase.cpuUtilization, IsShedding: true}
+				report := Report{MeasuredAt: fleet.now, IsStarved: testCase.isStarved, IsShedding: true}
 				for _, share := range shedding.shares {
-					report.Meetings = append(report.Meetings, MeetingReport{share.meeting.ID, 20, testCase.measuredKbps / 4})
+					report.Meetings = append(report.Meetings, MeetingReport{share.meeting.ID, 20, 20 * memberKbps})
 				}
 				fleet.ApplyReport(fleet.now, shedding, report)
 				moveCount += len(fleet.PlanMoves(fleet.now))
 			}
 			require.Equal(t, testCase.expectedMoveCount, moveCount)
 			require.Empty(t, fleet.PlanRelief(fleet.now+2*time.Second, shedding), "the report predates the moves")
-			require.NotSame(t, shedding, placeMeeting(t, fleet, 0, 1).Shares[0].Forwarder)
+			if testCase.isStarved {
+				require.NotSame(t, shedding, placeMeeting(t, fleet, 0, 1).Shares[0].Forwarder)
+			}
 		})
 	}
 }
@@ -195,7 +195,7 @@ func TestWidespreadSheddingRelievesOnlyTheFirstForwarder(t *testing.T) {
 	for range 10 {
 		fleet.AdvanceClock(fleet.now + time.Second)
 		for _, forwarder := range fleet.zones[0].forwarders[:6] {
-			fleet.ApplyReport(fleet.now, forwarder, Report{MeasuredAt: fleet.now, CPUUtilization: 1, IsShedding: true})
+			fleet.ApplyReport(fleet.now, forwarder, Report{MeasuredAt: fleet.now, IsStarved: true, IsShedding: true})
 			moveCount += len(fleet.PlanRelief(fleet.now, forwarder))
 		}
 	}
@@ -206,7 +206,7 @@ func TestRefusedRehomingTriesEveryForwarderAndThenCancelsTheMove(t *testing.T) {
 	fleet := newTestFleet(3)
 	meeting := placeMeeting(t, fleet, 0, 20)
 	runMoves(fleet, time.Minute)
-	fleet.ApplyReport(fleet.now, fleet.forwarders[1], Report{MeasuredAt: fleet.now, CPUUtilization: 1, IsShedding: true})
+	fleet.ApplyReport(fleet.now, fleet.forwarders[1], Report{MeasuredAt: fleet.now, IsStarved: true, IsShedding: true})
 	require.Len(t, fleet.PlanMoves(fleet.now), 1)
 	fleet.ApplyReport(fleet.now, fleet.forwarders[3], Report{MeasuredAt: fleet.now, CapacityKbps: memberKbps / 2})
 
@@ -271,7 +271,6 @@ func TestLoadSumsStayConsistent(t *testing.T) {
 				fleet.AddForwarder(lastID, dead.zone, forwarderKbps)
 				fleet.ServeUnservedMeetings()
 			},
-			"boot":   func(*rapid.T) { fleet.NoteBootingZone(fleet.now) },
 			"spread": func(*rapid.T) { fleet.ExtendGrowingMeetings() },
 			"plan":   func(*rapid.T) { fleet.PlanMoves(fleet.now) },
 			"settle": func(*rapid.T) { runMoves(fleet, 5*time.Second) },

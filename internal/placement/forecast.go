@@ -12,8 +12,8 @@ const (
 	maxDemandWindow      = time.Minute
 	demandSampleInterval = time.Second
 	// Classes start at random, so a growth of n classes has a standard deviation of
-	// sqrt(n). Discounting noiseDeviationCount of them keeps a burst in a small zone
-	// from passing for a storm, and costs a large zone nothing.
+	// sqrt(n). Adding noiseDeviationCount of them starts a small zone's overflow in time
+	// even if its first classes were slow to come, and changes little for a large zone.
 	noiseDeviationCount = 2
 	// accelerationFactor allows for a storm whose rate is still rising.
 	accelerationFactor = 1.6
@@ -52,7 +52,7 @@ func (z *Zone) projectDemandKbps(now, lookahead time.Duration, classKbps float64
 	var kbpsPerSecond float64
 	for _, sample := range z.demandHistory {
 		if growthKbps := float64(z.demandKbps - sample.kbps); growthKbps > 0 {
-			growthKbps -= noiseDeviationCount * math.Sqrt(growthKbps*classKbps)
+			growthKbps += noiseDeviationCount * math.Sqrt(growthKbps*classKbps)
 			kbpsPerSecond = max(kbpsPerSecond, growthKbps/max(now-sample.at, minDemandWindow).Seconds())
 		}
 	}
@@ -81,7 +81,7 @@ func (f *Fleet) ForecastOverflow(now, lookahead time.Duration) Forecast {
 		if zone.IsOverflow {
 			continue
 		}
-		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead, typicalMemberCount*memberKbps)
+		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead, f.estimateClassKbps())
 		projectedKbps = max(projectedKbps, zone.demandKbps+int64(float64(zone.ScheduledMemberCount)*memberKbps))
 		forecast.ShortfallKbps += max(0, projectedKbps-usableKbps)
 		forecast.RetentionKbps += max(0, projectedKbps-scaleKbps(usableKbps, comfortableShareOfUsable*comfortableShareOfUsable))

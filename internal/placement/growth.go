@@ -5,10 +5,8 @@ import (
 	"time"
 )
 
+// journal/growth-prediction.md has the measurements behind these values.
 const (
-	// typicalMemberCount is the size that is reserved for a meeting that declares none.
-	typicalMemberCount = 25
-
 	// A reservation stays whole for the hold time after the meeting's last growth,
 	// then falls to zero over the same time. A longer hold keeps capacity reserved
 	// for tutoring sessions; a shorter one drops classes whose members arrive slowly.
@@ -18,14 +16,9 @@ const (
 	// reservation of the expected size.
 	arrivalPeriod = 10 * time.Minute
 
-	// recentJoinTimeConstant is the memory of the join rate estimate.
-	recentJoinTimeConstant = 1500 * time.Millisecond
-	// initialRecentJoinCount makes a new meeting count as a class for its first second.
-	initialRecentJoinCount = 3
-	// imminentJoinsPerRecentJoin extrapolates the join rate by 12 s.
-	imminentJoinsPerRecentJoin = 8
-	// imminentShareOfDeclaration trusts a declaration halfway, because it can be wrong.
-	imminentShareOfDeclaration = 0.5
+	// joinRateTimeConstant is the memory of the join rates, and imminentTime is how far they are extrapolated.
+	joinRateTimeConstant = 1500 * time.Millisecond
+	imminentTime         = 8 * time.Second
 )
 
 // Attendance is what the rosters say about a meeting's size.
@@ -47,28 +40,38 @@ func (a *Attendance) SetMemberCount(now time.Duration, memberCount int) int {
 	return increase
 }
 
+// NewSettledAttendance describes a meeting that has not grown recently.
+func NewSettledAttendance(now time.Duration, memberCount int) Attendance {
+	grownAt := now - 2*declaredHoldTime
+	return Attendance{MemberCount: memberCount, PeakMemberCount: memberCount, GrownAt: grownAt, CreatedAt: grownAt}
+}
+
+// computeDecay returns the weight in a join rate of what happened age ago.
+func computeDecay(age time.Duration) float64 {
+	return math.Exp(-float64(age) / float64(joinRateTimeConstant))
+}
+
 // growthModel predicts a meeting's size.
 type growthModel struct {
 	Attendance
 	declaredSize int
-	// recentJoinCount is an exponentially decaying count of joins, as of GrownAt.
-	recentJoinCount float64
+	// joinRate counts the members after the first, per second, as of GrownAt.
+	joinRate float64
+	// isRecorded is set once the history has the meeting's size.
+	isRecorded bool
 }
 
-func (g *growthModel) setMemberCount(now time.Duration, memberCount int) {
-	recentJoinCount, isFirstMember := g.getRecentJoinCount(now), g.PeakMemberCount == 0
-	increase := g.SetMemberCount(now, memberCount)
-	if increase == 0 {
-		return
+func (g *growthModel) setMemberCount(now time.Duration, memberCount int, history *growthHistory) {
+	joinRate, previousCount := g.getJoinRate(now), max(g.PeakMemberCount, 1)
+	if g.SetMemberCount(now, memberCount) > 0 {
+		joinCount := float64(memberCount - previousCount)
+		g.joinRate = joinRate + joinCount/joinRateTimeConstant.Seconds()
+		history.addJoins(now, joinCount*computeDecay(now-g.CreatedAt))
 	}
-	if isFirstMember {
-		increase-- // initialRecentJoinCount stands for this join.
-	}
-	g.recentJoinCount = recentJoinCount + float64(increase)
 }
 
-func (g *growthModel) getRecentJoinCount(now time.Duration) float64 {
-	return g.recentJoinCount * math.Exp(-float64(now-g.GrownAt)/float64(recentJoinTimeConstant))
+func (g *growthModel) getJoinRate(now time.Duration) float64 {
+	return g.joinRate * computeDecay(now-g.GrownAt)
 }
 
 func (g *growthModel) getHoldTime() time.Duration {
@@ -81,36 +84,28 @@ func (g *growthModel) getHoldTime() time.Duration {
 // isActive reports whether the prediction still changes with time.
 func (g *growthModel) isActive(now time.Duration) bool { return now-g.GrownAt < 2*g.getHoldTime() }
 
-func (g *growthModel) getExpectedSize() int {
+func (g *growthModel) predictSize(history *growthHistory) float64 {
 	if g.declaredSize > 0 {
-		return g.declaredSize
+		return float64(g.declaredSize)
 	}
-	return typicalMemberCount
+	return history.predictSize(g.PeakMemberCount)
 }
 
 // predictJoins returns how many more members are imminent, and how many are reserved.
-func (g *growthModel) predictJoins(now time.Duration) (imminent, reserved float64) {
+func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (imminent, reserved float64) {
 	if !g.isActive(now) {
 		return 0, 0
 	}
-	recentJoinCount := g.getRecentJoinCount(now)
-	missingCount := 0.0
-	if g.GrownAt-g.CreatedAt < arrivalPeriod {
-		missingCount = float64(max(0, g.getExpectedSize()-g.PeakMemberCount))
-	}
+	// For the time before it existed, a meeting is credited with the rate of the other young meetings.
+	joinRate := g.getJoinRate(now) + history.getEarlyJoinRate(now)*computeDecay(now-g.CreatedAt)
 	weight := min(1, 2-float64(now-g.GrownAt)/float64(g.getHoldTime()))
-	imminent = min(missingCount, imminentJoinsPerRecentJoin*recentJoinCount)
-	if g.declaredSize > 0 {
-		imminent = max(imminent, imminentShareOfDeclaration*weight*missingCount)
+	if g.GrownAt-g.CreatedAt < arrivalPeriod {
+		missingCount := max(0, g.predictSize(history)-float64(g.PeakMemberCount))
+		declaredCount := history.getDeclarationShare()*float64(g.declaredSize) - float64(g.PeakMemberCount)
+		imminent, reserved = max(min(missingCount, joinRate*imminentTime.Seconds()), weight*declaredCount), weight*missingCount
 	}
 	if g.declaredSize == 0 || g.PeakMemberCount > g.declaredSize {
-		imminent = max(imminent, recentJoinCount) // A meeting can outgrow its expected size.
+		imminent = max(imminent, g.getJoinRate(now)*joinRateTimeConstant.Seconds()) // A meeting can outgrow its expected size.
 	}
-	return imminent, max(imminent, weight*missingCount)
-}
-
-// NewSettledAttendance describes a meeting that has not grown recently.
-func NewSettledAttendance(now time.Duration, memberCount int) Attendance {
-	grownAt := now - 2*declaredHoldTime
-	return Attendance{MemberCount: memberCount, PeakMemberCount: memberCount, GrownAt: grownAt, CreatedAt: grownAt}
+	return imminent, max(imminent, reserved)
 }

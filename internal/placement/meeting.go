@@ -31,8 +31,6 @@ type Share struct {
 	Forwarder *Forwarder
 	// AllottedKbps is the load that the owner gateway should direct here.
 	AllottedKbps int64
-	// GuaranteedKbps is the load that the forwarder admits even beyond its admission limit.
-	GuaranteedKbps int64
 	// IsLeaving is set from the start of a planned move until the forwarder has stopped.
 	IsLeaving bool
 
@@ -136,7 +134,7 @@ func (f *Fleet) RemoveMeeting(meeting *Meeting) {
 // SetMemberCount records the size of a meeting's roster.
 func (f *Fleet) SetMemberCount(now time.Duration, meeting *Meeting, memberCount int) {
 	f.now = now
-	meeting.growth.setMemberCount(now, memberCount)
+	meeting.growth.setMemberCount(now, memberCount, &f.history)
 	f.listAsGrowing(meeting)
 	f.updateLoad(meeting)
 }
@@ -144,7 +142,7 @@ func (f *Fleet) SetMemberCount(now time.Duration, meeting *Meeting, memberCount 
 // CompleteMove removes a leaving share whose forwarder has confirmed that it stopped.
 func (f *Fleet) CompleteMove(now time.Duration, share *Share) {
 	f.now = now
-	share.Forwarder.relievedAt = now
+	share.Forwarder.settledAt = now + reportTime
 	f.detachShare(share)
 }
 

@@ -17,8 +17,10 @@ const (
 	// optionalMoveCooldown and urgentMoveCooldown separate the moves of one meeting.
 	optionalMoveCooldown = 10 * time.Minute
 	urgentMoveCooldown   = 15 * time.Second
-	// sustainedTime is how long a forwarder that is not shedding must be hot or unbalanced.
+	// sustainedTime is how long a forwarder that is not starved must be hot or unbalanced.
 	sustainedTime = 3 * time.Second
+	// reportTime is how long a forwarder needs to show a move in its report.
+	reportTime = 1500 * time.Millisecond
 )
 
 // MoveReason says why a planned move started.
@@ -49,12 +51,12 @@ func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 			moved = append(moved, f.PlanRelief(now, forwarder)...)
 		}
 	}
-	optional, lowestUtilization := f.consolidateMeetings(ceilings), f.findLowestUtilization()
+	optional := f.consolidateMeetings(ceilings)
 	for _, zone := range f.zones {
 		for _, forwarder := range zone.forwarders {
-			isUnbalanced := forwarder.overCeiling.update(now, forwarder.getUtilization() > min(ceilings[zone], lowestUtilization+f.getCrossZoneGain(forwarder)))
+			isUnbalanced := forwarder.unbalanced.update(now, forwarder.getUtilization() > ceilings[zone])
 			if isUnbalanced && len(optional) < maxOptionalMovesPerPass {
-				if meeting := f.balanceForwarder(forwarder, ceilings[zone]); meeting != nil {
+				if meeting := f.balanceForwarder(forwarder); meeting != nil {
 					optional = append(optional, meeting)
 				}
 			}
@@ -118,7 +120,7 @@ func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float6
 
 func (f *Fleet) startMove(share *Share, reason MoveReason) {
 	share.markLeaving()
-	share.Forwarder.relievedAt = f.now
+	share.Forwarder.settledAt = f.now + reportTime
 	meeting := share.meeting
 	meeting.moveCount, meeting.movedAt, meeting.MoveReason = meeting.moveCount+1, f.now, reason
 	f.updateLoad(meeting)

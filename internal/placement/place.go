@@ -20,10 +20,6 @@ const (
 	// minShareDivisor sets the smallest part of a spanning meeting, as a fraction of
 	// the load to place. Smaller parts cost more in relays than they gain.
 	minShareDivisor = 16
-	// admissionShareOfTypicalSize is the free capacity that a new meeting needs. With the
-	// whole size, a full fleet keeps most of a class idle; with none, the members
-	// of the last class are refused.
-	admissionShareOfTypicalSize = 0.7
 	// extensionGrowthDivisor reserves a fraction of a meeting's present load on a
 	// forwarder that is added to it.
 	extensionGrowthDivisor = 4
@@ -41,6 +37,8 @@ type Request struct {
 	// DeclaredSize is zero if the meeting declares none.
 	DeclaredSize    int
 	FirstMemberKbps int64
+	// IsScheduled means that Zone.ScheduledMemberCount has counted the meeting.
+	IsScheduled bool
 }
 
 // PlaceMeeting adds a meeting. It returns ErrNoCapacity if the imminent growth of
@@ -49,17 +47,20 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	f.now = now
 	f.memberCost.addFirstMember(request.FirstMemberKbps)
 	meeting := f.addMeeting(request.MeetingID, request.OriginZone, growthModel{
-		Attendance: Attendance{CreatedAt: now, GrownAt: now}, declaredSize: request.DeclaredSize, recentJoinCount: initialRecentJoinCount,
+		Attendance: Attendance{CreatedAt: now, GrownAt: now}, declaredSize: request.DeclaredSize,
 	})
 	preference := f.getZonePreference(request.OriginZone)
 	if request.IsPinned {
 		preference = zonePreference{{request.OriginZone}}
 	}
 	f.updateLoad(meeting)
-	if !f.placeWithMargin(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeWithoutMargin(meeting, slices.Concat(preference...), request.FirstMemberKbps) {
+	zones := slices.Concat(preference...)
+	if !request.IsScheduled && f.isHeldForSchedules(meeting, zones) ||
+		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeWithoutMargin(meeting, zones, request.FirstMemberKbps) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
 	}
+	f.history.addMeeting(now)
 	f.updateLoad(meeting)
 	return meeting, nil
 }
@@ -132,11 +133,10 @@ func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 // placeWithoutMargin places a new meeting on a fleet whose reservations leave no margin.
 // Many reservations are never used, so only imminent load can refuse the meeting.
 func (f *Fleet) placeWithoutMargin(meeting *Meeting, zones []*Zone, firstMemberKbps int64) bool {
-	if f.isZoneBooting() && f.placeWithGuarantee(meeting, zones) {
-		return true
-	}
-	query := search{kbps: f.estimateClassKbps(meeting), fitHorizon: horizonImminent, rankHorizon: horizonExpected, maxUtilization: f.getUsableShare(), meeting: meeting}
-	if f.sumFreeKbps(zones, &query) < scaleKbps(query.kbps, admissionShareOfTypicalSize) {
+	// Of a large meeting, a class's worth must fit.
+	kbps := firstMemberKbps + min(meeting.load.Imminent, int64(f.estimateClassKbps()))
+	query := search{kbps: kbps, fitHorizon: horizonImminent, rankHorizon: horizonExpected, maxUtilization: f.getUsableShare(), meeting: meeting}
+	if f.sumFreeKbps(zones) < kbps {
 		return false
 	}
 	forwarder := f.findInZones(zones, &query)
@@ -150,19 +150,30 @@ func (f *Fleet) placeWithoutMargin(meeting *Meeting, zones []*Zone, firstMemberK
 	return forwarder != nil
 }
 
-// estimateClassKbps returns the meeting's load at its expected size, but at most that of a typical class.
-func (f *Fleet) estimateClassKbps(meeting *Meeting) int64 {
-	return int64(float64(min(meeting.growth.getExpectedSize(), typicalMemberCount)) * f.estimateMemberKbps(meeting))
+// estimateClassKbps returns the load of a recent undeclared meeting of mean size.
+func (f *Fleet) estimateClassKbps() float64 {
+	return f.history.predictSize(1) * f.memberCost.estimateMemberKbps(0, 0)
 }
 
-// sumFreeKbps returns the free capacity of all active forwarders. A forwarder whose meetings
+// isHeldForSchedules reports whether the scheduled meetings of zones need the capacity that meeting would take.
+func (f *Fleet) isHeldForSchedules(meeting *Meeting, zones []*Zone) bool {
+	memberCount := 0
+	for _, zone := range zones {
+		memberCount += zone.ScheduledMemberCount
+	}
+	scheduledKbps := float64(memberCount) * f.history.getDeclarationShare() * f.memberCost.estimateMemberKbps(0, 0)
+	return memberCount > 0 && f.sumFreeKbps(zones) < int64(scheduledKbps)+meeting.load.Imminent
+}
+
+// sumFreeKbps returns the usable capacity that imminent load leaves. A forwarder whose meetings
 // will outgrow it counts as negative free capacity, because they will extend to the others.
-func (f *Fleet) sumFreeKbps(zones []*Zone, query *search) int64 {
+func (f *Fleet) sumFreeKbps(zones []*Zone) int64 {
+	query := search{fitHorizon: horizonImminent, maxUtilization: f.getUsableShare()}
 	var freeKbps int64
 	for _, zone := range zones {
 		for _, forwarder := range zone.forwarders {
 			if forwarder.IsActive() {
-				freeKbps += f.getFreeKbps(forwarder, query)
+				freeKbps += f.getFreeKbps(forwarder, &query)
 			}
 		}
 	}

@@ -9,49 +9,29 @@ import (
 const (
 	// sheddingReliefShare is the least load that leaves a forwarder that sheds layers.
 	sheddingReliefShare = 0.25
-	// Shedding outlasts a passing stall by seconds. It starts moves at once only while
-	// the CPU or the egress is saturated, and otherwise after sustainedSheddingTime.
-	saturatedCPUUtilization = 0.75
-	saturatedEgressShare    = 0.85
-	sustainedSheddingTime   = 10 * time.Second
-	// A shedding forwarder whose CPU is saturated, although its load predicts
-	// less than healthyCPUUtilization, has lost CPU. Its report cannot say how
-	// much, and a second round of relief would take seconds, so all of its meetings leave.
-	healthyCPUUtilization = 0.6
 	// No forwarder is relieved while more than a quarter of the others shed, or while
-	// more than a twentieth of them have started moves within reliefTurnTime.
+	// more than a twentieth of them have started moves that their reports do not show yet.
 	widespreadSheddingDivisor = 4
 	concurrentReliefDivisor   = 20
-	reliefTurnTime            = 3 * time.Second
-	// reliefObservationTime is how long a forwarder needs to show a move in its report.
-	reliefObservationTime = 1500 * time.Millisecond
 )
 
-// getExcessKbps returns how much load must leave a hot forwarder, or zero, and the
-// utilization up to which it may fill others.
-func (f *Fleet) getExcessKbps(forwarder *Forwarder) (excessKbps int64, maxUtilization float64) {
-	// An overcommit has its own relief, after which the layers need seconds to recover.
-	isEgressSaturated := forwarder.measuredKbps > scaleKbps(forwarder.capacityKbps, saturatedEgressShare) && f.now >= f.overcommitEndsAt
-	isCPUSaturated := forwarder.cpuUtilization > saturatedCPUUtilization
-	sheddingTime := forwarder.reportedAt - forwarder.sheddingSince
-	isLasting := isEgressSaturated || isCPUSaturated || sheddingTime >= sustainedSheddingTime
-	isCurrent := forwarder.leavingKbps == 0 && forwarder.reportedAt > max(forwarder.relievedAt+reliefObservationTime, forwarder.handshakesEndAt)
-	isShedding := forwarder.isShedding && isLasting && isCurrent
-	isOverCapacity := forwarder.overCapacity.update(f.now, forwarder.load.Present > forwarder.capacityKbps)
-	excessKbps = forwarder.load.Present - scaleKbps(forwarder.capacityKbps, f.getComfortableUtilization())
+// getExcessKbps returns how much load must leave a hot forwarder, or zero.
+func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
+	report := &forwarder.report
+	isCurrent := forwarder.leavingKbps == 0 && report.MeasuredAt >= forwarder.settledAt
+	// A forwarder sheds after any stall, and recovers by itself.
+	isHot := forwarder.hot.update(report.MeasuredAt, isCurrent && (report.IsShedding || forwarder.load.Present > forwarder.capacityKbps))
+	excessKbps := forwarder.load.Present - scaleKbps(forwarder.capacityKbps, f.getComfortableUtilization())
 	switch {
-	case !isShedding && !isOverCapacity || !f.canRelieve(forwarder):
-		return 0, 0
-	case !isShedding:
-		return excessKbps, f.getUsableShare()
-	case !isCPUSaturated:
-		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare)), f.getUsableShare()
-	case !forwarder.isCPUBusy():
-		return forwarder.load.Present, f.getUsableShare()
-	case sheddingTime < sustainedTime:
-		return 0, 0 // A busy forwarder sheds after any stall, and recovers by itself.
+	case !isHot && (!isCurrent || !report.IsStarved) || !f.canRelieve(forwarder):
+		return 0
+	case report.IsStarved:
+		// Its viewers freeze until they have moved, and a second round of moves would take seconds.
+		return forwarder.load.Present
+	case report.IsShedding:
+		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare))
 	default:
-		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare)), f.getComfortableUtilization()
+		return excessKbps
 	}
 }
 
@@ -60,10 +40,7 @@ func (f *Fleet) getExcessKbps(forwarder *Forwarder) (excessKbps int64, maxUtiliz
 // meetings, whose many publishers make a move costly, and larger ones go first.
 func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 	f.now = now
-	excessKbps, maxUtilization := f.getExcessKbps(forwarder)
-	if overcommitKbps := f.getOvercommitKbps(forwarder); overcommitKbps > 0 {
-		excessKbps, maxUtilization = overcommitKbps, f.getComfortableUtilization()
-	}
+	excessKbps := f.getExcessKbps(forwarder)
 	if excessKbps <= 0 || !f.isRebalancing() {
 		return nil
 	}
@@ -72,10 +49,9 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 		return cmp.Or(cmp.Compare(a.meeting.moveCount, b.meeting.moveCount), cmp.Compare(a.meeting.getSizeClass(), b.meeting.getSizeClass()),
 			cmp.Compare(b.load.Present, a.load.Present))
 	})
-	// A forwarder that must be emptied freezes its viewers until they have moved.
-	isEmptied, cooldown := excessKbps >= forwarder.load.Present, urgentMoveCooldown
+	isEmptied, cooldown, maxUtilization := forwarder.report.IsStarved, urgentMoveCooldown, f.getUsableShare()
 	if isEmptied {
-		cooldown = 0
+		cooldown, maxUtilization = 0, 1
 	}
 	var moved []*Meeting
 	for _, share := range shares {
@@ -85,7 +61,7 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 		kbps := share.load.Present
 		if kbps > 0 && share.meeting.canMove(f.now, cooldown) && f.moveShare(share, MoveReasonHot, maxUtilization) {
 			excessKbps -= kbps
-			forwarder.reliefEndsAt = now + reliefTurnTime
+			forwarder.reliefEndsAt = now + sustainedTime
 			moved = append(moved, share.meeting)
 		}
 	}
@@ -98,7 +74,7 @@ func (f *Fleet) canRelieve(forwarder *Forwarder) bool {
 	var sheddingCount, relievedCount int
 	for _, zone := range f.zones {
 		for _, other := range zone.forwarders {
-			if other != forwarder && other.isShedding {
+			if other != forwarder && other.report.IsShedding {
 				sheddingCount++
 			}
 			if other != forwarder && f.now < other.reliefEndsAt {

@@ -1,19 +1,20 @@
 package placement
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// sheddingAvoidanceTime keeps load off a forwarder whose capacity may drop again.
-const sheddingAvoidanceTime = 30 * time.Second
+// starvedAvoidanceTime keeps load off a forwarder that may be starved again.
+const starvedAvoidanceTime = 30 * time.Second
 
 // Report is a forwarder's load report.
 type Report struct {
-	MeasuredAt    time.Duration
-	CapacityKbps  int64
-	CommittedKbps int64
-	MeasuredKbps  int64
-	IsShedding    bool
-	// CPUUtilization counts time in which the forwarder was denied the CPU as used.
-	CPUUtilization float64
+	MeasuredAt            time.Duration
+	CapacityKbps          int64
+	CommittedKbps         int64
+	MeasuredKbps          int64
+	IsShedding, IsStarved bool
 	// Meetings may list only some of the forwarder's meetings.
 	Meetings []MeetingReport
 }
@@ -22,26 +23,21 @@ type Report struct {
 type MeetingReport struct {
 	MeetingID   string
 	MemberCount int
-	// Kbps is the larger of the committed and the measured load.
-	Kbps int64
+	Kbps        int64
 }
 
 // ApplyReport records a load report. It ignores one that is older than the last.
 func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, report Report) {
 	f.now = now
-	if report.MeasuredAt < forwarder.reportedAt {
+	if report.MeasuredAt < forwarder.report.MeasuredAt {
 		return
 	}
-	if !forwarder.isShedding {
-		forwarder.sheddingSince = report.MeasuredAt
+	forwarder.report, forwarder.capacityKbps = report, cmp.Or(report.CapacityKbps, forwarder.capacityKbps)
+	forwarder.report.Meetings = nil
+	if report.IsStarved {
+		forwarder.avoidedUntil = now + starvedAvoidanceTime
 	}
-	forwarder.reportedAt, forwarder.isShedding, forwarder.cpuUtilization = report.MeasuredAt, report.IsShedding, report.CPUUtilization
-	forwarder.reportedKbps, forwarder.measuredKbps = max(report.CommittedKbps, report.MeasuredKbps), report.MeasuredKbps
-	forwarder.recordCapacity(report)
-	if report.IsShedding && !forwarder.isCPUBusy() && report.MeasuredAt >= forwarder.handshakesEndAt {
-		forwarder.avoidedUntil = now + sheddingAvoidanceTime
-	}
-	unattributedKbps := forwarder.reportedKbps
+	unattributedKbps := report.CommittedKbps
 	for _, entry := range report.Meetings {
 		var share *Share
 		if meeting := f.meetings[entry.MeetingID]; meeting != nil {
@@ -116,7 +112,7 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 
 func (f *Fleet) estimateUnreportedLoad(meeting *Meeting, unreportedMemberCount int) Load {
 	memberKbps := f.estimateMemberKbps(meeting)
-	imminentJoinCount, reservedJoinCount := meeting.growth.predictJoins(f.now)
+	imminentJoinCount, reservedJoinCount := meeting.growth.predictJoins(f.now, &f.history)
 	presentKbps := int64(float64(unreportedMemberCount) * memberKbps)
 	return Load{
 		Present:  presentKbps,

@@ -39,10 +39,8 @@ type search struct {
 	// meeting's leaving forwarders never qualify, and its others only if includesCurrent.
 	meeting         *Meeting
 	includesCurrent bool
-	// includesAvoided accepts a forwarder that recently shed layers.
+	// includesAvoided accepts a forwarder that was recently starved.
 	includesAvoided bool
-	// overcommits applies maxUtilization to the overcommitted capacity.
-	overcommits bool
 	// spreadUtilization, unless zero, limits the meeting's own allotment on each forwarder.
 	spreadUtilization float64
 }
@@ -50,18 +48,14 @@ type search struct {
 // getLoadKbps returns the forwarder's load as the policy knows it.
 func (f *Fleet) getLoadKbps(forwarder *Forwarder, selected horizon) int64 {
 	if f.options.Policy != PolicyReservations {
-		return forwarder.reportedKbps
+		return forwarder.report.CommittedKbps
 	}
 	return forwarder.load.get(selected) + forwarder.leavingKbps
 }
 
 // getFreeKbps returns how much load the forwarder can take within the search's limit.
 func (f *Fleet) getFreeKbps(forwarder *Forwarder, query *search) int64 {
-	capacityKbps := forwarder.capacityKbps
-	if query.overcommits {
-		capacityKbps = forwarder.getOvercommittedCapacityKbps()
-	}
-	freeKbps := scaleKbps(capacityKbps, query.maxUtilization) - f.getLoadKbps(forwarder, query.fitHorizon)
+	freeKbps := scaleKbps(forwarder.capacityKbps, query.maxUtilization) - f.getLoadKbps(forwarder, query.fitHorizon)
 	if query.spreadUtilization == 0 {
 		return freeKbps
 	}
@@ -129,11 +123,7 @@ func (f *Fleet) findByTwoChoices(zones []*Zone, query *search) *Forwarder {
 type zonePreference [][]*Zone
 
 // getZonePreference returns preferred, then the overflow zones, then the other home zones.
-// If preferred is spilling, all zones are equal.
 func (f *Fleet) getZonePreference(preferred *Zone) zonePreference {
-	if preferred.isSpilling() {
-		return zonePreference{f.zones}
-	}
 	var overflowZones, homeZones []*Zone
 	for _, zone := range f.zones {
 		switch {

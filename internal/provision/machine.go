@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"slices"
 	"time"
 )
 
@@ -134,11 +133,6 @@ func (m *Machine) GetLookahead() time.Duration {
 		bootTime = max(bootTime, zone.BootTime)
 	}
 	return bootTime + RegistrationTime
-}
-
-// IsZoneBooting reports whether a starting zone is on schedule.
-func (m *Machine) IsZoneBooting(now time.Duration) bool {
-	return slices.ContainsFunc(m.zones, func(zone *zone) bool { return zone.State == StateStarting && now < zone.expectedUntil })
 }
 
 // AdvanceClock makes all decisions that are due. Call it every few hundred milliseconds.

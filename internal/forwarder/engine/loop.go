@@ -83,6 +83,7 @@ type Loop struct {
 	// progressDeadline is the time by which a healthy loop starts its next iteration.
 	progressDeadline atomic.Int64
 	statistics       atomic.Pointer[Statistics]
+	expectedKbps     atomic.Int64
 }
 
 func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loop {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// idleLoopKbps is the rate that a loop is expected to carry before it has measured its own.
+	// idleLoopKbps is the rate that a loop is expected to carry until SetExpectedKbps is called.
 	idleLoopKbps = 1_200_000
 	// Between these latenesses, a service finds whole pictures that can still be shown.
 	minBacklogLateness, maxBacklogLateness = 20 * time.Millisecond, 550 * time.Millisecond
@@ -28,10 +29,13 @@ func (m *meeting) computeSheddingRank(memberIndex uint32) uint8 {
 	return uint8((m.hashKey() + uint64(memberIndex/rankMemberCount)) % overload.RankCount)
 }
 
+// SetExpectedKbps sets the calibrated media rate that the loop can carry. It is safe from any goroutine.
+func (l *Loop) SetExpectedKbps(kbps int64) { l.expectedKbps.Store(kbps) }
+
 func (l *Loop) updateGovernor() {
 	egress := l.config.Egress
 	l.governor.Update(l.now, l.mediaBytes, overload.Supply{
-		IdleLoopKbps: idleLoopKbps, EgressKbps: egress.GetPacedKbps(), EgressUtilization: egress.GetUtilization(l.now),
+		IdleLoopKbps: float64(cmp.Or(l.expectedKbps.Load(), idleLoopKbps)), EgressKbps: egress.GetPacedKbps(), EgressUtilization: egress.GetUtilization(l.now),
 	})
 }
 

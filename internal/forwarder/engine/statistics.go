@@ -1,5 +1,7 @@
 package engine
 
+import "time"
+
 // Counters are the cumulative totals of one loop. Bytes are counted at the IP level.
 type Counters struct {
 	ReceivedDatagrams uint64
@@ -23,6 +25,8 @@ type Counters struct {
 // Statistics is a snapshot of one loop, at most one maintenance interval old.
 type Statistics struct {
 	Counters
+	// Time is the loop's clock at the snapshot.
+	Time time.Duration
 	// SocketDrops counts receive buffer overflows and refused sends.
 	SocketDrops  uint64
 	SessionCount int
@@ -41,6 +45,7 @@ func (l *Loop) publishStatistics() {
 	socket := l.socket.GetStatistics()
 	l.statistics.Store(&Statistics{
 		Counters:     l.counters,
+		Time:         l.now,
 		SocketDrops:  socket.ReceiveDropCount + socket.SendDropCount,
 		SessionCount: len(l.sessionsByFragment),
 		Utilization:  l.governor.GetUtilization(),

@@ -276,6 +276,18 @@ func (c *Coordinator) handleAdmitAnswer(now time.Duration, t *transport, event *
 	}
 }
 
+// forgetRefusals lets the waiting transports try every forwarder again.
+func (c *Coordinator) forgetRefusals() {
+	for _, f := range c.forwarders {
+		clear(f.fullUntil[:])
+	}
+	for _, t := range c.waiting {
+		if t.state == stateWaiting {
+			t.refusedBy = nil
+		}
+	}
+}
+
 func (c *Coordinator) failAdmission(t *transport, err *signaling.Error) {
 	c.releaseTransport(t)
 	if t.isAdopted {

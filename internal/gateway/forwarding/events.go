@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,13 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.state == stateActive && !t.isSuperseded() {
 			c.relayViewerStatus(t, kind.ViewerStatus)
 		}
+	case *clusterpb.Event_LayoutState:
+		if t := c.findTransport(f, kind.LayoutState.Transport); t != nil {
+			t.isLayoutRefused = kind.LayoutState.IsRefused
+			if t.state == stateActive && !t.isSuperseded() {
+				c.relayViewerStatus(t, cmp.Or(t.viewerStatus, &clusterpb.ViewerStatus{}))
+			}
+		}
 	case *clusterpb.Event_LayerDemand:
 		if t := c.findTransport(f, kind.LayerDemand.Transport); t != nil {
 			c.relayLayerDemand(t, kind.LayerDemand)
@@ -66,7 +74,7 @@ func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clust
 
 func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
 	t.viewerStatus, t.member.adoption.estimateKbps = status, status.EstimateKbps
-	relayed := &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps}
+	relayed := &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps, LayoutRefused: t.isLayoutRefused}
 	for _, sourceID := range status.SuspendedSourceIds {
 		relayed.Suspended = append(relayed.Suspended, signaling.SourceID(sourceID))
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -24,8 +26,6 @@ type forwarder struct {
 	incarnation  uint64
 	isLeaving    bool
 	reservedKbps int64
-	// guaranteedKbps is that of the assignment.
-	guaranteedKbps uint64
 	// admittedKbps is the cost of transports.
 	admittedKbps int64
 	transports   map[*transport]struct{}
@@ -81,6 +81,9 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 	for index, assigned := range assignment.Forwarders {
 		forwarders[index] = c.findForwarder(assigned.Node.Incarnation)
 	}
+	if !proto.Equal(assignment.GetReserve(), c.assignment.GetReserve()) {
+		c.forgetRefusals()
+	}
 	c.assignment, c.forwarders = assignment, forwarders
 	for _, f := range previous {
 		if !slices.Contains(forwarders, f) {
@@ -98,24 +101,10 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 			c.sendCommand(f, c.buildSync(nil))
 		}
 		f.reservedKbps = int64(assigned.ReservedKbps)
-		c.setGuarantee(f, assigned.GuaranteedKbps)
 		c.setLeaving(f, assigned.Leaving)
 	}
 	c.publishers.isUnsent = false
 	clear(c.extension.retryTimes[:])
-}
-
-// setGuarantee forgets the refusals of f if its guarantee has grown.
-func (c *Coordinator) setGuarantee(f *forwarder, guaranteedKbps uint64) {
-	if guaranteedKbps > f.guaranteedKbps {
-		clear(f.fullUntil[:])
-		for _, t := range c.waiting {
-			if t.state == stateWaiting {
-				t.refusedBy = slices.DeleteFunc(t.refusedBy, func(incarnation uint64) bool { return incarnation == f.incarnation })
-			}
-		}
-	}
-	f.guaranteedKbps = guaranteedKbps
 }
 
 // HandleStreamReset reports that commands to a forwarder, and its events, may have been lost.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
-	capacity "github.com/galewood-learning/galemeet/internal/forwarder/admission"
+	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 type member struct {
@@ -66,8 +66,9 @@ type transport struct {
 	// releaseTime is when a replaced or leaving transport is released unasked.
 	releaseTime time.Duration
 	// The forwarder's last reports are repeated for a client that resumes.
-	viewerStatus *clusterpb.ViewerStatus
-	layerDemands []signaling.LayerDemand
+	viewerStatus    *clusterpb.ViewerStatus
+	layerDemands    []signaling.LayerDemand
+	isLayoutRefused bool
 }
 
 func (t *transport) getKey() *clusterpb.TransportKey {
@@ -104,7 +105,7 @@ func (t *transport) isSuperseded() bool {
 
 // AddMember registers a participant whose join is not committed yet, so that it can be admitted.
 func (c *Coordinator) AddMember(description Member) {
-	c.members[description.Index] = &member{Member: description, costKbps: int64(capacity.ComputeCost(description.SlotLayers, 0).ExpectedKbps)}
+	c.members[description.Index] = &member{Member: description, costKbps: budget.ComputeViewerCost(description.SlotLayers).Full.Kbps}
 }
 
 // CommitMember records a member's committed roster entry, or a change of it.

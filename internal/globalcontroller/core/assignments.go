@@ -99,14 +99,16 @@ func (l *Leader) writeAssignment(target *meeting) {
 }
 
 func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
+	reserve := l.fleet.GetReserve()
 	assignment := &clusterpb.Assignment{
 		MeetingId: target.id, Zone: target.placement.GetZoneName(), Owner: target.owner.registration,
 		OriginZone: target.originZone, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
+		Reserve: &clusterpb.Reserve{BaseShare: reserve.BaseShare, IsOpen: reserve.IsOpen},
 	}
 	for _, share := range target.placement.Shares {
 		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{
 			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving,
-			ReservedKbps: uint64(share.AllottedKbps), GuaranteedKbps: uint64(share.GuaranteedKbps),
+			ReservedKbps: uint64(share.AllottedKbps),
 		})
 	}
 	return assignment

@@ -73,7 +73,6 @@ func (l *Leader) AddNode(registration *clusterpb.Node) {
 	} else {
 		zone := l.findZoneOrPlaceholder(registration.Zone)
 		added.forwarder = l.fleet.AddForwarder(registration.Incarnation, zone, int64(registration.CapacityKbps))
-		added.forwarder.IsCPUBound = l.isCPUBound(registration.CapacityKbps)
 	}
 	older, newer := l.newestNodes[added.getIdentity()], added
 	if older != nil && older.registration.Incarnation > registration.Incarnation {
@@ -168,7 +167,7 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 		return
 	}
 	if load := report.GetForwarder(); load != nil && reporter.forwarder != nil {
-		l.applyReport(now, age, reporter.forwarder, load)
+		l.fleet.ApplyReport(now, reporter.forwarder, convertReport(now-age, load))
 	}
 	if load := report.GetGateway(); load != nil {
 		l.countJoins(reporter, load.JoinCount)
@@ -181,31 +180,20 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 // RelieveForwarder records the current report of a shedding forwarder and starts its moves at once.
 func (l *Leader) RelieveForwarder(now time.Duration, load *clusterpb.ForwarderLoad) {
 	if reporter := l.nodes[load.GetIncarnation()]; reporter != nil && reporter.forwarder != nil {
-		l.applyReport(now, 0, reporter.forwarder, load)
+		l.fleet.ApplyReport(now, reporter.forwarder, convertReport(now, load))
 		l.commitMoves(l.fleet.PlanRelief(now, reporter.forwarder))
 	}
-}
-
-func (l *Leader) applyReport(now, age time.Duration, forwarder *placement.Forwarder, load *clusterpb.ForwarderLoad) {
-	forwarder.IsCPUBound = l.isCPUBound(load.CapacityKbps)
-	l.fleet.ApplyReport(now, forwarder, convertReport(now-age, load))
-}
-
-// isCPUBound reports whether a forwarder's capacity is less than the egress limit, or there is none.
-func (l *Leader) isCPUBound(capacityKbps uint64) bool {
-	limitMbps := l.cluster.Forwarder.EgressLimitMbps
-	return limitMbps == 0 || float64(capacityKbps) < limitMbps*1000
 }
 
 func convertReport(measuredAt time.Duration, load *clusterpb.ForwarderLoad) placement.Report {
 	report := placement.Report{
 		MeasuredAt: measuredAt, CapacityKbps: int64(load.CapacityKbps), CommittedKbps: int64(load.CommittedKbps),
-		MeasuredKbps: int64(load.MeasuredKbps), IsShedding: load.Shedding, CPUUtilization: float64(load.LoopUtilization),
+		MeasuredKbps: int64(load.MeasuredKbps), IsShedding: load.Shedding, IsStarved: load.Starved,
 		Meetings: make([]placement.MeetingReport, len(load.Meetings)),
 	}
 	for index, entry := range load.Meetings {
 		report.Meetings[index] = placement.MeetingReport{
-			MeetingID: entry.MeetingId, MemberCount: int(entry.MemberCount), Kbps: int64(max(entry.CommittedKbps, entry.MeasuredKbps)),
+			MeetingID: entry.MeetingId, MemberCount: int(entry.MemberCount), Kbps: int64(entry.CommittedKbps),
 		}
 	}
 	return report

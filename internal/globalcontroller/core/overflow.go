@@ -14,9 +14,6 @@ func (l *Leader) advanceOverflow(now time.Duration) {
 	}
 	forecast := l.fleet.ForecastOverflow(now, l.overflow.GetLookahead())
 	effects := l.overflow.AdvanceClock(now, provision.Demand(forecast), l.observeZone)
-	if l.overflow.IsZoneBooting(now) {
-		l.fleet.NoteBootingZone(now)
-	}
 	for _, transition := range effects.Transitions {
 		l.requestWrite(transition, func(now time.Duration, _ uint64) {
 			l.overflow.CompleteTransition(transition)

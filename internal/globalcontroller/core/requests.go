@@ -11,7 +11,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
@@ -92,7 +92,7 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	declaredSize := min(cmp.Or(request.DeclaredSize, schedule.GetDeclaredSize()), signaling.MaxMeetingSize)
 	placed, err := l.fleet.PlaceMeeting(now, placement.Request{
 		MeetingID: request.MeetingId, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
-		DeclaredSize: int(declaredSize), FirstMemberKbps: int64(admission.ComputeCost(request.SlotLayers, 0).ExpectedKbps),
+		DeclaredSize: int(declaredSize), FirstMemberKbps: budget.ComputeViewerCost(request.SlotLayers).Full.Kbps, IsScheduled: schedule != nil,
 	})
 	if err != nil && request.PinnedZone != "" {
 		return errPinnedZoneFull
@@ -157,6 +157,11 @@ func (l *Leader) ExtendAssignment(now time.Duration, request *clusterpb.ExtendAs
 	}
 	if target.inFlight != nil || target.committed.Epoch != request.Epoch || target.committed.OwnerEpoch != request.OwnerEpoch {
 		target.replyWhenCommitted(reply)
+		return
+	}
+	if l.fleet.GetReserve().IsOpen && !target.committed.Reserve.GetIsOpen() {
+		// The meeting's own forwarders have capacity for it once they learn that.
+		l.commitMeeting(target, reply)
 		return
 	}
 	err = l.fleet.ExtendMeeting(now, target.placement, placement.Extension{

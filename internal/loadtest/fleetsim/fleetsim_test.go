@@ -55,22 +55,13 @@ func TestPlacementScenariosMeetTheirSimulatedCriteria(t *testing.T) {
 	}
 }
 
-func TestLightLoadStartsNoOverflowZone(t *testing.T) {
-	loaded := loadScenario(t, "overflow")
-	for seed := range uint64(50) {
-		result := runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: seed, Scale: 0.3})
-		require.Zero(t, result.Metrics["overflow_start_count"], "seed %d", seed)
-	}
-}
-
-// With these seeds, the arrivals are slow at first and then steep, so the zone is requested late.
-func TestLateOverflowZoneIsBridgedWithoutRefusals(t *testing.T) {
+// With these seeds, the arrivals are slow at first and then steep.
+func TestOverflowZoneStartsInTimeWithoutOvercommitment(t *testing.T) {
 	loaded := loadScenario(t, "overflow")
 	for _, seed := range []uint64{451, 7301, 7302} {
 		result := runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: seed})
 		requirePassed(t, result)
-		require.Greater(t, result.Metrics["peak_forwarder_utilization"], 1.0)
-		require.Less(t, result.Metrics["shed_full_quality_s"], 3.0, "the overcommit must end with the boot")
+		require.LessOrEqual(t, result.Metrics["peak_forwarder_utilization"], 0.9)
 	}
 }
 

@@ -5,23 +5,28 @@ import (
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 )
 
-// cpuFactorOfEgressLimit is how many times its egress limit a forwarder's CPU could send.
-const cpuFactorOfEgressLimit = 3
+const (
+	// coreDeviation is the relative standard deviation of the CPU's speed between
+	// forwarders, and intervalDeviation that between report intervals.
+	coreDeviation, intervalDeviation = 0.05, 0.14
+	// unpinnedCoreCount is the size of a forwarder whose scenario sets none.
+	unpinnedCoreCount = 32
+)
 
 type forwarder struct {
 	registration *clusterpb.Node
 	zone         *zone
-	// nominalKbps is the true capacity without a throttle. capacityKbps is the one that admission uses.
-	nominalKbps, capacityKbps int64
-	// processor is nil unless the CPU, not an egress limit, bounds the capacity.
-	processor *processor
+	// budget is the production one. truth knows the machine exactly, and is never calibrated.
+	budget, truth *budget.Budget
+	options       budget.Options
+	// kbps is the committed cost, and nominalKbps the capacity without a throttle, as truth counts them.
+	kbps, nominalKbps int64
 	// throttledKbps is the capacity during a CPU throttle, else zero.
 	throttledKbps int64
-	kbps          int64
 	memberCount   int
 	usages        []*usage
 	// shedSeconds is the integral over time of the share of the load that exceeds the true capacity.
@@ -35,32 +40,34 @@ type usage struct {
 	meeting     *meeting
 	forwarder   *forwarder
 	memberCount int
-	kbps        int64
+	cost        budget.Cost
 }
 
 func (s *simulation) newForwarder(target *zone, name string) *forwarder {
-	limitKbps := int64(s.cluster.Forwarder.EgressLimitMbps * 1000)
-	created := &forwarder{zone: target, nominalKbps: limitKbps, capacityKbps: limitKbps}
-	if limitKbps == 0 {
-		created.processor = newProcessor(s.options.Scenario.Cluster.CoresPerForwarder, s.random)
-		created.nominalKbps, created.capacityKbps = created.processor.capacityKbps, created.processor.estimateCapacityKbps()
+	coreCount := cmp.Or(s.options.Scenario.Cluster.CoresPerForwarder, unpinnedCoreCount)
+	options := budget.Options{
+		LoopCount: coreCount, CoreCount: float64(coreCount), CostFactor: 1,
+		EgressKbps: int64(s.cluster.Forwarder.EgressLimitMbps * 1000), FailoverReserve: s.cluster.Placement.FailoverReserve,
 	}
+	created := &forwarder{zone: target, budget: budget.New(options), options: options}
+	created.options.CostFactor += coreDeviation * s.random.NormFloat64()
+	created.truth = budget.New(created.options)
+	created.nominalKbps = created.truth.GetCapacityKbps()
 	created.registration = &clusterpb.Node{
-		Role: clusterpb.NodeRole_NODE_ROLE_FORWARDER, Name: name, Zone: target.Name, CapacityKbps: uint64(created.capacityKbps),
+		Role: clusterpb.NodeRole_NODE_ROLE_FORWARDER, Name: name, Zone: target.Name, CapacityKbps: uint64(created.budget.GetCapacityKbps()),
 	}
 	return created
 }
 
-// hasCapacity applies the forwarder's admission limit, which the meeting's guaranteedKbps may exceed.
-func (s *simulation) hasCapacity(target *forwarder, member *session, guaranteedKbps int64) bool {
-	limitKbps, kbps := float64(target.capacityKbps), member.layout.kbps
-	if !member.isInRoster {
-		limitKbps *= 1 - s.cluster.Placement.FailoverReserve
+// hasCapacity asks the forwarder's budget, and charges nothing.
+func (s *simulation) hasCapacity(target *forwarder, member *session) bool {
+	kind, trial := budget.KindRunningMeeting, *target.budget
+	if member.isInRoster {
+		kind = budget.KindRehoming
+	} else if len(member.meeting.members) == 0 {
+		kind = budget.KindNewMeeting
 	}
-	if float64(target.kbps+kbps) <= limitKbps || s.options.HasNoAdmissionLimit {
-		return true
-	}
-	if member.meeting.getKbpsOn(target)+kbps <= guaranteedKbps && float64(target.kbps+kbps) <= admission.MaxOvercommitFactor*limitKbps {
+	if s.options.HasNoAdmissionLimit || trial.Admit(kind, member.layout.cost) == nil {
 		return true
 	}
 	if !target.wasFull {
@@ -78,15 +85,18 @@ func (s *simulation) addUsage(target *forwarder, member *session, sign int) {
 		current = &usage{meeting: owner, forwarder: target}
 		owner.usages, target.usages = append(owner.usages, current), append(target.usages, current)
 	}
-	current.memberCount, current.kbps = current.memberCount+sign, current.kbps+int64(sign)*member.layout.kbps
-	target.memberCount, target.kbps = target.memberCount+sign, target.kbps+int64(sign)*member.layout.kbps
+	previous := current.cost
+	if current.cost = previous.Add(member.layout.cost); sign < 0 {
+		current.cost = previous.Subtract(member.layout.cost)
+	}
+	target.budget.ReplaceCost(previous, current.cost)
+	current.memberCount, target.memberCount = current.memberCount+sign, target.memberCount+sign
+	target.kbps = target.truth.ConvertToKbps(budget.Cost{Full: target.budget.GetCommitted().Full})
 	if current.memberCount == 0 {
 		isCurrent := func(candidate *usage) bool { return candidate == current }
 		owner.usages, target.usages = slices.DeleteFunc(owner.usages, isCurrent), slices.DeleteFunc(target.usages, isCurrent)
 	}
-	if target.processor != nil {
-		target.processor.handshakeCount += max(sign, 0)
-	} else if target.kbps > target.nominalKbps && s.options.HasNoAdmissionLimit && !target.wasOverloaded {
+	if target.kbps > target.nominalKbps && s.options.HasNoAdmissionLimit && !target.wasOverloaded {
 		target.wasOverloaded = true
 		s.tally.overloadedForwarderCount++
 	}
@@ -112,7 +122,7 @@ func (s *simulation) sendReports() {
 		}
 		load := s.measureLoad(reporter)
 		loads[reporter.zone] = append(loads[reporter.zone], load)
-		if load.Shedding || reporter.processor != nil {
+		if load.Shedding || reporter.options.EgressKbps == 0 {
 			s.markChanged(reporter)
 		}
 		if load.Shedding {
@@ -135,24 +145,31 @@ func (s *simulation) sendReports() {
 // measureLoad closes one report interval of the forwarder.
 func (s *simulation) measureLoad(f *forwarder) *clusterpb.ForwarderLoad {
 	trueKbps := cmp.Or(f.throttledKbps, f.nominalKbps)
+	if f.options.EgressKbps == 0 {
+		s.calibrateBudget(f)
+	}
 	load := &clusterpb.ForwarderLoad{
-		Incarnation: f.registration.Incarnation, CommittedKbps: uint64(f.kbps),
-		MeasuredKbps: uint64(min(f.kbps, trueKbps)), Shedding: f.kbps > trueKbps, Draining: f.isTerminating,
-		LoopUtilization: min(1, float32(f.kbps)/float32(cmp.Or(f.throttledKbps, cpuFactorOfEgressLimit*f.nominalKbps))),
-		Meetings:        make([]*clusterpb.MeetingLoad, len(f.usages)),
+		Incarnation: f.registration.Incarnation, CapacityKbps: uint64(f.budget.GetCapacityKbps()), MeasuredKbps: uint64(min(f.kbps, trueKbps)),
+		Shedding: f.kbps > trueKbps, Starved: f.kbps > trueKbps && f.throttledKbps > 0, Draining: f.isTerminating,
+		Meetings: make([]*clusterpb.MeetingLoad, len(f.usages)),
 	}
-	f.capacityKbps = trueKbps
-	if f.processor != nil {
-		measured := f.processor.measureLoad(f.kbps, trueKbps, s.random)
-		f.capacityKbps, load.Shedding, load.LoopUtilization = f.processor.estimateCapacityKbps(), measured.Shedding, float32(measured.Utilization)
-	}
-	load.CapacityKbps = uint64(f.capacityKbps)
 	if f.kbps > trueKbps {
 		f.shedSeconds += (1 - float64(trueKbps)/float64(f.kbps)) * reportInterval.Seconds()
 		s.tally.maxShedSeconds = max(s.tally.maxShedSeconds, f.shedSeconds)
 	}
 	for index, entry := range f.usages {
-		load.Meetings[index] = &clusterpb.MeetingLoad{MeetingId: entry.meeting.id, MemberCount: uint32(entry.memberCount), CommittedKbps: uint64(entry.kbps)}
+		kbps := uint64(f.budget.ConvertToKbps(entry.cost))
+		load.Meetings[index] = &clusterpb.MeetingLoad{MeetingId: entry.meeting.id, MemberCount: uint32(entry.memberCount), CommittedKbps: kbps}
+		load.CommittedKbps += kbps
 	}
 	return load
+}
+
+// calibrateBudget passes on the noisy CPU time of an interval in which all committed work was delivered.
+func (s *simulation) calibrateBudget(f *forwarder) {
+	loop := budget.LoopSample{WorkCores: f.budget.GetCommitted().Full.CPUTime.Seconds() / f.options.CoreCount}
+	usedCores := f.options.CoreCount * loop.ComputeReferenceCores() * f.options.CostFactor * (1 + intervalDeviation*s.random.NormFloat64())
+	f.budget.Calibrate(budget.Sample{
+		Duration: reportInterval, UsedCores: usedCores, CoreCount: f.options.CoreCount, Loops: slices.Repeat([]budget.LoopSample{loop}, f.options.LoopCount),
+	})
 }

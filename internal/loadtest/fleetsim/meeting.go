@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 )
 
@@ -45,7 +46,7 @@ func (m *meeting) findUsage(target *forwarder) *usage {
 
 func (m *meeting) getKbpsOn(target *forwarder) int64 {
 	if current := m.findUsage(target); current != nil {
-		return current.kbps
+		return current.cost.Full.Kbps
 	}
 	return 0
 }
@@ -125,8 +126,8 @@ func (s *simulation) selectForwarder(target *meeting, member *session) (selected
 		candidate := s.fleet.byIncarnation[assigned.Node.Incarnation]
 		isFailingOver = isFailingOver || candidate.isDead && !assigned.Leaving
 		freeKbps := int64(assigned.ReservedKbps) - target.getKbpsOn(candidate)
-		isKept := selected != nil && (freeKbps <= selectedFreeKbps || len(target.members) <= smallMeetingSize && selectedFreeKbps >= member.layout.kbps)
-		if !assigned.Leaving && !candidate.isDead && !isKept && s.hasCapacity(candidate, member, int64(assigned.GuaranteedKbps)) {
+		isKept := selected != nil && (freeKbps <= selectedFreeKbps || len(target.members) <= smallMeetingSize && selectedFreeKbps >= member.layout.cost.Full.Kbps)
+		if !assigned.Leaving && !candidate.isDead && !isKept && s.hasCapacity(candidate, member) {
 			selected, selectedFreeKbps = candidate, freeKbps
 		}
 	}
@@ -183,7 +184,7 @@ func (s *simulation) newExtendCall(target *meeting) func(*core.Leader, core.Repl
 		AdmissionClass: clusterpb.AdmissionClass_ADMISSION_CLASS_RUNNING_MEETING,
 	}
 	for _, member := range target.waiting {
-		request.WaitingMemberCount, request.RequiredKbps = request.WaitingMemberCount+1, request.RequiredKbps+uint64(member.layout.kbps)
+		request.WaitingMemberCount, request.RequiredKbps = request.WaitingMemberCount+1, request.RequiredKbps+uint64(member.layout.cost.Full.Kbps)
 		if member.isInRoster {
 			request.AdmissionClass = clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING
 		}
@@ -228,6 +229,10 @@ func (s *simulation) applyAssignment(assignment *clusterpb.Assignment) {
 	}
 	previous := target.assignment
 	target.assignment = assignment
+	for _, assigned := range assignment.Forwarders {
+		reserve := budget.Reserve{BaseShare: assignment.Reserve.GetBaseShare(), IsOpen: assignment.Reserve.GetIsOpen()}
+		s.fleet.byIncarnation[assigned.Node.Incarnation].budget.SetReserve(assignment.Epoch, reserve)
+	}
 	for _, member := range target.members {
 		if member.forwarder != nil && findAssigned(assignment, member.forwarder.registration.Incarnation) == nil {
 			s.setForwarder(member, nil)

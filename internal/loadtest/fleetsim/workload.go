@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/galewood-learning/galemeet/internal/forwarder/admission"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
@@ -33,7 +33,7 @@ type session struct {
 
 type layout struct {
 	slotLayers []uint32
-	kbps       int64
+	cost       budget.Cost
 }
 
 // workload holds the sessions of the same plan that the bench would run.
@@ -119,7 +119,7 @@ func (w *workload) addPlan(plan *scenario.Plan) {
 func newLayout(planned *scenario.Layout) *layout {
 	slotLayers := make([]uint32, 1+planned.ThumbnailCount)
 	slotLayers[0] = uint32(planned.MainMaxLayer)
-	return &layout{slotLayers: slotLayers, kbps: int64(admission.ComputeCost(slotLayers, 0).ExpectedKbps)}
+	return &layout{slotLayers: slotLayers, cost: budget.ComputeViewerCost(slotLayers)}
 }
 
 // peekEvent returns the next arrival or departure. at is the maximum duration if there is none.

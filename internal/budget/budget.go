@@ -1,0 +1,163 @@
+// Package budget decides what a forwarder can carry. It has no I/O and no clock.
+//
+// A [Budget] sums the [Cost] of everything admitted, and compares it with a capacity
+// that only delivered work calibrates. Every [Kind] of admission keeps the base cost
+// within the capacity, with slack. All but re-homing also keep the full cost within
+// it, and leave the fleet's [Reserve] free.
+package budget
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	// cpuShare is the part of the CPU that is capacity. A loop with less idle time is late after each keyframe.
+	cpuShare = 0.9
+	// baseShare is the part of the capacity that base costs may fill. Nothing can be shed
+	// beyond it, so the rest must hold keyframes, repairs and handshakes.
+	baseShare = 0.85
+	// referenceCoreKbps expresses CPU time as the egress that a school's mix of layouts reaches with it.
+	referenceCoreKbps = 2_000_000
+	// minProtectedForwarderCount is the smallest fleet that keeps capacity for the loss of its largest forwarder.
+	minProtectedForwarderCount = 3
+)
+
+// Kind selects the invariants of an admission.
+type Kind int
+
+const (
+	// KindNewMeeting is the first member of a meeting.
+	KindNewMeeting Kind = iota
+	// KindRunningMeeting is a further member, or a member's larger layout. It may use an open Reserve.
+	KindRunningMeeting
+	// KindRehoming is a member that changes its forwarder, after a failure or in a planned move.
+	// It needs only its base cost, and may use the Reserve.
+	KindRehoming
+)
+
+// Reserve is the capacity that each forwarder keeps for the members of a failed one.
+type Reserve struct {
+	// BaseShare is the share of the limit of base costs that stays free.
+	BaseShare float64
+	// IsOpen lets running meetings use the reserve, because the failure has happened.
+	IsOpen bool
+}
+
+// ComputeBaseReserve returns the Reserve.BaseShare with which the base cost of any one of forwarderCount forwarders fits on the others.
+func ComputeBaseReserve(forwarderCount int, largestCapacityKbps, totalCapacityKbps int64) float64 {
+	if forwarderCount < minProtectedForwarderCount {
+		return 0
+	}
+	return float64(largestCapacityKbps) / float64(totalCapacityKbps)
+}
+
+// Options configures New.
+type Options struct {
+	LoopCount int
+	// CoreCount is that of the first Sample.
+	CoreCount float64
+	// CostFactor is the CPU time that this machine needs for one second of the reference core, as measured at the start.
+	CostFactor float64
+	// EgressKbps is the egress limit, or zero for none.
+	EgressKbps int64
+	// FailoverReserve is the least share of the capacity that the Reserve covers, of the full cost too.
+	FailoverReserve float64
+}
+
+// Budget is the state of one forwarder. It is not safe for concurrent use.
+type Budget struct {
+	options      Options
+	committed    Cost
+	reserve      Reserve
+	reserveEpoch uint64
+	processor
+}
+
+// New returns the budget of an idle forwarder.
+func New(options Options) *Budget {
+	return &Budget{options: options, processor: newProcessor(options)}
+}
+
+// SetReserve applies the reserve of an assignment, unless one with a later epoch has set it.
+func (b *Budget) SetReserve(epoch uint64, reserve Reserve) {
+	if epoch >= b.reserveEpoch {
+		b.reserve, b.reserveEpoch = reserve, epoch
+	}
+}
+
+// Admit adds cost if the invariants of kind hold with it. Otherwise the error names the exceeded limit.
+func (b *Budget) Admit(kind Kind, cost Cost) error {
+	limit, total := b.computeLimit(kind), b.committed.Add(cost)
+	err := checkResources("base", total.Base, cost.Base, limit.Base)
+	if err == nil && kind != KindRehoming {
+		err = checkResources("full-quality", total.Full, cost.Full, limit.Full)
+	}
+	if err == nil {
+		b.committed = total
+	}
+	return err
+}
+
+// checkResources passes a resource of which nothing is added, however much of it is in use.
+func checkResources(name string, total, added, limit Resources) error {
+	switch {
+	case added.Kbps > 0 && total.Kbps > limit.Kbps:
+		return fmt.Errorf("the %s egress would be %d of %d kbps", name, total.Kbps, limit.Kbps)
+	case added.CPUTime > 0 && total.CPUTime > limit.CPUTime:
+		return fmt.Errorf("the %s CPU time would be %d of %d ms per second", name, total.CPUTime.Milliseconds(), limit.CPUTime.Milliseconds())
+	}
+	return nil
+}
+
+// ReplaceCost changes a cost that cannot be refused: a release, or a measured relay rate.
+func (b *Budget) ReplaceCost(previous, next Cost) {
+	b.committed = b.committed.Subtract(previous).Add(next)
+}
+
+// GetCommitted returns the sum of all costs.
+func (b *Budget) GetCommitted() Cost { return b.committed }
+
+func (b *Budget) computeLimit(kind Kind) Cost {
+	if kind == KindRehoming || kind == KindRunningMeeting && b.reserve.IsOpen {
+		return Cost{b.scaleCapacity(b.base, baseShare), b.scaleCapacity(b.full, 1)}
+	}
+	fullReserve := b.options.FailoverReserve
+	return Cost{b.scaleCapacity(b.base, baseShare*(1-max(b.reserve.BaseShare, fullReserve))), b.scaleCapacity(b.full, 1-fullReserve)}
+}
+
+func (b *Budget) scaleCapacity(calibrated calibration, share float64) Resources {
+	capacity := Resources{time.Duration(share * cpuShare * b.computeReferenceCores(calibrated) * float64(time.Second)), math.MaxInt64}
+	if b.options.EgressKbps > 0 {
+		capacity.Kbps = int64(share * float64(b.options.EgressKbps))
+	}
+	return capacity
+}
+
+// GetCapacityKbps returns the capacity in the unit of ConvertToKbps.
+func (b *Budget) GetCapacityKbps() int64 {
+	capacity := b.scaleCapacity(b.full, 1)
+	return max(min(capacity.Kbps, ConvertCPUToKbps(capacity.CPUTime)), 1)
+}
+
+// GetLoopKbps returns the media rate that saturates the CPU of one loop.
+func (b *Budget) GetLoopKbps() int64 {
+	return int64(referenceCoreKbps * b.computeReferenceCores(b.full) / float64(b.options.LoopCount))
+}
+
+// ConvertToKbps returns cost as the one number on which placement works: the egress that would use the same share
+// of its limit as the scarcest resource does. Costs that sum to the capacity less FailoverReserve are all admitted.
+func (b *Budget) ConvertToKbps(cost Cost) int64 {
+	limit := b.computeLimit(KindNewMeeting)
+	computeShare := func(used, limit Resources) float64 {
+		return max(float64(used.CPUTime)/float64(max(limit.CPUTime, 1)), float64(used.Kbps)/float64(max(limit.Kbps, 1)))
+	}
+	share := max(computeShare(cost.Base, limit.Base), computeShare(cost.Full, limit.Full))
+	return int64(math.Round(share * (1 - b.options.FailoverReserve) * float64(b.GetCapacityKbps())))
+}
+
+// ConvertCPUToKbps returns the egress that a school's mix of layouts reaches with cpuTime per second of the reference core.
+func ConvertCPUToKbps(cpuTime time.Duration) int64 {
+	return int64(cpuTime.Seconds() * referenceCoreKbps)
+}

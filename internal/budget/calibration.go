@@ -1,0 +1,105 @@
+package budget
+
+import "time"
+
+const (
+	// pollingShare is the part of the reference core that a busy loop spends outside its work: on polling and in the
+	// runtime. A quiet loop spends at most pollingPerWork times its work there.
+	pollingShare   = 0.2
+	pollingPerWork = 2
+	// A sample weighs its duration times the square of its load, because the polling hides the cost of a light one.
+	// The measurement at the start has initialWeight, and maxWeight is the memory: 6 s at half load.
+	initialWeight = 300 * time.Millisecond
+	maxWeight     = 1500 * time.Millisecond
+	// A forwarder is starved if a loop that lacks time is busy beyond saturatedUtilization,
+	// while the process gets the CPU for less than starvedCPUShare of its loops' busy time.
+	saturatedUtilization = 0.75
+	starvedCPUShare      = 0.7
+)
+
+// Sample is one measurement interval of a forwarder.
+type Sample struct {
+	Duration time.Duration
+	// UsedCores is the CPU time per second of all threads of the process.
+	UsedCores float64
+	// CoreCount is the CPU time per second that the process may use. A quota can make it a fraction.
+	CoreCount float64
+	Loops     []LoopSample
+}
+
+// LoopSample is the part of a Sample that one event loop measures.
+type LoopSample struct {
+	// WorkCores is Work.ComputeCPUTime per second.
+	WorkCores float64
+	// Utilization is the share of time in which the loop was working or was denied the CPU.
+	Utilization float64
+	// IsShedding means that the loop withholds enhancement layers.
+	IsShedding bool
+}
+
+// ComputeReferenceCores returns the share of the reference core that the loop's work and its polling take.
+func (l LoopSample) ComputeReferenceCores() float64 {
+	return l.WorkCores + min(pollingShare, pollingPerWork*l.WorkCores)
+}
+
+// calibration is a weighted mean of the CPU time that this machine needs for one second of the reference core.
+type calibration struct {
+	costFactor float64
+	weight     time.Duration
+}
+
+func (c *calibration) addSample(costFactor float64, weight time.Duration) {
+	c.weight = min(c.weight+weight, maxWeight)
+	c.costFactor += (costFactor - c.costFactor) * min(float64(weight)/float64(c.weight), 1)
+}
+
+// processor is what a Budget knows of its CPU.
+type processor struct {
+	// full covers the samples without shedding, and base all of them.
+	full, base calibration
+	// coreCount is the CPU time per second that the loops can get.
+	coreCount float64
+	isStarved bool
+}
+
+func newProcessor(options Options) processor {
+	initial := calibration{options.CostFactor, initialWeight}
+	return processor{full: initial, base: initial, coreCount: min(options.CoreCount, float64(options.LoopCount))}
+}
+
+// computeReferenceCores returns the work per second, in seconds of the reference core, that saturates the CPU.
+func (p *processor) computeReferenceCores(calibrated calibration) float64 {
+	// A slow machine polls less often, so its polling takes at most half of it.
+	return p.coreCount * max(1/calibrated.costFactor-pollingShare, 0.5/calibrated.costFactor)
+}
+
+// Calibrate corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in it.
+func (p *processor) Calibrate(sample Sample) {
+	var workCores, referenceCores, busyCores float64
+	var isShedding, isSaturated bool
+	for _, loop := range sample.Loops {
+		workCores, busyCores = workCores+loop.WorkCores, busyCores+loop.Utilization
+		referenceCores += loop.ComputeReferenceCores()
+		isShedding = isShedding || loop.IsShedding
+		isSaturated = isSaturated || loop.IsShedding && loop.Utilization > saturatedUtilization
+	}
+	loopCount, usedCores := float64(len(sample.Loops)), sample.UsedCores
+	p.coreCount = min(sample.CoreCount, loopCount)
+	// A loop that waits for its own quota is merely full.
+	p.isStarved = isSaturated && usedCores < starvedCPUShare*min(busyCores, p.coreCount)
+	if p.isStarved {
+		p.coreCount = min(p.coreCount, loopCount*usedCores/busyCores)
+		return
+	}
+	load := min(workCores, usedCores) / p.coreCount
+	if weight := time.Duration(load * load * float64(sample.Duration)); weight > 0 {
+		costFactor := usedCores / referenceCores
+		p.base.addSample(costFactor, weight)
+		if !isShedding {
+			p.full.addSample(costFactor, weight)
+		}
+	}
+}
+
+// IsStarved reports whether the host has denied the process the CPU time that it needed in the last Sample.
+func (p *processor) IsStarved() bool { return p.isStarved }

@@ -1,0 +1,109 @@
+package forwarder
+
+import (
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/budget"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+)
+
+func convertAdmissionClass(class clusterpb.AdmissionClass) budget.Kind {
+	switch class {
+	case clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING:
+		return budget.KindRehoming
+	case clusterpb.AdmissionClass_ADMISSION_CLASS_RUNNING_MEETING:
+		return budget.KindRunningMeeting
+	default:
+		return budget.KindNewMeeting
+	}
+}
+
+// countPublishers returns 1 if the transport can send media, whether or not its sources are on.
+func (t *transport) countPublishers() int { return min(len(t.parameters.GetUplinkStreams()), 1) }
+
+// computeCost returns everything that the meeting holds of the budget.
+func (m *meeting) computeCost() budget.Cost {
+	return m.viewerCost.Add(budget.ComputePublisherCost(m.publisherCount)).Add(budget.ComputeRelayCost(int64(m.relayKbps)))
+}
+
+// reserveTransport charges the layout that a new transport has declared, and selects its loop.
+func (r *registry) reserveTransport(m *meeting, added *transport, admit *clusterpb.Admit) error {
+	cost, publisherCount := budget.ComputeViewerCost(admit.SlotLayers), m.publisherCount+added.countPublishers()
+	publisherCost := budget.ComputePublisherCost(publisherCount).Subtract(budget.ComputePublisherCost(m.publisherCount))
+	if err := r.budget.Admit(convertAdmissionClass(admit.AdmissionClass), cost.Add(publisherCost)); err != nil {
+		r.refusalCount++
+		return err
+	}
+	m.publisherCount, added.reservation, added.loopIndex = publisherCount, cost, r.balancer.selectLoop(m.loopIndexes)
+	r.setViewerCost(m, added, cost)
+	return nil
+}
+
+// freeTransport undoes reserveTransport and all later changes of the layout.
+func (r *registry) freeTransport(m *meeting, t *transport) {
+	previous := m.computeCost()
+	m.publisherCount -= t.countPublishers()
+	r.setViewerCost(m, t, budget.Cost{})
+	r.budget.ReplaceCost(previous, m.computeCost())
+}
+
+func (r *registry) setViewerCost(m *meeting, t *transport, cost budget.Cost) {
+	r.balancer.replaceCost(t.loopIndex, t.cost, cost)
+	m.viewerCost, t.cost = m.viewerCost.Subtract(t.cost).Add(cost), cost
+}
+
+// setTiles admits a layout. If it exceeds what the viewer holds and the budget refuses
+// the difference, the viewer gets the part that it holds, and the gateway is told.
+func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
+	t := m.transports[key]
+	wasRefused := t.refusedTiles != nil
+	if t.refusedTiles = nil; !r.admitLayout(m, t, tiles) {
+		r.refusalCount++
+		t.refusedTiles, tiles = tiles, reduceTiles(tiles, t.cost)
+	}
+	r.loops[t.loopIndex].SetTiles(m.key, key, tiles, positions)
+	if wasRefused || t.refusedTiles != nil {
+		state := &clusterpb.LayoutState{Transport: key.ConvertToProto(), IsRefused: t.refusedTiles != nil}
+		m.emitEvent(&clusterpb.Event{Kind: &clusterpb.Event_LayoutState{LayoutState: state}})
+	}
+}
+
+// retryRefusedLayout grants a refused layout once it fits.
+func (r *registry) retryRefusedLayout(m *meeting, key engine.SessionKey, t *transport) {
+	if t.refusedTiles != nil && r.admitLayout(m, t, t.refusedTiles) {
+		r.setTiles(m, key, t.refusedTiles, nil)
+	}
+}
+
+func (r *registry) admitLayout(m *meeting, t *transport, tiles []*clusterpb.Tile) bool {
+	cost := t.reservation.Max(budget.ComputeViewerCost(listTileLayers(tiles)))
+	if r.budget.Admit(budget.KindRunningMeeting, cost.Subtract(t.cost)) != nil {
+		return false
+	}
+	r.setViewerCost(m, t, cost)
+	return true
+}
+
+func listTileLayers(tiles []*clusterpb.Tile) []uint32 {
+	layers := make([]uint32, len(tiles))
+	for index, tile := range tiles {
+		layers[index] = tile.MaxLayer
+	}
+	return layers
+}
+
+// reduceTiles returns the part of tiles that fits limit: base layers first, then higher ones, each in the order of priority.
+func reduceTiles(tiles []*clusterpb.Tile, limit budget.Cost) (reduced []*clusterpb.Tile) {
+	layers := make([]uint32, len(tiles))
+	isWithinLimit := func() bool { return limit.Max(budget.ComputeViewerCost(layers)) == limit }
+	for len(layers) > 0 && !isWithinLimit() {
+		layers = layers[:len(layers)-1]
+	}
+	for index := range layers {
+		tile := tiles[index]
+		for layers[index] = tile.MaxLayer; layers[index] > 0 && !isWithinLimit(); {
+			layers[index]--
+		}
+		reduced = append(reduced, &clusterpb.Tile{Slot: tile.Slot, SourceId: tile.SourceId, MaxLayer: layers[index]})
+	}
+	return reduced
+}

@@ -1,0 +1,29 @@
+package forwarder
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMeetingStaysOnItsLoopUntilTheLoopsAreUnbalanced(t *testing.T) {
+	selectLoop := func(firstKbps, secondKbps int64, meetingLoops ...int) int {
+		return (&loopBalancer{loopKbps: []int64{firstKbps, secondKbps}}).selectLoop(meetingLoops)
+	}
+	require.Equal(t, 0, selectLoop(imbalanceKbps, 0, 0))
+	require.Equal(t, 1, selectLoop(imbalanceKbps+1, 0, 0))
+	require.Equal(t, 1, selectLoop(busyLoopKbps+busyImbalanceKbps+1, busyLoopKbps, 0))
+	require.Equal(t, 0, selectLoop(busyLoopKbps+busyImbalanceKbps, busyLoopKbps, 0))
+	require.Equal(t, 1, selectLoop(busyLoopKbps+busyImbalanceKbps, busyLoopKbps, 0, 1))
+}
+
+func TestFirstMeetingsShareALoopAndLaterOnesSpread(t *testing.T) {
+	balancer := newLoopBalancer(2)
+	var loopIndexes []int
+	for range 12 {
+		loopIndexes = append(loopIndexes, balancer.addMeeting())
+	}
+	require.Equal(t, []int{0, 0, 0, 0, 1, 1, 1, 1, 0, 1, 0, 1}, loopIndexes)
+	balancer.removeMeeting(1)
+	require.Equal(t, 1, balancer.addMeeting())
+}

@@ -1,0 +1,27 @@
+package forwarding
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+func newAssignment(reserve *clusterpb.Reserve) *clusterpb.Assignment {
+	return &clusterpb.Assignment{Forwarders: []*clusterpb.AssignedForwarder{{Node: &clusterpb.Node{Incarnation: 1}}}, Reserve: reserve}
+}
+
+func TestChangedReserveRetriesTheForwarderThatRefused(t *testing.T) {
+	c := New(0, newAssignment(&clusterpb.Reserve{}), nil)
+	waiting := &transport{state: stateWaiting, admission: &admission{refusedBy: []uint64{1}}}
+	c.forwarders[0].fullUntil[waiting.class], c.waiting = refusalInterval, []*transport{waiting}
+
+	c.SetAssignment(0, newAssignment(&clusterpb.Reserve{}))
+	_, areAllFull := c.selectForwarder(0, waiting)
+	require.True(t, areAllFull)
+
+	c.SetAssignment(0, newAssignment(&clusterpb.Reserve{IsOpen: true}))
+	selected, _ := c.selectForwarder(0, waiting)
+	require.Same(t, c.forwarders[0], selected)
+}

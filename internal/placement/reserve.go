@@ -1,0 +1,33 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/budget"
+)
+
+// openReserveTime is how long after a failover the members of running meetings may use the reserve.
+const openReserveTime = time.Minute
+
+// GetReserve returns what the forwarders must keep free, as of the last AdvanceClock or failover.
+func (f *Fleet) GetReserve() budget.Reserve { return f.reserve }
+
+func (f *Fleet) updateReserve() {
+	var count int
+	var largestKbps, totalKbps int64
+	for _, zone := range f.zones {
+		for _, forwarder := range zone.forwarders {
+			if forwarder.IsActive() {
+				count, largestKbps, totalKbps = count+1, max(largestKbps, forwarder.capacityKbps), totalKbps+forwarder.capacityKbps
+			}
+		}
+	}
+	f.reserve = budget.Reserve{BaseShare: budget.ComputeBaseReserve(count, largestKbps, totalKbps), IsOpen: f.now < f.reserveClosesAt}
+}
+
+// getUsableShare returns the share of a forwarder's capacity that joins may fill.
+func (f *Fleet) getUsableShare() float64 { return 1 - f.options.FailoverReserve }
+
+func (f *Fleet) getComfortableUtilization() float64 {
+	return comfortableShareOfUsable * f.getUsableShare()
+}
