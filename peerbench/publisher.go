@@ -101,6 +101,7 @@ func (p *publisher) capturePicture(now time.Duration) {
 	if picture, isEncoded := p.encoder.PublishPicture(now, p); isEncoded {
 		p.session.writeRecord(&history.SentPicture{
 			Number: picture.Number, CapturedAt: picture.CaptureTime, IsKeyframe: picture.Keyframe, LayerCount: uint8(picture.LayerCount),
+			BaseBytes: uint32(picture.LayerBytes[0]),
 		})
 	}
 }

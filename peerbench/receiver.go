@@ -62,6 +62,7 @@ func (r *receiver) handlePacket(now time.Duration, packet mediaPacket) {
 	if r.isAudio {
 		if stamp, isSynthetic := synthetic.ParseStamp(packet.payload); isSynthetic && synthetic.VerifyChecksum(packet.payload) {
 			r.findRecorder(stamp).RecordDelivery(now, uint64(stamp.Number))
+			r.recorder.RecordAudio(history.AudioFrame{CapturedAt: stamp.CaptureTime, ArrivedAt: now})
 		}
 		return
 	}

@@ -115,6 +115,7 @@ func (c *Checker) CheckMeeting(meeting *history.Meeting, tally *score.Tally) {
 // CheckRun runs the checks that need the whole run. Call it once, after every Merge.
 func (c *Checker) CheckRun(summary *score.Summary) {
 	c.checkRehomingRefusals(summary)
+	c.checkRepair(summary)
 	c.checkBaseLayers(summary)
 	c.checkDownshifts(summary)
 	c.checkOverflow(summary)

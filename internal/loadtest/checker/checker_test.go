@@ -268,6 +268,11 @@ func TestStaleDeliveryIsReported(t *testing.T) {
 }
 
 func TestReorderingAndDuplicatesAreReported(t *testing.T) {
+	addRepair := func(f *fixture, share float64) {
+		for _, session := range f.Meetings[0].Sessions {
+			session.ReceivedBytes.RepairBytes = int64(float64(session.ReceivedBytes.MediaBytes) * share / (1 - share))
+		}
+	}
 	runInjections(t, []injection{
 		{name: "client delivers a duplicate", check: CheckOrder, message: "the client delivered", edit: func(f *fixture) {
 			session := f.GetSession(viewer)
@@ -278,6 +283,19 @@ func TestReorderingAndDuplicatesAreReported(t *testing.T) {
 		{name: "forwarder sends out of order", check: CheckOrder, message: "outside RTX", edit: func(f *fixture) {
 			session := f.GetSession(viewer)
 			session.WireRuns = append(session.WireRuns, session.WireRuns[10])
+		}},
+		{name: "replay filter discards a packet", check: CheckOrder, message: "twice; SRTP's replay filter", edit: func(f *fixture) {
+			f.GetSession(viewer).Duplicates = []history.Duplicates{{ReplayCount: 1}}
+		}},
+		{name: "two transports carry one packet", check: CheckOrder, message: "another transport", edit: func(f *fixture) {
+			f.GetSession(viewer).Duplicates = []history.Duplicates{{OverlapCount: 1}}
+		}},
+		{name: "repair is 0.9% on clean links", edit: func(f *fixture) { addRepair(f, 0.009) }},
+		{name: "repair is 1.1% on clean links", check: CheckOrder, message: "1.1 percent", edit: func(f *fixture) { addRepair(f, 0.011) }},
+		{name: "repair is 20% on a lossy link", edit: func(f *fixture) {
+			session := f.GetSession(viewer)
+			session.ReceivedBytes.RepairBytes = session.ReceivedBytes.MediaBytes / 4
+			session.LinkSamples = []history.LinkSample{{Downlink: history.LinkCounters{LostPacketCount: 1}}}
 		}},
 		{name: "picture is delivered twice", check: CheckOrder, message: "was delivered after picture", edit: func(f *fixture) {
 			pictures := f.GetSession(viewer).Pictures
@@ -392,6 +410,10 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 		{name: "another forwarder is killed", sections: kill, check: CheckBaseLayer, message: "no fault or move", edit: func(f *fixture) {
 			f.InjectFault(0, historytest.SecondForwarder.Name)
 			freeze(f)
+		}},
+		{name: "tile resumes 6 s after an outage", sections: "link_changes: [{type: step, at_s: 10, hold_s: 5, downlink_kbps: 0}]", edit: func(f *fixture) {
+			dropInQueue(f, 1, makePeriod(10, 15))
+			f.DropPictures(viewer, 1, makePeriod(15, 21))
 		}},
 		{name: "generator stalls", edit: func(f *fixture) {
 			freeze(f)

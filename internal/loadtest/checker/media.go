@@ -9,6 +9,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/score"
 )
 
+// maxCleanRepairShare is the share of the bytes on clean links from which repair counts as duplicates.
+const maxCleanRepairShare = 0.01
+
 // checkOrder runs check 6. Within a run the sequence numbers increase, so only its ends matter.
 func (c *Checker) checkOrder(session *history.Session) {
 	delivered := map[history.Stream]uint64{}
@@ -33,6 +36,21 @@ func (c *Checker) checkOrder(session *history.Session) {
 			c.reportViolation(CheckOrder, run.At, describeSession(session.ID), "the forwarder of transport %d sent sequence number %#x of %s after %#x, outside RTX", run.TransportID, run.FirstSequence, describeStream(run.Stream), last)
 		}
 		sent[key] = run.LastSequence
+	}
+	for _, duplicates := range session.Duplicates {
+		if duplicates.ReplayCount > 0 {
+			c.reportViolation(CheckOrder, duplicates.At, describeSession(session.ID), "the forwarder of transport %d sent %d packets of %s twice; SRTP's replay filter discarded them", duplicates.TransportID, duplicates.ReplayCount, describeStream(duplicates.Stream))
+		}
+		if duplicates.OverlapCount > 0 {
+			c.reportViolation(CheckOrder, duplicates.At, describeSession(session.ID), "transport %d carried %d packets of %s that another transport of the client had covered", duplicates.TransportID, duplicates.OverlapCount, describeStream(duplicates.Stream))
+		}
+	}
+}
+
+// checkRepair runs the part of check 6 that tells repair from duplicates.
+func (c *Checker) checkRepair(summary *score.Summary) {
+	if share := summary.Metrics["clean_link_repair_share"]; share >= maxCleanRepairShare {
+		c.reportViolation(CheckOrder, 0, "all sessions on clean links", "retransmissions and redundancy are %.1f percent of the received bytes", 100*share)
 	}
 }
 

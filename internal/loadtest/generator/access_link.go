@@ -18,6 +18,8 @@ type scheduledLink struct {
 	// nextPhaseTime is at most the start of phases[0]. It spares each packet a cache miss.
 	nextPhaseTime time.Duration
 	isUplink      bool
+	// isBucketUnspent means that the phase has a token bucket and has not delayed a packet yet.
+	isBucketUnspent bool
 }
 
 func newScheduledLink(participant *scenario.Participant, isUplink bool, seed uint64) scheduledLink {
@@ -45,6 +47,7 @@ func (l *scheduledLink) applyPhases(now time.Duration, hasCrossTraffic bool) {
 	for ; len(l.phases) > 0 && l.phases[0].Start <= now; l.phases = l.phases[1:] {
 		phase := &l.phases[0]
 		l.SetConfig(phase.Start, getLinkConfig(phase.Link, l.isUplink))
+		l.isBucketUnspent = phase.TokenBucketBytes > 0
 		if hasCrossTraffic {
 			l.SetCrossTraffic(phase.Start, phase.CrossTrafficFlowCount > 0)
 		}
@@ -100,7 +103,13 @@ func (s *session) SendDatagram(remote netip.AddrPort, datagram []byte) {
 }
 
 func (s *session) passDownlink(now, sharedDelay time.Duration, ipBytes int) (deliveryTime time.Duration, copyCount int) {
-	return s.downlink.passPacket(now+sharedDelay, sharedDelay, ipBytes, &s.getLinkSample(now).Downlink)
+	arrivalTime := now + sharedDelay
+	deliveryTime, copyCount = s.downlink.passPacket(arrivalTime, sharedDelay, ipBytes, &s.getLinkSample(now).Downlink)
+	if s.downlink.isBucketUnspent && s.downlink.GetQueueDelay(arrivalTime) > 0 {
+		s.downlink.isBucketUnspent = false
+		s.writeRecord(&history.LinkSaturation{At: arrivalTime})
+	}
+	return deliveryTime, copyCount
 }
 
 func (s *session) countSharedDrop(now time.Duration) {

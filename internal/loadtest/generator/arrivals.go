@@ -19,6 +19,8 @@ type arrival struct {
 	deliveryTime time.Duration
 	// isMedia means that media is set. Otherwise copied has the whole datagram.
 	isMedia bool
+	// isLinkDuplicate marks the second copy that the emulated link made.
+	isLinkDuplicate bool
 	// media.Data has only its length. Its bytes are in stamp if they fit, and otherwise in copied.
 	stamp  [synthetic.StampBytes]byte
 	copied *packet
@@ -64,7 +66,7 @@ func (s *session) queueArrivals(datagrams []receivedDatagram) {
 
 func (s *session) queueArrival(datagram *receivedDatagram) {
 	added, data := s.appendArrival(), datagram.payload
-	added.deliveryTime, added.copied = datagram.deliveryTime, nil
+	added.deliveryTime, added.copied, added.isLinkDuplicate = datagram.deliveryTime, nil, false
 	if added.isMedia = s.engine.AuthenticateDatagram(datagram.remote, data, &added.media); added.isMedia {
 		synthetic.TrimToStamp(&added.media.Packet)
 		data = added.media.Data
@@ -75,6 +77,7 @@ func (s *session) queueArrival(datagram *receivedDatagram) {
 			original := *added
 			added = s.appendArrival()
 			*added = original
+			added.isLinkDuplicate = true
 		}
 		if !added.isMedia || len(data) > len(added.stamp) {
 			added.copied = s.loop.packets.copyPacket(nil, datagram.remote, data)
@@ -160,11 +163,14 @@ func (s *session) deliverArrival(delivered *arrival) {
 	switch copied, media := delivered.copied, &delivered.media; {
 	case copied == nil:
 		media.Data = delivered.stamp[:len(media.Data)]
-		s.engine.HandleAuthenticatedPacket(s.now, media)
+		s.deliverMedia(delivered)
 		return
 	case delivered.isMedia:
 		media.Data = copied.payload
-		s.engine.HandleAuthenticatedPacket(s.now, media)
+		s.deliverMedia(delivered)
+	case s.engine.AuthenticateDatagram(copied.remote, copied.payload, media):
+		// The packet's stream started while it was inside the link.
+		s.deliverMedia(delivered)
 	case ice.ClassifyDatagram(copied.payload) == ice.ProtocolDTLS:
 		s.deferTask(func(now time.Duration) {
 			s.engine.HandleDatagram(now, copied.remote, copied.payload)
@@ -177,6 +183,15 @@ func (s *session) deliverArrival(delivered *arrival) {
 		s.engine.HandleDatagram(s.now, copied.remote, copied.payload)
 	}
 	s.loop.packets.releasePacket(delivered.copied)
+}
+
+func (s *session) deliverMedia(delivered *arrival) {
+	if media := &delivered.media; media.IsReplay() && !delivered.isLinkDuplicate && media.SourceID != 0 {
+		if stream := s.findStream(&media.Packet); stream != nil {
+			stream.RecordReplay(s.now, media.TransportID)
+		}
+	}
+	s.engine.HandleAuthenticatedPacket(s.now, &delivered.media)
 }
 
 // discardArrivals empties the queue and recycles its array.

@@ -126,6 +126,7 @@ func (s *session) observeTransport(now time.Duration, transport client.Transport
 		s.isMovePlanned = false
 		s.setPaused(now, false)
 	case client.TransportConnected:
+		s.writeRecord(&history.TransportConnected{At: now})
 		s.resumeCapture(now)
 	case client.TransportClosed:
 		if !s.isLeaving {

@@ -86,6 +86,7 @@ func (s *session) capturePicture(now time.Duration) {
 	if picture, isEncoded := s.encoder.PublishPicture(now, s.engine); isEncoded {
 		s.writeRecord(&history.SentPicture{
 			Number: picture.Number, CapturedAt: picture.CaptureTime, IsKeyframe: picture.Keyframe, LayerCount: uint8(picture.LayerCount),
+			BaseBytes: uint32(picture.LayerBytes[0]),
 		})
 	}
 	s.nextCaptureTime += s.loop.plan.Scenario.Media.GetFrameInterval()

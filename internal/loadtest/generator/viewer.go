@@ -25,8 +25,9 @@ type viewer struct {
 	announcedSpeaker uint32
 	streams          map[signaling.SourceID]*history.StreamRecorder
 	// slotStreams caches the entry of streams for the latest source of each slot.
-	slotStreams []slotStream
-	transports  []transportView
+	slotStreams   []slotStream
+	transports    []transportView
+	receivedBytes history.ReceivedBytes
 }
 
 type slotStream struct {
@@ -150,6 +151,9 @@ func (s *session) flushStreams() {
 	for _, stream := range s.streams {
 		stream.Flush()
 	}
+	if s.receivedBytes != (history.ReceivedBytes{}) {
+		s.writeRecord(&s.receivedBytes)
+	}
 }
 
 // getSenderSequence returns a packet's rank in its sender's output. It comes from the payload, so
@@ -160,6 +164,11 @@ func getSenderSequence(stamp synthetic.Stamp) uint64 {
 
 // ObserveArrival implements client.Observer.
 func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
+	if packet.Retransmission {
+		s.receivedBytes.RepairBytes += int64(packet.DatagramBytes)
+	} else {
+		s.receivedBytes.MediaBytes += int64(packet.DatagramBytes)
+	}
 	stamp, isSynthetic := synthetic.ParseStamp(packet.Data)
 	if stream := s.findStream(packet); stream != nil && isSynthetic {
 		stream.RecordArrival(history.Arrival{

@@ -13,7 +13,9 @@ type codec struct {
 	// buffer grows while encoding and is consumed while decoding.
 	buffer     []byte
 	isDecoding bool
-	err        error
+	// isFormat1 omits the fields that format version 2 added.
+	isFormat1 bool
+	err       error
 }
 
 type integer interface {

@@ -5,21 +5,27 @@ import "github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 // Session holds the records of one participant-session. Each list is in the order of writing.
 type Session struct {
 	*scenario.Session
-	Attempts         []Attempt
-	Connections      []Connection
-	Evictions        []Eviction
-	RosterViews      []RosterView
-	AssignmentViews  []AssignmentView
-	OpenedTransports []TransportOpened
-	ClosedTransports []TransportClosed
-	Subscriptions    []Subscription
-	Suspensions      []Suspension
-	SentPictures     []SentPicture
-	DeliveredRuns    []DeliveredRun
-	WireRuns         []WireRun
-	LinkSamples      []LinkSample
+	Attempts            []Attempt
+	Connections         []Connection
+	Evictions           []Eviction
+	RosterViews         []RosterView
+	AssignmentViews     []AssignmentView
+	OpenedTransports    []TransportOpened
+	ClosedTransports    []TransportClosed
+	Subscriptions       []Subscription
+	Suspensions         []Suspension
+	SentPictures        []SentPicture
+	DeliveredRuns       []DeliveredRun
+	WireRuns            []WireRun
+	LinkSamples         []LinkSample
+	ConnectedTransports []TransportConnected
+	LinkSaturations     []LinkSaturation
+	Duplicates          []Duplicates
 	// Pictures has the received pictures of each source.
 	Pictures map[SessionID][]ReceivedPicture
+	// Audio has the received audio frames of each source.
+	Audio         map[SessionID][]AudioFrame
+	ReceivedBytes ReceivedBytes
 }
 
 // Meeting holds the records of one meeting.
@@ -43,6 +49,9 @@ type Run struct {
 	MachineDelays  map[string]*Histogram
 	OverflowEvents []OverflowEvent
 	HarnessErrors  []HarnessError
+	// IsFormat1 means that the history predates the records of audio frames, base layer sizes, link
+	// saturation, duplicates and repair.
+	IsFormat1 bool
 }
 
 // NewMeeting returns a meeting that has no records.
@@ -50,7 +59,7 @@ func NewMeeting(planned *scenario.Meeting) *Meeting {
 	meeting := &Meeting{Meeting: planned}
 	for _, member := range planned.Members {
 		for _, session := range member.Sessions {
-			meeting.Sessions = append(meeting.Sessions, &Session{Session: session, Pictures: map[SessionID][]ReceivedPicture{}})
+			meeting.Sessions = append(meeting.Sessions, &Session{Session: session, Pictures: map[SessionID][]ReceivedPicture{}, Audio: map[SessionID][]AudioFrame{}})
 		}
 	}
 	return meeting
@@ -69,6 +78,17 @@ func (r *ReceivedPictures) addToSession(s *Session) {
 	s.Pictures[r.Source] = append(s.Pictures[r.Source], r.Pictures...)
 }
 
+func (r *ReceivedAudio) addToSession(s *Session) {
+	s.Audio[r.Source] = append(s.Audio[r.Source], r.Frames...)
+}
+
+func (r *TransportConnected) addToSession(s *Session) {
+	s.ConnectedTransports = append(s.ConnectedTransports, *r)
+}
+
+func (r *LinkSaturation) addToSession(s *Session) { s.LinkSaturations = append(s.LinkSaturations, *r) }
+func (r *Duplicates) addToSession(s *Session)     { s.Duplicates = append(s.Duplicates, *r) }
+func (r *ReceivedBytes) addToSession(s *Session)  { s.ReceivedBytes = *r }
 func (r *Attempt) addToSession(s *Session)        { s.Attempts = append(s.Attempts, *r) }
 func (r *Connection) addToSession(s *Session)     { s.Connections = append(s.Connections, *r) }
 func (r *Eviction) addToSession(s *Session)       { s.Evictions = append(s.Evictions, *r) }

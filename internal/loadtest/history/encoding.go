@@ -1,6 +1,11 @@
 package history
 
-import "github.com/galewood-learning/galemeet/api/signaling"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
 
 // record is one entry of a history file.
 type record interface {
@@ -37,60 +42,75 @@ const (
 	kindGeneratorSample
 	kindOverflowEvent
 	kindHarnessError
+	kindTransportConnected
+	kindLinkSaturation
+	kindReceivedAudio
+	kindDuplicates
+	kindReceivedBytes
 	kindCount
 )
 
 var recordConstructors = [kindCount]func() record{
-	kindAttempt:          func() record { return new(Attempt) },
-	kindConnection:       func() record { return new(Connection) },
-	kindEviction:         func() record { return new(Eviction) },
-	kindRosterView:       func() record { return new(RosterView) },
-	kindAssignmentView:   func() record { return new(AssignmentView) },
-	kindTransportOpened:  func() record { return new(TransportOpened) },
-	kindTransportClosed:  func() record { return new(TransportClosed) },
-	kindSubscription:     func() record { return new(Subscription) },
-	kindSuspension:       func() record { return new(Suspension) },
-	kindSentPicture:      func() record { return new(SentPicture) },
-	kindReceivedPictures: func() record { return new(ReceivedPictures) },
-	kindDeliveredRun:     func() record { return new(DeliveredRun) },
-	kindWireRun:          func() record { return new(WireRun) },
-	kindLinkSample:       func() record { return new(LinkSample) },
-	kindStoredAssignment: func() record { return new(StoredAssignment) },
-	kindStoredRoster:     func() record { return new(StoredRoster) },
-	kindNode:             func() record { return new(Node) },
-	kindNodeSample:       func() record { return new(NodeSample) },
-	kindFault:            func() record { return new(Fault) },
-	kindEgressSample:     func() record { return new(EgressSample) },
-	kindSharedLinkSample: func() record { return new(SharedLinkSample) },
-	kindGeneratorSample:  func() record { return new(GeneratorSample) },
-	kindOverflowEvent:    func() record { return new(OverflowEvent) },
-	kindHarnessError:     func() record { return new(HarnessError) },
+	kindAttempt:            func() record { return new(Attempt) },
+	kindConnection:         func() record { return new(Connection) },
+	kindEviction:           func() record { return new(Eviction) },
+	kindRosterView:         func() record { return new(RosterView) },
+	kindAssignmentView:     func() record { return new(AssignmentView) },
+	kindTransportOpened:    func() record { return new(TransportOpened) },
+	kindTransportClosed:    func() record { return new(TransportClosed) },
+	kindSubscription:       func() record { return new(Subscription) },
+	kindSuspension:         func() record { return new(Suspension) },
+	kindSentPicture:        func() record { return new(SentPicture) },
+	kindReceivedPictures:   func() record { return new(ReceivedPictures) },
+	kindDeliveredRun:       func() record { return new(DeliveredRun) },
+	kindWireRun:            func() record { return new(WireRun) },
+	kindLinkSample:         func() record { return new(LinkSample) },
+	kindStoredAssignment:   func() record { return new(StoredAssignment) },
+	kindStoredRoster:       func() record { return new(StoredRoster) },
+	kindNode:               func() record { return new(Node) },
+	kindNodeSample:         func() record { return new(NodeSample) },
+	kindFault:              func() record { return new(Fault) },
+	kindEgressSample:       func() record { return new(EgressSample) },
+	kindSharedLinkSample:   func() record { return new(SharedLinkSample) },
+	kindGeneratorSample:    func() record { return new(GeneratorSample) },
+	kindOverflowEvent:      func() record { return new(OverflowEvent) },
+	kindHarnessError:       func() record { return new(HarnessError) },
+	kindTransportConnected: func() record { return new(TransportConnected) },
+	kindLinkSaturation:     func() record { return new(LinkSaturation) },
+	kindReceivedAudio:      func() record { return new(ReceivedAudio) },
+	kindDuplicates:         func() record { return new(Duplicates) },
+	kindReceivedBytes:      func() record { return new(ReceivedBytes) },
 }
 
-func (*Attempt) getKind() recordKind          { return kindAttempt }
-func (*Connection) getKind() recordKind       { return kindConnection }
-func (*Eviction) getKind() recordKind         { return kindEviction }
-func (*RosterView) getKind() recordKind       { return kindRosterView }
-func (*AssignmentView) getKind() recordKind   { return kindAssignmentView }
-func (*TransportOpened) getKind() recordKind  { return kindTransportOpened }
-func (*TransportClosed) getKind() recordKind  { return kindTransportClosed }
-func (*Subscription) getKind() recordKind     { return kindSubscription }
-func (*Suspension) getKind() recordKind       { return kindSuspension }
-func (*SentPicture) getKind() recordKind      { return kindSentPicture }
-func (*ReceivedPictures) getKind() recordKind { return kindReceivedPictures }
-func (*DeliveredRun) getKind() recordKind     { return kindDeliveredRun }
-func (*WireRun) getKind() recordKind          { return kindWireRun }
-func (*LinkSample) getKind() recordKind       { return kindLinkSample }
-func (*StoredAssignment) getKind() recordKind { return kindStoredAssignment }
-func (*StoredRoster) getKind() recordKind     { return kindStoredRoster }
-func (*Node) getKind() recordKind             { return kindNode }
-func (*NodeSample) getKind() recordKind       { return kindNodeSample }
-func (*Fault) getKind() recordKind            { return kindFault }
-func (*EgressSample) getKind() recordKind     { return kindEgressSample }
-func (*SharedLinkSample) getKind() recordKind { return kindSharedLinkSample }
-func (*GeneratorSample) getKind() recordKind  { return kindGeneratorSample }
-func (*OverflowEvent) getKind() recordKind    { return kindOverflowEvent }
-func (*HarnessError) getKind() recordKind     { return kindHarnessError }
+func (*Attempt) getKind() recordKind            { return kindAttempt }
+func (*Connection) getKind() recordKind         { return kindConnection }
+func (*Eviction) getKind() recordKind           { return kindEviction }
+func (*RosterView) getKind() recordKind         { return kindRosterView }
+func (*AssignmentView) getKind() recordKind     { return kindAssignmentView }
+func (*TransportOpened) getKind() recordKind    { return kindTransportOpened }
+func (*TransportClosed) getKind() recordKind    { return kindTransportClosed }
+func (*Subscription) getKind() recordKind       { return kindSubscription }
+func (*Suspension) getKind() recordKind         { return kindSuspension }
+func (*SentPicture) getKind() recordKind        { return kindSentPicture }
+func (*ReceivedPictures) getKind() recordKind   { return kindReceivedPictures }
+func (*DeliveredRun) getKind() recordKind       { return kindDeliveredRun }
+func (*WireRun) getKind() recordKind            { return kindWireRun }
+func (*LinkSample) getKind() recordKind         { return kindLinkSample }
+func (*StoredAssignment) getKind() recordKind   { return kindStoredAssignment }
+func (*StoredRoster) getKind() recordKind       { return kindStoredRoster }
+func (*Node) getKind() recordKind               { return kindNode }
+func (*NodeSample) getKind() recordKind         { return kindNodeSample }
+func (*Fault) getKind() recordKind              { return kindFault }
+func (*EgressSample) getKind() recordKind       { return kindEgressSample }
+func (*SharedLinkSample) getKind() recordKind   { return kindSharedLinkSample }
+func (*GeneratorSample) getKind() recordKind    { return kindGeneratorSample }
+func (*OverflowEvent) getKind() recordKind      { return kindOverflowEvent }
+func (*HarnessError) getKind() recordKind       { return kindHarnessError }
+func (*TransportConnected) getKind() recordKind { return kindTransportConnected }
+func (*LinkSaturation) getKind() recordKind     { return kindLinkSaturation }
+func (*ReceivedAudio) getKind() recordKind      { return kindReceivedAudio }
+func (*Duplicates) getKind() recordKind         { return kindDuplicates }
+func (*ReceivedBytes) getKind() recordKind      { return kindReceivedBytes }
 
 func (r *Attempt) codeFields(c *codec) {
 	codeInteger(c, &r.Operation)
@@ -158,6 +178,9 @@ func (r *SentPicture) codeFields(c *codec) {
 	c.codeTime(&r.CapturedAt)
 	c.codeFlags(&r.IsKeyframe)
 	codeInteger(c, &r.LayerCount)
+	if !c.isFormat1 {
+		codeInteger(c, &r.BaseBytes)
+	}
 }
 
 func (r *ReceivedPictures) codeFields(c *codec) {
@@ -187,6 +210,34 @@ func (r *LinkSample) codeFields(c *codec) {
 	c.codeTime(&r.End)
 	codeLinkCounters(c, &r.Downlink)
 	codeLinkCounters(c, &r.Uplink)
+}
+
+func (r *TransportConnected) codeFields(c *codec) { c.codeTime(&r.At) }
+
+func (r *LinkSaturation) codeFields(c *codec) { c.codeTime(&r.At) }
+
+func (r *ReceivedAudio) codeFields(c *codec) {
+	codeInteger(c, &r.Source)
+	var previous time.Duration
+	codeList(c, &r.Frames, func(c *codec, frame *AudioFrame) {
+		c.codeTimeDelta(&frame.CapturedAt, previous+scenario.AudioFrameInterval)
+		c.codeTimeDelta(&frame.ArrivedAt, frame.CapturedAt)
+		previous = frame.CapturedAt
+	})
+}
+
+func (r *Duplicates) codeFields(c *codec) {
+	codeInteger(c, &r.Source)
+	c.codeFlags(&r.IsAudio)
+	c.codeTime(&r.At)
+	codeInteger(c, &r.TransportID)
+	codeInteger(c, &r.ReplayCount)
+	codeInteger(c, &r.OverlapCount)
+}
+
+func (r *ReceivedBytes) codeFields(c *codec) {
+	codeInteger(c, &r.MediaBytes)
+	codeInteger(c, &r.RepairBytes)
 }
 
 func (r *StoredAssignment) codeFields(c *codec) {

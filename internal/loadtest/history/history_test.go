@@ -211,8 +211,8 @@ func FuzzDecodeRecords(f *testing.F) {
 		f.Add([]byte{kind, 0, 1, 2, 1, 0, 0, 0, 0, 0, 0, 0})
 	}
 	f.Fuzz(func(_ *testing.T, records []byte) {
-		_ = decodeRecords(records, &Run{}, nil)
-		_ = decodeRecords(records, nil, NewMeeting(plan.Meetings[0]))
+		_ = new(Reader).decodeRecords(records, &Run{}, nil)
+		_ = new(Reader).decodeRecords(records, nil, NewMeeting(plan.Meetings[0]))
 	})
 }
 
@@ -256,4 +256,44 @@ func TestSchedulingDelaysAreGroupedByMachine(t *testing.T) {
 	require.Len(t, run.MachineDelays, 2)
 	require.EqualValues(t, 2, run.MachineDelays["a"].GetCount())
 	require.Equal(t, 30*time.Microsecond, run.MachineDelays["b"].GetPercentile(99))
+}
+
+func TestRecorderCountsReplaysAndOverlapOfTransports(t *testing.T) {
+	directory, plan, writer := createHistory(t)
+	recorder := writer.NewStreamRecorder(plan.Sessions[0], Stream{Source: 1})
+	for index, arrival := range []Arrival{
+		{TransportID: 1, Sequence: 10, IsAccepted: true},
+		{TransportID: 2, Sequence: 12, IsAccepted: true},
+		// The old transport's last packet is late, but no duplicate.
+		{TransportID: 1, Sequence: 11, IsAccepted: true},
+		{TransportID: 1, Sequence: 12, IsAccepted: true},
+		{TransportID: 2, Sequence: 13, IsAccepted: true},
+		{TransportID: 1, Sequence: 13},
+		{TransportID: 2, Sequence: 11, IsAccepted: true, IsRetransmission: true},
+	} {
+		arrival.SendIndex = uint64(index)
+		recorder.RecordArrival(arrival)
+	}
+	recorder.RecordReplay(0, 2)
+	recorder.Flush()
+	require.NoError(t, writer.Close())
+	require.Equal(t, []Duplicates{
+		{Stream: Stream{Source: 1}, TransportID: 1, OverlapCount: 1}, {Stream: Stream{Source: 1}, TransportID: 2, ReplayCount: 1},
+	}, readMeeting(t, directory, 0).Sessions[0].Duplicates)
+}
+
+func TestFormat1HistoryOpens(t *testing.T) {
+	directory, plan, writer := createHistory(t)
+	writer.shards[0] = &codec{isFormat1: true}
+	writer.WriteSession(plan.Sessions[0], &SentPicture{Number: 7, LayerCount: 3, BaseBytes: 600})
+	require.NoError(t, writer.Close())
+	path := filepath.Join(directory, "first"+fileExtension)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	copy(content, format1Magic)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.Equal(t, []SentPicture{{Number: 7, LayerCount: 3}}, readMeeting(t, directory, 0).Sessions[0].SentPictures)
+	run, err := openHistory(t, directory).ReadRun()
+	require.NoError(t, err)
+	require.True(t, run.IsFormat1)
 }

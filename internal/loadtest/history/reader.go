@@ -20,8 +20,9 @@ type Reader struct {
 	// IncompleteFiles names the files whose Writer was not closed. They lack their last records.
 	IncompleteFiles []string
 
-	files  []*os.File
-	blocks map[uint32][]block
+	files     []*os.File
+	blocks    map[uint32][]block
+	isFormat1 bool
 }
 
 type block struct {
@@ -67,8 +68,14 @@ func (r *Reader) indexFile(path string) error {
 		return fmt.Errorf("open history file: %w", err)
 	}
 	magic := make([]byte, min(int64(len(fileMagic)), information.Size()))
-	if _, err := file.ReadAt(magic, 0); err != nil || !strings.HasPrefix(fileMagic, string(magic)) {
-		return fmt.Errorf("%s is not a history file of format version %s", path, formatVersion)
+	_, err = file.ReadAt(magic, 0)
+	r.isFormat1 = r.isFormat1 || string(magic) == format1Magic
+	expectedMagic := fileMagic
+	if r.isFormat1 {
+		expectedMagic = format1Magic
+	}
+	if err != nil || !strings.HasPrefix(expectedMagic, string(magic)) {
+		return fmt.Errorf("%s is not a history file of format version 1 or %s, or the directory mixes both", path, formatVersion)
 	}
 	var header [blockHeaderBytes]byte
 	for offset := int64(len(fileMagic)); offset+blockHeaderBytes <= information.Size(); {
@@ -93,10 +100,10 @@ func (r *Reader) indexFile(path string) error {
 
 // ReadRun returns the records that belong to no meeting.
 func (r *Reader) ReadRun() (*Run, error) {
-	run := &Run{}
+	run := &Run{IsFormat1: r.isFormat1}
 	return run, r.readShard(runShard, func(fileName string, records []byte) error {
 		firstIndex := len(run.GeneratorSamples)
-		err := decodeRecords(records, run, nil)
+		err := r.decodeRecords(records, run, nil)
 		if machine, _, isFound := strings.Cut(filepath.Base(fileName), WorkerNameSeparator); isFound {
 			run.addMachineDelays(machine, run.GeneratorSamples[firstIndex:])
 		}
@@ -107,7 +114,7 @@ func (r *Reader) ReadRun() (*Run, error) {
 // ReadMeeting returns the records of one meeting of r.Plan, from all files.
 func (r *Reader) ReadMeeting(planned *scenario.Meeting) (*Meeting, error) {
 	meeting := NewMeeting(planned)
-	return meeting, r.readShard(uint32(planned.Index), func(_ string, records []byte) error { return decodeRecords(records, nil, meeting) })
+	return meeting, r.readShard(uint32(planned.Index), func(_ string, records []byte) error { return r.decodeRecords(records, nil, meeting) })
 }
 
 func (r *Reader) readShard(shard uint32, decode func(fileName string, records []byte) error) error {
@@ -129,8 +136,8 @@ func (r *Reader) readShard(shard uint32, decode func(fileName string, records []
 }
 
 // decodeRecords adds the records of one block to run or to meeting; the other one is nil.
-func decodeRecords(records []byte, run *Run, meeting *Meeting) error {
-	c := &codec{buffer: records, isDecoding: true}
+func (r *Reader) decodeRecords(records []byte, run *Run, meeting *Meeting) error {
+	c := &codec{buffer: records, isDecoding: true, isFormat1: r.isFormat1}
 	for len(c.buffer) > 0 {
 		kind := c.codeVarint(0)
 		if kind >= uint64(kindCount) {

@@ -10,6 +10,7 @@ import (
 const (
 	// pictureBatchSize spreads a record's header over about one second of video.
 	pictureBatchSize = 32
+	audioBatchSize   = scenario.AudioPacketsPerSecond
 	// maxRunDuration limits a run, so that a violation can be located in time.
 	maxRunDuration = 2 * time.Second
 )
@@ -22,6 +23,7 @@ type StreamRecorder struct {
 	viewer    *scenario.Session
 	delivered DeliveredRun
 	pictures  ReceivedPictures
+	audio     ReceivedAudio
 	// wires has one entry for each transport on which the stream has arrived.
 	wires []wireState
 }
@@ -31,6 +33,10 @@ type wireState struct {
 	hasPackets bool
 	// nextSendIndex is one above the highest Arrival.SendIndex so far.
 	nextSendIndex uint64
+	// firstAccepted and endAccepted bound the sequence numbers of the accepted first transmissions.
+	firstAccepted, endAccepted uint64
+	// duplicates is nil while there are none to write.
+	duplicates *Duplicates
 }
 
 // Arrival is one authenticated media packet, as seen before the client's filter.
@@ -55,6 +61,7 @@ func (w *Writer) NewStreamRecorder(viewer *scenario.Session, stream Stream) *Str
 		writer: w, viewer: viewer,
 		delivered: DeliveredRun{Stream: stream},
 		pictures:  ReceivedPictures{Source: stream.Source},
+		audio:     ReceivedAudio{Source: stream.Source},
 	}
 }
 
@@ -92,8 +99,55 @@ func (r *StreamRecorder) RecordArrival(arrival Arrival) {
 		wire.nextSendIndex = arrival.SendIndex + 1
 	}
 	wire.run.LatestCapture = max(wire.run.LatestCapture, arrival.CapturedAt)
-	if arrival.IsAccepted {
-		wire.run.LastAcceptedAt = arrival.At
+	if !arrival.IsAccepted {
+		return
+	}
+	wire.run.LastAcceptedAt = arrival.At
+	if isOrdered {
+		r.checkOverlap(wire, arrival)
+	}
+	if r.delivered.IsAudio {
+		r.RecordAudio(AudioFrame{arrival.CapturedAt, arrival.At})
+	}
+}
+
+// checkOverlap counts a first transmission that lies within what another transport has carried.
+func (r *StreamRecorder) checkOverlap(wire *wireState, arrival Arrival) {
+	if wire.endAccepted == 0 {
+		wire.firstAccepted = arrival.Sequence
+	}
+	wire.endAccepted = max(wire.endAccepted, arrival.Sequence+1)
+	for index := range r.wires {
+		if other := &r.wires[index]; other != wire && other.firstAccepted <= arrival.Sequence && arrival.Sequence < other.endAccepted {
+			wire.ensureDuplicates(arrival.At).OverlapCount++
+			return
+		}
+	}
+}
+
+// RecordReplay records a packet that SRTP's replay filter discarded.
+func (r *StreamRecorder) RecordReplay(at time.Duration, transportID uint16) {
+	r.findWire(transportID).ensureDuplicates(at).ReplayCount++
+}
+
+func (w *wireState) ensureDuplicates(at time.Duration) *Duplicates {
+	if w.duplicates == nil {
+		w.duplicates = &Duplicates{Stream: w.run.Stream, At: at, TransportID: w.run.TransportID}
+	}
+	return w.duplicates
+}
+
+// RecordAudio records an audio frame. RecordArrival does so for each one that the client accepts.
+func (r *StreamRecorder) RecordAudio(frame AudioFrame) {
+	if r.audio.Frames = append(r.audio.Frames, frame); len(r.audio.Frames) == audioBatchSize {
+		r.flushAudio()
+	}
+}
+
+func (r *StreamRecorder) flushAudio() {
+	if len(r.audio.Frames) > 0 {
+		r.writer.WriteSession(r.viewer, &r.audio)
+		r.audio.Frames = r.audio.Frames[:0]
 	}
 }
 
@@ -132,9 +186,14 @@ func (r *StreamRecorder) Flush() {
 	}
 	r.flushDelivered()
 	r.flushPictures()
+	r.flushAudio()
 }
 
 func (r *StreamRecorder) flushWire(wire *wireState) {
+	if wire.duplicates != nil {
+		r.writer.WriteSession(r.viewer, wire.duplicates)
+		wire.duplicates = nil
+	}
 	if wire.hasPackets {
 		r.writer.WriteSession(r.viewer, &wire.run)
 		wire.hasPackets, wire.run = false, WireRun{Stream: wire.run.Stream, TransportID: wire.run.TransportID}

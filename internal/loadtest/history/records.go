@@ -151,6 +151,9 @@ type TransportOpened struct {
 	IsPlanned bool
 }
 
+// TransportConnected records that a transport's handshake has completed.
+type TransportConnected struct{ At time.Duration }
+
 // TransportClosed records that the client stopped using a transport before its session ended.
 type TransportClosed struct {
 	At          time.Duration
@@ -183,6 +186,8 @@ type SentPicture struct {
 	CapturedAt time.Duration
 	IsKeyframe bool
 	LayerCount uint8
+	// BaseBytes is the payload size of layer 0.
+	BaseBytes uint32
 }
 
 // ReceivedPicture is one picture of which the viewer received a complete set of packets: all of
@@ -204,6 +209,15 @@ type ReceivedPicture struct {
 type ReceivedPictures struct {
 	Source   SessionID
 	Pictures []ReceivedPicture
+}
+
+// AudioFrame is one audio frame that arrived, or that the client recovered from a later packet.
+type AudioFrame struct{ CapturedAt, ArrivedAt time.Duration }
+
+// ReceivedAudio is a batch of one source's audio frames, in order of arrival. A frame can repeat.
+type ReceivedAudio struct {
+	Source SessionID
+	Frames []AudioFrame
 }
 
 // Stream is the camera or the microphone of one session.
@@ -240,6 +254,28 @@ type WireRun struct {
 	// LastAcceptedAt is the arrival time of the last packet that the filter accepted, or 0.
 	LastAcceptedAt time.Duration
 }
+
+// Duplicates counts the packets of one stream that arrived a second time, on one transport and within
+// about 2 s from At. The emulated link's own duplicates are left out.
+type Duplicates struct {
+	Stream
+	At          time.Duration
+	TransportID uint16
+	// ReplayCount is the packets that SRTP's replay filter discarded.
+	ReplayCount int
+	// OverlapCount is the first transmissions within the range that the client accepted on another transport.
+	OverlapCount int
+}
+
+// ReceivedBytes sums the media datagrams of a whole session. Padding does not count.
+type ReceivedBytes struct {
+	// MediaBytes is the first transmissions, and RepairBytes the retransmissions and the redundancy.
+	MediaBytes, RepairBytes int64
+}
+
+// LinkSaturation records the first packet that a downlink with a token bucket delayed or dropped
+// after a change of its parameters.
+type LinkSaturation struct{ At time.Duration }
 
 // LinkSample counts the media-path packets of the session's access link during about one second.
 // A sample may be omitted if the session does not publish and nothing was lost, dropped or queued.

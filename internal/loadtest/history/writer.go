@@ -17,7 +17,8 @@ import (
 // the records, each a little-endian uint32) and the records of one shard: a meeting's index, or
 // runShard. Close appends an empty block of endShard, so a reader can tell a complete file.
 const (
-	formatVersion    = "1"
+	formatVersion    = "2"
+	format1Magic     = "galemeet history 1\n"
 	fileMagic        = "galemeet history " + formatVersion + "\n"
 	fileExtension    = ".history"
 	blockHeaderBytes = 12

@@ -76,3 +76,20 @@ func (t *Trace) getOpportunityTime(index int64) time.Duration {
 	count := int64(len(t.opportunities))
 	return time.Duration(index/count)*t.getPeriod() + t.opportunities[index%count]
 }
+
+// ListGaps returns the bounds of each pause of at least minDuration between two opportunities that
+// overlaps [start, end).
+func (t *Trace) ListGaps(start, end, minDuration time.Duration) (gaps [][2]time.Duration) {
+	index, previous := t.countOpportunitiesBefore(start), time.Duration(0)
+	if index > 0 {
+		previous = t.getOpportunityTime(index - 1)
+	}
+	for ; previous < end; index++ {
+		next := t.getOpportunityTime(index)
+		if next-previous >= minDuration {
+			gaps = append(gaps, [2]time.Duration{previous, next})
+		}
+		previous = next
+	}
+	return gaps
+}

@@ -81,6 +81,9 @@ func Evaluate(directory string) (*Report, error) {
 		Invalidities: checks.ListInvalidities(summary), Metrics: summary.Metrics, Checks: checks.Results[:],
 		Diagnosis: diagnoseRun(summary), plan: plan, faults: scorer.Faults, summary: summary, isIncomplete: len(reader.IncompleteFiles) > 0,
 	}
+	if scorer.Run.IsFormat1 {
+		r.Notes = append(r.Notes, "the history has format version 1, so audio, repair and duplicates before the client's filters are not judged")
+	}
 	for _, name := range reader.IncompleteFiles {
 		r.Invalidities = append(r.Invalidities, fmt.Sprintf("the history file %s is incomplete", name))
 	}

@@ -12,6 +12,8 @@ const (
 	PacketOverheadBytes = 20 + 8 + rtpOverheadBytes
 	// AudioPacketsPerSecond is the packet rate of the current speaker's audio.
 	AudioPacketsPerSecond = 50
+	// AudioFrameInterval is the duration of one audio packet.
+	AudioFrameInterval = time.Second / AudioPacketsPerSecond
 )
 
 // GetFrameInterval returns the time between two captured pictures.

@@ -8,12 +8,20 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
+// rampStep is the resolution of the fair share while a shared link's capacity falls.
+const rampStep = 100 * time.Millisecond
+
 // accessLink is the scheduled capacity of one participant's link. An outage has capacity 0.
 type accessLink struct {
 	// physicalKbps is the downlink rate, and downlinkKbps its fair share beside cross traffic.
+	// On a trace they are the means of each second.
 	physicalKbps, downlinkKbps, uplinkKbps stepFunction
 	// oneWayDelay is half the base RTT, in nanoseconds.
 	oneWayDelay stepFunction
+	// traceFalls are the sustained changes of a trace.
+	traceFalls []capacityChange
+	// reductions has an interval of zero length for each reduction of the downlink's capacity.
+	reductions []interval
 	// shared is nil unless the downlink passes a provider's shared link.
 	shared *sharedLink
 }
@@ -25,25 +33,35 @@ func (s *Scorer) newAccessLink(participant *scenario.Participant) *accessLink {
 		if index+1 < len(participant.LinkPhases) {
 			period.End = participant.LinkPhases[index+1].Start
 		}
-		// A link that fails in one direction carries no feedback for the other.
-		isOut := IsOutage(phase.Link)
-		for start := period.Start; start < period.End; start += time.Second {
-			kbps := phase.DownlinkKbps
-			if isOut {
-				kbps, phase.UplinkKbps = 0, 0
-			} else if phase.Trace != nil {
-				kbps = phase.Trace.GetKbpsBetween(start, start+time.Second)
-			}
-			link.physicalKbps = link.physicalKbps.appendStep(start, kbps)
-			link.downlinkKbps = link.downlinkKbps.appendStep(start, kbps/float64(1+phase.CrossTrafficFlowCount))
-			if phase.Trace == nil {
-				break
-			}
+		switch {
+		case IsOutage(phase.Link):
+			// A link that fails in one direction carries no feedback for the other.
+			phase.UplinkKbps = 0
+			link.appendDownlinkStep(phase.Start, 0, phase.Link)
+		case phase.Trace != nil:
+			link.appendTrace(participant, period, phase.Link)
+		default:
+			link.appendDownlinkStep(phase.Start, phase.DownlinkKbps, phase.Link)
 		}
 		link.uplinkKbps = link.uplinkKbps.appendStep(phase.Start, phase.UplinkKbps)
 		link.oneWayDelay = link.oneWayDelay.appendStep(phase.Start, float64(phase.RTT/2))
 	}
+	link.reductions = slices.DeleteFunc(link.downlinkKbps.listReductions(), func(reduction interval) bool {
+		return isTraceStep(participant, reduction.Start) && link.downlinkKbps.getValue(reduction.Start) > 0
+	})
+	for _, fall := range link.traceFalls {
+		link.reductions = append(link.reductions, makeInterval(fall.Start, fall.Start))
+	}
 	return link
+}
+
+func (l *accessLink) appendDownlinkStep(at time.Duration, kbps float64, parameters scenario.Link) {
+	l.physicalKbps = l.physicalKbps.appendStep(at, kbps)
+	l.downlinkKbps = l.downlinkKbps.appendStep(at, divideAmongFlows(kbps, parameters))
+}
+
+func divideAmongFlows(kbps float64, parameters scenario.Link) float64 {
+	return kbps / float64(1+parameters.CrossTrafficFlowCount)
 }
 
 // IsOutage reports whether a link carries nothing in at least one direction.
@@ -60,14 +78,13 @@ func (l *accessLink) getLowestDownlinkKbps(at, window time.Duration) float64 {
 	return kbps
 }
 
-// listDisturbances returns the reductions of the uplink's capacity and the address changes. They
-// affect both what the participant sends and what it receives.
-func (l *accessLink) listDisturbances(participant *scenario.Participant) []interval {
-	disturbances := l.uplinkKbps.listReductions()
+// listAddressChanges returns an interval of zero length for each address change.
+func listAddressChanges(participant *scenario.Participant) []interval {
+	var changes []interval
 	for _, phase := range participant.Addresses[1:] {
-		disturbances = append(disturbances, makeInterval(phase.Start, phase.Start))
+		changes = append(changes, makeInterval(phase.Start, phase.Start))
 	}
-	return disturbances
+	return changes
 }
 
 // sharedLink is the schedule of one provider's shared downlink.
@@ -104,6 +121,9 @@ func (s *Scorer) newSharedLink(provider *scenario.Provider) *sharedLink {
 			}
 			link.changes = append(link.changes, sharedChange{makeInterval(previous.At, point.At), point.Value < previous.Value, duration})
 		}
+		for at := previous.At; at < min(point.At, duration) && point.Value < previous.Value; at += rampStep {
+			times = append(times, at)
+		}
 	}
 	for second := range s.GetSecondCount() {
 		times = append(times, time.Duration(second)*time.Second)
@@ -120,6 +140,16 @@ func (s *Scorer) newSharedLink(provider *scenario.Provider) *sharedLink {
 		link.demandKbps = link.demandKbps.appendStep(part.Start, demandKbps)
 	}
 	return link
+}
+
+// findNextRise returns the start of the first rising change after a time, or Never.
+func (l *sharedLink) findNextRise(after time.Duration) time.Duration {
+	for _, change := range l.changes {
+		if !change.isReduction && change.Start >= after {
+			return change.Start
+		}
+	}
+	return Never
 }
 
 // computeFairShare divides capacityKbps by max-min fairness. A member's claim is the capacity at

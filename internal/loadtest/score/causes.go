@@ -24,8 +24,9 @@ type UnexplainedFreeze struct {
 	Session history.SessionID
 	// Forwarders names those of the viewer and of the source.
 	Forwarders []string
-	// HasIndirectCause means that a fault, the feedback's links or a late generator can have caused
-	// the freeze. It then breaks the overload promise only if one of its forwarders was loaded.
+	// HasIndirectCause means that a fault, the feedback's links, an earlier impairment of the media's
+	// links or a late generator can have caused the freeze.
+	// It then breaks the overload promise only if one of its forwarders was loaded.
 	HasIndirectCause bool
 	// IsSuspended means that the forwarder announced the tile's suspension.
 	IsSuspended bool
@@ -39,7 +40,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			continue
 		}
 		source := v.meeting.findViewer(freeze.Source)
-		if v.isExplainedByLinks(v, source, source, freeze.Interval) ||
+		if v.isExplainedByLinks(v, source, source, freeze.Interval) || v.isExplainedBySubscription(freeze) ||
 			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }) {
 			continue
 		}
@@ -52,6 +53,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 		unexplained = append(unexplained, UnexplainedFreeze{
 			Freeze: freeze, Session: v.ID, Forwarders: forwarders, IsSuspended: v.isSuspended(source.ID, (freeze.Start+freeze.End)/2),
 			HasIndirectCause: v.isExplainedByLinks(source, v, source, freeze.Interval) || v.isExplainedByFault(freeze.Start) ||
+				v.isExplainedByLinks(v, source, source, makeInterval(v.findGapStart(freeze), freeze.End)) ||
 				v.meeting.generatorStalls.Overlaps(makeInterval(freeze.Start, freeze.Start+renderDeadline)),
 		})
 	}
@@ -79,6 +81,32 @@ func (v *viewer) isExplainedByLinks(receiver, sender, source *viewer, freeze int
 		}
 	}
 	return freeze.GetDuration() <= maxLossFreeze && hasSample(onset, func(counters history.LinkCounters) bool { return counters.LostPacketCount > 0 })
+}
+
+// findGapStart returns the capture time of the tile's last rendered picture before the freeze, which is
+// earlier than the freeze if an exclusion hides its start.
+func (v *viewer) findGapStart(freeze Freeze) time.Duration {
+	start := freeze.Start
+	for _, s := range v.findSpans(freeze.Start) {
+		if s.source.ID == freeze.Source {
+			start = s.Start
+		}
+	}
+	for _, current := range slices.Backward(v.pictures[freeze.Source].selectCaptured(makeInterval(start, freeze.Start+1))) {
+		if current.isRendered {
+			return current.capturedAt
+		}
+	}
+	return start
+}
+
+// isExplainedBySubscription reports whether the client itself dropped the tile while it followed a
+// scheduled change. That happens if it learns of a new camera before it learns of the new speaker.
+func (v *viewer) isExplainedBySubscription(freeze Freeze) bool {
+	return slices.ContainsFunc(v.Subscriptions, func(subscription history.Subscription) bool {
+		return freeze.Contains(subscription.At) && !slices.ContainsFunc(subscription.Tiles, func(tile history.Tile) bool { return tile.Source == freeze.Source }) &&
+			slices.ContainsFunc(v.meeting.changeTimes, func(at time.Duration) bool { return at <= subscription.At && freeze.End-changeExclusion <= at })
+	})
 }
 
 // isExplainedByFault reports whether a freeze that starts at a time can be the result of a fault on

@@ -81,6 +81,7 @@ func (t *Tally) addSession(v *viewer) {
 	}
 	if mode == scenario.MediaFull {
 		t.addDisruptions(v, &session)
+		t.addRepair(v)
 		t.UnexplainedFreezes = append(t.UnexplainedFreezes, v.listUnexplainedFreezes(freezes)...)
 		for _, freeze := range freezes {
 			if freeze.IsMain {

@@ -201,13 +201,22 @@ func (v *viewer) listExclusions(s *span) (forFreezes, forEnhancement intervals) 
 
 // listDisturbances returns the capacity reductions and address changes on the path from source.
 func (v *viewer) listDisturbances(source *viewer) []interval {
-	disturbances := slices.Concat(v.link.downlinkKbps.listReductions(), v.link.listDisturbances(v.Participant), source.link.listDisturbances(source.Participant))
+	return slices.Concat(v.listReductions(source), listAddressChanges(v.Participant), listAddressChanges(source.Participant))
+}
+
+// listReductions returns the times of the capacity reductions on the path from source. The viewer's
+// uplink counts, because it carries the feedback. A falling ramp counts where it changes the reference.
+func (v *viewer) listReductions(source *viewer) []interval {
+	reductions := slices.Concat(v.link.reductions, v.link.uplinkKbps.listReductions(), source.link.uplinkKbps.listReductions())
+	for _, change := range v.rampChanges {
+		reductions = append(reductions, makeInterval(change.Start, change.Start))
+	}
 	if v.link.shared != nil {
 		for _, change := range v.link.shared.changes {
-			if change.isReduction {
-				disturbances = append(disturbances, change.interval)
+			if change.isReduction && change.GetDuration() == 0 {
+				reductions = append(reductions, change.interval)
 			}
 		}
 	}
-	return disturbances
+	return reductions
 }

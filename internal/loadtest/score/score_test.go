@@ -22,6 +22,7 @@ const (
 	viewerID = 5
 
 	forwarderKill = "faults: [{at_s: 20, type: kill, target: forwarder_with_most_viewers}]\n"
+	ramp          = "link_changes: [{type: shared_capacity_curve, target: 'provider:only', kbps_per_active_member: [[10, 3000], [30, 1000]]}]"
 	promotion     = "events: [{at_s: 20.1, type: promote_viewer_to_speaker}]\n"
 )
 
@@ -38,6 +39,13 @@ func summarize(f *fixture) *Summary {
 
 func delayPictures(delay time.Duration) func(*history.ReceivedPicture) {
 	return func(picture *history.ReceivedPicture) { picture.CompletedAt += delay - historytest.PictureDelay }
+}
+
+func delayAudio(f *fixture, delay time.Duration) {
+	frames := f.GetSession(viewerID).Audio[0]
+	for index := range frames {
+		frames[index].ArrivedAt = frames[index].CapturedAt + delay
+	}
 }
 
 func TestFlawlessRunWithChurnAndLinkStepsIsSmooth(t *testing.T) {
@@ -104,6 +112,30 @@ func TestEachConditionOfSmoothness(t *testing.T) {
 			f.EditPictures(viewerID, 1, makePeriod(0, 41), delayPictures(171*time.Millisecond))
 		}, []Reason{ReasonMedianDelay}},
 		{"middle layer instead of the top one", "", func(f *fixture) { f.SetLayer(viewerID, 0, makePeriod(20, 41), 1) }, []Reason{ReasonLowEnhancement}},
+		{"top layer with half of its bytes", "", func(f *fixture) {
+			f.EditPictures(viewerID, 0, makePeriod(0, 41), func(picture *history.ReceivedPicture) { picture.PayloadBytes /= 2 })
+		}, []Reason{ReasonLowEnhancement}},
+		{"no audio", "", func(f *fixture) { f.DropAudio(viewerID, makePeriod(0, 41)) }, []Reason{ReasonMissingAudio}},
+		{"scenario without audio", "media: {audio_kbps: 0}", func(f *fixture) { f.DropAudio(viewerID, makePeriod(0, 41)) }, nil},
+		{"2.6% of the audio is lost", "", func(f *fixture) { f.DropAudio(viewerID, makePeriod(10, 11)) }, nil},
+		{"3.4% of the audio is lost, and the rest arrives twice", "", func(f *fixture) {
+			f.DropAudio(viewerID, makePeriod(10, 11.3))
+			audio := f.GetSession(viewerID).Audio
+			audio[0] = append(audio[0], audio[0]...)
+		}, []Reason{ReasonMissingAudio}},
+		{"audio arrives after 219 ms", "", func(f *fixture) { delayAudio(f, 219*time.Millisecond) }, nil},
+		{"audio arrives after 221 ms", "", func(f *fixture) { delayAudio(f, 221*time.Millisecond) }, []Reason{ReasonMissingAudio}},
+		{"audio is lost within 2 s of a reduction", slowLink, func(f *fixture) { f.DropAudio(viewerID, makePeriod(10, 12)) }, nil},
+		{"audio is lost in an outage", "link_changes: [{type: step, at_s: 10, hold_s: 10, downlink_kbps: 0}]", func(f *fixture) { f.DropAudio(viewerID, makePeriod(10, 20)) }, nil},
+		{"audio is lost while every tile is suspended", "link_changes: [{type: step, downlink_kbps: 150}]", func(f *fixture) {
+			f.DropAudio(viewerID, makePeriod(10, 20))
+		}, []Reason{ReasonMissingAudio}},
+		{"audio is lost within a fault exclusion", forwarderKill, func(f *fixture) {
+			f.InjectFault(0, historytest.FirstForwarder.Name)
+			f.DropAudio(viewerID, makePeriod(20, 23))
+		}, nil},
+		{"freeze on a ramp before the reference changes", ramp, func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(12, 12.5)) }, []Reason{ReasonMainFreezes}},
+		{"freeze on a ramp after the reference changes", ramp, func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(21, 22.5)) }, nil},
 		{"freeze within 2 s of a reduction", slowLink, func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(10, 12)) }, nil},
 		{"freeze after the exclusion of a reduction", slowLink, func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(10, 12.5)) }, []Reason{ReasonMainFreezes}},
 		{"tiles outside the reference for 5 s after a recovery", slowLink, func(f *fixture) { f.DropPictures(viewerID, 2, makePeriod(10, 25)) }, nil},

@@ -30,12 +30,16 @@ const (
 	minRenderedShare        = 0.95
 	maxMedianDelay          = 150 * time.Millisecond
 	minEnhancementRatio     = 0.8
+	audioDeadline           = 200 * time.Millisecond
+	minTimelyAudioShare     = 0.97
 
 	referenceCapacityShare = 0.85
 	referenceWindow        = 5 * time.Second
 
 	// changeExclusion follows a subscription change, a capacity reduction or an address change.
 	changeExclusion = 2 * time.Second
+	// audioStartExclusion follows the start of a speaker or of a connection.
+	audioStartExclusion = 300 * time.Millisecond
 	// The enhancement ratio has longer exclusions.
 	subscriptionEnhancementExclusion = 3 * time.Second
 	capacityEnhancementExclusion     = 5 * time.Second

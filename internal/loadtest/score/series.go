@@ -34,6 +34,16 @@ func (f stepFunction) findStep(at time.Duration) int {
 
 func (f stepFunction) getValue(at time.Duration) float64 { return f[f.findStep(at)].value }
 
+func (f stepFunction) hasStepAt(at time.Duration) bool { return f[f.findStep(at)].at == at }
+
+// findNextStepTime returns the time of the first step after at, or Never.
+func (f stepFunction) findNextStepTime(at time.Duration) time.Duration {
+	if next := f.findStep(at) + 1; next < len(f) {
+		return f[next].at
+	}
+	return Never
+}
+
 // getLowest returns the minimum from at-window to at.
 func (f stepFunction) getLowest(at, window time.Duration) float64 {
 	lowest := math.Inf(1)

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,13 +9,11 @@ import (
 )
 
 const (
-	// sustainedChange is how long a capacity must hold for its change to count.
-	sustainedChange = 4 * time.Second
 	// fitWindow is how long the layers must keep fitting, and the tiles rendering, after the
 	// picture that completes a downshift. It tells a fit from a pause between two bursts.
 	fitWindow = 500 * time.Millisecond
-	// maxSharedShift bounds the candidates kept per viewer. A later completion counts as never.
-	maxSharedShift = 10 * time.Second
+	// maxShiftSearch bounds a shift on a shared link or a trace. A later completion counts as never.
+	maxShiftSearch = 10 * time.Second
 	// reversalWindow is the longest time between two opposite switches that form a reversal.
 	reversalWindow = 10 * time.Second
 )
@@ -36,59 +35,83 @@ type Shift struct {
 // measureShifts returns the shifts for the viewer's own link, and the downshifts for a shared one.
 func (v *viewer) measureShifts() []Shift {
 	var shifts []Shift
-	steps := v.link.physicalKbps
-	for index := 1; index < len(steps); index++ {
-		hold := makeInterval(steps[index].at, v.End)
-		if index+1 < len(steps) {
-			hold.End = min(hold.End, steps[index+1].at)
-		}
-		shift, isCounted := v.newShift(hold.Start-1, hold)
-		if isCounted {
-			shift.Duration = v.findCompletion(shift, hold, steps[index].value)
+	for _, change := range v.listOwnChanges() {
+		shift, isCounted := v.newShift(&change)
+		switch {
+		case !isCounted:
+		case shift.IsDown:
+			if shift, isCounted = v.completeDownshift(shift, change); isCounted {
+				shifts = append(shifts, shift)
+			}
+		default:
+			times := v.listCandidateTimes(change.interval)
+			if index := slices.IndexFunc(times, v.reachesReference); index >= 0 {
+				shift.Duration = times[index] - shift.At
+			}
 			shifts = append(shifts, shift)
 		}
 	}
-	if v.link.shared != nil {
-		for _, change := range v.link.shared.changes {
-			hold := makeInterval(change.End, min(v.End, change.holdEnd))
-			shift, isCounted := v.newShift(change.Start-1, hold)
-			if isCounted && change.isReduction {
-				shift.IsDown, shift.IsShared = true, true
-				shift.readyTimes = slices.DeleteFunc(v.listCandidateTimes(makeInterval(hold.Start, min(hold.End, hold.Start+maxSharedShift))), func(at time.Duration) bool {
-					return !v.rendersReference(at)
-				})
-				shifts = append(shifts, shift)
-			}
+	for _, change := range v.listSharedReductions() {
+		if shift, isCounted := v.newShift(&change); isCounted {
+			shift.IsDown, shift.IsShared = true, true
+			shift.readyTimes = slices.DeleteFunc(v.listCandidateTimes(change.Intersect(makeInterval(0, change.Start+maxShiftSearch))), func(at time.Duration) bool {
+				return !v.rendersReference(at, at+fitWindow, math.Inf(1))
+			})
+			shifts = append(shifts, shift)
 		}
 	}
 	return shifts
 }
 
-// newShift describes the change from the capacity at time before to the capacity during hold.
-func (v *viewer) newShift(before time.Duration, hold interval) (shift Shift, isCounted bool) {
-	if hold.GetDuration() < sustainedChange || hold.Start < v.admittedAt || v.isInFaultExclusion(hold.Start) {
-		return Shift{}, false
-	}
-	shift = Shift{Session: v.ID, At: hold.Start, FromKbps: v.link.getLowestDownlinkKbps(before, 0), ToKbps: v.link.getLowestDownlinkKbps(hold.Start, 0)}
-	shift.IsDown = shift.ToKbps < shift.FromKbps
-	spans := v.findSpans(hold.Start)
-	isAltered := !slices.Equal(v.allocateLayers(spans, hold.Start, 0, shift.FromKbps), v.allocateLayers(spans, hold.Start, 0, shift.ToKbps))
+// newShift limits change to the session, and returns a shift that has not completed.
+func (v *viewer) newShift(change *capacityChange) (shift Shift, isCounted bool) {
+	change.End = min(change.End, v.End)
+	shift = Shift{Session: v.ID, At: change.Start, IsDown: change.toKbps < change.fromKbps, FromKbps: change.fromKbps, ToKbps: change.toKbps, Duration: Never}
 	// In an outage no message can suspend the tiles.
-	return shift, isAltered && shift.ToKbps > 0
+	return shift, change.GetDuration() >= sustainedChange && change.Start >= v.admittedAt && !v.isInFaultExclusion(change.Start) &&
+		change.toKbps > 0 && v.altersReference(*change)
+}
+
+// completeDownshift sets the start and the duration of a downshift on the viewer's own link. It is not
+// counted if a token bucket lasts until too little of the reduction remains to judge it.
+func (v *viewer) completeDownshift(shift Shift, change capacityChange) (_ Shift, isCounted bool) {
+	shift.At = v.findReductionStart(change)
+	if shift.At > change.End-ShiftDeadline-fitWindow || v.isInFaultExclusion(shift.At) {
+		return shift, false
+	}
+	search := makeInterval(shift.At, change.End)
+	if change.isTraceFall {
+		search.End = min(v.End, shift.At+maxShiftSearch)
+	}
+	for _, at := range v.listCandidateTimes(search) {
+		if v.isDownshiftComplete(change, at) {
+			shift.Duration = at - shift.At
+			break
+		}
+	}
+	return shift, true
+}
+
+// isDownshiftComplete reports whether, after at, the layers fit and every reference tile renders.
+func (v *viewer) isDownshiftComplete(change capacityChange, at time.Duration) bool {
+	fairKbps, physicalKbps, referenceKbps := v.link.downlinkKbps.getValue(at), v.link.physicalKbps.getValue(at), math.Inf(1)
+	if change.isTraceFall {
+		// No sender can foresee the rest of the mean, so layers that fit the next second fit the link.
+		nextKbps := getMeanDownlinkKbps(v.Participant, makeInterval(at, at+time.Second))
+		fairKbps = max(change.toKbps, divideAmongFlows(nextKbps, v.Participant.GetLink(at)))
+		physicalKbps, referenceKbps = fairKbps, change.toKbps
+	}
+	if v.fitsCapacity(at, fairKbps) {
+		return v.rendersReference(at, at+fitWindow, referenceKbps)
+	}
+	// Beside cross traffic the total must fit, as on a shared link. The other flow yields, so layers
+	// above the fair share fit if they stay free of freezes while it does.
+	return physicalKbps > fairKbps && v.fitsCapacity(at, physicalKbps) && v.rendersReference(at, max(at+fitWindow, change.Start+sustainedChange), referenceKbps)
 }
 
 // isInFaultExclusion reports whether at is inside a fault exclusion of the viewer.
 func (v *viewer) isInFaultExclusion(at time.Duration) bool {
 	return slices.ContainsFunc(v.faults, func(fault Fault) bool { return fault.Exclusion.Contains(at) })
-}
-
-func (v *viewer) findCompletion(shift Shift, hold interval, capacityKbps float64) time.Duration {
-	for _, at := range v.listCandidateTimes(hold) {
-		if shift.IsDown && v.fitsCapacity(at, capacityKbps) && v.rendersReference(at) || !shift.IsDown && v.reachesReference(at) {
-			return at - shift.At
-		}
-	}
-	return Never
 }
 
 // listCandidateTimes returns the ascending times within period at which a shift can complete: a
@@ -140,15 +163,16 @@ func (v *viewer) fitsCapacity(at time.Duration, capacityKbps float64) bool {
 	return videoKbps == 0 || videoKbps+v.meeting.getAudioKbps(v.Participant, at) <= capacityKbps
 }
 
-// allocateCurrentLayers returns the tiles at a time and their reference for the capacity of that time.
-func (v *viewer) allocateCurrentLayers(at time.Duration) ([]*span, []int) {
+// allocateCurrentLayers returns the tiles at a time and their reference for the capacity of that
+// time, or for maxKbps if that is lower.
+func (v *viewer) allocateCurrentLayers(at time.Duration, maxKbps float64) ([]*span, []int) {
 	spans := v.findSpans(at)
-	return spans, v.allocateLayers(spans, at, 0, v.link.getLowestDownlinkKbps(at, 0))
+	return spans, v.allocateLayers(spans, at, 0, min(maxKbps, v.link.getLowestDownlinkKbps(at, 0)))
 }
 
-// rendersReference reports whether every reference tile renders without a freeze from at on.
-func (v *viewer) rendersReference(at time.Duration) bool {
-	spans, layers := v.allocateCurrentLayers(at)
+// rendersReference reports whether every reference tile renders without a freeze from at until end.
+func (v *viewer) rendersReference(at, end time.Duration, maxKbps float64) bool {
+	spans, layers := v.allocateCurrentLayers(at, maxKbps)
 	for index, s := range spans {
 		if layers[index] == noLayer || s.isStarting(at) || at >= s.End-fitWindow {
 			continue
@@ -158,7 +182,7 @@ func (v *viewer) rendersReference(at time.Duration) bool {
 		if first < 0 || pictures[first].completedAt-at >= freezeThreshold {
 			return false
 		}
-		window := makeInterval(pictures[first].capturedAt, min(pictures[first].capturedAt+fitWindow, v.getLastCapture(s)))
+		window := makeInterval(pictures[first].capturedAt, min(pictures[first].capturedAt+end-at, v.getLastCapture(s)))
 		if len(pictures.findGaps(intervals{window}, freezeThreshold)) > 0 {
 			return false
 		}
@@ -168,7 +192,7 @@ func (v *viewer) rendersReference(at time.Duration) bool {
 
 // reachesReference reports whether every tile has just rendered its reference layer or a higher one.
 func (v *viewer) reachesReference(at time.Duration) bool {
-	spans, layers := v.allocateCurrentLayers(at)
+	spans, layers := v.allocateCurrentLayers(at, math.Inf(1))
 	for index, s := range spans {
 		if v.getRenderedLayer(s, at) < layers[index] {
 			return false

@@ -21,12 +21,13 @@ const (
 	ReasonMissingPictures  Reason = "missing_pictures"
 	ReasonMedianDelay      Reason = "median_delay"
 	ReasonLowEnhancement   Reason = "low_enhancement"
+	ReasonMissingAudio     Reason = "missing_audio"
 )
 
 // Reasons lists every Reason.
 var Reasons = []Reason{
 	ReasonNotAdmitted, ReasonEvicted, ReasonLateFirstPicture, ReasonLongMainFreeze, ReasonMainFreezes,
-	ReasonThumbnailFreezes, ReasonMissingPictures, ReasonMedianDelay, ReasonLowEnhancement,
+	ReasonThumbnailFreezes, ReasonMissingPictures, ReasonMedianDelay, ReasonLowEnhancement, ReasonMissingAudio,
 }
 
 // Quality holds the sums behind the conditions of smoothness. All but TileTime omit the exclusions.
@@ -42,6 +43,8 @@ type Quality struct {
 	// EnhancementSeconds is the time in which the reference has an enhancement layer, and
 	// EnhancedSeconds is that time weighted by each second's enhancement ratio.
 	EnhancementSeconds, EnhancedSeconds float64
+	// TimelyAudioCount is the part of the speaker's ExpectedAudioCount frames that met their deadline.
+	ExpectedAudioCount, TimelyAudioCount int
 }
 
 // Freeze is a freeze outside the exclusions.
@@ -79,6 +82,8 @@ func (q *Quality) add(other Quality) {
 	q.DelayedPictureCount += other.DelayedPictureCount
 	q.EnhancementSeconds += other.EnhancementSeconds
 	q.EnhancedSeconds += other.EnhancedSeconds
+	q.ExpectedAudioCount += other.ExpectedAudioCount
+	q.TimelyAudioCount += other.TimelyAudioCount
 }
 
 // measureQuality scores the viewer's tiles until horizon, and adds each picture's delay to delays.
@@ -110,6 +115,7 @@ func (v *viewer) measureQuality(horizon time.Duration, delays *history.Histogram
 			}
 		}
 	}
+	v.countAudioFrames(&quality, horizon)
 	return quality, freezes
 }
 
@@ -148,20 +154,21 @@ func (v *viewer) countPictures(quality *Quality, pictures pictureList, scored in
 	}
 }
 
-// measureEnhancement compares, second by second, the nominal rate above the base layer of the
-// rendered pictures with that of referenceLayer.
+// measureEnhancement compares, second by second, the payload above the base layer of the rendered
+// pictures with the nominal one of referenceLayer.
 func (v *viewer) measureEnhancement(quality *Quality, pictures pictureList, referenceLayer int, scored intervals) {
-	layerKbps := v.meeting.Plan.Scenario.Media.CumulativeLayerKbps
+	media := v.meeting.Plan.Scenario.Media
+	bytesPerPicture := (media.CumulativeLayerKbps[referenceLayer] - media.CumulativeLayerKbps[0]) * 1000 / 8 / media.FrameRate
 	for _, period := range scored {
 		for start := period.Start; start < period.End; start += time.Second {
 			second := period.Intersect(makeInterval(start, start+time.Second))
-			expected, rendered := v.countExpectedPictures(second)*(layerKbps[referenceLayer]-layerKbps[0]), 0.0
+			expected, rendered := v.countExpectedPictures(second)*bytesPerPicture, 0.0
 			if expected == 0 {
 				continue
 			}
 			for _, current := range pictures.selectCaptured(second) {
 				if current.isRendered {
-					rendered += layerKbps[current.layer] - layerKbps[0]
+					rendered += float64(current.enhancementBytes)
 				}
 			}
 			quality.EnhancementSeconds += second.GetDuration().Seconds()
@@ -217,6 +224,10 @@ func (v *viewer) listReasons(quality Quality, horizon time.Duration) []Reason {
 		check(ReasonMissingPictures, quality.GetRenderedShare() < minRenderedShare)
 		check(ReasonMedianDelay, 2*quality.DelayedPictureCount > quality.RenderedPictureCount)
 		check(ReasonLowEnhancement, quality.GetEnhancementRatio() < minEnhancementRatio)
+	}
+	// Audio counts while the tiles are suspended, too.
+	if isScored || time.Duration(quality.ExpectedAudioCount)*scenario.AudioFrameInterval >= minTileTime {
+		check(ReasonMissingAudio, float64(quality.TimelyAudioCount) < minTimelyAudioShare*float64(quality.ExpectedAudioCount))
 	}
 	return reasons
 }

@@ -35,6 +35,8 @@ type viewer struct {
 
 	phases []phase
 	spans  []*span
+	// rampChanges are the changes of the reference on a shared link's falling ramps.
+	rampChanges []capacityChange
 	// pictures has the complete pictures of each source, in ascending order of both their times.
 	pictures map[history.SessionID]pictureList
 	// mainPictures are those that completed while the client displayed their source as its main tile.
@@ -47,12 +49,13 @@ type viewer struct {
 type picture struct {
 	capturedAt, completedAt time.Duration
 	// propagation is half the publisher's base RTT plus half the viewer's.
-	propagation  time.Duration
-	source       history.SessionID
-	payloadBytes uint32
-	packetCount  uint16
-	layer        uint8
-	isRendered   bool
+	propagation time.Duration
+	source      history.SessionID
+	// enhancementBytes is the part of payloadBytes above the base layer.
+	payloadBytes, enhancementBytes uint32
+	packetCount                    uint16
+	layer                          uint8
+	isRendered                     bool
 }
 
 type pictureList []picture
@@ -101,6 +104,7 @@ func (v *viewer) analyzeSession() {
 		return
 	}
 	v.buildSpans()
+	v.rampChanges = v.listRampChanges()
 	v.pictures = map[history.SessionID]pictureList{}
 	for id, received := range v.Pictures {
 		if source := v.meeting.findViewer(id); source != nil {
@@ -136,11 +140,19 @@ func (v *viewer) decodePictures(source *viewer, received []history.ReceivedPictu
 		propagation := v.getPropagation(source, sent.CapturedAt)
 		pictures = append(pictures, picture{
 			capturedAt: sent.CapturedAt, completedAt: current.CompletedAt, propagation: propagation, source: source.ID,
-			payloadBytes: current.PayloadBytes, packetCount: current.PacketCount, layer: uint8(layer),
+			payloadBytes: current.PayloadBytes, enhancementBytes: v.getEnhancementBytes(sent, current),
+			packetCount: current.PacketCount, layer: uint8(layer),
 			isRendered: decodableLayer >= 0 && current.CompletedAt <= sent.CapturedAt+renderDeadline+propagation,
 		})
 	}
 	return pictures
+}
+
+func (v *viewer) getEnhancementBytes(sent history.SentPicture, received history.ReceivedPicture) uint32 {
+	if media := v.meeting.Plan.Scenario.Media; v.meeting.Run.IsFormat1 {
+		sent.BaseBytes = uint32(float64(received.PayloadBytes) * media.CumulativeLayerKbps[0] / media.CumulativeLayerKbps[min(int(received.TopLayer), len(media.CumulativeLayerKbps)-1)])
+	}
+	return received.PayloadBytes - min(sent.BaseBytes, received.PayloadBytes)
 }
 
 func (v *viewer) getPropagation(source *viewer, at time.Duration) time.Duration {

@@ -50,6 +50,13 @@ func writeSession(writer *history.Writer, session *history.Session) {
 	writeAll(session.DeliveredRuns, write)
 	writeAll(session.WireRuns, write)
 	writeAll(session.LinkSamples, write)
+	writeAll(session.ConnectedTransports, write)
+	writeAll(session.LinkSaturations, write)
+	writeAll(session.Duplicates, write)
+	write(&session.ReceivedBytes)
+	for source, frames := range session.Audio {
+		write(&history.ReceivedAudio{Source: source, Frames: frames})
+	}
 	for source, pictures := range session.Pictures {
 		write(&history.ReceivedPictures{Source: source, Pictures: pictures})
 	}

@@ -68,6 +68,7 @@ func Synthesize(t testing.TB, text string) *Fixture {
 		f.Meetings = append(f.Meetings, meeting)
 		synthesizeSignaling(meeting, f.Plan.Scenario.Duration)
 		synthesizeMedia(meeting, f.Plan.Scenario.Media)
+		synthesizeAudio(meeting, f.Plan.Scenario.Duration)
 	}
 	return f
 }
@@ -107,7 +108,17 @@ func (f *Fixture) DropPictures(viewer, source history.SessionID, period scenario
 
 // SetLayer sets the top layer of the pictures that viewer got from source within period.
 func (f *Fixture) SetLayer(viewer, source history.SessionID, period scenario.Interval, layer uint8) {
-	f.EditPictures(viewer, source, period, func(picture *history.ReceivedPicture) { picture.TopLayer = layer })
+	f.EditPictures(viewer, source, period, func(picture *history.ReceivedPicture) {
+		picture.TopLayer, picture.PayloadBytes = layer, getPictureBytes(f.Plan.Scenario.Media, int(layer))
+	})
+}
+
+// DropAudio removes the audio frames that viewer got and that were captured within period.
+func (f *Fixture) DropAudio(viewer history.SessionID, period scenario.Interval) {
+	audio := f.GetSession(viewer).Audio
+	for source := range audio {
+		audio[source] = slices.DeleteFunc(audio[source], func(frame history.AudioFrame) bool { return period.Contains(frame.CapturedAt) })
+	}
 }
 
 func (f *Fixture) synthesizeRun() {
@@ -181,6 +192,7 @@ func synthesizeSignaling(meeting *history.Meeting, duration time.Duration) {
 		if request.Operation == history.OperationJoin {
 			session.Connections = []history.Connection{{At: at, IsOpen: true, Gateway: "north-gateway-1"}}
 			session.AssignmentViews = []history.AssignmentView{{At: at, Epoch: Epoch, Forwarders: forwarders}}
+			session.ConnectedTransports = []history.TransportConnected{{At: at}}
 			session.OpenedTransports = []history.TransportOpened{{At: at, TransportID: 1, Forwarder: FirstForwarder.Incarnation}}
 		}
 		view := history.RosterView{At: at, Version: stored.Version, MessageBytes: 100}

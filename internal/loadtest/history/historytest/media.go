@@ -1,6 +1,7 @@
 package historytest
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ func synthesizeMedia(meeting *history.Meeting, media scenario.Media) {
 			if isPublishing(session.Session, at) {
 				session.SentPictures = append(session.SentPictures, history.SentPicture{
 					Number: uint32(len(session.SentPictures)), CapturedAt: at, IsKeyframe: isKeyframe, LayerCount: uint8(len(media.CumulativeLayerKbps)),
+					BaseBytes: getPictureBytes(media, 0),
 				})
 			}
 		}
@@ -90,12 +92,29 @@ func deliverPicture(viewer, source *history.Session, layer int, media scenario.M
 	at := sent.CapturedAt + PictureDelay
 	viewer.Pictures[source.ID] = append(viewer.Pictures[source.ID], history.ReceivedPicture{
 		CompletedAt: at, Number: sent.Number, TopLayer: uint8(layer), PacketCount: uint16((layer + 1) * (layer + 2) / 2),
-		PayloadBytes: uint32(media.CumulativeLayerKbps[layer] * 1000 / 8 / media.FrameRate),
+		PayloadBytes: getPictureBytes(media, layer),
 	})
+	viewer.ReceivedBytes.MediaBytes += int64(getPictureBytes(media, layer))
 	if sent.IsKeyframe {
 		stream := history.Stream{Source: source.ID}
 		run := history.SequenceRun{FirstSequence: uint64(sent.Number) * 100, LastSequence: uint64(sent.Number)*100 + 5, PacketCount: 6}
 		viewer.DeliveredRuns = append(viewer.DeliveredRuns, history.DeliveredRun{Stream: stream, At: at, SequenceRun: run})
 		viewer.WireRuns = append(viewer.WireRuns, history.WireRun{Stream: stream, TransportID: 1, At: at, SequenceRun: run, LatestCapture: sent.CapturedAt, LastAcceptedAt: at})
+	}
+}
+
+func getPictureBytes(media scenario.Media, layer int) uint32 {
+	return uint32(math.Ceil(media.CumulativeLayerKbps[layer] * 1000 / 8 / media.FrameRate))
+}
+
+// synthesizeAudio gives every other member each frame of the scheduled speaker.
+func synthesizeAudio(meeting *history.Meeting, duration time.Duration) {
+	for at := time.Duration(0); at < duration; at += scenario.AudioFrameInterval {
+		speaker := meeting.GetSpeaker(at).FindSession(at)
+		for _, viewer := range meeting.Sessions {
+			if speaker != nil && speaker != viewer.Session && viewer.Contains(at) {
+				viewer.Audio[speaker.ID] = append(viewer.Audio[speaker.ID], history.AudioFrame{CapturedAt: at, ArrivedAt: at + PictureDelay})
+			}
+		}
 	}
 }

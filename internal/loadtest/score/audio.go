@@ -1,0 +1,96 @@
+package score
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+)
+
+// countAudioFrames counts, until horizon, the frames that the viewer is due of each scheduled
+// speaker, and those of them that met their deadline.
+func (v *viewer) countAudioFrames(quality *Quality, horizon time.Duration) {
+	m := v.meeting
+	if !v.isAdmitted || m.audioKbps == 0 || m.records.Group.MediaMode != scenario.MediaFull || m.Run.IsFormat1 {
+		return
+	}
+	for index, change := range m.records.SpeakerChanges {
+		turn := makeInterval(change.At+audioStartExclusion, horizon)
+		if index+1 < len(m.records.SpeakerChanges) {
+			turn.End = min(turn.End, m.records.SpeakerChanges[index+1].At)
+		}
+		for _, session := range change.Speaker.Sessions {
+			if speaker := m.findViewer(session.ID); speaker.isAdmitted && change.Speaker != v.Participant {
+				v.countSpeakerFrames(quality, speaker, turn)
+			}
+		}
+	}
+}
+
+func (v *viewer) countSpeakerFrames(quality *Quality, speaker *viewer, turn interval) {
+	end := min(v.GetActualEnd(), speaker.GetActualEnd())
+	turn = turn.Intersect(makeInterval(max(v.getConnectionTime(), speaker.getConnectionTime()), end-audioDeadline-v.getPropagation(speaker, end)))
+	if turn.GetDuration() == 0 {
+		return
+	}
+	var timely []time.Duration
+	for _, frame := range v.Audio[speaker.ID] {
+		if turn.Contains(frame.CapturedAt) && frame.ArrivedAt <= frame.CapturedAt+audioDeadline+v.getPropagation(speaker, frame.CapturedAt) {
+			timely = append(timely, frame.CapturedAt)
+		}
+	}
+	slices.Sort(timely)
+	timely = slices.Compact(timely)
+	for _, period := range (intervals{turn}).Subtract(v.listAudioExclusions(speaker)) {
+		expectedCount := int(period.GetDuration() / scenario.AudioFrameInterval)
+		quality.ExpectedAudioCount += expectedCount
+		quality.TimelyAudioCount += min(expectedCount, countWithin(timely, period))
+	}
+}
+
+// getConnectionTime returns when the first transport connected, or the deadline for that.
+func (v *viewer) getConnectionTime() time.Duration {
+	deadline := max(v.scoredFrom+JoinDeadline, v.admittedAt)
+	if len(v.ConnectedTransports) == 0 {
+		return deadline
+	}
+	return min(deadline, v.ConnectedTransports[0].At)
+}
+
+// listAudioExclusions returns the capture times that a new connection, an outage, a capacity
+// reduction or a fault excludes, at the viewer or at the speaker.
+func (v *viewer) listAudioExclusions(speaker *viewer) intervals {
+	var exclusions []interval
+	// A frame that was captured shortly before a disruption is still on its way.
+	exclude := func(start, end time.Duration) {
+		exclusions = append(exclusions, makeInterval(start-v.getPropagation(speaker, start), end))
+	}
+	for _, participant := range []*viewer{v, speaker} {
+		for _, connected := range participant.ConnectedTransports {
+			exclude(connected.At, connected.At+audioStartExclusion)
+		}
+		for _, change := range listAddressChanges(participant.Participant) {
+			exclude(change.Start, change.Start+audioStartExclusion)
+		}
+	}
+	for _, reduction := range v.listReductions(speaker) {
+		exclude(reduction.Start, reduction.Start+changeExclusion)
+	}
+	capacities := []stepFunction{v.link.downlinkKbps, speaker.link.uplinkKbps}
+	if v.link.shared != nil {
+		capacities = append(capacities, v.link.shared.fairShareKbps)
+	}
+	for _, capacity := range capacities {
+		for _, current := range capacity {
+			if current.value*referenceCapacityShare < v.meeting.audioKbps {
+				exclude(current.at, min(v.End, capacity.findNextStepTime(current.at))+audioStartExclusion)
+			}
+		}
+	}
+	for _, fault := range v.meeting.Faults {
+		if v.hasOnMediaPath(fault) || fault.Type != scenario.FaultDelayLoadReports && speaker.isServedByTarget(fault, fault.Exclusion) {
+			exclude(fault.At, fault.Exclusion.End)
+		}
+	}
+	return scenario.MergeIntervals(exclusions...)
+}
