@@ -46,9 +46,11 @@ type bandwidth struct {
 	replayEndTime time.Duration
 	claim         overload.Claim
 	// hasExcess means that the viewer's sources send more than its tiles have reserved.
-	hasExcess  bool
-	member     providergroup.Member
-	controller congestion.Controller
+	hasExcess bool
+	// protectedLayerCount is the number of layers whose packets are sent twice.
+	protectedLayerCount uint8
+	member              providergroup.Member
+	controller          congestion.Controller
 }
 
 // providerGroups holds the provider groups of one loop.
@@ -135,6 +137,7 @@ func (s *session) allocateLayers() {
 	}
 	estimateKbps := controller.EstimateKbps()
 	s.claimTiles(tiles, audioKbps, estimateKbps-result.AllocatedKbps)
+	s.selectProtectedLayers(tiles, limits.EnhancementRaiseKbps-result.AllocatedKbps)
 	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && !s.bandwidth.member.IsLimited() &&
 		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
 	s.allowsPeriodicService = s.bandwidth.hasSpareCapacity && estimateKbps > periodicServiceHeadroom*result.AllocatedKbps

@@ -14,6 +14,7 @@ func (s *slot) allowRetransmission(now time.Duration, output *packetlog.Output, 
 		// The tile has paused, switched down or skipped ahead. The repair would only delay its keyframe.
 		return false
 	}
+	controller.ObserveRepair(now, s.cursor.MeasureAge(now, output))
 	if !s.cursor.RecordRetransmission(now, controller.GetRetransmissionInterval(), output) {
 		return false
 	}

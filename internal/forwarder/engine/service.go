@@ -57,12 +57,13 @@ func (s *session) service(lateness time.Duration) {
 		// A burst's first packet has no spacing, and within one message audio would come last.
 		builder.sendBurst()
 	}
-	s.collectVideo(budgetBytes - s.collectRetransmissions(budgetBytes))
+	budgetBytes = s.collectVideo(budgetBytes - s.collectRetransmissions(budgetBytes))
+	hasCopies := s.bandwidth.protectedLayerCount > 0 && !s.collectCopies(now, budgetBytes)
 	s.readySlots |= deferredSlots
 	builder.addRTCP()
 	builder.sendBurst()
 
-	if s.readySlots != 0 || len(s.retransmissions) > 0 {
+	if s.readySlots != 0 || len(s.retransmissions) > 0 || hasCopies {
 		s.scheduleService(controller.GetNextSendTime(now) - uncreditedLateness)
 	} else if len(s.viewing.tileSlots) > 0 && s.rtxPayloadType != 0 {
 		builder.sendProbe(controller.TakeProbeBytes(now))
@@ -110,7 +111,7 @@ func (s *session) collectRetransmissions(budgetBytes int) (ipBytes int) {
 
 // collectVideo takes one packet from each eligible tile in turn, so that one tile's
 // keyframe does not delay the others. Tiles with a backlog stay in readySlots.
-func (s *session) collectVideo(budgetBytes int) {
+func (s *session) collectVideo(budgetBytes int) (remainingBytes int) {
 	builder := &s.loop.builder
 	for s.readySlots != 0 {
 		eligible := s.readySlots
@@ -128,7 +129,7 @@ func (s *session) collectVideo(budgetBytes int) {
 			continue
 		}
 		if budgetBytes <= 0 {
-			return
+			break
 		}
 		ipBytes := builder.addMedia(slot)
 		if ipBytes == 0 {
@@ -137,6 +138,7 @@ func (s *session) collectVideo(budgetBytes int) {
 		budgetBytes -= ipBytes
 		s.nextSlotIndex = slot.index + 1
 	}
+	return budgetBytes
 }
 
 func (s *session) detectBacklog() {

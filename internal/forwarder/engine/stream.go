@@ -49,6 +49,8 @@ type stream struct {
 	isForwarded bool
 	// isPolled is true while the stream is in Loop.polledStreams.
 	isPolled bool
+	// isReceivingKeyframe is true from the first packet of a keyframe to its last.
+	isReceivingKeyframe bool
 }
 
 func newStream(source *source, id relay.StreamID) *stream {
@@ -121,6 +123,21 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 	if entry.IsKeyframeStart() && entry == s.log.FindKeyframe() {
 		s.keyframes.ObserveKeyframe(now)
 		s.source.refreshRates()
+		s.isReceivingKeyframe = true
+	}
+	if s.isReceivingKeyframe {
+		s.measureKeyframe(now, entry)
+	}
+}
+
+// measureKeyframe budgets keyframes by the time that the newest one took on the publisher's uplink.
+func (s *stream) measureKeyframe(now time.Duration, entry *packetlog.Packet) {
+	start := s.log.FindKeyframe()
+	if start == nil {
+		s.isReceivingKeyframe = false
+	} else if entry.Sequence >= start.Sequence && (entry.Marker || entry.Timestamp != start.Timestamp) {
+		s.isReceivingKeyframe = false
+		s.log.SetKeyframeSpacing(s.keyframes.ObserveTransfer(now, entry.ArrivalTime-start.ArrivalTime))
 	}
 }
 

@@ -161,6 +161,9 @@ func (g *Governor) AllowsPadding() bool {
 	return g.utilization > lowUtilization && g.egressUtilization < paddingEgress
 }
 
+// AllowsCopies reports whether the loop has the time and the egress for proactive retransmissions.
+func (g *Governor) AllowsCopies() bool { return !g.IsLate() && g.egressUtilization < paddingEgress }
+
 // IsBusy reports whether the loop should poll its socket instead of waiting for it.
 func (g *Governor) IsBusy() bool { return g.utilization > busyUtilization }
 

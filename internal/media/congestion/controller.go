@@ -76,8 +76,10 @@ type Controller struct {
 	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
 	unansweredSince time.Duration
 	isUnanswered    bool
-	counters        Counters
-	shared          sharedPath
+	// protectionEnd is the time until which NeedsProtection applies.
+	protectionEnd time.Duration
+	counters      Counters
+	shared        sharedPath
 
 	history sendHistory
 }

@@ -9,7 +9,7 @@ type Priority uint8
 const (
 	// PriorityNone is no request.
 	PriorityNone Priority = iota
-	// PriorityDeferred is for upshifts and for viewers' own requests.
+	// PriorityDeferred is for upshifts, for viewers' own requests, and for newcomers to a source whose keyframes are expensive.
 	PriorityDeferred
 	// PriorityUrgent is for downshifts and for viewers that receive no picture.
 	PriorityUrgent
@@ -35,6 +35,12 @@ const (
 	retryAdvance = 150 * time.Millisecond
 	// senderInterval is the time after a keyframe in which Chromium discards a request.
 	senderInterval = 300 * time.Millisecond
+	// A keyframe that takes longer than harmlessTransferTime on the uplink makes pictures late. Deferred
+	// requests then wait for transferSpacingRatio times the excess. maxSpacing still gives a newcomer
+	// who cannot take a replay its first picture within 5 s.
+	harmlessTransferTime = 150 * time.Millisecond
+	transferSpacingRatio = 20
+	maxSpacing           = 3500 * time.Millisecond
 	// requestLifetime ends a request whose requester has stopped repeating it.
 	requestLifetime = 300 * time.Millisecond
 )
@@ -66,6 +72,18 @@ func (c *Coalescer) ObserveKeyframe(now time.Duration) {
 	c.earliestSendTimes[PriorityUrgent] = max(c.earliestSendTimes[PriorityUrgent], now+senderInterval)
 	c.budgetTime = min(max(c.budgetTime, now)+sustainedInterval, now+maxBudgetDebt)
 	c.earliestSendTimes[PriorityDeferred] = max(requestTime+DeferredInterval, c.budgetTime-budgetTolerance)
+}
+
+// ObserveTransfer records that the latest keyframe has just arrived completely, after occupying the
+// publisher's uplink for transferTime. All viewers' pictures have waited behind it, so even an urgent
+// request first lets that queue drain. The result is the least time between the starts of this
+// keyframe and a deferred one that follows from transferTime.
+func (c *Coalescer) ObserveTransfer(now, transferTime time.Duration) (spacing time.Duration) {
+	spacing = min(max(transferTime-harmlessTransferTime, 0)*transferSpacingRatio, maxSpacing)
+	urgentTime, deferredTime := &c.earliestSendTimes[PriorityUrgent], &c.earliestSendTimes[PriorityDeferred]
+	*urgentTime = max(*urgentTime, now+min(transferTime, UrgentInterval))
+	*deferredTime = max(*deferredTime, *urgentTime, now-transferTime+spacing)
+	return spacing
 }
 
 // GetPendingPriority returns the highest priority among the pending requests.

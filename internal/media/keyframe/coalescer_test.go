@@ -75,3 +75,20 @@ func TestPublisherThatMovesUnderUrgentRequestsSendsAtMost21KeyframesIn10s(t *tes
 		require.LessOrEqual(t, keyframeCount, 21, "moveTime %v", moveTime)
 	}
 }
+
+func TestExpensiveKeyframePostponesRequests(t *testing.T) {
+	findRequestTime := func(priority Priority, transferTime time.Duration) (now time.Duration) {
+		var coalescer Coalescer
+		coalescer.ObserveKeyframe(0)
+		coalescer.ObserveTransfer(transferTime, transferTime)
+		for now = transferTime; ; now += 10 * time.Millisecond {
+			if coalescer.RequestKeyframe(now, priority); coalescer.PollRequest(now) {
+				return now
+			}
+		}
+	}
+	require.Equal(t, senderInterval, findRequestTime(PriorityUrgent, harmlessTransferTime))
+	require.LessOrEqual(t, findRequestTime(PriorityDeferred, harmlessTransferTime), DeferredInterval)
+	require.Equal(t, 800*time.Millisecond, findRequestTime(PriorityUrgent, 400*time.Millisecond))
+	require.Equal(t, maxSpacing, findRequestTime(PriorityDeferred, 400*time.Millisecond))
+}

@@ -11,9 +11,6 @@ import (
 const NoLayer = -1
 
 const (
-	// MaxReplayAge is the oldest keyframe that a cursor starts from. It exceeds
-	// keyframe.DeferredInterval, so that a stream of joins needs no urgent requests.
-	MaxReplayAge = 1200 * time.Millisecond
 	// FreshKeyframeAge is the oldest keyframe that a cursor starts from at its
 	// target layer. From an older one it replays only the base layer.
 	FreshKeyframeAge = 120 * time.Millisecond
@@ -51,6 +48,8 @@ type Cursor struct {
 	keyframeTime  time.Duration
 	// handOverTime is the argument of HandOver, or zero.
 	handOverTime time.Duration
+	// nextCopyIndex is the Output.Index at which ReadCopy continues.
+	nextCopyIndex uint64
 
 	rewriter
 }
@@ -115,6 +114,9 @@ func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe
 	switch {
 	case c.target == NoLayer || c.handOverTime != 0 || (c.log == newest && newest.keyframe >= c.next):
 		return keyframe.PriorityNone
+	case c.log == nil && c.position == 0 && newest.replayExtension > 0:
+		// One newcomer must not cost all viewers an expensive keyframe.
+		return keyframe.PriorityDeferred
 	case c.log != newest || min(int8(c.layer), activeLayer) > c.target:
 		return keyframe.PriorityUrgent
 	case int8(c.layer) < min(c.target, activeLayer):
@@ -137,7 +139,7 @@ func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int
 		return 0
 	}
 	start := log.FindKeyframe()
-	if start == nil || c.isHandedOver(start) || log.GetPosition(start) <= c.position || now-start.ArrivalTime > MaxReplayAge || !c.isReadyToLeave(now, log) {
+	if start == nil || c.isHandedOver(start) || log.GetPosition(start) <= c.position || now-start.ArrivalTime > log.GetMaxReplayAge() || !c.isReadyToLeave(now, log) {
 		return 0
 	}
 	if now-start.ArrivalTime <= FreshKeyframeAge {

@@ -155,7 +155,7 @@ func TestReplayIsBaseLayerOnlyAndRespectsPositionAgeAndBudget(t *testing.T) {
 	var limited Cursor
 	limited.SeekKeyframe(sender.now, sender.log, 10)
 	require.Equal(t, NoLayer, limited.GetLayer())
-	sender.now += MaxReplayAge
+	sender.now += minReplayAge
 	require.Empty(t, sender.readLayers(&Cursor{}))
 }
 

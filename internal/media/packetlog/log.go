@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	// retentionTime covers MaxReplayAge and the retransmissions of a replayed keyframe.
+	// minReplayAge exceeds keyframe.DeferredInterval, so that a stream of joins needs no urgent requests.
+	minReplayAge = 1200 * time.Millisecond
+	// retentionTime covers minReplayAge and the retransmissions of a replayed keyframe.
 	retentionTime = 2 * time.Second
 	// A log doubles from minCapacity entries until it holds retentionTime, which
 	// takes 512 entries at 1,200 kbps. maxCapacity bounds the memory of one source.
@@ -31,6 +33,8 @@ type Log struct {
 	keyframe int64
 	// replayBytes is the size of the base layer since keyframe.
 	replayBytes int
+	// replayExtension lengthens minReplayAge and retentionTime while keyframes are expensive.
+	replayExtension time.Duration
 
 	sourceID   uint32
 	generation uint16
@@ -65,6 +69,14 @@ func (l *Log) FindPacket(sequence uint32) *Packet { return l.findEntry(int64(seq
 
 // FindKeyframe returns the first packet of the newest keyframe, or nil.
 func (l *Log) FindKeyframe() *Packet { return l.findEntry(l.keyframe) }
+
+// SetKeyframeSpacing makes the log serve replays until the next keyframe, which follows the newest after spacing.
+func (l *Log) SetKeyframeSpacing(spacing time.Duration) {
+	l.replayExtension = max(spacing-minReplayAge, 0)
+}
+
+// GetMaxReplayAge returns the age of the oldest keyframe that a cursor starts from.
+func (l *Log) GetMaxReplayAge() time.Duration { return minReplayAge + l.replayExtension }
 
 // GetPosition returns the source position of a packet of this log.
 func (l *Log) GetPosition(packet *Packet) rtpheader.Position {
@@ -126,7 +138,7 @@ func (l *Log) restartAt(packet *Packet) {
 
 func (l *Log) appendMissingEntry(now time.Duration) {
 	if l.head-l.tail == int64(len(l.entries)) {
-		if !l.audio && len(l.entries) < maxCapacity && now-l.findEntry(l.tail).ArrivalTime < retentionTime {
+		if !l.audio && len(l.entries) < maxCapacity && now-l.findEntry(l.tail).ArrivalTime < retentionTime+l.replayExtension {
 			l.growRing()
 		} else {
 			l.tail++
