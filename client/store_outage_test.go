@@ -21,7 +21,7 @@ import (
 func TestKeepClassThroughStoreOutageAndRestore(t *testing.T) {
 	cluster := testCluster{Cluster: clustertest.Start(t, localcluster.Options{
 		PlainHTTP: true,
-		Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 2 * time.Second },
+		Configure: func(c *config.Cluster) { c.Lease.NodeDuration, c.Lease.OutageDuration = 2*time.Second, 4*time.Second },
 	})}
 	var err error
 	cluster.keyring, err = auth.LoadClusterKeyring(cluster.SecretsDirectory)

@@ -84,3 +84,24 @@ Admission can overshoot during fast arrivals: at 1.75 times, it took 1,046 class
 - Capacity was assumed to be 2.5 Gbit/s per loop below 50% utilization. In a school hour, utilization is nearly proportional to load from 30% on (250 viewers at 0.27, 450 at 0.50, 745 at 0.76 to 0.92), and the true figure is about 1.6 Gbit/s. Capacity is now measured from 30%.
 - A gallery on a link at 88% froze for 7 s after a move. All tiles shared the link equally, so all became late, paused, and restarted with keyframes. Backlogged base-layer tiles are now served by priority. A reduced scenario did not reproduce the freeze; its migration freeze at p99 was 267 ms before and 133 ms after, in one run each.
 - A forwarder with four loops lost a third of its egress when two more started on its cores and took its refused members. The guess was the write lock of the shared relay socket. A lock-free send gave one better and one worse run, and a profile showed the cores 97% busy, so it was not kept.
+
+## The ledger
+
+The rules above are no longer in the product. They waited for a detector, which read the process's CPU clock and so never fired with several loops, and they let re-homed viewers start at full quality on a full loop.
+
+A true priority queue of base packets is impossible: a slot's packets leave in order, and a picture without its upper layer is a switch, which needs a keyframe. So the priority is applied to grants instead of packets. A layer is added only out of measured spare time, and a late loop, which never waits, has just measured its own capacity: the rate that it delivered.
+
+Model: the real loop in virtual time with ideal links, a message costing three datagrams, 90% busy, whose costs then rise by a factor at once. Cells are the worst picture delay; no picture was skipped.
+
+| Variant | 1.5 | 1.8 | 2.0 (base layers no longer fit) |
+|---|---|---|---|
+| Keep the delivered rate, measured from 60 ms of lateness (160 viewers) | 207 to 213 ms | 276 to 308 ms | 365 ms |
+| Measure from 30 ms, and count a base bit twice (80 viewers, 20 runs) | 140 to 148 ms | 206 to 209 ms | not run |
+
+The two changes of the second row were not measured apart, and its loop has fewer viewers. The first row shed too little in its first step, and the second step waits 500 ms for a keyframe. Shedding 62% of the bits saves only 44% of the time.
+
+Wrong guess: that a saturated loop would fall to about 10 services per second and so make base layers very cheap. It still sends 42 messages per viewer and second, against 48 at layer 1, because the padding budget limits how many sizes share a message. Base layers cost 0.56 of full quality. A fixed period of 100 ms for shed viewers was not built: lateness gives the same batches with less delay.
+
+Real processes, one run on a shared 32-vCPU VM, with the released admission: 2,023 class members on three forwarders of one core, one of them killed. No base-layer freeze; 0.003% of main-tile time frozen. Egress fell from 3.5 to 2.0 Gbit/s and rose to 2.6.
+
+A publisher that sends ten times its rate to half of a full loop's viewers changed no layer of the other meeting in the model, whose worst delay was 118 ms. A policer alone cannot do that: it must let a screen's keyframe pass, which takes over a second at 12 Mbit/s. The cap on each late service of its viewers covers that second.

@@ -45,7 +45,7 @@ func TestParseNamesCauseOfError(t *testing.T) {
 		{"192.0.2.1:7001", "192.0.2.1:7000", "repeats the address 192.0.2.1:7000"},
 		{"zone: south", "zone: east", `global_controllers[1].zone is "east"`},
 		{"name: global-2", "name: ../global", `name "../global" must be`},
-		{"zone_duration: 10s", "zone_duration: 10", `lease.zone_duration: expected a duration with a unit of ms, s, m, h or d, got "10"`},
+		{"zone_duration: 5s", "zone_duration: 10", `lease.zone_duration: expected a duration with a unit of ms, s, m, h or d, got "10"`},
 		{"count: 50000", "count: '50000'", `gateway.max_connection_count: expected a number, got the quoted string "50000"`},
 		{"count: 50000", "count: 50.000", `gateway.max_connection_count: expected a whole decimal number without a period or comma, got "50.000"`},
 		{"count: 50000", "count: 50,000", `expected a whole decimal number`},

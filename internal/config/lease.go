@@ -18,16 +18,22 @@ type Lease struct {
 	GatewayDuration time.Duration `yaml:"gateway_duration"`
 	// ZoneDuration is the same for a whole zone.
 	ZoneDuration time.Duration `yaml:"zone_duration"`
+	// OutageDuration is how long media continues while no global controller and no zone controller answers. It is also
+	// the wait after a restore, and for a failover once three quarters of the witnesses are lost. Zero disables witnesses.
+	OutageDuration time.Duration `yaml:"outage_duration"`
 }
 
 func getDefaultLease() Lease {
-	return Lease{NodeDuration: 400 * time.Millisecond, GatewayDuration: 1600 * time.Millisecond, ZoneDuration: 10 * time.Second}
+	return Lease{NodeDuration: 400 * time.Millisecond, GatewayDuration: 1600 * time.Millisecond, ZoneDuration: 5 * time.Second, OutageDuration: time.Minute}
 }
 
 func (l Lease) validate() error {
 	if l.NodeDuration < 100*time.Millisecond || l.ZoneDuration < 2*max(l.NodeDuration, l.GatewayDuration) {
 		return fmt.Errorf("lease.node_duration is %v, gateway_duration %v and zone_duration %v; expected at least 100ms for the first, and twice the others for the last",
 			l.NodeDuration, l.GatewayDuration, l.ZoneDuration)
+	}
+	if l.OutageDuration < 0 {
+		return fmt.Errorf("lease.outage_duration is %v; expected 0s or more", l.OutageDuration)
 	}
 	return nil
 }
@@ -36,6 +42,7 @@ func (l Lease) validate() error {
 func (c *Cluster) GetLeaseConfig() lease.Config {
 	leaseConfig := lease.Config{
 		NodeLeaseDuration: c.Lease.NodeDuration, GatewayLeaseDuration: c.Lease.GatewayDuration, ZoneLeaseDuration: c.Lease.ZoneDuration,
+		OutageDuration: c.Lease.OutageDuration,
 	}
 	for _, zone := range c.Zones {
 		if zone.Role == ZoneRoleOverflow {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -61,6 +62,8 @@ type Driver struct {
 	registryChanged chan struct{}
 	storeResults    chan storeResult
 	responses       chan controllerResponse
+	polls           chan queuedPoll
+	directory       atomic.Pointer[publishedDirectory]
 
 	// The other fields belong to the goroutine of Run.
 	machine *Machine
@@ -72,14 +75,17 @@ type Driver struct {
 
 // NewDriver returns a driver for one call of Run.
 func NewDriver(environment *node.Environment, registry Registry, callbacks Callbacks) *Driver {
-	return &Driver{
+	driver := &Driver{
 		environment: environment, registry: registry, callbacks: callbacks,
 		registryChanged: make(chan struct{}, 1),
 		storeResults:    make(chan storeResult, 1),
 		responses:       make(chan controllerResponse),
 		links:           map[lease.ControllerID]*controllerLink{},
 		loadSequences:   map[uint64]int64{},
+		polls:           make(chan queuedPoll),
 	}
+	driver.publishDirectory(nil)
+	return driver
 }
 
 // NotifyRegistryChange must follow every commit that adds, fences or deletes a
@@ -111,10 +117,13 @@ func (d *Driver) Run(ctx context.Context) error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
-		d.applyEffects(ctx, d.machine.AdvanceClock(clock.ReadBootTime()))
 		select {
 		case <-ctx.Done():
 			return nil
+		case queued := <-d.polls:
+			// A fleet polls hundreds of times per second, so the next tick acts on it.
+			d.handlePoll(ctx, clock.ReadBootTime(), queued)
+			continue
 		case <-ticker.C:
 		case <-d.registryChanged:
 			d.machine.NotifyRegistryChange()
@@ -123,6 +132,7 @@ func (d *Driver) Run(ctx context.Context) error {
 		case received := <-d.responses:
 			d.handleResponse(received.controller, received.response)
 		}
+		d.applyEffects(ctx, d.machine.AdvanceClock(clock.ReadBootTime()))
 	}
 }
 
@@ -132,6 +142,9 @@ func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
 	}
 	for _, query := range effects.Queries {
 		d.links[query.Controller].sendQuery(query)
+	}
+	if effects.Directory != nil {
+		d.publishDirectory(effects.Directory)
 	}
 	if effects.Unavailable != nil {
 		d.callbacks.OnUnavailable(effects.Unavailable)
@@ -149,10 +162,18 @@ func (d *Driver) executeStoreRequest(ctx context.Context, request *StoreRequest)
 	if request.Fence == nil {
 		result.snapshot, result.err = d.registry.ReadSnapshot(ctx)
 	} else {
-		d.environment.Logger.Warn("fencing", "incarnations", request.Fence.Incarnations, "whole_zone", request.Fence.Zone)
+		d.logFence(request.Fence)
 		result.snapshot, result.err = d.registry.CommitFence(ctx, *request.Fence)
 	}
 	return result
+}
+
+func (d *Driver) logFence(fence *Fence) {
+	if fence.Committee != nil {
+		d.environment.Logger.Info("storing the witnesses", "names", fence.Committee.Names)
+	} else if len(fence.RetiredCommitteeIDs) == 0 {
+		d.environment.Logger.Warn("fencing", "incarnations", fence.Incarnations, "whole_zone", fence.Zone)
+	}
 }
 
 func (d *Driver) handleStoreResult(result storeResult) {

@@ -31,6 +31,8 @@ type memberState struct {
 	Member
 	// knownSince is when this leader first saw the record.
 	knownSince time.Duration
+	// fencedSince is when it first saw the fence.
+	fencedSince time.Duration
 	// fence is nil while the member is active and after it has expired.
 	fence     *pendingFence
 	isExpired bool
@@ -77,12 +79,17 @@ type Machine struct {
 	// quarantines is indexed by node name.
 	quarantines map[string]quarantine
 	round       uint64
+	witnesses   *witnessPool
+	// snapshotRequestedAt is the start of the latest request that returned the snapshot.
+	snapshotRequestedAt time.Duration
+	isDirectoryStale    bool
 
 	// storeRequest is the request in flight, or nil.
-	storeRequest *StoreRequest
-	storeRetryAt time.Duration
-	nextReadAt   time.Duration
-	lastReadAt   time.Duration
+	storeRequest     *StoreRequest
+	storeRequestedAt time.Duration
+	storeRetryAt     time.Duration
+	nextReadAt       time.Duration
+	lastReadAt       time.Duration
 	// startedRead and completedRead number the linearizable reads from 1.
 	startedRead, completedRead uint64
 }
@@ -91,7 +98,7 @@ type Machine struct {
 func NewMachine(now time.Duration, config lease.Config) *Machine {
 	machine := &Machine{
 		zoneLeaseDuration: config.ZoneLeaseDuration, resumedAt: now, lastTickAt: now, nextReadAt: now,
-		members: map[uint64]*memberState{}, quarantines: map[string]quarantine{},
+		members: map[uint64]*memberState{}, quarantines: map[string]quarantine{}, witnesses: newWitnessPool(now, config),
 	}
 	for _, name := range config.ListZones() {
 		zone := &zoneState{name: name}
@@ -124,9 +131,11 @@ func (m *Machine) CompleteStoreRequest(now time.Duration, snapshot Snapshot) {
 		m.completedRead = m.startedRead
 	}
 	m.storeRequest = nil
+	m.snapshotRequestedAt, m.isDirectoryStale = m.storeRequestedAt, true
 	if snapshot.Version <= m.version {
 		return
 	}
+	m.witnesses.replaceCommittees(now, snapshot.Committees)
 	m.version, m.zoneFences = snapshot.Version, snapshot.ZoneFences
 	members := make(map[uint64]*memberState, len(snapshot.Members))
 	membersByZone := map[string][]*memberState{}
@@ -157,7 +166,7 @@ func (z *zoneState) replaceMembers(now time.Duration, members []*memberState) {
 			z.active = append(z.active, member.Incarnation)
 		case !member.isExpired:
 			if member.fence == nil {
-				member.fence = newPendingFence(member.FencedVersion, lease.ControllersPerZone)
+				member.fence, member.fencedSince = newPendingFence(member.FencedVersion, lease.ControllersPerZone), now
 				z.urgentUntil = now + urgentPeriod
 			}
 			z.pending = append(z.pending, member)
@@ -235,6 +244,12 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 	if m.unavailable == nil || !maps.Equal(unavailable, m.unavailable) {
 		m.unavailable, effects.Unavailable = unavailable, unavailable
 	}
+	if change := m.witnesses.planChange(now, m.version); change != nil && fence == nil {
+		fence = &Fence{CommitteeChange: *change}
+	}
+	if m.isDirectoryStale {
+		m.isDirectoryStale, effects.Directory = false, m.buildDirectory()
+	}
 	effects.StoreRequest = m.startStoreRequest(now, fence)
 	effects.Queries = m.buildQueries(now)
 	return effects
@@ -243,7 +258,8 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 func (m *Machine) collectExpired(now time.Duration, zone *zoneState) []uint64 {
 	var expired []uint64
 	zone.pending = slices.DeleteFunc(zone.pending, func(member *memberState) bool {
-		if member.fence.isExpired(now) || zone.coversMember(member) && zone.fence.isExpired(now) {
+		hasLostControllers := member.fence.isExpired(now) || zone.coversMember(member) && zone.fence.isExpired(now)
+		if hasLostControllers && m.witnesses.isExpired(now, member.Member, member.fencedSince) {
 			member.fence, member.isExpired = nil, true
 			expired = append(expired, member.Incarnation)
 		}
@@ -261,7 +277,7 @@ func (m *Machine) startStoreRequest(now time.Duration, fence *Fence) *StoreReque
 		m.startedRead++
 		m.lastReadAt, m.nextReadAt = now, now+refreshInterval
 	}
-	m.storeRequest = &StoreRequest{Fence: fence}
+	m.storeRequest, m.storeRequestedAt = &StoreRequest{Fence: fence}, now
 	return m.storeRequest
 }
 

@@ -74,7 +74,11 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 		zone.suspicion.reachableAt = now
 	}
 	if m.needsZoneFence(now, zone) {
-		return &Fence{Incarnations: zone.active, Zone: zone.name}
+		// A forwarder that holds a lease from witnesses has lost only its controllers, and keeps its meetings.
+		lost := slices.DeleteFunc(slices.Clone(zone.active), m.witnesses.isHolder)
+		if len(lost)+len(zone.pending) > 0 {
+			return &Fence{Incarnations: lost, Zone: zone.name}
+		}
 	}
 	if zone.suspicion.delaysFences(now, len(late), len(zone.active)) {
 		return nil

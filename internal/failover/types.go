@@ -18,6 +18,8 @@ type Member struct {
 	// Name is the same for all incarnations of a node.
 	Name      string
 	IsGateway bool
+	// RelayAddress is where a forwarder answers as a witness.
+	RelayAddress string
 	// FencedVersion is zero while the member is active. Otherwise it is at least
 	// the version of the fence's commit and at most the snapshot's version.
 	FencedVersion uint64
@@ -31,6 +33,8 @@ type Snapshot struct {
 	Members []Member
 	// ZoneFences maps a zone to the version at which it was last fenced.
 	ZoneFences map[string]uint64
+	// Committees is in the order of their commits.
+	Committees []Committee
 }
 
 // Fence is a decision to commit. Committing it twice is harmless.
@@ -39,6 +43,7 @@ type Fence struct {
 	Incarnations []uint64
 	// Zone, unless empty, is fenced after them, or in the same transaction.
 	Zone string
+	CommitteeChange
 }
 
 // StoreRequest asks for a snapshot. The caller must answer every request with
@@ -71,4 +76,6 @@ type Effects struct {
 	// Unavailable is nil if unchanged. Otherwise it is the complete set of
 	// incarnations that must get no new meetings. The caller must not modify it.
 	Unavailable map[uint64]bool
+	// Directory is nil if unchanged.
+	Directory *Directory
 }

@@ -76,7 +76,7 @@ func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKb
 	for _, loop := range core.Loops {
 		group.Go(func() { _ = loop.Run(ctx) })
 	}
-	group.Go(func() { core.relays.receiveDatagrams(datagrams) })
+	group.Go(func() { core.relays.receiveDatagrams(datagrams, func([]byte, netip.AddrPort) {}) })
 	t.Cleanup(func() {
 		cancel()
 		require.NoError(t, datagrams.Close())

@@ -130,7 +130,10 @@ func (f *forwarder) serve(ctx context.Context, sockets *ports, drainTimeout time
 	server := f.environment.Network.NewServer(pki.RoleGateway)
 	clusterpb.RegisterForwarderServer(server, &controlServer{core: f.Core})
 	group.Go(func() error { return server.Serve(sockets.control) })
-	group.Go(func() error { f.relays.receiveDatagrams(sockets.relay); return nil })
+	answerAsWitness := func(datagram []byte, source netip.AddrPort) {
+		f.AnswerWitnessRequest(datagram, source, sockets.relay.Send)
+	}
+	group.Go(func() error { f.relays.receiveDatagrams(sockets.relay, answerAsWitness); return nil })
 	group.Go(func() error { f.relief.run(serveContext, f.environment.GlobalLeader); return nil })
 	group.Go(func() error { f.collections.run(serveContext); return nil })
 	group.Go(func() error { f.providers.Run(serveContext); return nil })

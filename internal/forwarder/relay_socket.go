@@ -113,27 +113,30 @@ func (r *relaySocket) SendRelayMessage(incarnation uint64, message []byte) {
 	}
 }
 
-// receiveDatagrams returns when socket closes.
-func (r *relaySocket) receiveDatagrams(socket *clusternet.DatagramSocket) {
+// receiveDatagrams returns when socket closes. handleOther gets the datagrams that no relay peer has sent.
+func (r *relaySocket) receiveDatagrams(socket *clusternet.DatagramSocket, handleOther func([]byte, netip.AddrPort)) {
 	buffer := make([]byte, udp.MaxDatagramBytes)
 	for {
-		if length, _, err := socket.Receive(buffer); err == nil {
-			r.handleDatagram(buffer[:length])
-		} else if errors.Is(err, net.ErrClosed) {
+		length, source, err := socket.Receive(buffer)
+		if errors.Is(err, net.ErrClosed) {
 			return
+		}
+		if err == nil && !r.handleDatagram(buffer[:length]) {
+			handleOther(buffer[:length], source)
 		}
 	}
 }
 
 // handleDatagram passes an authenticated message to its meeting's primary loop.
-func (r *relaySocket) handleDatagram(datagram []byte) {
+func (r *relaySocket) handleDatagram(datagram []byte) (isFromPeer bool) {
 	peer := r.findPeer(relay.PeekSender(datagram))
 	if peer == nil {
-		return
+		return false
 	}
 	if message, err := peer.cipher.Open(datagram); err == nil {
 		if loop := r.findPrimaryLoop(relay.PeekMeetingKey(message)); loop != nil {
 			loop.DeliverRelayMessage(peer.incarnation, message)
 		}
 	}
+	return true
 }

@@ -41,7 +41,7 @@ type testGateway struct {
 
 func startProcesses(t *testing.T, zones ...localcluster.Zone) *localcluster.Cluster {
 	return clustertest.Start(t, localcluster.Options{Zones: zones, PlainHTTP: true, Configure: func(settings *config.Cluster) {
-		settings.Lease.NodeDuration = 3 * time.Second
+		settings.Lease.NodeDuration, settings.Lease.ZoneDuration = 3*time.Second, 10*time.Second
 		settings.Forwarder.EgressLimitMbps = 200
 		settings.Placement.OverflowIdleTimeout = time.Second
 	}})

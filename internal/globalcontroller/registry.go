@@ -1,8 +1,11 @@
 package globalcontroller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -84,7 +87,33 @@ func (r *registry) CommitFence(ctx context.Context, fence failover.Fence) (failo
 	if fence.Zone != "" {
 		operations = append(operations, clientv3.OpPut(store.ZoneFencePrefix+fence.Zone, ""))
 	}
+	for _, id := range fence.RetiredCommitteeIDs {
+		operations = append(operations, clientv3.OpDelete(getCommitteeKey(id)))
+	}
+	if committee := fence.Committee; committee != nil {
+		value, err := store.EncodeRecord(&clusterpb.CommitteeRecord{Id: committee.ID, Names: committee.Names})
+		if err != nil {
+			return failover.Snapshot{}, err
+		}
+		operations = append(operations, putIfAbsent(getCommitteeKey(committee.ID), value))
+	}
 	return r.commitAndRead(ctx, operations)
+}
+
+func getCommitteeKey(id uint64) string { return store.CommitteePrefix + strconv.FormatUint(id, 10) }
+
+// witnessDirectory serves the forwarders' polls on the leader.
+type witnessDirectory struct {
+	clusterpb.UnimplementedWitnessDirectoryServer
+	replica *replica
+}
+
+func (w witnessDirectory) PollWitnesses(ctx context.Context, request *clusterpb.PollWitnessesRequest) (*clusterpb.PollWitnessesResponse, error) {
+	current, err := w.replica.getTerm(ctx, forwarderRoles...)
+	if err != nil {
+		return nil, err
+	}
+	return current.driver.AnswerPoll(ctx, request)
 }
 
 // listFenceOperations writes no fence for a deleted registration, which nothing would remove.
@@ -115,12 +144,19 @@ func decodeSnapshot(version uint64, pairs []*mvccpb.KeyValue) (failover.Snapshot
 	generation := store.GetGeneration(version)
 	snapshot := failover.Snapshot{Version: version, ZoneFences: map[string]uint64{}}
 	fenceVersions := map[string]uint64{}
+	slices.SortStableFunc(pairs, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 	for _, pair := range pairs {
 		key, keyVersion := string(pair.Key), store.NewVersion(generation, pair.ModRevision)
 		if zone, isZoneFence := strings.CutPrefix(key, store.ZoneFencePrefix); isZoneFence {
 			snapshot.ZoneFences[zone] = keyVersion
 		} else if strings.HasPrefix(key, store.NodeFencePrefix) {
 			fenceVersions[key] = keyVersion
+		} else if strings.HasPrefix(key, store.CommitteePrefix) {
+			var record clusterpb.CommitteeRecord
+			if err := store.DecodeRecord(pair.Value, &record); err != nil {
+				return failover.Snapshot{}, fmt.Errorf("store key %q: %w", key, err)
+			}
+			snapshot.Committees = append(snapshot.Committees, failover.Committee{ID: record.Id, Names: record.Names})
 		} else {
 			registration, err := decodeNode(pair.Value, pair.ModRevision)
 			if err != nil {
@@ -128,7 +164,7 @@ func decodeSnapshot(version uint64, pairs []*mvccpb.KeyValue) (failover.Snapshot
 			}
 			snapshot.Members = append(snapshot.Members, failover.Member{
 				Incarnation: registration.Incarnation, Zone: registration.Zone, Name: registration.Name,
-				IsGateway: registration.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY,
+				IsGateway: registration.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY, RelayAddress: registration.RelayAddress,
 			})
 		}
 	}

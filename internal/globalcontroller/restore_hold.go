@@ -5,6 +5,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -25,13 +26,15 @@ type restoreHold struct {
 	// A voter stops those when it applies the new generation, as it does the stored ones.
 	margin time.Duration
 	endsAt time.Duration
+	// permitsEndAt covers the leases from witnesses whose committee was stored after the backup.
+	permitsEndAt time.Duration
 }
 
 // newRestoreHold returns nil if all nodes belong to generation.
 func newRestoreHold(now time.Duration, settings config.Lease, generation uint64, nodes []*clusterpb.Node) *restoreHold {
 	hold := &restoreHold{
 		unexpired: map[uint64]bool{}, margin: 2 * max(settings.NodeDuration, settings.GatewayDuration),
-		endsAt: now + maxRestoreHoldZoneLeaseCount*settings.ZoneDuration,
+		endsAt: now + maxRestoreHoldZoneLeaseCount*settings.ZoneDuration, permitsEndAt: now + lease.AddDriftMargin(settings.OutageDuration),
 	}
 	for _, registration := range nodes {
 		if store.GetGeneration(registration.Incarnation) < generation {
@@ -57,7 +60,7 @@ func (h *restoreHold) addExpired(now time.Duration, incarnations []uint64) {
 // advanceRestoreHold ends the hold when it is due, and reports whether it continues.
 func (t *term) advanceRestoreHold(now time.Duration) bool {
 	hold := t.restoreHold.Load()
-	if hold == nil || now < hold.endsAt {
+	if hold == nil || now < max(hold.endsAt, hold.permitsEndAt) {
 		return hold != nil
 	}
 	if len(hold.unexpired) > 0 {

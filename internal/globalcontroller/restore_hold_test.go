@@ -13,6 +13,7 @@ import (
 
 func TestRestoreHoldOutlastsEveryLeaseOfTheEarlierGeneration(t *testing.T) {
 	settings := config.NewCluster().Lease
+	settings.ZoneDuration = 10 * time.Second
 	first, second, current := store.NewVersion(1, 5), store.NewVersion(1, 6), store.NewVersion(2, 7)
 	nodes := []*clusterpb.Node{{Incarnation: first}, {Incarnation: second}, {Incarnation: current}}
 	require.Nil(t, newRestoreHold(0, settings, 2, nodes[2:]))
@@ -23,5 +24,6 @@ func TestRestoreHoldOutlastsEveryLeaseOfTheEarlierGeneration(t *testing.T) {
 	hold.addExpired(2*time.Second, []uint64{second})
 	require.Greater(t, hold.endsAt, 2*time.Second+settings.GatewayDuration)
 	require.Less(t, hold.endsAt, settings.ZoneDuration)
+	require.Greater(t, hold.permitsEndAt, settings.OutageDuration)
 	require.Equal(t, []uint64{first, current, second}, hold.expired)
 }

@@ -89,6 +89,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	}
 	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
+	clusterpb.RegisterWitnessDirectoryServer(server, witnessDirectory{replica: r})
 	storeGate.Register(server)
 
 	tasks, ctx := errgroup.WithContext(ctx)

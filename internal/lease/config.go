@@ -1,10 +1,11 @@
-// Package lease implements the node lease and the zone lease as state machines
+// Package lease implements the node, zone and witness leases as state machines
 // without I/O, and their authenticated datagram format.
 //
 // A forwarder or gateway holds a node lease from its zone's controllers. A zone
 // controller holds a zone lease from the controllers of all home zones, and
 // grants no node lease that outlasts it. Voters keep no disk state: they learn
-// fences from a [View] of the store.
+// fences from a [View] of the store. While its controllers do not answer, a
+// forwarder holds a lease from a committee of other forwarders, the witnesses.
 //
 // Safety assumes only that the rates of any two clocks differ by at most
 // [MaxClockDrift]. Every method takes the caller's own monotonic time, and no
@@ -43,6 +44,8 @@ type Config struct {
 	GatewayLeaseDuration time.Duration
 	// ZoneLeaseDuration is the lower bound of a lost zone's failover time.
 	ZoneLeaseDuration time.Duration
+	// OutageDuration is how long a permit lets a forwarder hold a lease from witnesses. Zero disables them.
+	OutageDuration time.Duration
 	// HomeZones lists the zones whose controllers vote on zone leases.
 	HomeZones []string
 	// OverflowZones lists the zones whose controllers only hold zone leases.
@@ -104,8 +107,8 @@ func AddDriftMargin(duration time.Duration) time.Duration {
 	return duration + time.Duration(float64(duration)*MaxClockDrift)
 }
 
-// subtractDriftMargin returns a duration that, on any other clock, ends no
+// SubtractDriftMargin returns a duration that, on any other clock, ends no
 // later than duration does on the local one.
-func subtractDriftMargin(duration time.Duration) time.Duration {
+func SubtractDriftMargin(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) / (1 + MaxClockDrift))
 }

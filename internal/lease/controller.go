@@ -69,7 +69,7 @@ func (c *Controller) getNodeGrantDuration(now time.Duration) time.Duration {
 	if !c.hasNodeFences || !c.zoneHolder.HoldsLease(now) {
 		return 0
 	}
-	return min(c.config.GetMaxNodeLeaseDuration(), subtractDriftMargin(c.zoneHolder.GetExpiry()-now))
+	return min(c.config.GetMaxNodeLeaseDuration(), SubtractDriftMargin(c.zoneHolder.GetExpiry()-now))
 }
 
 // AdvanceClock must be called several times per node renewal interval. When

@@ -53,12 +53,14 @@ func (h *Holder) HandleResponse(response Message) {
 		// One notice suffices: a voter learns only committed fences.
 		h.isFenced, h.expiry = true, 0
 	case response.Type == h.grantType:
-		voter := response.SenderIndex
-		h.grantExpiries[voter] = max(h.grantExpiries[voter], response.SentAt+response.Duration)
-		sorted := slices.Clone(h.grantExpiries)
-		slices.Sort(sorted)
-		h.expiry = sorted[len(sorted)-GetHoldQuorum(len(sorted))]
+		h.expiry = addGrant(h.grantExpiries, response, GetHoldQuorum(len(h.grantExpiries)))
 	}
+}
+
+// addGrant enters grant in expiries, which is indexed by voter, and returns the latest time that quorum voters cover.
+func addGrant(expiries []time.Duration, grant Message, quorum int) time.Duration {
+	expiries[grant.SenderIndex] = max(expiries[grant.SenderIndex], grant.SentAt+grant.Duration)
+	return slices.Sorted(slices.Values(expiries))[len(expiries)-quorum]
 }
 
 // GetExpiry returns the first time at which the lease is no longer held.

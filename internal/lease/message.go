@@ -23,6 +23,8 @@ const (
 	ZoneGrant
 	// LoadFragment carries a part of a node's load report. See [SplitLoadReport].
 	LoadFragment
+	WitnessRequest
+	WitnessGrant
 )
 
 // Message is one lease datagram. A response repeats the Zone, Session and
@@ -36,8 +38,8 @@ type Message struct {
 	// SentAt is the holder's clock at the request. It increases within a
 	// session, so it is also the sequence number that rejects replays.
 	SentAt time.Duration
-	// SenderIndex is the voter index in a response, and the holder's controller
-	// index in a ZoneRequest.
+	// SenderIndex is the voter index in a response and in a WitnessRequest, and
+	// the holder's controller index in a ZoneRequest.
 	SenderIndex int
 	// Duration is the length of a grant, counted from SentAt, or the length that
 	// a request asks for.
@@ -48,7 +50,7 @@ type Message struct {
 	IsHolding bool
 	// Suspects lists, in a NodeRequest, incarnations that the holder cannot reach.
 	Suspects []uint64
-	// Payload is the content of a LoadFragment.
+	// Payload is the content of a LoadFragment, or the name of a WitnessRequest's witness.
 	Payload []byte
 }
 
@@ -133,7 +135,7 @@ func (c *Codec) computeTag(body []byte) []byte {
 func parseBody(body []byte) (Message, error) {
 	messageType, zoneLength, suspectCount := MessageType(body[1]), int(body[4]), int(body[5])
 	payloadLength := len(body) - headerBytes - zoneLength - 8*suspectCount
-	if body[0] != formatVersion || messageType < NodeRequest || messageType > LoadFragment || body[2] > 1 ||
+	if body[0] != formatVersion || messageType < NodeRequest || messageType > WitnessGrant || body[2] > 1 ||
 		suspectCount > MaxSuspectCount || payloadLength < 0 || payloadLength > MaxPayloadBytes {
 		return Message{}, ErrMalformed
 	}

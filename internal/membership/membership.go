@@ -86,6 +86,8 @@ type Membership struct {
 	suspects           [lease.MaxSuspectCount]atomic.Uint64
 	loadReportRequests chan struct{}
 
+	witness witness
+
 	// Run sets these.
 	receiver                  *leasewire.Receiver
 	requestSender, loadSender *leasewire.Sender
@@ -100,17 +102,22 @@ func New(environment *node.Environment, options Options) *Membership {
 		leaseDuration:      config.NodeLeaseDuration,
 		renewalInterval:    config.GetNodeRenewalInterval(),
 		loadReportRequests: make(chan struct{}, 1),
+		witness:            witness{voter: lease.NewWitness(clock.ReadBootTime(), environment.Name), codec: lease.NewCodec(environment.Secrets.ClusterKey)},
 		eventCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "galemeet_lease_events_total", Help: "Registrations, acquisitions, expiries and fences of this node's lease.",
 		}, []string{"kind"}),
 	}
-	if options.Registration.GetNode().GetRole() == clusterpb.NodeRole_NODE_ROLE_GATEWAY {
+	if membership.isGateway() {
 		membership.leaseDuration = config.GetMaxNodeLeaseDuration()
 	}
 	for _, id := range lease.ListControllers(environment.Zone) {
 		membership.voterAddresses = append(membership.voterAddresses, environment.Config.GetControllerAddress(id))
 	}
 	return membership
+}
+
+func (m *Membership) isGateway() bool {
+	return m.options.Registration.GetNode().GetRole() == clusterpb.NodeRole_NODE_ROLE_GATEWAY
 }
 
 // HoldsLease reports whether the node may act. Call it after the contents of a

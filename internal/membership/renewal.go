@@ -64,6 +64,7 @@ func (s *session) sendRequest() bool {
 		}
 	}
 	m.requestSender.SendMessage(request, m.voterAddresses...)
+	s.sendWitnessRequests(request.SentAt)
 	return true
 }
 

@@ -22,7 +22,9 @@ type session struct {
 	membership  *Membership
 	incarnation uint64
 	// holder belongs to the renewing goroutine.
-	holder *lease.Holder
+	holder *lease.WitnessedHolder
+	// permit is one that holder has not applied yet, or nil.
+	permit atomic.Pointer[receivedPermit]
 	// stateChanged tells Run that isFenced is set or isHolding is outdated.
 	stateChanged chan struct{}
 	isFenced     atomic.Bool
@@ -38,13 +40,16 @@ type session struct {
 func (m *Membership) runSession(ctx context.Context, incarnation uint64) {
 	s := &session{
 		membership: m, incarnation: incarnation, stateChanged: make(chan struct{}, 1),
-		holder: lease.NewNodeHolder(m.environment.Zone, incarnation, m.leaseDuration),
+		holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder(m.environment.Zone, incarnation, m.leaseDuration)},
 	}
 	m.incarnation.Store(incarnation)
 	s.emitEvent(Registered)
 	renewalContext, stopRenewal := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() { s.renewLease(renewalContext) })
+	if !m.isGateway() {
+		renewal.Go(func() { s.pollWitnesses(renewalContext) })
+	}
 	s.announceChanges(ctx)
 	stopRenewal()
 	renewal.Wait()

@@ -114,7 +114,7 @@ func (r *run) drawDuration(limit time.Duration) time.Duration {
 
 func startCluster(t *testing.T, isLong bool) *testCluster {
 	options := localcluster.Options{Configure: func(c *config.Cluster) {
-		c.Lease.NodeDuration, c.Lease.ZoneDuration = 1500*time.Millisecond, 5*time.Second
+		c.Lease.NodeDuration = 1500 * time.Millisecond
 	}}
 	if isLong {
 		options = localcluster.Options{InterZoneRTT: 20 * time.Millisecond}

@@ -27,6 +27,8 @@ const (
 	// FaultsShortPartitions cuts a zone off for 3 s, and later all its nodes from
 	// their controllers for 2 s. It also restarts one zone controller.
 	FaultsShortPartitions
+	// FaultsControlOutage kills two controllers of a zone for 12 s, and later every controller and gateway for 12 s.
+	FaultsControlOutage
 )
 
 // fault starts when it is called, and returns the function that ends it.
@@ -48,6 +50,12 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 		})
 	case FaultsZoneLosesStore:
 		c.scheduleFault(start, 25*time.Second, c.cutZoneFromStore)
+	case FaultsControlOutage:
+		voters := c.leaseConfig.ListZoneVoters()
+		c.scheduleFault(start, 12*time.Second, func(time.Duration) func() {
+			return crashProcesses(c.controllers[voters[0]].process, c.controllers[voters[1]].process)
+		})
+		c.scheduleFault(start+16*time.Second, 12*time.Second, func(time.Duration) func() { return crashProcesses(c.listControlProcesses()...) })
 	case FaultsShortPartitions:
 		var nodes []*process
 		for _, member := range c.nodes[:forwardersPerZone+gatewaysPerZone] {
@@ -81,10 +89,10 @@ func (c *cluster) scheduleRandomFaults() {
 	}
 }
 
-// chooseTargets returns one node, some zone controllers, a global controller or a whole zone.
+// chooseTargets returns one node, some zone controllers, a global controller, a whole zone or the whole control plane.
 func (c *cluster) chooseTargets() []*process {
 	voters := c.leaseConfig.ListZoneVoters()
-	switch c.random.IntN(11) {
+	switch c.random.IntN(13) {
 	case 0, 1:
 		return []*process{c.findBusyForwarder().process}
 	case 2, 3:
@@ -97,9 +105,18 @@ func (c *cluster) chooseTargets() []*process {
 		return []*process{chooseOne(c.random, c.globals).process}
 	case 8, 9:
 		return c.listZoneProcesses(chooseOne(c.random, c.leaseConfig.HomeZones))
+	case 10, 11:
+		return c.listControlProcesses()
 	default:
 		return slices.DeleteFunc(slices.Clone(c.processes), func(candidate *process) bool { return candidate.zone == "" || c.random.IntN(2) == 0 })
 	}
+}
+
+// listControlProcesses returns the controllers and gateways.
+func (c *cluster) listControlProcesses() []*process {
+	return slices.DeleteFunc(slices.Clone(c.processes), func(candidate *process) bool {
+		return candidate.zone == "" || slices.ContainsFunc(c.nodes, func(member *node) bool { return member.process == candidate && !member.isGateway() })
+	})
 }
 
 func (c *cluster) listZoneProcesses(zone string) []*process {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -28,6 +29,9 @@ type term struct {
 	epoch    uint64
 	leader   *core.Leader
 	failover *failover.Machine
+	// directory is nil before the first snapshot. waitingPolls are answered from it or a newer one.
+	directory    *failover.Directory
+	waitingPolls []waitingPoll
 }
 
 func newGlobalController(c *cluster, zone string) *globalController {
@@ -141,6 +145,8 @@ func (t *term) applyFailoverEffects(now time.Duration, effects failover.Effects)
 		controller := c.controllers[query.Controller]
 		c.network.call(t.replica.process, controller.process, func(reply replyFunc) { controller.handleQuery(t, query, reply) })
 	}
+	t.directory = cmp.Or(effects.Directory, t.directory)
+	t.answerPolls(now)
 	if effects.Unavailable != nil {
 		t.leader.SetUnavailable(effects.Unavailable)
 	}

@@ -18,13 +18,15 @@ type node struct {
 	requestID uint64
 	// session is nil while the node is not registered.
 	session *session
+	// witness belongs to one boot of a forwarder.
+	witness *lease.Witness
 }
 
 // session is the state of one incarnation.
 type session struct {
 	node        *node
 	incarnation uint64
-	holder      *lease.Holder
+	holder      *lease.WitnessedHolder
 	// assignments has the newest assignment that the node has seen of each meeting.
 	assignments map[string]*clusterpb.Assignment
 	// ownedMeetings is used by gateways.
@@ -35,6 +37,7 @@ func newNode(c *cluster, description *clusterpb.Node) *node {
 	n := &node{cluster: c, description: description}
 	n.process = c.newProcess(description.Zone, func() {
 		n.endSession()
+		n.witness = lease.NewWitness(n.readClock(), description.Name)
 		n.runPeriodically(registrationInterval, n.registerIfNeeded)
 		n.runPeriodically(c.leaseConfig.GetNodeRenewalInterval(), n.renewLease)
 		if n.isGateway() {
@@ -70,9 +73,10 @@ func (n *node) registerIfNeeded() {
 			reply(func() {
 				if n.session == nil && n.requestID == requestID {
 					n.session = &session{
-						node: n, incarnation: incarnation, holder: lease.NewNodeHolder(n.zone, incarnation, n.getLeaseDuration()),
+						node: n, incarnation: incarnation, holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder(n.zone, incarnation, n.getLeaseDuration())},
 						assignments: map[string]*clusterpb.Assignment{},
 					}
+					n.session.pollWitnesses()
 				}
 			})
 		})
@@ -87,6 +91,7 @@ func (n *node) renewLease() {
 	for _, voter := range lease.ListControllers(n.zone) {
 		n.cluster.requestLease(n.process, voter, request, n.handleLeaseResponse)
 	}
+	n.requestWitnessGrants(request.SentAt)
 }
 
 func (n *node) handleLeaseResponse(response lease.Message) {

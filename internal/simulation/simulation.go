@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// startupPeriod precedes the first fault.
-	startupPeriod = 3 * time.Second
+	// startupPeriod precedes the first fault. Within it, the forwarders learn their witnesses.
+	startupPeriod = 8 * time.Second
 	faultPeriod   = 30 * time.Second
 	// recoveryPeriod follows the last fault. It covers two zone leases.
 	recoveryPeriod = 25 * time.Second
@@ -49,10 +49,13 @@ type Options struct {
 // Result describes a run.
 type Result struct {
 	// EventCount also serves to compare two runs of one seed.
-	EventCount               int
-	FaultCount               int
-	NodeFenceCount           int
-	ZoneFenceCount           int
+	EventCount     int
+	FaultCount     int
+	NodeFenceCount int
+	ZoneFenceCount int
+	CommitteeCount int
+	// LeaseLapseCount counts the renewals at which a running forwarder had lost its lease.
+	LeaseLapseCount          int
 	LeaderTermCount          int
 	AcknowledgedRequestCount int
 	PlannedMoveCount         int
@@ -90,6 +93,10 @@ func Run(options Options) (Result, error) {
 	for index := range options.HomeZoneCount {
 		c.config.Zones = append(c.config.Zones, config.Zone{Name: fmt.Sprintf("zone-%d", index), Role: config.ZoneRoleHome})
 	}
+	if options.Faults == FaultsRandom {
+		// Permits must also expire within a run.
+		c.config.Lease.OutageDuration = c.chooseDuration(8*time.Second, 18*time.Second)
+	}
 	c.leaseConfig = c.config.GetLeaseConfig()
 	c.startProcesses()
 	c.scheduleFaults(options.Faults)
@@ -125,7 +132,10 @@ func (c *cluster) startProcesses() {
 			if index >= forwardersPerZone {
 				role = clusterpb.NodeRole_NODE_ROLE_GATEWAY
 			}
-			c.nodes = append(c.nodes, newNode(c, &clusterpb.Node{Role: role, Name: fmt.Sprintf("%s-node-%d", zone, index), Zone: zone, CapacityKbps: 1_000_000}))
+			c.nodes = append(c.nodes, newNode(c, &clusterpb.Node{
+				Role: role, Name: fmt.Sprintf("%s-node-%d", zone, index), Zone: zone, CapacityKbps: 1_000_000,
+				RelayAddress: fmt.Sprintf("127.0.0.%d:7300", 1+len(c.nodes)),
+			}))
 		}
 	}
 	for index := range meetingCount * clientsPerMeeting {

@@ -43,6 +43,8 @@ func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
 			total.FaultCount += result.FaultCount
 			total.NodeFenceCount += result.NodeFenceCount
 			total.ZoneFenceCount += result.ZoneFenceCount
+			total.CommitteeCount += result.CommitteeCount
+			total.LeaseLapseCount += result.LeaseLapseCount
 			total.LeaderTermCount += result.LeaderTermCount
 			total.AcknowledgedRequestCount += result.AcknowledgedRequestCount
 			total.PlannedMoveCount += result.PlannedMoveCount
@@ -83,7 +85,11 @@ func TestCrashedForwarderIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
 func TestCrashedZoneIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
 	total := runSeeds(t, 2, Options{Faults: FaultsZoneCrash, HomeZoneCount: 3})
 	require.Positive(t, total.ZoneFenceCount)
-	require.Less(t, slices.Max(total.FailoverTimes), 11*time.Second)
+	require.Less(t, slices.Max(total.FailoverTimes), 5500*time.Millisecond)
+}
+
+func TestControlOutageInterruptsNoForwarder(t *testing.T) {
+	require.Zero(t, runSeeds(t, 3, Options{Faults: FaultsControlOutage}).LeaseLapseCount)
 }
 
 func TestZoneThatCanOnlySendIsFenced(t *testing.T) {

@@ -37,6 +37,7 @@ type store struct {
 	// nodes is in ascending order of incarnation.
 	nodes       []*nodeRecord
 	zoneFences  map[string]uint64
+	committees  []failover.Committee
 	assignments map[string]*clusterpb.Assignment
 	drains      map[core.DrainTarget]bool
 	rosters     map[string]roster.State
@@ -107,6 +108,11 @@ func (s *store) commitFence(fence failover.Fence) {
 			s.cluster.result.NodeFenceCount++
 		}
 	}
+	s.committees = slices.DeleteFunc(slices.Clone(s.committees), func(stored failover.Committee) bool { return slices.Contains(fence.RetiredCommitteeIDs, stored.ID) })
+	if added := fence.Committee; added != nil && !slices.ContainsFunc(s.committees, func(stored failover.Committee) bool { return stored.ID == added.ID }) {
+		s.committees = append(s.committees, *added)
+		s.cluster.result.CommitteeCount++
+	}
 	if fence.Zone != "" {
 		s.zoneFences[fence.Zone] = version
 		s.cluster.result.ZoneFenceCount++
@@ -114,10 +120,13 @@ func (s *store) commitFence(fence failover.Fence) {
 }
 
 func (s *store) readSnapshot() failover.Snapshot {
-	snapshot := failover.Snapshot{Version: s.version, ZoneFences: maps.Clone(s.zoneFences)}
+	snapshot := failover.Snapshot{Version: s.version, ZoneFences: maps.Clone(s.zoneFences), Committees: s.committees}
 	for _, record := range s.nodes {
-		snapshot.Members = append(snapshot.Members,
-			failover.Member{Incarnation: record.registration.Incarnation, Zone: record.registration.Zone, FencedVersion: record.fencedVersion})
+		registration := record.registration
+		snapshot.Members = append(snapshot.Members, failover.Member{
+			Incarnation: registration.Incarnation, Zone: registration.Zone, Name: registration.Name, RelayAddress: registration.RelayAddress,
+			IsGateway: registration.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY, FencedVersion: record.fencedVersion,
+		})
 	}
 	return snapshot
 }

@@ -27,6 +27,8 @@ const (
 	NodeFencePrefix = MembershipPrefix + "node-fences/"
 	// ZoneFencePrefix holds the latest fence of each zone.
 	ZoneFencePrefix = MembershipPrefix + "zone-fences/"
+	// CommitteePrefix holds one immutable record per committee of witnesses. The newest key is the current committee.
+	CommitteePrefix = MembershipPrefix + "committees/"
 	// OverflowPrefix holds the state of each overflow zone that is not stopped.
 	OverflowPrefix = ControlPrefix + "overflow/"
 	// DrainPrefix holds one key per node or zone that an operator drains.

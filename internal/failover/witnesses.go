@@ -1,0 +1,198 @@
+package failover
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+const (
+	// The seats of a committee are divided evenly among the home zones, and rounded up. With fewer than
+	// minCommitteeSize witnesses, a second failure could leave a fence without its quorum.
+	minCommitteeSize, committeeSeatCount = 3, 9
+	// committeeSettlingPeriod lets the seats fill before they are stored, and bounds the number of stored committees.
+	committeeSettlingPeriod = 2 * time.Second
+)
+
+// Committee is a stored set of witnesses. Permits name the newest one.
+type Committee struct {
+	// ID never repeats.
+	ID uint64
+	// Names is sorted. It is empty while there are too few forwarders.
+	Names []string
+}
+
+// CommitteeChange is a write to the stored committees.
+type CommitteeChange struct {
+	// Committee, unless nil, is added if its ID is new.
+	Committee           *Committee
+	RetiredCommitteeIDs []uint64
+}
+
+// Poll is a forwarder's request for a permit, which is also a witness's report.
+type Poll struct {
+	Incarnation uint64
+	Report      lease.WitnessReport
+}
+
+type witnessState struct {
+	// poll is the latest one of the newest incarnation.
+	poll       Poll
+	receivedAt time.Duration
+}
+
+// witnessPool selects the witnesses and collects their confirmations. Its maps are indexed by forwarder name.
+type witnessPool struct {
+	permitDuration time.Duration
+	seatsPerZone   map[string]int
+	witnesses      map[string]witnessState
+	// seats holds the forwarders that are to form the committee, with their latest incarnation.
+	seats          map[string]Member
+	seatsChangedAt time.Duration
+	// committees is the stored list, oldest first. supersededAt, by ID, is when this leader first saw a newer one.
+	committees   []Committee
+	supersededAt map[uint64]time.Duration
+	// holderSeenAt, by incarnation, is when a witness last reported that it holds a lease from witnesses.
+	holderSeenAt map[uint64]time.Duration
+}
+
+func newWitnessPool(now time.Duration, config lease.Config) *witnessPool {
+	pool := &witnessPool{
+		permitDuration: config.OutageDuration, seatsPerZone: map[string]int{}, witnesses: map[string]witnessState{},
+		seats: map[string]Member{}, seatsChangedAt: now, supersededAt: map[uint64]time.Duration{}, holderSeenAt: map[uint64]time.Duration{},
+	}
+	for _, zone := range config.HomeZones {
+		pool.seatsPerZone[zone] = (committeeSeatCount + len(config.HomeZones) - 1) / len(config.HomeZones)
+	}
+	return pool
+}
+
+func (p *witnessPool) replaceCommittees(now time.Duration, committees []Committee) {
+	supersededAt := map[uint64]time.Duration{}
+	for _, committee := range committees[:max(len(committees)-1, 0)] {
+		supersededAt[committee.ID] = now
+		if knownAt, isKnown := p.supersededAt[committee.ID]; isKnown {
+			supersededAt[committee.ID] = knownAt
+		}
+	}
+	p.committees, p.supersededAt = committees, supersededAt
+}
+
+func (p *witnessPool) getCurrentNames() []string {
+	if len(p.committees) == 0 {
+		return nil
+	}
+	return p.committees[len(p.committees)-1].Names
+}
+
+// isRetired reports whether every permit that names committee has expired.
+func (p *witnessPool) isRetired(now time.Duration, committee Committee) bool {
+	supersededAt, isSuperseded := p.supersededAt[committee.ID]
+	return isSuperseded && now-supersededAt >= lease.AddDriftMargin(p.permitDuration)
+}
+
+// recordPoll reports whether member has taken a seat.
+func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (isSeated bool) {
+	if poll.Incarnation < p.witnesses[member.Name].poll.Incarnation {
+		return false
+	}
+	p.witnesses[member.Name] = witnessState{poll, now}
+	for _, incarnation := range poll.Report.Holders {
+		p.holderSeenAt[incarnation] = now
+	}
+	if _, hasSeat := p.seats[member.Name]; hasSeat {
+		p.seats[member.Name] = member
+		return false
+	}
+	// A new leader first leaves the seats to the stored committee, so that an election does not change it.
+	isReserved := now-p.seatsChangedAt < reportTimeout && p.hasAbsentMember() && !slices.Contains(p.getCurrentNames(), member.Name)
+	if p.permitDuration == 0 || isReserved || !p.hasFreeSeat(member) {
+		return false
+	}
+	p.seats[member.Name], p.seatsChangedAt = member, now
+	return true
+}
+
+func (p *witnessPool) hasAbsentMember() bool {
+	return slices.ContainsFunc(p.getCurrentNames(), func(name string) bool { return p.witnesses[name].receivedAt == 0 })
+}
+
+// hasFreeSeat gives a machine one seat at most, because its forwarders fail together.
+func (p *witnessPool) hasFreeSeat(member Member) bool {
+	getHost := func(m Member) netip.Addr {
+		address, _ := netip.ParseAddrPort(m.RelayAddress)
+		return address.Addr()
+	}
+	freeCount := p.seatsPerZone[member.Zone]
+	for _, seated := range p.seats {
+		if getHost(seated) == getHost(member) {
+			return false
+		}
+		if seated.Zone == member.Zone {
+			freeCount--
+		}
+	}
+	return freeCount > 0
+}
+
+// planChange frees the seats of silent witnesses, and returns what must be stored, or nil.
+// A forwarder is stored only after it has polled with a view, so it can confirm the next fence at once.
+func (p *witnessPool) planChange(now time.Duration, version uint64) *CommitteeChange {
+	maps.DeleteFunc(p.holderSeenAt, func(_ uint64, seenAt time.Duration) bool { return now-seenAt >= reportTimeout })
+	var names []string
+	for name := range p.seats {
+		if witness := p.witnesses[name]; now-witness.receivedAt >= reportTimeout {
+			delete(p.seats, name)
+			p.seatsChangedAt = now
+		} else if witness.poll.Report.ViewVersion != 0 {
+			names = append(names, name)
+		}
+	}
+	if slices.Sort(names); len(names) < minCommitteeSize {
+		names = nil
+	}
+	var change CommitteeChange
+	for _, committee := range p.committees {
+		if p.isRetired(now, committee) {
+			change.RetiredCommitteeIDs = append(change.RetiredCommitteeIDs, committee.ID)
+		}
+	}
+	if now-p.seatsChangedAt >= committeeSettlingPeriod && !slices.Equal(names, p.getCurrentNames()) {
+		change.Committee = &Committee{ID: version, Names: names}
+	} else if len(change.RetiredCommitteeIDs) == 0 {
+		return nil
+	}
+	return &change
+}
+
+func (p *witnessPool) isHolder(incarnation uint64) bool { return p.holderSeenAt[incarnation] != 0 }
+
+// isExpired reports whether the fenced member, whose fence this leader saw at fencedAt, can hold no lease from witnesses.
+func (p *witnessPool) isExpired(now time.Duration, member Member, fencedAt time.Duration) bool {
+	// A process registers again only after it has ended its previous incarnation.
+	isReplaced := p.witnesses[member.Name].poll.Incarnation > member.Incarnation
+	if member.IsGateway || isReplaced || now-fencedAt >= lease.AddDriftMargin(p.permitDuration) {
+		return true
+	}
+	for _, committee := range p.committees {
+		witnessCount, confirmedCount := 0, 0
+		for _, name := range committee.Names {
+			if name == member.Name {
+				continue
+			}
+			witnessCount++
+			witness := p.witnesses[name]
+			report := witness.poll.Report
+			if report.ViewVersion >= member.FencedVersion && now-witness.receivedAt >= lease.AddDriftMargin(report.GetRemainingGrant(member.Incarnation)) {
+				confirmedCount++
+			}
+		}
+		if confirmedCount < lease.GetWitnessFenceQuorum(witnessCount) && !p.isRetired(now, committee) {
+			return false
+		}
+	}
+	return true
+}
