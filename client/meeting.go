@@ -21,6 +21,7 @@ type meetingState struct {
 	settings      signaling.Settings
 	assignment    *signaling.Assignment
 	speaker       signaling.Speaker
+	chat          chatState
 	// memberIndex is zero until the join is acknowledged.
 	memberIndex     uint32
 	isResyncPending bool
@@ -169,9 +170,7 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if message.Lobby != nil {
 		e.emitEvent(now, LobbyEvent{message.Lobby})
 	}
-	for _, chat := range message.Chat {
-		e.emitEvent(now, ChatEvent{chat})
-	}
+	e.applyChat(now, message)
 	if message.Rehome != nil {
 		e.emitEvent(now, RehomeEvent{*message.Rehome})
 		e.applyRehome(now, *message.Rehome)

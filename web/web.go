@@ -2,11 +2,19 @@
 package web
 
 import (
+	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"embed"
 	"fmt"
 	"io/fs"
+	"mime"
 	"net/http"
+	"path"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
 )
 
 //go:embed *.html *.css *.svg client dashboard page
@@ -16,34 +24,88 @@ var files embed.FS
 const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data:; " +
 	"object-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 
+// assetPrefix is followed by a build's version, a slash and a file's path.
+const assetPrefix = "assets/"
+
+var (
+	// referencePattern matches the start of a page's reference to another embedded file.
+	referencePattern = regexp.MustCompile(`((?:href|src)=")([\w/]+\.(?:css|js|svg))`)
+	// gzipPattern matches an Accept-Encoding header that permits gzip.
+	gzipPattern = regexp.MustCompile(`(?i)\bgzip\s*(,|$|;\s*q=(1|0\.0*[1-9]))`)
+)
+
+// asset is one file, prepared for responses.
+type asset struct {
+	contentType         string
+	content, compressed []byte
+}
+
 // NewHandler serves the meeting page at /, and the ES module for other sites below /client/.
+// A page refers to its files by URLs with the build's version, which browsers cache without
+// revalidation, so that a returning participant fetches only the page.
 func NewHandler() http.Handler {
-	fileServer := http.FileServerFS(files)
-	entityTag := computeEntityTag()
+	assets, version := loadAssets()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		header := writer.Header()
+		name, cacheControl := strings.TrimPrefix(request.URL.Path, "/"), "no-cache"
+		if versioned, isVersioned := strings.CutPrefix(name, assetPrefix); isVersioned {
+			var requestedVersion string
+			// During an upgrade, the page may have come from a gateway with another build.
+			if requestedVersion, name, _ = strings.Cut(versioned, "/"); requestedVersion == version {
+				cacheControl = "public, max-age=31536000, immutable"
+			}
+		} else if name == "" {
+			name = "index.html"
+		}
+		found := assets[name]
+		if found == nil {
+			http.NotFound(writer, request)
+			return
+		}
+		header, body, entityTag := writer.Header(), found.content, version
+		if gzipPattern.MatchString(request.Header.Get("Accept-Encoding")) {
+			body, entityTag = found.compressed, version+"-gzip"
+			header.Set("Content-Encoding", "gzip")
+			// ServeContent omits the length of encoded content, and corrects it for a range.
+			header.Set("Content-Length", strconv.Itoa(len(body)))
+		}
+		header.Set("Content-Type", found.contentType)
 		header.Set("Content-Security-Policy", contentSecurityPolicy)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "no-referrer")
-		header.Set("Cache-Control", "no-cache")
-		header.Set("ETag", entityTag)
+		header.Set("Cache-Control", cacheControl)
+		header.Set("Vary", "Accept-Encoding")
+		header.Set("ETag", strconv.Quote(entityTag))
 		// The files are public, and a module import from another origin needs CORS.
 		header.Set("Access-Control-Allow-Origin", "*")
-		fileServer.ServeHTTP(writer, request)
+		http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(body))
 	})
 }
 
-// computeEntityTag hashes all files. Embedded files have no modification time, so without it
-// every participant would download them again at every join.
-func computeEntityTag() string {
+// loadAssets returns the embedded files by path, and a hash of all of them.
+func loadAssets() (assets map[string]*asset, version string) {
+	assets = map[string]*asset{}
 	digest := sha256.New()
-	_ = fs.WalkDir(files, ".", func(path string, _ fs.DirEntry, _ error) error {
-		// Only a directory cannot be read, and it has no content.
-		content, _ := files.ReadFile(path)
-		fmt.Fprintf(digest, "%q %q", path, content)
+	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
+		// Only a directory cannot be read.
+		if content, err := files.ReadFile(name); err == nil {
+			assets[name] = &asset{contentType: mime.TypeByExtension(path.Ext(name)), content: content}
+			fmt.Fprintf(digest, "%q %q", name, content)
+		}
 		return nil
 	})
-	return fmt.Sprintf(`"%x"`, digest.Sum(nil)[:12])
+	version = fmt.Sprintf("%x", digest.Sum(nil)[:8])
+	for name, loaded := range assets {
+		if path.Ext(name) == ".html" {
+			loaded.content = referencePattern.ReplaceAll(loaded.content, []byte("${1}"+assetPrefix+version+"/${2}"))
+		}
+		var buffer bytes.Buffer
+		compressor := gzip.NewWriter(&buffer)
+		// A bytes.Buffer returns no error.
+		_, _ = compressor.Write(loaded.content)
+		_ = compressor.Close()
+		loaded.compressed = buffer.Bytes()
+	}
+	return assets, version
 }
 
 // GetMeetingLink returns the page that joins with token. A fragment is never sent to a server or logged.

@@ -1,8 +1,12 @@
 package web
 
 import (
+	"bytes"
+	"compress/gzip"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +25,39 @@ func TestUnchangedFileIsNotSentAgain(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.Code)
 		require.Equal(t, http.StatusNotModified, requestFile(path, response.Header().Get("ETag")).Code)
 	}
+}
+
+func TestPageRefersToCompressedImmutableFiles(t *testing.T) {
+	server := httptest.NewServer(NewHandler())
+	defer server.Close()
+	fetchFile := func(path, acceptedEncodings string) (http.Header, []byte) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"/"+path, nil)
+		require.NoError(t, err)
+		request.Header.Set("Accept-Encoding", acceptedEncodings)
+		response, err := server.Client().Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, response.StatusCode, path)
+		return response.Header, body
+	}
+	for _, pagePath := range []string{"", "dashboard.html"} {
+		header, page := fetchFile(pagePath, "gzip;q=0, identity")
+		require.Equal(t, "no-cache", header.Get("Cache-Control"))
+		references := regexp.MustCompile(`(?:href|src)="([^"#]+)`).FindAllSubmatch(page, -1)
+		require.NotEmpty(t, references)
+		for _, reference := range references {
+			_, expected := fetchFile(string(reference[1]), "identity")
+			header, compressed := fetchFile(string(reference[1]), "gzip, deflate, br")
+			require.Contains(t, header.Get("Cache-Control"), "immutable", string(reference[1]))
+			decompressor, err := gzip.NewReader(bytes.NewReader(compressed))
+			require.NoError(t, err)
+			actual, err := io.ReadAll(decompressor)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	}
+	header, _ := fetchFile("assets/of-another-build/page/main.js", "gzip")
+	require.Equal(t, "no-cache", header.Get("Cache-Control"))
 }

@@ -73,6 +73,8 @@ type ServerMessage struct {
 	Lobby *Lobby `json:"lobby,omitempty"`
 	// Bans is sent to teachers, with Joined and after each change.
 	Bans *Bans `json:"bans,omitempty"`
+	// Enforcement is sent to teachers after each change, and with Joined while it is pending.
+	Enforcement *Enforcement `json:"enforcement,omitempty"`
 	// ChatGap says that messages before those of Chat may be missing.
 	ChatGap bool `json:"chat_gap,omitempty"`
 	// Chat has chat messages in order, the receiver's own included.

@@ -142,3 +142,8 @@ type LobbyParticipant struct {
 type Bans struct {
 	Participants []LobbyParticipant `json:"participants,omitempty"`
 }
+
+// Enforcement is pending from before the acknowledgement of a Moderate until every forwarder has confirmed its effect.
+type Enforcement struct {
+	Pending bool `json:"pending,omitempty"`
+}

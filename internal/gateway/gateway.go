@@ -204,6 +204,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(signaling.Path, g.endpoint)
 	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(g.environment.Config, g.router.keyring, g.options.PublicURL, g.leader, admin.NewClient(g.environment, g.rosters), providers))
+	mux.HandleFunc("POST /check-token", g.router.checkToken)
 	mux.Handle("/", web.NewHandler())
 	return mux
 }

@@ -57,11 +57,11 @@ func (r *router) parseJoin(payload []byte) (*joinRequest, uint64, *signaling.Err
 	if message.Join == nil {
 		return nil, message.RequestID, &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "the first message must be a join"}
 	}
-	claims, err := r.keyring.VerifyToken(message.Join.Token, time.Now())
-	if err != nil && !errors.Is(err, auth.ErrExpired) {
-		return nil, message.RequestID, &signaling.Error{Code: signaling.CodeInvalidToken, Message: err.Error()}
+	claims, refusal := r.verifyToken(message.Join.Token)
+	if refusal != nil && refusal.Code != signaling.CodeTokenExpired {
+		return nil, message.RequestID, refusal
 	}
-	return &joinRequest{message: message, payload: payload, claims: claims, isExpired: err != nil}, message.RequestID, nil
+	return &joinRequest{message: message, payload: payload, claims: claims, isExpired: refusal != nil}, message.RequestID, nil
 }
 
 // attach gives connection to the meeting of join. It tries until ctx ends.

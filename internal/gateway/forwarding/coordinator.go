@@ -109,6 +109,7 @@ func (c *Coordinator) Flush(now time.Duration) Effects {
 		c.startMoves(now)
 		c.placeWaiting(now)
 		c.syncPublishers()
+		c.sendEnforcementRequests()
 	}
 	c.closeForwarders(now)
 	effects := c.effects

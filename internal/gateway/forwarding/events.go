@@ -61,6 +61,8 @@ func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clust
 		return
 	}
 	switch {
+	case event.RequestId == f.enforcement.requestID:
+		f.handleEnforcementAnswer(event)
 	case event.RequestId != f.requestID:
 	case event.GetRefusal() != nil:
 		f.isRefused = true

@@ -34,7 +34,8 @@ type forwarder struct {
 	requestID   uint64
 	requestTime time.Duration
 	// isRefused means that this request was refused, and is to be repeated.
-	isRefused bool
+	isRefused   bool
+	enforcement enforcementState
 	// hasReported is set once this owner knows the forwarder's transports.
 	hasReported bool
 	// isSuspect is set while the forwarder does not answer. Admissions then avoid it.
@@ -152,6 +153,7 @@ func (c *Coordinator) sendRosterSync(now time.Duration, f *forwarder) {
 		}
 	}
 	f.requestID, f.requestTime, f.isRefused = c.sendRequest(f, c.buildSync(roster)), now, false
+	f.enforcement.requestID = 0
 	for _, t := range f.listTransports() {
 		c.sendSubscription(t, t.member.subscription)
 	}

@@ -106,6 +106,9 @@ func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]ro
 func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 	for _, outcome := range outcomes {
 		request := outcome.Request
+		if outcome.Err == nil && request.Moderate != nil {
+			m.beginEnforcement()
+		}
 		switch tag := request.Tag.(type) {
 		case *session:
 			m.finishJoinRequest(tag, outcome.Err)

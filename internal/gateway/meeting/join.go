@@ -202,6 +202,9 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	}
 	if participant.Role == signaling.RoleTeacher {
 		reply.Lobby, reply.Bans = m.lobby.describe(), m.roster.ListBans()
+		if m.isEnforcing {
+			reply.Enforcement = &signaling.Enforcement{Pending: true}
+		}
 	}
 	// A version from before the session belongs to another meeting with the same ID.
 	client.sentVersion = 0

@@ -74,6 +74,8 @@ type Meeting struct {
 	lobby         lobbyState
 	ending        endingState
 	limiter       identityLimiter
+	// isEnforcing is what the teachers were last told.
+	isEnforcing bool
 	// wakeTime is that of the earliest timer that requestWake started, or zero.
 	wakeTime time.Duration
 }
@@ -174,6 +176,7 @@ func (m *Meeting) flush() {
 	m.beginCommit()
 	m.flushBroadcast()
 	m.flushLobby()
+	m.announceEnforcement()
 	m.requestEnd()
 }
 

@@ -151,3 +151,33 @@ func TestChatIsRelayedOnceAndCanBeTurnedOff(t *testing.T) {
 		require.Equal(t, []string{"a: question", "teacher: answer"}, lines)
 	})
 }
+
+func TestActionIsPendingUntilForwarderConfirmsOrIsReplaced(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher := c.addTeacher()
+		c.addMember("a", signaling.RoleStudent, signaling.MemberState{Microphone: true})
+		isPending := func() bool {
+			return teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Enforcement != nil }).Enforcement.Pending
+		}
+		teacher.moderate(signaling.ActionLock, "")
+		require.False(t, isPending())
+
+		c.update(func() { c.forwarders[1].isSilent = true })
+		teacher.moderate(signaling.ActionMute, "a")
+		c.advance(5 * time.Second)
+		require.True(t, isPending())
+		require.True(t, teacher.resume().Enforcement.Pending)
+		c.update(func() { c.forwarders[1].isSilent = false })
+		c.owner.HandleStreamReset(1)
+		c.advance(stepDuration)
+		require.False(t, isPending())
+		require.Len(t, c.forwarders[1].publishers, 1)
+
+		c.update(func() { c.forwarders[1].isSilent = true })
+		teacher.moderate(signaling.ActionRemove, "a")
+		require.True(t, isPending())
+		c.setForwarders(assignForwarder(2))
+		c.advance(stepDuration)
+		require.False(t, isPending())
+	})
+}

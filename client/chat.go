@@ -1,0 +1,38 @@
+package client
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// ChatGapEvent says that chat messages may be missing before the next ChatEvent.
+type ChatGapEvent struct{}
+
+func (ChatGapEvent) isEvent() {}
+
+// chatState is the session's progress in the lesson's chat.
+type chatState struct {
+	// position makes the gateway replay what a reconnection has missed.
+	position    signaling.ChatPosition
+	receivedIDs map[string]bool
+}
+
+func (e *Engine) applyChat(now time.Duration, message *signaling.ServerMessage) {
+	chat := &e.meeting.chat
+	if message.ChatPosition != nil {
+		chat.position = *message.ChatPosition
+	}
+	if message.ChatGap {
+		e.emitEvent(now, ChatGapEvent{})
+	}
+	for _, received := range message.Chat {
+		if chat.receivedIDs == nil {
+			chat.receivedIDs = map[string]bool{}
+		}
+		if !chat.receivedIDs[received.ID] {
+			chat.receivedIDs[received.ID] = true
+			e.emitEvent(now, ChatEvent{received})
+		}
+	}
+}

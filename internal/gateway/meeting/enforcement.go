@@ -1,0 +1,17 @@
+package meeting
+
+import "github.com/galewood-learning/galemeet/api/signaling"
+
+// beginEnforcement follows the commit of a moderation and precedes its acknowledgement, which
+// therefore does not wait for a forwarder that is unreachable.
+func (m *Meeting) beginEnforcement() {
+	m.media.RequestEnforcement()
+	m.announceEnforcement()
+}
+
+func (m *Meeting) announceEnforcement() {
+	if isEnforcing := m.media.IsEnforcing(); isEnforcing != m.isEnforcing {
+		m.isEnforcing = isEnforcing
+		m.sendToTeachers(&signaling.ServerMessage{Enforcement: &signaling.Enforcement{Pending: isEnforcing}})
+	}
+}

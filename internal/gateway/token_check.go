@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+// maxTokenCheckBytes exceeds the limit of a token, so that a longer body is refused as invalid.
+const maxTokenCheckBytes = 8 << 10
+
+// verifyToken returns the claims also with meeting.ErrTokenExpired, which still permits a resumption.
+func (r *router) verifyToken(token string) (auth.Claims, *signaling.Error) {
+	claims, err := r.keyring.VerifyToken(token, time.Now())
+	switch {
+	case err == nil:
+		return claims, nil
+	case errors.Is(err, auth.ErrExpired):
+		return claims, meeting.ErrTokenExpired
+	default:
+		return claims, &signaling.Error{Code: signaling.CodeInvalidToken, Message: err.Error()}
+	}
+}
+
+// checkToken tells the meeting page, before it starts the camera, whether a join would refuse
+// the token in the request's body. It calls no other node.
+func (r *router) checkToken(writer http.ResponseWriter, request *http.Request) {
+	token, err := io.ReadAll(io.LimitReader(request.Body, maxTokenCheckBytes))
+	if err != nil {
+		http.Error(writer, "cannot read the request body", http.StatusBadRequest)
+		return
+	}
+	_, refusal := r.verifyToken(string(token))
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	// A failed write means that the client has gone.
+	_, _ = writer.Write(meeting.Encode(&signaling.ServerMessage{Error: refusal}))
+}
