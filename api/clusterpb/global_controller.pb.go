@@ -959,18 +959,20 @@ func (*SetDrainResponse) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{16}
 }
 
-// Schedule announces a meeting. Until the meeting exists, its size counts as demand
-// of its zone, so that an overflow zone is ready at the start. It also supplies the
-// declared size and origin zone when the meeting is placed. The leader deletes it
-// 10 minutes after the start.
+// Schedule announces one lesson, which its meeting ID and start identify. Around the
+// start, and until the meeting exists, its size is reserved in its zone, and counts
+// toward the start of an overflow zone. It also supplies the declared size and origin
+// zone when the meeting is placed. The leader deletes it 2 hours after the start.
 type Schedule struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MeetingId    string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	StartUnixMs  int64                  `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
 	DeclaredSize uint32                 `protobuf:"varint,3,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
 	// A home zone.
-	OriginZone    string        `protobuf:"bytes,4,opt,name=origin_zone,json=originZone,proto3" json:"origin_zone,omitempty"`
-	Policy        *LessonPolicy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	OriginZone string        `protobuf:"bytes,4,opt,name=origin_zone,json=originZone,proto3" json:"origin_zone,omitempty"`
+	Policy     *LessonPolicy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The leader sets it. If false, the store key has only the meeting ID.
+	KeyHasStart   bool `protobuf:"varint,6,opt,name=key_has_start,json=keyHasStart,proto3" json:"key_has_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,11 +1042,20 @@ func (x *Schedule) GetPolicy() *LessonPolicy {
 	return nil
 }
 
+func (x *Schedule) GetKeyHasStart() bool {
+	if x != nil {
+		return x.KeyHasStart
+	}
+	return false
+}
+
 type SetScheduleRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Schedule *Schedule              `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// Remove the schedule of schedule.meeting_id, if there is one.
-	Remove        bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// Remove the schedule with the meeting ID and start of schedule. A start of zero matches every one.
+	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// Further schedules to store.
+	Schedules     []*Schedule `protobuf:"bytes,3,rep,name=schedules,proto3" json:"schedules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1104,13 @@ func (x *SetScheduleRequest) GetRemove() bool {
 	return false
 }
 
+func (x *SetScheduleRequest) GetSchedules() []*Schedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
 type SetScheduleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1130,7 +1148,12 @@ func (*SetScheduleResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListSchedulesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MeetingIdPrefix string                 `protobuf:"bytes,1,opt,name=meeting_id_prefix,json=meetingIdPrefix,proto3" json:"meeting_id_prefix,omitempty"`
+	// The last schedule of the previous page. Only its start and meeting ID are read.
+	After *Schedule `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Zero returns all.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1186,27 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListSchedulesRequest) GetMeetingIdPrefix() string {
+	if x != nil {
+		return x.MeetingIdPrefix
+	}
+	return ""
+}
+
+func (x *ListSchedulesRequest) GetAfter() *Schedule {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ListSchedulesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 type ListSchedulesResponse struct {
@@ -1209,6 +1253,111 @@ func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
 	return nil
 }
 
+type ListMeetingsRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MeetingIdPrefix string                 `protobuf:"bytes,1,opt,name=meeting_id_prefix,json=meetingIdPrefix,proto3" json:"meeting_id_prefix,omitempty"`
+	// The last meeting of the previous page.
+	AfterMeetingId string `protobuf:"bytes,2,opt,name=after_meeting_id,json=afterMeetingId,proto3" json:"after_meeting_id,omitempty"`
+	Limit          uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListMeetingsRequest) Reset() {
+	*x = ListMeetingsRequest{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMeetingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMeetingsRequest) ProtoMessage() {}
+
+func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMeetingsRequest.ProtoReflect.Descriptor instead.
+func (*ListMeetingsRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListMeetingsRequest) GetMeetingIdPrefix() string {
+	if x != nil {
+		return x.MeetingIdPrefix
+	}
+	return ""
+}
+
+func (x *ListMeetingsRequest) GetAfterMeetingId() string {
+	if x != nil {
+		return x.AfterMeetingId
+	}
+	return ""
+}
+
+func (x *ListMeetingsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListMeetingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Meetings      []*MeetingStatus       `protobuf:"bytes,1,rep,name=meetings,proto3" json:"meetings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMeetingsResponse) Reset() {
+	*x = ListMeetingsResponse{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMeetingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMeetingsResponse) ProtoMessage() {}
+
+func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMeetingsResponse.ProtoReflect.Descriptor instead.
+func (*ListMeetingsResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListMeetingsResponse) GetMeetings() []*MeetingStatus {
+	if x != nil {
+		return x.Meetings
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also list every assignment.
@@ -1219,7 +1368,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1380,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1393,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatusRequest) GetIncludeMeetings() bool {
@@ -1255,25 +1404,28 @@ func (x *GetStatusRequest) GetIncludeMeetings() bool {
 }
 
 type ClusterStatus struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Leader       string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	LeaderEpoch  uint64                 `protobuf:"varint,2,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
-	MeetingCount uint32                 `protobuf:"varint,3,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
-	MemberCount  uint32                 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	Zones        []*ZoneStatus          `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
-	Nodes        []*NodeStatus          `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Meetings     []*MeetingStatus       `protobuf:"bytes,7,rep,name=meetings,proto3" json:"meetings,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Leader      string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	LeaderEpoch uint64                 `protobuf:"varint,2,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
+	// Meetings that have members.
+	MeetingCount uint32           `protobuf:"varint,3,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
+	MemberCount  uint32           `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Zones        []*ZoneStatus    `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	Nodes        []*NodeStatus    `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Meetings     []*MeetingStatus `protobuf:"bytes,7,rep,name=meetings,proto3" json:"meetings,omitempty"`
 	// Joins that the gateways have reported during this leader's term.
 	JoinCount uint64 `protobuf:"varint,20,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
 	// The latest events of this leader's term, oldest first.
-	Events        []*ClusterEvent `protobuf:"bytes,21,rep,name=events,proto3" json:"events,omitempty"`
+	Events []*ClusterEvent `protobuf:"bytes,21,rep,name=events,proto3" json:"events,omitempty"`
+	// The version of the leader's binary.
+	LeaderVersion string `protobuf:"bytes,22,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1437,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1450,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1364,6 +1516,13 @@ func (x *ClusterStatus) GetEvents() []*ClusterEvent {
 	return nil
 }
 
+func (x *ClusterStatus) GetLeaderVersion() string {
+	if x != nil {
+		return x.LeaderVersion
+	}
+	return ""
+}
+
 // ClusterEvent is something that an operator should know of.
 type ClusterEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1386,7 +1545,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1557,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1570,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClusterEvent) GetSequenceNumber() uint32 {
@@ -1489,7 +1648,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1660,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1673,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -1585,7 +1744,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1756,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1769,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1679,7 +1838,7 @@ type MeetingStatus struct {
 
 func (x *MeetingStatus) Reset() {
 	*x = MeetingStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1850,7 @@ func (x *MeetingStatus) String() string {
 func (*MeetingStatus) ProtoMessage() {}
 
 func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1863,7 @@ func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
 func (*MeetingStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MeetingStatus) GetAssignment() *Assignment {
@@ -1733,7 +1892,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1904,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1917,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -1786,7 +1945,7 @@ type OverflowRecord struct {
 
 func (x *OverflowRecord) Reset() {
 	*x = OverflowRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1957,7 @@ func (x *OverflowRecord) String() string {
 func (*OverflowRecord) ProtoMessage() {}
 
 func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1970,7 @@ func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
 func (*OverflowRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OverflowRecord) GetState() string {
@@ -1891,7 +2050,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x0fSetDrainRequest\x128\n" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +
-	"\x10SetDrainResponse\"\xce\x01\n" +
+	"\x10SetDrainResponse\"\xf2\x01\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -1899,16 +2058,27 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\rdeclared_size\x18\x03 \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vorigin_zone\x18\x04 \x01(\tR\n" +
 	"originZone\x129\n" +
-	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"g\n" +
+	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12\"\n" +
+	"\rkey_has_start\x18\x06 \x01(\bR\vkeyHasStart\"\xa4\x01\n" +
 	"\x12SetScheduleRequest\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x15\n" +
-	"\x13SetScheduleResponse\"\x16\n" +
-	"\x14ListSchedulesRequest\"T\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12;\n" +
+	"\tschedules\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"\x15\n" +
+	"\x13SetScheduleResponse\"\x8d\x01\n" +
+	"\x14ListSchedulesRequest\x12*\n" +
+	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x123\n" +
+	"\x05after\x18\x02 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"T\n" +
 	"\x15ListSchedulesResponse\x12;\n" +
-	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"=\n" +
+	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"\x81\x01\n" +
+	"\x13ListMeetingsRequest\x12*\n" +
+	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x12(\n" +
+	"\x10after_meeting_id\x18\x02 \x01(\tR\x0eafterMeetingId\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"V\n" +
+	"\x14ListMeetingsResponse\x12>\n" +
+	"\bmeetings\x18\x01 \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\x9a\x03\n" +
+	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xc1\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12!\n" +
 	"\fleader_epoch\x18\x02 \x01(\x04R\vleaderEpoch\x12#\n" +
@@ -1919,7 +2089,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\bmeetings\x18\a \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\x14 \x01(\x04R\tjoinCount\x129\n" +
-	"\x06events\x18\x15 \x03(\v2!.galemeet.cluster.v1.ClusterEventR\x06events\"\x84\x02\n" +
+	"\x06events\x18\x15 \x03(\v2!.galemeet.cluster.v1.ClusterEventR\x06events\x12%\n" +
+	"\x0eleader_version\x18\x16 \x01(\tR\rleaderVersion\"\x84\x02\n" +
 	"\fClusterEvent\x12'\n" +
 	"\x0fsequence_number\x18\x01 \x01(\rR\x0esequenceNumber\x12 \n" +
 	"\funix_time_ms\x18\x02 \x01(\x03R\n" +
@@ -1962,7 +2133,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\"&\n" +
 	"\x0eOverflowRecord\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\tR\x05state2\xce\t\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state2\xb3\n" +
+	"\n" +
 	"\x10GlobalController\x12c\n" +
 	"\fRegisterNode\x12(.galemeet.cluster.v1.RegisterNodeRequest\x1a).galemeet.cluster.v1.RegisterNodeResponse\x12e\n" +
 	"\x0eResolveMeeting\x12*.galemeet.cluster.v1.ResolveMeetingRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12i\n" +
@@ -1975,7 +2147,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\rRequestRelief\x12).galemeet.cluster.v1.RequestReliefRequest\x1a*.galemeet.cluster.v1.RequestReliefResponse\x12W\n" +
 	"\bSetDrain\x12$.galemeet.cluster.v1.SetDrainRequest\x1a%.galemeet.cluster.v1.SetDrainResponse\x12`\n" +
 	"\vSetSchedule\x12'.galemeet.cluster.v1.SetScheduleRequest\x1a(.galemeet.cluster.v1.SetScheduleResponse\x12f\n" +
-	"\rListSchedules\x12).galemeet.cluster.v1.ListSchedulesRequest\x1a*.galemeet.cluster.v1.ListSchedulesResponse\x12V\n" +
+	"\rListSchedules\x12).galemeet.cluster.v1.ListSchedulesRequest\x1a*.galemeet.cluster.v1.ListSchedulesResponse\x12c\n" +
+	"\fListMeetings\x12(.galemeet.cluster.v1.ListMeetingsRequest\x1a).galemeet.cluster.v1.ListMeetingsResponse\x12V\n" +
 	"\tGetStatus\x12%.galemeet.cluster.v1.GetStatusRequest\x1a\".galemeet.cluster.v1.ClusterStatusB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
@@ -1990,7 +2163,7 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*RegisterNodeRequest)(nil),      // 0: galemeet.cluster.v1.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil),     // 1: galemeet.cluster.v1.RegisterNodeResponse
@@ -2014,69 +2187,76 @@ var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*SetScheduleResponse)(nil),      // 19: galemeet.cluster.v1.SetScheduleResponse
 	(*ListSchedulesRequest)(nil),     // 20: galemeet.cluster.v1.ListSchedulesRequest
 	(*ListSchedulesResponse)(nil),    // 21: galemeet.cluster.v1.ListSchedulesResponse
-	(*GetStatusRequest)(nil),         // 22: galemeet.cluster.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 23: galemeet.cluster.v1.ClusterStatus
-	(*ClusterEvent)(nil),             // 24: galemeet.cluster.v1.ClusterEvent
-	(*ZoneStatus)(nil),               // 25: galemeet.cluster.v1.ZoneStatus
-	(*NodeStatus)(nil),               // 26: galemeet.cluster.v1.NodeStatus
-	(*MeetingStatus)(nil),            // 27: galemeet.cluster.v1.MeetingStatus
-	(*NodeRecord)(nil),               // 28: galemeet.cluster.v1.NodeRecord
-	(*OverflowRecord)(nil),           // 29: galemeet.cluster.v1.OverflowRecord
-	(*Node)(nil),                     // 30: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),              // 31: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),               // 32: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                  // 33: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),            // 34: galemeet.cluster.v1.ForwarderLoad
-	(*LessonPolicy)(nil),             // 35: galemeet.cluster.v1.LessonPolicy
+	(*ListMeetingsRequest)(nil),      // 22: galemeet.cluster.v1.ListMeetingsRequest
+	(*ListMeetingsResponse)(nil),     // 23: galemeet.cluster.v1.ListMeetingsResponse
+	(*GetStatusRequest)(nil),         // 24: galemeet.cluster.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 25: galemeet.cluster.v1.ClusterStatus
+	(*ClusterEvent)(nil),             // 26: galemeet.cluster.v1.ClusterEvent
+	(*ZoneStatus)(nil),               // 27: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),               // 28: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),            // 29: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),               // 30: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),           // 31: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                     // 32: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),              // 33: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),               // 34: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                  // 35: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),            // 36: galemeet.cluster.v1.ForwarderLoad
+	(*LessonPolicy)(nil),             // 37: galemeet.cluster.v1.LessonPolicy
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	30, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
-	31, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	32, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	33, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	32, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	30, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	34, // 6: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
+	32, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	33, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	34, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	35, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	34, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	32, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	36, // 6: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
 	14, // 7: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
-	35, // 8: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	37, // 8: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
 	17, // 9: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	17, // 10: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	25, // 11: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	26, // 12: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	27, // 13: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	24, // 14: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	30, // 15: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	32, // 16: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	30, // 17: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	0,  // 18: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	2,  // 19: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	3,  // 20: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	4,  // 21: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	6,  // 22: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	8,  // 23: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	10, // 24: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	12, // 25: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	15, // 26: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	18, // 27: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	20, // 28: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	22, // 29: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	1,  // 30: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	5,  // 31: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 32: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 33: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	7,  // 34: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	9,  // 35: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	11, // 36: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	13, // 37: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	16, // 38: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	19, // 39: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	21, // 40: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	23, // 41: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 10: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
+	17, // 11: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
+	17, // 12: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	29, // 13: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	27, // 14: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	28, // 15: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	29, // 16: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	26, // 17: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	32, // 18: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	34, // 19: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	32, // 20: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	0,  // 21: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	2,  // 22: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	3,  // 23: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	4,  // 24: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	6,  // 25: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	8,  // 26: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	10, // 27: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	12, // 28: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	15, // 29: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	18, // 30: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	20, // 31: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	22, // 32: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
+	24, // 33: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	1,  // 34: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	5,  // 35: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 36: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 37: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	7,  // 38: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	9,  // 39: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	11, // 40: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	13, // 41: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	16, // 42: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	19, // 43: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	21, // 44: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	23, // 45: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
+	25, // 46: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -2095,7 +2275,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	GlobalController_SetDrain_FullMethodName         = "/galemeet.cluster.v1.GlobalController/SetDrain"
 	GlobalController_SetSchedule_FullMethodName      = "/galemeet.cluster.v1.GlobalController/SetSchedule"
 	GlobalController_ListSchedules_FullMethodName    = "/galemeet.cluster.v1.GlobalController/ListSchedules"
+	GlobalController_ListMeetings_FullMethodName     = "/galemeet.cluster.v1.GlobalController/ListMeetings"
 	GlobalController_GetStatus_FullMethodName        = "/galemeet.cluster.v1.GlobalController/GetStatus"
 )
 
@@ -63,10 +64,12 @@ type GlobalControllerClient interface {
 	RequestRelief(ctx context.Context, in *RequestReliefRequest, opts ...grpc.CallOption) (*RequestReliefResponse, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error)
-	// Stores, replaces or removes the announcement of a meeting.
+	// Stores, replaces or removes announcements of lessons.
 	SetSchedule(ctx context.Context, in *SetScheduleRequest, opts ...grpc.CallOption) (*SetScheduleResponse, error)
 	// Returns the announcements in order of their start.
 	ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error)
+	// Returns the meetings that have members, in order of their ID.
+	ListMeetings(ctx context.Context, in *ListMeetingsRequest, opts ...grpc.CallOption) (*ListMeetingsResponse, error)
 	// Returns the leader's view of the fleet.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
@@ -198,6 +201,16 @@ func (c *globalControllerClient) ListSchedules(ctx context.Context, in *ListSche
 	return out, nil
 }
 
+func (c *globalControllerClient) ListMeetings(ctx context.Context, in *ListMeetingsRequest, opts ...grpc.CallOption) (*ListMeetingsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListMeetingsResponse)
+	err := c.cc.Invoke(ctx, GlobalController_ListMeetings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *globalControllerClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
@@ -238,10 +251,12 @@ type GlobalControllerServer interface {
 	RequestRelief(context.Context, *RequestReliefRequest) (*RequestReliefResponse, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error)
-	// Stores, replaces or removes the announcement of a meeting.
+	// Stores, replaces or removes announcements of lessons.
 	SetSchedule(context.Context, *SetScheduleRequest) (*SetScheduleResponse, error)
 	// Returns the announcements in order of their start.
 	ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error)
+	// Returns the meetings that have members, in order of their ID.
+	ListMeetings(context.Context, *ListMeetingsRequest) (*ListMeetingsResponse, error)
 	// Returns the leader's view of the fleet.
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
 	mustEmbedUnimplementedGlobalControllerServer()
@@ -286,6 +301,9 @@ func (UnimplementedGlobalControllerServer) SetSchedule(context.Context, *SetSche
 }
 func (UnimplementedGlobalControllerServer) ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSchedules not implemented")
+}
+func (UnimplementedGlobalControllerServer) ListMeetings(context.Context, *ListMeetingsRequest) (*ListMeetingsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListMeetings not implemented")
 }
 func (UnimplementedGlobalControllerServer) GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -502,6 +520,24 @@ func _GlobalController_ListSchedules_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GlobalController_ListMeetings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListMeetingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).ListMeetings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_ListMeetings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).ListMeetings(ctx, req.(*ListMeetingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GlobalController_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -566,6 +602,10 @@ var GlobalController_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSchedules",
 			Handler:    _GlobalController_ListSchedules_Handler,
+		},
+		{
+			MethodName: "ListMeetings",
+			Handler:    _GlobalController_ListMeetings_Handler,
 		},
 		{
 			MethodName: "GetStatus",

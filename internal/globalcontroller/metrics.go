@@ -52,7 +52,7 @@ func (m *metrics) countRefusal(request string, response *clusterpb.AssignmentRes
 
 var (
 	leaderDescription     = prometheus.NewDesc(metricPrefix+"leader", "1 on the replica that leads.", nil, nil)
-	meetingsDescription   = prometheus.NewDesc(metricPrefix+"meetings", "Meetings that have an assignment.", nil, nil)
+	meetingsDescription   = prometheus.NewDesc(metricPrefix+"meetings", "Meetings that have members.", nil, nil)
 	membersDescription    = prometheus.NewDesc(metricPrefix+"members", "Members of all rosters.", nil, nil)
 	forwardersDescription = prometheus.NewDesc(metricPrefix+"zone_forwarders", "Forwarders that take meetings.", []string{"zone"}, nil)
 	zoneLoadDescription   = prometheus.NewDesc(metricPrefix+"zone_kbps", "Capacity, present load and reserved load of a zone.", []string{"zone", "kind"}, nil)

@@ -26,6 +26,13 @@ func getNodeFenceKey(incarnation uint64) string {
 	return store.NodeFencePrefix + strconv.FormatUint(incarnation, 10)
 }
 
+func getScheduleKey(schedule *clusterpb.Schedule) string {
+	if !schedule.KeyHasStart {
+		return store.SchedulePrefix + schedule.MeetingId
+	}
+	return store.SchedulePrefix + schedule.MeetingId + "/" + strconv.FormatInt(schedule.StartUnixMs, 10)
+}
+
 func getDrainKey(target core.DrainTarget) string {
 	if target.Zone != "" {
 		return zoneDrainPrefix + target.Zone
@@ -75,7 +82,7 @@ func encodeChange(change any, nodeKeys map[uint64]string) (store.Transaction, er
 		}
 		return newTransaction(key, clientv3.OpDelete(key)), nil
 	case core.ScheduleChange:
-		key := store.SchedulePrefix + change.Schedule.MeetingId
+		key := getScheduleKey(change.Schedule)
 		if change.IsRemoved {
 			return newTransaction(key, clientv3.OpDelete(key)), nil
 		}

@@ -184,9 +184,15 @@ func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetSchedul
 	})
 }
 
-func (r *replica) ListSchedules(ctx context.Context, _ *clusterpb.ListSchedulesRequest) (*clusterpb.ListSchedulesResponse, error) {
+func (r *replica) ListSchedules(ctx context.Context, request *clusterpb.ListSchedulesRequest) (*clusterpb.ListSchedulesResponse, error) {
 	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.ListSchedulesResponse, error)) {
-		reply(&clusterpb.ListSchedulesResponse{Schedules: leader.ListSchedules()}, nil)
+		reply(&clusterpb.ListSchedulesResponse{Schedules: leader.ListSchedules(request)}, nil)
+	})
+}
+
+func (r *replica) ListMeetings(ctx context.Context, request *clusterpb.ListMeetingsRequest) (*clusterpb.ListMeetingsResponse, error) {
+	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.ListMeetingsResponse, error)) {
+		reply(&clusterpb.ListMeetingsResponse{Meetings: leader.ListMeetings(request)}, nil)
 	})
 }
 
@@ -205,7 +211,7 @@ func (r *replica) GetStatus(ctx context.Context, request *clusterpb.GetStatusReq
 func (t *term) getStatus(includeMeetings bool) (response *clusterpb.ClusterStatus) {
 	t.update(func(time.Duration) {
 		response = t.leader.GetStatus(includeMeetings)
-		response.Leader, response.LeaderEpoch = t.replica.environment.Name, t.epoch
+		response.Leader, response.LeaderEpoch, response.LeaderVersion = t.replica.environment.Name, t.epoch, t.replica.environment.Version
 		response.Events = slices.Clone(t.events)
 	})
 	return response

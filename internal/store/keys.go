@@ -33,7 +33,7 @@ const (
 	OverflowPrefix = ControlPrefix + "overflow/"
 	// DrainPrefix holds one key per node or zone that an operator drains.
 	DrainPrefix = ControlPrefix + "drains/"
-	// SchedulePrefix holds one key per announced meeting.
+	// SchedulePrefix holds one key per announced lesson.
 	SchedulePrefix = ControlPrefix + "schedules/"
 	// RosterPrefix covers the keys that owner gateways write.
 	RosterPrefix = "r/"

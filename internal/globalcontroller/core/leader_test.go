@@ -330,7 +330,7 @@ func TestScheduleStartsOverflowZoneAheadAndDeclaresSize(t *testing.T) {
 	}
 	schedule := &clusterpb.Schedule{MeetingId: "assembly", StartUnixMs: start.UnixMilli(), DeclaredSize: 300, OriginZone: "north"}
 	var late answer
-	leader.SetSchedule(start.Add(time.Hour), &clusterpb.SetScheduleRequest{Schedule: schedule}, late.receiveError)
+	leader.SetSchedule(start.Add(3*time.Hour), &clusterpb.SetScheduleRequest{Schedule: schedule}, late.receiveError)
 	require.ErrorIs(t, late.err, core.ErrInvalidRequest)
 	leader.SetSchedule(start.Add(-time.Hour), &clusterpb.SetScheduleRequest{Schedule: schedule}, func(err error) { require.NoError(t, err) })
 	leader.commitAll()
@@ -338,7 +338,7 @@ func TestScheduleStartsOverflowZoneAheadAndDeclaresSize(t *testing.T) {
 	require.Equal(t, "stopped", getSpareState(start.Add(-10*time.Minute)))
 	require.Equal(t, "starting", getSpareState(start.Add(-6*time.Minute)))
 	require.EqualValues(t, 300, leader.createMeeting("assembly", 1).DeclaredSize)
-	require.Len(t, leader.ListSchedules(), 1)
-	getSpareState(start.Add(11 * time.Minute))
-	require.Empty(t, leader.ListSchedules())
+	require.Len(t, leader.ListSchedules(nil), 1)
+	getSpareState(start.Add(121 * time.Minute))
+	require.Empty(t, leader.ListSchedules(nil))
 }

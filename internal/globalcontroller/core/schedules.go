@@ -1,10 +1,9 @@
 package core
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -14,89 +13,113 @@ import (
 
 const (
 	// scheduleLeadTime is how long before its start, beyond an overflow zone's boot
-	// time, a schedule applies. Members arrive early.
+	// time, a schedule reserves capacity. Members arrive early.
 	scheduleLeadTime = 5 * time.Minute
-	// scheduleLifetime is how long after its start a schedule applies.
-	scheduleLifetime = 10 * time.Minute
-	// scheduleScanInterval separates the scans of all schedules.
-	scheduleScanInterval = time.Second
+	// scheduleReservationTime is how long after its start a schedule reserves capacity.
+	scheduleReservationTime = 10 * time.Minute
+	// scheduleLifetime is how long after its start a schedule is stored. Its policy applies to a lesson that starts late.
+	scheduleLifetime = 2 * time.Hour
+	// scheduleScanInterval separates the scans of the due schedules.
+	scheduleScanInterval       = time.Second
+	maxExpiredSchedulesPerScan = 100
 	// maxScheduleCount is about two school days.
 	maxScheduleCount = 250_000
 )
 
-type scheduleBook struct {
-	// stored holds the committed schedules by meeting ID, and pendingCounts their writes in flight.
-	stored        map[string]*clusterpb.Schedule
-	pendingCounts map[string]int
-	scannedAt     time.Time
-	// dueUnixMs is the latest start of a schedule that applies now.
-	dueUnixMs int64
-}
-
-func newScheduleBook(schedules []*clusterpb.Schedule) scheduleBook {
-	book := scheduleBook{stored: map[string]*clusterpb.Schedule{}, pendingCounts: map[string]int{}}
-	for _, schedule := range schedules {
-		book.stored[schedule.MeetingId] = schedule
-	}
-	return book
-}
-
-// findDue returns the meeting's schedule if it applies now, else nil.
-func (b *scheduleBook) findDue(meetingID string) *clusterpb.Schedule {
-	if schedule := b.stored[meetingID]; schedule.GetStartUnixMs() <= b.dueUnixMs {
-		return schedule
-	}
-	return nil
-}
-
-// SetSchedule stores or removes a schedule, and calls reply with the result.
+// SetSchedule stores or removes schedules, and calls reply with the result. If one is invalid, it changes none.
 func (l *Leader) SetSchedule(wallTime time.Time, request *clusterpb.SetScheduleRequest, reply func(error)) {
-	err := validateMeetingID(request.Schedule.GetMeetingId())
-	if err == nil && !request.Remove {
-		err = l.validateSchedule(wallTime, request.Schedule)
-	}
+	schedules, err := l.selectSchedules(wallTime, request)
 	if err != nil {
 		reply(fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return
 	}
-	l.writeSchedule(ScheduleChange{request.Schedule, request.Remove}, reply)
+	remainingCount := len(schedules)
+	if remainingCount == 0 {
+		reply(nil)
+	}
+	for _, schedule := range schedules {
+		l.writeSchedule(ScheduleChange{schedule, request.Remove}, func() {
+			if remainingCount--; remainingCount == 0 {
+				reply(nil)
+			}
+		})
+	}
+}
+
+// selectSchedules returns the schedules that request writes.
+func (l *Leader) selectSchedules(wallTime time.Time, request *clusterpb.SetScheduleRequest) ([]*clusterpb.Schedule, error) {
+	if request.Remove {
+		stored := slices.Clone(l.schedules.byMeetingID[request.Schedule.GetMeetingId()])
+		return slices.DeleteFunc(stored, func(schedule *clusterpb.Schedule) bool {
+			return request.Schedule.StartUnixMs != 0 && request.Schedule.StartUnixMs != schedule.StartUnixMs
+		}), validateMeetingID(request.Schedule.GetMeetingId())
+	}
+	schedules := request.Schedules
+	if request.Schedule != nil {
+		schedules = append(schedules, request.Schedule)
+	}
+	newCount := 0
+	for _, schedule := range schedules {
+		if err := l.validateSchedule(wallTime, schedule); err != nil {
+			return nil, fmt.Errorf("schedule of %q: %w", schedule.MeetingId, err)
+		}
+		if !l.schedules.contains(schedule) {
+			newCount++
+		}
+	}
+	if newCount > 0 && len(l.schedules.all)+newCount > maxScheduleCount {
+		return nil, fmt.Errorf("%d schedules are stored, and the limit is %d", len(l.schedules.all), maxScheduleCount)
+	}
+	return schedules, nil
 }
 
 func (l *Leader) validateSchedule(wallTime time.Time, schedule *clusterpb.Schedule) error {
 	switch zone := l.cluster.FindZone(schedule.OriginZone); {
 	case zone == nil || zone.Role != config.ZoneRoleHome:
-		return fmt.Errorf("origin_zone %q is not a home zone", schedule.OriginZone)
+		return fmt.Errorf("zone %.70q is not a home zone", schedule.OriginZone)
 	case schedule.DeclaredSize == 0 || schedule.DeclaredSize > signaling.MaxMeetingSize:
 		return fmt.Errorf("declared_size is %d; expected 1 to %d", schedule.DeclaredSize, signaling.MaxMeetingSize)
 	case schedule.StartUnixMs < wallTime.Add(-scheduleLifetime).UnixMilli():
-		return fmt.Errorf("start_unix_ms %d is more than %v in the past", schedule.StartUnixMs, scheduleLifetime)
-	case len(l.schedules.stored) >= maxScheduleCount && l.schedules.stored[schedule.MeetingId] == nil:
-		return fmt.Errorf("the limit of %d schedules is reached", maxScheduleCount)
+		return fmt.Errorf("start_time is more than %v in the past", scheduleLifetime)
 	}
-	return nil
+	return validateMeetingID(schedule.MeetingId)
 }
 
-func (l *Leader) writeSchedule(change ScheduleChange, reply func(error)) {
-	book, meetingID := &l.schedules, change.Schedule.MeetingId
-	book.pendingCounts[meetingID]++
+func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
+	book, id := &l.schedules, getScheduleID(change.Schedule)
+	if !change.IsRemoved {
+		change.Schedule.KeyHasStart = !book.keyedByMeetingID[id]
+	}
+	book.pendingCounts[id]++
 	l.requestWrite(change, func(time.Duration, uint64) {
-		if book.pendingCounts[meetingID]--; book.pendingCounts[meetingID] == 0 {
-			delete(book.pendingCounts, meetingID)
+		if book.pendingCounts[id]--; book.pendingCounts[id] == 0 {
+			delete(book.pendingCounts, id)
 		}
-		if book.stored[meetingID] = change.Schedule; change.IsRemoved {
-			delete(book.stored, meetingID)
-		}
-		reply(nil)
+		book.apply(change)
+		handleCommit()
 	})
 }
 
-// ListSchedules returns the committed schedules in order of their start.
-func (l *Leader) ListSchedules() []*clusterpb.Schedule {
-	return slices.SortedFunc(maps.Values(l.schedules.stored), compareSchedules)
-}
-
-func compareSchedules(a, b *clusterpb.Schedule) int {
-	return cmp.Or(cmp.Compare(a.StartUnixMs, b.StartUnixMs), cmp.Compare(a.MeetingId, b.MeetingId))
+// ListSchedules returns the committed schedules that request selects, in order of their start and meeting ID.
+func (l *Leader) ListSchedules(request *clusterpb.ListSchedulesRequest) []*clusterpb.Schedule {
+	candidates := l.schedules.all
+	if after := request.GetAfter(); after != nil {
+		index, isFound := slices.BinarySearchFunc(candidates, after, compareSchedules)
+		if isFound {
+			index++
+		}
+		candidates = candidates[index:]
+	}
+	var page []*clusterpb.Schedule
+	for _, schedule := range candidates {
+		if !strings.HasPrefix(schedule.MeetingId, request.GetMeetingIdPrefix()) {
+			continue
+		}
+		if page = append(page, schedule); len(page) == int(request.GetLimit()) {
+			break
+		}
+	}
+	return page
 }
 
 // AdvanceSchedules turns the schedules that are due into demand, and deletes expired
@@ -106,22 +129,21 @@ func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 	if wallTime.Sub(book.scannedAt).Abs() < scheduleScanInterval {
 		return
 	}
-	book.scannedAt, book.dueUnixMs = wallTime, wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
-	expiredUnixMs := wallTime.Add(-scheduleLifetime).UnixMilli()
+	book.scannedAt = wallTime
+	book.firstDueUnixMs, book.lastDueUnixMs = wallTime.Add(-scheduleReservationTime).UnixMilli(), wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
 	memberCounts := map[string]int{}
-	var expired []*clusterpb.Schedule
-	for meetingID, schedule := range book.stored {
-		if schedule.StartUnixMs < expiredUnixMs && book.pendingCounts[meetingID] == 0 {
-			expired = append(expired, schedule)
-		} else if schedule.StartUnixMs <= book.dueUnixMs && l.meetings[meetingID] == nil {
+	for _, schedule := range book.all[book.all.findIndex(book.firstDueUnixMs):book.all.findIndex(book.lastDueUnixMs+1)] {
+		if l.meetings[schedule.MeetingId] == nil && book.findDue(schedule.MeetingId) == schedule {
 			memberCounts[schedule.OriginZone] += int(schedule.DeclaredSize)
 		}
 	}
 	for _, zone := range l.cluster.Zones {
 		l.fleet.FindZone(zone.Name).ScheduledMemberCount = memberCounts[zone.Name]
 	}
-	slices.SortFunc(expired, compareSchedules)
-	for _, schedule := range expired[:min(len(expired), maxPendingWriteCount/10)] {
-		l.writeSchedule(ScheduleChange{schedule, true}, func(error) {})
+	// Schedules expire at the top of an hour, when the leader is busiest, so few are deleted per scan.
+	for _, schedule := range book.all[:min(book.all.findIndex(wallTime.Add(-scheduleLifetime).UnixMilli()), maxExpiredSchedulesPerScan)] {
+		if book.pendingCounts[getScheduleID(schedule)] == 0 {
+			l.writeSchedule(ScheduleChange{schedule, true}, func() {})
+		}
 	}
 }

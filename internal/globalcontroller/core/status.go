@@ -29,7 +29,9 @@ func (l *Leader) GetStatus(includeMeetings bool) *clusterpb.ClusterStatus {
 			continue
 		}
 		memberCount := uint32(target.placement.GetMemberCount())
-		status.MeetingCount++
+		if target.isRunning() {
+			status.MeetingCount++
+		}
 		status.MemberCount += memberCount
 		if includeMeetings {
 			status.Meetings = append(status.Meetings, &clusterpb.MeetingStatus{Assignment: target.committed, MemberCount: memberCount})

@@ -1,0 +1,108 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+// scheduleID identifies a schedule. A meeting ID has one per start.
+type scheduleID struct {
+	meetingID   string
+	startUnixMs int64
+}
+
+func getScheduleID(schedule *clusterpb.Schedule) scheduleID {
+	return scheduleID{schedule.MeetingId, schedule.StartUnixMs}
+}
+
+func compareSchedules(a, b *clusterpb.Schedule) int {
+	return cmp.Or(cmp.Compare(a.StartUnixMs, b.StartUnixMs), cmp.Compare(a.MeetingId, b.MeetingId))
+}
+
+// scheduleList is sorted by compareSchedules.
+type scheduleList []*clusterpb.Schedule
+
+// apply returns the list after change.
+func (list scheduleList) apply(change ScheduleChange) scheduleList {
+	index, isFound := slices.BinarySearchFunc(list, change.Schedule, compareSchedules)
+	switch {
+	case isFound && change.IsRemoved:
+		return slices.Delete(list, index, index+1)
+	case isFound:
+		list[index] = change.Schedule
+	case !change.IsRemoved:
+		return slices.Insert(list, index, change.Schedule)
+	}
+	return list
+}
+
+// findIndex returns the index of the first schedule that starts at startUnixMs or later.
+func (list scheduleList) findIndex(startUnixMs int64) int {
+	index, _ := slices.BinarySearchFunc(list, &clusterpb.Schedule{StartUnixMs: startUnixMs}, compareSchedules)
+	return index
+}
+
+// scheduleBook holds the committed schedules.
+type scheduleBook struct {
+	all         scheduleList
+	byMeetingID map[string]scheduleList
+	// pendingCounts holds the writes in flight.
+	pendingCounts map[scheduleID]int
+	// keyedByMeetingID holds the schedules whose store key has no start. They keep that key during the term.
+	keyedByMeetingID map[scheduleID]bool
+	scannedAt        time.Time
+	// A schedule is due if its start is from firstDueUnixMs to lastDueUnixMs.
+	firstDueUnixMs, lastDueUnixMs int64
+}
+
+func newScheduleBook(schedules []*clusterpb.Schedule) scheduleBook {
+	book := scheduleBook{
+		all:         slices.SortedFunc(slices.Values(schedules), compareSchedules),
+		byMeetingID: map[string]scheduleList{}, pendingCounts: map[scheduleID]int{}, keyedByMeetingID: map[scheduleID]bool{},
+	}
+	for _, schedule := range book.all {
+		book.byMeetingID[schedule.MeetingId] = append(book.byMeetingID[schedule.MeetingId], schedule)
+		if !schedule.KeyHasStart {
+			book.keyedByMeetingID[getScheduleID(schedule)] = true
+		}
+	}
+	return book
+}
+
+func (b *scheduleBook) apply(change ScheduleChange) {
+	meetingID := change.Schedule.MeetingId
+	b.all, b.byMeetingID[meetingID] = b.all.apply(change), b.byMeetingID[meetingID].apply(change)
+	if len(b.byMeetingID[meetingID]) == 0 {
+		delete(b.byMeetingID, meetingID)
+	}
+}
+
+func (b *scheduleBook) contains(schedule *clusterpb.Schedule) bool {
+	_, isFound := slices.BinarySearchFunc(b.byMeetingID[schedule.MeetingId], schedule, compareSchedules)
+	return isFound
+}
+
+// findDue returns the meeting's first schedule that reserves capacity now, or nil.
+func (b *scheduleBook) findDue(meetingID string) *clusterpb.Schedule {
+	list := b.byMeetingID[meetingID]
+	if index := list.findIndex(b.firstDueUnixMs); index < len(list) && list[index].StartUnixMs <= b.lastDueUnixMs {
+		return list[index]
+	}
+	return nil
+}
+
+// findNearest returns the meeting's schedule whose start is nearest to the wall time of the last scan, or nil.
+func (b *scheduleBook) findNearest(meetingID string) *clusterpb.Schedule {
+	list, nowUnixMs := b.byMeetingID[meetingID], b.scannedAt.UnixMilli()
+	switch index := list.findIndex(nowUnixMs); {
+	case len(list) == 0:
+		return nil
+	case index == len(list) || (index > 0 && nowUnixMs-list[index-1].StartUnixMs < list[index].StartUnixMs-nowUnixMs):
+		return list[index-1]
+	default:
+		return list[index]
+	}
+}

@@ -1,0 +1,88 @@
+package core
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/config"
+)
+
+var monday = time.Date(2030, 1, 7, 9, 0, 0, 0, time.UTC)
+
+func newSchedule(meetingID string, startTime time.Time, declaredSize uint32) *clusterpb.Schedule {
+	return &clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: startTime.UnixMilli(), DeclaredSize: declaredSize, OriginZone: "north"}
+}
+
+func newScheduleLeader(t *testing.T, stored ...*clusterpb.Schedule) *Leader {
+	cluster, err := config.Generate([]string{"north=192.0.2.1"})
+	require.NoError(t, err)
+	return NewLeader(0, cluster, rand.New(rand.NewPCG(1, 2)), State{Schedules: stored})
+}
+
+// commitSchedules returns the changes that request commits on the Sunday before monday, and its result.
+func commitSchedules(t *testing.T, leader *Leader, request *clusterpb.SetScheduleRequest) (changes []ScheduleChange, err error) {
+	replyCount := 0
+	leader.SetSchedule(monday.AddDate(0, 0, -1), request, func(result error) { replyCount, err = replyCount+1, result })
+	for _, write := range leader.TakeEffects().Writes {
+		require.Zero(t, replyCount, "the reply follows the last commit")
+		changes = append(changes, write.Change.(ScheduleChange))
+		leader.CompleteWrite(0, write, 1)
+	}
+	require.Equal(t, 1, replyCount)
+	return changes, err
+}
+
+func listDeclaredSizes(leader *Leader, request *clusterpb.ListSchedulesRequest) (sizes []uint32) {
+	for _, schedule := range leader.ListSchedules(request) {
+		sizes = append(sizes, schedule.DeclaredSize)
+	}
+	return sizes
+}
+
+func TestMeetingKeepsOneSchedulePerStart(t *testing.T) {
+	leader, tuesday := newScheduleLeader(t), monday.AddDate(0, 0, 1)
+	for _, request := range []*clusterpb.SetScheduleRequest{
+		{Schedule: newSchedule("math", monday, 9)},
+		{Schedules: []*clusterpb.Schedule{newSchedule("math", tuesday, 30), newSchedule("art", tuesday, 20), newSchedule("math", monday, 10)}},
+	} {
+		_, err := commitSchedules(t, leader, request)
+		require.NoError(t, err)
+	}
+	changes, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedules: []*clusterpb.Schedule{newSchedule("valid", monday, 1), newSchedule("empty", monday, 0)}})
+	require.ErrorContains(t, err, `schedule of "empty": declared_size is 0`)
+	require.Empty(t, changes)
+	require.Equal(t, []uint32{10, 20, 30}, listDeclaredSizes(leader, nil))
+	require.Equal(t, []uint32{10, 30}, listDeclaredSizes(leader, &clusterpb.ListSchedulesRequest{MeetingIdPrefix: "ma"}))
+	require.Equal(t, []uint32{20}, listDeclaredSizes(leader, &clusterpb.ListSchedulesRequest{After: newSchedule("math", monday, 0), Limit: 1}))
+
+	for _, step := range []struct {
+		wallTime                             time.Time
+		expectedDueSize, expectedNearestSize int
+	}{{monday.Add(-time.Hour), 0, 10}, {monday, 10, 10}, {monday.Add(time.Hour), 0, 10}, {tuesday.Add(-time.Hour), 0, 30}} {
+		leader.AdvanceSchedules(step.wallTime)
+		require.EqualValues(t, step.expectedDueSize, leader.schedules.findDue("math").GetDeclaredSize())
+		require.Equal(t, step.expectedDueSize, leader.fleet.FindZone("north").ScheduledMemberCount)
+		require.EqualValues(t, step.expectedNearestSize, leader.schedules.findNearest("math").GetDeclaredSize())
+	}
+	require.Len(t, leader.TakeEffects().Writes, 1, "Monday's schedule has expired")
+
+	for _, step := range []struct {
+		removed       *clusterpb.Schedule
+		expectedSizes []uint32
+	}{{newSchedule("art", monday, 0), []uint32{10, 20, 30}}, {newSchedule("art", tuesday, 0), []uint32{10, 30}}, {&clusterpb.Schedule{MeetingId: "math"}, nil}} {
+		_, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: step.removed, Remove: true})
+		require.NoError(t, err)
+		require.Equal(t, step.expectedSizes, listDeclaredSizes(leader, nil))
+	}
+}
+
+func TestScheduleKeepsItsStoreKey(t *testing.T) {
+	leader := newScheduleLeader(t, newSchedule("math", monday, 10))
+	changes, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedules: []*clusterpb.Schedule{newSchedule("math", monday, 11), newSchedule("math", monday.Add(time.Hour), 12)}})
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true}, []bool{changes[0].Schedule.KeyHasStart, changes[1].Schedule.KeyHasStart})
+}
