@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/localcluster/volatiledisk"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -44,6 +45,9 @@ type Options struct {
 	PlainHTTP bool
 	// ExtraArguments, if set, returns further command-line arguments for a process.
 	ExtraArguments func(*Process) []string
+
+	// VolatileDisks puts the store's data on a file system on which Process.DropUnsyncedWrites works.
+	VolatileDisks bool
 
 	InterZoneRTT    time.Duration
 	LoadReportDelay time.Duration
@@ -75,6 +79,8 @@ type Cluster struct {
 	network   networkState
 	overflow  overflowSupervisor
 	stopOnce  sync.Once
+	// disk is nil without Options.VolatileDisks.
+	disk *volatiledisk.Disk
 }
 
 // Start runs the home zones and returns when each of their processes is ready.
@@ -103,6 +109,9 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := cluster.writeFiles(); err != nil {
 		return nil, err
 	}
+	if err := cluster.mountDisk(); err != nil {
+		return nil, err
+	}
 	homeProcesses := cluster.Select(func(process *Process) bool { return !process.isDeferred && !process.zone.Overflow })
 	controllers := slices.DeleteFunc(slices.Clone(homeProcesses), (*Process).holdsLease)
 	leaseHolders := slices.DeleteFunc(homeProcesses, func(process *Process) bool { return !process.holdsLease() })
@@ -116,6 +125,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 			}
 		}
 	}
+	cluster.syncWrites(cluster.getDataDirectory())
 	return cluster, nil
 }
 
@@ -212,6 +222,7 @@ func (c *Cluster) Stop() {
 			process.disableRestart()
 		}
 		KillAll(c.Processes)
+		c.unmountDisk()
 		_ = c.addresses.listener.Close()
 	})
 }

@@ -108,7 +108,7 @@ func (p *topologyPlanner) addProcess(role pki.Role, name string, zoneIndex int) 
 
 func (p *topologyPlanner) addGlobalController(index, zoneIndex int) {
 	process := p.addProcess(pki.RoleGlobalController, fmt.Sprintf("global-%d", index+1), zoneIndex)
-	process.DataDirectory = filepath.Join(p.options.Directory, "data", process.Name)
+	process.DataDirectory = filepath.Join(p.getDataDirectory(), process.Name)
 	process.arguments = append(process.arguments, "--data-directory", process.DataDirectory)
 	p.Config.GlobalControllers = append(p.Config.GlobalControllers, config.GlobalController{
 		Name:               process.Name,

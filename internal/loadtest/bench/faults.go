@@ -78,6 +78,8 @@ func (i *injection) injectFault(ctx context.Context) error {
 		i.recordFault(i.targets)
 		localcluster.KillAll(i.targets)
 		return i.restartProcesses(ctx, i.targets)
+	case scenario.FaultPowerLoss:
+		return i.cutPower(ctx)
 	case scenario.FaultPause:
 		i.recordFault(i.targets)
 		err := applyToAll(i.targets, (*localcluster.Process).Pause)
@@ -108,6 +110,18 @@ func applyToAll(processes processList, apply func(*localcluster.Process) error) 
 		errs = append(errs, apply(process))
 	}
 	return errors.Join(errs...)
+}
+
+// cutPower stops the targets without closing their connections, as a machine without power does. At
+// their restart, their disks lack every write that no fsync has covered.
+func (i *injection) cutPower(ctx context.Context) error {
+	i.recordFault(i.targets)
+	err := applyToAll(i.targets, (*localcluster.Process).Pause)
+	clock.Sleep(ctx, *i.RestartAfter)
+	localcluster.KillAll(i.targets)
+	i.printEvent("restart %s", describeProcesses(i.targets))
+	return errors.Join(err, applyToAll(selectRole(i.targets, pki.RoleGlobalController), (*localcluster.Process).DropUnsyncedWrites),
+		applyToAll(i.targets, (*localcluster.Process).Start))
 }
 
 // restartProcesses starts stopped processes after the fault's delay, with the fault's disk.

@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/loadtest/checker"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/localcluster/volatiledisk"
 )
 
 const faultTypesScenario = `
@@ -58,4 +60,31 @@ func TestEveryFaultTypeReachesItsResolvedTarget(t *testing.T) {
 	require.Equal(t, 2, startCounts[faults[4].Nodes[0]])
 	require.Equal(t, 2, startCounts[faults[5].Nodes[0]])
 	require.Positive(t, startCounts["north-forwarder-3"])
+}
+
+const powerLossScenario = `
+name: power-loss
+duration_s: 16
+fault_exclusion_ms: 15000
+cluster:
+  zones: [{name: north, role: home, forwarder_count: 1, gateway_count: 1, origin_share: 1}]
+meeting_groups:
+- {name: classes, meeting_count: 2, size: [5, 5, 5], publisher_share: 0.5, layout_shares: {phone: 1}, arrival_cdf: [[0, 0], [2, 1]], media_mode: none}
+faults:
+- {at_s: 4, type: power_loss, target: all_nodes, restart_after_s: 0.5}
+`
+
+func TestAcknowledgedJoinsSurvivePowerLossOfEveryNode(t *testing.T) {
+	disk, err := volatiledisk.Mount(t.TempDir(), t.TempDir())
+	if err != nil {
+		t.Skip(err)
+	}
+	require.NoError(t, disk.Unmount())
+	result, err := Run(t.Context(), newTestOptions(t, parseScenario(t, powerLossScenario)))
+	require.NoError(t, err)
+	require.NoError(t, result.WriteTable(t.Output()))
+	for _, check := range result.Checks[:checker.CheckDurability] {
+		require.Positive(t, check.ObservationCount)
+		require.Empty(t, check.Examples)
+	}
 }

@@ -77,6 +77,8 @@ func (r *run) resolveTarget(target scenario.Target, previous processList) proces
 		return r.cluster.Select(func(process *localcluster.Process) bool { return isInZone(process) && process.GetPID() != 0 })
 	case scenario.TargetControlNodes:
 		return r.cluster.Select(func(process *localcluster.Process) bool { return isControlNode(process) && process.GetPID() != 0 })
+	case scenario.TargetAllNodes:
+		return r.cluster.Select(func(process *localcluster.Process) bool { return process.GetPID() != 0 })
 	case scenario.TargetZoneController:
 		return selectFirst(filterProcesses(selectRole(active, pki.RoleZoneController), isInZone))
 	case scenario.TargetGlobalControllerLeader, scenario.TargetGlobalControllerFollower:

@@ -253,6 +253,7 @@ type Event struct {
 // Types of fault.
 const (
 	FaultKill             = "kill"
+	FaultPowerLoss        = "power_loss"
 	FaultPause            = "pause"
 	FaultPartition        = "partition"
 	FaultRollingRestart   = "rolling_restart"
@@ -310,6 +311,7 @@ const (
 	TargetZoneController           = "zone_controller"
 	TargetZone                     = "zone"
 	TargetControlNodes             = "control_nodes"
+	TargetAllNodes                 = "all_nodes"
 	TargetPrevious                 = "previous_target"
 )
 

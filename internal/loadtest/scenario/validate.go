@@ -47,6 +47,7 @@ var (
 	}
 	faultRules = map[string]keyRule{
 		FaultKill:             {"at_s target", "restart_after_s disk"},
+		FaultPowerLoss:        {"at_s target restart_after_s", ""},
 		FaultPause:            {"at_s target duration_s", ""},
 		FaultPartition:        {"at_s target peer duration_s", "direction"},
 		FaultRollingRestart:   {"at_s target target_count interval_s termination_timeout_s", "restart_after_s"},
@@ -304,7 +305,7 @@ func (v *validator) validateFault(path string, index int) {
 	v.checkTarget(path+".target", fault.Target, map[string][]string{
 		TargetForwarderWithMostViewers: nil, TargetForwarderReceivingHost: v.groupNames, TargetGatewayWithMostMeetings: nil,
 		TargetGlobalControllerLeader: nil, TargetGlobalControllerFollower: nil, TargetZoneController: v.zoneNames,
-		TargetZone: v.zoneNames, TargetControlNodes: nil, TargetPrevious: nil,
+		TargetZone: v.zoneNames, TargetControlNodes: nil, TargetAllNodes: nil, TargetPrevious: nil,
 	})
 	if fault.Target.Kind == TargetPrevious && (index == 0 || v.scenario.Faults[index-1].At > fault.At) {
 		v.fail(path+".target", "previous_target requires a preceding fault with an earlier or equal at_s")

@@ -132,7 +132,8 @@ func (s *Scorer) GetSecondCount() int { return int(math.Ceil(s.Plan.Scenario.Dur
 // getOutageDuration returns how long a fault lasts. Other nodes replace a killed one, unless the
 // fault kills the whole control plane.
 func getOutageDuration(fault scenario.Fault) time.Duration {
-	if fault.Type != scenario.FaultKill || fault.Target.Kind != scenario.TargetControlNodes {
+	hasAllControlNodes := fault.Target.Kind == scenario.TargetControlNodes || fault.Target.Kind == scenario.TargetAllNodes
+	if fault.Type != scenario.FaultKill && fault.Type != scenario.FaultPowerLoss || !hasAllControlNodes {
 		return fault.Duration
 	}
 	if fault.RestartAfter == nil {
