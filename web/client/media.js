@@ -1,4 +1,4 @@
-/** @import { Answer, Assignment, Offer, ServerMessage, Tile } from './messages.js' */
+/** @import { Adopt, Answer, Assignment, Offer, ServerMessage, Tile } from './messages.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
 import { assignSlots, getSourceKind } from './sources.js';
@@ -12,6 +12,8 @@ const MOVE_TIMEOUT_MS = 2500;
 const SPARE_DELAY_MS = 2000;
 /** Leaves time for UDP to fail and for TCP to connect. */
 const CONNECT_TIMEOUT_MS = 10_000;
+/** How long a fenced transport waits for a successor to adopt it. */
+const ADOPTION_TIMEOUT_MS = 1000;
 
 /**
  * @typedef {object} MediaListener
@@ -106,32 +108,29 @@ export class MediaConnection {
 
   /** @returns {Promise<Offer>} The offer of a new transport, which becomes the newest. */
   async createOffer() {
-    const transport = this.#spareTransport ?? this.#createTransport();
+    const transport = this.#spareTransport ?? new Transport(this.#slotCount);
+    transport.id = ++this.#lastTransportID;
     this.#spareTransport = null;
     this.transport = transport;
     this.#transportStartTime = performance.now();
     transport.peerConnection.onconnectionstatechange = () => this.#handleConnectionState(transport);
     await Promise.all([...this.#localTracks].map(([kind, track]) => transport.setTrack(kind, track)));
     const sdp = await transport.offerSDP;
-    return { transport_id: transport.id, sdp, subscribe: { tiles: this.tiles }, estimate_kbps: this.estimateKbps };
+    return { transport_id: transport.id, sdp, subscribe: { tiles: this.tiles }, estimate_kbps: this.estimateKbps, adoptable: true };
   }
 
   /** @param {ServerMessage} message */
-  handleMessage({ assignment, answer, rehome, viewer_status: status, layer_demand: demand }) {
+  handleMessage({ assignment, answer, rehome, adopt, viewer_status: status, layer_demand: demand }) {
     if (assignment && assignment.epoch >= (this.#assignment?.epoch ?? 0)) this.#applyAssignment(assignment);
     if (answer) this.#applyAnswer(answer);
-    // Transport 0 means any: the gateway knows none of this session.
-    if (rehome && this.transport?.forwarder && [0, this.transport.id].includes(rehome.transport_id)) this.#replaceTransport(rehome.planned ?? false);
+    if (rehome) this.#applyRehome(rehome.transport_id, rehome.planned ?? false);
+    if (adopt) this.#applyAdopt(adopt);
     if (status && status.transport_id === this.transport?.id) {
       this.#statusTransportID = status.transport_id;
       this.estimateKbps = status.estimate_kbps;
       this.suspendedSourceIDs = new Set(status.suspended);
     }
     if (demand && getSourceKind(demand.source_id) === 'camera') this.transport?.setCameraLayerCount(demand.layer_count);
-  }
-
-  #createTransport() {
-    return new Transport(++this.#lastTransportID, this.#slotCount);
   }
 
   #getTransports() {
@@ -150,7 +149,42 @@ export class MediaConnection {
   #applyAssignment(assignment) {
     this.#assignment = assignment;
     if (this.#replacedTransport && !this.#isAssigned(this.#replacedTransport.forwarder)) this.#finishMove();
-    if (this.transport?.forwarder && !this.#isAssigned(this.transport.forwarder)) this.#replaceTransport(false);
+    const transport = this.transport;
+    if (!transport?.forwarder || this.#isAssigned(transport.forwarder)) return;
+    if (transport.isConnected()) {
+      this.#transportStartTime = performance.now();
+      transport.fence().catch(() => this.#abandonTransport(transport));
+    } else {
+      this.#replaceTransport(false);
+    }
+  }
+
+  /**
+   * @param {number} transportID Zero means any: the gateway knows none of this session.
+   * @param {boolean} isPlanned
+   */
+  #applyRehome(transportID, isPlanned) {
+    const transport = this.transport;
+    if (!transport || !(transport.forwarder || transport.isFenced)) return;
+    if (transportID === 0 || transportID >= transport.id) this.#replaceTransport(isPlanned && !transport.isFenced);
+  }
+
+  /**
+   * Each transport ID is adopted by at most one forwarder, which keeps the downlink's nonces unique.
+   * @param {Adopt} adopt
+   */
+  #applyAdopt(adopt) {
+    const transport = this.transport;
+    if (!transport || adopt.transport_id !== this.#lastTransportID + 1 || !this.#isAssigned(adopt.forwarder)) return;
+    this.#finishMove();
+    this.#lastTransportID = adopt.transport_id;
+    this.#transportStartTime = performance.now();
+    transport.adopt(adopt).catch(() => this.#abandonTransport(transport));
+  }
+
+  /** @param {Transport} transport Is replaced by a new connection, unless that has happened. */
+  #abandonTransport(transport) {
+    if (transport === this.transport) this.#replaceTransport(false);
   }
 
   /** @param {Answer} answer */
@@ -214,7 +248,9 @@ export class MediaConnection {
     if (!transport) return;
     this.#updateVideoTracks();
     const ageMs = performance.now() - this.#transportStartTime;
-    if (!transport.isConnected()) {
+    if (transport.isFenced) {
+      if (ageMs > ADOPTION_TIMEOUT_MS) this.#replaceTransport(false);
+    } else if (!transport.isConnected()) {
       if (transport.forwarder && ageMs > CONNECT_TIMEOUT_MS) this.#replaceTransport(false);
     } else if (this.#replacedTransport) {
       const isSuspended = (/** @type {Tile} */ tile) =>
@@ -222,7 +258,7 @@ export class MediaConnection {
       const hasAllTiles = this.tiles.every((tile) => transport.getVideoTrack(tile.slot, tile.source_id) || isSuspended(tile));
       if (hasAllTiles || ageMs > MOVE_TIMEOUT_MS) this.#finishMove();
     } else if (ageMs > SPARE_DELAY_MS) {
-      this.#spareTransport ??= this.#createTransport();
+      this.#spareTransport ??= new Transport(this.#slotCount);
     }
   }
 

@@ -29,8 +29,10 @@
 /** @typedef {{version: number, members: Member[] | null, settings?: Settings}} RosterSnapshot */
 /** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], settings?: Settings}} RosterDelta */
 /** @typedef {{slot: number, source_id: number, max_layer: number}} Tile */
-/** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number}} Offer */
+/** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number, adoptable: boolean}} Offer */
 /** @typedef {{transport_id: number, sdp: string, forwarder: number}} Answer */
+/** @typedef {{protocol: string, address: string, port: number}} Candidate */
+/** @typedef {{transport_id: number, forwarder: number, ice_ufrag: string, ice_password: string, candidates: Candidate[]}} Adopt */
 /** @typedef {{transport_id: number, forwarder: number}} TransportReference */
 /** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string}[] | null}} Assignment */
 /** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean}} ErrorBody */
@@ -45,6 +47,7 @@
  * @property {{roster_version: number}} [acknowledgement]
  * @property {Answer} [answer]
  * @property {{transport_id: number, planned?: boolean}} [rehome]
+ * @property {Adopt} [adopt]
  * @property {{current: number, previous?: number}} [speaker]
  * @property {{transport_id: number, estimate_kbps: number, suspended?: number[]}} [viewer_status]
  * @property {{source_id: number, layer_count: number}} [layer_demand]

@@ -1,9 +1,12 @@
-/** @import { Answer, TransportReference } from './messages.js' */
+/** @import { Adopt, Answer, TransportReference } from './messages.js' */
 /** @import { SourceKind } from './sources.js' */
 
+import { createPendingCandidate, replaceForwarder, replaceSSRCs } from './adoption.js';
 import { SOURCE_KINDS } from './sources.js';
 import { startLipSync } from './synchronization.js';
 
+/** Firefox has its own ICE agent. It accepts a successor's credentials only in answer to an ICE restart. */
+const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
 const AUDIO_SLOT_COUNT = 3;
 const CUMULATIVE_LAYER_BITRATES = [150_000, 500_000, 1_200_000];
 const LAYER_COUNT = CUMULATIVE_LAYER_BITRATES.length;
@@ -34,10 +37,14 @@ const ENCODINGS = {
 /** The gateway ignores these lines. They are half of an offer, which a slow uplink must carry before the join. */
 const UNUSED_SDP_LINE = /^a=(extmap:\S+ (?!.*(transport-wide-cc|ssrc-audio-level))|rtcp:|rtcp-xr:|ice-options:|rtcp-fb:\S+ (goog-remb|ccm fir)).*\r\n/gm;
 
-/** One RTCPeerConnection to one forwarder. It is negotiated once, with fixed slots. */
+/** One RTCPeerConnection with fixed slots. It has one offer and answer, and continues under a new ID with each adoption. */
 export class Transport {
-  /** The forwarder's incarnation, or zero before the answer. */
+  /** Zero until the offer is sent. */
+  id = 0;
+  /** The forwarder's incarnation, or zero before the answer and while isFenced. */
   forwarder = 0;
+  /** The assignment omits the forwarder, and no successor has adopted the transport yet. */
+  isFenced = false;
   peerConnection = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
   /** @type {Map<SourceKind, RTCRtpSender>} */
   #senders = new Map();
@@ -45,13 +52,13 @@ export class Transport {
   #videoReceivers;
   #stopLipSync;
   #layerUpdate = Promise.resolve();
+  /** The answer that the peer connection has, or gets when #negotiation ends. */
+  #answerSDP = '';
+  #appliedAnswerSDP = '';
+  #negotiation = Promise.resolve();
 
-  /**
-   * @param {number} id
-   * @param {number} videoSlotCount
-   */
-  constructor(id, videoSlotCount) {
-    this.id = id;
+  /** @param {number} videoSlotCount */
+  constructor(videoSlotCount) {
     for (const kind of SOURCE_KINDS) {
       const mediaKind = kind === 'microphone' ? 'audio' : 'video';
       this.#senders.set(kind, this.#addTransceiver(mediaKind, { direction: 'sendonly', sendEncodings: [ENCODINGS[kind]] }).sender);
@@ -59,6 +66,7 @@ export class Transport {
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
+    this.peerConnection.onicegatheringstatechange = () => this.#addPendingCandidate();
     this.offerSDP = this.#createOffer();
   }
 
@@ -94,7 +102,54 @@ export class Transport {
   /** @param {Answer} answer */
   async applyAnswer(answer) {
     this.forwarder = answer.forwarder;
-    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: answer.sdp });
+    this.#answerSDP = answer.sdp;
+    this.#negotiation = this.#setAnswer();
+    await this.#negotiation;
+  }
+
+  /** Plays nothing more from the forwarder. Chromium keeps accepting its address, so the slots change to the successor's SSRCs. */
+  async fence() {
+    this.forwarder = 0;
+    this.isFenced = true;
+    for (const track of this.getAudioTracks()) track.enabled = false;
+    await this.#renegotiate(replaceSSRCs(this.#answerSDP, this.id + 1));
+    for (const track of this.getAudioTracks()) track.enabled = true;
+  }
+
+  /** @param {Adopt} adopt */
+  async adopt(adopt) {
+    this.id = adopt.transport_id;
+    this.forwarder = adopt.forwarder;
+    this.isFenced = false;
+    await this.#renegotiate(replaceForwarder(replaceSSRCs(this.#answerSDP, this.id), adopt));
+  }
+
+  /**
+   * Replaces the answer without signaling. Calls that overlap share one negotiation if they can.
+   * @param {string} answerSDP
+   */
+  #renegotiate(answerSDP) {
+    this.#answerSDP = answerSDP;
+    this.#negotiation = this.#negotiation.then(async () => {
+      if (this.#answerSDP === this.#appliedAnswerSDP) return;
+      await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: IS_FIREFOX }));
+      await this.#setAnswer();
+    });
+    return this.#negotiation;
+  }
+
+  async #setAnswer() {
+    this.#appliedAnswerSDP = this.#answerSDP;
+    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: this.#answerSDP });
+    this.#addPendingCandidate();
+  }
+
+  /** It makes Chromium forget the forwarder's candidates, so every local candidate must have been paired with them. */
+  #addPendingCandidate() {
+    const { iceGatheringState, signalingState } = this.peerConnection;
+    if (IS_FIREFOX || iceGatheringState !== 'complete' || signalingState !== 'stable') return;
+    // Without the candidate, an adoption is only slower.
+    this.peerConnection.addIceCandidate(createPendingCandidate(this.#appliedAnswerSDP)).catch(() => {});
   }
 
   /** @returns {TransportReference} */

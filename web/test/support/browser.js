@@ -118,7 +118,16 @@ export function getStatistics(page, type) {
   return page.evaluate(async (type) => [...((await session.getStats())?.values() ?? [])].filter((entry) => entry.type === type), type);
 }
 
+// Returns the remote candidate of the path on which the page sends.
 export async function getForwarderCandidate(page) {
-  const pair = (await getStatistics(page, 'candidate-pair')).find((entry) => entry.nominated && entry.state === 'succeeded');
-  return (await getStatistics(page, 'remote-candidate')).find((entry) => entry.id === pair?.remoteCandidateId);
+  const entries = await page.evaluate(async () => [...((await session.getStats())?.values() ?? [])]);
+  const selectedID = entries.find((entry) => entry.type === 'transport')?.selectedCandidatePairId;
+  const pair = entries.find((entry) => entry.type === 'candidate-pair' && (entry.id === selectedID || entry.selected));
+  return entries.find((entry) => entry.id === pair?.remoteCandidateId);
+}
+
+export async function waitForAudio(page) {
+  const getEnergy = async () => (await getStatistics(page, 'inbound-rtp')).reduce((sum, entry) => sum + (entry.totalAudioEnergy ?? 0), 0);
+  const initialEnergy = await getEnergy();
+  await waitUntil('more audio is decoded', async () => (await getEnergy()) > initialEnergy + 0.001);
 }

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { availableParallelism } from 'node:os';
-import { getForwarderCandidate, getStatistics, getTileState, joinMeeting, waitForText, waitForVideo, waitUntil } from './browser.js';
+import { getForwarderCandidate, joinMeeting, waitForAudio, waitForText, waitForVideo, waitUntil } from './browser.js';
+import { waitForOtherForwarder } from './rehoming.js';
 
 // Three cameras at 30 frames per second saturate a 2-core machine.
 export const LESSON_FRAME_RATE = availableParallelism() > 2 ? 30 : 8;
@@ -15,12 +16,6 @@ async function pressButton(page, selector) {
 async function moderateMember(teacher, memberID, action) {
   await pressButton(teacher, `#people-list [data-member-id="${memberID}"] .actions`);
   await pressButton(teacher, `dialog button[value="${action}"]`);
-}
-
-async function waitForAudio(page) {
-  const getEnergy = async () => (await getStatistics(page, 'inbound-rtp')).reduce((sum, entry) => sum + (entry.totalAudioEnergy ?? 0), 0);
-  const initialEnergy = await getEnergy();
-  await waitUntil('more audio is decoded', async () => (await getEnergy()) > initialEnergy + 0.001);
 }
 
 export async function runLesson(context, cluster, browser, expectedProtocol) {
@@ -77,9 +72,10 @@ export async function runLesson(context, cluster, browser, expectedProtocol) {
   });
 
   await context.test('the lesson and its settings survive a killed forwarder', async () => {
-    const { trackID: oldTrackID } = await getTileState(first, 'teacher');
-    cluster.killForwarder((await getForwarderCandidate(first)).address);
-    await waitForVideo(first, 'teacher', { isExpected: ({ trackID }) => trackID !== oldTrackID });
+    const { address } = await getForwarderCandidate(first);
+    cluster.killForwarder(address);
+    await waitForOtherForwarder(first, address);
+    await waitForVideo(first, 'teacher');
     const refusal = await first.evaluate(async () => {
       const [track] = (await navigator.mediaDevices.getUserMedia({ audio: true })).getTracks();
       return session.publish('microphone', track).catch((error) => error.code);

@@ -37,12 +37,14 @@ export class LimitedLink {
 
   // Makes the page's answers name the relay instead of the forwarder.
   async attach(page) {
-    await page.exposeFunction('openRelay', (address, port) => this.#openRelay(address, port));
+    // A page repeats the forwarder's username fragment when it rewrites an answer for the same path.
+    const relayPorts = {};
+    await page.exposeFunction('openRelay', (address, port, fragment) => (relayPorts[fragment] ??= this.#openRelay(address, port)));
     await page.evaluateOnNewDocument((relayAddress) => {
       const { setRemoteDescription } = RTCPeerConnection.prototype;
       RTCPeerConnection.prototype.setRemoteDescription = async function ({ type, sdp }) {
         const [, address, port] = sdp.match(/ udp \d+ (\S+) (\d+) typ host/i);
-        const relayPort = await globalThis.openRelay(address, Number(port));
+        const relayPort = await globalThis.openRelay(address, Number(port), sdp.match(/ice-ufrag:(\S+)/)[1]);
         const udpOnly = sdp.replace(/a=candidate:\S+ \d+ tcp .*\r\n/gi, '');
         return setRemoteDescription.call(this, { type, sdp: udpOnly.replaceAll(` ${address} ${port} typ`, ` ${relayAddress} ${relayPort} typ`) });
       };

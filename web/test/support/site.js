@@ -43,10 +43,12 @@ export async function createHomeNetwork(context) {
     ${FORWARDER_IPV6_ADDRESSES.map((address) => `ip address add ${address}/64 dev site nodad`).join('\n')}
     ip link set site up
     ip route add default dev site`);
+  // Chromium would abort a navigation when duplicate address detection completes.
   runShell(
     `ip link set lo up
     ip address add 192.0.2.100/24 dev home
     ip address add 2001:db8::100/64 dev home nodad
+    echo 0 > /proc/sys/net/ipv6/conf/home/accept_dad
     ip link set home up
     ip route add default via ${CONTROLLER_ADDRESS}
     ip route add default via ${FORWARDER_IPV6_ADDRESSES[0]}`,
@@ -56,12 +58,12 @@ export async function createHomeNetwork(context) {
 }
 
 // Follows docs/deployment.md, with the default ports. publicAddresses has the forwarders' addresses for clients.
-export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES } = {}) {
+export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s' } = {}) {
   const directory = mkdtempSync(join(tmpdir(), 'galemeet-site-'));
   const configPath = join(directory, 'galemeet.yaml');
   execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, '--public-host', GATEWAY_ADDRESS]);
   // Browsers can saturate a small machine.
-  runShell(`sed -i 's/node_duration: .*/node_duration: 2s/' ${configPath}`);
+  runShell(`sed -i 's/node_duration: .*/node_duration: ${nodeLease}/' ${configPath}`);
   const readinessURLs = [];
   const startNode = (role, name, ...flags) => {
     const metricsAddress = `127.0.0.1:${9900 + readinessURLs.length}`;
@@ -76,16 +78,24 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
   }
   execFileSync(BINARY, ['bootstrap', '--config', configPath]);
   startNode('gateway', 'gateway-1', '--zone', 'main', '--address', GATEWAY_ADDRESS, '--listen', `${GATEWAY_ADDRESS}:443`);
-  const forwarders = FORWARDER_ADDRESSES.map((address, index) => {
+  const startForwarder = (address, index) => {
     const mediaFlags = ['--media-address', mediaAddresses[index], '--public-address', publicAddresses[index]];
     return startNode('forwarder', `forwarder-${index + 1}`, '--zone', 'main', '--address', address, ...mediaFlags);
-  });
+  };
+  const forwarders = FORWARDER_ADDRESSES.map(startForwarder);
   context.after(() => rmSync(directory, { recursive: true }));
   for (const url of readinessURLs) {
     await waitUntil(`${url} is ready`, () => fetch(url).then((response) => response.ok, () => false)).catch((error) => {
       throw new Error(`${error.message}:\n${readFileSync(join(directory, 'nodes.log'))}`);
     });
   }
-  const killForwarder = (address) => forwarders[publicAddresses.indexOf(address)].kill('SIGKILL');
-  return { ...createOperator(configPath, `https://${GATEWAY_ADDRESS}`), gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder };
+  const killForwarder = (address, signal = 'SIGKILL') => forwarders[publicAddresses.indexOf(address)].kill(signal);
+  // Waits until the forwarder's process has ended, and a new one is ready.
+  const restartForwarder = async (address) => {
+    const index = publicAddresses.indexOf(address);
+    await waitUntil(`the forwarder at ${address} has exited`, () => forwarders[index].exitCode !== null || forwarders[index].signalCode !== null);
+    forwarders[index] = startForwarder(FORWARDER_ADDRESSES[index], index);
+    await waitUntil(`the forwarder at ${address} is ready`, () => fetch(readinessURLs.at(-1)).then((response) => response.ok, () => false));
+  };
+  return { ...createOperator(configPath, `https://${GATEWAY_ADDRESS}`), gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder, restartForwarder };
 }

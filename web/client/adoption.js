@@ -1,0 +1,45 @@
+/** @import { Adopt } from './messages.js' */
+
+const UDP_PRIORITY = 2130706431;
+const TCP_PRIORITY = 1518280447;
+/** Orders the candidates of one protocol. Those of a later transport stay above all earlier ones. */
+const MAX_CANDIDATE_COUNT = 64;
+const SSRC_BASE_STEP = 2 ** 16;
+
+/**
+ * Gives each slot the SSRCs that the adopted transport with transportID sends.
+ * @param {string} answerSDP
+ * @param {number} transportID
+ */
+export function replaceSSRCs(answerSDP, transportID) {
+  const replaceSSRC = (/** @type {string} */ ssrc) => String(transportID * SSRC_BASE_STEP + (Number(ssrc) % SSRC_BASE_STEP));
+  return answerSDP.replaceAll(/(?<=^a=ssrc:)\d+|(?<=^a=ssrc-group:FID (\d+ )?)\d+/gm, replaceSSRC);
+}
+
+/**
+ * Names the successor's credentials and candidates. The fingerprint stays, so the browser keeps its SRTP keys.
+ * @param {string} answerSDP
+ * @param {Adopt} adopt
+ */
+export function replaceForwarder(answerSDP, adopt) {
+  // Chromium leaves a path that it still considers working only for a higher priority.
+  const candidateLines = adopt.candidates.map(({ protocol, address, port }, index) => {
+    const priority = (protocol === 'tcp' ? TCP_PRIORITY : UDP_PRIORITY) + adopt.transport_id * MAX_CANDIDATE_COUNT - index;
+    return `a=candidate:${index + 1} 1 ${protocol} ${priority} ${address} ${port} typ host${protocol === 'tcp' ? ' tcptype passive' : ''}\r\n`;
+  });
+  return answerSDP
+    .replace(/^a=ice-ufrag:.*/m, () => `a=ice-ufrag:${adopt.ice_ufrag}`)
+    .replace(/^a=ice-pwd:.*/m, () => `a=ice-pwd:${adopt.ice_password}`)
+    .replace(/(^a=candidate:.*\r\n)+/m, () => candidateLines.join(''));
+}
+
+/**
+ * Returns a candidate that is never checked, because no answer has its username fragment. While one is
+ * pending, libwebrtc looks for new candidates every 48 ms instead of every 250 ms.
+ * @param {string} answerSDP
+ * @returns {RTCIceCandidateInit}
+ */
+export function createPendingCandidate(answerSDP) {
+  const address = answerSDP.match(/^a=candidate:(?:\S+ ){4}(\S+)/m)?.[1];
+  return { sdpMLineIndex: 0, candidate: `candidate:0 1 udp ${2 ** 31 - 1} ${address} 65535 typ host ufrag pending` };
+}

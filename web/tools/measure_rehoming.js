@@ -1,0 +1,59 @@
+// Kills or drains the forwarder of a lesson again and again, and prints the longest gap that each browser saw.
+// It needs an empty network namespace:
+//
+//   unshare --map-root-user --net node tools/measure_rehoming.js [--signal SIGKILL] [--count 20] [--path udp|nat|tcp] [--teacher chromium]
+
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { parseArgs } from 'node:util';
+import { getForwarderCandidate, joinMeeting, launchChromium, launchFirefox, waitForVideo } from '../test/support/browser.js';
+import { getConnectionCount, recordConnections, recordFrames, summarizeFrames, waitForOtherForwarder } from '../test/support/rehoming.js';
+import { createHomeNetwork, deploySite, runShell } from '../test/support/site.js';
+
+const { values: options } = parseArgs({
+  options: {
+    signal: { type: 'string', default: 'SIGKILL' },
+    count: { type: 'string', default: '20' },
+    path: { type: 'string', default: 'udp' },
+    teacher: { type: 'string', default: 'chromium' },
+  },
+});
+const LAUNCHERS = { chromium: launchChromium, firefox: launchFirefox };
+
+const MEDIA_PORTS = '10000-10099';
+// Under NAT, each forwarder sees another source port.
+const PATH_RULES = {
+  udp: '',
+  nat: `add chain ip path translation { type nat hook postrouting priority 100; }
+    add rule ip path translation udp dport ${MEDIA_PORTS} masquerade fully-random`,
+  tcp: `add chain ip path firewall { type filter hook output priority 0; }
+    add rule ip path firewall udp dport ${MEDIA_PORTS} drop`,
+};
+
+test('re-homing', async (context) => {
+  const homePrefix = await createHomeNetwork(context);
+  // Firefox runs in the site's namespace.
+  for (const prefix of [homePrefix, []]) runShell(`nft 'add table ip path; ${PATH_RULES[options.path]}'`, prefix);
+  const site = await deploySite(context, { nodeLease: '400ms' });
+  const join = async (browser, claims) => joinMeeting(await LAUNCHERS[browser](context, homePrefix), site.createLink(claims), recordConnections);
+  const teacher = await join(options.teacher, { id: 'teacher', role: 'teacher' });
+  const viewers = await Promise.all(Object.keys(LAUNCHERS).map(async (id) => ({ id, page: await join(id, { id, role: 'viewer' }), results: [] })));
+  await sleep(5000);
+
+  for (let round = 0; round < Number(options.count); round++) {
+    await Promise.all(viewers.map(({ page }) => waitForVideo(page, 'teacher').then(() => recordFrames(page, 'teacher'))));
+    await sleep(300 + 250 * Math.random());
+    const { address } = await getForwarderCandidate(teacher);
+    site.killForwarder(address, options.signal);
+    await Promise.all(viewers.map(async ({ page, results }) => {
+      await waitForOtherForwarder(page, address);
+      results.push(await summarizeFrames(page, 2000));
+    }));
+    await site.restartForwarder(address);
+  }
+  for (const { id, page, results } of viewers) {
+    await waitForVideo(page, 'teacher');
+    const gapsMs = results.map(({ longestGapMs }) => longestGapMs).sort((first, second) => first - second);
+    console.log(`${id}: longest gaps ${gapsMs.join(' ')} ms; heights ${results.map((result) => `${result.initialHeight}>${result.lowestHeight}`).join(' ')}; ${await getConnectionCount(page)} connections`);
+  }
+});
