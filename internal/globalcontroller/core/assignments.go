@@ -103,7 +103,8 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 	assignment := &clusterpb.Assignment{
 		MeetingId: target.id, Zone: target.placement.GetZoneName(), Owner: target.owner.registration,
 		OriginZone: target.originZone, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
-		Reserve: &clusterpb.Reserve{BaseShare: reserve.BaseShare, IsOpen: reserve.IsOpen},
+		Reserve:         &clusterpb.Reserve{BaseShare: reserve.BaseShare, IsOpen: reserve.IsOpen},
+		ScheduledLesson: l.buildScheduledLesson(target.id),
 	}
 	for _, share := range target.placement.Shares {
 		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{

@@ -96,6 +96,7 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 			delete(book.pendingCounts, id)
 		}
 		book.apply(change)
+		l.updateScheduledLesson(id.meetingID)
 		handleCommit()
 	})
 }
@@ -140,6 +141,7 @@ func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 	for _, zone := range l.cluster.Zones {
 		l.fleet.FindZone(zone.Name).ScheduledMemberCount = memberCounts[zone.Name]
 	}
+	l.updateScheduledLessons()
 	// Schedules expire at the top of an hour, when the leader is busiest, so few are deleted per scan.
 	for _, schedule := range book.all[:min(book.all.findIndex(wallTime.Add(-scheduleLifetime).UnixMilli()), maxExpiredSchedulesPerScan)] {
 		if book.pendingCounts[getScheduleID(schedule)] == 0 {
