@@ -114,7 +114,7 @@ func (c *Coordinator) CommitMember(description Member) {
 		c.AddMember(description)
 	}
 	m := c.members[description.Index]
-	m.isCommitted, m.Sources = true, description.Sources
+	m.isCommitted, m.Sources, m.IsTeacher = true, description.Sources, description.IsTeacher
 	c.updatePublisher(m)
 }
 

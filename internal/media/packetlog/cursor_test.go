@@ -267,3 +267,25 @@ func TestHandedOverCursorEndsBeforeNextKeyframe(t *testing.T) {
 	}
 	require.Equal(t, keyframe.PriorityNone, cursor.GetKeyframePriority(sender.log, 3))
 }
+
+func TestTimestampsFollowRealTimeAfterReplay(t *testing.T) {
+	first, second, cursor := newTestSender(1), newTestSender(2), &Cursor{}
+	var timestamps []uint32
+	readPictures := func(sender *testSender) {
+		for _, output := range sender.readOutputs(cursor) {
+			timestamps = append(timestamps, output.Timestamp)
+		}
+	}
+	for index := range 30 {
+		first.sendPicture(index == 0)
+		second.sendPicture(index == 0)
+		readPictures(first)
+	}
+	cursor.Detach(0)
+	readPictures(second)
+	second.sendPicture(false)
+	readPictures(second)
+	require.Len(t, timestamps, 61)
+	require.IsIncreasing(t, timestamps)
+	require.Equal(t, first.log.ConvertToTicks(30*pictureInterval), timestamps[60]-timestamps[0])
+}

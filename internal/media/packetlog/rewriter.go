@@ -11,8 +11,10 @@ const (
 	// VideoClockRate and AudioClockRate are the RTP timestamp rates of VP9 and Opus, in Hz.
 	VideoClockRate = 90000
 	AudioClockRate = 48000
-	// minTimestampStep separates the last packet of one source from the first packet of the next.
-	minTimestampStep = 20 * time.Millisecond
+	// minAudioStep separates the last packet of one audio source from the first packet of the next.
+	minAudioStep = 20 * time.Millisecond
+	// replaySpeed is the factor by which the timestamps of a replay are compressed.
+	replaySpeed = 256
 
 	// historyLength is the number of sent packets that can be retransmitted: 1.4 s at 1,200 kbps.
 	historyLength = 256
@@ -38,11 +40,13 @@ type Output struct {
 
 // mapping translates one uninterrupted stretch of a log to a slot's numbering.
 type mapping struct {
-	log                *Log
-	firstIndex         uint64
-	timestampOffset    uint32
-	pictureIDOffset    uint16
-	temporalBaseOffset uint8
+	log             *Log
+	firstIndex      uint64
+	timestampOffset uint32
+	// The replay is the replayTicks of the log from replayStart on. Its first timestamp is replayLead later than the offset gives.
+	replayStart, replayTicks, replayLead uint32
+	pictureIDOffset                      uint16
+	temporalBaseOffset                   uint8
 }
 
 // sentPacket locates the log entry behind an index.
@@ -58,9 +62,10 @@ type sentPacket struct {
 type rewriter struct {
 	nextIndex       uint64
 	lastArrivalTime time.Duration
-	lastTimestamp   uint32
-	lastPictureID   uint16
-	lastTemporal    uint8
+	// lastTimestamp is the log's own.
+	lastTimestamp uint32
+	lastPictureID uint16
+	lastTemporal  uint8
 	// history is indexed by index mod historyLength. Audio slots have audioHistory instead.
 	history      *[historyLength]sentPacket
 	audioHistory *[audioHistoryLength]AudioRecord
@@ -81,8 +86,15 @@ func (r *rewriter) startMapping(log *Log, start *Packet) {
 		temporalBaseOffset: r.lastTemporal + 1 - start.TemporalBaseIndex,
 	}
 	if log != r.current.log && r.nextIndex > 0 {
-		step := max(start.ArrivalTime-r.lastArrivalTime, minTimestampStep)
-		next.timestampOffset = r.lastTimestamp + log.ConvertToTicks(step) - start.Timestamp
+		// The slot's timestamps follow real time, also if start is older than the previous source's last packet.
+		step := start.ArrivalTime - r.lastArrivalTime
+		if log.audio {
+			step = max(step, minAudioStep)
+		}
+		next.timestampOffset = r.lastTimestamp + r.getLastMapping().timestampOffset + log.ConvertToTicks(step) - start.Timestamp
+	}
+	if !log.audio {
+		r.compressReplay(&next, start)
 	}
 	if r.history == nil && !log.audio {
 		r.history = new([historyLength]sentPacket)
@@ -93,6 +105,32 @@ func (r *rewriter) startMapping(log *Log, start *Packet) {
 		r.previous = r.current
 	}
 	r.current = next
+}
+
+// getLastMapping returns the mapping of the packet that was sent last.
+func (r *rewriter) getLastMapping() *mapping {
+	if r.hasSentInMapping() {
+		return &r.current
+	}
+	return &r.previous
+}
+
+// compressReplay moves the pictures from start on to just before the log's newest one, and after the
+// slot's last one. A browser plays by timestamp, so it would otherwise stay behind by the age of start.
+func (r *rewriter) compressReplay(next *mapping, start *Packet) {
+	age := int32(next.log.findMediaPacket(next.log.head, -1).Timestamp - start.Timestamp)
+	lead := max(age-age/replaySpeed, 0)
+	if r.nextIndex > 0 {
+		lead = max(lead, int32(r.getLastMapping().mapTimestamp(r.lastTimestamp)+1-(start.Timestamp+next.timestampOffset)))
+	}
+	next.replayStart, next.replayLead, next.replayTicks = start.Timestamp, uint32(lead), uint32(lead+lead/(replaySpeed-1))
+}
+
+func (m *mapping) mapTimestamp(timestamp uint32) uint32 {
+	if elapsed := timestamp - m.replayStart; elapsed < m.replayTicks {
+		timestamp = m.replayStart + m.replayLead + elapsed/replaySpeed
+	}
+	return timestamp + m.timestampOffset
 }
 
 // ConvertToTicks converts a duration to the log's RTP timestamp units.
@@ -113,7 +151,7 @@ func (r *rewriter) rewritePacket(packet *Packet, marker bool, output *Output) {
 		r.history[r.nextIndex%historyLength] = sent
 	}
 	r.nextIndex++
-	r.lastArrivalTime, r.lastTimestamp = packet.ArrivalTime, output.Timestamp
+	r.lastArrivalTime, r.lastTimestamp = packet.ArrivalTime, packet.Timestamp
 	r.lastPictureID = packet.PictureID + output.PictureIDOffset
 	r.lastTemporal = packet.TemporalBaseIndex + output.TemporalBaseOffset
 }
@@ -124,7 +162,7 @@ func (m *mapping) fillOutput(packet *Packet, index uint64, marker bool, output *
 		Position:           m.log.GetPosition(packet),
 		Index:              index,
 		SourceID:           m.log.sourceID,
-		Timestamp:          packet.Timestamp + m.timestampOffset,
+		Timestamp:          m.mapTimestamp(packet.Timestamp),
 		PictureIDOffset:    m.pictureIDOffset,
 		TemporalBaseOffset: m.temporalBaseOffset,
 		Marker:             marker,
