@@ -109,6 +109,9 @@ func (s *session) allocateLayers() {
 	limits := controller.GetLimits(now)
 	limits.EnhancementRaiseKbps -= s.sumUnrequestedKbps()
 	audioKbps := s.estimateAudioKbps()
+	if s.viewing.hasScreen {
+		s.fitScreens(tiles, limits.RaiseKbps-audioKbps)
+	}
 	if now < s.bandwidth.reservationEndTime {
 		reserveSilentSources(tiles, audioKbps, &limits)
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -122,7 +123,10 @@ func (s *session) queueRetransmissions(packet rtcppacket.Packet) {
 		if len(s.retransmissions) == maxPendingRetransmissionCount {
 			break
 		}
-		s.retransmissions = append(s.retransmissions, retransmission{slot, sequence})
+		// A viewer repeats its request while the repair waits for the pacer.
+		if request := (retransmission{slot, sequence}); !slices.Contains(s.retransmissions, request) {
+			s.retransmissions = append(s.retransmissions, request)
+		}
 	}
 	s.scheduleService(s.loop.now)
 }

@@ -35,6 +35,7 @@ type viewing struct {
 	requestedTiles []*clusterpb.Tile
 	// tileSlots holds the subscribed video slots, highest priority first.
 	tileSlots []*slot
+	hasScreen bool
 	positions []sourcePosition
 	// reportsPositions is false for a browser, which cannot read them.
 	reportsPositions bool
@@ -99,7 +100,7 @@ func (s *session) applySubscriptions() {
 			slot.releaseSource()
 		}
 	}
-	s.viewing.tileSlots, s.mainSlot = s.viewing.tileSlots[:0], nil
+	s.viewing.tileSlots, s.viewing.hasScreen, s.mainSlot = s.viewing.tileSlots[:0], false, nil
 	for _, tile := range tiles {
 		slot := &s.slots[tile.Slot]
 		if slot.source == nil {
@@ -108,7 +109,7 @@ func (s *session) applySubscriptions() {
 		slot.maxLayer = int8(tile.MaxLayer)
 		slot.cursor.SkipThrough(s.findPosition(tile.SourceId))
 		slot.source.raiseDemand(int(tile.MaxLayer) + 1)
-		s.viewing.tileSlots = append(s.viewing.tileSlots, slot)
+		s.viewing.tileSlots, s.viewing.hasScreen = append(s.viewing.tileSlots, slot), s.viewing.hasScreen || slot.source.isScreen
 	}
 	s.assignAudioSlots()
 	s.nextAllocationTime = 0

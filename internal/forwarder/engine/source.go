@@ -18,9 +18,9 @@ const (
 
 // source is a microphone, camera or screen, across its publisher's transports.
 type source struct {
-	meeting *meeting
-	id      uint32
-	audio   bool
+	meeting         *meeting
+	id              uint32
+	audio, isScreen bool
 	// streams holds the streams that may be forwarded, newest generation first.
 	// There are two during a planned move.
 	streams []*stream
@@ -43,7 +43,8 @@ type source struct {
 }
 
 func newSource(meeting *meeting, id uint32) *source {
-	source := &source{meeting: meeting, id: id, audio: signaling.SourceID(id).GetKind() == signaling.SourceMicrophone}
+	kind := signaling.SourceID(id).GetKind()
+	source := &source{meeting: meeting, id: id, audio: kind == signaling.SourceMicrophone, isScreen: kind == signaling.SourceScreen}
 	source.rates, source.permittedLayer = new(allocation.Meter).GetRates(meeting.loop.now), packetlog.TopLayer
 	return source
 }

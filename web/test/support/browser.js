@@ -13,11 +13,15 @@ export function findExecutable(variableName, names) {
 }
 
 // commandPrefix runs the browser through another program, such as nsenter.
-export async function launchChromium(context, commandPrefix = [], frameRate = 30) {
+export function launchChromium(context, commandPrefix = [], frameRate = 30) {
+  return launchChromiumWithCapture(context, commandPrefix, [`--use-fake-device-for-media-stream=fps=${frameRate}`, '--use-fake-ui-for-media-stream']);
+}
+
+// captureArguments select what getUserMedia and getDisplayMedia return.
+export async function launchChromiumWithCapture(context, commandPrefix, captureArguments) {
   const browserArguments = puppeteer.defaultArgs({
     args: [
-      `--use-fake-device-for-media-stream=fps=${frameRate}`,
-      '--use-fake-ui-for-media-stream',
+      ...captureArguments,
       '--allow-loopback-in-peer-connection',
       '--disable-features=WebRtcHideLocalIpsWithMdns',
       '--disable-component-update',

@@ -30,7 +30,16 @@ async function installFixture() {
     playTrack,
     receivers,
 
-    // The top row of blocks encodes the time of drawing. shapeCount sets how hard the picture is to compress.
+    // Encodes the current time as a row of blocks at the top.
+    drawClock(canvas) {
+      const [drawing, clock, blockWidth] = [canvas.getContext('2d'), getClock(), canvas.width / TIME_BIT_COUNT];
+      for (let bit = 0; bit < TIME_BIT_COUNT; bit++) {
+        drawing.fillStyle = (clock >> bit) & 1 ? 'white' : 'black';
+        drawing.fillRect(bit * blockWidth, 0, blockWidth, canvas.height / 6);
+      }
+    },
+
+    // shapeCount sets how hard the picture is to compress.
     createCamera(width, height, frameRate, shapeCount = 30) {
       const canvas = Object.assign(document.createElement('canvas'), { width, height });
       const drawing = canvas.getContext('2d');
@@ -41,16 +50,12 @@ async function installFixture() {
           drawing.fillStyle = `hsl(${Math.random() * 360} 60% 50%)`;
           drawing.fillRect(Math.random() * width, Math.random() * height, width / 20, height / 20);
         }
-        const clock = getClock();
-        for (let bit = 0; bit < TIME_BIT_COUNT; bit++) {
-          drawing.fillStyle = (clock >> bit) & 1 ? 'white' : 'black';
-          drawing.fillRect((bit * width) / TIME_BIT_COUNT, 0, width / TIME_BIT_COUNT, height / 6);
-        }
+        fixture.drawClock(canvas);
       }, 1000 / frameRate);
       return track;
     },
 
-    // Returns the age of the picture of createCamera that video shows.
+    // Returns the age of the clock that video shows.
     measurePictureAgeMs(video) {
       probe.drawImage(video, 0, 0, 160, 90);
       const { data } = probe.getImageData(0, 5, 160, 1);
