@@ -5,47 +5,90 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/fleetsim"
 	"github.com/galewood-learning/galemeet/internal/loadtest/report"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
 func init() { registerCommand(newSimulateCommand) }
 
+type simulateOptions struct {
+	simulator.Options
+	hasPackets, isTraced         bool
+	reportPath, historyDirectory string
+	seedCount                    uint64
+	metricNames                  []string
+	hasNoAdmissionLimit          bool
+}
+
 func newSimulateCommand() *cobra.Command {
-	var options fleetsim.Options
+	var options simulateOptions
 	command := &cobra.Command{
-		Use:     "simulate SCENARIO",
-		Short:   "Run a scenario against the real placement, move and overflow logic in virtual time",
-		Example: "  galemeet simulate scenarios/school-day.yaml --report day.json\n  galemeet simulate scenarios/join-storm.yaml --policy least-loaded",
-		Args:    cobra.ExactArgs(1),
+		Use:   "simulate SCENARIO",
+		Short: "Run a scenario on the real leader, gateways and forwarders in virtual time",
+		Long: "Run a scenario on the real leader, gateways and forwarders in virtual time. A seed determines the whole run.\n\n" +
+			"SCENARIO is a file, or " + randomOverloadName + " for a fleet, a load and faults that the seed draws, with packets.",
+		Example: "  galemeet simulate scenarios/school-day.yaml --report day.json\n" +
+			"  galemeet simulate scenarios/cpu-overload.yaml --packets --cpu-factor 10 --scale 0.1\n  galemeet simulate " + randomOverloadName + " --seed-count 500",
+		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 0, "random seed (default: the scenario's)")
 	flags.Float64Var(&options.Scale, "scale", 1, "factor for each meeting_count")
 	flags.Float64Var(&options.FleetScale, "fleet-scale", 1, "factor for each forwarder_count")
+	flags.Float64Var(&options.CPUFactor, "cpu-factor", 1, "factor for the CPU time of a forwarder's work")
 	flags.StringVar((*string)(&options.Policy), "policy", string(placement.PolicyReservations), fmt.Sprintf("placement policy, one of %v", placement.ListPolicies()))
-	flags.BoolVar(&options.HasNoAdmissionLimit, "no-admission-limit", false, "let forwarders admit everyone, to show the load that placement alone causes")
-	reportPath := flags.String("report", "", "JSON report; an HTML page with plots is written beside it")
+	flags.IntVar(&options.FailedZoneStartCount, "failed-zone-starts", 0, "number of each overflow zone's first start commands that fail")
+	flags.BoolVar(&options.hasNoAdmissionLimit, "no-admission-limit", false, "let forwarders admit everyone, to show the load that placement alone causes")
+	flags.BoolVar(&options.isTraced, "trace", false, "print each fault and move, and with --packets each forwarder's load every second")
+	flags.StringVar(&options.reportPath, "report", "", "JSON report; an HTML page with plots is written beside it")
+	flags.BoolVar(&options.hasPackets, "packets", false, "run the clients' media too, and judge it as the bench does")
+	flags.StringVar(&options.historyDirectory, "history", "", "with --packets, keep the history in `DIRECTORY` for galemeet check")
+	flags.DurationVar(&options.MeanStall, "stall", 0, "with --packets, mean duration of an event loop's stall in each second")
+	flags.Uint64Var(&options.seedCount, "seed-count", 1, "with --packets, run this many consecutive seeds and print one line for each")
+	flags.StringSliceVar(&options.metricNames, "metrics", []string{"admitted_session_count", "admitted_smooth_session_share"}, "the metrics in each line of --seed-count")
+	for _, name := range []string{"history", "report", "trace"} {
+		command.MarkFlagsMutuallyExclusive("seed-count", name)
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if !(options.CPUFactor > 0 && options.CPUFactor <= simulator.MaxCPUFactor) {
+			return fmt.Errorf("--cpu-factor is %v; expected a positive number of at most %d", options.CPUFactor, simulator.MaxCPUFactor)
+		}
+		if options.isTraced {
+			options.Trace = command.ErrOrStderr()
+		}
 		if !(options.Scale > 0 && options.FleetScale > 0 && options.FleetScale <= fleetsim.MaxFleetScale) {
 			return fmt.Errorf("--scale is %v and --fleet-scale is %v; expected positive numbers, the second at most %d", options.Scale, options.FleetScale, fleetsim.MaxFleetScale)
 		}
-		if options.Scenario, err = scenario.Load(arguments[0]); err != nil {
-			return err
+		if arguments[0] != randomOverloadName {
+			if options.Scenario, err = scenario.Load(arguments[0]); err != nil {
+				return err
+			}
+			if !flags.Changed("seed") {
+				options.Seed = options.Scenario.Seed
+			}
 		}
-		if !flags.Changed("seed") {
-			options.Seed = options.Scenario.Seed
+		switch hasPackets := options.hasPackets || options.Scenario == nil; {
+		case hasPackets && flags.Changed("seed-count"):
+			return options.sweepSeeds(command.Context(), command.OutOrStdout())
+		case hasPackets:
+			return options.simulatePackets(command.Context(), command.OutOrStdout())
+		case slices.ContainsFunc([]string{"history", "stall", "seed-count"}, flags.Changed):
+			return errors.New("--history, --stall and --seed-count require --packets")
 		}
-		result, err := fleetsim.Run(command.Context(), options)
+		result, err := fleetsim.Run(command.Context(), fleetsim.Options{
+			Scenario: options.Scenario, Seed: options.Seed, Scale: options.Scale, FleetScale: options.FleetScale, Policy: options.Policy, HasNoAdmissionLimit: options.hasNoAdmissionLimit,
+		})
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(result.WriteTable(command.OutOrStdout()), writeSimulationReport(result, *reportPath)); err != nil {
+		if err := errors.Join(result.WriteTable(command.OutOrStdout()), writeSimulationReport(result, options.reportPath)); err != nil {
 			return err
 		}
 		if !result.Passed {

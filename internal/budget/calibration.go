@@ -3,7 +3,7 @@ package budget
 import "time"
 
 const (
-	// pollingShare is the part of the reference core that a busy loop spends outside its work: on polling and in the
+	// pollingShare is the part of its core that a busy loop spends outside its work: on polling and in the
 	// runtime. A quiet loop spends at most pollingPerWork times its work there.
 	pollingShare   = 0.2
 	pollingPerWork = 2
@@ -37,9 +37,10 @@ type LoopSample struct {
 	IsShedding bool
 }
 
-// ComputeReferenceCores returns the share of the reference core that the loop's work and its polling take.
-func (l LoopSample) ComputeReferenceCores() float64 {
-	return l.WorkCores + min(pollingShare, pollingPerWork*l.WorkCores)
+// ComputeUsedCores returns the share of a core with costFactor that the loop's work and its polling take.
+func (l LoopSample) ComputeUsedCores(costFactor float64) float64 {
+	workCores := costFactor * l.WorkCores
+	return workCores + min(pollingShare, pollingPerWork*workCores)
 }
 
 // calibration is a weighted mean of the CPU time that this machine needs for one second of the reference core.
@@ -69,17 +70,16 @@ func newProcessor(options Options) processor {
 
 // computeReferenceCores returns the work per second, in seconds of the reference core, that saturates the CPU.
 func (p *processor) computeReferenceCores(calibrated calibration) float64 {
-	// A slow machine polls less often, so its polling takes at most half of it.
-	return p.coreCount * max(1/calibrated.costFactor-pollingShare, 0.5/calibrated.costFactor)
+	return p.coreCount * (1 - pollingShare) / calibrated.costFactor
 }
 
 // Calibrate corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in it.
 func (p *processor) Calibrate(sample Sample) {
-	var workCores, referenceCores, busyCores float64
+	var workCores, expectedCores, busyCores float64
 	var isShedding, isSaturated bool
 	for _, loop := range sample.Loops {
 		workCores, busyCores = workCores+loop.WorkCores, busyCores+loop.Utilization
-		referenceCores += loop.ComputeReferenceCores()
+		expectedCores += loop.ComputeUsedCores(p.base.costFactor)
 		isShedding = isShedding || loop.IsShedding
 		isSaturated = isSaturated || loop.IsShedding && loop.Utilization > saturatedUtilization
 	}
@@ -91,9 +91,9 @@ func (p *processor) Calibrate(sample Sample) {
 		p.coreCount = min(p.coreCount, loopCount*usedCores/busyCores)
 		return
 	}
-	load := min(workCores, usedCores) / p.coreCount
+	load := min(p.base.costFactor*workCores, usedCores) / p.coreCount
 	if weight := time.Duration(load * load * float64(sample.Duration)); weight > 0 {
-		costFactor := usedCores / referenceCores
+		costFactor := p.base.costFactor * usedCores / expectedCores
 		p.base.addSample(costFactor, weight)
 		if !isShedding {
 			p.full.addSample(costFactor, weight)

@@ -158,3 +158,13 @@ func (s ControlStream) TakeEvents() ([]*clusterpb.Event, bool) { return s.queue.
 
 // Close discards all further events.
 func (s ControlStream) Close() { s.queue.close() }
+
+// CountTransports returns the number of admissions that a meeting has here.
+func (c *Core) CountTransports(meetingID string) int {
+	c.registry.mutex.Lock()
+	defer c.registry.mutex.Unlock()
+	if m := c.registry.meetings[meetingID]; m != nil {
+		return len(m.transports)
+	}
+	return 0
+}

@@ -58,7 +58,7 @@ func TestCapacitySearchBracketsTheLargestPassingScale(t *testing.T) {
 }
 
 func TestEmbeddedScenariosParse(t *testing.T) {
-	for _, text := range []string{probeScenario, demoScenario} {
+	for _, text := range []string{scenario.OverflowProbe.Text, demoScenario} {
 		_, err := scenario.Parse(scenario.Source{Text: text})
 		require.NoError(t, err)
 	}

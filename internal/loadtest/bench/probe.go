@@ -19,18 +19,6 @@ const (
 	probeInterval = 500 * time.Millisecond
 )
 
-// probeScenario is one publisher and one viewer on clean links. Its cluster is not used.
-const probeScenario = `
-name: overflow-probe
-duration_s: 5
-cluster:
-  zones: [{name: any, role: home, forwarder_count: 1, origin_share: 1}]
-link_classes:
-  clean: {share: 1, downlink_kbps: 100000, uplink_kbps: 100000, rtt_ms: 10, jitter_ms: 0, loss_rate: 0, mean_loss_burst_packets: 1, queue_ms: 100}
-meeting_groups:
-- {name: probe, meeting_count: 1, size: [2, 2, 2], publisher_share: 0.5, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [0.001, 1]]}
-`
-
 type overflowRequest struct {
 	zone string
 	time time.Time
@@ -52,7 +40,7 @@ func (r *run) probeOverflowZones(ctx context.Context, requests <-chan overflowRe
 
 // probeZone starts meetings that are pinned to zone until one renders a picture.
 func (r *run) probeZone(ctx context.Context, zone string, requestIndex int) error {
-	options, err := newInProcessOptions(r.settings, r.secretsDirectory, scenario.Source{FileName: "overflow probe", Text: probeScenario}, 1)
+	options, err := newInProcessOptions(r.settings, r.secretsDirectory, scenario.OverflowProbe, 1)
 	if err != nil {
 		return err
 	}

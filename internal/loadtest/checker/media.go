@@ -100,9 +100,11 @@ func (c *Checker) checkBaseLayers(summary *score.Summary) {
 	for _, load := range summary.Forwarders {
 		loads[load.Name] = load
 	}
+	unaffectedCount := 0
 	for _, freeze := range summary.UnexplainedFreezes {
 		onset := scenario.Interval{Start: freeze.Start - time.Second, End: min(freeze.End, freeze.Start+time.Second)}
 		subject, milliseconds := describeSession(freeze.Session), freeze.GetDuration().Milliseconds()
+		previousCount := c.getResult(CheckBaseLayer).ViolationCount
 		switch index := slices.IndexFunc(freeze.Forwarders, func(name string) bool { return loads[name] != nil && loads[name].IsLoaded(onset) }); {
 		case index >= 0:
 			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links while forwarder %s was loaded", freeze.Source, milliseconds, freeze.Forwarders[index])
@@ -112,7 +114,11 @@ func (c *Checker) checkBaseLayers(summary *score.Summary) {
 		default:
 			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links, with no fault or move, on forwarders %v", freeze.Source, milliseconds, freeze.Forwarders)
 		}
+		if !summary.Sessions[freeze.Session].IsFaulted {
+			unaffectedCount += c.getResult(CheckBaseLayer).ViolationCount - previousCount
+		}
 	}
+	summary.Metrics["unaffected_base_layer_freeze_count"] = float64(unaffectedCount)
 }
 
 // checkDownshifts runs check 10 for capacity reductions.

@@ -168,7 +168,7 @@ func (s *simulation) measureLoad(f *forwarder) *clusterpb.ForwarderLoad {
 // calibrateBudget passes on the noisy CPU time of an interval in which all committed work was delivered.
 func (s *simulation) calibrateBudget(f *forwarder) {
 	loop := budget.LoopSample{WorkCores: f.budget.GetCommitted().Full.CPUTime.Seconds() / f.options.CoreCount}
-	usedCores := f.options.CoreCount * loop.ComputeReferenceCores() * f.options.CostFactor * (1 + intervalDeviation*s.random.NormFloat64())
+	usedCores := f.options.CoreCount * loop.ComputeUsedCores(f.options.CostFactor) * (1 + intervalDeviation*s.random.NormFloat64())
 	f.budget.Calibrate(budget.Sample{
 		Duration: reportInterval, UsedCores: usedCores, CoreCount: f.options.CoreCount, Loops: slices.Repeat([]budget.LoopSample{loop}, f.options.LoopCount),
 	})

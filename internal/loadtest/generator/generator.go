@@ -9,19 +9,19 @@
 package generator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
-	"github.com/galewood-learning/galemeet/internal/transport/udp"
+	"github.com/galewood-learning/galemeet/internal/system"
 )
 
 const (
@@ -73,24 +73,24 @@ type Options struct {
 	RootCAs *x509.CertPool
 	// OnPicture, if set, is called on a loop for each decodable picture.
 	OnPicture func()
-	// VirtualNetwork, if set, replaces the sockets of a loopback run, for a run in a testing/synctest bubble.
-	VirtualNetwork VirtualNetwork
+	// Virtual, if set, replaces Keyring, the clock and the sockets of a loopback run. See StartVirtual.
+	Virtual VirtualCluster
 }
 
-// VirtualNetwork opens sockets that exist only in memory.
-type VirtualNetwork interface {
-	ListenUDP(options udp.Options) (udp.Socket, error)
-	DialContext(ctx context.Context, network, address string) (net.Conn, error)
-}
+// UsesSharedSockets is always true in the simulator.
+func (o *Options) UsesSharedSockets() bool { return o.Virtual != nil || o.Settings.UsesSharedSockets() }
 
 // Generator runs one worker's participants, once.
 type Generator struct {
 	options   Options
+	system    system.System
 	tlsConfig *tls.Config
 	queues    *sharedQueues
 	loops     []*loop
 	// start is time 0 of the plan. It has a monotonic reading.
 	start time.Time
+	// virtualStart replaces start in the simulator.
+	virtualStart time.Duration
 	// lifetime ends when Run returns.
 	lifetime context.Context
 }
@@ -105,6 +105,7 @@ func New(options Options) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{options: options, queues: queues, tlsConfig: &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS13}}
+	g.system = cmp.Or[system.System](options.Virtual, system.Real{})
 	loopCount := max(1, options.LoopCount)
 	groups := distributeParticipants(ListParticipants(options.Plan, options.Shard), options.Worker.getCount()*loopCount)
 	for index, participants := range groups[options.Worker.Index*loopCount:][:loopCount] {
@@ -142,7 +143,12 @@ func AddMonotonicReading(wallTime time.Time) time.Time {
 	}
 }
 
-func (g *Generator) readClock() time.Duration { return time.Since(g.start) }
+func (g *Generator) readClock() time.Duration {
+	if g.options.Virtual != nil {
+		return g.system.ReadClock() - g.virtualStart
+	}
+	return time.Since(g.start)
+}
 
 func (g *Generator) releaseResources() error {
 	var errs []error

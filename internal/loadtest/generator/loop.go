@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/netip"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
 const (
@@ -131,12 +133,16 @@ func (l *loop) run(ctx context.Context) {
 		isIdle := l.handleEvents()
 		l.runDeferredTasks(startTime + pollInterval)
 		if isIdle {
-			time.Sleep(startTime + pollInterval - l.clockTime)
+			l.generator.system.Sleep(startTime + pollInterval - l.clockTime)
 		}
 	}
-	for running := range l.sessions {
+	for running := range l.listSessions() {
 		running.closeEngine(l.clockTime)
 	}
+}
+
+func (l *loop) listSessions() iter.Seq2[*session, struct{}] {
+	return ordered.SortEntries(l.sessions, func(a, b *session) int { return cmp.Compare(a.plan.ID, b.plan.ID) })
 }
 
 // handleEvents runs the expired events and reports whether none is left.
@@ -230,7 +236,7 @@ func (l *loop) scheduleRateUpdate(deadline time.Duration) {
 func (l *loop) finishJoinedSessions(now time.Duration) {
 	l.writeSamples(now)
 	l.meter.isFinished = true
-	for running := range l.sessions {
+	for running := range l.listSessions() {
 		running.advanceTime(now)
 		if admissionDeadline := running.plan.Start + JoinGracePeriod; !running.isJoined && admissionDeadline > now {
 			running.scheduleTask(admissionDeadline, running.closeEngine)

@@ -73,7 +73,7 @@ type sharedSocket struct {
 
 func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*sharedNetwork, error) {
 	network, listenUDP := &sharedNetwork{loop: owner, sessions: map[localAddress]*session{}}, udp.Listen
-	if virtual := owner.generator.options.VirtualNetwork; virtual != nil {
+	if virtual := owner.generator.options.Virtual; virtual != nil {
 		listenUDP = virtual.ListenUDP
 	}
 	for range min(max(estimateCost(participants)/socketCost, minSocketCount), maxSocketCount) {

@@ -3,6 +3,7 @@ package generator
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -39,7 +40,9 @@ type session struct {
 	plan          *scenario.Session
 	seed          uint64
 	sourceAddress netip.Addr
-	connection    *signalingConnection
+	// connection is nil, or has connectionID.
+	connection   gatewayConnection
+	connectionID client.ConnectionID
 	// deferredCount is the number of the session's entries in loop.deferredTasks.
 	deferredCount int
 	publisher
@@ -114,6 +117,7 @@ func (s *session) buildConfig() (client.Config, error) {
 		Senders:         signaling.MemberState{Microphone: hasAudio && isSpeaker, Camera: participant.Camera.Overlaps(s.plan.Interval)},
 		DisableMedia:    s.getMediaMode() == scenario.MediaNone,
 		MaxPayloadBytes: media.MaxPayloadBytes,
+		Random:          rand.NewPCG(s.seed, 2),
 	}
 	config.SlotLayers[0] = uint32(participant.Layout.MainMaxLayer)
 	config.State = signaling.MemberState{Microphone: config.Senders.Microphone, Camera: participant.Camera.Contains(s.plan.Start)}
@@ -123,14 +127,18 @@ func (s *session) buildConfig() (client.Config, error) {
 	claims := auth.Claims{
 		ParticipantID: participant.GetIdentity(), MeetingID: options.MeetingIDPrefix + participant.Meeting.ID,
 		Name: displayNamePrefix + strconv.Itoa(int(s.plan.ID)), Role: signaling.RoleStudent,
-		ExpiresAt:    time.Now().Add(s.plan.GetDuration() + time.Hour),
+		ExpiresAt:    s.loop.generator.system.ReadWallClock().Add(s.plan.GetDuration() + time.Hour),
 		DeclaredSize: uint32(participant.Meeting.Group.DeclaredSize), PinnedZone: options.PinnedZone,
 	}
 	if participant.IsHost() {
 		claims.Role = signaling.RoleTeacher
 	}
+	issueToken := options.Keyring.IssueToken
+	if options.Virtual != nil {
+		issueToken = options.Virtual.IssueToken
+	}
 	var err error
-	config.Token, err = options.Keyring.IssueToken(claims)
+	config.Token, err = issueToken(claims)
 	return config, err
 }
 

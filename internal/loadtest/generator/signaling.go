@@ -19,10 +19,17 @@ import (
 // must detect the silence itself.
 const disconnectedSocketLifetime = time.Minute
 
+// gatewayConnection is a signalingConnection or a virtualConnection.
+type gatewayConnection interface {
+	client.HandshakeMonitor
+	SendMessage(message *signaling.ClientMessage)
+	Close()
+	disconnect()
+}
+
 // signalingConnection is one WebSocket of a session, through the emulated link.
 type signalingConnection struct {
-	id          client.ConnectionID
-	webSocket   *client.WebSocket
+	*client.WebSocket
 	generator   *Generator
 	recordDelay func(deadline time.Time)
 	// source is invalid if the system selects the source address.
@@ -39,28 +46,39 @@ type signalingConnection struct {
 // OpenConnection implements client.Host.
 func (s *session) OpenConnection(id client.ConnectionID, gatewayURL string) {
 	seed := s.seed + uint64(id)<<8
-	connection := &signalingConnection{
-		id: id, generator: s.loop.generator, recordDelay: s.loop.recordSignalingDelay, source: s.sourceAddress,
-		uplink: newScheduledLink(s.plan.Participant, true, seed), downlink: newScheduledLink(s.plan.Participant, false, seed+1),
+	uplink, downlink := newScheduledLink(s.plan.Participant, true, seed), newScheduledLink(s.plan.Participant, false, seed+1)
+	s.connectionID = id
+	if s.loop.generator.options.Virtual != nil {
+		connection := &virtualConnection{session: s, id: id, uplink: uplink, downlink: downlink}
+		s.connection = connection
+		connection.startHandshake(gatewayURL, connectionHandshakeCount)
+		return
 	}
+	connection := &signalingConnection{generator: s.loop.generator, recordDelay: s.loop.recordSignalingDelay, source: s.sourceAddress, uplink: uplink, downlink: downlink}
 	httpClient := &http.Client{Transport: &http.Transport{
 		DialContext: connection.dialGateway, TLSClientConfig: s.loop.generator.tlsConfig, DisableKeepAlives: true,
 	}}
 	s.connection = connection
-	connection.webSocket = client.OpenWebSocket(gatewayURL, httpClient,
+	connection.WebSocket = client.OpenWebSocket(gatewayURL, httpClient,
 		func(message *signaling.ServerMessage, byteCount int) {
-			s.loop.postTask(s, connection.getDeliveryTime(), func(time.Duration) {
-				s.runInOrder(isCostlyMessage(message), func(now time.Duration) { s.handleMessage(now, id, message, byteCount) })
-			})
+			s.postMessage(id, connection.getDeliveryTime(), message, byteCount)
 		},
-		func(err error) {
-			s.loop.postTask(s, connection.getCloseTime(), func(time.Duration) {
-				if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
-					s.loop.reportError(err)
-				}
-				s.runInOrder(false, func(now time.Duration) { s.engine.HandleConnectionClosed(now, id, err) })
-			})
-		})
+		func(err error) { s.postClose(id, connection.getCloseTime(), err) })
+}
+
+func (s *session) postMessage(id client.ConnectionID, deliveryTime time.Duration, message *signaling.ServerMessage, byteCount int) {
+	s.loop.postTask(s, deliveryTime, func(time.Duration) {
+		s.runInOrder(isCostlyMessage(message), func(now time.Duration) { s.handleMessage(now, id, message, byteCount) })
+	})
+}
+
+func (s *session) postClose(id client.ConnectionID, deliveryTime time.Duration, err error) {
+	s.loop.postTask(s, deliveryTime, func(time.Duration) {
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+			s.loop.reportError(err)
+		}
+		s.runInOrder(false, func(now time.Duration) { s.engine.HandleConnectionClosed(now, id, err) })
+	})
 }
 
 // GetHandshakeProgress implements client.HandshakeMonitor.
@@ -68,21 +86,21 @@ func (s *session) GetHandshakeProgress() client.HandshakeProgress {
 	if s.connection == nil {
 		return client.HandshakeProgress{}
 	}
-	return s.connection.webSocket.GetHandshakeProgress()
+	return s.connection.GetHandshakeProgress()
 }
 
 // SendMessage implements client.Host.
 func (s *session) SendMessage(id client.ConnectionID, message *signaling.ClientMessage) {
-	if s.connection != nil && s.connection.id == id {
+	if s.connection != nil && s.connectionID == id {
 		s.loop.recordDelay(s.now)
-		s.connection.webSocket.SendMessage(message)
+		s.connection.SendMessage(message)
 	}
 }
 
 // CloseConnection implements client.Host.
 func (s *session) CloseConnection(id client.ConnectionID) {
-	if s.connection != nil && s.connection.id == id {
-		s.connection.webSocket.Close()
+	if s.connection != nil && s.connectionID == id {
+		s.connection.Close()
 		s.connection = nil
 	}
 }
@@ -136,11 +154,7 @@ func (c *signalingConnection) dialGateway(ctx context.Context, network, address 
 	}
 	dialer := clusternet.NewDialer(c.source)
 	dialer.KeepAlive = -1
-	dialContext := dialer.DialContext
-	if virtual := c.generator.options.VirtualNetwork; virtual != nil {
-		dialContext = virtual.DialContext
-	}
-	socket, err := dialContext(ctx, network, address)
+	socket, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/synthetic"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
 // renderDeadline is the longest delay from capture with which a picture is rendered on any link.
@@ -148,7 +149,7 @@ func (s *session) findStream(packet *client.Packet) *history.StreamRecorder {
 }
 
 func (s *session) flushStreams() {
-	for _, stream := range s.streams {
+	for _, stream := range ordered.Entries(s.streams) {
 		stream.Flush()
 	}
 	if s.receivedBytes != (history.ReceivedBytes{}) {

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
 // A file is fileMagic and a sequence of blocks. A block is a header (shard, length and CRC-32C of
@@ -114,7 +115,7 @@ func (w *Writer) Close() error {
 	if w.shards == nil {
 		return nil
 	}
-	for shard, c := range w.shards {
+	for shard, c := range ordered.Entries(w.shards) {
 		w.writeBlock(shard, c.buffer)
 	}
 	w.shards = nil

@@ -92,6 +92,9 @@ func Evaluate(directory string) (*Report, error) {
 	return r, err
 }
 
+// GetSummary returns the scores behind the metrics.
+func (r *Report) GetSummary() *score.Summary { return r.summary }
+
 func openHistory(directory string) (*history.Reader, *score.Scorer, error) {
 	reader, err := history.Open(directory)
 	if err != nil {

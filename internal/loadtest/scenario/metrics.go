@@ -32,7 +32,7 @@ var scalarMetrics = []string{
 	"downswitch_count", "downswitch_share_within_2s", "downswitch_share_within_5s",
 	"upswitch_count", "upswitch_share_within_2s", "upswitch_share_within_5s",
 	"publisher_keyframes_per_10s", "faulted_viewer_count", "recovery_uplink_drop_share",
-	"forwarder_peak_to_mean_load", "overloaded_forwarder_count", "overload_base_layer_freeze_count",
+	"forwarder_peak_to_mean_load", "overloaded_forwarder_count", "overload_base_layer_freeze_count", "unaffected_base_layer_freeze_count",
 	"shared_link_utilization", "shared_link_drop_share", "shared_link_throughput_variation", "recovery_to_reference_s",
 	"moved_meeting_count", "moves_per_meeting", "split_small_meeting_share", "origin_zone_share",
 	"roster_bytes_per_participant", "overflow_start_count", "overflow_activation_s",

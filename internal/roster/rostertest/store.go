@@ -1,10 +1,11 @@
-// Package rostertest has an in-memory roster store for tests.
+// Package rostertest has an in-memory roster store for tests and the simulator.
 package rostertest
 
 import (
 	"slices"
 	"sync"
 
+	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -35,12 +36,19 @@ func (s *Store) AdvanceEpoch(changesOwner bool) uint64 {
 	return s.revision
 }
 
+// SetVersion makes version that of the next write, for a caller whose store has other keys too.
+func (s *Store) SetVersion(version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.revision = version - 1
+}
+
 // ReadState returns the stored roster and the owner epoch.
 func (s *Store) ReadState() (roster.State, uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := roster.State{Version: s.version, Head: s.head}
-	for _, participant := range s.participants {
+	for _, participant := range ordered.Entries(s.participants) {
 		state.Participants = append(state.Participants, participant)
 	}
 	return state, s.ownerEpoch

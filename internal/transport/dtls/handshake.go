@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// retransmissionInterval is constant: home links lose packets in bursts, which backoff does not avoid.
+	// RetransmissionInterval is constant: home links lose packets in bursts, which backoff does not avoid.
 	// The standard's 1 s would add a second to every join that loses one datagram.
-	retransmissionInterval = 100 * time.Millisecond
+	RetransmissionInterval = 100 * time.Millisecond
 	// maxDatagramBytes keeps the handshake within a path MTU of 1,200 bytes, also over IPv6.
 	maxDatagramBytes = 1100
 )
@@ -103,7 +103,7 @@ func (h *Handshake) createConnection() (*piondtls.Conn, error) {
 		piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM),
 		// pion derives the public key twice, which only P-256 does from a table.
 		piondtls.WithEllipticCurves(elliptic.P256, elliptic.X25519),
-		piondtls.WithFlightInterval(retransmissionInterval),
+		piondtls.WithFlightInterval(RetransmissionInterval),
 		piondtls.WithDisableRetransmitBackoff(true),
 		piondtls.WithMTU(maxDatagramBytes),
 		piondtls.WithLoggerFactory(silentLoggerFactory),

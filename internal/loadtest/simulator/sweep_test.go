@@ -1,4 +1,4 @@
-package virtualrun
+package simulator_test
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/score"
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
 
 var (
@@ -20,7 +21,7 @@ var (
 	seed             = flag.Uint64("seed", 1, "seed of the plan")
 	scale            = flag.Float64("scale", 1, "factor of the number of meetings")
 	historyDirectory = flag.String("history", "", "`directory` that keeps the history, for galemeet check --session")
-	messageCost      = flag.Duration("message-cost", 0, "a forwarder's time per sent message")
+	cpuFactor        = flag.Float64("cpu-factor", 1, "factor of the CPU time of a forwarder's work")
 	meanStall        = flag.Duration("stall", 0, "mean duration of a forwarder's stall in each second")
 	listedDuration   = flag.Duration("list-from", 1400*time.Millisecond, "duration from which a layer shift is listed")
 )
@@ -32,10 +33,7 @@ func TestScenarioFile(t *testing.T) {
 	}
 	loaded, err := scenario.Load(*scenarioPath)
 	require.NoError(t, err)
-	summary := RunScenario(t, Options{
-		Scenario: loaded.Source, Seed: *seed, Scale: *scale, HistoryDirectory: cmp.Or(*historyDirectory, t.TempDir()),
-		MessageCost: *messageCost, MeanStall: *meanStall,
-	})
+	summary := runPackets(t, simulator.Options{Scenario: loaded, Seed: *seed, Scale: *scale, CPUFactor: *cpuFactor, MeanStall: *meanStall}, cmp.Or(*historyDirectory, t.TempDir())).GetSummary()
 	for _, name := range slices.Sorted(maps.Keys(summary.Metrics)) {
 		fmt.Printf("metric %s %g\n", name, summary.Metrics[name])
 	}

@@ -1,0 +1,222 @@
+package simulator
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/ordered"
+)
+
+const (
+	// leaderLatency is the one-way delay between a node and the global leader.
+	leaderLatency    = 10 * time.Millisecond
+	electionDuration = 800 * time.Millisecond
+)
+
+var errNoLeader = errors.New("no global controller is the leader")
+
+// controlPlane performs the effects of the real leader.
+type controlPlane struct {
+	*cluster
+	// leader is nil during an election. electionTime is the end of the last one.
+	leader       *core.Leader
+	electionTime time.Duration
+	// fenced and expired are the failure detector's findings, which a new leader learns again.
+	fenced  map[uint64]bool
+	expired []uint64
+	// openCalls fail if the term ends before their reply.
+	openCalls  map[uint64]core.Reply
+	lastCallID uint64
+	timing     leaderTiming
+}
+
+// leaderTiming is the real time that the leader has computed. It is not charged to the virtual clock.
+type leaderTiming struct {
+	second                                                   time.Duration
+	secondTotal, busiestSecond, longestCall, longestTakeover time.Duration
+}
+
+func (t *leaderTiming) addCall(now, elapsed time.Duration) {
+	if second := now.Truncate(time.Second); second != t.second {
+		t.second, t.secondTotal = second, 0
+	}
+	t.secondTotal += elapsed
+	t.busiestSecond, t.longestCall = max(t.busiestSecond, t.secondTotal), max(t.longestCall, elapsed)
+}
+
+func newControlPlane(c *cluster) *controlPlane {
+	p := &controlPlane{cluster: c, fenced: map[uint64]bool{}, openCalls: map[uint64]core.Reply{}}
+	c.Repeat(core.TickInterval, func() { p.updateLeader(func(now time.Duration, leader *core.Leader) { leader.AdvanceClock(now) }) })
+	return p
+}
+
+func (p *controlPlane) electLeader() {
+	startTime := time.Now()
+	p.electionTime = p.GetTime()
+	p.leader = core.NewLeader(p.ReadClock(), p.config, rand.New(rand.NewPCG(p.Uint64(), 0)), core.State{
+		Nodes: slices.Collect(maps.Values(p.store.nodes)), Assignments: slices.Collect(maps.Values(p.store.assignments)),
+		Attendance: p.store.attendance, Overflow: maps.Clone(p.store.overflow),
+	})
+	p.timing.longestTakeover = max(p.timing.longestTakeover, time.Since(startTime))
+	p.updateLeader(func(now time.Duration, leader *core.Leader) {
+		leader.SetUnavailable(maps.Clone(p.fenced))
+		leader.ExpireNodes(now, p.expired)
+	})
+	// These are the first messages of the new streams.
+	for _, assignment := range ordered.Entries(p.store.assignments) {
+		p.notifyGateway(assignment.Owner.GetIncarnation(), assignment)
+	}
+	for _, running := range ordered.Entries(p.nodes) {
+		running.NoteInput()
+	}
+}
+
+// endTerm loses the writes in flight. The next term starts after downtime.
+func (p *controlPlane) endTerm(downtime time.Duration) {
+	if p.leader == nil {
+		return
+	}
+	p.leader = nil
+	for _, reply := range ordered.Entries(p.openCalls) {
+		reply(nil, errNoLeader)
+	}
+	p.Schedule(downtime, p.electLeader)
+}
+
+// updateLeader calls change if there is a leader, and performs the effects.
+func (p *controlPlane) updateLeader(change func(now time.Duration, leader *core.Leader)) {
+	leader := p.leader
+	if leader == nil {
+		return
+	}
+	startTime := time.Now()
+	change(p.ReadClock(), leader)
+	effects := leader.TakeEffects()
+	p.timing.addCall(p.GetTime(), time.Since(startTime))
+	if writes := effects.Writes; len(writes) > 0 {
+		p.continueTerm(commitLatency, func(now time.Duration, leader *core.Leader) { p.commitWrites(now, leader, writes) })
+	}
+	for _, notification := range effects.Notifications {
+		p.notifyGateway(notification.GatewayIncarnation, notification.Assignment)
+	}
+	for _, action := range effects.ZoneActions {
+		p.Schedule(0, func() {
+			err := p.findZone(action.Zone).runAction(action)
+			if p.leader == leader {
+				p.continueTerm(leaderLatency, func(now time.Duration, leader *core.Leader) { leader.CompleteZoneAction(now, action, err) })
+			}
+		})
+	}
+	for _, move := range effects.Moves {
+		p.counters.moveCounts[move.MeetingID]++
+		p.traceEvent("%s leaves %v: %s", move.MeetingID, move.LeavingNames, move.Reason)
+	}
+}
+
+// continueTerm calls updateLeader after delay, unless the current term has ended by then.
+func (p *controlPlane) continueTerm(delay time.Duration, change func(time.Duration, *core.Leader)) {
+	leader := p.leader
+	p.Schedule(delay, func() {
+		if p.leader == leader {
+			p.updateLeader(change)
+		}
+	})
+}
+
+func (p *controlPlane) commitWrites(now time.Duration, leader *core.Leader, writes []core.Write) {
+	version := p.store.advanceVersion()
+	p.counters.writeCount += len(writes)
+	for _, write := range writes {
+		p.store.applyChange(write.Change)
+		leader.CompleteWrite(now, write, version)
+	}
+}
+
+func (p *controlPlane) notifyGateway(incarnation uint64, assignment *clusterpb.Assignment) {
+	if n := p.nodes[incarnation]; n != nil {
+		n.Post(leaderLatency, func() { n.gateway.applyAssignment(assignment) })
+	}
+}
+
+func (p *controlPlane) registerNode(registration *clusterpb.Node) {
+	p.store.nodes[registration.Incarnation] = registration
+	p.updateLeader(func(_ time.Duration, leader *core.Leader) { leader.AddNode(registration) })
+}
+
+// fenceNodes reports incarnations as unavailable, and as expired once their remainingLease has passed.
+func (p *controlPlane) fenceNodes(incarnations []uint64, remainingLease time.Duration) {
+	for _, incarnation := range incarnations {
+		p.fenced[incarnation] = true
+	}
+	p.updateLeader(func(_ time.Duration, leader *core.Leader) { leader.SetUnavailable(maps.Clone(p.fenced)) })
+	p.Schedule(max(remainingLease, commitLatency), func() {
+		p.expired = append(p.expired, incarnations...)
+		p.updateLeader(func(now time.Duration, leader *core.Leader) { leader.ExpireNodes(now, incarnations) })
+	})
+}
+
+func (p *controlPlane) forgetNode(incarnation uint64) {
+	delete(p.fenced, incarnation)
+	p.expired = slices.DeleteFunc(slices.Clone(p.expired), func(expired uint64) bool { return expired == incarnation })
+}
+
+// sendRequest makes a call of caller, which gets the reply in an event.
+func (p *controlPlane) sendRequest(caller *node, call func(time.Duration, *core.Leader, core.Reply), handleReply core.Reply) {
+	p.Schedule(leaderLatency, func() {
+		p.lastCallID++
+		id := p.lastCallID
+		reply := func(response *clusterpb.AssignmentResponse, err error) {
+			delete(p.openCalls, id)
+			caller.Post(leaderLatency, func() { handleReply(response, err) })
+		}
+		if p.leader == nil {
+			reply(nil, errNoLeader)
+			return
+		}
+		p.openCalls[id] = reply
+		p.updateLeader(func(now time.Duration, leader *core.Leader) { call(now, leader, reply) })
+	})
+}
+
+// leaderClient has the calls that a meeting makes. Each blocks the calling task.
+type leaderClient struct {
+	clusterpb.GlobalControllerClient
+	caller *node
+}
+
+func (c leaderClient) callLeader(call func(time.Duration, *core.Leader, core.Reply)) (response *clusterpb.AssignmentResponse, err error) {
+	task := c.caller.GetCurrentTask()
+	c.caller.cluster.control.sendRequest(c.caller, call, func(replied *clusterpb.AssignmentResponse, failure error) {
+		response, err = replied, failure
+		task.Resume()
+	})
+	task.Suspend()
+	return response, err
+}
+
+func (c leaderClient) ExtendAssignment(_ context.Context, request *clusterpb.ExtendAssignmentRequest, _ ...grpc.CallOption) (*clusterpb.AssignmentResponse, error) {
+	return c.callLeader(func(now time.Duration, leader *core.Leader, reply core.Reply) {
+		leader.ExtendAssignment(now, request, reply)
+	})
+}
+
+func (c leaderClient) ConfirmStopped(_ context.Context, request *clusterpb.ConfirmStoppedRequest, _ ...grpc.CallOption) (*clusterpb.AssignmentResponse, error) {
+	return c.callLeader(func(now time.Duration, leader *core.Leader, reply core.Reply) {
+		leader.ConfirmStopped(now, request, reply)
+	})
+}
+
+func (c leaderClient) EndMeeting(_ context.Context, request *clusterpb.EndMeetingRequest, _ ...grpc.CallOption) (*clusterpb.EndMeetingResponse, error) {
+	_, err := c.callLeader(func(_ time.Duration, leader *core.Leader, reply core.Reply) {
+		leader.EndMeeting(request, func(err error) { reply(nil, err) })
+	})
+	return &clusterpb.EndMeetingResponse{}, err
+}
