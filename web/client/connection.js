@@ -42,6 +42,8 @@ export class SignalingError extends Error {
  * @property {(error: SignalingError) => void} onFailed The connection will not be retried.
  */
 
+/** @typedef {{connectionSequence: number, lastRequestID: number}} ConnectionCounters */
+
 /**
  * @typedef {object} PendingRequest
  * @property {object} body
@@ -76,10 +78,22 @@ export class GatewayConnection {
   /**
    * @param {string[]} gatewayURLs
    * @param {ConnectionListener} listener
+   * @param {ConnectionCounters} [counters] Those of an earlier connection of the same session.
    */
-  constructor(gatewayURLs, listener) {
+  constructor(gatewayURLs, listener, counters) {
+    if (counters) [this.#connectionSequence, this.#lastRequestID, this.#hasJoined] = [counters.connectionSequence, counters.lastRequestID, true];
     this.#gatewayURLs = [...gatewayURLs];
     this.#listener = listener;
+  }
+
+  /** @returns {ConnectionCounters} */
+  getCounters() {
+    return { connectionSequence: this.#connectionSequence, lastRequestID: this.#lastRequestID };
+  }
+
+  /** Returns the known gateways, starting with the current one. */
+  listGatewayURLs() {
+    return [...this.#gatewayURLs.slice(this.#gatewayIndex), ...this.#gatewayURLs.slice(0, this.#gatewayIndex)];
   }
 
   open() {

@@ -1,6 +1,7 @@
 /** @import { Adopt, Answer, Assignment, Offer, ServerMessage, Tile } from './messages.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
+import { SlotHistory } from './slot_history.js';
 import { assignSlots, getSourceKind } from './sources.js';
 import { Transport } from './transport.js';
 
@@ -44,7 +45,9 @@ export class MediaConnection {
   #localTracks = new Map();
   /** @type {Assignment | null} */
   #assignment = null;
-  #lastTransportID = 0;
+  /** A page that resumes a session sets it before the first offer. */
+  lastTransportID = 0;
+  #slotHistory = new SlotHistory();
   /** The transport whose forwarder reported suspendedSourceIDs. */
   #statusTransportID = 0;
   #transportStartTime = 0;
@@ -88,6 +91,9 @@ export class MediaConnection {
     const tiles = assignSlots(requests, this.tiles, this.#slotCount);
     if (JSON.stringify(tiles) === JSON.stringify(this.tiles)) return;
     this.tiles = tiles;
+    this.#slotHistory.recordTiles(tiles);
+    // A source that returns before the next poll must not get the track of its former slot.
+    for (const sourceID of this.#videoTracks.keys()) if (!tiles.some((tile) => tile.source_id === sourceID)) this.#videoTracks.delete(sourceID);
     this.sendSubscription();
   }
 
@@ -109,7 +115,7 @@ export class MediaConnection {
   /** @returns {Promise<Offer>} The offer of a new transport, which becomes the newest. */
   async createOffer() {
     const transport = this.#spareTransport ?? new Transport(this.#slotCount);
-    transport.id = ++this.#lastTransportID;
+    transport.id = ++this.lastTransportID;
     this.#spareTransport = null;
     this.transport = transport;
     this.#transportStartTime = performance.now();
@@ -175,9 +181,9 @@ export class MediaConnection {
    */
   #applyAdopt(adopt) {
     const transport = this.transport;
-    if (!transport || adopt.transport_id !== this.#lastTransportID + 1 || !this.#isAssigned(adopt.forwarder)) return;
+    if (!transport || adopt.transport_id !== this.lastTransportID + 1 || !this.#isAssigned(adopt.forwarder)) return;
     this.#finishMove();
-    this.#lastTransportID = adopt.transport_id;
+    this.lastTransportID = adopt.transport_id;
     this.#transportStartTime = performance.now();
     transport.adopt(adopt).catch(() => this.#abandonTransport(transport));
   }
@@ -266,9 +272,10 @@ export class MediaConnection {
   #updateVideoTracks() {
     /** @type {Map<number, MediaStreamTrack>} */
     const tracks = new Map();
-    for (const { slot, source_id: sourceID } of this.tiles) {
-      const track = this.transport?.getVideoTrack(slot, sourceID) ?? this.#videoTracks.get(sourceID);
-      if (track) tracks.set(sourceID, track);
+    for (const tile of this.tiles) {
+      const getTrack = (/** @type {number} */ sourceID) => this.transport?.getVideoTrack(tile.slot, sourceID) ?? null;
+      const track = this.#slotHistory.selectTrack(tile, getTrack, this.#videoTracks.get(tile.source_id));
+      if (track) tracks.set(tile.source_id, track);
     }
     const hasChanged =
       tracks.size !== this.#videoTracks.size || [...tracks].some(([sourceID, track]) => this.#videoTracks.get(sourceID) !== track);

@@ -19,12 +19,15 @@
  * @property {boolean} [locked]
  * @property {boolean} [lobby]
  * @property {boolean} [chat_disabled]
+ * @property {boolean} [cameras_disabled]
+ * @property {boolean} [screens_disabled]
  * @property {string} [teacher_absence]
  */
 
 /** @typedef {{id: string, name?: string}} LobbyParticipant */
 /** @typedef {{count: number, participants?: LobbyParticipant[]}} Lobby */
-/** @typedef {{participant_id: string, name?: string, text: string, unix_ms: number}} ChatMessage */
+/** @typedef {{id: string, participant_id: string, name?: string, text: string, unix_ms: number}} ChatMessage */
+/** @typedef {{epoch?: number, sequence?: number}} ChatPosition */
 
 /** @typedef {{version: number, members: Member[] | null, settings?: Settings}} RosterSnapshot */
 /** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], settings?: Settings}} RosterDelta */
@@ -43,7 +46,7 @@
  * @property {Assignment} [assignment]
  * @property {RosterSnapshot} [roster]
  * @property {RosterDelta} [delta]
- * @property {{participant_id: string, member_index: number, gateway_urls?: string[]}} [joined]
+ * @property {{participant_id: string, member_index: number, lesson_id: number, gateway_urls?: string[]}} [joined]
  * @property {{roster_version: number}} [acknowledgement]
  * @property {Answer} [answer]
  * @property {{transport_id: number, planned?: boolean}} [rehome]
@@ -54,7 +57,11 @@
  * @property {number} [heartbeat_interval_ms]
  * @property {object} [waiting]
  * @property {Lobby} [lobby]
+ * @property {{participants?: LobbyParticipant[]}} [bans]
+ * @property {{pending?: boolean}} [enforcement]
+ * @property {boolean} [chat_gap]
  * @property {ChatMessage[]} [chat]
+ * @property {ChatPosition} [chat_position]
  * @property {ErrorBody} [error]
  */
 

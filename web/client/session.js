@@ -1,6 +1,8 @@
-/** @import { Lobby, Member, Offer, ServerMessage } from './messages.js' */
+/** @import { Lobby, LobbyParticipant, Member, Offer, ServerMessage } from './messages.js' */
+/** @import { ConnectionCounters } from './connection.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
+import { ChatReceiver } from './chat.js';
 import { GatewayConnection, SignalingError } from './connection.js';
 import { MediaConnection } from './media.js';
 import { Roster } from './roster.js';
@@ -11,6 +13,18 @@ import { SOURCE_KINDS } from './sources.js';
  * @property {string[]} gatewayURLs Base URLs, tried in order.
  * @property {string} token
  * @property {number[]} [slotLayers] The expected top layer of each video slot. Its length is the most tiles at once.
+ * @property {SuspendedSession | null} [suspended] The result of suspend() in an earlier page, whose session continues.
+ */
+
+/**
+ * @typedef {object} SuspendedSession Can be stored as JSON.
+ * @property {string} sessionID
+ * @property {string} participantID
+ * @property {number} lessonID
+ * @property {number} lastTransportID
+ * @property {number} contactUnixMs
+ * @property {boolean} isHandRaised
+ * @property {ConnectionCounters} counters
  */
 
 /**
@@ -22,11 +36,14 @@ const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
 const LEAVE_TIMEOUT_MS = 2000;
 /** After this time an unacknowledged join may have been applied and have expired, so a repetition needs a new session. */
 const UNCERTAIN_JOIN_LIFETIME_MS = 10_000;
+/** For this long a meeting remembers that a lesson was ended, so an expired session can be replaced without asking. */
+const AUTOMATIC_REJOIN_TIMEOUT_MS = 10 * 60_000;
 
 /**
  * One participant's stay in a meeting. Its events are:
  * - `change`: any property may have changed.
  * - `chat`: `detail` is a ChatMessage.
+ * - `chatgap`: messages may be missing before the next one.
  * - `unpublished`: a teacher or a setting stopped the source whose kind is in `detail`.
  */
 export class MeetingSession extends EventTarget {
@@ -38,42 +55,53 @@ export class MeetingSession extends EventTarget {
   speaker = { current: 0, previous: 0 };
   /** @type {Lobby} The waiting participants. Only teachers get them. */
   lobby = { count: 0 };
+  /** @type {LobbyParticipant[]} The lesson's banned participants. Only teachers get them. */
+  bans = [];
 
   #options;
   #sessionID = '';
   #sessionStartTime = -Infinity;
+  /** Empty until the current session is acknowledged. */
   #participantID = '';
+  /** Zero until any session is acknowledged. */
+  #lessonID = 0;
+  /** When the member last received a message. The wall clock also runs while the computer sleeps. */
+  #contactUnixMs = 0;
+  #isHandRaised = false;
+  #isLeaving = false;
+  /** The forwarders have not confirmed the last action of a teacher. */
+  #isEnforcing = false;
   #roster = new Roster();
   #isResyncPending = false;
+  #chat = new ChatReceiver(this);
   /** @type {GatewayConnection} */
   #connection;
   /** @type {MediaConnection} */
   #media;
-  /** @type {Offer | undefined} */
+  /** @type {Offer | undefined} Set until a join with it is acknowledged. */
   #joinOffer;
-  /** @type {Partial<Record<SourceKind, boolean>>} */
-  #initialState = {};
+  /** @type {Map<SourceKind, MediaStreamTrack | null>} */
+  #localTracks = new Map();
   /** While it is not zero, the roster may lag behind the local tracks. */
   #pendingPublishCount = 0;
-  /** @type {Promise<unknown>} The gateway takes one roster request at a time. */
-  #lastRosterRequest = Promise.resolve();
+  /** @type {Record<'roster' | 'chat', Promise<unknown>>} The last request of each queue. Muting never waits for the chat. */
+  #lastRequests = { roster: Promise.resolve(), chat: Promise.resolve() };
 
   /** @param {SessionOptions} options */
   constructor(options) {
     super();
+    const { suspended } = options;
     this.#options = { ...options, slotLayers: options.slotLayers ?? DEFAULT_SLOT_LAYERS };
-    this.#connection = new GatewayConnection(options.gatewayURLs, {
-      createJoin: (connectionSequence) => this.#createJoin(connectionSequence),
-      onMessage: (message) => this.#handleMessage(message),
-      onInterrupted: (error) => this.#handleInterruption(error),
-      onFailed: (error) => this.#end(error),
-    });
-    this.#media = new MediaConnection(this.#options.slotLayers.length, {
-      send: (body) => this.#connection.send(body),
-      sendOffer: (offer) => this.#connection.sendRequest({ offer }),
-      onChange: () => this.#dispatchChange(),
-      onFailed: (error) => this.#end(error),
-    });
+    this.#connection = this.#createConnection(options.gatewayURLs, suspended?.counters);
+    this.#media = this.#createMedia();
+    if (!suspended) return;
+    this.#sessionID = suspended.sessionID;
+    this.#participantID = suspended.participantID;
+    this.#lessonID = suspended.lessonID;
+    this.#contactUnixMs = suspended.contactUnixMs;
+    this.#isHandRaised = suspended.isHandRaised;
+    // An adoption whose message the earlier page missed has used the next ID.
+    this.#media.lastTransportID = suspended.lastTransportID + 1;
   }
 
   /** @returns {Member[]} In the order of joining. */
@@ -109,22 +137,41 @@ export class MeetingSession extends EventTarget {
   async join() {
     if (this.state !== 'idle') throw new Error(`join() needs the state idle, but it is ${this.state}`);
     this.#setState('joining', null);
-    try {
-      this.#joinOffer = await this.#media.createOffer();
-      if (!this.#hasEnded()) this.#connection.open();
-    } catch (error) {
-      this.#end(/** @type {Error} */ (error));
-    }
+    // A resumed session has the sources that suspend() left: none.
+    if (this.#participantID) for (const [kind, track] of this.#localTracks) this.publish(kind, track).catch(() => {});
+    await this.#openConnection();
   }
 
   /** Leaves the meeting. If the request is lost, the roster entry expires. */
   async leave() {
+    this.#isLeaving = true;
     this.#media.close();
     if (this.#participantID && !this.#hasEnded()) {
       const timeout = new Promise((resolve) => setTimeout(resolve, LEAVE_TIMEOUT_MS));
-      await Promise.race([this.#sendRosterRequest({ leave: {} }).catch(() => {}), timeout]);
+      await Promise.race([this.#queueRequest('roster', { leave: {} }).catch(() => {}), timeout]);
     }
     this.#end(null);
+  }
+
+  /**
+   * Ends this object without leaving, for a page that unloads. Unless another page resumes the session, it expires.
+   * @returns {SuspendedSession | null} Null if there is no session to resume.
+   */
+  suspend() {
+    const isMember = this.#participantID && !this.#isLeaving && !this.#hasEnded();
+    // The others would see a frozen picture until then.
+    if (isMember) this.#connection.sendRequest({ change: { microphone: false, camera: false, screen: false } }).catch(() => {});
+    this.#end(null);
+    if (!isMember) return null;
+    return {
+      sessionID: this.#sessionID,
+      participantID: this.#participantID,
+      lessonID: this.#lessonID,
+      lastTransportID: this.#media.lastTransportID,
+      contactUnixMs: this.#contactUnixMs,
+      isHandRaised: this.#isHandRaised,
+      counters: this.#connection.getCounters(),
+    };
   }
 
   /**
@@ -135,10 +182,11 @@ export class MeetingSession extends EventTarget {
    */
   async publish(kind, track) {
     this.#pendingPublishCount++;
+    this.#localTracks.set(kind, track);
     try {
-      await this.#media.setLocalTrack(kind, track);
-      if (this.state === 'idle') this.#initialState[kind] = track !== null;
-      else await this.#sendRosterRequest({ change: { [kind]: track !== null } });
+      // The request is queued at once, so that the calls take effect in their order.
+      const request = this.state === 'idle' ? null : this.#queueRequest('roster', { change: { [kind]: track !== null } });
+      await Promise.all([this.#media.setLocalTrack(kind, track), request]);
     } finally {
       this.#pendingPublishCount--;
       this.#stopDeniedSources();
@@ -147,21 +195,26 @@ export class MeetingSession extends EventTarget {
 
   /** @param {boolean} isRaised */
   async setHand(isRaised) {
-    await this.#sendRosterRequest({ change: { hand: isRaised } });
+    await this.#queueRequest('roster', { change: { hand: isRaised } });
   }
 
-  /** @param {string} text */
+  /**
+   * @param {string} text At most MAX_CHAT_BYTES in UTF-8.
+   * @returns {Promise<void>} Resolved once the members have been sent the message. Messages keep their order.
+   */
   async sendChat(text) {
-    await this.#connection.sendRequest({ chat: { text } });
+    await this.#queueRequest('chat', { chat: { text } });
   }
 
   /**
    * Performs a teacher's action. docs/protocol.md lists the actions.
    * @param {string} action
    * @param {{participantID?: string, policy?: string}} [parameters]
+   * @returns {Promise<void>} Resolved once the action is durable and the forwarders enforce it.
    */
   async moderate(action, { participantID, policy } = {}) {
-    await this.#sendRosterRequest({ moderate: { action, participant_id: participantID, policy } });
+    await this.#queueRequest('roster', { moderate: { action, participant_id: participantID, policy } });
+    while (this.#isEnforcing && !this.#hasEnded()) await new Promise((resolve) => this.addEventListener('change', resolve, { once: true }));
   }
 
   /**
@@ -193,13 +246,82 @@ export class MeetingSession extends EventTarget {
     return this.#media.transport?.peerConnection.getStats();
   }
 
-  /** @param {object} body */
-  #sendRosterRequest(body) {
-    const response = this.#lastRosterRequest.then(() => {
-      if (this.#hasEnded()) throw createEndedError();
-      return this.#connection.sendRequest(body);
+  /**
+   * @param {string[]} gatewayURLs
+   * @param {ConnectionCounters} [counters]
+   */
+  #createConnection(gatewayURLs, counters) {
+    return new GatewayConnection(gatewayURLs, {
+      createJoin: (connectionSequence) => this.#createJoin(connectionSequence),
+      onMessage: (message) => this.#handleMessage(message),
+      onInterrupted: (error) => this.#handleInterruption(error),
+      onFailed: (error) => this.#handleFailure(error),
+    }, counters);
+  }
+
+  #createMedia() {
+    return new MediaConnection(this.#options.slotLayers.length, {
+      send: (body) => this.#connection.send(body),
+      sendOffer: (offer) => this.#connection.sendRequest({ offer }),
+      onChange: () => this.#dispatchChange(),
+      onFailed: (error) => this.#handleFailure(error),
     });
-    this.#lastRosterRequest = response.catch(() => {});
+  }
+
+  async #openConnection() {
+    try {
+      this.#joinOffer = await this.#media.createOffer();
+      if (!this.#hasEnded()) this.#connection.open();
+    } catch (error) {
+      this.#end(/** @type {Error} */ (error));
+    }
+  }
+
+  /** @param {Error} error */
+  #handleFailure(error) {
+    const hasExpired = error instanceof SignalingError && error.code === 'session_ended' && this.#participantID !== '';
+    if (hasExpired && !this.#isLeaving && !this.#hasEnded() && this.#hasRecentContact()) this.#replaceSession();
+    else this.#end(error);
+  }
+
+  #hasRecentContact() {
+    return Date.now() - this.#contactUnixMs < AUTOMATIC_REJOIN_TIMEOUT_MS;
+  }
+
+  /** Joins again after the roster entry has expired, as it does during a long sleep or network outage. */
+  #replaceSession() {
+    this.#media.close();
+    this.#connection.close(createEndedError());
+    this.#connection = this.#createConnection(this.#connection.listGatewayURLs());
+    this.#media = this.#createMedia();
+    for (const [kind, track] of this.#localTracks) this.#media.setLocalTrack(kind, track).catch(reportError);
+    this.#sessionID = this.#participantID = '';
+    this.#sessionStartTime = -Infinity;
+    this.#roster = new Roster();
+    this.speaker = { current: 0, previous: 0 };
+    if (this.#isHandRaised) this.setHand(true).catch(() => {});
+    this.#setState('reconnecting', null);
+    this.#openConnection();
+  }
+
+  /**
+   * Sends the requests of one queue one at a time, because the gateway relays and applies them in the order of arrival.
+   * @param {'roster' | 'chat'} queueName
+   * @param {object} body
+   */
+  #queueRequest(queueName, body) {
+    /** @returns {Promise<ServerMessage>} */
+    const sendRequest = async () => {
+      const connection = this.#connection;
+      if (this.#hasEnded()) throw createEndedError();
+      return connection.sendRequest(body).catch((error) => {
+        // A roster request can be repeated in the next session. A chat message could then arrive twice.
+        if (connection === this.#connection || queueName === 'chat') throw error;
+        return sendRequest();
+      });
+    };
+    const response = this.#lastRequests[queueName].then(sendRequest);
+    this.#lastRequests[queueName] = response.catch(() => {});
     return response;
   }
 
@@ -215,8 +337,13 @@ export class MeetingSession extends EventTarget {
       session_id: this.#sessionID,
       connection_sequence: connectionSequence,
       slot_layers: this.#options.slotLayers,
+      chat_position: this.#chat.position,
+      offer: this.#joinOffer,
     };
-    if (!this.#participantID) return { ...join, state: this.#initialState, offer: this.#joinOffer };
+    if (!this.#participantID) {
+      const state = Object.fromEntries([...this.#localTracks].map(([kind, track]) => [kind, track !== null]));
+      return { ...join, state, lesson_id: this.#lessonID };
+    }
     return {
       ...join,
       resume: true,
@@ -228,14 +355,21 @@ export class MeetingSession extends EventTarget {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
+    // A message that was buffered during a sleep does not shorten that sleep.
+    if (message.joined || (this.state === 'joined' && this.#hasRecentContact())) this.#contactUnixMs = Date.now();
     if (Object.keys(message).length === 0) return;
     this.#updateRoster(message);
     if (message.speaker) this.speaker = { current: message.speaker.current, previous: message.speaker.previous ?? 0 };
     this.#media.handleMessage(message);
     this.lobby = message.lobby ?? this.lobby;
-    for (const detail of message.chat ?? []) this.dispatchEvent(new CustomEvent('chat', { detail }));
+    if (message.bans) this.bans = message.bans.participants ?? [];
+    if (message.joined || message.enforcement) this.#isEnforcing = message.enforcement?.pending ?? false;
+    if (this.self) this.#isHandRaised = Boolean(this.self.hand_order);
+    this.#chat.handleMessage(message);
     if (message.joined) {
       this.#participantID = message.joined.participant_id;
+      this.#lessonID = message.joined.lesson_id;
+      this.#joinOffer = undefined;
       // The tiles may have changed since the join was sent.
       this.#media.sendSubscription();
       this.#setState('joined', null);
@@ -252,6 +386,7 @@ export class MeetingSession extends EventTarget {
     const { self } = this;
     if (!self || this.#pendingPublishCount > 0) return;
     for (const kind of SOURCE_KINDS.filter((kind) => !self[kind] && this.#media.hasLocalTrack(kind))) {
+      this.#localTracks.set(kind, null);
       this.#media.setLocalTrack(kind, null).catch(reportError);
       this.dispatchEvent(new CustomEvent('unpublished', { detail: kind }));
     }
@@ -271,7 +406,7 @@ export class MeetingSession extends EventTarget {
 
   /** @param {SignalingError | null} error */
   #handleInterruption(error) {
-    if (this.#participantID) this.#setState('reconnecting', error);
+    if (this.#lessonID) this.#setState('reconnecting', error);
     else this.#setState(error ? 'refused' : 'joining', error);
   }
 

@@ -1,88 +1,35 @@
+/** @import { DevicePicker } from './device_picker.js' */
 /** @import { LocalDevices } from './devices.js' */
 
-import { attachTrack, findElement, handleClick, runAction, setPressed, setVisible } from './dom.js';
-
-const DEVICE_KINDS = /** @type {const} */ (['microphone', 'camera']);
-const LEVEL_INTERVAL_MS = 80;
+import { DEVICE_KINDS } from './devices.js';
+import { attachTrack, findElement, handleClick, renderDeviceButton, setText, setVisible } from './dom.js';
 
 /**
  * Shows the preview until the participant presses Join.
  * @param {LocalDevices} devices
+ * @param {DevicePicker} picker
  * @param {boolean} canPublish
  * @returns {Promise<void>}
  */
-export function runDeviceCheck(devices, canPublish) {
-  setVisible('#preview', canPublish);
-  setVisible('#device-choices', canPublish);
-  const levelMeter = new LevelMeter();
+export function runDeviceCheck(devices, picker, canPublish) {
+  const video = findElement('#preview video', HTMLVideoElement);
   const render = () => {
-    attachTrack(findElement('#preview video', HTMLVideoElement), devices.tracks.camera);
+    attachTrack(video, devices.tracks.camera);
     setVisible('#preview .placeholder', !devices.tracks.camera);
-    levelMeter.setTrack(devices.tracks.microphone);
-    for (const kind of DEVICE_KINDS) setPressed(`#preview-${kind}`, devices.tracks[kind] !== null);
-    runAction(() => renderDeviceChoices(devices));
+    setText('#preview .placeholder', devices.isStarting('camera') ? 'Your camera is starting…' : 'Your camera is off');
+    for (const kind of DEVICE_KINDS) renderDeviceButton(`#preview-${kind}`, devices.tracks[kind] !== null, devices.isStarting(kind));
   };
+  render();
   devices.addEventListener('change', render);
-  for (const kind of DEVICE_KINDS) {
-    handleClick(`#preview-${kind}`, () => (devices.tracks[kind] ? devices.stop(kind) : devices.start(kind)));
-    const select = findElement(`#${kind}-choice`, HTMLSelectElement);
-    select.addEventListener('change', () => {
-      devices.deviceIDs[kind] = select.value;
-      runAction(() => devices.start(kind));
-    });
-    if (canPublish) runAction(() => devices.start(kind));
-  }
+  for (const kind of DEVICE_KINDS) handleClick(`#preview-${kind}`, () => devices.toggle(kind));
+  setVisible('#preview', canPublish);
+  if (canPublish) picker.showBefore(findElement('#join', HTMLElement));
   return new Promise((resolve) => {
     handleClick('#join', () => {
       devices.removeEventListener('change', render);
-      attachTrack(findElement('#preview video', HTMLVideoElement), null);
-      levelMeter.setTrack(null);
+      attachTrack(video, null);
+      picker.hide();
       resolve();
     });
   });
-}
-
-/** @param {LocalDevices} devices */
-async function renderDeviceChoices(devices) {
-  const available = await navigator.mediaDevices.enumerateDevices();
-  for (const kind of DEVICE_KINDS) {
-    const activeID = devices.tracks[kind]?.getSettings().deviceId ?? devices.deviceIDs[kind];
-    const options = available
-      .filter((device) => device.kind === (kind === 'camera' ? 'videoinput' : 'audioinput'))
-      .map((device) => new Option(device.label || `Default ${kind}`, device.deviceId, false, device.deviceId === activeID));
-    findElement(`#${kind}-choice`, HTMLSelectElement).replaceChildren(...options);
-  }
-}
-
-/** Shows the microphone's peak level. */
-class LevelMeter {
-  #meter = findElement('#microphone-level', HTMLMeterElement);
-  /** @type {MediaStreamTrack | null} */
-  #track = null;
-  #stop = () => {};
-
-  /** @param {MediaStreamTrack | null} track */
-  setTrack(track) {
-    if (track === this.#track) return;
-    this.#track = track;
-    this.#stop();
-    this.#stop = track ? this.#start(track) : () => {};
-  }
-
-  /** @param {MediaStreamTrack} track */
-  #start(track) {
-    const context = new AudioContext();
-    const analyser = context.createAnalyser();
-    context.createMediaStreamSource(new MediaStream([track])).connect(analyser);
-    const samples = new Float32Array(analyser.fftSize);
-    const timer = setInterval(() => {
-      analyser.getFloatTimeDomainData(samples);
-      this.#meter.value = Math.sqrt(Math.max(0, ...samples));
-    }, LEVEL_INTERVAL_MS);
-    return () => {
-      clearInterval(timer);
-      context.close();
-      this.#meter.value = 0;
-    };
-  }
 }

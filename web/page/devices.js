@@ -1,69 +1,133 @@
 /** @import { SourceKind } from '../client/sources.js' */
 
-/** @type {Record<string, string>} */
-const DEVICE_ERROR_TEXTS = {
-  NotAllowedError: 'is blocked. Allow it in the browser’s site settings.',
-  NotFoundError: 'was not found.',
-  NotReadableError: 'is in use by another program.',
+/** @typedef {'microphone' | 'camera'} DeviceKind */
+/** @typedef {Record<DeviceKind, {isOn: boolean, deviceID: string}>} DevicePreferences An empty ID is the browser's default. */
+
+/** @type {readonly DeviceKind[]} */
+export const DEVICE_KINDS = ['microphone', 'camera'];
+
+/** @type {Record<string, (kind: SourceKind) => string>} */
+const PROBLEM_TEXTS = {
+  NotAllowedError: (kind) =>
+    `This page is not allowed to use your ${kind}. Allow it in the site settings, next to the address bar, and in your system’s privacy settings. Then turn it on again.`,
+  NotFoundError: (kind) => `No ${kind} was found. Connect one, then turn it on.`,
+  NotReadableError: (kind) => `Another program is using your ${kind}. Close that program, then turn it on again.`,
 };
 
-/** The participant's capture tracks. It dispatches `change` when one starts or stops. */
+/**
+ * The participant's capture tracks. The last request for a source decides, in whatever order the devices start.
+ * It dispatches `change` when any property changes, and `problem` with the text in `detail`.
+ */
 export class LocalDevices extends EventTarget {
   /** @type {Record<SourceKind, MediaStreamTrack | null>} */
   tracks = { microphone: null, camera: null, screen: null };
-  /** The selected devices. An empty ID is the browser's default. */
+  /** @type {Record<SourceKind, string>} Why a source is off although the participant turned it on. */
+  problems = { microphone: '', camera: '', screen: '' };
   deviceIDs = { microphone: '', camera: '' };
-  /** @type {(kind: SourceKind) => void} Called when the browser ends a track, as its "Stop sharing" button does. */
-  onTrackEnded = () => {};
-  /** @type {Map<SourceKind, Promise<MediaStreamTrack>>} Starts that wait for the device or for the participant's permission. */
-  pendingStarts = new Map();
+  /** @type {Map<SourceKind, object>} The newest request of each source that waits for its device or for permission. */
+  #pendingStarts = new Map();
 
-  /** @param {SourceKind} kind */
-  start(kind) {
-    const result = this.#startTrack(kind).finally(() => this.pendingStarts.delete(kind));
-    this.pendingStarts.set(kind, result);
-    return result;
+  /** @param {DevicePreferences | undefined} preferences Without them, the default devices start. */
+  restorePreferences(preferences) {
+    for (const kind of DEVICE_KINDS) {
+      this.deviceIDs[kind] = preferences?.[kind].deviceID ?? '';
+      if (preferences?.[kind].isOn ?? true) this.#start(kind);
+    }
+  }
+
+  /** @returns {DevicePreferences} */
+  getPreferences() {
+    const describe = (/** @type {DeviceKind} */ kind) => ({ isOn: this.#isRequested(kind), deviceID: this.deviceIDs[kind] });
+    return { microphone: describe('microphone'), camera: describe('camera') };
   }
 
   /** @param {SourceKind} kind */
-  async #startTrack(kind) {
-    const [track] = (await this.#captureStream(kind)).getTracks();
-    if (kind === 'screen') track.contentHint = 'detail';
-    track.onended = () => {
-      this.stop(kind);
-      this.onTrackEnded(kind);
-    };
-    this.#replaceTrack(kind, track);
-    return track;
+  isStarting(kind) {
+    return this.#pendingStarts.has(kind);
+  }
+
+  /** @param {SourceKind} kind A source that is starting is shown as off, so the press asks for what is in progress. */
+  toggle(kind) {
+    if (this.tracks[kind]) this.stop(kind);
+    else if (!this.isStarting(kind)) this.#start(kind);
+  }
+
+  /**
+   * Never turns a device on.
+   * @param {DeviceKind} kind
+   * @param {string} deviceID
+   */
+  selectDevice(kind, deviceID) {
+    this.deviceIDs[kind] = deviceID;
+    if (this.#isRequested(kind)) this.#start(kind);
   }
 
   /** @param {SourceKind} kind */
   stop(kind) {
-    if (this.tracks[kind]) this.#replaceTrack(kind, null);
+    if (this.#isRequested(kind)) this.#finishRequest(kind, null, '');
+  }
+
+  /** @param {SourceKind} kind */
+  #isRequested(kind) {
+    return this.tracks[kind] !== null || this.isStarting(kind);
+  }
+
+  /** @param {SourceKind} kind */
+  async #start(kind) {
+    const request = {};
+    const isNewest = () => this.#pendingStarts.get(kind) === request;
+    this.#pendingStarts.set(kind, request);
+    this.dispatchEvent(new Event('change'));
+    try {
+      const [track] = (await this.#captureStream(kind)).getTracks();
+      if (!isNewest()) return track.stop();
+      if (kind === 'screen') track.contentHint = 'detail';
+      // The browser's own "Stop sharing" button also ends a track.
+      track.onended = () => this.#finishRequest(kind, null, kind === 'screen' ? '' : `Your ${kind} was disconnected. Turn it on again to use another one.`);
+      this.#finishRequest(kind, track, '');
+    } catch (error) {
+      if (isNewest()) this.#finishRequest(kind, null, describeProblem(kind, /** @type {Error} */ (error)));
+    }
   }
 
   /**
    * @param {SourceKind} kind
    * @param {MediaStreamTrack | null} track
+   * @param {string} problem
    */
-  #replaceTrack(kind, track) {
+  #finishRequest(kind, track, problem) {
+    this.#pendingStarts.delete(kind);
     this.tracks[kind]?.stop();
     this.tracks[kind] = track;
+    this.problems[kind] = problem;
     this.dispatchEvent(new Event('change'));
+    if (problem) this.dispatchEvent(new CustomEvent('problem', { detail: problem }));
   }
 
-  /** @param {SourceKind} kind */
+  /**
+   * @param {SourceKind} kind
+   * @returns {Promise<MediaStream>} From the default device if the selected one is missing.
+   */
   async #captureStream(kind) {
+    if (kind === 'screen') return navigator.mediaDevices.getDisplayMedia({ video: { width: { max: 1920 }, frameRate: 10 } });
+    const selectedID = this.deviceIDs[kind];
+    const deviceId = selectedID ? { exact: selectedID } : undefined;
     try {
-      if (kind === 'screen') return await navigator.mediaDevices.getDisplayMedia({ video: { width: { max: 1920 }, frameRate: 10 } });
-      const deviceId = this.deviceIDs[kind] ? { exact: this.deviceIDs[kind] } : undefined;
-      const constraints = kind === 'camera' ? { video: { deviceId, width: 1280, height: 720, frameRate: 30 } } : { audio: { deviceId } };
-      return await navigator.mediaDevices.getUserMedia(constraints);
+      return await navigator.mediaDevices.getUserMedia(kind === 'camera' ? { video: { deviceId, width: 1280, height: 720, frameRate: 30 } } : { audio: { deviceId } });
     } catch (error) {
-      // The browser reports a canceled choice of screen as a denied permission.
-      if (kind === 'screen' && error instanceof Error && error.name === 'NotAllowedError') throw new Error('No screen was shared.', { cause: error });
-      const reason = (error instanceof Error && DEVICE_ERROR_TEXTS[error.name]) || `could not start: ${error}`;
-      throw new Error(`The ${kind} ${reason}`, { cause: error });
+      if (!selectedID || !['OverconstrainedError', 'NotFoundError'].includes(/** @type {Error} */ (error).name)) throw error;
+      if (this.deviceIDs[kind] === selectedID) this.deviceIDs[kind] = '';
+      return this.#captureStream(kind);
     }
   }
+}
+
+/**
+ * @param {SourceKind} kind
+ * @param {Error} error
+ */
+function describeProblem(kind, error) {
+  // The browser reports a canceled choice of screen as a denied permission.
+  if (kind === 'screen') return 'No screen was shared.';
+  return PROBLEM_TEXTS[error.name]?.(kind) ?? `Your ${kind} could not start. Reconnect it, or choose another one.`;
 }

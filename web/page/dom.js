@@ -1,5 +1,7 @@
 // Users' text reaches the page only through textContent and attribute values.
 
+import { describeError } from './errors.js';
+
 /**
  * @template {Element} T
  * @param {string} selector
@@ -60,32 +62,69 @@ export function handleClick(selector, handler, root) {
   findElement(selector, HTMLButtonElement, root).addEventListener('click', () => runAction(handler));
 }
 
+/**
+ * @param {string} selector
+ * @param {boolean} isOn
+ * @param {boolean} isStarting
+ */
+export function renderDeviceButton(selector, isOn, isStarting) {
+  setPressed(selector, isOn);
+  findElement(selector, HTMLButtonElement).ariaBusy = String(isStarting);
+}
+
+const DOUBLE_CLICK_INTERVAL_MS = 500;
+const DOUBLE_CLICK_DISTANCE_PIXELS = 10;
+
+/** The first half of a double click may move another button under the pointer, such as the next student's Admit. */
+export function ignoreMisplacedClicks() {
+  /** @type {{event: MouseEvent, button: Element | null} | null} */
+  let first = null;
+  /** @param {MouseEvent} event */
+  const checkClick = (event) => {
+    // A click from the keyboard has no count.
+    if (event.detail === 0) return;
+    const button = /** @type {Element} */ (event.target).closest('button');
+    const isRepeated = first !== null && Math.hypot(event.x - first.event.x, event.y - first.event.y) < DOUBLE_CLICK_DISTANCE_PIXELS &&
+      (event.detail > 1 || event.timeStamp - first.event.timeStamp < DOUBLE_CLICK_INTERVAL_MS);
+    if (isRepeated && button !== first?.button) {
+      event.preventDefault();
+      event.stopPropagation();
+    } else {
+      first = { event, button };
+    }
+  };
+  document.addEventListener('click', checkClick, { capture: true });
+}
+
 /** @param {() => unknown} action A failure is shown as a notice. */
 export async function runAction(action) {
   try {
     await action();
   } catch (error) {
-    showNotice(error instanceof Error ? error.message : String(error));
+    showNotice(describeError(error));
   }
 }
 
 const NOTICE_DURATION_MS = 6000;
+const READING_TIME_PER_CHARACTER_MS = 80;
 let noticeTimer = 0;
 
 /** @param {string} text */
 export function showNotice(text) {
   setText('#notice', text);
   clearTimeout(noticeTimer);
-  noticeTimer = setTimeout(() => setText('#notice', ''), NOTICE_DURATION_MS);
+  noticeTimer = setTimeout(() => setText('#notice', ''), Math.max(NOTICE_DURATION_MS, text.length * READING_TIME_PER_CHARACTER_MS));
 }
 
 /**
  * @param {HTMLMediaElement} element
  * @param {MediaStreamTrack | null} track
+ * @returns {boolean} True if the element had another track.
  */
 export function attachTrack(element, track) {
   const currentTrack = element.srcObject instanceof MediaStream ? element.srcObject.getTracks()[0] : null;
   if (currentTrack !== track) element.srcObject = track && new MediaStream([track]);
+  return currentTrack !== track;
 }
 
 /**

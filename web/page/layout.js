@@ -65,20 +65,26 @@ function getGalleryLayer(tileCount) {
   return tileCount <= 4 ? 1 : 0;
 }
 
+/** @param {Member} member */
+export function hasTile(member) {
+  return member.role !== 'viewer' || Boolean(member.camera || member.microphone);
+}
+
 /**
  * The order does not depend on who speaks, so tiles keep their positions.
  * @param {Member[]} members
  * @param {Member | undefined} self
- * @returns {StageTile[]} Other members' screens, the participant, teachers, cameras, then members without video.
+ * @returns {StageTile[]} Other teachers' screens, students' screens, the participant, teachers, cameras, then members without video.
  */
 function listCandidates(members, self) {
   /** @type {(member: Member, kind: 'camera' | 'screen') => StageTile} */
   const createTile = (member, kind) => ({ member, kind, sourceID: getSourceID(member, kind), maxLayer: 0, isSelf: member === self });
   const screens = members.filter((member) => member.screen && member !== self).map((member) => createTile(member, 'screen'));
+  screens.sort((first, second) => Number(second.member.role === 'teacher') - Number(first.member.role === 'teacher'));
   /** @type {StageTile[][]} */
   const camerasByRank = [[], [], [], []];
   for (const member of members) {
-    if (member.role !== 'viewer' || member.camera || member.microphone) camerasByRank[getRank(member, self)].push(createTile(member, 'camera'));
+    if (hasTile(member)) camerasByRank[getRank(member, self)].push(createTile(member, 'camera'));
   }
   return screens.concat(...camerasByRank);
 }

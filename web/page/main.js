@@ -1,19 +1,28 @@
 // The meeting page: device check, meeting, end.
 
+/** @import { SavedState } from './reload.js' */
+
 import { MeetingSession } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
 import { ChatPanel } from './chat.js';
 import { Controls } from './controls.js';
 import { runDeviceCheck } from './device_check.js';
+import { DevicePicker } from './device_picker.js';
 import { LocalDevices } from './devices.js';
-import { attachTrack, findElement, handleClick, runAction, setText, setVisible } from './dom.js';
+import { findElement, handleClick, ignoreMisplacedClicks, setText, setVisible } from './dom.js';
+import { describeError } from './errors.js';
 import { getSlotLayers } from './layout.js';
+import { decodeClaims, findLinkProblem } from './link.js';
 import { TeacherControls } from './moderation.js';
 import { PeoplePanel } from './people.js';
+import { publishDevices } from './publishing.js';
+import { saveState, takeState } from './reload.js';
+import { Sound } from './sound.js';
 import { getScreenLimits, Stage } from './stage.js';
-import { describeEnd, renderStatus } from './status.js';
+import { renderStatus } from './status.js';
 
-/** @typedef {{sub: string, meeting: string, role: string, name?: string}} TokenClaims */
+/** @type {() => SavedState | null} Describes the current screen for the page that follows a reload. */
+let suspendPage = () => null;
 
 /** @param {'device-check' | 'meeting' | 'ended'} visibleID */
 function showScreen(visibleID) {
@@ -22,35 +31,25 @@ function showScreen(visibleID) {
 
 /**
  * @param {string} reason
- * @param {boolean} canRejoin
+ * @param {string} rejoinLabel Empty if another attempt cannot succeed.
  */
-function showEnd(reason, canRejoin) {
+function showEnd(reason, rejoinLabel) {
   setText('#ended-reason', reason);
-  setVisible('#rejoin', canRejoin);
+  setText('#rejoin', rejoinLabel);
+  setVisible('#rejoin', rejoinLabel !== '');
   showScreen('ended');
   findElement('#ended-reason', HTMLElement).focus();
 }
 
 /**
- * The claims are only displayed. The gateway verifies them.
- * @param {string} token
- * @returns {TokenClaims | null}
- */
-function decodeClaims(token) {
-  try {
-    const payload = atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/'));
-    return JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (character) => character.charCodeAt(0))));
-  } catch {
-    return null;
-  }
-}
-
-/**
  * @param {string} token
  * @param {LocalDevices} devices
+ * @param {DevicePicker} picker
+ * @param {SavedState['meeting']} saved
  */
-async function runMeeting(token, devices) {
-  const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers: getSlotLayers(getScreenLimits()) });
+async function runMeeting(token, devices, picker, saved) {
+  const slotLayers = getSlotLayers(getScreenLimits());
+  const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers, suspended: saved?.session });
   // The browser's console and the tests read the session's statistics.
   Object.assign(globalThis, { session });
   let isRenderPending = false;
@@ -60,55 +59,73 @@ async function runMeeting(token, devices) {
     // Animation frames stop in a background tab, where audio must still follow the session.
     setTimeout(render);
   };
-  const teacherControls = new TeacherControls(session);
+  const teacherControls = new TeacherControls(session, requestRender);
+  const stage = new Stage(session, devices, requestRender);
+  const chatPanel = new ChatPanel(session, saved?.chatTexts ?? []);
   const views = [
-    new Stage(session, devices),
-    new PeoplePanel(session, (memberID) => teacherControls.openMemberActions(memberID)),
-    new ChatPanel(session),
-    new Controls(session, devices, requestRender),
+    new Sound(session),
+    stage,
+    new PeoplePanel(session, stage, (memberID) => teacherControls.openMemberActions(memberID)),
+    chatPanel,
+    new Controls(session, devices, picker, requestRender),
     teacherControls,
   ];
   const render = () => {
+    // After the end, the flag stays set and nothing is rendered again.
+    if (session.state === 'ended') return endMeeting();
     isRenderPending = false;
-    if (session.state === 'ended') {
-      for (const kind of SOURCE_KINDS) devices.stop(kind);
-      for (const dialog of document.querySelectorAll('dialog')) dialog.close();
-      showEnd(describeEnd(session.error), true);
-      return;
-    }
-    const audioTracks = session.audioStream.getTracks();
-    document.querySelectorAll('audio').forEach((element, index) => attachTrack(element, audioTracks[index] ?? null));
-    renderStatus(session);
+    renderStatus(session, teacherControls.isApplying());
     for (const view of views) view.render();
   };
+  const endMeeting = () => {
+    const preferences = devices.getPreferences();
+    suspendPage = () => ({ devices: preferences });
+    for (const kind of SOURCE_KINDS) devices.stop(kind);
+    for (const dialog of document.querySelectorAll('dialog')) dialog.close();
+    showEnd(session.error ? describeError(session.error, 'The meeting could not continue in this browser.') : 'You left the meeting.', 'Join again');
+  };
+  suspendPage = () => ({ devices: devices.getPreferences(), meeting: { chatTexts: chatPanel.listUnsentTexts(), session: session.suspend() } });
   session.addEventListener('change', requestRender);
   devices.addEventListener('change', requestRender);
-  addEventListener('pagehide', () => session.leave());
   showScreen('meeting');
   findElement('#meeting-title', HTMLElement).focus();
-  // Join may be pressed before the browser's permission prompt is answered.
-  for (const [kind, pendingTrack] of devices.pendingStarts) runAction(async () => session.publish(kind, await pendingTrack));
-  await Promise.all(SOURCE_KINDS.map((kind) => session.publish(kind, devices.tracks[kind])));
+  publishDevices(session, devices);
   await session.join();
 }
 
 async function runPage() {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token') ?? '';
+  ignoreMisplacedClicks();
   handleClick('#rejoin', () => location.reload());
   addEventListener('hashchange', () => location.reload());
-  const token = new URLSearchParams(location.hash.slice(1)).get('token') ?? '';
+  // A page from the back-forward cache has given its session up.
+  addEventListener('pageshow', (event) => event.persisted && location.reload());
+  addEventListener('pagehide', () => {
+    const state = suspendPage();
+    if (state) saveState(token, state);
+  });
   const claims = decodeClaims(token);
-  if (!claims?.meeting) {
-    showEnd('Open the complete meeting link that your school gave you.', false);
-    return;
-  }
+  if (!claims?.meeting) return showEnd('Open the complete meeting link that your school gave you.', '');
+  if (!globalThis.RTCPeerConnection || !navigator.mediaDevices) return showEnd('This browser cannot join a class. Open the link in a current Chrome, Edge or Firefox.', '');
+  const saved = takeState(token);
+  suspendPage = () => saved;
+  // A running session outlives its token.
+  const problem = saved?.meeting ? null : await findLinkProblem(token, claims);
+  if (problem) return showEnd(problem.text, problem.isFinal ? '' : 'Try again');
   document.title = `${claims.meeting} · galemeet`;
   setText('#join-title', claims.meeting);
   setText('#meeting-title', claims.meeting);
   setText('#join-identity', `You will join as ${claims.name || claims.sub} (${claims.role}).`);
-  showScreen('device-check');
   const devices = new LocalDevices();
-  await runDeviceCheck(devices, claims.role !== 'viewer');
-  await runMeeting(token, devices);
+  const picker = new DevicePicker(devices);
+  const canPublish = claims.role !== 'viewer';
+  if (canPublish || saved?.meeting) devices.restorePreferences(saved?.devices);
+  if (!saved?.meeting) {
+    suspendPage = () => ({ devices: devices.getPreferences() });
+    showScreen('device-check');
+    await runDeviceCheck(devices, picker, canPublish);
+  }
+  await runMeeting(token, devices, picker, saved?.meeting);
 }
 
 await runPage();

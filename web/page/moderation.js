@@ -11,6 +11,8 @@ const SETTING_ACTIONS = /** @type {const} */ ([
   ['lobby', 'enable_lobby', 'disable_lobby'],
   ['locked', 'lock', 'unlock'],
   ['chat_disabled', 'disable_chat', 'enable_chat'],
+  ['cameras_disabled', 'disable_cameras', 'enable_cameras'],
+  ['screens_disabled', 'disable_screens', 'enable_screens'],
 ]);
 
 /** @typedef {{action: string, label: string, isDestructive?: boolean}} Choice */
@@ -20,32 +22,45 @@ export class TeacherControls {
   #absenceSelect = findElement('#setting-teacher_absence', HTMLSelectElement);
   #lobbyRows = this.#createList('lobby', { '.admit': 'admit', '.deny': 'remove' });
   #bannedRows = this.#createList('banned', { '.unban': 'unban' });
-  /** @type {Map<string, LobbyParticipant>} The bans made on this page, so that a mistake can be undone. */
-  #bannedParticipants = new Map();
-  /** While it is not zero, the inputs show the teacher's choice instead of the roster. */
+  /** Counts the actions that are not enforced yet. */
   #pendingActionCount = 0;
   #announcedLobbyCount = 0;
   /** @type {Set<string>} */
   #announcedHandIDs = new Set();
   #session;
+  #requestRender;
 
-  /** @param {MeetingSession} session */
-  constructor(session) {
+  /**
+   * @param {MeetingSession} session
+   * @param {() => void} requestRender
+   */
+  constructor(session, requestRender) {
+    this.#requestRender = requestRender;
     this.#session = session;
     for (const [name, enableAction, disableAction] of SETTING_ACTIONS) {
       const checkbox = findElement(`#setting-${name}`, HTMLInputElement);
-      checkbox.addEventListener('change', () => this.#moderate(checkbox.checked ? enableAction : disableAction));
+      checkbox.addEventListener('change', () => {
+        // The box shows neither state until the action is enforced or refused.
+        checkbox.indeterminate = true;
+        this.#moderate(checkbox.checked ? enableAction : disableAction);
+      });
     }
     this.#absenceSelect.addEventListener('change', () => this.#moderate('set_teacher_absence', { policy: this.#absenceSelect.value }));
     handleClick('#admit-all', () => this.#moderate('admit_all'));
     handleClick('#end-meeting', () => this.#openDialog('End the meeting for everyone?', [{ action: 'end', label: 'End for all', isDestructive: true }]));
   }
 
+  isApplying() {
+    return this.#pendingActionCount > 0;
+  }
+
   render() {
-    const { self, settings, lobby } = this.#session;
+    const { self, settings, lobby, bans } = this.#session;
     setVisible('#teacher-controls', self?.role === 'teacher');
     if (this.#pendingActionCount === 0) {
-      for (const [name] of SETTING_ACTIONS) findElement(`#setting-${name}`, HTMLInputElement).checked = settings[name] ?? false;
+      for (const [name] of SETTING_ACTIONS) {
+        Object.assign(findElement(`#setting-${name}`, HTMLInputElement), { checked: settings[name] ?? false, indeterminate: false });
+      }
       this.#absenceSelect.value = settings.teacher_absence ?? 'continue';
     }
     if (lobby.count > this.#announcedLobbyCount) showNotice(`${lobby.count} waiting in the lobby.`);
@@ -54,7 +69,8 @@ export class TeacherControls {
     setVisible('#lobby', lobby.count > 0);
     setText('#lobby-title', `Lobby (${lobby.count})`);
     this.#lobbyRows.render(lobby.participants ?? [], updateName);
-    this.#bannedRows.render([...this.#bannedParticipants.values()], updateName);
+    setVisible('#bans', bans.length > 0);
+    this.#bannedRows.render(bans, updateName);
   }
 
   #announceRaisedHands() {
@@ -115,13 +131,10 @@ export class TeacherControls {
    */
   async #moderate(action, { participant, policy } = {}) {
     this.#pendingActionCount++;
-    await runAction(async () => {
-      await this.#session.moderate(action, { participantID: participant?.id, policy });
-      if (participant && action === 'ban') this.#bannedParticipants.set(participant.id, participant);
-      if (participant && action === 'unban') this.#bannedParticipants.delete(participant.id);
-    });
+    this.#requestRender();
+    await runAction(() => this.#session.moderate(action, { participantID: participant?.id, policy }));
     this.#pendingActionCount--;
-    this.render();
+    this.#requestRender();
   }
 }
 

@@ -1,7 +1,10 @@
 /** @import { Member } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
+/** @import { Stage } from './stage.js' */
 
-import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible } from './dom.js';
+import { getSourceID } from '../client/galemeet.js';
+import { cloneTemplate, findElement, handleClick, KeyedList, setPressed, setText, setVisible } from './dom.js';
+import { hasTile } from './layout.js';
 import { getDisplayName, renderAvatar } from './names.js';
 
 /** Bounds the rendering cost in an assembly. The search reaches the other members. */
@@ -14,16 +17,19 @@ export class PeoplePanel {
   #panel = findElement('#people-panel', HTMLElement);
   #search = findElement('#people-search', HTMLInputElement);
   #rows = new KeyedList(findElement('#people-list', HTMLElement), (/** @type {Member} */ member) => member.id, (member) => this.#createRow(member));
-  /** @type {WeakMap<HTMLElement, {member: Member, handRank: number}>} The roster replaces a member that changes. */
+  /** @type {WeakMap<HTMLElement, {member: Member, handRank: number, isPinned: boolean}>} The roster replaces a member that changes. */
   #renderedByRow = new WeakMap();
   #session;
+  #stage;
   #openActions;
 
   /**
    * @param {MeetingSession} session
+   * @param {Stage} stage
    * @param {(memberID: string) => void} openActions Shows a teacher's actions on a member.
    */
-  constructor(session, openActions) {
+  constructor(session, stage, openActions) {
+    this.#stage = stage;
     this.#session = session;
     this.#openActions = openActions;
     this.#search.addEventListener('input', () => this.render());
@@ -45,6 +51,11 @@ export class PeoplePanel {
   #createRow({ id }) {
     const row = cloneTemplate('#person-template');
     handleClick('.actions', () => this.#openActions(id), row);
+    handleClick('.pin-member', () => {
+      // A new session of the member keeps the row and has other sources.
+      const member = this.#renderedByRow.get(row)?.member;
+      if (member) this.#stage.togglePin(getSourceID(member, 'camera'));
+    }, row);
     return row;
   }
 
@@ -55,8 +66,9 @@ export class PeoplePanel {
    */
   #updateRow(row, member, handRank) {
     const rendered = this.#renderedByRow.get(row);
-    if (rendered?.member === member && rendered.handRank === handRank) return;
-    this.#renderedByRow.set(row, { member, handRank });
+    const isPinned = this.#stage.isPinned(getSourceID(member, 'camera'));
+    if (rendered?.member === member && rendered.handRank === handRank && rendered.isPinned === isPinned) return;
+    this.#renderedByRow.set(row, { member, handRank, isPinned });
     row.dataset.memberId = member.id;
     renderAvatar(findElement('.avatar', HTMLElement, row), member);
     setText('.name', `${getDisplayName(member)}${member === this.#session.self ? ' (you)' : ''}`, row);
@@ -65,6 +77,9 @@ export class PeoplePanel {
     setVisible('.raised-hand', handRank > 0, row);
     setVisible('.actions', this.#session.self?.role === 'teacher' && member.role !== 'teacher', row);
     findElement('.actions', HTMLElement, row).ariaLabel = `Actions for ${getDisplayName(member)}`;
+    setVisible('.pin-member', hasTile(member), row);
+    setPressed('.pin-member', isPinned, row);
+    findElement('.pin-member', HTMLElement, row).ariaLabel = `Pin to the stage: ${getDisplayName(member)}`;
     setVisible('.has-camera', Boolean(member.camera), row);
     setVisible('.has-microphone', Boolean(member.microphone), row);
   }

@@ -22,18 +22,31 @@ export class Stage {
   #tiles = new KeyedList(this.#container, (/** @type {StageTile} */ tile) => String(tile.sourceID), (tile) => this.#createTile(tile));
   #session;
   #devices;
+  #requestRender;
 
   /**
    * @param {MeetingSession} session
    * @param {LocalDevices} devices
+   * @param {() => void} requestRender
    */
-  constructor(session, devices) {
+  constructor(session, devices, requestRender) {
+    this.#requestRender = requestRender;
     this.#session = session;
     this.#devices = devices;
     handleClick('#gallery', () => this.#updateView({ mode: this.#view.mode === 'gallery' ? 'speaker' : 'gallery', pageIndex: 0, pinnedSourceID: 0 }));
     handleClick('#previous-page', () => this.#updateView({ pageIndex: Math.max(this.#view.pageIndex - 1, 0) }));
     handleClick('#next-page', () => this.#updateView({ pageIndex: this.#view.pageIndex + 1 }));
     new ResizeObserver(() => this.render()).observe(this.#container);
+  }
+
+  /** @param {number} sourceID */
+  isPinned(sourceID) {
+    return this.#view.pinnedSourceID === sourceID;
+  }
+
+  /** @param {number} sourceID */
+  togglePin(sourceID) {
+    this.#updateView({ pinnedSourceID: this.isPinned(sourceID) ? 0 : sourceID });
   }
 
   render() {
@@ -48,6 +61,16 @@ export class Stage {
     setVisible('#empty-stage', tiles.length === 0 && this.#session.self !== undefined);
     setVisible('#paging', layout.pageCount > 1);
     setText('#page-number', `${layout.pageIndex + 1} / ${layout.pageCount}`);
+    this.#renderHiddenSpeaker(tiles);
+  }
+
+  /** @param {StageTile[]} tiles */
+  #renderHiddenSpeaker(tiles) {
+    const { members, self, speaker } = this.#session;
+    const isShown = speaker.current === self?.index || tiles.some((tile) => tile.kind === 'camera' && tile.member.index === speaker.current);
+    const member = isShown ? undefined : members.find(({ index, microphone }) => index === speaker.current && microphone);
+    setVisible('#hidden-speaker', member !== undefined);
+    setText('#hidden-speaker .name', member ? getDisplayName(member) : '');
   }
 
   /**
@@ -66,12 +89,13 @@ export class Stage {
   #updateView(change) {
     Object.assign(this.#view, change);
     this.render();
+    this.#requestRender();
   }
 
   /** @param {StageTile} tile */
   #createTile({ sourceID }) {
     const element = cloneTemplate('#tile-template');
-    handleClick('.pin', () => this.#updateView({ pinnedSourceID: this.#view.pinnedSourceID === sourceID ? 0 : sourceID }), element);
+    handleClick('.pin', () => this.togglePin(sourceID), element);
     return element;
   }
 
@@ -97,7 +121,7 @@ export class Stage {
     setVisible('.muted', kind === 'camera' && !member.microphone, element);
     setVisible('.raised-hand', kind === 'camera' && Boolean(member.hand_order), element);
     setText('.name', label, element);
-    setPressed('.pin', this.#view.pinnedSourceID === sourceID, element);
+    setPressed('.pin', this.isPinned(sourceID), element);
     findElement('.pin', HTMLElement, element).ariaLabel = `Pin ${label}`;
   }
 }

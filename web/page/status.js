@@ -1,33 +1,17 @@
 /** @import { MeetingSession } from '../client/session.js' */
 
-import { SignalingError } from '../client/galemeet.js';
 import { findElement, setText } from './dom.js';
-
-/** @type {Record<string, string>} */
-const END_TEXTS = {
-  invalid_token: 'This meeting link is not valid. Ask for a new one.',
-  token_expired: 'This meeting link has expired. Ask for a new one.',
-  session_replaced: 'You joined this meeting from another window or device.',
-  removed: 'A teacher removed you from the meeting.',
-  banned: 'A teacher has excluded you from this meeting.',
-  locked: 'This meeting is locked.',
-  meeting_ended: 'The teacher ended the meeting.',
-  session_ended: 'You were disconnected from the meeting.',
-};
 
 /** Below these estimates, the main tile cannot have its top layer, or its middle layer. */
 const GOOD_ESTIMATE_KBPS = 1400;
 const FAIR_ESTIMATE_KBPS = 600;
 
-/** @param {Error | null} error */
-export function describeEnd(error) {
-  if (!error) return 'You left the meeting.';
-  return (error instanceof SignalingError && END_TEXTS[error.code]) || error.message;
-}
-
-/** @param {MeetingSession} session */
-export function renderStatus(session) {
-  setText('#status', describeState(session));
+/**
+ * @param {MeetingSession} session
+ * @param {boolean} isApplying A teacher's action is not enforced yet.
+ */
+export function renderStatus(session, isApplying) {
+  setText('#status', isApplying && session.state === 'joined' ? 'Applying your change…' : describeState(session));
   // Until the join, there are no tiles, and the state takes their space.
   findElement('#meeting', HTMLElement).classList.toggle('outside', !session.self);
   const quality = getQuality(session);
@@ -41,9 +25,9 @@ function describeState(session) {
     case 'joining':
       return 'Joining…';
     case 'refused':
-      return `Cannot join yet: ${session.error?.message}. Retrying automatically…`;
+      return 'The service is busy or cannot be reached. Retrying automatically…';
     case 'waiting':
-      return 'You are in the lobby. You will join when the teacher lets you in.';
+      return 'You are in the lobby. You will join when the teacher is ready for you.';
     case 'reconnecting':
       return 'Reconnecting…';
     default:

@@ -1,44 +1,94 @@
+import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { launchChromium, openPage, waitForText } from './support/browser.js';
+import { getStatistics, launchChromium, openPage, waitForText, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
+import { installDevices } from './support/devices.js';
 
-// Holds every request for a device until answerPrompt(isAllowed) is called in the page.
-function holdPermissionPrompt() {
-  const { promise: answer, resolve } = Promise.withResolvers();
-  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
-  globalThis.answerPrompt = resolve;
-  navigator.mediaDevices.getUserMedia = async (constraints) => {
-    if (await answer) return getUserMedia(constraints);
-    throw new DOMException('Permission denied', 'NotAllowedError');
-  };
+async function waitForSentPackets(page, kind) {
+  const countPackets = async () => (await getStatistics(page, 'outbound-rtp')).reduce((sum, entry) => sum + (entry.kind === kind ? entry.packetsSent : 0), 0);
+  const initialCount = await countPackets();
+  await waitUntil(`${kind} is sent`, async () => (await countPackets()) > initialCount + 10);
 }
 
-test('the meeting page handles late and denied permissions, and wrong links', async (context) => {
+test('the meeting page handles slow, denied, missing and unplugged devices, and wrong links', async (context) => {
   const cluster = await startCluster(context);
   const browser = await launchChromium(context);
-  const joinAndAnswerPrompt = async (id, isAllowed) => {
-    const page = await openPage(browser, cluster.createLink({ id, role: 'teacher' }), (newPage) => newPage.evaluateOnNewDocument(holdPermissionPrompt));
-    await page.locator('#join').click();
-    await page.waitForFunction(() => globalThis.session?.state === 'joined');
-    await page.evaluate((isAllowed) => globalThis.answerPrompt(isAllowed), isAllowed);
+  const openLink = async (subtest, link, deviceOptions = {}) => {
+    const page = await openPage(browser, link, (newPage) => newPage.evaluateOnNewDocument(installDevices, deviceOptions));
+    subtest.after(() => page.close());
     return page;
   };
+  const openDeviceCheck = async (subtest, id, deviceOptions) => {
+    const page = await openLink(subtest, cluster.createLink({ meeting: id, id }), deviceOptions);
+    await page.waitForSelector('#join', { visible: true });
+    return page;
+  };
+  const pressJoin = async (page) => {
+    await page.click('#join');
+    await page.waitForFunction(() => globalThis.session?.state === 'joined');
+  };
 
-  await context.test('devices that are allowed after the join are published', async () => {
-    const page = await joinAndAnswerPrompt('late', true);
-    await page.waitForFunction(() => session.self.microphone && session.self.camera);
-    await page.close();
+  await context.test('slow devices are sent, whatever was pressed and in whatever order they start', async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'slow', { isSlow: true });
+    await page.click('#preview-camera');
+    await page.click('#preview-microphone');
+    await page.select('#microphone-choice', 'headset');
+    await pressJoin(page);
+    await page.waitForSelector('#camera[aria-pressed="false"][aria-busy="true"]');
+    await page.evaluate(() => devices.heldRequests.reverse().forEach((resolve, index) => setTimeout(resolve, 100 * index)));
+    await page.waitForFunction(() => devices.tracks.length === 3 && session.self.microphone && session.self.camera);
+    for (const kind of ['audio', 'video']) await waitForSentPackets(page, kind);
+    assert.deepEqual(await page.evaluate(() => [devices.listLiveIDs('audio'), devices.listLiveIDs('video')]), [['headset'], ['webcam']]);
   });
 
-  await context.test('a denied permission names its remedy, and the participant stays', async () => {
-    const page = await joinAndAnswerPrompt('denied', false);
-    await page.waitForFunction(() => document.querySelector('#notice').textContent.includes('site settings') && session.state === 'joined');
+  await context.test('a denied permission names its remedy until it is granted', async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'denied', { isDenied: true });
+    await waitForText(page, '#camera-problem', 'site settings');
+    await pressJoin(page);
+    await page.click('#microphone');
+    await waitForText(page, '#notice', 'site settings');
+    await page.evaluate(() => (devices.isDenied = false));
+    await page.click('#camera');
+    await page.waitForFunction(() => session.self.camera);
   });
 
-  await context.test('a link without a meeting token is explained', async () => {
-    for (const token of ['', 'truncated', cluster.runCommand('token', '--api', 'portal')]) {
-      const page = await openPage(browser, `${cluster.gateway_urls[0]}/#token=${token}`);
-      await waitForText(page, '#ended-reason', 'complete meeting link');
+  await context.test('a missing camera is explained, and the microphone works', async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'missing', { ids: { audio: ['built-in'], video: [] } });
+    await waitForText(page, '#camera-problem', 'No camera was found');
+    await pressJoin(page);
+    await waitForSentPackets(page, 'audio');
+    await page.waitForFunction(() => session.self.microphone && !session.self.camera);
+  });
+
+  await context.test('a microphone is chosen in the meeting, and another works after it is unplugged', async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'unplugged');
+    await pressJoin(page);
+    await page.locator('#devices').click();
+    await page.waitForSelector('#device-dialog option[value="headset"]');
+    await page.select('#microphone-choice', 'headset');
+    await page.waitForFunction(() => String(devices.listLiveIDs('audio')) === 'headset');
+    await page.evaluate(() => devices.unplug('audio', 'headset'));
+    await waitForText(page, '#microphone-problem', 'disconnected');
+    await page.waitForFunction(() => !session.self.microphone && !document.querySelector('option[value="headset"]'));
+    await page.keyboard.press('Escape');
+    await page.click('#microphone');
+    await page.waitForFunction(() => session.self.microphone && String(devices.listLiveIDs('audio')) === 'built-in');
+    await waitForSentPackets(page, 'audio');
+  });
+
+  await context.test('a wrong link is explained before any device starts', async (subtest) => {
+    const expiringToken = cluster.createToken({ id: 'late', extraFlags: ['--lifetime', '1s'] });
+    await waitUntil('the token has expired', () => Date.now() / 1000 > JSON.parse(Buffer.from(expiringToken.split('.')[1], 'base64url')).exp);
+    for (const [token, expectedText] of [
+      ['', 'complete meeting link'],
+      ['truncated', 'complete meeting link'],
+      [cluster.runCommand('token', '--api', 'portal'), 'complete meeting link'],
+      [cluster.createToken({ id: 'cut' }).slice(0, -5), 'not valid'],
+      [expiringToken, 'has expired'],
+    ]) {
+      const page = await openLink(subtest, `${cluster.gateway_urls[0]}/#token=${token}`, { isSlow: true });
+      await waitForText(page, '#ended-reason', expectedText);
+      assert.equal(await page.evaluate(() => devices.heldRequests.length), 0);
     }
   });
 });

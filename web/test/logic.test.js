@@ -33,6 +33,8 @@ test('the main tile is the pin, else a screen, else the speaker; the speaker see
   assert.equal(getMainSourceID(), getSourceID(members[3], 'camera'));
   members[1].screen = true;
   assert.equal(getMainSourceID(), getSourceID(members[1], 'screen'));
+  Object.assign(members[3], { role: 'teacher', screen: true });
+  assert.equal(getMainSourceID(), getSourceID(members[3], 'screen'), "a teacher's screen outranks an earlier student's");
   const pinnedSourceID = getSourceID(members[0], 'camera');
   assert.equal(getMainSourceID({ ...SPEAKER_VIEW, pinnedSourceID }), pinnedSourceID);
 });

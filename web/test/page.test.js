@@ -2,23 +2,10 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { joinMeeting, launchChromium, openPage, waitForText, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
+import { joinWithoutMedia } from './support/members.js';
 
 const PHONE_VIEWPORT = { width: 360, height: 640, isMobile: true, hasTouch: true };
 const STUDENT_IDS = Array.from({ length: 8 }, (_, index) => `s${index}`);
-
-// Runs in a page. Joins one member without media for each token.
-function joinWithoutMedia(tokens) {
-  globalThis.sockets = tokens.map((token) => {
-    const socket = new WebSocket('/v1/signal', 'galemeet.v1');
-    const sendJoin = () => socket.send(JSON.stringify({ request_id: 1, join: { token, session_id: 'session', connection_sequence: 1 } }));
-    socket.onopen = sendJoin;
-    socket.onmessage = ({ data }) => {
-      const { error } = JSON.parse(data);
-      if (error) setTimeout(sendJoin, error.retry_after_ms);
-    };
-    return socket;
-  });
-}
 
 const listTileIDs = (page) => page.$$eval('#tiles .tile', (tiles) => tiles.map((tile) => tile.dataset.memberId));
 
@@ -34,15 +21,7 @@ test("the meeting page's views and states, on a phone", async (context) => {
   const cluster = await startCluster(context);
   const browser = await launchChromium(context);
   const joinByPhone = (id) => joinMeeting(browser, cluster.createLink({ id, role: 'viewer' }), (page) => page.setViewport(PHONE_VIEWPORT));
-  const runWhilePaused = async (role, action) => {
-    const signalNodes = (signal) => cluster.processes.filter((node) => node.role === role).forEach(({ pid }) => process.kill(pid, signal));
-    signalNodes('SIGSTOP');
-    try {
-      return await action();
-    } finally {
-      signalNodes('SIGCONT');
-    }
-  };
+  const { runWhilePaused } = cluster;
   const phone = await joinByPhone('viewer');
   await phone.waitForSelector('#gallery', { visible: true });
 
@@ -61,6 +40,42 @@ test("the meeting page's views and states, on a phone", async (context) => {
     await phone.tap(`.tile[data-member-id="${secondPageIDs[0]}"] .pin`);
     await phone.waitForSelector(`.tile.main[data-member-id="${secondPageIDs[0]}"] .pin[aria-pressed="true"]`);
     assert.deepEqual(await listClippedElements(phone), []);
+  });
+
+  await context.test('a name in People is pinned, and the Tab key skips the stage that the panel covers', async () => {
+    await phone.tap('#people');
+    await phone.locator('#people-list [data-member-id="s2"] .pin-member[aria-pressed="false"]').click();
+    await phone.waitForSelector('#people-list [data-member-id="s2"] .pin-member[aria-pressed="true"]');
+    for (let pressCount = 0; pressCount < 30; pressCount++) {
+      await phone.keyboard.press('Tab');
+      assert.ok(await phone.evaluate(() => {
+        const { x, y, width, height } = document.activeElement.getBoundingClientRect();
+        return document.activeElement.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+      }));
+    }
+    await phone.keyboard.press('Escape');
+    await phone.waitForSelector('.tile.main[data-member-id="s2"]', { visible: true });
+  });
+
+  await context.test('a speaker who is not on the stage is named', async () => {
+    const speaker = await joinMeeting(browser, cluster.createLink({ id: 'speaker', name: 'Sam Speaker' }));
+    await speaker.locator('#camera[aria-pressed="true"]').click();
+    await waitForText(phone, '#hidden-speaker', 'Sam Speaker');
+    await phone.tap('#gallery');
+    await phone.waitForSelector('.tile.main[data-member-id="speaker"]');
+    await phone.waitForSelector('#hidden-speaker', { hidden: true });
+    await speaker.click('#leave');
+  });
+
+  await context.test('a returning participant fetches only the page', async () => {
+    await phone.goto('about:blank');
+    await phone.goBack();
+    await phone.waitForFunction(() => globalThis.session?.state === 'joined');
+    await phone.reload();
+    await phone.waitForFunction(() => globalThis.session?.state === 'joined');
+    const entries = await phone.evaluate(() => performance.getEntriesByType('resource').map(({ name, transferSize }) => ({ name, transferSize })));
+    assert.ok(entries.length > 20);
+    assert.deepEqual(entries.filter(({ transferSize }) => transferSize > 0), []);
   });
 
   await context.test('a refused join says so and is retried', async () => {

@@ -20,6 +20,15 @@ export async function startCluster(context, extraArguments = []) {
   ]);
   const summary = JSON.parse(line);
   const killForwarder = (address) => process.kill(summary.processes.find((node) => node.address === address).pid, 'SIGKILL');
+  const runWhilePaused = async (role, action) => {
+    const signalNodes = (signal) => summary.processes.filter((node) => node.role === role).forEach(({ pid }) => process.kill(pid, signal));
+    signalNodes('SIGSTOP');
+    try {
+      return await action();
+    } finally {
+      signalNodes('SIGCONT');
+    }
+  };
   // Runs a command in the background until the test ends.
   const startCommand = (...commandArguments) => {
     const command = spawn(BINARY, [...commandArguments, '--config', summary.config], { stdio: ['ignore', 'ignore', 'inherit'] });
@@ -29,7 +38,7 @@ export async function startCluster(context, extraArguments = []) {
       return commandExited;
     });
   };
-  return { ...summary, ...createOperator(summary.config, summary.gateway_urls[0]), stop, startCommand, killForwarder };
+  return { ...summary, ...createOperator(summary.config, summary.gateway_urls[0]), stop, startCommand, killForwarder, runWhilePaused };
 }
 
 export function createOperator(configPath, gatewayURL) {

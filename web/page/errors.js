@@ -1,0 +1,32 @@
+// What a participant reads about a failure. The messages of the service and of the browser are for developers.
+
+import { SignalingError } from '../client/galemeet.js';
+
+/** An error whose message is written for the participant. */
+export class PageError extends Error {}
+
+/** @type {Record<string, string>} */
+const TEXTS_BY_CODE = {
+  invalid_token: 'This meeting link is not valid. Ask for a new one.',
+  token_expired: 'This meeting link has expired. Ask for a new one.',
+  token_not_yet_valid: 'This meeting link does not work yet. Open it again when the class starts.',
+  session_replaced: 'You joined this meeting from another window or device.',
+  removed: 'A teacher removed you from the meeting.',
+  banned: 'A teacher has excluded you from this meeting.',
+  locked: 'This meeting is locked.',
+  meeting_full: 'This meeting is full.',
+  meeting_ended: 'The teacher ended the meeting.',
+  session_ended: 'You were disconnected from the meeting.',
+  forbidden: 'That is not allowed in this class at the moment.',
+};
+
+/**
+ * @param {unknown} error
+ * @param {string} [defaultText]
+ */
+export function describeError(error, defaultText = 'That did not work. Please try again.') {
+  if (error instanceof PageError) return error.message;
+  const text = error instanceof SignalingError && TEXTS_BY_CODE[error.code];
+  if (!text) console.error(error);
+  return text || defaultText;
+}

@@ -1,0 +1,36 @@
+import { SignalingError } from '../client/galemeet.js';
+import { describeError } from './errors.js';
+
+/** @typedef {{sub: string, meeting: string, role: string, name?: string, nbf?: number}} TokenClaims */
+
+/** A slower check is given up, because the join verifies the token too. */
+const CHECK_TIMEOUT_MS = 3000;
+
+/**
+ * The claims are only displayed. The gateway verifies them.
+ * @param {string} token
+ * @returns {TokenClaims | null}
+ */
+export function decodeClaims(token) {
+  try {
+    const payload = atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/'));
+    return JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (character) => character.charCodeAt(0))));
+  } catch {
+    return null;
+  }
+}
+
+/**
+ * @param {string} token
+ * @param {TokenClaims} claims
+ * @returns {Promise<{text: string, isFinal: boolean} | null>} Null unless the gateway refuses the token.
+ */
+export async function findLinkProblem(token, claims) {
+  const refusal = await fetch('/check-token', { method: 'POST', body: token, signal: AbortSignal.timeout(CHECK_TIMEOUT_MS) })
+    .then((response) => (response.ok ? response.json() : null))
+    .then((body) => body?.error, () => null);
+  if (!refusal) return null;
+  if (refusal.code !== 'token_not_yet_valid') return { text: describeError(new SignalingError(refusal)), isFinal: true };
+  const startText = new Date(Number(claims.nbf) * 1000).toLocaleString([], { dateStyle: 'full', timeStyle: 'short' });
+  return { text: `This meeting link works from ${startText}.`, isFinal: false };
+}

@@ -1,0 +1,36 @@
+/** @import { MeetingSession } from '../client/session.js' */
+/** @import { SourceKind } from '../client/sources.js' */
+/** @import { LocalDevices } from './devices.js' */
+
+import { SOURCE_KINDS } from '../client/sources.js';
+import { showNotice } from './dom.js';
+import { describeError } from './errors.js';
+
+/**
+ * Makes the session publish exactly the devices' tracks, so that a source that is shown as on is sent.
+ * @param {MeetingSession} session
+ * @param {LocalDevices} devices
+ */
+export function publishDevices(session, devices) {
+  /** @type {Record<SourceKind, MediaStreamTrack | null>} */
+  const publishedTracks = { microphone: null, camera: null, screen: null };
+  const publishChanges = () => {
+    for (const kind of SOURCE_KINDS.filter((kind) => devices.tracks[kind] !== publishedTracks[kind])) {
+      const track = (publishedTracks[kind] = devices.tracks[kind]);
+      session.publish(kind, track).catch((error) => {
+        if (!track || devices.tracks[kind] !== track) return;
+        devices.stop(kind);
+        showNotice(describeError(error));
+      });
+    }
+  };
+  publishChanges();
+  devices.addEventListener('change', publishChanges);
+  devices.addEventListener('problem', (event) => showNotice(/** @type {CustomEvent<string>} */ (event).detail));
+  session.addEventListener('unpublished', (event) => {
+    const kind = /** @type {CustomEvent<SourceKind>} */ (event).detail;
+    publishedTracks[kind] = null;
+    devices.stop(kind);
+    showNotice(`The teacher turned off your ${kind}.`);
+  });
+}

@@ -1,0 +1,39 @@
+// Carries a participant's state across a reload of the page, in the tab's sessionStorage.
+
+/** @import { SuspendedSession } from '../client/session.js' */
+/** @import { DevicePreferences } from './devices.js' */
+
+/**
+ * @typedef {object} SavedState
+ * @property {DevicePreferences} devices
+ * @property {{session: SuspendedSession | null, chatTexts: string[]}} [meeting] Absent unless the participant was past the device check.
+ */
+
+const STORAGE_KEY = 'galemeet';
+/** A participant who returns later sees the device check again. */
+const AUTOMATIC_JOIN_TIMEOUT_MS = 60_000;
+
+/**
+ * @param {string} token
+ * @param {SavedState} state
+ */
+export function saveState(token, state) {
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify({ token, unixMs: Date.now(), ...state }));
+}
+
+/**
+ * Removes the state, so that a duplicate of the tab does not share its session.
+ * @param {string} token
+ * @returns {SavedState | null}
+ */
+export function takeState(token) {
+  try {
+    const saved = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? 'null');
+    sessionStorage.removeItem(STORAGE_KEY);
+    if (saved?.token !== token) return null;
+    return { devices: saved.devices, meeting: Date.now() - saved.unixMs < AUTOMATIC_JOIN_TIMEOUT_MS ? saved.meeting : undefined };
+  } catch {
+    // A browser that blocks cookies also denies sessionStorage.
+    return null;
+  }
+}
