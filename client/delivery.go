@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/opus"
 )
 
 // keyframeRequestInterval spaces the PLIs of one slot. Chromium repeats them every 200 ms while it cannot decode.
@@ -50,7 +51,7 @@ func (e *Engine) deliverAudio(now time.Duration, slot *audioSlot, packet *Packet
 	if packet.Position <= source.position {
 		return
 	}
-	packet.AfterGap = source.position != 0 && packet.Position != source.position+1
+	packet.AfterGap = source.position != 0 && packet.Position > source.position+signaling.Position(opus.CountFrames(packet.Data))
 	source.position = packet.Position
 	e.observer.DeliverPacket(now, packet)
 }

@@ -60,7 +60,7 @@ func (r *receiver) handlePacket(now time.Duration, packet mediaPacket) {
 	}
 	r.receivedCount++
 	if r.isAudio {
-		if stamp, isSynthetic := synthetic.ParseStamp(packet.payload); isSynthetic && synthetic.VerifyChecksum(packet.payload) {
+		for stamp := range synthetic.IterateStamps(packet.payload, true) {
 			r.findRecorder(stamp).RecordDelivery(now, uint64(stamp.Number))
 			r.recorder.RecordAudio(history.AudioFrame{CapturedAt: stamp.CaptureTime, ArrivedAt: now})
 		}

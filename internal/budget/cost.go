@@ -18,10 +18,12 @@ const (
 
 // The nominal rates of a member. A class rarely has more than one speaker for long.
 const (
-	audioKbps             = 62
-	audioDatagramRate     = 50
-	feedbackDatagramRate  = 20
-	thumbnailDatagramRate = 30
+	audioKbps         = 62
+	audioDatagramRate = 50
+	// joinedAudioDatagramRate is what a viewer gets: the frames of one service share a datagram.
+	joinedAudioDatagramRate = 30
+	feedbackDatagramRate    = 20
+	thumbnailDatagramRate   = 30
 	// speakerCount publishers of a meeting send every layer: the speaker, and the one whom the speaker watches.
 	speakerCount = 2
 )
@@ -40,7 +42,7 @@ type Work struct {
 // ComputeCPUTime returns the time that the reference core needs for the work.
 func (w Work) ComputeCPUTime() time.Duration {
 	// A transport that gets less than audio and one base layer is not served all the time.
-	viewerSeconds := min(w.ViewerTime.Seconds(), float64(w.SentDatagrams)/(audioDatagramRate+thumbnailDatagramRate))
+	viewerSeconds := min(w.ViewerTime.Seconds(), float64(w.SentDatagrams)/(joinedAudioDatagramRate+thumbnailDatagramRate))
 	return time.Duration(viewerSeconds*float64(viewerCPUTime)) +
 		time.Duration(w.SentDatagrams)*sentDatagramCPUTime + time.Duration(w.ReceivedDatagrams)*receivedDatagramCPUTime +
 		time.Duration(w.RelayBytes)*relayByteCPUTime + time.Duration(w.Handshakes)*handshakeCPUTime
@@ -82,7 +84,7 @@ func (c Cost) Max(other Cost) Cost {
 // ComputeViewerCost returns the cost of a viewer whose tiles have the top layers tileLayers, each below allocation.LayerCount.
 func ComputeViewerCost(tileLayers []uint32) Cost {
 	sumTiles := func(maxLayer uint32) Resources {
-		work, kbps := Work{ViewerTime: time.Second, SentDatagrams: audioDatagramRate, ReceivedDatagrams: feedbackDatagramRate}, int64(audioKbps)
+		work, kbps := Work{ViewerTime: time.Second, SentDatagrams: joinedAudioDatagramRate, ReceivedDatagrams: feedbackDatagramRate}, int64(audioKbps)
 		for _, layer := range tileLayers {
 			work.SentDatagrams += layerDatagramRates[min(layer, maxLayer)]
 			kbps += int64(allocation.NominalRates.CumulativeKbps[min(layer, maxLayer)])

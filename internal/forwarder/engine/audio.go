@@ -125,7 +125,7 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	builder := &loop.builder
 	builder.startBurst(session, loop.now)
 	packet := &builder.packets[0]
-	if !session.isConnected() || !s.cursor.ReadAudioRepair(sequence, &packet.output) {
+	if !session.isConnected() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio) {
 		return
 	}
 	packet.slot = s

@@ -43,6 +43,7 @@ func (d decodingSocket) Send(messages []udp.Message) int {
 
 func TestPaddedPacketsKeepTheirPayloadAndOrder(t *testing.T) {
 	s := newSimulation(1, 2, 0)
+	s.publishers[0].audioCode = 1
 	s.warmUp()
 	paddedAudioCount, nextSequences := 0, map[uint32]uint16{}
 	s.viewers[1].session.close()

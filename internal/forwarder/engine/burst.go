@@ -41,6 +41,8 @@ type burstBuilder struct {
 type burstPacket struct {
 	slot   *slot
 	output packetlog.Output
+	// joinedAudio is the storage of an audio packet with several frames.
+	joinedAudio packetlog.Packet
 }
 
 func (b *burstBuilder) startBurst(s *session, now time.Duration) {
@@ -74,13 +76,16 @@ func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 	if !slot.cursor.ReadPacket(b.now, &packet.output) {
 		return 0
 	}
+	isAudio := int(slot.index) >= b.session.videoSlotCount
+	if isAudio {
+		slot.cursor.JoinAudio(&packet.output, &packet.joinedAudio)
+	}
 	payloadBytes := len(packet.output.Packet.Payload)
 	if b.isCold {
 		prefetch.LoadSlice(packet.output.Packet.Payload)
 	}
 	packet.slot = slot
 	slot.octetCount += uint32(payloadBytes)
-	isAudio := int(slot.index) >= b.session.videoSlotCount
 	return b.commitPacket(burst.Packet{Bytes: rtpOverheadBytes + payloadBytes, Lane: slot.index, Short: isAudio})
 }
 

@@ -30,7 +30,7 @@ type costedSocket struct {
 // newCostedSocket returns a loop of classes that uses about 90% of its time.
 func newCostedSocket(meetingCount, viewerCount int) *costedSocket {
 	c := &costedSocket{simulation: newSimulation(meetingCount, viewerCount, 4), lastCaptureTicks: map[[2]uint32]int{}}
-	c.datagramCost = 1500 * time.Microsecond / time.Duration(len(c.viewers))
+	c.datagramCost = 1700 * time.Microsecond / time.Duration(len(c.viewers))
 	c.maxDelays, c.maxGaps = make([]time.Duration, len(c.viewers)), make([]time.Duration, len(c.viewers))
 	c.loop.socket, c.loop.readClock = c, func() time.Duration { return max(c.getTime(), c.busyUntil) }
 	return c

@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/opus"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
@@ -60,6 +61,8 @@ type simulatedPublisher struct {
 	pictureID    uint16
 	// extraSizeFactor is the multiple of the nominal rate that the publisher sends besides.
 	extraSizeFactor int
+	// audioCode is the frame count code of its Opus packets. Only those with 0 are joined.
+	audioCode byte
 }
 
 type simulatedViewer struct {
@@ -191,8 +194,10 @@ func (s *simulation) receiveTick() {
 func (s *simulation) publishMedia(p *simulatedPublisher) {
 	packet := packetlog.Packet{ArrivalTime: s.getTime(), Timestamp: uint32(90 * s.tickCount), CarriedLayer: packetlog.TopLayer, AudioLevel: 30}
 	if p.audio != nil && (s.tickCount+p.phase)%audioTickCount == 0 {
-		packet.Sequence, packet.Payload = p.audio.log.GetNextSequence(), s.payload[:80]
-		p.audio.ingestPacket(&packet)
+		frame := packet
+		frame.Sequence, frame.Payload, frame.Timestamp = p.audio.log.GetNextSequence(), s.payload[:80], uint32(48*s.tickCount)
+		frame.Payload[0] = opus.SpeechTOC | p.audioCode
+		p.audio.ingestPacket(&frame)
 	}
 	if (s.tickCount+p.phase)%pictureTickCount != 0 {
 		return
@@ -224,7 +229,9 @@ func (s *simulation) serviceAllViewers() {
 
 // warmUp runs until the logs, the estimates and the governor are steady, then resets the counters.
 func (s *simulation) warmUp() {
-	s.runTicks(8000)
+	for s.runTicks(8000); s.loop.governor.IsShedding(); {
+		s.runTicks(2000)
+	}
 	s.serviceAllViewers()
 	s.loop.counters, s.loopTime = Counters{}, 0
 	for _, viewer := range s.viewers {

@@ -170,10 +170,17 @@ func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
 	} else {
 		s.receivedBytes.MediaBytes += int64(packet.DatagramBytes)
 	}
-	stamp, isSynthetic := synthetic.ParseStamp(packet.Data)
-	if stream := s.findStream(packet); stream != nil && isSynthetic {
+	stream := s.findStream(packet)
+	if stream == nil {
+		return
+	}
+	// Each frame of an audio packet has its own index, so that their order is checked too.
+	const maxOpusFrameCount = 64
+	sendIndex := s.extendSendIndex(packet) * maxOpusFrameCount
+	for stamp := range synthetic.IterateStamps(packet.Data, packet.IsAudio()) {
+		sendIndex++
 		stream.RecordArrival(history.Arrival{
-			At: now, TransportID: packet.TransportID, SendIndex: s.extendSendIndex(packet),
+			At: now, TransportID: packet.TransportID, SendIndex: sendIndex,
 			Sequence: getSenderSequence(stamp), CapturedAt: stamp.CaptureTime,
 			IsRetransmission: packet.Retransmission, IsAccepted: !packet.Fenced,
 		})
@@ -186,7 +193,7 @@ func (s *session) DeliverPacket(now time.Duration, packet *client.Packet) {
 	if stream == nil {
 		return
 	}
-	if stamp, isSynthetic := synthetic.ParseStamp(packet.Data); isSynthetic {
+	for stamp := range synthetic.IterateStamps(packet.Data, packet.IsAudio()) {
 		stream.RecordDelivery(now, getSenderSequence(stamp))
 	}
 	picture := s.decoder.DecodePacket(now, packet)

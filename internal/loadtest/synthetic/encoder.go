@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/media/opus"
 )
 
 const (
@@ -81,6 +82,7 @@ type Encoder struct {
 	previous               PictureInfo
 	lastKeyframeTime       time.Duration
 	audioFrameCount        uint32
+	audioTimestamp         uint32
 }
 
 // NewEncoder returns an encoder whose frame sizes follow from seed.
@@ -208,10 +210,16 @@ func (e *Encoder) PublishAudio(now time.Duration, session Session) bool {
 	}
 	scratch := scratchPictures.Get().(*scratchPicture)
 	defer scratchPictures.Put(scratch)
-	data := scratch.resizeBuffer(0, max(int(e.config.AudioKbps*1000/8*AudioFrameInterval.Seconds()), StampBytes))
+	data := scratch.resizeBuffer(0, max(int(e.config.AudioKbps*1000/8*AudioFrameInterval.Seconds()), 1+StampBytes))
 	e.audioFrameCount++
 	stamp := Stamp{CaptureTime: now, Number: e.audioFrameCount, MemberIndex: session.GetMemberIndex(), PacketCount: 1, SentLayerCount: 1}
-	stamp.writeTo(data)
-	frame := client.AudioFrame{Data: data, Timestamp: uint32(now.Microseconds() * 48 / 1000), Level: speechLevel}
+	data[0] = opus.SpeechTOC
+	stamp.writeTo(data[1:])
+	// A microphone's timestamps count samples, so only a pause changes their step.
+	e.audioTimestamp += opus.FrameTicks
+	if clock := uint32(now.Microseconds() * 48 / 1000); e.audioFrameCount == 1 || int32(clock-e.audioTimestamp) > opus.FrameTicks {
+		e.audioTimestamp = clock
+	}
+	frame := client.AudioFrame{Data: data, Timestamp: e.audioTimestamp, Level: speechLevel}
 	return session.PublishAudio(now, frame) == nil
 }

@@ -6,7 +6,10 @@ package synthetic
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/opus"
 )
 
 // StampBytes is the encoded size of a Stamp and its checksum, and so the smallest packet.
@@ -70,4 +73,21 @@ func ParseStamp(data []byte) (Stamp, bool) {
 // VerifyChecksum reports whether data is a whole synthetic packet, as it was sent.
 func VerifyChecksum(data []byte) bool {
 	return len(data) >= StampBytes && binary.BigEndian.Uint32(data) == crc32.Checksum(data[checksumBytes:], checksumTable)
+}
+
+// IterateStamps yields the stamp of a video packet's data, or that of each intact frame of an audio packet's.
+func IterateStamps(data []byte, isAudio bool) iter.Seq[Stamp] {
+	return func(yield func(Stamp) bool) {
+		if !isAudio {
+			if stamp, isSynthetic := ParseStamp(data); isSynthetic {
+				yield(stamp)
+			}
+			return
+		}
+		for frame := range opus.IterateFrames(data) {
+			if stamp, _ := ParseStamp(frame); VerifyChecksum(frame) && !yield(stamp) {
+				return
+			}
+		}
+	}
 }

@@ -152,9 +152,10 @@ func TestPublishStampedAudio(t *testing.T) {
 	session := newTestSession(testConfig)
 	require.True(t, session.encoder.PublishAudio(time.Second, session))
 	require.Len(t, session.audio.Data, 80)
-	require.True(t, VerifyChecksum(session.audio.Data))
-	stamp, _ := ParseStamp(session.audio.Data)
-	require.Equal(t, Stamp{CaptureTime: time.Second, Number: 1, PacketCount: 1, MemberIndex: memberIndex, SentLayerCount: 1}, stamp)
+	expected := Stamp{CaptureTime: time.Second, Number: 1, PacketCount: 1, MemberIndex: memberIndex, SentLayerCount: 1}
+	require.Equal(t, []Stamp{expected}, slices.Collect(IterateStamps(session.audio.Data, true)))
+	session.audio.Data[79]++
+	require.Empty(t, slices.Collect(IterateStamps(session.audio.Data, true)))
 }
 
 func TestDecodeOnlyPicturesWithIntactReferenceChain(t *testing.T) {

@@ -25,6 +25,8 @@ type AudioRecord struct {
 	// TransportSequence and DatagramBytes are the sender's. DatagramBytes is zero until the index is sent.
 	TransportSequence, DatagramBytes uint16
 	repairCount                      uint8
+	// joinedCount is the number of following log entries that the packet also holds.
+	joinedCount uint8
 	// isAwaited means that the viewer has requested the packet before the log received it.
 	isAwaited bool
 }
@@ -68,8 +70,8 @@ func (r *rewriter) GetAudioRecord(index uint64) *AudioRecord {
 
 // ReadAudioRepair fills output with the audio packet that the viewer requests by its RTP sequence number.
 // It returns false if the packet is too old or was repaired too often. It also does if the packet is
-// missing in the log; FindAwaitedAudio then reports the request.
-func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output) bool {
+// missing in the log; FindAwaitedAudio then reports the request. storage is that of JoinAudio.
+func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output, storage *Packet) bool {
 	index, source := r.findMapping(sequence, audioHistoryLength)
 	if source == nil {
 		return false
@@ -82,6 +84,7 @@ func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output) bool {
 	}
 	record.repairCount++
 	source.fillOutput(packet, index, packet.Marker, output)
+	joinFrames(source.log, record.joinedCount, output, storage)
 	return true
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/media/opus"
 )
 
 type audioPath struct {
@@ -41,17 +43,17 @@ func TestKeepIndexOfLostAudioForRepair(t *testing.T) {
 	path.receivePackets(20*time.Millisecond, 1, 3, 4)
 	require.Equal(t, map[uint32]uint64{1: 0, 3: 2, 4: 3}, path.indexes)
 	require.Equal(t, []uint32{2}, path.log.AppendRepairRequests(nil, path.now))
-	require.False(t, path.cursor.ReadAudioRepair(1, &output))
+	require.False(t, path.cursor.ReadAudioRepair(1, &output, nil))
 
 	path.receivePackets(time.Millisecond, 2)
 	require.NotContains(t, path.indexes, uint32(2), "a late packet is sent only on request")
 	sequence, isAwaited := path.cursor.FindAwaitedAudio(path.log.FindPacket(2))
 	require.True(t, isAwaited)
 	for range maxAudioRepairCount {
-		require.True(t, path.cursor.ReadAudioRepair(sequence, &output))
+		require.True(t, path.cursor.ReadAudioRepair(sequence, &output, nil))
 		require.Equal(t, [2]uint64{1, 2 * 960}, [2]uint64{output.Index, uint64(output.Timestamp)})
 	}
-	require.False(t, path.cursor.ReadAudioRepair(sequence, &output))
+	require.False(t, path.cursor.ReadAudioRepair(sequence, &output, nil))
 }
 
 func TestSkipLongAudioGapWithoutRepair(t *testing.T) {
@@ -59,4 +61,25 @@ func TestSkipLongAudioGapWithoutRepair(t *testing.T) {
 	path.receivePackets(20*time.Millisecond, 1, 100)
 	require.Equal(t, map[uint32]uint64{1: 0, 100: 1}, path.indexes)
 	require.False(t, path.log.HasPendingRepairs())
+}
+
+func TestJoinWaitingFramesAndRepairThemWithTheSameBytes(t *testing.T) {
+	path := newAudioPath()
+	path.receivePackets(time.Millisecond, 1)
+	for _, sequence := range []uint32{2, 3, 4, 5, 7} {
+		path.log.InsertPacket(0, &Packet{Payload: []byte{opus.SpeechTOC, byte(sequence)}, Sequence: sequence, Timestamp: 960 * sequence})
+	}
+	var first, output Output
+	require.True(t, path.cursor.ReadPacket(time.Second, &first))
+	path.cursor.JoinAudio(&first, new(Packet))
+	require.Equal(t, []byte{0x7b, 0x83, 1, 1, 2, 3, 4}, first.Packet.Payload)
+	require.Equal(t, path.log.GetPosition(path.log.FindPacket(4)), first.Position)
+
+	require.True(t, path.cursor.ReadPacket(time.Second, &output))
+	path.cursor.JoinAudio(&output, new(Packet))
+	require.Equal(t, []byte{opus.SpeechTOC, 5}, output.Packet.Payload, "a missing packet ends the run")
+	require.Equal(t, [2]uint64{first.Index + 1, 5 * 960}, [2]uint64{output.Index, uint64(output.Timestamp)})
+
+	require.True(t, path.cursor.ReadAudioRepair(uint16(first.Index), &output, new(Packet)))
+	require.Equal(t, first, output)
 }
