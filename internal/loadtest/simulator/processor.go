@@ -38,6 +38,7 @@ type processorCore struct {
 	roundTime, idleTime time.Duration
 	// Until handshakeEndTime, the loop and the handshakes' thread get half of the core each.
 	handshakeEndTime time.Duration
+	handshakeSteps   []func()
 	nextStallTime    time.Duration
 }
 
@@ -108,10 +109,21 @@ func (f *forwarder) startHandshake(config dtls.Config, timeout time.Duration, on
 			f.Post(0, step)
 			return
 		}
-		f.Post(0, func() {
-			cpuTime := p.scaleCost(handshakeCost)
-			p.handshakeEndTime = max(max(p.handshakeEndTime, f.GetTime())+2*cpuTime, f.GetTime()+f.ChargeWork(cpuTime))
-			f.Post(p.handshakeEndTime-f.GetTime(), step)
-		})
+		if p.handshakeSteps = append(p.handshakeSteps, step); len(p.handshakeSteps) == 1 {
+			f.Post(0, p.runHandshakeStep)
+		}
+	})
+}
+
+func (p *processorCore) runHandshakeStep() {
+	cpuTime := p.scaleCost(handshakeCost)
+	duration := max(2*cpuTime, p.node.ChargeWork(cpuTime))
+	p.handshakeEndTime = p.node.GetTime() + duration
+	p.node.Post(duration, func() {
+		step := p.handshakeSteps[0]
+		if p.handshakeSteps = p.handshakeSteps[1:]; len(p.handshakeSteps) > 0 {
+			p.runHandshakeStep()
+		}
+		step()
 	})
 }

@@ -24,6 +24,8 @@ type handshake struct {
 	result dtls.Result
 	// sentFlight is the index of the last flight that this side has sent, or -1.
 	sentFlight int
+	// isComputing means that a step is queued. It stands for the repetitions of its flight too.
+	isComputing bool
 }
 
 // StartHandshake is a dtls.StartFunc, except that each reaction is a step that runStep must call in an event.
@@ -44,10 +46,14 @@ func (p *Process) StartHandshake(config dtls.Config, timeout time.Duration, onEn
 func (h *handshake) Cancel() { h.finish(context.Canceled) }
 
 func (h *handshake) DeliverDatagram(datagram []byte) {
+	if h.isComputing {
+		return
+	}
+	h.isComputing = true
 	flight, key := int(datagram[1]), srtp.MasterKey{}
 	copy(key.Key[:], datagram[2:])
 	h.runStep(flight == h.sentFlight+1 && flight < 2, func() {
-		if flight == h.sentFlight+1 {
+		if h.isComputing = false; flight == h.sentFlight+1 {
 			h.result.RemoteKey = key
 			h.sendFlight(flight + 1)
 		}
@@ -73,7 +79,7 @@ func (h *handshake) sendFlight(flight int) {
 		return
 	}
 	h.process.Post(dtls.RetransmissionInterval, func() {
-		if h.sentFlight == flight {
+		if h.sentFlight == flight && !h.isComputing {
 			h.sendFlight(flight)
 		}
 	})
