@@ -2,13 +2,16 @@ openapi: 3.1.0
 info:
   title: galemeet HTTP API
   version: "1"
-  description: Every gateway serves this API for the whole cluster. docs/api.md has examples.
+  description:
+    Every gateway serves this API for the whole cluster. docs/api.md has examples.
+    The scope of an operation is its tag. A token with the scope read may also call every GET.
 security:
   - apiToken: []
 paths:
   /v1/tokens:
     post:
       operationId: issueToken
+      tags: [meetings]
       summary: Issue a token for one participant and meeting. The first join creates the meeting.
       requestBody:
         required: true
@@ -23,7 +26,8 @@ paths:
                 participant_id: {$ref: "#/components/schemas/ID"}
                 role: {$ref: "#/components/schemas/Role"}
                 name: {type: string, description: Display name of at most 128 bytes.}
-                lifetime_s: {type: integer, minimum: 1, maximum: 604800, default: 7200}
+                lifetime_s: {type: integer, minimum: 1, maximum: 604800, default: 7200, description: "Counts from now, or from a later not_before."}
+                not_before: {type: string, format: date-time, description: "The token is refused before this time, at most a year ahead."}
                 declared_size: {type: integer, minimum: 0, maximum: 5000, description: Expected member count.}
                 zone: {type: string, description: The only zone in which the meeting may start.}
                 lobby: {type: boolean, description: Wait in the lobby until a teacher is present.}
@@ -43,7 +47,9 @@ paths:
   /v1/meetings:
     get:
       operationId: listMeetings
-      summary: List the running meetings.
+      tags: [meetings]
+      summary: List the meetings that have members, in order of their ID.
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
       responses:
         "200":
           description: The meetings.
@@ -52,6 +58,7 @@ paths:
               schema:
                 type: object
                 properties:
+                  next_page_token: {$ref: "#/components/schemas/NextPageToken"}
                   meetings:
                     type: array
                     items:
@@ -67,6 +74,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]
     get:
       operationId: describeMeeting
+      tags: [meetings]
       summary: Get the roster, lobby and assignment of a running meeting.
       responses:
         "200":
@@ -81,6 +89,7 @@ paths:
       - {name: participant_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     get:
       operationId: describeParticipant
+      tags: [meetings]
       summary: Get one member's connections, bandwidth estimate and layers.
       responses:
         "200":
@@ -93,6 +102,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]
     post:
       operationId: moderateMeeting
+      tags: [meetings]
       summary: Apply a teacher's action to a running meeting. The response follows the commit.
       requestBody:
         required: true
@@ -106,7 +116,7 @@ paths:
                 action:
                   enum: [admit, mute, allow_to_speak, reset_permission, stop_video, lower_hand, remove, ban, unban,
                          admit_all, mute_all, unmute_all, lock, unlock, enable_lobby, disable_lobby, enable_chat,
-                         disable_chat, set_teacher_absence, end]
+                         disable_chat, enable_cameras, disable_cameras, enable_screens, disable_screens, set_teacher_absence, end]
                 participant_id:
                   $ref: "#/components/schemas/ID"
                   description: Required for the actions from admit to unban, and refused for the others.
@@ -119,10 +129,11 @@ paths:
               schema: {type: object, properties: {roster_version: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/attendance:
-    parameters: [{$ref: "#/components/parameters/MeetingID"}]
+    parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/LessonID"}]
     get:
       operationId: readAttendance
-      summary: List the present members, and the sessions that ended within the retention time.
+      tags: [meetings]
+      summary: List the present members, and the sessions that ended within the retention time. 404 if there are none and the meeting is not running.
       responses:
         "200":
           description: The sessions in order of joining.
@@ -143,15 +154,17 @@ paths:
                         joined_at: {type: string, format: date-time}
                         left_at: {type: string, format: date-time}
                         end_reason: {$ref: "#/components/schemas/EndReason"}
+                        lesson_id: {$ref: "#/components/schemas/LessonID"}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/attendance.csv:
-    parameters: [{$ref: "#/components/parameters/MeetingID"}]
+    parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/LessonID"}]
     get:
       operationId: exportAttendance
+      tags: [meetings]
       summary: The attendance as CSV that is safe to open in a spreadsheet.
       responses:
         "200":
-          description: "Columns: participant_id, name, role, joined_at, left_at, duration_s, end_reason."
+          description: "Columns: participant_id, name, role, joined_at, left_at, duration_s, end_reason, lesson_id."
           content:
             text/csv:
               schema: {type: string}
@@ -160,7 +173,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]
     get:
       operationId: readAudit
-      summary: List the moderation actions within the retention time.
+      tags: [meetings]
+      summary: List the moderation actions, teacher tokens and schedule changes within the retention time.
       responses:
         "200":
           description: The events in commit order.
@@ -171,19 +185,47 @@ paths:
   /v1/schedules:
     get:
       operationId: listSchedules
-      summary: List the scheduled meetings.
+      tags: [meetings]
+      summary: List the scheduled lessons.
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
       responses:
         "200":
           description: The schedules in order of their start.
           content:
             application/json:
-              schema: {type: object, properties: {schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}}}
+              schema:
+                type: object
+                properties:
+                  schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+                  next_page_token: {$ref: "#/components/schemas/NextPageToken"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: setSchedules
+      tags: [meetings]
+      summary: Store many schedules, in a body of at most 1 MiB. If one is invalid, none is stored. After a 503, send all again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [schedules]
+              properties:
+                schedules: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Schedule", required: [meeting_id]}}
+      responses:
+        "200":
+          description: All are stored.
+          content:
+            application/json:
+              schema: {type: object, properties: {stored_count: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/schedules/{meeting_id}:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]
     put:
       operationId: setSchedule
-      summary: Create or replace a schedule. It reserves capacity, and starts overflow zones, ahead of the meeting.
+      tags: [meetings]
+      summary: Add a schedule, or replace the one with the same start_time. It reserves capacity, and starts overflow zones, ahead of the lesson.
       requestBody:
         required: true
         content:
@@ -191,14 +233,16 @@ paths:
             schema: {$ref: "#/components/schemas/Schedule"}
       responses:
         "200":
-          description: The schedule is stored until 10 minutes after its start.
+          description: The schedule is stored until 2 hours after its start.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Schedule"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteSchedule
-      summary: Remove a schedule, if there is one.
+      tags: [meetings]
+      summary: Remove all schedules of a meeting, or one.
+      parameters: [{name: start_time, in: query, schema: {type: string, format: date-time}, description: Remove only the schedule with this start.}]
       responses: &emptyResponses
         "200":
           description: The request is stored.
@@ -209,6 +253,7 @@ paths:
   /v1/status:
     get:
       operationId: getStatus
+      tags: [fleet]
       summary: Get the global leader's view of the zones and nodes.
       responses:
         "200":
@@ -220,6 +265,7 @@ paths:
   /v1/provider-groups:
     get:
       operationId: listProviderGroups
+      tags: [fleet]
       summary: List the provider networks whose viewers share a bottleneck, the largest first.
       responses:
         "200":
@@ -245,27 +291,84 @@ paths:
     parameters: [{name: node, in: path, required: true, schema: {type: string}}]
     put:
       operationId: drainNode
+      tags: [fleet]
       summary: Start to move all meetings off a forwarder or gateway. getStatus shows the progress.
       responses: *emptyResponses
     delete:
       operationId: undrainNode
+      tags: [fleet]
       summary: Return a node to service.
       responses: *emptyResponses
   /v1/drains/zones/{zone}:
     parameters: [{name: zone, in: path, required: true, schema: {type: string}}]
     put:
       operationId: drainZone
+      tags: [fleet]
       summary: Start to move all meetings off a zone.
       responses: *emptyResponses
     delete:
       operationId: undrainZone
+      tags: [fleet]
       summary: Return a zone to service.
       responses: *emptyResponses
+  /v1/audit:
+    get:
+      operationId: readFleetAudit
+      tags: [fleet]
+      summary: List the drains, revocations, replays and prunes within the retention time.
+      responses:
+        "200":
+          description: The events in commit order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Events"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/revocations/{token_id}:
+    parameters: [{name: token_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}]
+    put:
+      operationId: revokeToken
+      tags: [fleet]
+      summary: Revoke one API token on every gateway, permanently.
+      responses: *emptyResponses
+  /v1/webhook/backlog:
+    get:
+      operationId: listBacklog
+      tags: [fleet]
+      summary: List the events that the webhook's receiver has not confirmed. A page has at most 500, and an empty one is the last.
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
+      responses:
+        "200":
+          description: The events in order of delivery.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Events"
+                properties:
+                  backlog_count: {type: integer}
+                  next_page_token: {$ref: "#/components/schemas/NextPageToken"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/webhook/replay:
+    post:
+      operationId: replayEvents
+      tags: [fleet]
+      summary: Deliver the events since a time again. Delivered events are kept for 3 days.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [since], properties: {since: {type: string, format: date-time}}}
+      responses:
+        "200":
+          description: The events are in the backlog.
+          content:
+            application/json:
+              schema: {type: object, properties: {backlog_count: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
 webhooks:
   events:
     post:
       operationId: receiveEvents
-      summary: Attendance and audit events, sent to gateway.webhook_url at least once.
+      summary: Attendance and audit events, sent to gateway.webhook_url at least once, in bodies of at most 64 KiB.
       security: []
       parameters:
         - name: Galemeet-Signature
@@ -281,12 +384,15 @@ webhooks:
         2XX: {description: The receiver has stored the events. After any other result they are sent again.}
 components:
   securitySchemes:
-    apiToken: {type: http, scheme: bearer, bearerFormat: JWT, description: From galemeet token --api CALLER_ID.}
+    apiToken: {type: http, scheme: bearer, bearerFormat: JWT, description: From galemeet token --api CALLER_ID --scope SCOPES.}
   parameters:
     MeetingID: {name: meeting_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    LessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: Select one lesson.}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: "The most items of the page. Without it, a list of meetings or schedules is complete."}
+    PageToken: {name: page_token, in: query, schema: {type: string}, description: The next_page_token of the previous page.}
   responses:
     Error:
-      description: 400, 401 and 404 are final. 503 can be retried. 504 means that the action may have been applied.
+      description: 400, 401, 403 and 404 are final. 503 can be retried. 504 means that the action may have been applied.
       content:
         application/json:
           schema:
@@ -296,22 +402,40 @@ components:
                 type: object
                 required: [code, message]
                 properties:
-                  code: {enum: [invalid_request, invalid_token, token_expired, not_found, overloaded, unavailable, outcome_unknown]}
+                  code: {enum: [invalid_request, invalid_token, token_expired, forbidden, not_found, overloaded, unavailable, outcome_unknown]}
                   message: {type: string}
                   retry_after_ms: {type: integer}
   schemas:
     ID: {type: string, pattern: "^[A-Za-z0-9][-A-Za-z0-9_.:@+=]{0,127}$"}
     Role: {enum: [teacher, student, viewer], default: student}
     EndReason: {enum: [left, expired, replaced, removed, banned, meeting_ended]}
+    LessonID: {type: integer, description: The start of a lesson in Unix milliseconds. It identifies the lesson among those of its meeting.}
+    NextPageToken: {type: string, description: Absent on the last page.}
+    Settings:
+      type: object
+      properties:
+        mute_all: {type: boolean}
+        locked: {type: boolean}
+        lobby: {type: boolean}
+        chat_disabled: {type: boolean}
+        cameras_disabled: {type: boolean}
+        screens_disabled: {type: boolean}
+        teacher_absence: {enum: [continue, mute, end]}
     Schedule:
       type: object
       additionalProperties: false
       required: [start_time, declared_size, zone]
       properties:
-        meeting_id: {$ref: "#/components/schemas/ID", readOnly: true}
+        meeting_id: {$ref: "#/components/schemas/ID", description: A PUT takes it from the path.}
         start_time: {type: string, format: date-time}
         declared_size: {type: integer, minimum: 1, maximum: 5000}
         zone: {type: string, description: A home zone.}
+        policy:
+          description: The state with which the lesson starts.
+          $ref: "#/components/schemas/Settings"
+          properties:
+            banned_ids: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/ID"}}
+            open_without_teacher: {type: boolean, description: Let students and viewers join while no teacher is present.}
     Member:
       type: object
       required: [id, index, role]
@@ -343,14 +467,12 @@ components:
           properties:
             version: {type: integer}
             members: {type: array, items: {$ref: "#/components/schemas/Member"}}
-            settings:
-              type: object
-              properties:
-                mute_all: {type: boolean}
-                locked: {type: boolean}
-                lobby: {type: boolean}
-                chat_disabled: {type: boolean}
-                teacher_absence: {enum: [continue, mute, end]}
+            settings: {$ref: "#/components/schemas/Settings"}
+        lesson_id: {$ref: "#/components/schemas/LessonID"}
+        bans:
+          type: object
+          properties:
+            participants: {type: array, items: {type: object, properties: {id: {$ref: "#/components/schemas/ID"}, name: {type: string}}}}
         lobby:
           type: object
           properties:
@@ -385,17 +507,19 @@ components:
           type: array
           items:
             type: object
-            required: [id, kind, time, meeting_id, roster_version]
+            required: [id, kind, time]
             properties:
-              id: {type: string, description: Equal in every delivery of the event.}
-              kind: {enum: [joined, left, moderated]}
+              id: {type: string, description: "Equal in every delivery of the event, also after a restore."}
+              kind: {enum: [joined, left, moderated, changed], description: Only audit logs have changed.}
               time: {type: string, format: date-time}
               meeting_id: {$ref: "#/components/schemas/ID"}
-              roster_version: {type: integer, description: Orders the events of a meeting.}
+              roster_version: {type: integer, description: Orders the events of a meeting. Absent for changed.}
+              lesson_id: {$ref: "#/components/schemas/LessonID"}
               participant_id: {$ref: "#/components/schemas/ID"}
               name: {type: string}
               role: {$ref: "#/components/schemas/Role"}
               joined_at: {type: string, format: date-time}
               end_reason: {$ref: "#/components/schemas/EndReason"}
               action: {type: string}
-              actor_id: {type: string, description: "A teacher's participant ID, api/CALLER_ID or policy/teacher_absence."}
+              actor_id: {type: string, description: "A teacher's participant ID, api/CALLER_ID, policy/schedule or policy/teacher_absence."}
+              token_id: {type: string, description: The API token of a changed event.}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -38,7 +39,7 @@ func (c testCluster) testRefuseInvalidTokens(t *testing.T) {
 		parts[1] = base64.RawURLEncoding.EncodeToString([]byte(strings.Replace(string(claims), old, replacement, 1)))
 		return strings.Join(parts, ".")
 	}
-	apiToken, err := c.keyring.IssueAPIToken("portal", time.Now().Add(time.Hour))
+	apiToken, err := c.keyring.IssueAPIToken(auth.Caller{ID: "portal"}, time.Now().Add(time.Hour))
 	require.NoError(t, err)
 	for _, invalidToken := range []string{
 		"invalid", apiToken, replaceClaim(`"role":"student"`, `"role":"teacher"`), replaceClaim(`"meeting":"biology"`, `"meeting":"physics"`),

@@ -334,59 +334,6 @@ func (x *ParticipantRecord) GetLessonNumber() uint32 {
 	return 0
 }
 
-// RosterEventsRecord has the events of one commit.
-type RosterEventsRecord struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	MeetingId     string                      `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
-	Events        []*RosterEventsRecord_Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RosterEventsRecord) Reset() {
-	*x = RosterEventsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RosterEventsRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RosterEventsRecord) ProtoMessage() {}
-
-func (x *RosterEventsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RosterEventsRecord.ProtoReflect.Descriptor instead.
-func (*RosterEventsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RosterEventsRecord) GetMeetingId() string {
-	if x != nil {
-		return x.MeetingId
-	}
-	return ""
-}
-
-func (x *RosterEventsRecord) GetEvents() []*RosterEventsRecord_Event {
-	if x != nil {
-		return x.Events
-	}
-	return nil
-}
-
 type ParticipantRecord_Session struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Id                 string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -404,7 +351,7 @@ type ParticipantRecord_Session struct {
 
 func (x *ParticipantRecord_Session) Reset() {
 	*x = ParticipantRecord_Session{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +363,7 @@ func (x *ParticipantRecord_Session) String() string {
 func (*ParticipantRecord_Session) ProtoMessage() {}
 
 func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,106 +442,6 @@ func (x *ParticipantRecord_Session) GetEndReason() string {
 	return ""
 }
 
-type RosterEventsRecord_Event struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	ParticipantId string                 `protobuf:"bytes,3,opt,name=participant_id,json=participantId,proto3" json:"participant_id,omitempty"`
-	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	Role          string                 `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
-	JoinUnixMs    int64                  `protobuf:"varint,6,opt,name=join_unix_ms,json=joinUnixMs,proto3" json:"join_unix_ms,omitempty"`
-	Detail        string                 `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
-	ActorId       string                 `protobuf:"bytes,8,opt,name=actor_id,json=actorId,proto3" json:"actor_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RosterEventsRecord_Event) Reset() {
-	*x = RosterEventsRecord_Event{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RosterEventsRecord_Event) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RosterEventsRecord_Event) ProtoMessage() {}
-
-func (x *RosterEventsRecord_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RosterEventsRecord_Event.ProtoReflect.Descriptor instead.
-func (*RosterEventsRecord_Event) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2, 0}
-}
-
-func (x *RosterEventsRecord_Event) GetKind() string {
-	if x != nil {
-		return x.Kind
-	}
-	return ""
-}
-
-func (x *RosterEventsRecord_Event) GetUnixMs() int64 {
-	if x != nil {
-		return x.UnixMs
-	}
-	return 0
-}
-
-func (x *RosterEventsRecord_Event) GetParticipantId() string {
-	if x != nil {
-		return x.ParticipantId
-	}
-	return ""
-}
-
-func (x *RosterEventsRecord_Event) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *RosterEventsRecord_Event) GetRole() string {
-	if x != nil {
-		return x.Role
-	}
-	return ""
-}
-
-func (x *RosterEventsRecord_Event) GetJoinUnixMs() int64 {
-	if x != nil {
-		return x.JoinUnixMs
-	}
-	return 0
-}
-
-func (x *RosterEventsRecord_Event) GetDetail() string {
-	if x != nil {
-		return x.Detail
-	}
-	return ""
-}
-
-func (x *RosterEventsRecord_Event) GetActorId() string {
-	if x != nil {
-		return x.ActorId
-	}
-	return ""
-}
-
 var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
@@ -652,21 +499,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"slotLayers\x12\x1b\n" +
 	"\thas_media\x18\b \x01(\bR\bhasMedia\x12\x1d\n" +
 	"\n" +
-	"end_reason\x18\t \x01(\tR\tendReason\"\xd5\x02\n" +
-	"\x12RosterEventsRecord\x12\x1d\n" +
-	"\n" +
-	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12E\n" +
-	"\x06events\x18\x02 \x03(\v2-.galemeet.cluster.v1.RosterEventsRecord.EventR\x06events\x1a\xd8\x01\n" +
-	"\x05Event\x12\x12\n" +
-	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12%\n" +
-	"\x0eparticipant_id\x18\x03 \x01(\tR\rparticipantId\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\x12\x12\n" +
-	"\x04role\x18\x05 \x01(\tR\x04role\x12 \n" +
-	"\fjoin_unix_ms\x18\x06 \x01(\x03R\n" +
-	"joinUnixMs\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\x12\x19\n" +
-	"\bactor_id\x18\b \x01(\tR\aactorIdB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"end_reason\x18\t \x01(\tR\tendReasonB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_roster_record_proto_rawDescOnce sync.Once
@@ -680,23 +513,20 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),          // 0: galemeet.cluster.v1.RosterHeadRecord
 	(*ParticipantRecord)(nil),         // 1: galemeet.cluster.v1.ParticipantRecord
-	(*RosterEventsRecord)(nil),        // 2: galemeet.cluster.v1.RosterEventsRecord
-	(*ParticipantRecord_Session)(nil), // 3: galemeet.cluster.v1.ParticipantRecord.Session
-	(*RosterEventsRecord_Event)(nil),  // 4: galemeet.cluster.v1.RosterEventsRecord.Event
+	(*ParticipantRecord_Session)(nil), // 2: galemeet.cluster.v1.ParticipantRecord.Session
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
-	3, // 0: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	3, // 1: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	4, // 2: galemeet.cluster.v1.RosterEventsRecord.events:type_name -> galemeet.cluster.v1.RosterEventsRecord.Event
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	2, // 1: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -710,7 +540,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

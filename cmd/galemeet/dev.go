@@ -144,7 +144,7 @@ func summarizeDevCluster(cluster *localcluster.Cluster, keyring *auth.Keyring) (
 		}
 		*link.target = web.GetMeetingLink(summary.GatewayURLs[0], token)
 	}
-	apiToken, err := keyring.IssueAPIToken("dashboard", time.Now().Add(devTokenLifetime))
+	apiToken, err := keyring.IssueAPIToken(auth.Caller{ID: "dashboard"}, time.Now().Add(devTokenLifetime))
 	if err != nil {
 		return nil, err
 	}

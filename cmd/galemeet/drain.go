@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 )
 
 const drainPollInterval = 200 * time.Millisecond
@@ -49,22 +50,16 @@ func newDrainCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("node", "zone")
 	command.MarkFlagsMutuallyExclusive("node", "zone")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		environment, err := openOperatorEnvironment(*configPath)
-		if err != nil {
-			return err
-		}
-		defer environment.Close()
-		return runDrain(command.Context(), clusterpb.NewGlobalControllerClient(environment.GlobalLeader), options, command.OutOrStdout())
+		return useAdminClient(*configPath, func(client *admin.Client) error {
+			return runDrain(command.Context(), client, options, command.OutOrStdout())
+		})
 	}
 	return command
 }
 
-func runDrain(ctx context.Context, client clusterpb.GlobalControllerClient, options *drainOptions, output io.Writer) error {
+func runDrain(ctx context.Context, client *admin.Client, options *drainOptions, output io.Writer) error {
 	result := drainResult{Target: options.target.NodeName + options.target.Zone, Draining: !options.isUndo}
-	err := callGlobalLeader(ctx, func(ctx context.Context) error {
-		_, err := client.SetDrain(ctx, &clusterpb.SetDrainRequest{Target: &options.target, Draining: result.Draining})
-		return err
-	})
+	err := client.SetDrain(ctx, operatorCaller, &options.target, result.Draining)
 	if err == nil && result.Draining {
 		result.RemainingMeetingCount, err = waitUntilDrained(ctx, client, options)
 	}
@@ -87,10 +82,10 @@ func runDrain(ctx context.Context, client clusterpb.GlobalControllerClient, opti
 }
 
 // waitUntilDrained returns the number of meetings that remain at the timeout.
-func waitUntilDrained(ctx context.Context, client clusterpb.GlobalControllerClient, options *drainOptions) (uint32, error) {
+func waitUntilDrained(ctx context.Context, client *admin.Client, options *drainOptions) (uint32, error) {
 	deadline := time.Now().Add(options.timeout)
 	for {
-		clusterStatus, err := getClusterStatus(ctx, client, false)
+		clusterStatus, err := client.GetStatus(ctx, false)
 		if err != nil {
 			return 0, err
 		}

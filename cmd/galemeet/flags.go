@@ -2,6 +2,7 @@ package main
 
 import (
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -36,4 +37,10 @@ func normalizeFlags(command *cobra.Command) {
 	for _, subcommand := range command.Commands() {
 		normalizeFlags(subcommand)
 	}
+}
+
+// addTimeFlag adds a flag in the form of RFC 3339, which has no default.
+func addTimeFlag(command *cobra.Command, value *time.Time, name, usage string) {
+	command.Flags().TextVar(value, name, time.Time{}, usage+" (such as 2030-09-02T08:00:00+02:00)")
+	command.Flags().Lookup(name).DefValue = ""
 }

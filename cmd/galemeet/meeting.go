@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
@@ -16,42 +15,35 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
-	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
-	"github.com/galewood-learning/galemeet/internal/store"
 )
-
-// operatorCallerID is how the audit log names this command.
-const operatorCallerID = "operator"
 
 func init() { registerCommand(newMeetingCommand) }
 
-type meetingFlags struct {
-	configPath *string
-	isJSON     bool
-}
-
 func newMeetingCommand() *cobra.Command {
 	command := newCommandGroup("meeting", "List, inspect, schedule and moderate meetings, and export their attendance")
-	flags := &meetingFlags{configPath: addConfigFlag(command)}
-	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	flags := addAdminFlags(command)
+	var lessonID int64
+	attendance := completeAdminCommand(flags, &cobra.Command{Use: "attendance MEETING", Short: "Print a meeting's attendance as CSV", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Attendance, error) {
+			return client.ReadAttendance(ctx, arguments[0], lessonID)
+		}, admin.WriteAttendanceCSV)
+	attendance.Flags().Int64Var(&lessonID, "lesson", 0, "print only the lesson with this `ID`")
 	command.AddCommand(
-		newMeetingSubcommand(flags, &cobra.Command{Use: "list", Short: "List the running meetings", Args: cobra.NoArgs},
+		completeAdminCommand(flags, &cobra.Command{Use: "list", Short: "List the running meetings", Args: cobra.NoArgs},
 			func(ctx context.Context, client *admin.Client, _ []string) ([]admin.MeetingSummary, error) {
-				return client.ListMeetings(ctx)
+				page, err := client.ListMeetings(ctx, admin.PageRequest{})
+				return page.Items, err
 			}, writeMeetingList),
-		newMeetingSubcommand(flags, &cobra.Command{Use: "show MEETING", Short: "Show a meeting's roster and lobby", Args: cobra.ExactArgs(1)},
+		completeAdminCommand(flags, &cobra.Command{Use: "show MEETING", Short: "Show a meeting's roster and lobby", Args: cobra.ExactArgs(1)},
 			func(ctx context.Context, client *admin.Client, arguments []string) (*meeting.Description, error) {
-				return client.DescribeMeeting(ctx, operatorCallerID, arguments[0])
+				return client.DescribeMeeting(ctx, operatorCaller.ID, arguments[0])
 			}, writeMeetingDescription),
-		newMeetingSubcommand(flags, &cobra.Command{Use: "attendance MEETING", Short: "Print a meeting's attendance as CSV", Args: cobra.ExactArgs(1)},
-			func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Attendance, error) {
-				return client.ReadAttendance(ctx, arguments[0])
-			}, admin.WriteAttendanceCSV),
-		newMeetingSubcommand(flags, &cobra.Command{Use: "audit MEETING", Short: "List a meeting's moderation actions", Args: cobra.ExactArgs(1)},
+		attendance,
+		completeAdminCommand(flags, &cobra.Command{Use: "audit MEETING", Short: "List a meeting's moderation actions, teacher tokens and schedule changes", Args: cobra.ExactArgs(1)},
 			func(ctx context.Context, client *admin.Client, arguments []string) ([]eventlog.Event, error) {
 				return client.ReadAudit(ctx, arguments[0])
 			}, writeAuditLog),
-		newMeetingSubcommand(flags, &cobra.Command{
+		completeAdminCommand(flags, &cobra.Command{
 			Use:     "moderate MEETING ACTION [PARTICIPANT | POLICY]",
 			Short:   "Apply a teacher's action, such as mute_all, remove, lock or end",
 			Example: "  galemeet meeting moderate math-7b ban s2041\n  galemeet meeting moderate math-7b set_teacher_absence mute",
@@ -65,34 +57,6 @@ func newMeetingCommand() *cobra.Command {
 	return command
 }
 
-// newMeetingSubcommand completes command. It prints the result of run with writeText, or as JSON.
-func newMeetingSubcommand[Result any](flags *meetingFlags, command *cobra.Command,
-	run func(context.Context, *admin.Client, []string) (Result, error), writeText func(io.Writer, Result) error,
-) *cobra.Command {
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		environment, err := openOperatorEnvironment(*flags.configPath)
-		if err != nil {
-			return err
-		}
-		defer environment.Close()
-		storeClient, err := store.NewClusterClient(environment)
-		if err != nil {
-			return err
-		}
-		defer storeClient.Close()
-		rosters := rosterstore.New(storeClient, nil, rosterstore.GetOptions(environment.Config))
-		result, err := run(command.Context(), admin.NewClient(environment, rosters), arguments)
-		if err != nil {
-			return err
-		}
-		if flags.isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(result)
-		}
-		return writeText(command.OutOrStdout(), result)
-	}
-	return command
-}
-
 func moderateMeeting(ctx context.Context, client *admin.Client, arguments []string) (*signaling.Acknowledgement, error) {
 	moderate := &signaling.Moderate{Action: signaling.Action(arguments[1])}
 	if parameter := strings.Join(arguments[2:], ""); moderate.Action == signaling.ActionSetTeacherAbsence {
@@ -100,7 +64,7 @@ func moderateMeeting(ctx context.Context, client *admin.Client, arguments []stri
 	} else {
 		moderate.ParticipantID = parameter
 	}
-	return client.Moderate(ctx, operatorCallerID, arguments[0], moderate)
+	return client.Moderate(ctx, operatorCaller.ID, arguments[0], moderate)
 }
 
 func writeMeetingList(output io.Writer, meetings []admin.MeetingSummary) error {
@@ -148,9 +112,9 @@ func listSetFlags(flags ...namedFlag) string {
 
 func writeAuditLog(output io.Writer, events []eventlog.Event) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "TIME\tACTOR\tACTION\tPARTICIPANT")
+	fmt.Fprintln(table, "TIME\tACTOR\tACTION\tPARTICIPANT\tTOKEN")
 	for _, event := range events {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", event.Time.Format(time.RFC3339), event.ActorID, event.Action, cmp.Or(event.ParticipantID, "-"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", event.Time.Format(time.RFC3339), event.ActorID, event.Action, cmp.Or(event.ParticipantID, "-"), cmp.Or(event.TokenID, "-"))
 	}
 	return table.Flush()
 }

@@ -12,31 +12,32 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 )
 
-func newScheduleCommands(flags *meetingFlags) []*cobra.Command {
+func newScheduleCommands(flags *adminFlags) []*cobra.Command {
 	var schedule admin.Schedule
-	set := newMeetingSubcommand(flags, &cobra.Command{
+	set := completeAdminCommand(flags, &cobra.Command{
 		Use:     "schedule MEETING --start TIME --size COUNT --zone ZONE",
-		Short:   "Reserve capacity for a meeting ahead of its start",
+		Short:   "Reserve capacity for a lesson ahead of its start",
 		Example: "  galemeet meeting schedule assembly --start 2030-09-02T08:00:00+02:00 --size 3000 --zone north",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Schedule, error) {
 		schedule.MeetingID = arguments[0]
-		return []admin.Schedule{schedule}, client.SetSchedule(ctx, schedule)
+		return []admin.Schedule{schedule}, client.SetSchedules(ctx, operatorCaller, schedule)
 	}, writeSchedules)
-	set.Flags().TextVar(&schedule.StartTime, "start", time.Time{}, "start `TIME` in the form of RFC 3339")
-	set.Flags().Lookup("start").DefValue = ""
+	addTimeFlag(set, &schedule.StartTime, "start", "start `TIME`")
 	set.Flags().Uint32Var(&schedule.DeclaredSize, "size", 0, "expected member count")
 	set.Flags().StringVar(&schedule.Zone, "zone", "", "home zone of the meeting")
 	for _, name := range []string{"start", "size", "zone"} {
 		cobra.CheckErr(set.MarkFlagRequired(name))
 	}
-	remove := newMeetingSubcommand(flags, &cobra.Command{Use: "unschedule MEETING", Short: "Remove a meeting's schedule", Args: cobra.ExactArgs(1)},
+	remove := completeAdminCommand(flags, &cobra.Command{Use: "unschedule MEETING", Short: "Remove a meeting's schedules", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, client *admin.Client, arguments []string) (struct{}, error) {
-			return struct{}{}, client.DeleteSchedule(ctx, arguments[0])
+			return struct{}{}, client.DeleteSchedules(ctx, operatorCaller, arguments[0], schedule.StartTime)
 		}, func(io.Writer, struct{}) error { return nil })
-	list := newMeetingSubcommand(flags, &cobra.Command{Use: "schedules", Short: "List the scheduled meetings", Args: cobra.NoArgs},
+	addTimeFlag(remove, &schedule.StartTime, "start", "remove only the schedule with this start `TIME`")
+	list := completeAdminCommand(flags, &cobra.Command{Use: "schedules", Short: "List the scheduled meetings", Args: cobra.NoArgs},
 		func(ctx context.Context, client *admin.Client, _ []string) ([]admin.Schedule, error) {
-			return client.ListSchedules(ctx)
+			page, err := client.ListSchedules(ctx, admin.PageRequest{})
+			return page.Items, err
 		}, writeSchedules)
 	return []*cobra.Command{set, remove, list}
 }

@@ -1,25 +1,16 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-)
-
-const (
-	// leaderSearchTimeout outlasts an election and a leader's takeover.
-	leaderSearchTimeout       = 5 * time.Second
-	leaderSearchRetryInterval = 100 * time.Millisecond
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 )
 
 func init() { registerCommand(newStatusCommand) }
@@ -31,44 +22,18 @@ func newStatusCommand() *cobra.Command {
 	includeNodes := command.Flags().Bool("nodes", false, "list every forwarder and gateway")
 	includeMeetings := command.Flags().Bool("meetings", false, "list every meeting")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		environment, err := openOperatorEnvironment(*configPath)
-		if err != nil {
-			return err
-		}
-		defer environment.Close()
-		clusterStatus, err := getClusterStatus(command.Context(), clusterpb.NewGlobalControllerClient(environment.GlobalLeader), *includeMeetings)
-		if err != nil {
-			return err
-		}
-		if *isJSON {
-			return writeProtoJSON(command.OutOrStdout(), clusterStatus)
-		}
-		return writeStatusTables(command.OutOrStdout(), clusterStatus, *includeNodes)
+		return useAdminClient(*configPath, func(client *admin.Client) error {
+			clusterStatus, err := client.GetStatus(command.Context(), *includeMeetings)
+			if err != nil {
+				return err
+			}
+			if *isJSON {
+				return writeProtoJSON(command.OutOrStdout(), clusterStatus)
+			}
+			return writeStatusTables(command.OutOrStdout(), clusterStatus, *includeNodes)
+		})
 	}
 	return command
-}
-
-// callGlobalLeader repeats an idempotent call while no replica leads.
-func callGlobalLeader(ctx context.Context, call func(context.Context) error) error {
-	deadline := time.Now().Add(leaderSearchTimeout)
-	for {
-		err := call(ctx)
-		if err == nil {
-			return nil
-		}
-		if status.Code(err) != codes.Unavailable || time.Now().After(deadline) {
-			return fmt.Errorf("global controller: %s", status.Convert(err).Message())
-		}
-		time.Sleep(leaderSearchRetryInterval)
-	}
-}
-
-func getClusterStatus(ctx context.Context, client clusterpb.GlobalControllerClient, includeMeetings bool) (response *clusterpb.ClusterStatus, err error) {
-	err = callGlobalLeader(ctx, func(ctx context.Context) (err error) {
-		response, err = client.GetStatus(ctx, &clusterpb.GetStatusRequest{IncludeMeetings: includeMeetings})
-		return err
-	})
-	return response, err
 }
 
 func writeProtoJSON(output io.Writer, message proto.Message) error {

@@ -2,8 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -12,23 +15,27 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/web"
 )
 
 func init() { registerCommand(newTokenCommand) }
 
 type tokenFlags struct {
-	claims      auth.Claims
-	apiCallerID string
-	lifetime    time.Duration
-	gatewayURL  string
-	asJSON      bool
+	claims     auth.Claims
+	caller     auth.Caller
+	scopes     []string
+	lifetime   time.Duration
+	gatewayURL string
+	asJSON     bool
 }
 
 type tokenOutput struct {
 	Token     string    `json:"token"`
 	ExpiresAt time.Time `json:"expires_at"`
 	Link      string    `json:"link,omitempty"`
+	// TokenID is set for an API token.
+	TokenID string `json:"token_id,omitempty"`
 }
 
 func newTokenCommand() *cobra.Command {
@@ -37,7 +44,7 @@ func newTokenCommand() *cobra.Command {
 		Use:   "token",
 		Short: "Issue a token for one participant and meeting, or for the HTTP API",
 		Example: "  galemeet token --meeting math-7b --participant t104 --role teacher --name 'Math teacher'\n" +
-			"  galemeet token --api portal --lifetime 720h",
+			"  galemeet token --api portal --scope meetings --lifetime 30d",
 		Args: cobra.NoArgs,
 	}
 	configPath := addConfigFlag(command)
@@ -49,17 +56,26 @@ func newTokenCommand() *cobra.Command {
 	flags.Uint32Var(&options.claims.DeclaredSize, "size", 0, "expected member count of the meeting")
 	flags.StringVar(&options.claims.PinnedZone, "zone", "", "start the meeting only in this zone")
 	flags.BoolVar(&options.claims.Lobby, "lobby", false, "wait in the lobby until a teacher is present")
-	flags.StringVar(&options.apiCallerID, "api", "", "issue a token for the HTTP API to the caller with this `ID`")
-	flags.DurationVar(&options.lifetime, "lifetime", 2*time.Hour, "how long the token is accepted")
+	flags.StringVar(&options.caller.ID, "api", "", "issue a token for the HTTP API to the caller with this `ID`")
+	flags.StringSliceVar(&options.scopes, "scope", []string{string(auth.ScopeRead)}, "what an API token permits: any of read, meetings and fleet")
+	flags.StringVar(&options.caller.MeetingIDPrefix, "meeting-prefix", "", "restrict an API token to the meeting IDs that start with `PREFIX`")
+	addTimeFlag(command, &options.claims.NotBefore, "not-before", "accept a meeting token only from this `TIME`")
+	flags.DurationVar(&options.lifetime, "lifetime", 2*time.Hour, "how long the token is accepted, from now or from --not-before")
 	flags.StringVar(&options.gatewayURL, "link", "", "print a meeting link at the gateway with this base `URL`")
 	flags.BoolVar(&options.asJSON, "json", false, "print JSON")
 	command.MarkFlagsOneRequired("meeting", "api")
 	command.MarkFlagsRequiredTogether("meeting", "participant")
-	// An API token permits every operation, so a flag that seems to restrict it is an error.
-	for _, name := range []string{"meeting", "role", "name", "size", "zone", "lobby", "link"} {
+	// A flag that seems to restrict a token, and has no effect on its kind, is an error.
+	for _, name := range []string{"meeting", "role", "name", "size", "zone", "lobby", "link", "not-before"} {
 		command.MarkFlagsMutuallyExclusive("api", name)
 	}
+	command.MarkFlagsMutuallyExclusive("meeting", "scope")
+	command.MarkFlagsMutuallyExclusive("meeting", "meeting-prefix")
+	command.AddCommand(newRevokeCommand(configPath))
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if flags.Changed("meeting-prefix") && options.caller.MeetingIDPrefix == "" {
+			return errors.New("--meeting-prefix is empty, which would permit every meeting")
+		}
 		output, err := issueToken(*configPath, options)
 		if err != nil {
 			return err
@@ -93,9 +109,13 @@ func issueToken(configPath string, options tokenFlags) (output tokenOutput, err 
 	if err != nil {
 		return output, err
 	}
-	output.ExpiresAt = time.Now().Add(options.lifetime).UTC().Truncate(time.Second)
-	if options.apiCallerID != "" {
-		output.Token, err = keyring.IssueAPIToken(options.apiCallerID, output.ExpiresAt)
+	output.ExpiresAt = time.Unix(max(time.Now().Unix(), options.claims.NotBefore.Unix()), 0).Add(options.lifetime).UTC().Truncate(time.Second)
+	if options.caller.ID != "" {
+		for _, scope := range options.scopes {
+			options.caller.Scopes = append(options.caller.Scopes, auth.Scope(strings.TrimSpace(scope)))
+		}
+		output.Token, err = keyring.IssueAPIToken(options.caller, output.ExpiresAt)
+		output.TokenID = auth.GetTokenID(output.Token)
 		return output, err
 	}
 	options.claims.ExpiresAt = output.ExpiresAt
@@ -104,4 +124,17 @@ func issueToken(configPath string, options tokenFlags) (output tokenOutput, err 
 		output.Link = web.GetMeetingLink(strings.TrimSuffix(options.gatewayURL, "/"), output.Token)
 	}
 	return output, err
+}
+
+func newRevokeCommand(configPath *string) *cobra.Command {
+	flags := &adminFlags{configPath: configPath}
+	command := &cobra.Command{Use: "revoke (TOKEN | TOKEN_ID)", Short: "Revoke one API token on every gateway", Args: cobra.ExactArgs(1)}
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
+		tokenID, err := client.RevokeToken(ctx, operatorCaller, arguments[0])
+		return map[string]string{"token_id": tokenID}, err
+	}, func(output io.Writer, result map[string]string) error {
+		_, err := fmt.Fprintf(output, "Revoked token %s\n", result["token_id"])
+		return err
+	})
 }

@@ -27,6 +27,8 @@ type Claims struct {
 	// Name is the display name. It may be empty.
 	Name      string
 	ExpiresAt time.Time
+	// NotBefore, if set, is the time from which the token is accepted. VerifyToken does not return it.
+	NotBefore time.Time
 	// DeclaredSize is the expected member count of the meeting, or zero.
 	DeclaredSize uint32
 	// PinnedZone, if set, is the only zone in which the meeting may start.

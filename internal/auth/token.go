@@ -18,8 +18,11 @@ const (
 	maxTokenBytes = 4096
 )
 
-// ErrExpired is the error for a correctly signed token whose expiry time has passed.
-var ErrExpired = errors.New("token has expired")
+// The errors for a correctly signed token that is used outside its time.
+var (
+	ErrExpired     = errors.New("token has expired")
+	ErrNotYetValid = errors.New("token is not valid yet")
+)
 
 type payload struct {
 	jwt.RegisteredClaims
@@ -29,6 +32,9 @@ type payload struct {
 	DeclaredSize uint32         `json:"size,omitempty"`
 	PinnedZone   string         `json:"zone,omitempty"`
 	Lobby        bool           `json:"lobby,omitempty"`
+	// The remaining claims belong to API tokens.
+	Scopes          []Scope `json:"scopes,omitempty"`
+	MeetingIDPrefix string  `json:"meeting_prefix,omitempty"`
 }
 
 // IssueToken returns a signed meeting token.
@@ -36,14 +42,18 @@ func (k *Keyring) IssueToken(claims Claims) (string, error) {
 	if err := claims.Validate(); err != nil {
 		return "", err
 	}
-	return k.signPayload(meetingAudience, claims.ParticipantID, claims.ExpiresAt, &payload{
+	content := &payload{
 		MeetingID:    claims.MeetingID,
 		Role:         claims.Role,
 		Name:         claims.Name,
 		DeclaredSize: claims.DeclaredSize,
 		PinnedZone:   claims.PinnedZone,
 		Lobby:        claims.Lobby,
-	})
+	}
+	if !claims.NotBefore.IsZero() {
+		content.NotBefore = jwt.NewNumericDate(claims.NotBefore)
+	}
+	return k.signPayload(meetingAudience, claims.ParticipantID, claims.ExpiresAt, content)
 }
 
 // VerifyToken returns the claims of a meeting token. With ErrExpired it returns the
@@ -72,31 +82,11 @@ func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
 	return claims, nil
 }
 
-// IssueAPIToken returns a signed bearer token for the HTTP API. The audit log records callerID.
-func (k *Keyring) IssueAPIToken(callerID string, expiresAt time.Time) (string, error) {
-	if err := ValidateID("caller ID", callerID); err != nil {
-		return "", err
-	}
-	return k.signPayload(apiAudience, callerID, expiresAt, &payload{})
-}
-
-// VerifyAPIToken returns the caller ID of a bearer token for the HTTP API.
-func (k *Keyring) VerifyAPIToken(token string, now time.Time) (string, error) {
-	content, err := k.parsePayload(token, apiAudience, now)
-	if err != nil {
-		return "", err
-	}
-	if !now.Before(content.ExpiresAt.Time) {
-		return "", ErrExpired
-	}
-	return content.Subject, ValidateID("caller ID", content.Subject)
-}
-
 func (k *Keyring) signPayload(audience, subject string, expiresAt time.Time, content *payload) (string, error) {
 	if expiresAt.IsZero() {
 		return "", errors.New("token has no expiry time")
 	}
-	content.RegisteredClaims = jwt.RegisteredClaims{Subject: subject, Audience: jwt.ClaimStrings{audience}, ExpiresAt: jwt.NewNumericDate(expiresAt)}
+	content.Subject, content.Audience, content.ExpiresAt = subject, jwt.ClaimStrings{audience}, jwt.NewNumericDate(expiresAt)
 	keys := k.getKeys(time.Now())
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, content)
 	token.Header["kid"] = keys.signingKeyID
@@ -125,7 +115,7 @@ func (k *Keyring) parsePayload(token, audience string, now time.Time) (*payload,
 	case content.ExpiresAt == nil:
 		return nil, errors.New("token has no exp claim")
 	case content.NotBefore != nil && now.Before(content.NotBefore.Time):
-		return nil, errors.New("the time in the token's nbf claim is in the future")
+		return nil, fmt.Errorf("%w: its nbf claim is %s", ErrNotYetValid, content.NotBefore.UTC().Format(time.RFC3339))
 	}
 	return content, nil
 }

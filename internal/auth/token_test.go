@@ -56,7 +56,7 @@ func TestRejectTokenWithWrongSignatureOrAudience(t *testing.T) {
 	unsigned.Header["kid"] = "old"
 	unsignedToken, err := unsigned.SignedString(jwt.UnsafeAllowNoneSignatureType)
 	require.NoError(t, err)
-	apiToken, err := keyring.IssueAPIToken("portal", time.Now().Add(time.Hour))
+	apiToken, err := keyring.IssueAPIToken(Caller{ID: "portal"}, time.Now().Add(time.Hour))
 	require.NoError(t, err)
 	for expectedMessage, token := range map[string]string{
 		"signature is invalid": issueToken(t, createKeyring(t, "old "+strings.Repeat("03", minKeyBytes))),

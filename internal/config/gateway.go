@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// maxEventRetention keeps a read of a meeting's events, one key range per hour, within one store transaction.
-const maxEventRetention = 90 * 24 * time.Hour
+// MaxEventRetention keeps a read of a meeting's events, one key range per hour, within one store transaction.
+const MaxEventRetention = 90 * 24 * time.Hour
 
 // Gateway has the settings that all gateways share.
 type Gateway struct {
@@ -33,7 +33,7 @@ func getDefaultGateway() Gateway {
 		TLSKeyFile:         "secrets/public.key",
 		MemberTimeout:      15 * time.Second,
 		MaxConnectionCount: 50_000,
-		EventRetention:     48 * time.Hour,
+		EventRetention:     14 * 24 * time.Hour,
 	}
 }
 
@@ -45,8 +45,8 @@ func (g Gateway) validate() error {
 		return fmt.Errorf("gateway.member_timeout is %v; expected at least 1s", g.MemberTimeout)
 	case g.MaxConnectionCount < 1:
 		return fmt.Errorf("gateway.max_connection_count is %d; expected at least 1", g.MaxConnectionCount)
-	case g.EventRetention < 0 || g.EventRetention > maxEventRetention:
-		return fmt.Errorf("gateway.event_retention is %v; expected 0 to %v", g.EventRetention, maxEventRetention)
+	case g.EventRetention < 0 || g.EventRetention > MaxEventRetention:
+		return fmt.Errorf("gateway.event_retention is %v; expected 0 to %v", g.EventRetention, MaxEventRetention)
 	case (g.WebhookURL == "") != (g.WebhookSecretFile == ""):
 		return errors.New("gateway.webhook_url and gateway.webhook_secret_file must be set together")
 	case g.WebhookURL != "":

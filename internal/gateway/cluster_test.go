@@ -26,6 +26,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
@@ -44,6 +45,7 @@ const (
 type webhookReceiver struct {
 	mutex        sync.Mutex
 	requestCount int
+	isDown       bool
 	events       map[string]eventlog.Event
 }
 
@@ -55,7 +57,7 @@ func (r *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	expected := hmac.New(sha256.New, []byte(webhookSecret))
 	fmt.Fprintf(expected, "%s.%s", timestamp, body)
 	var batch struct{ Events []eventlog.Event }
-	if r.requestCount++; r.requestCount == 1 || signature != fmt.Sprintf("%x", expected.Sum(nil)) || json.Unmarshal(body, &batch) != nil {
+	if r.requestCount++; r.requestCount == 1 || r.isDown || signature != fmt.Sprintf("%x", expected.Sum(nil)) || json.Unmarshal(body, &batch) != nil {
 		writer.WriteHeader(http.StatusInternalServerError)
 		return
 	}
@@ -75,6 +77,12 @@ func (r *webhookReceiver) listEvents(meetingID string) (lines []string) {
 	return lines
 }
 
+func (r *webhookReceiver) copyEvents() map[string]eventlog.Event {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.events)
+}
+
 type testCluster struct {
 	*localcluster.Cluster
 	binary, apiToken string
@@ -82,12 +90,16 @@ type testCluster struct {
 	receiver         *webhookReceiver
 }
 
+func newHTTPClient(cluster *localcluster.Cluster) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: cluster.RootCAs}, DisableKeepAlives: true}}
+}
+
 func startCluster(t testing.TB, options localcluster.Options) *testCluster {
 	c := &testCluster{binary: clustertest.BuildBinary(t)}
 	t.Setenv("GALEMEET_TEST_BINARY", c.binary)
 	c.Cluster = clustertest.Start(t, options)
-	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.RootCAs}, DisableKeepAlives: true}}
-	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal"))
+	c.httpClient = newHTTPClient(c.Cluster)
+	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal", "--scope", "meetings,fleet"))
 	return c
 }
 
@@ -106,6 +118,8 @@ func TestServeMeetingsOnRealCluster(t *testing.T) {
 	c.receiver = receiver
 
 	t.Run("ModerateAndExportAttendance", c.testModerateAndExportAttendance)
+	t.Run("ExportAndReplayEvents", c.testExportAndReplayEvents)
+	t.Run("ScheduleInBulkAndReadPages", c.testScheduleInBulkAndReadPages)
 	t.Run("ScheduleAndDrain", c.testScheduleAndDrain)
 	t.Run("KeepRosterThroughOutageOfStoreAndOwners", c.testKeepRosterThroughOutage)
 }
@@ -163,6 +177,7 @@ func (c *testCluster) addMember(t *testing.T, gatewayIndex int, tokenRequest str
 
 func (c *testCluster) testModerateAndExportAttendance(t *testing.T) {
 	c.callAPI(t, http.StatusNotFound, http.MethodGet, "/v1/meetings/art", "")
+	c.callAPI(t, http.StatusNotFound, http.MethodGet, "/v1/meetings/art/attendance", "")
 	c.addMember(t, 0, `{"meeting_id":"art","participant_id":"teacher","role":"teacher"}`)
 	const student = `{"meeting_id":"art","participant_id":"student","name":"=1+1"}`
 	c.addMember(t, 1, student)
@@ -179,13 +194,81 @@ func (c *testCluster) testModerateAndExportAttendance(t *testing.T) {
 	c.runCommand(t, "meeting", "moderate", "art", "lock")
 
 	attendance := c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/art/attendance.csv", "")
-	require.Regexp(t, `^participant_id,.*\nteacher,,teacher,[^,]+,,,\r\nstudent,'=1\+1,student,[^,]+,[^,]+,\d+,banned\r\n$`, attendance)
+	require.Regexp(t, `^participant_id,.*\nteacher,,teacher,[^,]+,,,,\d+\r\nstudent,'=1\+1,student,[^,]+,[^,]+,\d+,banned,\d+\r\n$`, attendance)
 	require.Equal(t, attendance, c.runCommand(t, "meeting", "attendance", "art"))
-	require.Regexp(t, `api/portal +ban +student\n.*api/operator +lock`, c.runCommand(t, "meeting", "audit", "art"))
+	require.Regexp(t, `api/portal +issue_teacher_token +teacher +\w{16}\n.*api/portal +ban +student +-\n.*api/operator +lock`, c.runCommand(t, "meeting", "audit", "art"))
 
 	expectedEvents := []string{"joined teacher", "joined student", "moderated student ban", "left student banned", "moderated lock"}
 	require.Eventually(t, func() bool { return len(c.receiver.listEvents("art")) >= len(expectedEvents) }, stepTimeout, pollInterval)
 	require.Equal(t, expectedEvents, c.receiver.listEvents("art"))
+
+	lessonID := c.describeMeeting(t, "art").LessonID
+	require.Equal(t, attendance, c.callAPI(t, http.StatusOK, http.MethodGet, fmt.Sprint("/v1/meetings/art/attendance.csv?lesson_id=", lessonID), ""))
+	c.callAPI(t, http.StatusNotFound, http.MethodGet, fmt.Sprint("/v1/meetings/art/attendance?lesson_id=", lessonID+1), "")
+	c.runCommand(t, "meeting", "moderate", "art", "end")
+	require.Eventually(t, func() bool { return strings.Contains(c.runCommand(t, "status"), " 0 meetings") }, stepTimeout, pollInterval)
+	require.JSONEq(t, `{"meetings":[]}`, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings", ""))
+}
+
+func (c *testCluster) testExportAndReplayEvents(t *testing.T) {
+	require.Eventually(t, func() bool { return len(c.receiver.listEvents("art")) == 7 }, stepTimeout, pollInterval)
+	require.Eventually(t, func() bool { return c.runCommand(t, "webhook", "export") == "" }, stepTimeout, pollInterval)
+	delivered := c.receiver.copyEvents()
+	c.receiver.mutex.Lock()
+	c.receiver.isDown, c.receiver.events = true, map[string]eventlog.Event{}
+	c.receiver.mutex.Unlock()
+
+	require.Contains(t, c.runCommand(t, "webhook", "replay", "--since", time.Now().Add(-time.Hour).Format(time.RFC3339)), "7 events await")
+	require.Equal(t, 7, strings.Count(c.runCommand(t, "webhook", "export"), `"meeting_id":"art"`))
+	require.Regexp(t, `"backlog_count":7,"events":\[\{[^{]*\}\],"next_page_token":"1"`, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/webhook/backlog?limit=1", ""))
+	require.Contains(t, c.runCommand(t, "prune", "--keep", "1d"), "Deleted 0 records")
+	c.receiver.mutex.Lock()
+	c.receiver.isDown = false
+	c.receiver.mutex.Unlock()
+	require.Eventually(t, func() bool { return len(c.receiver.listEvents("art")) == 7 }, stepTimeout, pollInterval)
+	require.Equal(t, delivered, c.receiver.copyEvents())
+}
+
+func (c *testCluster) testScheduleInBulkAndReadPages(t *testing.T) {
+	const scheduleCount = admin.MaxPageSize + 200
+	startTime, schedules := time.Now().Add(24*time.Hour).UTC().Truncate(time.Second), make([]admin.Schedule, scheduleCount)
+	for index := range schedules {
+		schedules[index] = admin.Schedule{MeetingID: "daily", StartTime: startTime.Add(time.Duration(index) * time.Hour), DeclaredSize: 30, Zone: "north"}
+	}
+	schedules[0].Policy = signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true}, BannedIDs: []string{"s1"}}
+	post := func(expectedStatus int, batch []admin.Schedule) {
+		body, err := json.Marshal(map[string]any{"schedules": batch})
+		require.NoError(t, err)
+		c.callAPI(t, expectedStatus, http.MethodPost, "/v1/schedules", string(body))
+	}
+	post(http.StatusBadRequest, schedules)
+	post(http.StatusOK, schedules[:admin.MaxPageSize])
+	post(http.StatusOK, schedules[admin.MaxPageSize:])
+	for _, query := range []string{"?page_token=", "?limit=600&page_token="} {
+		var listed []admin.Schedule
+		for token := ""; len(listed) == 0 || token != ""; {
+			var page struct {
+				Schedules []admin.Schedule
+				NextToken string `json:"next_page_token"`
+			}
+			require.NoError(t, json.Unmarshal([]byte(c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/schedules"+query+token, "")), &page))
+			require.NotEmpty(t, page.Schedules)
+			listed, token = append(listed, page.Schedules...), page.NextToken
+		}
+		require.Equal(t, schedules, listed)
+	}
+	c.callAPI(t, http.StatusOK, http.MethodDelete, "/v1/schedules/daily?start_time="+startTime.In(time.FixedZone("", 7200)).Format(time.RFC3339), "")
+	require.Equal(t, scheduleCount-1, strings.Count(c.runCommand(t, "meeting", "schedules"), "daily"))
+
+	other := *c
+	other.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "school", "--meeting-prefix", "school-"))
+	require.JSONEq(t, `{"schedules":[]}`, other.callAPI(t, http.StatusOK, http.MethodGet, "/v1/schedules", ""))
+	c.runCommand(t, "token", "revoke", other.apiToken)
+	c.runCommand(t, "meeting", "unschedule", "daily")
+	other.callAPI(t, http.StatusUnauthorized, http.MethodGet, "/v1/schedules", "")
+
+	_, err := c.joinMeeting(t, 0, stepTimeout, `{"meeting_id":"daily","participant_id":"a","not_before":"`+startTime.Format(time.RFC3339)+`"}`)
+	require.ErrorContains(t, err, string(signaling.CodeTokenNotYetValid))
 }
 
 func (c *testCluster) testScheduleAndDrain(t *testing.T) {
@@ -204,6 +287,8 @@ func (c *testCluster) testScheduleAndDrain(t *testing.T) {
 	c.waitForNewOwner(t, "music", firstOwner)
 	require.Contains(t, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/status", ""), `"draining"`)
 	c.callAPI(t, http.StatusOK, http.MethodDelete, "/v1/drains/nodes/"+firstOwner, "")
+	c.runCommand(t, "drain", "--zone", "north", "--undo")
+	require.Regexp(t, `api/portal +drain_node:`+firstOwner+`.*\n.*api/portal +undrain_node.*\n.*api/operator +undrain_zone:north`, c.runCommand(t, "audit"))
 }
 
 func (c *testCluster) waitForNewOwner(t *testing.T, meetingID, previousOwner string) {

@@ -30,6 +30,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/system"
@@ -58,7 +59,8 @@ type gateway struct {
 	environment *node.Environment
 	options     Options
 	leader      clusterpb.GlobalControllerClient
-	rosters     *rosterstore.Store
+	store       *store.Client
+	revocations admin.Revocations
 	forwarders  *forwarderlink.Pool
 	metrics     *metrics
 	cluster     *clusterView
@@ -105,8 +107,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer committer.Close()
 
 	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, maxConnectionCount: limits.maxConnectionCount}
-	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(storeClient, committer, rosterstore.GetOptions(environment.Config)))
-	if g.events, err = eventlog.NewWorker(environment, g.rosters); err != nil {
+	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(storeClient, committer, eventstore.GetOptions(environment.Config)))
+	g.store = storeClient
+	if g.events, err = eventlog.NewWorker(environment, eventstore.New(storeClient)); err != nil {
 		return err
 	}
 	return g.serve(ctx, clientListener, controlListener)
@@ -117,7 +120,6 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		environment: environment,
 		options:     options,
 		leader:      clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
-		rosters:     rosters,
 		forwarders:  forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), environment.Logger),
 		metrics:     endpoint.metrics,
 		endpoint:    endpoint,
@@ -179,6 +181,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	g.workers.Go(func() { stopWork(g.cluster.membership.Run(workContext)) })
 	g.workers.Go(func() { stopWork(controlServer.Serve(controlListener)) })
 	g.workers.Go(func() { stopWork(publicServer.Serve(clientListener)) })
+	g.workers.Go(func() { stopWork(g.revocations.Follow(workContext, g.store)) })
 	g.workers.Go(func() { g.endpoint.hub.Run(workContext) })
 	g.workers.Go(func() { g.runMaintenance(workContext) })
 	g.workers.Go(func() { g.events.Run(workContext, g.cluster.isOldestGateway) })
@@ -203,7 +206,10 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(signaling.Path, g.endpoint)
-	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(g.environment.Config, g.router.keyring, g.options.PublicURL, g.leader, admin.NewClient(g.environment, g.rosters), providers))
+	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(httpapi.Services{
+		Cluster: g.environment.Config, Keyring: g.router.keyring, CheckRevocation: g.revocations.CheckToken, PublicURL: g.options.PublicURL,
+		Admin: admin.NewClient(g.environment, g.store), Providers: providers, Logger: g.environment.Logger,
+	}))
 	mux.HandleFunc("POST /check-token", g.router.checkToken)
 	mux.Handle("/", web.NewHandler())
 	return mux

@@ -22,6 +22,8 @@ func (r *router) verifyToken(token string) (auth.Claims, *signaling.Error) {
 		return claims, nil
 	case errors.Is(err, auth.ErrExpired):
 		return claims, meeting.ErrTokenExpired
+	case errors.Is(err, auth.ErrNotYetValid):
+		return claims, &signaling.Error{Code: signaling.CodeTokenNotYetValid, Message: err.Error()}
 	default:
 		return claims, &signaling.Error{Code: signaling.CodeInvalidToken, Message: err.Error()}
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	Zones     []Zone
 	// Configure, if set, adjusts the cluster file before it is written.
 	Configure func(*config.Cluster)
+	// WriteClusterFile, if set, replaces config.Cluster.Write, for a Binary that does not know every setting.
+	WriteClusterFile func(cluster *config.Cluster, path string) error
 	// PlainHTTP makes gateways serve clients without TLS.
 	PlainHTTP bool
 	// ExtraArguments, if set, returns further command-line arguments for a process.
@@ -140,11 +142,15 @@ func (c *Cluster) writeFiles() error {
 	if c.options.Configure != nil {
 		c.options.Configure(c.Config)
 	}
+	writeClusterFile := c.options.WriteClusterFile
+	if writeClusterFile == nil {
+		writeClusterFile = (*config.Cluster).Write
+	}
 	err := errors.Join(
 		c.Config.Validate(),
 		os.MkdirAll(filepath.Join(c.options.Directory, "logs"), 0o755),
 		pki.Generate(c.SecretsDirectory, gatewayHosts),
-		c.Config.Write(c.ConfigPath),
+		writeClusterFile(c.Config, c.ConfigPath),
 	)
 	if err != nil {
 		return fmt.Errorf("prepare local cluster in %s: %w", c.options.Directory, err)

@@ -9,6 +9,7 @@ import (
 
 // Key prefixes. Everything that a standby global controller mirrors is under
 // ControlPrefix, so that one watch orders it against the leader key.
+// Package eventstore has the prefixes "a/", "e/", "events/", "o/" and "q/".
 const (
 	// ControlPrefix covers the keys that only the global leader writes.
 	ControlPrefix = "c/"
@@ -41,6 +42,8 @@ const (
 	// owner gateway writes it with the roster. Placement follows it to account for
 	// joins that no load report includes yet.
 	MemberCountPrefix = "m/"
+	// RevocationPrefix holds one empty key per revoked API token, named by the token's ID.
+	RevocationPrefix = "k/"
 
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"

@@ -13,9 +13,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 )
 
 // Attendance is one session of a participant.
@@ -27,69 +26,85 @@ type Attendance struct {
 	// LeftAt and EndReason are absent while the participant is a member.
 	LeftAt    time.Time `json:"left_at,omitzero"`
 	EndReason string    `json:"end_reason,omitempty"`
+	// LessonID is absent for a session from a release without lessons.
+	LessonID int64 `json:"lesson_id,omitempty"`
+}
+
+var errUnknownMeeting = &signaling.Error{Code: CodeNotFound, Message: "the meeting or lesson is not running, and has no record within gateway.event_retention"}
+
+// meetingRecords is what the store has about one meeting ID.
+type meetingRecords struct {
+	isAssigned bool
+	// state has the present members.
+	state  roster.State
+	events []eventstore.Event
 }
 
 // ReadAttendance returns the present members of a meeting and its ended sessions within
-// the retention time, in order of joining.
-func (c *Client) ReadAttendance(ctx context.Context, meetingID string) ([]Attendance, error) {
-	members, events, err := c.readRecords(ctx, meetingID)
+// the retention time, in order of joining. A lessonID other than zero selects one lesson.
+func (c *Client) ReadAttendance(ctx context.Context, meetingID string, lessonID int64) ([]Attendance, error) {
+	records, err := c.readRecords(ctx, meetingID)
+	if err != nil {
+		return nil, err
+	}
 	sessions := []Attendance{}
 	type sessionKey struct {
 		participantID string
 		joinUnixMs    int64
 	}
 	hasEnded := map[sessionKey]bool{}
-	for _, event := range events {
+	for _, event := range records.events {
 		if event.Kind == roster.EventLeft {
 			hasEnded[sessionKey{event.ParticipantID, event.JoinUnixMs}] = true
-			sessions = append(sessions, Attendance{event.ParticipantID, event.Name, event.Role, time.UnixMilli(event.JoinUnixMs).UTC(), time.UnixMilli(event.UnixMs).UTC(), event.Detail})
+			// The two times may come from the clocks of two gateways.
+			leftAt := time.UnixMilli(max(event.UnixMs, event.JoinUnixMs)).UTC()
+			sessions = append(sessions, Attendance{event.ParticipantID, event.Name, event.Role, time.UnixMilli(event.JoinUnixMs).UTC(), leftAt, event.Detail, event.LessonID})
 		}
 	}
-	for _, member := range members {
-		if !hasEnded[sessionKey{member.ID, member.Session.JoinUnixMs}] {
-			sessions = append(sessions, Attendance{ParticipantID: member.ID, Name: member.Name, Role: member.Role, JoinedAt: time.UnixMilli(member.Session.JoinUnixMs).UTC()})
+	for _, member := range records.state.Participants {
+		if member.IsMember() && !hasEnded[sessionKey{member.ID, member.Session.JoinUnixMs}] {
+			sessions = append(sessions, Attendance{ParticipantID: member.ID, Name: member.Name, Role: member.Role, JoinedAt: time.UnixMilli(member.Session.JoinUnixMs).UTC(), LessonID: records.state.Head.Lesson.ID})
 		}
+	}
+	sessions = slices.DeleteFunc(sessions, func(session Attendance) bool { return lessonID != 0 && session.LessonID != lessonID })
+	if len(sessions) == 0 && (lessonID != 0 || !records.isAssigned) {
+		return nil, errUnknownMeeting
 	}
 	slices.SortStableFunc(sessions, func(a, b Attendance) int {
 		return cmp.Or(a.JoinedAt.Compare(b.JoinedAt), cmp.Compare(a.ParticipantID, b.ParticipantID))
 	})
-	return sessions, err
-}
-
-// ReadAudit returns a meeting's moderation actions within the retention time, in commit order.
-func (c *Client) ReadAudit(ctx context.Context, meetingID string) ([]eventlog.Event, error) {
-	_, events, err := c.readRecords(ctx, meetingID)
-	return eventlog.DescribeEvents(slices.DeleteFunc(events, func(event rosterstore.StoredEvent) bool { return event.Kind != roster.EventModerated })), err
+	return sessions, nil
 }
 
 // readRecords reads the members first, so that one who leaves meanwhile is in at least one result.
-func (c *Client) readRecords(ctx context.Context, meetingID string) (members []*roster.Participant, events []rosterstore.StoredEvent, err error) {
+func (c *Client) readRecords(ctx context.Context, meetingID string) (records meetingRecords, err error) {
 	if err := auth.ValidateID("meeting ID", meetingID); err != nil {
-		return nil, nil, RejectInput(err)
+		return records, RejectInput(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
-	defer cancel()
-	if members, err = c.rosters.ReadMembers(ctx, meetingID); err == nil {
-		events, err = c.rosters.ReadLog(ctx, meetingID, time.Now())
-	}
-	if err != nil {
-		return nil, nil, &signaling.Error{Code: signaling.CodeUnavailable, Message: err.Error()}
-	}
-	return members, events, nil
+	err = callStore(ctx, func(ctx context.Context) (err error) {
+		if records.state, records.isAssigned, err = c.rosters.ReadState(ctx, meetingID); err == nil {
+			records.events, err = c.events.ReadLog(ctx, meetingID, time.Now())
+		}
+		return err
+	})
+	return records, err
 }
 
 // WriteAttendanceCSV writes sessions in a form that is safe to open in a spreadsheet.
 func WriteAttendanceCSV(output io.Writer, sessions []Attendance) error {
-	rows := [][]string{{"participant_id", "name", "role", "joined_at", "left_at", "duration_s", "end_reason"}}
+	rows := [][]string{{"participant_id", "name", "role", "joined_at", "left_at", "duration_s", "end_reason", "lesson_id"}}
 	for _, session := range sessions {
-		var leftAt, duration string
+		var leftAt, duration, lessonID string
+		if session.LessonID != 0 {
+			lessonID = strconv.FormatInt(session.LessonID, 10)
+		}
 		if !session.LeftAt.IsZero() {
-			// The two times may come from the clocks of two gateways.
-			leftAt, duration = session.LeftAt.Format(time.RFC3339), strconv.Itoa(max(0, int(session.LeftAt.Sub(session.JoinedAt).Seconds())))
+			// The duration is the difference of the printed times.
+			leftAt, duration = session.LeftAt.Format(time.RFC3339), strconv.FormatInt(session.LeftAt.Unix()-session.JoinedAt.Unix(), 10)
 		}
 		rows = append(rows, []string{
 			escapeFormula(session.ParticipantID), escapeFormula(session.Name), string(session.Role),
-			session.JoinedAt.Format(time.RFC3339), leftAt, duration, session.EndReason,
+			session.JoinedAt.Format(time.RFC3339), leftAt, duration, session.EndReason, lessonID,
 		})
 	}
 	writer := csv.NewWriter(output)

@@ -1,5 +1,5 @@
-// Package admin performs an operator's requests about meetings, for both the HTTP API and
-// the meeting command. It runs in any process with a gateway's or an operator's certificate.
+// Package admin performs and audits an operator's requests, for both the HTTP API and the
+// commands. It runs in any process with a gateway's or an operator's certificate.
 package admin
 
 import (
@@ -20,13 +20,17 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 const (
 	// CallTimeout outlasts the failover of a gateway or of the global leader.
 	CallTimeout   = 5 * time.Second
 	retryInterval = 100 * time.Millisecond
+	// maxResponseBytes fits a page of schedules with the longest policies.
+	maxResponseBytes = 32 << 20
 
 	// CodeNotFound is the code for a meeting that is not running, or a participant who is not a member.
 	CodeNotFound signaling.ErrorCode = "not_found"
@@ -39,12 +43,17 @@ var errRetry = errors.New("the meeting's owner gateway is unreachable")
 type Client struct {
 	environment *node.Environment
 	leader      clusterpb.GlobalControllerClient
+	store       *store.Client
 	rosters     *rosterstore.Store
+	events      *eventstore.Store
 }
 
-// NewClient returns a client that reads attendance and audit events from rosters.
-func NewClient(environment *node.Environment, rosters *rosterstore.Store) *Client {
-	return &Client{environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader), rosters: rosters}
+// NewClient returns a client that reaches the store through storeClient.
+func NewClient(environment *node.Environment, storeClient *store.Client) *Client {
+	return &Client{
+		environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
+		store: storeClient, rosters: rosterstore.New(storeClient, nil, eventstore.Options{}), events: eventstore.New(storeClient),
+	}
 }
 
 // MeetingSummary is one entry of ListMeetings.
@@ -56,18 +65,23 @@ type MeetingSummary struct {
 	Forwarders   []string `json:"forwarders"`
 }
 
-// ListMeetings returns the running meetings.
-func (c *Client) ListMeetings(ctx context.Context) ([]MeetingSummary, error) {
-	clusterStatus, err := CallLeader(ctx, c.leader.GetStatus, &clusterpb.GetStatusRequest{IncludeMeetings: true})
-	summaries := make([]MeetingSummary, len(clusterStatus.GetMeetings()))
-	for index, entry := range clusterStatus.GetMeetings() {
-		assignment := entry.Assignment
-		summaries[index] = MeetingSummary{assignment.MeetingId, assignment.Zone, entry.MemberCount, assignment.Owner.GetName(), []string{}}
-		for _, assigned := range assignment.Forwarders {
-			summaries[index].Forwarders = append(summaries[index].Forwarders, assigned.Node.Name)
-		}
+// ListMeetings returns the meetings that have members, in order of their ID.
+func (c *Client) ListMeetings(ctx context.Context, request PageRequest) (Page[MeetingSummary], error) {
+	if request.Token != "" && auth.ValidateID("", request.Token) != nil {
+		return Page[MeetingSummary]{}, errInvalidPageToken
 	}
-	return summaries, err
+	return collectPage(request, func(token string, limit uint32) ([]MeetingSummary, error) {
+		response, err := callLeader(ctx, c.leader.ListMeetings, &clusterpb.ListMeetingsRequest{MeetingIdPrefix: request.MeetingIDPrefix, AfterMeetingId: token, Limit: limit})
+		summaries := make([]MeetingSummary, len(response.GetMeetings()))
+		for index, entry := range response.GetMeetings() {
+			assignment := entry.Assignment
+			summaries[index] = MeetingSummary{assignment.MeetingId, assignment.Zone, entry.MemberCount, assignment.Owner.GetName(), []string{}}
+			for _, assigned := range assignment.Forwarders {
+				summaries[index].Forwarders = append(summaries[index].Forwarders, assigned.Node.Name)
+			}
+		}
+		return summaries, err
+	}, func(summary MeetingSummary) string { return summary.ID })
 }
 
 // DescribeMeeting returns the roster, lobby and assignment of a running meeting.
@@ -116,7 +130,7 @@ func (c *Client) callOwner(ctx context.Context, meetingID string, call *meeting.
 }
 
 func (c *Client) attemptCall(ctx context.Context, request *clusterpb.MeetingCall, isWrite bool) (reply meeting.Reply, err error) {
-	resolved, err := CallLeader(ctx, c.leader.ResolveMeeting, &clusterpb.ResolveMeetingRequest{MeetingId: request.MeetingId, LookupOnly: true})
+	resolved, err := callLeader(ctx, c.leader.ResolveMeeting, &clusterpb.ResolveMeetingRequest{MeetingId: request.MeetingId, LookupOnly: true})
 	if err != nil {
 		return reply, err
 	}
@@ -142,13 +156,13 @@ func (c *Client) attemptCall(ctx context.Context, request *clusterpb.MeetingCall
 	return reply, nil
 }
 
-// CallLeader repeats an idempotent method of the global leader while no replica leads, for
+// callLeader repeats an idempotent method of the global leader while no replica leads, for
 // at most CallTimeout. Its error is a *signaling.Error.
-func CallLeader[Request, Response any](ctx context.Context, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
+func callLeader[Request, Response any](ctx context.Context, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	for {
-		response, err := method(ctx, request)
+		response, err := method(ctx, request, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 		code := signaling.CodeUnavailable
 		switch status.Code(err) {
 		case codes.OK:

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -50,12 +49,8 @@ func (w *webhook) readSecret() ([]byte, error) {
 	return secret, nil
 }
 
-func (w *webhook) postEvents(ctx context.Context, events []Event) error {
+func (w *webhook) postBody(ctx context.Context, body []byte) error {
 	secret, err := w.readSecret()
-	if err != nil {
-		return err
-	}
-	body, err := json.Marshal(map[string][]Event{"events": events})
 	if err != nil {
 		return err
 	}

@@ -11,43 +11,59 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/node"
-	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 )
 
 const (
-	// deliveryInterval is the pause after the outbox was found short. A failure doubles it up to maxRetryInterval.
-	deliveryInterval = 500 * time.Millisecond
-	maxRetryInterval = 30 * time.Second
-	// maxBatchCommitCount lets a receiver that answers in 200 ms keep up with the hourly peak.
-	maxBatchCommitCount = 500
-	stepTimeout         = 15 * time.Second
-	// Expired records are looked for every expiryInterval, and deleted one page per deletionInterval.
-	expiryInterval   = time.Minute
-	deletionInterval = time.Second
+	stepTimeout = 15 * time.Second
+	// stepInterval separates the steps that write to the store while work remains, so that few commits wait for one.
+	stepInterval = 25 * time.Millisecond
+	// maintenanceInterval separates the searches for records to archive or delete.
+	maintenanceInterval = time.Minute
+	// The outbox is read from outboxLookback before the last pass, and from its start once per
+	// outboxSweepInterval, which finds the records of a slow commit or of a gateway whose clock is behind.
+	outboxLookback      = 3 * time.Second
+	outboxSweepInterval = 10 * time.Second
+	// replayRetention is how long a delivered event can be replayed, at most.
+	replayRetention = 3 * 24 * time.Hour
+	// minBacklogRetention is how long an undelivered event is kept, at least.
+	minBacklogRetention = 14 * 24 * time.Hour
 )
+
+// step does a bounded amount of work, and returns the pause before the next call.
+type step func(context.Context) (time.Duration, error)
 
 // Worker does the background work on the events of all meetings.
 type Worker struct {
-	rosters *rosterstore.Store
-	// webhook is nil if none is configured.
-	webhook                      *webhook
-	logger                       *slog.Logger
-	deliveredCount, failureCount prometheus.Counter
+	events    *eventstore.Store
+	retention time.Duration
+	// delivery is nil if no webhook is configured.
+	delivery                   *delivery
+	logger                     *slog.Logger
+	droppedCount, failureCount prometheus.Counter
+
+	// logKey and outboxKey continue a pass. Each belongs to one step.
+	logKey, outboxKey string
+	outboxSweepTime   time.Time
 }
 
 // NewWorker fails if the configured webhook has no valid secret.
-func NewWorker(environment *node.Environment, rosters *rosterstore.Store) (*Worker, error) {
-	factory := promauto.With(environment.Metrics)
+func NewWorker(environment *node.Environment, events *eventstore.Store) (*Worker, error) {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("galemeet_gateway_", environment.Metrics))
+	settings := environment.Config.Gateway
 	w := &Worker{
-		rosters:        rosters,
-		logger:         environment.Logger,
-		deliveredCount: factory.NewCounter(prometheus.CounterOpts{Name: "galemeet_gateway_webhook_events_total", Help: "Events that the webhook's receiver confirmed."}),
-		failureCount:   factory.NewCounter(prometheus.CounterOpts{Name: "galemeet_gateway_webhook_failures_total", Help: "Failed webhook deliveries."}),
+		events:       events,
+		retention:    settings.EventRetention,
+		logger:       environment.Logger,
+		droppedCount: factory.NewCounter(prometheus.CounterOpts{Name: "webhook_dropped_events_total", Help: "Events that expired before their delivery."}),
+		failureCount: factory.NewCounter(prometheus.CounterOpts{Name: "event_maintenance_failures_total", Help: "Failed steps that read, archive, queue or delete events."}),
 	}
-	var err error
-	if settings := environment.Config.Gateway; settings.WebhookURL != "" {
-		w.webhook, err = newWebhook(settings.WebhookURL, environment.Config.ResolvePath(settings.WebhookSecretFile))
+	metrics := newDeliveryMetrics(factory)
+	if settings.WebhookURL == "" {
+		return w, nil
 	}
+	receiver, err := newWebhook(settings.WebhookURL, environment.Config.ResolvePath(settings.WebhookSecretFile))
+	w.delivery = &delivery{events: events, webhook: receiver, logger: w.logger, metrics: metrics, batchBytes: maxBatchBytes}
 	return w, err
 }
 
@@ -56,53 +72,77 @@ func NewWorker(environment *node.Environment, rosters *rosterstore.Store) (*Work
 func (w *Worker) Run(ctx context.Context, isResponsible func() bool) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	if w.webhook != nil {
-		workers.Go(func() { repeatStep(ctx, deliveryInterval, isResponsible, w.deliverBatch) })
+	for _, runStep := range []step{w.archiveLog, w.deleteArchive, w.queueOutbox, w.expireQueue} {
+		workers.Go(func() { w.repeatStep(ctx, isResponsible, runStep, func() {}) })
 	}
-	repeatStep(ctx, expiryInterval, isResponsible, w.deleteExpired)
+	if w.delivery != nil {
+		workers.Go(func() { w.repeatStep(ctx, isResponsible, w.delivery.deliverBatch, w.delivery.metrics.clearBacklog) })
+	}
 }
 
-// repeatStep calls runStep, which gets the pause before it and returns the pause after it.
-func repeatStep(ctx context.Context, pause time.Duration, isResponsible func() bool, runStep func(context.Context, time.Duration) time.Duration) {
-	idlePause := pause
-	for clock.Sleep(ctx, pause) {
+// repeatStep calls handleIdleness in place of runStep while another gateway is responsible.
+func (w *Worker) repeatStep(ctx context.Context, isResponsible func() bool, runStep step, handleIdleness func()) {
+	for pause := deliveryInterval; clock.Sleep(ctx, pause); {
 		if !isResponsible() {
-			pause = idlePause
+			handleIdleness()
+			pause = deliveryInterval
 			continue
 		}
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-		pause = runStep(stepContext, pause)
+		var err error
+		if pause, err = runStep(stepContext); err != nil && ctx.Err() == nil {
+			w.failureCount.Inc()
+			w.logger.Warn("event maintenance failed", "error", err)
+		}
 		cancel()
 	}
 }
 
-func (w *Worker) deliverBatch(ctx context.Context, lastPause time.Duration) time.Duration {
-	events, keys, err := w.rosters.ReadOutbox(ctx, maxBatchCommitCount)
-	if err == nil && len(keys) > 0 {
-		if err = w.webhook.postEvents(ctx, DescribeEvents(events)); err == nil {
-			w.deliveredCount.Add(float64(len(events)))
-			err = w.rosters.ConfirmOutbox(ctx, keys)
-		}
+func selectPause(hasMoreWork bool) time.Duration {
+	if hasMoreWork {
+		return stepInterval
 	}
-	switch {
-	case err != nil:
-		w.failureCount.Inc()
-		w.logger.Warn("webhook delivery failed", "error", err)
-		return min(max(2*lastPause, deliveryInterval), maxRetryInterval)
-	case len(keys) == maxBatchCommitCount:
-		return 0
-	default:
-		return deliveryInterval
-	}
+	return maintenanceInterval
 }
 
-func (w *Worker) deleteExpired(ctx context.Context, _ time.Duration) time.Duration {
-	deletedCount, err := w.rosters.DeleteExpired(ctx, time.Now())
-	if err != nil {
-		w.logger.Warn("cannot delete expired events", "error", err)
+func (w *Worker) archiveLog(ctx context.Context) (_ time.Duration, err error) {
+	now := time.Now()
+	if w.logKey, err = w.events.ArchiveLog(ctx, w.logKey, now.Add(-w.retention), now); err != nil {
+		w.logKey = ""
 	}
-	if deletedCount > 0 {
-		return deletionInterval
+	return selectPause(w.logKey != ""), err
+}
+
+func (w *Worker) deleteArchive(ctx context.Context) (time.Duration, error) {
+	// A day's records expire together. The delay keeps that away from the top of an hour.
+	deletedCount, err := w.events.DeleteArchive(ctx, time.Now().Add(-w.retention-20*time.Minute))
+	return selectPause(deletedCount > 0), err
+}
+
+func (w *Worker) queueOutbox(ctx context.Context) (time.Duration, error) {
+	now := time.Now()
+	nextKey, err := w.events.QueueOutbox(ctx, w.outboxKey)
+	switch {
+	case err == nil && nextKey != "":
+		w.outboxKey = nextKey
+		return stepInterval, nil
+	case err != nil || now.Sub(w.outboxSweepTime).Abs() >= outboxSweepInterval:
+		w.outboxKey, w.outboxSweepTime = "", now
+	default:
+		w.outboxKey = eventstore.GetOutboxTimePrefix(now.Add(-outboxLookback))
 	}
-	return expiryInterval
+	if w.delivery == nil {
+		return maintenanceInterval, err
+	}
+	return deliveryInterval, err
+}
+
+func (w *Worker) expireQueue(ctx context.Context) (time.Duration, error) {
+	now := time.Now()
+	isDeleted, droppedCount, err := w.events.ExpireQueue(ctx, now.Add(-min(w.retention, replayRetention)), now.Add(-max(w.retention, minBacklogRetention)))
+	if err == nil && droppedCount > 0 {
+		w.droppedCount.Add(float64(droppedCount))
+		w.logger.Error("events expired before the webhook's receiver confirmed them", "event_count", droppedCount)
+	}
+	return selectPause(isDeleted), err
 }

@@ -8,16 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api"
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
@@ -30,6 +29,8 @@ const (
 	PathPrefix = "/v1/"
 
 	maxBodyBytes = 64 << 10
+	// maxBulkBodyBytes fits admin.MaxPageSize schedules with short policies.
+	maxBulkBodyBytes = 1 << 20
 	// maxConcurrentRequestCount keeps the API from taking the capacity that joins need.
 	maxConcurrentRequestCount = 128
 	// minCompressedBytes spares small responses the compressor's allocation.
@@ -45,24 +46,38 @@ var statusCodes = map[signaling.ErrorCode]int{
 	signaling.CodeOutcomeUnknown: http.StatusGatewayTimeout,
 }
 
+// Services is what the API uses of its gateway.
+type Services struct {
+	Cluster *config.Cluster
+	Keyring *auth.Keyring
+	// CheckRevocation is admin.Revocations.CheckToken.
+	CheckRevocation func(tokenID string) error
+	// PublicURL starts every meeting link.
+	PublicURL string
+	Admin     *admin.Client
+	Providers *providerexchange.Monitor
+	Logger    *slog.Logger
+}
+
 type handler struct {
-	cluster   *config.Cluster
-	keyring   *auth.Keyring
-	publicURL string
-	leader    clusterpb.GlobalControllerClient
-	meetings  *admin.Client
-	providers *providerexchange.Monitor
-	requests  chan struct{}
+	Services
+	requests chan struct{}
 }
 
 // apiRequest is an authenticated request.
 type apiRequest struct {
 	*http.Request
-	callerID string
+	caller *auth.Caller
+	// meetingID is the one in the path. An operation may set it to the one in its body, for the log.
+	meetingID string
 }
 
-// An operation returns a document, a protobuf message or a value for encoding/json.
-type operation func(*apiRequest) (any, error)
+type operation struct {
+	// scope permits the operation. auth.ScopeRead also does if it changes nothing.
+	scope auth.Scope
+	// run returns a document, a protobuf message or a value for encoding/json.
+	run func(*apiRequest) (any, error)
+}
 
 // document is a response that is not JSON.
 type document struct {
@@ -70,13 +85,13 @@ type document struct {
 	content     []byte
 }
 
-// NewHandler returns the handler for the paths below PathPrefix. Meeting links start with publicURL.
-func NewHandler(cluster *config.Cluster, keyring *auth.Keyring, publicURL string, leader clusterpb.GlobalControllerClient, meetings *admin.Client, providers *providerexchange.Monitor) http.Handler {
-	h := &handler{cluster, keyring, publicURL, leader, meetings, providers, make(chan struct{}, maxConcurrentRequestCount)}
+// NewHandler returns the handler for the paths below PathPrefix.
+func NewHandler(services Services) http.Handler {
+	h := &handler{services, make(chan struct{}, maxConcurrentRequestCount)}
 	mux := http.NewServeMux()
-	for pattern, run := range h.listOperations() {
+	for pattern, selected := range h.listOperations() {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			result, err := h.runOperation(run, request)
+			result, err := h.runOperation(selected, request)
 			writeResponse(writer, request, result, err)
 		})
 	}
@@ -89,29 +104,30 @@ func NewHandler(cluster *config.Cluster, keyring *auth.Keyring, publicURL string
 	return mux
 }
 
-func (h *handler) runOperation(run operation, request *http.Request) (any, error) {
-	token, hasToken := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
-	callerID, err := h.keyring.VerifyAPIToken(token, time.Now())
-	switch {
-	case !hasToken:
-		return nil, &signaling.Error{Code: signaling.CodeInvalidToken, Message: "the Authorization header must be Bearer and a token from galemeet token --api"}
-	case errors.Is(err, auth.ErrExpired):
-		return nil, &signaling.Error{Code: signaling.CodeTokenExpired, Message: err.Error()}
-	case err != nil:
-		return nil, &signaling.Error{Code: signaling.CodeInvalidToken, Message: err.Error()}
+func (h *handler) runOperation(selected operation, httpRequest *http.Request) (_ any, err error) {
+	caller, err := h.authenticate(httpRequest)
+	request := &apiRequest{httpRequest, caller, httpRequest.PathValue("meeting_id")}
+	if caller != nil && request.isChange() {
+		defer func() { h.logChange(request, err) }()
+	}
+	if err == nil {
+		err = request.authorize(selected.scope)
+	}
+	if err != nil {
+		return nil, err
 	}
 	select {
 	case h.requests <- struct{}{}:
 		defer func() { <-h.requests }()
-		return run(&apiRequest{request, callerID})
+		return selected.run(request)
 	default:
 		return nil, &signaling.Error{Code: signaling.CodeOverloaded, Message: fmt.Sprintf("the gateway serves at most %d API requests at once", maxConcurrentRequestCount)}
 	}
 }
 
-// decodeBody reads one JSON object into target. An unknown field is an error.
-func (r *apiRequest) decodeBody(target any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBodyBytes))
+// decodeBody reads one JSON object of at most maxBytes into target. An unknown field is an error.
+func (r *apiRequest) decodeBody(target any, maxBytes int64) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBytes))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(target)
 	if err == nil {
@@ -141,6 +157,12 @@ func encodeResult(result any) (document, error) {
 	return document{"application/json", append(content, '\n')}, err
 }
 
+func convertError(err error) *signaling.Error {
+	refusal := &signaling.Error{Code: signaling.CodeUnavailable, Message: err.Error()}
+	errors.As(err, &refusal)
+	return refusal
+}
+
 func writeResponse(writer http.ResponseWriter, request *http.Request, result any, err error) {
 	header, statusCode := writer.Header(), http.StatusOK
 	var response document
@@ -148,8 +170,7 @@ func writeResponse(writer http.ResponseWriter, request *http.Request, result any
 		response, err = encodeResult(result)
 	}
 	if err != nil {
-		refusal := &signaling.Error{Code: signaling.CodeUnavailable, Message: err.Error()}
-		errors.As(err, &refusal)
+		refusal := convertError(err)
 		if statusCode = cmp.Or(statusCodes[refusal.Code], http.StatusServiceUnavailable); statusCode >= http.StatusInternalServerError {
 			header.Set("Retry-After", strconv.Itoa(int(refusal.RetryAfterMs/1000)+1))
 		} else if statusCode == http.StatusUnauthorized {

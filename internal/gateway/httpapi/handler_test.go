@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"encoding/json"
+	"errors"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,15 +23,39 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
-// newTestHandler has no cluster behind it, so only requests that end before they reach one may be sent.
-func newTestHandler(t testing.TB) (http.Handler, *auth.Keyring) {
+// testServer has a store but no global leader, so only requests that need none may be sent.
+type testServer struct {
+	http.Handler
+	keyring *auth.Keyring
+	log     *strings.Builder
+}
+
+func startTestServer(t testing.TB) testServer {
 	path := filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, os.WriteFile(path, []byte("key "+strings.Repeat("ab", 32)), 0o600))
 	keyring, err := auth.LoadKeyring(path)
 	require.NoError(t, err)
-	return NewHandler(config.NewCluster(), keyring, "https://meet.example", nil, nil, nil), keyring
+	client, revocations, log := storetest.StartMember(t).GetClient(), &admin.Revocations{}, &strings.Builder{}
+	require.Error(t, revocations.CheckToken("any"), "no token is accepted before the revocations are known")
+	var follower sync.WaitGroup
+	t.Cleanup(follower.Wait)
+	follower.Go(func() { _ = revocations.Follow(t.Context(), client) })
+	require.Eventually(t, func() bool { return revocations.CheckToken("any") == nil }, time.Minute, time.Millisecond)
+	return testServer{NewHandler(Services{
+		Cluster: config.NewCluster(), Keyring: keyring, CheckRevocation: revocations.CheckToken, PublicURL: "https://meet.example",
+		Admin: admin.NewClient(&node.Environment{}, client), Logger: slog.New(slog.NewTextHandler(log, nil)),
+	}), keyring, log}
+}
+
+func (s testServer) issueAPIToken(t testing.TB, caller auth.Caller) string {
+	token, err := s.keyring.IssueAPIToken(caller, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	return token
 }
 
 func sendRequest(handler http.Handler, pattern, token, body string) *httptest.ResponseRecorder {
@@ -54,8 +81,9 @@ func TestOpenAPIDescribesExactlyTheServedOperations(t *testing.T) {
 }
 
 func TestEveryOperationRequiresValidAPIToken(t *testing.T) {
-	server, keyring := newTestHandler(t)
-	expiredToken, err := keyring.IssueAPIToken("portal", time.Now().Add(-time.Second))
+	server := startTestServer(t)
+	keyring := server.keyring
+	expiredToken, err := keyring.IssueAPIToken(auth.Caller{ID: "portal"}, time.Now().Add(-time.Second))
 	require.NoError(t, err)
 	teacherToken, err := keyring.IssueToken(auth.Claims{ParticipantID: "t", MeetingID: "m", Role: signaling.RoleTeacher, ExpiresAt: time.Now().Add(time.Hour)})
 	require.NoError(t, err)
@@ -68,9 +96,9 @@ func TestEveryOperationRequiresValidAPIToken(t *testing.T) {
 }
 
 func TestIssueTokenValidatesItsBody(t *testing.T) {
-	server, keyring := newTestHandler(t)
-	apiToken, err := keyring.IssueAPIToken("portal", time.Now().Add(time.Hour))
-	require.NoError(t, err)
+	server := startTestServer(t)
+	keyring := server.keyring
+	apiToken := server.issueAPIToken(t, auth.Caller{ID: "portal", Scopes: []auth.Scope{auth.ScopeMeetings}})
 	const valid = `{"meeting_id":"m","participant_id":"p"`
 	for body, expectedMessage := range map[string]string{
 		valid:                           "unexpected EOF",
@@ -93,12 +121,19 @@ func TestIssueTokenValidatesItsBody(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, auth.Claims{ParticipantID: "p", MeetingID: "m", Role: signaling.RoleStudent, Lobby: true, ExpiresAt: claims.ExpiresAt}, claims)
 	require.Equal(t, "https://meet.example/#token="+issued.Token, issued.Link)
+
+	tomorrow := time.Now().Add(24 * time.Hour).Truncate(time.Second)
+	require.NoError(t, json.Unmarshal(sendRequest(server, "POST /v1/tokens", apiToken, valid+`,"not_before":"`+tomorrow.Format(time.RFC3339)+`"}`).Body.Bytes(), &issued))
+	for offset, expectedError := range map[time.Duration]error{-time.Second: auth.ErrNotYetValid, 0: nil, 2 * time.Hour: auth.ErrExpired} {
+		_, err = keyring.VerifyToken(issued.Token, tomorrow.Add(offset))
+		require.ErrorIs(t, err, expectedError)
+	}
 }
 
 func FuzzIssueToken(f *testing.F) {
-	server, keyring := newTestHandler(f)
-	apiToken, err := keyring.IssueAPIToken("portal", time.Now().Add(time.Hour))
-	require.NoError(f, err)
+	server := startTestServer(f)
+	keyring := server.keyring
+	apiToken := server.issueAPIToken(f, auth.Caller{ID: "portal", Scopes: []auth.Scope{auth.ScopeMeetings}})
 	f.Add(`{"meeting_id":"m","participant_id":"p","name":"A","role":"teacher","lifetime_s":3600,"lobby":true}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		response := sendRequest(server, "POST /v1/tokens", apiToken, body)
@@ -107,7 +142,7 @@ func FuzzIssueToken(f *testing.F) {
 		}
 		var issued struct{ Token string }
 		require.NoError(t, json.Unmarshal(response.Body.Bytes(), &issued))
-		if _, err := keyring.VerifyToken(issued.Token, time.Now()); err != nil {
+		if _, err := keyring.VerifyToken(issued.Token, time.Now()); err != nil && !errors.Is(err, auth.ErrNotYetValid) {
 			require.ErrorIs(t, err, auth.ErrExpired)
 		}
 	})

@@ -3,11 +3,10 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
@@ -16,37 +15,43 @@ import (
 
 const (
 	defaultTokenLifetimeSeconds = 2 * 60 * 60
-	// maxTokenLifetimeSeconds is a week. Only a key rotation revokes a token.
+	// maxTokenLifetimeSeconds is a week. Only a key rotation revokes a meeting token.
 	maxTokenLifetimeSeconds = 7 * 24 * 60 * 60
+	// maxTokenDelay bounds not_before to a school year.
+	maxTokenDelay = 366 * 24 * time.Hour
 )
 
 // listOperations returns the authenticated operations by their http.ServeMux patterns.
 func (h *handler) listOperations() map[string]operation {
+	const meetings, fleet = auth.ScopeMeetings, auth.ScopeFleet
 	return map[string]operation{
-		"POST /v1/tokens": h.issueToken,
+		"POST /v1/tokens": {meetings, h.issueToken},
 
-		"GET /v1/meetings":              h.listMeetings,
-		"GET /v1/meetings/{meeting_id}": h.describeMeeting,
-		"GET /v1/meetings/{meeting_id}/participants/{participant_id}": h.describeParticipant,
-		"POST /v1/meetings/{meeting_id}/moderation":                   h.moderateMeeting,
-		"GET /v1/meetings/{meeting_id}/attendance":                    h.readAttendance,
-		"GET /v1/meetings/{meeting_id}/attendance.csv":                h.exportAttendance,
-		"GET /v1/meetings/{meeting_id}/audit":                         h.readAudit,
+		"GET /v1/meetings":              {meetings, h.listMeetings},
+		"GET /v1/meetings/{meeting_id}": {meetings, h.describeMeeting},
+		"GET /v1/meetings/{meeting_id}/participants/{participant_id}": {meetings, h.describeParticipant},
+		"POST /v1/meetings/{meeting_id}/moderation":                   {meetings, h.moderateMeeting},
+		"GET /v1/meetings/{meeting_id}/attendance":                    {meetings, h.listAttendance},
+		"GET /v1/meetings/{meeting_id}/attendance.csv":                {meetings, h.exportAttendance},
+		"GET /v1/meetings/{meeting_id}/audit":                         {meetings, h.readAudit},
 
-		"GET /v1/schedules":                 h.listSchedules,
-		"PUT /v1/schedules/{meeting_id}":    h.setSchedule,
-		"DELETE /v1/schedules/{meeting_id}": h.deleteSchedule,
+		"GET /v1/schedules":                 {meetings, h.listSchedules},
+		"POST /v1/schedules":                {meetings, h.setSchedules},
+		"PUT /v1/schedules/{meeting_id}":    {meetings, h.setSchedule},
+		"DELETE /v1/schedules/{meeting_id}": {meetings, h.deleteSchedules},
 
-		"GET /v1/status":                 h.getStatus,
-		"GET /v1/provider-groups":        h.listProviderGroups,
-		"PUT /v1/drains/nodes/{node}":    h.setDrain,
-		"DELETE /v1/drains/nodes/{node}": h.setDrain,
-		"PUT /v1/drains/zones/{zone}":    h.setDrain,
-		"DELETE /v1/drains/zones/{zone}": h.setDrain,
+		"GET /v1/status":                 {fleet, h.getStatus},
+		"GET /v1/provider-groups":        {fleet, h.listProviderGroups},
+		"PUT /v1/drains/nodes/{node}":    {fleet, h.setDrain},
+		"DELETE /v1/drains/nodes/{node}": {fleet, h.setDrain},
+		"PUT /v1/drains/zones/{zone}":    {fleet, h.setDrain},
+		"DELETE /v1/drains/zones/{zone}": {fleet, h.setDrain},
+		"GET /v1/audit":                  {fleet, h.readFleetAudit},
+		"PUT /v1/revocations/{token_id}": {fleet, h.revokeToken},
+		"GET /v1/webhook/backlog":        {fleet, h.listBacklog},
+		"POST /v1/webhook/replay":        {fleet, h.replayEvents},
 	}
 }
-
-func (r *apiRequest) getMeetingID() string { return r.PathValue("meeting_id") }
 
 type tokenRequest struct {
 	MeetingID       string         `json:"meeting_id"`
@@ -57,26 +62,35 @@ type tokenRequest struct {
 	DeclaredSize    uint32         `json:"declared_size"`
 	Zone            string         `json:"zone"`
 	Lobby           bool           `json:"lobby"`
+	NotBefore       time.Time      `json:"not_before"`
 }
 
 func (h *handler) issueToken(request *apiRequest) (any, error) {
 	var body tokenRequest
-	if err := request.decodeBody(&body); err != nil {
+	if err := request.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
+	}
+	request.meetingID = body.MeetingID
+	if err := request.authorizeMeeting(body.MeetingID); err != nil {
+		return nil, err
+	}
+	if time.Until(body.NotBefore) > maxTokenDelay {
+		return nil, admin.RejectInput(errors.New("not_before is more than a year ahead"))
 	}
 	if body.LifetimeSeconds > maxTokenLifetimeSeconds {
 		return nil, admin.RejectInput(fmt.Errorf("lifetime_s is %d; the limit is %d", body.LifetimeSeconds, maxTokenLifetimeSeconds))
 	}
-	if body.Zone != "" && h.cluster.FindZone(body.Zone) == nil {
+	if body.Zone != "" && h.Cluster.FindZone(body.Zone) == nil {
 		return nil, admin.RejectInput(fmt.Errorf("zone %.40q is not in the cluster file", body.Zone))
 	}
-	expiresAt := time.Unix(time.Now().Unix()+int64(cmp.Or(body.LifetimeSeconds, defaultTokenLifetimeSeconds)), 0).UTC()
-	token, err := h.keyring.IssueToken(auth.Claims{
+	expiresAt := time.Unix(max(time.Now().Unix(), body.NotBefore.Unix())+int64(cmp.Or(body.LifetimeSeconds, defaultTokenLifetimeSeconds)), 0).UTC()
+	token, err := h.Keyring.IssueToken(auth.Claims{
 		ParticipantID: body.ParticipantID,
 		MeetingID:     body.MeetingID,
 		Role:          cmp.Or(body.Role, signaling.RoleStudent),
 		Name:          body.Name,
 		ExpiresAt:     expiresAt,
+		NotBefore:     body.NotBefore,
 		DeclaredSize:  body.DeclaredSize,
 		PinnedZone:    body.Zone,
 		Lobby:         body.Lobby,
@@ -84,37 +98,56 @@ func (h *handler) issueToken(request *apiRequest) (any, error) {
 	if err != nil {
 		return nil, admin.RejectInput(err)
 	}
-	return map[string]any{"token": token, "expires_at": expiresAt, "link": web.GetMeetingLink(h.publicURL, token)}, nil
+	// Other tokens are as many as joins, and a write for each would double the store's load. The log names their caller.
+	if body.Role == signaling.RoleTeacher {
+		change := admin.Change{MeetingID: body.MeetingID, Action: "issue_teacher_token", ParticipantID: body.ParticipantID}
+		if err := h.Admin.RecordChanges(request.Context(), request.caller, change); err != nil {
+			return nil, err
+		}
+	}
+	return map[string]any{"token": token, "expires_at": expiresAt, "link": web.GetMeetingLink(h.PublicURL, token)}, nil
 }
 
 func (h *handler) listMeetings(request *apiRequest) (any, error) {
-	meetings, err := h.meetings.ListMeetings(request.Context())
-	return map[string]any{"meetings": meetings}, err
+	selection, err := request.parsePageRequest()
+	if err != nil {
+		return nil, err
+	}
+	page, err := h.Admin.ListMeetings(request.Context(), selection)
+	return describePage("meetings", page), err
 }
 
 func (h *handler) describeMeeting(request *apiRequest) (any, error) {
-	return h.meetings.DescribeMeeting(request.Context(), request.callerID, request.getMeetingID())
+	return h.Admin.DescribeMeeting(request.Context(), request.caller.ID, request.meetingID)
 }
 
 func (h *handler) describeParticipant(request *apiRequest) (any, error) {
-	return h.meetings.DescribeParticipant(request.Context(), request.callerID, request.getMeetingID(), request.PathValue("participant_id"))
+	return h.Admin.DescribeParticipant(request.Context(), request.caller.ID, request.meetingID, request.PathValue("participant_id"))
 }
 
 func (h *handler) moderateMeeting(request *apiRequest) (any, error) {
 	var moderate signaling.Moderate
-	if err := request.decodeBody(&moderate); err != nil {
+	if err := request.decodeBody(&moderate, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	return h.meetings.Moderate(request.Context(), request.callerID, request.getMeetingID(), &moderate)
+	return h.Admin.Moderate(request.Context(), request.caller.ID, request.meetingID, &moderate)
 }
 
-func (h *handler) readAttendance(request *apiRequest) (any, error) {
-	sessions, err := h.meetings.ReadAttendance(request.Context(), request.getMeetingID())
+func (h *handler) readAttendance(request *apiRequest) ([]admin.Attendance, error) {
+	lessonID, err := request.parseLessonID()
+	if err != nil {
+		return nil, err
+	}
+	return h.Admin.ReadAttendance(request.Context(), request.meetingID, lessonID)
+}
+
+func (h *handler) listAttendance(request *apiRequest) (any, error) {
+	sessions, err := h.readAttendance(request)
 	return map[string]any{"sessions": sessions}, err
 }
 
 func (h *handler) exportAttendance(request *apiRequest) (any, error) {
-	sessions, err := h.meetings.ReadAttendance(request.Context(), request.getMeetingID())
+	sessions, err := h.readAttendance(request)
 	if err != nil {
 		return nil, err
 	}
@@ -124,38 +157,47 @@ func (h *handler) exportAttendance(request *apiRequest) (any, error) {
 }
 
 func (h *handler) readAudit(request *apiRequest) (any, error) {
-	events, err := h.meetings.ReadAudit(request.Context(), request.getMeetingID())
+	events, err := h.Admin.ReadAudit(request.Context(), request.meetingID)
 	return map[string]any{"events": events}, err
 }
 
 func (h *handler) listSchedules(request *apiRequest) (any, error) {
-	schedules, err := h.meetings.ListSchedules(request.Context())
-	return map[string]any{"schedules": schedules}, err
+	selection, err := request.parsePageRequest()
+	if err != nil {
+		return nil, err
+	}
+	page, err := h.Admin.ListSchedules(request.Context(), selection)
+	return describePage("schedules", page), err
+}
+
+func (h *handler) setSchedules(request *apiRequest) (any, error) {
+	var body struct {
+		Schedules []admin.Schedule `json:"schedules"`
+	}
+	if err := request.decodeBody(&body, maxBulkBodyBytes); err != nil {
+		return nil, err
+	}
+	for _, schedule := range body.Schedules {
+		if err := request.authorizeMeeting(schedule.MeetingID); err != nil {
+			return nil, err
+		}
+	}
+	return map[string]int{"stored_count": len(body.Schedules)}, h.Admin.SetSchedules(request.Context(), request.caller, body.Schedules...)
 }
 
 func (h *handler) setSchedule(request *apiRequest) (any, error) {
 	var schedule admin.Schedule
-	if err := request.decodeBody(&schedule); err != nil {
+	if err := request.decodeBody(&schedule, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	schedule.MeetingID = request.getMeetingID()
-	return schedule, h.meetings.SetSchedule(request.Context(), schedule)
+	schedule.MeetingID = request.meetingID
+	return schedule, h.Admin.SetSchedules(request.Context(), request.caller, schedule)
 }
 
-func (h *handler) deleteSchedule(request *apiRequest) (any, error) {
-	return struct{}{}, h.meetings.DeleteSchedule(request.Context(), request.getMeetingID())
-}
-
-func (h *handler) getStatus(request *apiRequest) (any, error) {
-	return admin.CallLeader(request.Context(), h.leader.GetStatus, &clusterpb.GetStatusRequest{})
-}
-
-func (h *handler) listProviderGroups(request *apiRequest) (any, error) {
-	groups, err := h.providers.ListGroups(request.Context())
-	return map[string]any{"groups": groups}, err
-}
-
-func (h *handler) setDrain(request *apiRequest) (any, error) {
-	target := &clusterpb.DrainTarget{NodeName: request.PathValue("node"), Zone: request.PathValue("zone")}
-	return admin.CallLeader(request.Context(), h.leader.SetDrain, &clusterpb.SetDrainRequest{Target: target, Draining: request.Method == http.MethodPut})
+func (h *handler) deleteSchedules(request *apiRequest) (any, error) {
+	startTime, err := request.parseStartTime()
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, h.Admin.DeleteSchedules(request.Context(), request.caller, request.meetingID, startTime)
 }

@@ -36,11 +36,13 @@ func BuildVersion(t testing.TB, version string) string {
 }
 
 // Start runs a cluster until the test ends, and fails the test if a node exits by itself.
-// It fills in options.Binary and options.Directory. Without zones, the cluster has one
+// It fills in options.Directory and an empty options.Binary. Without zones, the cluster has one
 // with two forwarders and two gateways.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	options.Binary = BuildBinary(t)
+	if options.Binary == "" {
+		options.Binary = BuildBinary(t)
+	}
 	options.Directory = t.TempDir()
 	if options.Zones == nil {
 		options.Zones = []localcluster.Zone{{Name: "north", ForwarderCount: 2, GatewayCount: 2}}

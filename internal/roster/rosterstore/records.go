@@ -131,29 +131,3 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		EndReason:          roster.EndReason(record.GetEndReason()),
 	}
 }
-
-func convertEvent(event roster.Event) *clusterpb.RosterEventsRecord_Event {
-	return &clusterpb.RosterEventsRecord_Event{
-		Kind:          string(event.Kind),
-		UnixMs:        event.UnixMs,
-		ParticipantId: event.ParticipantID,
-		Name:          event.Name,
-		Role:          string(event.Role),
-		JoinUnixMs:    event.JoinUnixMs,
-		Detail:        event.Detail,
-		ActorId:       event.ActorID,
-	}
-}
-
-func restoreEvent(record *clusterpb.RosterEventsRecord_Event) roster.Event {
-	return roster.Event{
-		Kind:          roster.EventKind(record.Kind),
-		UnixMs:        record.UnixMs,
-		ParticipantID: record.ParticipantId,
-		Name:          record.Name,
-		Role:          signaling.Role(record.Role),
-		JoinUnixMs:    record.JoinUnixMs,
-		Detail:        record.Detail,
-		ActorID:       record.ActorId,
-	}
-}

@@ -1,4 +1,4 @@
-// Package rosterstore keeps rosters, and their attendance and audit events, in the store.
+// Package rosterstore keeps rosters in the store, and writes their events (package eventstore) with them.
 //
 // A roster is one record per participant and a head record. Every commit also writes
 // the meeting's member count key, whose store version is therefore the roster version.
@@ -15,18 +15,18 @@
 package rosterstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -39,29 +39,16 @@ const (
 // ErrOwnerChanged means that the caller's owner epoch is no longer the meeting's.
 var ErrOwnerChanged = errors.New("the meeting has another owner epoch")
 
-// Options selects the events that are written with the roster changes.
-type Options struct {
-	// Retention is how long the event log keeps an event. Zero turns the log off.
-	Retention time.Duration
-	// HasOutbox queues every event for a webhook.
-	HasOutbox bool
-}
-
-// GetOptions returns the options that a cluster file selects.
-func GetOptions(cluster *config.Cluster) Options {
-	return Options{Retention: cluster.Gateway.EventRetention, HasOutbox: cluster.Gateway.WebhookURL != ""}
-}
-
 // Store reads and writes rosters. It is safe for concurrent use.
 type Store struct {
 	client    *store.Client
 	committer *store.Committer
-	options   Options
+	options   eventstore.Options
 }
 
 // New returns a Store whose transactions share the groups of committer, which
 // may be nil for a caller that uses only the Read methods.
-func New(client *store.Client, committer *store.Committer, options Options) *Store {
+func New(client *store.Client, committer *store.Committer, options eventstore.Options) *Store {
 	return &Store{client: client, committer: committer, options: options}
 }
 
@@ -72,10 +59,7 @@ func (s *Store) Load(meetingID string, ownerEpoch uint64, handleResult func(rost
 		ConflictKey:   meetingID,
 		Guards:        store.GuardOwner(meetingID, ownerEpoch),
 		RaisesBarrier: true,
-		Operations: []clientv3.Op{
-			clientv3.OpGet(store.GetMemberCountKey(meetingID)),
-			clientv3.OpGet(store.GetRosterPrefix(meetingID), clientv3.WithPrefix()),
-		},
+		Operations:    listStateReads(meetingID),
 	}, func(result store.Result, err error) {
 		switch {
 		case err != nil:
@@ -86,6 +70,11 @@ func (s *Store) Load(meetingID string, ownerEpoch uint64, handleResult func(rost
 			handleResult(decodeState(result))
 		}
 	})
+}
+
+// listStateReads returns the operations whose responses decodeState takes.
+func listStateReads(meetingID string) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpGet(store.GetMemberCountKey(meetingID)), clientv3.OpGet(store.GetRosterPrefix(meetingID), clientv3.WithPrefix())}
 }
 
 func decodeState(result store.Result) (roster.State, error) {
@@ -119,23 +108,22 @@ func DecodeEntry(entry store.Entry) (meetingID string, participant *roster.Parti
 	return meetingID, participant, err
 }
 
-// ReadMembers returns the stored members of a meeting, for a reader that is not its owner.
-func (s *Store) ReadMembers(ctx context.Context, meetingID string) ([]*roster.Participant, error) {
-	snapshot, err := s.client.Read(ctx, store.GetRosterPrefix(meetingID))
+// ReadState returns a meeting's stored roster, for a reader that is not its owner. isAssigned is false if the meeting has no owner.
+func (s *Store) ReadState(ctx context.Context, meetingID string) (state roster.State, isAssigned bool, err error) {
+	generation, err := s.client.ReadGeneration(ctx)
 	if err != nil {
-		return nil, err
+		return state, false, err
 	}
-	var members []*roster.Participant
-	for _, entry := range snapshot.Entries {
-		_, participant, err := DecodeEntry(entry)
-		if err != nil {
-			return nil, err
-		}
-		if participant.IsMember() {
-			members = append(members, participant)
-		}
+	var response *clientv3.TxnResponse
+	err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+		response, err = member.Txn(ctx).Then(append(listStateReads(meetingID), clientv3.OpGet(store.GetOwnerKey(meetingID)))...).Commit()
+		return err
+	})
+	if err != nil {
+		return state, false, err
 	}
-	return members, nil
+	state, err = decodeState(store.Result{Version: store.NewVersion(generation, response.Header.Revision), Responses: response.Responses})
+	return state, len(response.Responses[len(response.Responses)-1].GetResponseRange().Kvs) > 0, err
 }
 
 // Commit makes one attempt of commit. handleResult gets the arguments of
@@ -209,7 +197,8 @@ func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *ros
 	for _, participantID := range commit.DeletedIDs {
 		batch.operations = append(batch.operations, clientv3.OpDelete(prefix+participantPrefix+participantID))
 	}
-	s.addEvents(&batch, meetingID, ownerEpoch, commit)
+	// The first commit of a meeting has no previous version, but a new owner epoch.
+	s.options.AddRecords(meetingID, cmp.Or(commit.ExpectedVersion, ownerEpoch), commit.Events, batch.addRecord)
 	return batch.operations, batch.err
 }
 

@@ -8,13 +8,14 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
 const meetingID = "math"
 
-func startStore(t *testing.T, options Options) *Store {
+func startStore(t *testing.T, options eventstore.Options) *Store {
 	client := storetest.StartMember(t).GetClient()
 	committer := store.NewCommitter(client, store.CommitterOptions{})
 	t.Cleanup(committer.Close)
@@ -58,7 +59,7 @@ func commitEach(t *testing.T, s *Store, r *roster.Roster, ownerEpoch uint64, wal
 }
 
 func TestNewOwnerLoadsEveryFieldAndFencesOldOwner(t *testing.T) {
-	s := startStore(t, Options{})
+	s := startStore(t, eventstore.Options{})
 	oldEpoch := storetest.SetOwner(t, s.client, meetingID, "old")
 	r := roster.New(roster.State{}, roster.Options{}, 0)
 	commitEach(t, s, r, oldEpoch, time.Now(),
@@ -85,7 +86,7 @@ func TestNewOwnerLoadsEveryFieldAndFencesOldOwner(t *testing.T) {
 }
 
 func TestRetryFindsVersionOfAppliedAttempt(t *testing.T) {
-	s := startStore(t, Options{})
+	s := startStore(t, eventstore.Options{})
 	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
 	commit := &roster.Commit{Head: &roster.Head{IndexLimit: 1}}
 	_, firstVersion := attemptCommit(s, ownerEpoch, commit)
@@ -98,7 +99,7 @@ func TestRetryFindsVersionOfAppliedAttempt(t *testing.T) {
 
 func TestDelayedAttemptCannotOverwriteLaterCommit(t *testing.T) {
 	for _, isResolvedByLoad := range []bool{false, true} {
-		s := startStore(t, Options{})
+		s := startStore(t, eventstore.Options{})
 		ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
 		_, version := attemptCommit(s, ownerEpoch, &roster.Commit{Head: &roster.Head{IndexLimit: 1}})
 		delayed := roster.Commit{ExpectedVersion: version, Head: &roster.Head{IndexLimit: 2}}
@@ -120,31 +121,23 @@ func TestDelayedAttemptCannotOverwriteLaterCommit(t *testing.T) {
 	}
 }
 
-func TestEventsStayUntilConfirmedOrExpired(t *testing.T) {
-	s, now := startStore(t, Options{Retention: 3 * time.Hour, HasOutbox: true}), time.Now()
+func TestCommitWritesItsEvents(t *testing.T) {
+	s, now := startStore(t, eventstore.Options{HasLog: true, HasOutbox: true}), time.Now()
 	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
 	r := roster.New(roster.State{}, roster.Options{}, 0)
-	commitEach(t, s, r, ownerEpoch, now.Add(-5*time.Hour), makeJoin(r, "a", "1", signaling.RoleStudent), makeModeration(signaling.ActionMuteAll, ""))
+	commitEach(t, s, r, ownerEpoch, now.Add(-5*time.Hour), makeJoin(r, "a", "1", signaling.RoleStudent))
 	commitEach(t, s, r, ownerEpoch, now.Add(-time.Hour), makeModeration(signaling.ActionRemove, "a"))
 
-	logged, err := s.ReadLog(t.Context(), meetingID, now)
+	events := eventstore.New(s.client)
+	logged, err := events.ReadLog(t.Context(), meetingID, now)
 	require.NoError(t, err)
-	require.Len(t, logged, 2, "mute_all is beyond the retention time")
-	require.Equal(t, StoredEvent{MeetingID: meetingID, RosterVersion: r.GetVersion(), Index: 1, Event: roster.Event{
+	require.Equal(t, eventstore.Event{MeetingID: meetingID, RosterVersion: r.GetVersion(), Index: 1, Event: roster.Event{
 		Kind: roster.EventLeft, UnixMs: now.Add(-time.Hour).UnixMilli(), JoinUnixMs: now.Add(-5 * time.Hour).UnixMilli(),
-		ParticipantID: "a", Name: "Name", Role: signaling.RoleStudent, Detail: "removed",
+		ParticipantID: "a", Name: "Name", Role: signaling.RoleStudent, Detail: "removed", LessonID: now.Add(-5 * time.Hour).UnixMilli(),
 	}}, logged[1])
-	for _, expectedCount := range []int{1, 0} {
-		deletedCount, err := s.DeleteExpired(t.Context(), now)
-		require.NoError(t, err)
-		require.Equal(t, expectedCount, deletedCount)
-	}
-
-	queued, keys, err := s.ReadOutbox(t.Context(), 2)
+	_, err = events.QueueOutbox(t.Context(), "")
 	require.NoError(t, err)
-	require.Equal(t, []roster.EventKind{roster.EventJoined, roster.EventModerated}, []roster.EventKind{queued[0].Kind, queued[1].Kind})
-	require.NoError(t, s.ConfirmOutbox(t.Context(), keys))
-	queued, _, err = s.ReadOutbox(t.Context(), 10)
+	backlog, err := events.ReadBacklog(t.Context(), 1)
 	require.NoError(t, err)
-	require.Equal(t, logged, queued)
+	require.Equal(t, logged, backlog.Events, "they follow the join")
 }

@@ -1,0 +1,104 @@
+package eventlog
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
+)
+
+const (
+	// deliveryInterval is the pause after the backlog was found empty. Each failure doubles it, up to maxRetryInterval.
+	deliveryInterval = 500 * time.Millisecond
+	maxRetryInterval = 30 * time.Second
+	// requestTimeout leaves a part of stepTimeout for the confirmation in the store.
+	requestTimeout = 10 * time.Second
+	// maxBatchBytes is below the default body limit of common web frameworks, 100 KB.
+	maxBatchBytes = 64 << 10
+	// minBatchBytes is less than two events.
+	minBatchBytes = 256
+)
+
+type deliveryMetrics struct {
+	deliveredCount, failureCount prometheus.Counter
+	backlogCount, backlogSeconds prometheus.Gauge
+}
+
+func newDeliveryMetrics(factory promauto.Factory) deliveryMetrics {
+	return deliveryMetrics{
+		deliveredCount: factory.NewCounter(prometheus.CounterOpts{Name: "webhook_events_total", Help: "Events that the webhook's receiver confirmed."}),
+		failureCount:   factory.NewCounter(prometheus.CounterOpts{Name: "webhook_failures_total", Help: "Failed webhook deliveries."}),
+		backlogCount:   factory.NewGauge(prometheus.GaugeOpts{Name: "webhook_backlog_events", Help: "Undelivered events, on the gateway that delivers."}),
+		backlogSeconds: factory.NewGauge(prometheus.GaugeOpts{Name: "webhook_backlog_age_seconds", Help: "Age of the first undelivered event, on the gateway that delivers."}),
+	}
+}
+
+func (m deliveryMetrics) clearBacklog() {
+	m.backlogCount.Set(0)
+	m.backlogSeconds.Set(0)
+}
+
+// delivery posts the queue's events to the webhook, in sequence.
+type delivery struct {
+	events  *eventstore.Store
+	webhook *webhook
+	logger  *slog.Logger
+	metrics deliveryMetrics
+	// batchBytes bounds the next body. Any failure halves it, because receivers refuse a large body in
+	// many ways: with 413, 400 or 500, by a reset or by a timeout. Each success raises it by a sixteenth.
+	batchBytes    int
+	retryInterval time.Duration
+}
+
+func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
+	page, err := d.events.ReadBacklog(ctx, 0)
+	if err != nil {
+		return deliveryInterval, err
+	}
+	if len(page.Events) == 0 {
+		d.metrics.clearBacklog()
+		return deliveryInterval, nil
+	}
+	d.metrics.backlogCount.Set(float64(page.BacklogCount))
+	d.metrics.backlogSeconds.Set(time.Since(time.UnixMilli(page.Events[0].UnixMs)).Seconds())
+	body, eventCount, err := encodeBatch(DescribeEvents(page.Events), d.batchBytes)
+	if err != nil {
+		return maxRetryInterval, err
+	}
+	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := d.webhook.postBody(requestContext, body); err != nil {
+		d.metrics.failureCount.Inc()
+		d.logger.Warn("webhook delivery failed", "error", err, "body_bytes", len(body), "backlog_event_count", page.BacklogCount)
+		d.batchBytes, d.retryInterval = max(len(body)/2, minBatchBytes), min(max(2*d.retryInterval, deliveryInterval), maxRetryInterval)
+		return d.retryInterval, nil
+	}
+	d.metrics.deliveredCount.Add(float64(eventCount))
+	d.batchBytes, d.retryInterval = min(d.batchBytes+d.batchBytes/16, maxBatchBytes), 0
+	return 0, d.events.ConfirmDelivery(ctx, page.SequenceNumber, eventCount)
+}
+
+// encodeBatch returns a body of at most maxBytes with the first eventCount of events. It has at least one.
+func encodeBatch(events []Event, maxBytes int) (body []byte, eventCount int, err error) {
+	const suffix = "]}"
+	body = []byte(`{"events":[`)
+	for _, event := range events {
+		encoded, err := json.Marshal(event)
+		if err != nil {
+			return nil, 0, err
+		}
+		if eventCount > 0 {
+			if len(body)+1+len(encoded)+len(suffix) > maxBytes {
+				break
+			}
+			body = append(body, ',')
+		}
+		body, eventCount = append(body, encoded...), eventCount+1
+	}
+	return append(body, suffix...), eventCount, nil
+}

@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+)
+
+// authenticate returns the caller of a request whose token is valid and not revoked.
+func (h *handler) authenticate(request *http.Request) (*auth.Caller, error) {
+	// The scheme is case-insensitive (RFC 9110, section 11.1).
+	fields := strings.Fields(request.Header.Get("Authorization"))
+	if len(fields) != 2 || !strings.EqualFold(fields[0], "Bearer") {
+		return nil, &signaling.Error{Code: signaling.CodeInvalidToken, Message: "the Authorization header must be Bearer and a token from galemeet token --api"}
+	}
+	caller, err := h.Keyring.VerifyAPIToken(fields[1], time.Now())
+	switch {
+	case errors.Is(err, auth.ErrExpired):
+		return nil, &signaling.Error{Code: signaling.CodeTokenExpired, Message: err.Error()}
+	case err != nil:
+		return nil, &signaling.Error{Code: signaling.CodeInvalidToken, Message: err.Error()}
+	}
+	return &caller, h.CheckRevocation(caller.TokenID)
+}
+
+// authorize checks that the caller may run an operation of scope. An operation checks the meeting IDs in its body itself.
+func (r *apiRequest) authorize(scope auth.Scope) error {
+	switch {
+	case !r.caller.HasScope(scope) && (r.isChange() || !r.caller.HasScope(auth.ScopeRead)):
+		return forbid("the operation needs a token from galemeet token --api --scope %s", scope)
+	case scope == auth.ScopeFleet && r.caller.MeetingIDPrefix != "":
+		return forbid("the operation concerns all meetings, and the token has a meeting ID prefix")
+	case r.meetingID != "":
+		return r.authorizeMeeting(r.meetingID)
+	}
+	return nil
+}
+
+func (r *apiRequest) authorizeMeeting(meetingID string) error {
+	if !strings.HasPrefix(meetingID, r.caller.MeetingIDPrefix) {
+		return forbid("the token permits only meeting IDs that start with %q", r.caller.MeetingIDPrefix)
+	}
+	return nil
+}
+
+func (r *apiRequest) isChange() bool {
+	return r.Method != http.MethodGet && r.Method != http.MethodHead
+}
+
+func forbid(format string, arguments ...any) error {
+	return &signaling.Error{Code: signaling.CodeForbidden, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// logChange names the caller of a change and its result. Like every log entry, it has no participant ID.
+func (h *handler) logChange(request *apiRequest, err error) {
+	result := "ok"
+	if err != nil {
+		result = string(convertError(err).Code)
+	}
+	attributes := []any{"caller", request.caller.ID, "token_id", request.caller.TokenID, "operation", request.Pattern, "result", result}
+	if target := cmp.Or(request.meetingID, request.PathValue("node"), request.PathValue("zone")); auth.ValidateID("", target) == nil {
+		attributes = append(attributes, "target", target)
+	}
+	h.Logger.Info("API change", attributes...)
+}

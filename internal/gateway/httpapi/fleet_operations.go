@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+func (h *handler) getStatus(request *apiRequest) (any, error) {
+	return h.Admin.GetStatus(request.Context(), false)
+}
+
+func (h *handler) listProviderGroups(request *apiRequest) (any, error) {
+	groups, err := h.Providers.ListGroups(request.Context())
+	return map[string]any{"groups": groups}, err
+}
+
+func (h *handler) setDrain(request *apiRequest) (any, error) {
+	target := &clusterpb.DrainTarget{NodeName: request.PathValue("node"), Zone: request.PathValue("zone")}
+	return struct{}{}, h.Admin.SetDrain(request.Context(), request.caller, target, request.Method == http.MethodPut)
+}
+
+func (h *handler) readFleetAudit(request *apiRequest) (any, error) {
+	events, err := h.Admin.ReadFleetAudit(request.Context())
+	return map[string]any{"events": events}, err
+}
+
+func (h *handler) revokeToken(request *apiRequest) (any, error) {
+	tokenID, err := h.Admin.RevokeToken(request.Context(), request.caller, request.PathValue("token_id"))
+	return map[string]string{"token_id": tokenID}, err
+}
+
+func (h *handler) listBacklog(request *apiRequest) (any, error) {
+	selection, err := request.parsePageRequest()
+	if err != nil {
+		return nil, err
+	}
+	page, backlogCount, err := h.Admin.ListBacklog(request.Context(), selection)
+	response := describePage("events", page)
+	response["backlog_count"] = backlogCount
+	return response, err
+}
+
+func (h *handler) replayEvents(request *apiRequest) (any, error) {
+	var body struct {
+		Since time.Time `json:"since"`
+	}
+	if err := request.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	backlogCount, err := h.Admin.ReplayEvents(request.Context(), request.caller, body.Since)
+	return map[string]uint64{"backlog_count": backlogCount}, err
+}

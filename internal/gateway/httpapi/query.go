@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+)
+
+// parseQuery returns the query's parameters. One that is not among names is an error: a mistyped filter must not widen a deletion.
+func (r *apiRequest) parseQuery(names ...string) (url.Values, error) {
+	// No parameter has a space, and a time zone's "+" is seldom escaped.
+	query, err := url.ParseQuery(strings.ReplaceAll(r.URL.RawQuery, "+", "%2B"))
+	if err != nil {
+		return nil, admin.RejectInput(fmt.Errorf("query: %w", err))
+	}
+	for name := range query {
+		if !slices.Contains(names, name) {
+			return nil, admin.RejectInput(fmt.Errorf("query parameter %.40q is unknown; expected %s", name, strings.Join(names, " or ")))
+		}
+	}
+	return query, nil
+}
+
+func (r *apiRequest) parsePageRequest() (admin.PageRequest, error) {
+	query, err := r.parseQuery("limit", "page_token")
+	page := admin.PageRequest{Token: query.Get("page_token"), MeetingIDPrefix: r.caller.MeetingIDPrefix}
+	if query.Has("limit") {
+		if page.Limit, err = strconv.Atoi(query.Get("limit")); err != nil || page.Limit < 1 || page.Limit > admin.MaxPageSize {
+			return page, admin.RejectInput(fmt.Errorf("limit is %.40q; expected 1 to %d", query.Get("limit"), admin.MaxPageSize))
+		}
+	}
+	return page, err
+}
+
+// parseStartTime returns the zero time if the query has no start_time.
+func (r *apiRequest) parseStartTime() (startTime time.Time, err error) {
+	query, err := r.parseQuery("start_time")
+	if query.Has("start_time") {
+		if startTime, err = time.Parse(time.RFC3339, query.Get("start_time")); err != nil || startTime.IsZero() {
+			return startTime, admin.RejectInput(fmt.Errorf("start_time is %.40q; expected a time such as 2030-09-02T08:00:00Z", query.Get("start_time")))
+		}
+	}
+	return startTime, err
+}
+
+// parseLessonID returns zero if the query has no lesson_id.
+func (r *apiRequest) parseLessonID() (lessonID int64, err error) {
+	query, err := r.parseQuery("lesson_id")
+	if query.Has("lesson_id") {
+		if lessonID, err = strconv.ParseInt(query.Get("lesson_id"), 10, 64); err != nil || lessonID < 1 {
+			return 0, admin.RejectInput(fmt.Errorf("lesson_id is %.40q; expected a positive integer", query.Get("lesson_id")))
+		}
+	}
+	return lessonID, err
+}
+
+// describePage returns the response of a list whose items have name.
+func describePage[Item any](name string, page admin.Page[Item]) map[string]any {
+	response := map[string]any{name: page.Items}
+	if page.NextToken != "" {
+		response["next_page_token"] = page.NextToken
+	}
+	return response
+}

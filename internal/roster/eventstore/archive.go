@@ -1,0 +1,139 @@
+package eventstore
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+const (
+	// bucketCount is part of the store's format. It gives about 150 sessions per record at 2.4 million a day.
+	bucketCount = 16384
+	// maxArchiveRecordBytes is the size from which a record is not written again. With
+	// maxStepMeetingCount, it bounds the bytes of one step.
+	maxArchiveRecordBytes = 32 << 10
+	maxStepMeetingCount   = 32
+	// archiveDelay is how long after its end an hour of the log is archived. It avoids the joins at the top of the hour.
+	archiveDelay = 10 * time.Minute
+)
+
+// getArchiveKey returns the key to which a meeting's events of day, in the form of time.DateOnly, are added.
+func getArchiveKey(day, meetingID string) string {
+	return fmt.Sprintf("%s%s/%04x", archivePrefix, day, crc32.ChecksumIEEE([]byte(meetingID))%bucketCount)
+}
+
+// logRun is consecutive records of the log that have the same meeting and day.
+type logRun struct {
+	archiveKey, meetingID string
+	keys                  []string
+	events                []Event
+}
+
+// ArchiveLog moves a bounded number of records from the log to the archive, and lets the events before
+// horizon expire. A pass starts with an empty startKey. nextKey continues it, or is empty at its end.
+//
+// The store visits deleted keys until its next compaction, so a read must not start before many of them.
+func (s *Store) ArchiveLog(ctx context.Context, startKey string, horizon, wallTime time.Time) (nextKey string, err error) {
+	err = s.runTransaction(ctx, func(t *transaction) error {
+		// The read of horizonKey makes the transaction fail if another one has moved the same records.
+		t.Get(horizonKey)
+		t.putNumber(horizonKey, uint64(horizon.UnixMilli()))
+		pairs, err := store.ReadPage(t.ctx, t.member, max(startKey, logPrefix), getLogHourPrefix(wallTime.Add(-archiveDelay)), maxStepRecordCount)
+		if err != nil {
+			return err
+		}
+		runs, err := splitRuns(pairs)
+		if err != nil {
+			return err
+		}
+		archiveKeys := make([]string, len(runs))
+		for index, run := range runs {
+			archiveKeys[index] = run.archiveKey
+		}
+		t.Get(archiveKeys...) // One round trip fetches all of them.
+		nextKey = ""
+		for _, run := range runs {
+			if err := t.archiveRun(run, horizon); err != nil {
+				return err
+			}
+			nextKey = run.keys[len(run.keys)-1]
+		}
+		return nil
+	})
+	return nextKey, err
+}
+
+// splitRuns returns the first runs of pairs, as many as one step may archive.
+func splitRuns(pairs []*mvccpb.KeyValue) ([]*logRun, error) {
+	var runs []*logRun
+	eventCount := 0
+	for _, pair := range pairs {
+		events, err := decodeCommit(pair)
+		if err != nil {
+			return nil, err
+		}
+		if len(events) == 0 {
+			return nil, fmt.Errorf("store key %q has no event", pair.Key)
+		}
+		meetingID := events[0].MeetingID
+		archiveKey := getArchiveKey(time.UnixMilli(events[0].UnixMs).UTC().Format(time.DateOnly), meetingID)
+		if count := len(runs); count == 0 || runs[count-1].meetingID != meetingID || runs[count-1].archiveKey != archiveKey {
+			if count == maxStepMeetingCount {
+				break
+			}
+			runs = append(runs, &logRun{archiveKey: archiveKey, meetingID: meetingID})
+		}
+		run := runs[len(runs)-1]
+		run.keys, run.events = append(run.keys, string(pair.Key)), append(run.events, events...)
+		if eventCount += len(events); eventCount >= maxStepEventCount {
+			break
+		}
+	}
+	return runs, nil
+}
+
+func (t *transaction) archiveRun(run *logRun, horizon time.Time) error {
+	// Each key is named, because a commit that is in flight may add one between them.
+	for _, key := range run.keys {
+		t.Del(key)
+	}
+	events := slices.DeleteFunc(run.events, func(event Event) bool { return event.UnixMs < horizon.UnixMilli() })
+	if len(events) == 0 {
+		return nil
+	}
+	record := &clusterpb.ArchiveRecord{}
+	if err := t.getRecord(run.archiveKey, record); err != nil {
+		return err
+	}
+	if proto.Size(record) >= maxArchiveRecordBytes {
+		t.Put(fmt.Sprintf("%s/%d", run.archiveKey, record.PartCount), t.Get(run.archiveKey))
+		record = &clusterpb.ArchiveRecord{PartCount: record.PartCount + 1}
+	}
+	block, err := encodeBlock(run.meetingID, events)
+	if err != nil {
+		return err
+	}
+	record.Blocks = append(record.Blocks, block)
+	return t.putRecord(run.archiveKey, record)
+}
+
+// DeleteArchive deletes a bounded number of the records of the days that ended before horizon, and returns how many.
+func (s *Store) DeleteArchive(ctx context.Context, horizon time.Time) (deletedCount int, err error) {
+	err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		pairs, err := store.ReadPage(ctx, member, archivePrefix, archivePrefix+horizon.UTC().Format(time.DateOnly), maxStepRecordCount, clientv3.WithKeysOnly())
+		if deletedCount = len(pairs); deletedCount > 0 {
+			_, err = member.Delete(ctx, string(pairs[0].Key), clientv3.WithRange(string(pairs[deletedCount-1].Key)+"\x00"))
+		}
+		return err
+	})
+	return deletedCount, err
+}

@@ -1,0 +1,158 @@
+package eventstore
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+const (
+	// KindChanged is a request of the HTTP API or of a command that is not a roster change. Detail is the action.
+	KindChanged roster.EventKind = "changed"
+	// FleetID takes the place of the meeting ID for the changes that concern no meeting. It is not a valid meeting ID.
+	FleetID = "-"
+)
+
+// Options selects the events that are written with the roster changes.
+type Options struct {
+	// HasLog records attendance and audit events.
+	HasLog bool
+	// HasOutbox queues every event for a webhook.
+	HasOutbox bool
+}
+
+// GetOptions returns the options that a cluster file selects.
+func GetOptions(cluster *config.Cluster) Options {
+	return Options{HasLog: cluster.Gateway.EventRetention > 0, HasOutbox: cluster.Gateway.WebhookURL != ""}
+}
+
+// GetOutboxTimePrefix returns the startKey from which QueueOutbox moves the records of wallTime and later.
+func GetOutboxTimePrefix(wallTime time.Time) string {
+	return fmt.Sprintf("%s%013d/", outboxPrefix, wallTime.UnixMilli())
+}
+
+// AddRecords calls addRecord with each key and record that a roster commit must write for its events.
+// commitID is a version of the present generation that no other commit of the meeting has.
+func (o Options) AddRecords(meetingID string, commitID uint64, events []roster.Event, addRecord func(string, proto.Message)) {
+	var logged, queued []*clusterpb.EventsRecord_Event
+	for index := range events {
+		event := &events[index]
+		// The roster or the EventLeft has the join time, so a join costs no write to the log.
+		if o.HasLog && event.Kind != roster.EventJoined {
+			stored := convertEvent(event)
+			stored.Index = new(uint32(index))
+			logged = append(logged, stored)
+		}
+		if o.HasOutbox {
+			queued = append(queued, convertEvent(event))
+		}
+	}
+	if len(logged)+len(queued) == 0 {
+		return
+	}
+	wallTime, suffix := time.UnixMilli(events[0].UnixMs), fmt.Sprintf("%s/%x", meetingID, commitID)
+	if len(logged) > 0 {
+		addRecord(getLogHourPrefix(wallTime)+suffix, &clusterpb.EventsRecord{MeetingId: meetingID, Events: logged})
+	}
+	if len(queued) > 0 {
+		addRecord(GetOutboxTimePrefix(wallTime)+suffix, &clusterpb.EventsRecord{MeetingId: meetingID, Events: queued})
+	}
+}
+
+// AddChanges logs events of KindChanged in one transaction.
+func (s *Store) AddChanges(ctx context.Context, changes []Event) error {
+	var operations []clientv3.Op
+	for index, change := range changes {
+		stored := convertEvent(&change.Event)
+		stored.Index, stored.TokenId = new(uint32(index)), change.TokenID
+		value, err := store.EncodeRecord(&clusterpb.EventsRecord{MeetingId: change.MeetingID, Events: []*clusterpb.EventsRecord_Event{stored}})
+		if err != nil {
+			return err
+		}
+		operations = append(operations, clientv3.OpPut(getLogHourPrefix(time.UnixMilli(change.UnixMs))+change.MeetingID+"/change-"+rand.Text()[:12], value))
+	}
+	return s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Txn(ctx).Then(operations...).Commit()
+		return err
+	})
+}
+
+// ReadLog returns a meeting's events that have not expired, in commit order. It has no EventJoined.
+func (s *Store) ReadLog(ctx context.Context, meetingID string, wallTime time.Time) ([]Event, error) {
+	var horizon time.Time
+	var pairs []*mvccpb.KeyValue
+	err := s.runSnapshot(ctx, func(t *transaction) error {
+		horizon = time.UnixMilli(int64(t.getNumber(horizonKey)))
+		return nil
+	})
+	if err == nil {
+		pairs, err = s.readRanges(ctx, listLogReads(meetingID, horizon, wallTime))
+	}
+	if err != nil {
+		return nil, err
+	}
+	var events []Event
+	for _, pair := range pairs {
+		decoded, err := decodeLogRecord(pair, meetingID)
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, decoded...)
+	}
+	sortEvents(events)
+	return slices.DeleteFunc(events, func(event Event) bool { return event.UnixMs < horizon.UnixMilli() }), nil
+}
+
+func listLogReads(meetingID string, horizon, wallTime time.Time) []clientv3.Op {
+	if oldest := wallTime.Add(-config.MaxEventRetention); horizon.Before(oldest) {
+		horizon = oldest
+	}
+	var reads []clientv3.Op
+	// The extra hour covers an owner whose clock is ahead.
+	for hour := horizon.Truncate(time.Hour); hour.Before(wallTime.Add(time.Hour)); hour = hour.Add(time.Hour) {
+		if len(reads) == 0 || hour.UTC().Hour() == 0 {
+			reads = append(reads, clientv3.OpGet(getArchiveKey(hour.UTC().Format(time.DateOnly), meetingID), clientv3.WithPrefix()))
+		}
+		reads = append(reads, clientv3.OpGet(getLogHourPrefix(hour)+meetingID+"/", clientv3.WithPrefix()))
+	}
+	return reads
+}
+
+func decodeLogRecord(pair *mvccpb.KeyValue, meetingID string) ([]Event, error) {
+	if strings.HasPrefix(string(pair.Key), logPrefix) {
+		return decodeCommit(pair)
+	}
+	record := &clusterpb.ArchiveRecord{}
+	if err := store.DecodeRecord(pair.Value, record); err != nil {
+		return nil, fmt.Errorf("store key %q: %w", pair.Key, err)
+	}
+	return decodeBlocks(record.Blocks, meetingID)
+}
+
+// readRanges performs all reads at one revision.
+func (s *Store) readRanges(ctx context.Context, reads []clientv3.Op) ([]*mvccpb.KeyValue, error) {
+	var pairs []*mvccpb.KeyValue
+	err := s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		response, err := member.Txn(ctx).Then(reads...).Commit()
+		if err != nil {
+			return err
+		}
+		for _, result := range response.Responses {
+			pairs = append(pairs, result.GetResponseRange().Kvs...)
+		}
+		return nil
+	})
+	return pairs, err
+}

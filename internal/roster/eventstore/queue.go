@@ -1,0 +1,189 @@
+package eventstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+const (
+	// queueRecordEventCount is part of the store's format: the sequence number of an event, divided by it, is the number of its record.
+	queueRecordEventCount = 500
+	// maxQueueDisorder is how much older than an event a later one of the queue is assumed to be, at most.
+	maxQueueDisorder = time.Minute
+)
+
+// QueuePage is consecutive events of the webhook's queue.
+type QueuePage struct {
+	Events []Event
+	// SequenceNumber is that of the first of Events.
+	SequenceNumber uint64
+	// BacklogCount is the number of all undelivered events.
+	BacklogCount uint64
+}
+
+func getQueueKey(sequenceNumber uint64) string {
+	return fmt.Sprintf("%s%012d", queuePrefix, sequenceNumber/queueRecordEventCount)
+}
+
+// QueueOutbox moves a bounded number of records from the outbox to the queue. startKey and nextKey are as for ArchiveLog.
+func (s *Store) QueueOutbox(ctx context.Context, startKey string) (nextKey string, err error) {
+	err = s.runTransaction(ctx, func(t *transaction) error {
+		// The read of queueEndKey makes the transaction fail if another one has moved the same records.
+		end := t.getNumber(queueEndKey)
+		pairs, err := store.ReadPage(t.ctx, t.member, max(startKey, outboxPrefix), clientv3.GetPrefixRangeEnd(outboxPrefix), maxStepRecordCount)
+		if err != nil {
+			return err
+		}
+		var events []Event
+		nextKey = ""
+		for index, pair := range pairs {
+			decoded, err := decodeCommit(pair)
+			if err != nil {
+				return err
+			}
+			t.Del(string(pair.Key))
+			if events = append(events, decoded...); len(events) >= maxStepEventCount || index == maxStepRecordCount-1 {
+				nextKey = string(pair.Key)
+				break
+			}
+		}
+		sortEvents(events)
+		return t.appendToQueue(end, events)
+	})
+	return nextKey, err
+}
+
+func (t *transaction) appendToQueue(end uint64, events []Event) error {
+	for len(events) > 0 {
+		count := min(len(events), int(queueRecordEventCount-end%queueRecordEventCount))
+		record := &clusterpb.QueueRecord{FirstSequenceNumber: end}
+		if err := t.getRecord(getQueueKey(end), record); err != nil {
+			return err
+		}
+		block, err := encodeBlock("", events[:count])
+		if err != nil {
+			return err
+		}
+		record.Blocks = append(record.Blocks, block)
+		if err := t.putRecord(getQueueKey(end), record); err != nil {
+			return err
+		}
+		end, events = end+uint64(count), events[count:]
+		t.putNumber(queueEndKey, end)
+	}
+	return nil
+}
+
+// readQueue returns the events from sequenceNumber to the end of their record.
+func (t *transaction) readQueue(sequenceNumber uint64) ([]Event, error) {
+	record := &clusterpb.QueueRecord{}
+	if err := t.getRecord(getQueueKey(sequenceNumber), record); err != nil {
+		return nil, err
+	}
+	events, err := decodeBlocks(record.Blocks, "")
+	if err != nil {
+		return nil, err
+	}
+	offset := sequenceNumber - record.FirstSequenceNumber
+	if offset >= uint64(len(events)) {
+		return nil, fmt.Errorf("store key %q lacks the event with sequence number %d", getQueueKey(sequenceNumber), sequenceNumber)
+	}
+	return events[offset:], nil
+}
+
+// ReadBacklog returns the first undelivered events whose sequence number is at least minSequenceNumber. It returns none at the queue's end.
+func (s *Store) ReadBacklog(ctx context.Context, minSequenceNumber uint64) (page QueuePage, err error) {
+	err = s.runSnapshot(ctx, func(t *transaction) (err error) {
+		t.Get(queueCursorKey, queueEndKey)
+		cursor, end := t.getNumber(queueCursorKey), t.getNumber(queueEndKey)
+		page = QueuePage{SequenceNumber: max(cursor, minSequenceNumber), BacklogCount: end - cursor}
+		if page.SequenceNumber < end {
+			page.Events, err = t.readQueue(page.SequenceNumber)
+		}
+		return err
+	})
+	return page, err
+}
+
+// ConfirmDelivery marks eventCount events from sequenceNumber as delivered, unless the first undelivered event is another one by now.
+func (s *Store) ConfirmDelivery(ctx context.Context, sequenceNumber uint64, eventCount int) error {
+	return s.runTransaction(ctx, func(t *transaction) error {
+		if t.getNumber(queueCursorKey) == sequenceNumber {
+			t.putNumber(queueCursorKey, sequenceNumber+uint64(eventCount))
+		}
+		return nil
+	})
+}
+
+// Replay marks the queue's events from since onward as undelivered, and returns the size of the backlog.
+// The queue is only roughly in order of time, so it may include earlier events.
+func (s *Store) Replay(ctx context.Context, since time.Time) (backlogCount uint64, err error) {
+	var target uint64
+	err = s.runSnapshot(ctx, func(t *transaction) error {
+		low, high := t.getNumber(queueStartKey), t.getNumber(queueCursorKey)
+		for low < high {
+			middle := max(low, (low+high)/2/queueRecordEventCount*queueRecordEventCount)
+			events, err := t.readQueue(middle)
+			if err != nil {
+				return err
+			}
+			index := slices.IndexFunc(events, func(event Event) bool { return event.UnixMs >= since.Add(-maxQueueDisorder).UnixMilli() })
+			if index < 0 {
+				low = middle + uint64(len(events))
+			} else if high = min(high, middle+uint64(index)); middle == low {
+				break
+			}
+		}
+		target = high
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = s.runTransaction(ctx, func(t *transaction) error {
+		cursor := max(t.getNumber(queueStartKey), min(target, t.getNumber(queueCursorKey)))
+		t.putNumber(queueCursorKey, cursor)
+		backlogCount = t.getNumber(queueEndKey) - cursor
+		return nil
+	})
+	return backlogCount, err
+}
+
+// ExpireQueue deletes the queue's oldest record if its events are delivered and before deliveredHorizon,
+// or if they are before undeliveredHorizon. droppedCount is the number of undelivered ones among them.
+func (s *Store) ExpireQueue(ctx context.Context, deliveredHorizon, undeliveredHorizon time.Time) (isDeleted bool, droppedCount uint64, err error) {
+	err = s.runTransaction(ctx, func(t *transaction) error {
+		isDeleted, droppedCount = false, 0
+		t.Get(queueStartKey, queueCursorKey, queueEndKey)
+		start, cursor := t.getNumber(queueStartKey), t.getNumber(queueCursorKey)
+		if start == t.getNumber(queueEndKey) {
+			return nil
+		}
+		events, err := t.readQueue(start)
+		if err != nil {
+			return err
+		}
+		end, horizon := start+uint64(len(events)), deliveredHorizon
+		if cursor < end {
+			horizon = undeliveredHorizon
+		}
+		if slices.ContainsFunc(events, func(event Event) bool { return event.UnixMs >= horizon.UnixMilli() }) {
+			return nil
+		}
+		t.Del(getQueueKey(start))
+		t.putNumber(queueStartKey, end)
+		if isDeleted = true; cursor < end {
+			droppedCount = end - cursor
+			t.putNumber(queueCursorKey, end)
+		}
+		return nil
+	})
+	return isDeleted, droppedCount, err
+}
