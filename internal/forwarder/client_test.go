@@ -57,6 +57,8 @@ type testClient struct {
 	indexes        map[uint32]uint64
 	recorder       twcc.Recorder
 	received       []receivedPacket
+	// rtcpNonces has the sender's SSRC and the index of each received SRTCP packet.
+	rtcpNonces [][2]uint32
 
 	isPublishing, isSpeaking, needsKeyframe bool
 	// lossInterval, if set, withholds every nth video packet until it is requested.
@@ -102,7 +104,7 @@ func admitClient(f *testForwarder, memberIndex, transportID uint32, tiles ...*cl
 		socket: listenOnLoopback(t), startTime: time.Now(), needsKeyframe: true,
 		windows: map[uint32]*srtp.ReplayWindow{}, indexes: map[uint32]uint64{videoSSRC: 65500}, sentVideo: map[uint16]receivedPacket{},
 	}
-	admitted := f.executeAdmit(&clusterpb.Admit{Transport: c.key, Tiles: tiles, Parameters: &clusterpb.TransportParameters{
+	admitted := f.executeAdmit(&clusterpb.Admit{Transport: c.key, Tiles: tiles, IsAdoptable: true, Parameters: &clusterpb.TransportParameters{
 		RemoteIceUfrag: "client", RemoteFingerprint: certificate.Fingerprint[:],
 		Vp9PayloadType: vp9Type, RtxPayloadType: rtxType, OpusPayloadType: opusType,
 		TransportSequenceExtensionId: 3, SourcePositionExtensionId: 14, AudioLevelExtensionId: 1,
@@ -245,8 +247,13 @@ func (c *testClient) handleDatagram(datagram []byte) {
 	case protocol == ice.ProtocolRTP && c.opener != nil:
 		c.handleRTP(slices.Clone(datagram))
 	case protocol == ice.ProtocolRTCP && c.opener != nil:
-		compound, _, err := c.opener.OpenRTCP(datagram)
-		assert.NoError(c.t, err)
+		compound, index, err := c.opener.OpenRTCP(datagram)
+		if !assert.NoError(c.t, err) {
+			return
+		}
+		nonce := [2]uint32{binary.BigEndian.Uint32(compound[4:]), index}
+		assert.False(c.t, slices.Contains(c.rtcpNonces, nonce), "an SRTCP nonce repeats")
+		c.rtcpNonces = append(c.rtcpNonces, nonce)
 		for packet, remainder, ok := rtcppacket.SplitCompound(compound); ok; packet, remainder, ok = rtcppacket.SplitCompound(remainder) {
 			c.handleRTCP(packet)
 		}

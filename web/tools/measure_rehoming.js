@@ -26,7 +26,7 @@ const PATH_RULES = {
   udp: '',
   nat: `add chain ip path translation { type nat hook postrouting priority 100; }
     add rule ip path translation udp dport ${MEDIA_PORTS} masquerade fully-random`,
-  tcp: `add chain ip path firewall { type filter hook output priority 0; }
+  tcp: `add chain ip path firewall { type filter hook input priority 0; }
     add rule ip path firewall udp dport ${MEDIA_PORTS} drop`,
 };
 
