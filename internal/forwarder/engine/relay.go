@@ -105,7 +105,7 @@ func (s *stream) endSubscription() {
 	s.sendRelayMessage(relay.KindSubscribe, s.upstream)
 	s.source.detachCursors(s.log)
 	s.subscription, s.meter = upstreamSubscription{}, allocation.Meter{}
-	s.log = packetlog.NewLog(s.id.SourceID, s.id.Generation, s.source.audio)
+	s.log = s.source.createLog(s.id.Generation)
 }
 
 // isAwaitingAnswer reports whether the stream has subscribed and heard nothing from upstream.

@@ -1,12 +1,19 @@
 package engine
 
-import "github.com/galewood-learning/galemeet/internal/media/allocation"
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+)
 
 const (
 	// quietScreenKbps is reserved for a screen that sends less, so that the next change of its content finds room.
 	quietScreenKbps = 300
 	// minScreenKbps is the rate below which a screen is suspended. A page of text then takes over 10 s.
 	minScreenKbps = 80
+	// windowPollInterval is the time between the services of a viewer whose transfer window is full.
+	windowPollInterval = 15 * time.Millisecond
 )
 
 // fitScreens gives the base layer of each screen a rate that fits availableKbps after the tiles before it.
@@ -21,4 +28,16 @@ func (s *session) fitScreens(tiles []allocation.Tile, availableKbps int) {
 		}
 		availableKbps -= int(rates.CumulativeKbps[0])
 	}
+}
+
+// limitScreenBudget applies the transfer window while a screen is being sent. If that is full, it also returns the earliest time of the next burst.
+func (s *session) limitScreenBudget(now time.Duration, budgetBytes int) (limitedBytes int, earliestTime time.Duration) {
+	windowBytes := s.viewing.screenWindow.GetSendBudget(now, &s.bandwidth.controller)
+	isSending := func(tile *slot) bool {
+		return tile.cursor.IsQueueing() && (tile.cursor.HasBacklog() || len(s.retransmissions) > 0)
+	}
+	if windowBytes >= budgetBytes || !slices.ContainsFunc(s.viewing.tileSlots, isSending) {
+		return budgetBytes, 0
+	}
+	return windowBytes, now + windowPollInterval
 }

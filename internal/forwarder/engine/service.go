@@ -51,6 +51,10 @@ func (s *session) service(lateness time.Duration) {
 	}
 	budgetBytes -= s.collectLateBacklog(lateness, budgetBytes)
 	s.seekReadySlots()
+	var earliestTime time.Duration
+	if s.viewing.hasScreen {
+		budgetBytes, earliestTime = s.limitScreenBudget(now, budgetBytes)
+	}
 	deferredSlots := s.deferThumbnails(lateness)
 	budgetBytes -= s.collectAudio()
 	if lateness <= 0 && controller.NeedsEveryPacketMeasured() {
@@ -64,7 +68,7 @@ func (s *session) service(lateness time.Duration) {
 	builder.sendBurst()
 
 	if s.readySlots != 0 || len(s.retransmissions) > 0 || hasCopies {
-		s.scheduleService(controller.GetNextSendTime(now) - uncreditedLateness)
+		s.scheduleService(max(controller.GetNextSendTime(now)-uncreditedLateness, earliestTime))
 	} else if len(s.viewing.tileSlots) > 0 && s.rtxPayloadType != 0 {
 		builder.sendProbe(controller.TakeProbeBytes(now))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/congestion"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
@@ -34,9 +35,10 @@ type viewing struct {
 	// requestedTiles is the client's last list. It takes effect while the session isWatching.
 	requestedTiles []*clusterpb.Tile
 	// tileSlots holds the subscribed video slots, highest priority first.
-	tileSlots []*slot
-	hasScreen bool
-	positions []sourcePosition
+	tileSlots    []*slot
+	hasScreen    bool
+	screenWindow congestion.TransferWindow
+	positions    []sourcePosition
 	// reportsPositions is false for a browser, which cannot read them.
 	reportsPositions bool
 	status           reportedStatus

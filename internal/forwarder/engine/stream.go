@@ -55,7 +55,14 @@ type stream struct {
 
 func newStream(source *source, id relay.StreamID) *stream {
 	source.streamCount++
-	return &stream{source: source, id: id, log: packetlog.NewLog(id.SourceID, id.Generation, source.audio)}
+	return &stream{source: source, id: id, log: source.createLog(id.Generation)}
+}
+
+func (s *source) createLog(generation uint16) *packetlog.Log {
+	if s.isScreen {
+		return packetlog.NewScreenLog(s.id, generation)
+	}
+	return packetlog.NewLog(s.id, generation, s.audio)
 }
 
 func (s *stream) getLoop() *Loop { return s.source.meeting.loop }
@@ -124,6 +131,10 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 		s.keyframes.ObserveKeyframe(now)
 		s.source.refreshRates()
 		s.isReceivingKeyframe = true
+	} else if entry.ActiveLayerCount > 0 {
+		if start := s.log.FindKeyframe(); start != nil && entry.ActiveLayerCount > start.ActiveLayerCount {
+			s.keyframes.ObserveAddedLayers(now - start.ArrivalTime)
+		}
 	}
 	if s.isReceivingKeyframe {
 		s.measureKeyframe(now, entry)

@@ -187,7 +187,7 @@ func (u *uplink) sendRequests() {
 	u.lostSequences = u.stream.log.AppendRepairRequests(u.lostSequences, now)
 	u.lostSequences = u.lostSequences[:min(len(u.lostSequences), maxNACKCount)]
 	// A publisher starts with a keyframe unasked.
-	if !u.stream.log.IsEmpty() && u.stream.keyframes.PollRequest(now) {
+	if !u.stream.log.IsEmpty() && u.stream.log.AllowsKeyframeRequest(now) && u.stream.keyframes.PollRequest(now) {
 		u.needsKeyframe = true
 	}
 	if (u.needsKeyframe || len(u.lostSequences) > 0) && u.session.isConnected() {

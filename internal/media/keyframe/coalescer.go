@@ -86,6 +86,15 @@ func (c *Coalescer) ObserveTransfer(now, transferTime time.Duration) (spacing ti
 	return spacing
 }
 
+// ObserveAddedLayers records that the sender has added layers without a keyframe, keyframeAge after the latest.
+// A reconfigured Chromium encoder starts with a keyframe of its base layer alone. That keyframe
+// has served no upshift, so those do not wait for another interval.
+func (c *Coalescer) ObserveAddedLayers(keyframeAge time.Duration) {
+	if keyframeAge < senderInterval {
+		c.earliestSendTimes[PriorityDeferred] = c.earliestSendTimes[PriorityUrgent]
+	}
+}
+
 // GetPendingPriority returns the highest priority among the pending requests.
 func (c *Coalescer) GetPendingPriority(now time.Duration) Priority {
 	for priority := PriorityUrgent; priority > PriorityNone; priority-- {

@@ -92,3 +92,13 @@ func TestExpensiveKeyframePostponesRequests(t *testing.T) {
 	require.Equal(t, 800*time.Millisecond, findRequestTime(PriorityUrgent, 400*time.Millisecond))
 	require.Equal(t, maxSpacing, findRequestTime(PriorityDeferred, 400*time.Millisecond))
 }
+
+func TestUpshiftDoesNotWaitAfterKeyframeOfBaseLayerAlone(t *testing.T) {
+	for keyframeAge, isExpected := range map[time.Duration]bool{33 * time.Millisecond: true, senderInterval: false} {
+		var coalescer Coalescer
+		coalescer.ObserveKeyframe(time.Minute)
+		coalescer.ObserveAddedLayers(keyframeAge)
+		coalescer.RequestKeyframe(time.Minute+senderInterval, PriorityDeferred)
+		require.Equal(t, isExpected, coalescer.PollRequest(time.Minute+senderInterval))
+	}
+}

@@ -50,6 +50,8 @@ type Cursor struct {
 	handOverTime time.Duration
 	// nextCopyIndex is the Output.Index at which ReadCopy continues.
 	nextCopyIndex uint64
+	// A queueing cursor began its latest picture at pictureTime, and IsSendingSlowly until slowPictureEnd.
+	pictureTime, slowPictureEnd time.Duration
 
 	rewriter
 }
@@ -133,7 +135,7 @@ func (c *Cursor) CanSeekKeyframe(log *Log) bool {
 // SeekKeyframe moves the cursor to the newest keyframe of log if the cursor is
 // waiting, is on an older transport's log, or has a backlog before that keyframe.
 // A keyframe that is not fresh is used only if its replay fits in
-// replayBudgetBytes. SeekKeyframe returns the size of the replay.
+// replayBudgetBytes or is a screen's. SeekKeyframe returns how much of that budget it used.
 func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int) int {
 	if !c.CanSeekKeyframe(log) {
 		return 0
@@ -146,11 +148,11 @@ func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int
 		c.startAt(now, log, start, uint8(c.target))
 		return 0
 	}
-	if log.replayBytes > replayBudgetBytes {
+	if log.replayBytes > replayBudgetBytes && log.screen == nil {
 		return 0
 	}
 	c.startAt(now, log, start, 0)
-	return log.replayBytes
+	return min(log.replayBytes, replayBudgetBytes)
 }
 
 func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
@@ -185,9 +187,9 @@ func (c *Cursor) GetKeyframeTime() time.Duration { return c.keyframeTime }
 // PrecedesKeyframe reports whether a keyframe was sent after output.
 func (c *Cursor) PrecedesKeyframe(output *Output) bool { return output.Index < c.keyframeIndex }
 
-// MeasureBacklog returns how long the next packet has waited, or zero if there is none.
+// MeasureBacklog returns how long the next packet has waited, or zero if there is none or the cursor IsQueueing.
 func (c *Cursor) MeasureBacklog(now time.Duration) time.Duration {
-	if !c.HasBacklog() {
+	if !c.HasBacklog() || c.IsQueueing() {
 		return 0
 	}
 	if packet := c.log.findEntry(c.next); packet != nil {
@@ -212,6 +214,9 @@ func (c *Cursor) ReadPacket(now time.Duration, output *Output) bool {
 	packet := c.findNextPacket(now)
 	if packet == nil {
 		return false
+	}
+	if c.IsQueueing() {
+		packet = c.manageQueue(now, packet)
 	}
 	if !c.insidePicture && !c.beginPicture(now, packet) {
 		c.log = nil
@@ -259,7 +264,7 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)
 		}
 	}
-	return c.measureQueueDelay(now, packet) <= maxQueueDelay
+	return c.measureQueueDelay(now, packet) <= maxQueueDelay || c.IsQueueing()
 }
 
 // computeMarker decides whether packet is the last forwarded one of its picture.

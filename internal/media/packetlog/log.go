@@ -39,6 +39,8 @@ type Log struct {
 	sourceID   uint32
 	generation uint16
 	audio      bool
+	// screen is nil unless the source is a screen.
+	screen *screenPictures
 
 	// repairs lists the missing packets that may still be requested, oldest first.
 	repairs []repair
@@ -76,7 +78,19 @@ func (l *Log) SetKeyframeSpacing(spacing time.Duration) {
 }
 
 // GetMaxReplayAge returns the age of the oldest keyframe that a cursor starts from.
-func (l *Log) GetMaxReplayAge() time.Duration { return minReplayAge + l.replayExtension }
+func (l *Log) GetMaxReplayAge() time.Duration {
+	if l.screen != nil {
+		return screenReplayAge
+	}
+	return minReplayAge + l.replayExtension
+}
+
+func (l *Log) getRetentionTime() time.Duration {
+	if l.screen != nil {
+		return screenRetentionTime
+	}
+	return retentionTime + l.replayExtension
+}
 
 // GetPosition returns the source position of a packet of this log.
 func (l *Log) GetPosition(packet *Packet) rtpheader.Position {
@@ -116,6 +130,9 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	if entry.IsKeyframeStart() && sequence > l.keyframe {
 		l.keyframe, l.replayBytes = sequence, 0
 	}
+	if l.screen != nil && len(payload) > 0 {
+		l.screen.addPacket(entry)
+	}
 	if entry.Layer == 0 {
 		l.replayBytes += len(payload)
 	}
@@ -138,7 +155,7 @@ func (l *Log) restartAt(packet *Packet) {
 
 func (l *Log) appendMissingEntry(now time.Duration) {
 	if l.head-l.tail == int64(len(l.entries)) {
-		if !l.audio && len(l.entries) < maxCapacity && now-l.findEntry(l.tail).ArrivalTime < retentionTime+l.replayExtension {
+		if !l.audio && len(l.entries) < maxCapacity && now-l.findEntry(l.tail).ArrivalTime < l.getRetentionTime() {
 			l.growRing()
 		} else {
 			l.tail++

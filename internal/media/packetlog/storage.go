@@ -57,7 +57,7 @@ func (l *Log) releaseChunks(now time.Duration, keptSequence int64) {
 	storage := &l.storage
 	for ; storage.firstIndex < len(storage.chunks); storage.firstIndex++ {
 		oldest := &storage.chunks[storage.firstIndex]
-		if oldest.endSequence > keptSequence || (oldest.endSequence > l.tail && now-oldest.fillTime < retentionTime+l.replayExtension) {
+		if oldest.endSequence > keptSequence || (oldest.endSequence > l.tail && now-oldest.fillTime < l.getRetentionTime()) {
 			break
 		}
 		l.tail = max(l.tail, oldest.endSequence)

@@ -1,0 +1,100 @@
+package packetlog
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+)
+
+// A screen sends little until its content changes, and then one picture that can take seconds on a narrow
+// link. A keyframe is as large, so a cursor on a screen's base layer queues pictures where a camera's would pause.
+
+const (
+	// screenRetentionTime is how far a viewer of a screen can be behind.
+	screenRetentionTime = 20 * time.Second
+	// screenReplayAge is the oldest keyframe of a screen that a cursor starts from, and so the oldest content that a newcomer sees.
+	screenReplayAge = 5 * time.Second
+	// screenKeyframeKbps is the mean rate that requested keyframes may add to a screen. They are
+	// at most maxScreenKeyframeSpacing apart, which leaves no newcomer without a replay or a request.
+	screenKeyframeKbps       = 150
+	maxScreenKeyframeSpacing = screenReplayAge - keyframe.UrgentInterval
+	// maxScreenQueueDelay is the backlog from which a cursor asks for a keyframe, if that is the shorter way to the present.
+	maxScreenQueueDelay = time.Second
+	// slowPictureDuration is less than Chromium waits for its first picture before it asks for a keyframe.
+	slowPictureDuration = 150 * time.Millisecond
+	// maxScreenPictureInterval is between the second after which Chromium repeats an unchanged screen, and its viewer's timeout of 3 s.
+	maxScreenPictureInterval = 2 * time.Second
+	// slowPictureHoldTime covers the link's queue and the return of such a request.
+	slowPictureHoldTime = time.Second
+)
+
+// screenPictures measures the pictures of a screen since its latest keyframe.
+type screenPictures struct {
+	// timestamp, packetCount and bytes describe the newest picture so far.
+	timestamp          uint32
+	packetCount, bytes int
+	// maxPacketCount and maxBytes describe the largest one, which predicts the size of a keyframe.
+	maxPacketCount, maxBytes int
+	// isLayered means that viewers may need keyframes to switch layers.
+	isLayered bool
+}
+
+// NewScreenLog is NewLog for a shared screen.
+func NewScreenLog(sourceID uint32, generation uint16) *Log {
+	log := NewLog(sourceID, generation, false)
+	log.screen = new(screenPictures)
+	return log
+}
+
+func (s *screenPictures) addPacket(packet *Packet) {
+	if packet.IsKeyframeStart() {
+		*s = screenPictures{timestamp: packet.Timestamp}
+	} else if int32(packet.Timestamp-s.timestamp) > 0 {
+		s.timestamp, s.packetCount, s.bytes = packet.Timestamp, 0, 0
+	}
+	s.packetCount, s.bytes = s.packetCount+1, s.bytes+len(packet.Payload)
+	s.maxPacketCount, s.maxBytes, s.isLayered = max(s.maxPacketCount, s.packetCount), max(s.maxBytes, s.bytes), s.isLayered || packet.Layer > 0
+}
+
+// AllowsKeyframeRequest is false while the latest keyframe of a screen is too recent for its size. Every viewer pays for each one.
+func (l *Log) AllowsKeyframeRequest(now time.Duration) bool {
+	start := l.FindKeyframe()
+	if l.screen == nil || l.screen.isLayered || start == nil {
+		return true
+	}
+	return now-start.ArrivalTime >= min(time.Duration(l.screen.maxBytes*8/screenKeyframeKbps)*time.Millisecond, maxScreenKeyframeSpacing)
+}
+
+// IsQueueing reports whether the cursor is on the base layer of a screen. It then sends every packet, however late.
+func (c *Cursor) IsQueueing() bool { return c.log != nil && c.log.screen != nil && c.layer == 0 }
+
+// IsSendingSlowly reports whether a viewer's request for a keyframe can be explained by its wait for a picture. A browser
+// asks after some time without one, also while a large one is on its way or the sender skips pictures to make up for it.
+func (c *Cursor) IsSendingSlowly(now time.Duration) bool {
+	return c.IsQueueing() && (now < c.slowPictureEnd || now-c.pictureTime > maxScreenPictureInterval)
+}
+
+// NoteRepair records a retransmission, which prolongs the transfer of a queueing cursor's picture.
+func (c *Cursor) NoteRepair(now time.Duration) { c.slowPictureEnd = now + slowPictureHoldTime }
+
+// manageQueue runs before a queueing cursor sends packet. It returns the packet to send instead, which is a newer keyframe's if it is late.
+func (c *Cursor) manageQueue(now time.Duration, packet *Packet) *Packet {
+	if c.insidePicture {
+		if now-c.pictureTime > slowPictureDuration {
+			c.slowPictureEnd = now + slowPictureHoldTime
+		}
+		return packet
+	}
+	if c.IsSendingSlowly(now) && now >= c.slowPictureEnd {
+		c.slowPictureEnd = now + slowPictureHoldTime
+	}
+	c.pictureTime = now
+	queueDelay := c.measureQueueDelay(now, packet)
+	if c.log.keyframe > c.next && queueDelay > skipQueueDelay {
+		packet = c.log.FindKeyframe()
+		c.startAt(now, c.log, packet, 0)
+	} else if queueDelay > maxScreenQueueDelay && c.log.head-c.next > int64(c.log.screen.maxPacketCount)*3/2 {
+		c.viewerPriority = max(c.viewerPriority, keyframe.PriorityDeferred)
+	}
+	return packet
+}
