@@ -34,6 +34,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&values.options.ReportPath, "report", "", "JSON report; the HTML report is written beside it (default: report.json in the history directory)")
 	flags.StringVar((*string)(&values.options.PlacementPolicy), "policy", "", "placement policy, for comparisons: least-loaded or two-choices (default: reservations)")
 	flags.BoolVar(&values.options.DisableProviderGroups, "no-provider-groups", false, "let each viewer back off on its own at a shared bottleneck, for comparisons")
+	flags.IntVar(&values.options.BrowserCount, "browser-count", 0, "number of real Chromium participants to add to the largest meetings")
 	flags.BoolVar(&values.findCapacity, "find-capacity", false, "search the largest passing scale, without egress limits, starting at --scale")
 	return command
 }

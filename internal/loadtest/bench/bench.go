@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/loadtest/browser"
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/report"
@@ -48,6 +49,8 @@ type Options struct {
 	PlacementPolicy placement.Policy
 	// DisableProviderGroups makes each viewer back off on its own, for comparisons.
 	DisableProviderGroups bool
+	// BrowserCount adds that many real Chromium participants to the meetings of a local cluster.
+	BrowserCount int
 	// ProfileWorkers writes a CPU profile of each worker process to the logs.
 	ProfileWorkers bool
 	// Configure, if set, adjusts the local cluster before it starts.
@@ -67,6 +70,8 @@ type run struct {
 	settings         generator.Settings
 	secretsDirectory string
 	workers          *workerPool
+	// browsers is nil for an external cluster.
+	browsers *browser.Pool
 	// start is time 0 of the plan. It is set before any task starts.
 	start time.Time
 	// tasks has the goroutines that end with the workers.
@@ -93,8 +98,11 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 func newRun(options Options) (_ *run, err error) {
 	r := &run{Options: options, manifest: history.Manifest{
 		Scenario: options.Scenario.Source, Seed: options.Seed, Scale: options.Scale,
-		Commit: FindCommit(), Hardware: DescribeHardware(), IgnoresEgressLimits: options.IgnoreEgressLimits,
+		Commit: FindCommit(), Hardware: DescribeHardware(), IgnoresEgressLimits: options.IgnoreEgressLimits, BrowserCount: options.BrowserCount,
 	}}
+	if count := options.BrowserCount; count != 0 && (count < browser.MinCount || count > browser.MaxCount) {
+		return nil, fmt.Errorf("the browser count is %d; expected 0, or %d to %d", count, browser.MinCount, browser.MaxCount)
+	}
 	if r.plan, err = r.manifest.BuildPlan(); err != nil {
 		return nil, err
 	}

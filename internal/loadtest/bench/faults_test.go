@@ -80,6 +80,7 @@ func TestAcknowledgedJoinsSurvivePowerLossOfEveryNode(t *testing.T) {
 		t.Skip(err)
 	}
 	require.NoError(t, disk.Unmount())
+	t.Parallel()
 	result, err := Run(t.Context(), newTestOptions(t, parseScenario(t, powerLossScenario)))
 	require.NoError(t, err)
 	require.NoError(t, result.WriteTable(t.Output()))

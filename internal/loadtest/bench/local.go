@@ -43,6 +43,10 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 		return err
 	}
 	defer r.workers.stop()
+	if r.browsers, err = r.startBrowsers(ctx); err != nil {
+		return err
+	}
+	defer r.browsers.Stop()
 	storeClient, disconnect, err := connectToStore(ctx, r.cluster.Config)
 	if err != nil {
 		return err
@@ -51,11 +55,12 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 	if err := r.setStartTime(time.Now().Add(startDelay)); err != nil {
 		return err
 	}
+	r.browsers.SetStartTime(r.start)
 	err = r.recordStoreLog(ctx, storeClient, func() error {
 		return r.runWorkers(ctx, r.injectFaults, r.startDeferredForwarders, r.sampleNodes,
 			func(ctx context.Context) { r.probeOverflowZones(ctx, overflowRequests) })
 	})
-	r.reportError(r.cluster.GetUnexpectedExits())
+	r.reportError(errors.Join(r.cluster.GetUnexpectedExits(), r.browsers.GetUnexpectedExits()))
 	return err
 }
 

@@ -99,6 +99,12 @@ func (r *run) rankProcesses(target scenario.Target, processes processList) proce
 			ranked = append(ranked, processes[index])
 		}
 	}
+	if target.Kind == scenario.TargetForwarderWithMostViewers {
+		// Otherwise a fault would rarely reach the few browsers.
+		slices.SortStableFunc(ranked, func(a, b *localcluster.Process) int {
+			return r.browsers.CountBrowsers(b.Name) - r.browsers.CountBrowsers(a.Name)
+		})
+	}
 	return ranked
 }
 

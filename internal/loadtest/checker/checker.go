@@ -39,7 +39,7 @@ const (
 // maxExampleCount is the number of violations of each type that are described.
 const maxExampleCount = 10
 
-var formatVerb = regexp.MustCompile(`%[#.0-9]*[a-z]`)
+var formatVerb = regexp.MustCompile(`%[#+.0-9]*[a-z]`)
 
 var promises = [CheckCount]string{
 	"Saved only once acknowledged", "Roster survives any crash", "Members see the same roster",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -70,6 +71,9 @@ func (c *Checker) checkRosters(meeting *history.Meeting, tally *score.Tally) {
 		delete(log.changes, member.GetIdentity())
 	}
 	for id, changes := range log.changes {
+		if c.scorer.Manifest.BrowserCount > 0 && strings.HasPrefix(id, history.BrowserIDPrefix) {
+			continue
+		}
 		c.reportViolation(CheckAcknowledgement, changes[0].at, describeMeeting(meeting), "roster version %d has member %q, which never asked to join", changes[0].version, id)
 	}
 	c.checkViews(meeting, log, hasLog)

@@ -67,6 +67,11 @@ func (c *Checker) ListInvalidities(summary *score.Summary) []string {
 			causes = append(causes, fmt.Sprintf("faults[%d] (%s of %s) was not injected", index, fault.Type, fault.Target))
 		}
 	}
+	for index := range c.scorer.Manifest.BrowserCount {
+		if !slices.ContainsFunc(c.scorer.Run.BrowserSamples, func(sample history.BrowserSample) bool { return sample.Index == index }) {
+			causes = append(causes, fmt.Sprintf("browser %d reported nothing", index))
+		}
+	}
 	for _, failure := range c.scorer.Run.HarnessErrors[:min(len(c.scorer.Run.HarnessErrors), maxExampleCount)] {
 		causes = append(causes, fmt.Sprintf("the harness failed at %.1f s: %s", failure.At.Seconds(), failure.Message))
 	}

@@ -15,7 +15,9 @@ import (
 type rosterView struct {
 	// memberHashes has the digest's term of each planned member, or 0 while it is absent.
 	memberHashes []uint64
-	digest       uint64
+	// browserHashes has those of the browsers, by ID.
+	browserHashes map[string]uint64
+	digest        uint64
 	// cameras has the members whose camera is on.
 	cameras map[*scenario.Participant]cameraSource
 	// sourceSessions maps the member index of every publisher so far to its session.
@@ -39,6 +41,7 @@ func (s *session) observeRoster(now time.Duration, change client.RosterEvent) {
 	delta, hasPublisher := change.Delta, change.Delta == nil
 	if delta == nil {
 		clear(s.memberHashes)
+		clear(s.browserHashes)
 		clear(s.cameras)
 		_, members := s.engine.GetRoster()
 		s.digest, delta = 0, &signaling.RosterDelta{Updated: members}
@@ -61,13 +64,20 @@ func (s *session) observeRoster(now time.Duration, change client.RosterEvent) {
 
 // replaceMember applies one entry, or its removal if member is nil, and reports whether it is a publisher's.
 func (s *session) replaceMember(id string, member *signaling.Member) (isPublisher bool) {
-	participant := s.loop.plan.FindParticipant(id)
-	if participant == nil || participant.Meeting != s.plan.Participant.Meeting {
-		return false
-	}
 	var hash uint64
 	if member != nil {
 		hash = history.HashMember(*member)
+	}
+	if strings.HasPrefix(id, history.BrowserIDPrefix) {
+		if s.browserHashes == nil {
+			s.browserHashes = map[string]uint64{}
+		}
+		s.digest += hash - s.browserHashes[id]
+		s.browserHashes[id] = hash
+	}
+	participant := s.loop.plan.FindParticipant(id)
+	if participant == nil || participant.Meeting != s.plan.Participant.Meeting {
+		return false
 	}
 	s.digest += hash - s.memberHashes[participant.MemberIndex]
 	s.memberHashes[participant.MemberIndex] = hash

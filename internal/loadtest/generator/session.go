@@ -112,7 +112,7 @@ func (s *session) buildConfig() (client.Config, error) {
 	hasAudio := media.AudioKbps > 0 && s.getMediaMode() == scenario.MediaFull
 	isSpeaker := slices.ContainsFunc(participant.Meeting.SpeakerChanges, func(change scenario.SpeakerChange) bool { return change.Speaker == participant })
 	config := client.Config{
-		GatewayURLs:     s.orderGatewayURLs(),
+		GatewayURLs:     options.OrderGatewayURLs(participant.Meeting.OriginZone, int(s.seed>>33)),
 		SlotLayers:      make([]uint32, 1+participant.Layout.ThumbnailCount),
 		Senders:         signaling.MemberState{Microphone: hasAudio && isSpeaker, Camera: participant.Camera.Overlaps(s.plan.Interval)},
 		DisableMedia:    s.getMediaMode() == scenario.MediaNone,
@@ -142,11 +142,10 @@ func (s *session) buildConfig() (client.Config, error) {
 	return config, err
 }
 
-// orderGatewayURLs returns the origin zone's gateways in a rotation that spreads the clients, and
+// OrderGatewayURLs returns the origin zone's gateways in a rotation that spreads the clients, and
 // then one gateway of each other zone.
-func (s *session) orderGatewayURLs() []string {
-	zoneURLs, origin := s.loop.generator.options.GatewayURLs, s.plan.Participant.Meeting.OriginZone
-	rotation := int(s.seed >> 33)
+func (s Settings) OrderGatewayURLs(origin string, rotation int) []string {
+	zoneURLs := s.GatewayURLs
 	var urls []string
 	for index := range zoneURLs[origin] {
 		urls = append(urls, zoneURLs[origin][(rotation+index)%len(zoneURLs[origin])])

@@ -49,6 +49,7 @@ type Run struct {
 	MachineDelays  map[string]*Histogram
 	OverflowEvents []OverflowEvent
 	HarnessErrors  []HarnessError
+	BrowserSamples []BrowserSample
 	// IsFormat1 means that the history predates the records of audio frames, base layer sizes, link
 	// saturation, duplicates and repair.
 	IsFormat1 bool
@@ -117,6 +118,7 @@ func (r *SharedLinkSample) addToRun(run *Run) {
 }
 func (r *GeneratorSample) addToRun(run *Run) { run.GeneratorSamples = append(run.GeneratorSamples, *r) }
 func (r *OverflowEvent) addToRun(run *Run)   { run.OverflowEvents = append(run.OverflowEvents, *r) }
+func (r *BrowserSample) addToRun(run *Run)   { run.BrowserSamples = append(run.BrowserSamples, *r) }
 func (r *HarnessError) addToRun(run *Run)    { run.HarnessErrors = append(run.HarnessErrors, *r) }
 
 func (r *Run) addMachineDelays(machine string, samples []GeneratorSample) {

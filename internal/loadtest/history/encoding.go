@@ -47,6 +47,7 @@ const (
 	kindReceivedAudio
 	kindDuplicates
 	kindReceivedBytes
+	kindBrowserSample
 	kindCount
 )
 
@@ -80,6 +81,7 @@ var recordConstructors = [kindCount]func() record{
 	kindReceivedAudio:      func() record { return new(ReceivedAudio) },
 	kindDuplicates:         func() record { return new(Duplicates) },
 	kindReceivedBytes:      func() record { return new(ReceivedBytes) },
+	kindBrowserSample:      func() record { return new(BrowserSample) },
 }
 
 func (*Attempt) getKind() recordKind            { return kindAttempt }
@@ -111,6 +113,7 @@ func (*LinkSaturation) getKind() recordKind     { return kindLinkSaturation }
 func (*ReceivedAudio) getKind() recordKind      { return kindReceivedAudio }
 func (*Duplicates) getKind() recordKind         { return kindDuplicates }
 func (*ReceivedBytes) getKind() recordKind      { return kindReceivedBytes }
+func (*BrowserSample) getKind() recordKind      { return kindBrowserSample }
 
 func (r *Attempt) codeFields(c *codec) {
 	codeInteger(c, &r.Operation)
@@ -307,6 +310,20 @@ func (r *OverflowEvent) codeFields(c *codec) {
 func (r *HarnessError) codeFields(c *codec) {
 	c.codeTime(&r.At)
 	codeString(c, &r.Message)
+}
+
+func (r *BrowserSample) codeFields(c *codec) {
+	c.codeTime(&r.At)
+	c.codeTime(&r.JoinTime)
+	codeInteger(c, &r.Index)
+	codeInteger(c, &r.PublisherIndex)
+	codeInteger(c, &r.Participant)
+	codeString(c, &r.Forwarder)
+	codeList(c, &r.PictureTimes, (*codec).codeTime)
+	codeList(c, &r.AudioOffsets, (*codec).codeTime)
+	codeInteger(c, &r.AudioSampleCount)
+	codeInteger(c, &r.ConcealedSampleCount)
+	codeInteger(c, &r.UplinkDatagramCount)
 }
 
 // codePictures codes each picture relative to its predecessor, in about 8 bytes.

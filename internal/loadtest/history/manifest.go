@@ -30,6 +30,8 @@ type Manifest struct {
 	IsExternalCluster bool `json:"is_external_cluster"`
 	// ClockTolerance bounds the difference between the clocks of two writers. It is 0 on one machine.
 	ClockTolerance time.Duration `json:"clock_tolerance_ns"`
+	// BrowserCount is the number of real browsers that joined in addition to the plan's members.
+	BrowserCount int `json:"browser_count,omitempty"`
 	// Notes are shown in the report, such as that CPU pinning was dropped.
 	Notes []string `json:"notes,omitempty"`
 }

@@ -99,3 +99,22 @@ type HarnessError struct {
 	At      time.Duration
 	Message string
 }
+
+// BrowserIDPrefix precedes a browser's index in its participant ID.
+const BrowserIDPrefix = "browser-"
+
+// BrowserSample is what one real browser played and sent in about the second before At.
+type BrowserSample struct {
+	At, JoinTime time.Duration
+	// PublisherIndex is the browser that this one watches. It equals Index for a publisher.
+	Index, PublisherIndex int
+	// Participant is the index of the planned member whose meeting and link the browser copies.
+	Participant int
+	// Forwarder names the sender of the latest datagram.
+	Forwarder    string
+	PictureTimes []time.Duration
+	// AudioOffsets are the publisher's audio delay minus its video delay, from capture to playout.
+	AudioOffsets                           []time.Duration
+	AudioSampleCount, ConcealedSampleCount int
+	UplinkDatagramCount                    int
+}

@@ -87,6 +87,12 @@ link_changes:
 	moved.AssignmentViews[0].Forwarders = []history.Forwarder{historytest.FirstForwarder, historytest.SecondForwarder}
 	moved.OpenedTransports = append(moved.OpenedTransports, history.TransportOpened{At: 12 * time.Second, TransportID: 2, Forwarder: historytest.SecondForwarder.Incarnation, IsPlanned: true})
 	f.GetSession(35).Attempts[0].Outcome = history.OutcomeRefused
+	f.GetSession(5).LinkSamples = []history.LinkSample{{Interval: historytest.MakePeriod(5, 6), Uplink: history.LinkCounters{OfferedPacketCount: 20}}}
+	f.Manifest.BrowserCount = 2
+	f.Run.BrowserSamples = []history.BrowserSample{
+		{Forwarder: historytest.FirstForwarder.Name}, {Index: 1, At: 6 * time.Second},
+		{Index: 1, At: 7 * time.Second, AudioOffsets: []time.Duration{time.Millisecond}},
+	}
 	return f
 }
 

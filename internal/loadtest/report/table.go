@@ -86,6 +86,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 
 func (r *Report) writeResults(text *bytes.Buffer) {
 	writeColumns(text, r.writeMetricRows)
+	writeColumns(text, r.writeBrowserRows)
 	r.writeViolations(text)
 	writeColumns(text, func(columns io.Writer) { writeFindings(columns, "NOT SMOOTH", r.Diagnosis.Reasons) })
 	if !r.Passed {
@@ -133,6 +134,24 @@ func (r *Report) writeMetricRows(columns io.Writer) {
 		if _, hasSamples := r.Metrics[name]; hasSamples && !isBounded {
 			fmt.Fprintf(columns, "%s\t%s\t\t\n", name, r.formatMetric(name))
 		}
+	}
+}
+
+// writeBrowserRows compares the real browsers, if there are any, with the synthetic clients.
+func (r *Report) writeBrowserRows(columns io.Writer) {
+	if _, hasBrowsers := r.Metrics["browser_join_to_first_frame_ms"]; !hasBrowsers {
+		return
+	}
+	fmt.Fprintln(columns, "BROWSERS\tVALUE\tSYNTHETIC CLIENTS\tVALUE")
+	for _, names := range [][2]string{
+		{"browser_join_to_first_frame_p50_ms", "join_to_first_frame_p50_ms"}, {"browser_freeze_share", "main_freeze_share"},
+		{"browser_fault_freeze_p50_ms", "fault_freeze_p50_ms"}, {"browser_fault_freeze_ms", "fault_freeze_ms"},
+		{"browser_concealed_audio_share", "timely_audio_share"}, {"browser_uplink_datagrams_per_s", "viewer_uplink_datagrams_per_s"},
+	} {
+		fmt.Fprintf(columns, "%s\t%s\t%s\t%s\n", names[0], r.formatMetric(names[0]), names[1], r.formatMetric(names[1]))
+	}
+	for _, name := range []string{"browser_audio_offset_p50_ms", "browser_audio_offset_p95_ms"} {
+		fmt.Fprintf(columns, "%s\t%s\t\t\n", name, r.formatMetric(name))
 	}
 }
 

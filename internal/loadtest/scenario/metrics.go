@@ -13,6 +13,7 @@ var Percentiles = []int{50, 90, 95, 99}
 var durationDistributions = []string{
 	"join_acknowledgement", "join_to_first_frame", "explicit_refusal", "picture_delay", "speaker_switch",
 	"downswitch", "upswitch", "fault_freeze", "migration_freeze", "roster_convergence",
+	"browser_join_to_first_frame", "browser_fault_freeze", "browser_audio_offset",
 }
 
 // countDistributions each yield NAME, the maximum, and NAME_pNN.
@@ -36,6 +37,7 @@ var scalarMetrics = []string{
 	"shared_link_utilization", "shared_link_drop_share", "shared_link_throughput_variation", "recovery_to_reference_s",
 	"moved_meeting_count", "moves_per_meeting", "split_small_meeting_share", "origin_zone_share",
 	"roster_bytes_per_participant", "overflow_start_count", "overflow_activation_s",
+	"browser_freeze_share", "browser_concealed_audio_share", "browser_uplink_datagrams_per_s", "viewer_uplink_datagrams_per_s",
 	"generator_scheduling_delay_p99_ms", "generator_socket_drop_count",
 }
 

@@ -35,13 +35,13 @@ func (v *viewer) getMainTime() intervals {
 
 // measureFaultFreeze returns the total main-tile freeze from the fault until recovery. A viewer
 // that is still frozen when its main tile ends, after the exclusion, has never recovered.
-func (v *viewer) measureFaultFreeze(fault Fault) (freeze time.Duration, isMeasured bool) {
-	mainTime := v.getMainTime().Intersect(makeInterval(max(fault.At, v.admittedAt), Never))
+func (l pictureList) measureFaultFreeze(mainTime intervals, fault Fault) (freeze time.Duration, isMeasured bool) {
+	mainTime = mainTime.Intersect(makeInterval(fault.At, Never))
 	if len(mainTime) == 0 || mainTime[0].Start > fault.Exclusion.End {
 		return 0, false
 	}
 	renderingSince, end := mainTime[0].Start, mainTime[len(mainTime)-1].End
-	for _, gap := range v.mainPictures.findGaps(mainTime, freezeThreshold) {
+	for _, gap := range l.findGaps(mainTime, freezeThreshold) {
 		if mainTime.Intersect(makeInterval(renderingSince, gap.Start)).GetDuration() >= recoveryRendering {
 			break
 		}

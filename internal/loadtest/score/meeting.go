@@ -82,6 +82,7 @@ func (t *Tally) addSession(v *viewer) {
 	if mode == scenario.MediaFull {
 		t.addDisruptions(v, &session)
 		t.addRepair(v)
+		t.addFeedbackRate(v)
 		t.UnexplainedFreezes = append(t.UnexplainedFreezes, v.listUnexplainedFreezes(freezes)...)
 		for _, freeze := range freezes {
 			if freeze.IsMain {
@@ -116,7 +117,7 @@ func (s *Scorer) findFirstEvent() time.Duration {
 
 func (t *Tally) addDisruptions(v *viewer, session *SessionScore) {
 	for _, fault := range v.faults {
-		if freeze, isMeasured := v.measureFaultFreeze(fault); isMeasured {
+		if freeze, isMeasured := v.mainPictures.measureFaultFreeze(v.getMainTime().Intersect(makeInterval(v.admittedAt, Never)), fault); isMeasured {
 			session.FaultFreeze = max(session.FaultFreeze, freeze)
 			t.addDuration("fault_freeze", freeze)
 		}

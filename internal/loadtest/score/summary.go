@@ -67,6 +67,7 @@ func (s *Scorer) Summarize(tallies ...*Tally) *Summary {
 	}
 	t.summarizeSessions()
 	t.summarizeShifts()
+	t.summarizeBrowsers()
 	t.summarizeForwarders(summary.Forwarders)
 	t.summarizeCapacity()
 	summary.Metrics = t.collectMetrics()

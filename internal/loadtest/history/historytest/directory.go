@@ -23,6 +23,7 @@ func (f *Fixture) WriteDirectory(t testing.TB) string {
 	writeAll(f.Run.GeneratorSamples, writer.WriteRun)
 	writeAll(f.Run.OverflowEvents, writer.WriteRun)
 	writeAll(f.Run.HarnessErrors, writer.WriteRun)
+	writeAll(f.Run.BrowserSamples, writer.WriteRun)
 	for _, meeting := range f.Meetings {
 		write := func(record history.MeetingRecord) { writer.WriteMeeting(meeting.Meeting, record) }
 		writeAll(meeting.Assignments, write)
