@@ -142,7 +142,9 @@ type Node struct {
 	// Gateways: base URL that clients connect to.
 	PublicUrl string `protobuf:"bytes,7,opt,name=public_url,json=publicUrl,proto3" json:"public_url,omitempty"`
 	// Forwarders: capacity at registration. Load reports update it.
-	CapacityKbps  uint64 `protobuf:"varint,8,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	CapacityKbps uint64 `protobuf:"varint,8,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	// The version of the node's binary.
+	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *Node) GetCapacityKbps() uint64 {
 		return x.CapacityKbps
 	}
 	return 0
+}
+
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // Assignment is the one authoritative forwarding record of a meeting.
@@ -720,8 +729,12 @@ type ForwarderLoad struct {
 	// The forwarder is shedding enhancement layers and asks for a move.
 	Shedding bool `protobuf:"varint,6,opt,name=shedding,proto3" json:"shedding,omitempty"`
 	// The process received SIGTERM and asks for all its meetings to move.
-	Draining      bool           `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
-	Meetings      []*MeetingLoad `protobuf:"bytes,8,rep,name=meetings,proto3" json:"meetings,omitempty"`
+	Draining bool           `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	Meetings []*MeetingLoad `protobuf:"bytes,8,rep,name=meetings,proto3" json:"meetings,omitempty"`
+	// Several admitted members have not reached the forwarder, and no client has since.
+	Unreachable bool `protobuf:"varint,40,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Set with unreachable if no client has reached the process at all.
+	NeverReached  bool `protobuf:"varint,41,opt,name=never_reached,json=neverReached,proto3" json:"never_reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,6 +825,20 @@ func (x *ForwarderLoad) GetMeetings() []*MeetingLoad {
 	return nil
 }
 
+func (x *ForwarderLoad) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
+}
+
+func (x *ForwarderLoad) GetNeverReached() bool {
+	if x != nil {
+		return x.NeverReached
+	}
+	return false
+}
+
 type MeetingLoad struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
@@ -821,6 +848,8 @@ type MeetingLoad struct {
 	// The meeting's cost in the unit of capacity_kbps (budget.Budget.ConvertToKbps).
 	CommittedKbps uint64 `protobuf:"varint,4,opt,name=committed_kbps,json=committedKbps,proto3" json:"committed_kbps,omitempty"`
 	MeasuredKbps  uint64 `protobuf:"varint,5,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
+	// The meeting has one of the members that make the forwarder unreachable.
+	Unanswered    bool `protobuf:"varint,40,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +917,13 @@ func (x *MeetingLoad) GetMeasuredKbps() uint64 {
 		return x.MeasuredKbps
 	}
 	return 0
+}
+
+func (x *MeetingLoad) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
 }
 
 type GatewayLoad struct {
@@ -979,7 +1015,7 @@ var File_galemeet_cluster_v1_common_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\n" +
-	" galemeet/cluster/v1/common.proto\x12\x13galemeet.cluster.v1\"\x95\x02\n" +
+	" galemeet/cluster/v1/common.proto\x12\x13galemeet.cluster.v1\"\xaf\x02\n" +
 	"\x04Node\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1d.galemeet.cluster.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -989,7 +1025,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\rrelay_address\x18\x06 \x01(\tR\frelayAddress\x12\x1d\n" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
-	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\"\xdf\x03\n" +
+	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\xdf\x03\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1034,7 +1071,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xb8\x02\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xff\x02\n" +
 	"\rForwarderLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
 	"\rcapacity_kbps\x18\x02 \x01(\x04R\fcapacityKbps\x12%\n" +
@@ -1043,14 +1080,19 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\astarved\x18\x1e \x01(\bR\astarved\x12\x1a\n" +
 	"\bshedding\x18\x06 \x01(\bR\bshedding\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12<\n" +
-	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetingsJ\x04\b\x05\x10\x06\"\xb1\x01\n" +
+	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
+	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
+	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xd1\x01\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12%\n" +
 	"\x0ecommitted_kbps\x18\x04 \x01(\x04R\rcommittedKbps\x12#\n" +
-	"\rmeasured_kbps\x18\x05 \x01(\x04R\fmeasuredKbps\"\xf3\x01\n" +
+	"\rmeasured_kbps\x18\x05 \x01(\x04R\fmeasuredKbps\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18( \x01(\bR\n" +
+	"unanswered\"\xf3\x01\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +

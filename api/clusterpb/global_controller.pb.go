@@ -1733,11 +1733,15 @@ type NodeStatus struct {
 	// Meetings that a forwarder carries or a gateway owns.
 	MeetingCount uint32 `protobuf:"varint,3,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
 	MemberCount  uint32 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// Those of meeting_count that have members.
+	RunningMeetingCount uint32 `protobuf:"varint,41,opt,name=running_meeting_count,json=runningMeetingCount,proto3" json:"running_meeting_count,omitempty"`
 	// The remaining fields apply to forwarders.
-	CapacityKbps  uint64 `protobuf:"varint,5,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
-	PresentKbps   uint64 `protobuf:"varint,6,opt,name=present_kbps,json=presentKbps,proto3" json:"present_kbps,omitempty"`
-	ReservedKbps  uint64 `protobuf:"varint,7,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
-	MeasuredKbps  uint64 `protobuf:"varint,8,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
+	CapacityKbps uint64 `protobuf:"varint,5,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	PresentKbps  uint64 `protobuf:"varint,6,opt,name=present_kbps,json=presentKbps,proto3" json:"present_kbps,omitempty"`
+	ReservedKbps uint64 `protobuf:"varint,7,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	MeasuredKbps uint64 `protobuf:"varint,8,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
+	// Clients do not reach the forwarder. It is draining unless too few others remain.
+	Unreachable   bool `protobuf:"varint,40,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1800,6 +1804,13 @@ func (x *NodeStatus) GetMemberCount() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetRunningMeetingCount() uint32 {
+	if x != nil {
+		return x.RunningMeetingCount
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetCapacityKbps() uint64 {
 	if x != nil {
 		return x.CapacityKbps
@@ -1826,6 +1837,13 @@ func (x *NodeStatus) GetMeasuredKbps() uint64 {
 		return x.MeasuredKbps
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
 }
 
 type MeetingStatus struct {
@@ -2110,17 +2128,19 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x0fforwarder_count\x18\x04 \x01(\rR\x0eforwarderCount\x12#\n" +
 	"\rcapacity_kbps\x18\x05 \x01(\x04R\fcapacityKbps\x12!\n" +
 	"\fpresent_kbps\x18\x06 \x01(\x04R\vpresentKbps\x12#\n" +
-	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\"\xab\x02\n" +
+	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\"\x81\x03\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12#\n" +
 	"\rmeeting_count\x18\x03 \x01(\rR\fmeetingCount\x12!\n" +
-	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12#\n" +
+	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x122\n" +
+	"\x15running_meeting_count\x18) \x01(\rR\x13runningMeetingCount\x12#\n" +
 	"\rcapacity_kbps\x18\x05 \x01(\x04R\fcapacityKbps\x12!\n" +
 	"\fpresent_kbps\x18\x06 \x01(\x04R\vpresentKbps\x12#\n" +
 	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\x12#\n" +
-	"\rmeasured_kbps\x18\b \x01(\x04R\fmeasuredKbps\"s\n" +
+	"\rmeasured_kbps\x18\b \x01(\x04R\fmeasuredKbps\x12 \n" +
+	"\vunreachable\x18( \x01(\bR\vunreachable\"s\n" +
 	"\rMeetingStatus\x12?\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +

@@ -56,6 +56,13 @@ func TestMonitorRealCluster(t *testing.T) {
 		}
 	})
 
+	t.Run("StatusShowsVersions", func(t *testing.T) {
+		version := regexp.MustCompile(`galemeet_build_info\{version="(.+)"\} 1`).FindStringSubmatch(metrics)[1]
+		output, err := executeCommand(t, "status --nodes --config "+cluster.ConfigPath)
+		require.NoError(t, err)
+		require.Equal(t, 4, strings.Count(output, " "+version+"\n"), output)
+	})
+
 	t.Run("LogsAndMetricsHoldNoPersonalData", func(t *testing.T) {
 		// The failovers make the remaining nodes log errors about this member's connections.
 		for _, forwarder := range cluster.SelectRole(pki.RoleForwarder) {

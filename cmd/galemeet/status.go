@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -47,17 +48,21 @@ func writeProtoJSON(output io.Writer, message proto.Message) error {
 
 func writeStatusTables(output io.Writer, clusterStatus *clusterpb.ClusterStatus, includeNodes bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Leader %s (epoch %d), %d meetings, %d members\n", clusterStatus.Leader, clusterStatus.LeaderEpoch,
+	fmt.Fprintf(table, "Leader %s (version %s, epoch %d), %d meetings, %d members\n", clusterStatus.Leader, formatVersion(clusterStatus.LeaderVersion), clusterStatus.LeaderEpoch,
 		clusterStatus.MeetingCount, clusterStatus.MemberCount)
 	fmt.Fprintln(table, "\nZONE\tSTATE\tFORWARDERS\tCAPACITY MBIT/S\tPRESENT\tRESERVED")
 	for _, zone := range clusterStatus.Zones {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", zone.Name, zone.State, zone.ForwarderCount, formatLoad(zone.CapacityKbps, zone.PresentKbps, zone.ReservedKbps))
 	}
 	if includeNodes {
-		fmt.Fprintln(table, "\nNODE\tZONE\tSTATE\tMEETINGS\tMEMBERS\tCAPACITY MBIT/S\tPRESENT\tRESERVED")
+		fmt.Fprintln(table, "\nNODE\tZONE\tSTATE\tMEETINGS\tMEMBERS\tCAPACITY MBIT/S\tPRESENT\tRESERVED\tVERSION")
 		for _, entry := range clusterStatus.Nodes {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", entry.Node.Name, entry.Node.Zone, entry.State, entry.MeetingCount, entry.MemberCount,
-				formatLoad(entry.CapacityKbps, entry.PresentKbps, entry.ReservedKbps))
+			state := entry.State
+			if entry.Unreachable {
+				state += ",unreachable"
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%s\n", entry.Node.Name, entry.Node.Zone, state, entry.RunningMeetingCount, entry.MemberCount,
+				formatLoad(entry.CapacityKbps, entry.PresentKbps, entry.ReservedKbps), formatVersion(entry.Node.Version))
 		}
 	}
 	if len(clusterStatus.Meetings) > 0 {
@@ -69,6 +74,8 @@ func writeStatusTables(output io.Writer, clusterStatus *clusterpb.ClusterStatus,
 	}
 	return table.Flush()
 }
+
+func formatVersion(version string) string { return cmp.Or(version, "unknown") }
 
 func formatLoad(capacityKbps, presentKbps, reservedKbps uint64) string {
 	if capacityKbps == 0 {

@@ -18,6 +18,53 @@ groups:
           summary: Zone {{ $labels.zone }} has fewer than 2 zone controllers, so its nodes cannot hold leases.
           action: Restart its zone controllers. They need no disk.
 
+      - alert: GalemeetNoGateway
+        expr: galemeet_global_gateways == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No gateway takes meetings, so nobody can join.
+          action: Start the gateways, or end their drains.
+
+      - alert: GalemeetZoneWithoutForwarder
+        expr: galemeet_global_zone_forwarders == 0 and galemeet_global_zone_running == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Zone {{ $labels.zone }} has no forwarder that takes meetings.
+          action: Start its forwarders, or drain the zone if that is intended.
+
+      - alert: GalemeetForwarderUnreachable
+        expr: galemeet_global_forwarder_unreachable == 1
+        for: 45s
+        labels: {severity: critical}
+        annotations:
+          summary: Clients cannot reach forwarder {{ $labels.forwarder }} in zone {{ $labels.forwarder_zone }}.
+          action: Correct its --public-address or the firewall, and restart it.
+
+      - alert: GalemeetStoreNearQuota
+        expr: max(galemeet_store_used_bytes / galemeet_store_quota_bytes) > 0.85
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: The store holds over 85% of its quota. Joins continue, but restarts and backups become slow.
+          action: Run galemeet prune --keep 7d, and lower gateway.event_retention.
+
+      - alert: GalemeetStoreDiskNearlyFull
+        expr: galemeet_store_disk_free_bytes < galemeet_store_file_bytes + 2^30
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.instance }} has no room for the copy of the store that a restart needs. On a full disk the controller stops.
+          action: Free or add disk space. galemeet prune stops the growth of the store.
+
+      - alert: GalemeetWebhookEventsDropped
+        expr: sum(increase(galemeet_gateway_webhook_dropped_events_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Events expired before the webhook's receiver confirmed them.
+          action: Save the others with galemeet webhook export, and repair the receiver.
+
       - alert: GalemeetJoinsRefused
         expr: sum by (code) (rate(galemeet_gateway_refusals_total{code=~"overloaded|unavailable|outcome_unknown"}[2m])) > 1
         for: 1m
@@ -40,6 +87,46 @@ groups:
         annotations:
           summary: The {{ $labels.role }} at {{ $labels.instance }} is down. One more failure may cost a quorum.
           action: Restart or replace it.
+
+      - alert: GalemeetStoreGrowing
+        expr: max(galemeet_store_used_bytes / galemeet_store_quota_bytes) > 0.6
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The store holds over 60% of its quota.
+          action: Lower gateway.event_retention, or repair the webhook's receiver if GalemeetWebhookBacklog fires too.
+
+      - alert: GalemeetStoreDiskLow
+        expr: galemeet_store_disk_free_bytes + galemeet_store_file_bytes < 2.5 * galemeet_store_quota_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} could not hold a full store and its copy.
+          action: Give the data directory at least 20 GiB.
+
+      - alert: GalemeetWebhookBacklog
+        expr: max(galemeet_gateway_webhook_backlog_age_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The webhook's receiver has not confirmed events that are over 15 minutes old.
+          action: Search the gateways' logs for "webhook delivery failed".
+
+      - alert: GalemeetEventMaintenanceFails
+        expr: sum(increase(galemeet_gateway_event_maintenance_failures_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Events are not archived, queued or deleted.
+          action: Search the gateways' logs for "event maintenance failed".
+
+      - alert: GalemeetNodeNotReady
+        expr: galemeet_ready == 0 and on (instance) up{role!="forwarder"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.role }} at {{ $labels.instance }} runs but does not serve.
+          action: Read its /readyz and its log.
 
       - alert: GalemeetRepeatedFailovers
         expr: sum(increase(galemeet_global_expired_nodes_total[10m])) > 5

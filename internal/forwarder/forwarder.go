@@ -115,6 +115,7 @@ func newForwarder(
 		OnOverload:        f.handleOverload,
 	})
 	f.createMembership(sockets.control.Addr().String(), sockets.relay.GetAddress().String())
+	environment.SetReadinessCheck(f.registry.checkReachability)
 	environment.Metrics.MustRegister(&metricsCollector{f.Loops, f.registry, sockets.bridge})
 	return f
 }

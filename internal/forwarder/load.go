@@ -79,6 +79,7 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 		report.Shedding = report.Shedding || loop.GetStatistics().NeedsRelief
 	}
 	report.Shedding = report.Shedding || report.Starved
+	r.reportReachability(now, report)
 	return report
 }
 

@@ -45,6 +45,7 @@ type registry struct {
 	closedMeetings map[string]closedMeeting
 	balancer       *loopBalancer
 	meter          workMeter
+	reachability   reachability
 	loadTime       time.Time
 	isDraining     bool
 	isStopped      bool

@@ -36,7 +36,7 @@ func (l *eventLog) addFailover(leader *core.Leader, incarnations []uint64) {
 		if status := leader.GetNodeStatus(incarnation); status != nil {
 			event.Subject = cmp.Or(event.Subject, status.Node.Name)
 			event.NodeCount++
-			event.MeetingCount += status.MeetingCount
+			event.MeetingCount += status.RunningMeetingCount
 			event.MemberCount += status.MemberCount
 		}
 	}

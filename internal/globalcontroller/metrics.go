@@ -5,7 +5,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/placement"
+	"github.com/galewood-learning/galemeet/internal/provision"
 )
 
 const metricPrefix = "galemeet_global_"
@@ -51,11 +53,14 @@ func (m *metrics) countRefusal(request string, response *clusterpb.AssignmentRes
 }
 
 var (
-	leaderDescription     = prometheus.NewDesc(metricPrefix+"leader", "1 on the replica that leads.", nil, nil)
-	meetingsDescription   = prometheus.NewDesc(metricPrefix+"meetings", "Meetings that have members.", nil, nil)
-	membersDescription    = prometheus.NewDesc(metricPrefix+"members", "Members of all rosters.", nil, nil)
-	forwardersDescription = prometheus.NewDesc(metricPrefix+"zone_forwarders", "Forwarders that take meetings.", []string{"zone"}, nil)
-	zoneLoadDescription   = prometheus.NewDesc(metricPrefix+"zone_kbps", "Capacity, present load and reserved load of a zone.", []string{"zone", "kind"}, nil)
+	leaderDescription      = prometheus.NewDesc(metricPrefix+"leader", "1 on the replica that leads.", nil, nil)
+	meetingsDescription    = prometheus.NewDesc(metricPrefix+"meetings", "Meetings that have members.", nil, nil)
+	membersDescription     = prometheus.NewDesc(metricPrefix+"members", "Members of all rosters.", nil, nil)
+	forwardersDescription  = prometheus.NewDesc(metricPrefix+"zone_forwarders", "Forwarders that take meetings.", []string{"zone"}, nil)
+	zoneLoadDescription    = prometheus.NewDesc(metricPrefix+"zone_kbps", "Capacity, present load and reserved load of a zone.", []string{"zone", "kind"}, nil)
+	zoneRunningDescription = prometheus.NewDesc(metricPrefix+"zone_running", "1 for a zone that should take meetings: it is not drained, stopped or starting.", []string{"zone"}, nil)
+	gatewaysDescription    = prometheus.NewDesc(metricPrefix+"gateways", "Gateways that take meetings.", nil, nil)
+	unreachableDescription = prometheus.NewDesc(metricPrefix+"forwarder_unreachable", "1 for a forwarder that its clients do not reach.", []string{"forwarder", "forwarder_zone"}, nil)
 )
 
 // fleetCollector exports the leader's view of the fleet. Other replicas export only the leader gauge.
@@ -64,7 +69,9 @@ type fleetCollector struct {
 }
 
 func (c fleetCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{leaderDescription, meetingsDescription, membersDescription, forwardersDescription, zoneLoadDescription} {
+	for _, description := range []*prometheus.Desc{
+		leaderDescription, meetingsDescription, membersDescription, forwardersDescription, zoneLoadDescription, zoneRunningDescription, gatewaysDescription, unreachableDescription,
+	} {
 		descriptions <- description
 	}
 }
@@ -89,5 +96,27 @@ func (c fleetCollector) Collect(samples chan<- prometheus.Metric) {
 		addGauge(zoneLoadDescription, zone.CapacityKbps, zone.Name, "capacity")
 		addGauge(zoneLoadDescription, zone.PresentKbps, zone.Name, "present")
 		addGauge(zoneLoadDescription, zone.ReservedKbps, zone.Name, "reserved")
+		addGauge(zoneRunningDescription, convertToGauge(zone.State == string(provision.StateRunning)), zone.Name)
 	}
+	var gatewayCount uint64
+	// A restarted forwarder briefly has two incarnations, and the newer one is listed last.
+	unreachable := map[[2]string]bool{}
+	for _, entry := range status.Nodes {
+		if entry.Node.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY {
+			gatewayCount += convertToGauge(entry.State == core.NodeStateActive)
+		} else {
+			unreachable[[2]string{entry.Node.Name, entry.Node.Zone}] = entry.Unreachable
+		}
+	}
+	addGauge(gatewaysDescription, gatewayCount)
+	for labels, isUnreachable := range unreachable {
+		addGauge(unreachableDescription, convertToGauge(isUnreachable), labels[:]...)
+	}
+}
+
+func convertToGauge(isSet bool) uint64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }

@@ -210,8 +210,13 @@ func (p *Process) Kill() { <-p.stop(os.Kill) }
 
 // Terminate sends SIGTERM and waits for the exit. After timeout it kills the process and returns false.
 func (p *Process) Terminate(timeout time.Duration) (hasDrained bool) {
+	return p.StopWithSignal(syscall.SIGTERM, timeout)
+}
+
+// StopWithSignal is Terminate with another signal.
+func (p *Process) StopWithSignal(signal os.Signal, timeout time.Duration) (hasExited bool) {
 	select {
-	case <-p.stop(syscall.SIGTERM):
+	case <-p.stop(signal):
 		return true
 	case <-time.After(timeout):
 		p.Kill()

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -171,7 +172,8 @@ func (m *Membership) Run(ctx context.Context) error {
 // registerNode returns a new incarnation. It returns zero and no error if ctx is canceled.
 func (m *Membership) registerNode(ctx context.Context) (uint64, error) {
 	client := clusterpb.NewGlobalControllerClient(m.environment.GlobalLeader)
-	request := &clusterpb.RegisterNodeRequest{Node: m.options.Registration.GetNode(), RequestId: rand.Text()}
+	request := &clusterpb.RegisterNodeRequest{Node: proto.CloneOf(m.options.Registration.GetNode()), RequestId: rand.Text()}
+	request.Node.Version = m.environment.Version
 	retryInterval, warningTime := minRegistrationRetryInterval, time.Now().Add(registrationWarningDelay)
 	for ctx.Err() == nil {
 		response, err := client.RegisterNode(ctx, request)

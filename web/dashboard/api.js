@@ -106,7 +106,9 @@ function convertNode(status) {
     name: String(status.node.name),
     zone: String(status.node.zone),
     isForwarder: status.node.role === 'NODE_ROLE_FORWARDER',
-    meetingCount: Number(status.meeting_count),
+    isUnreachable: Boolean(status.unreachable),
+    version: String(status.node.version || 'unknown'),
+    meetingCount: Number(status.running_meeting_count),
     memberCount: Number(status.member_count),
     measuredKbps: Number(status.measured_kbps),
   };

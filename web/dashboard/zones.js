@@ -65,7 +65,7 @@ class ZoneCard {
     this.#drawBars('.present', (node) => getHeight(node, node.presentKbps));
     this.#drawBars('.full', (node) => (classifyLoad(getLoadShare(node)) === 'bad' ? getHeight(node, node.presentKbps) : 0));
     this.#drawBars('.draining', (node) => (node.state === 'draining' ? Math.max(0.08, getHeight(node, node.presentKbps)) : 0));
-    this.#drawBars('.unavailable', (node) => Number(node.state === 'unavailable'));
+    this.#drawBars('.unavailable', (node) => Number(node.state === 'unavailable' || node.isUnreachable));
     this.#renderDetail();
   }
 
@@ -91,8 +91,8 @@ class ZoneCard {
 
 /** @param {NodeStatus} node */
 function describeForwarder(node) {
-  return `${node.name} (${node.state}): ${formatPercent(getLoadShare(node))} of ${formatRate(node.capacityKbps)} · egress ${formatRate(node.measuredKbps)} · ` +
-    `${formatQuantity(node.meetingCount, 'meeting')} · ${formatQuantity(node.memberCount, 'member')}`;
+  return `${node.name} (${node.isUnreachable ? 'unreachable for clients' : node.state}): ${formatPercent(getLoadShare(node))} of ${formatRate(node.capacityKbps)} · egress ${formatRate(node.measuredKbps)} · ` +
+    `${formatQuantity(node.meetingCount, 'meeting')} · ${formatQuantity(node.memberCount, 'member')} · version ${node.version}`;
 }
 
 /**

@@ -64,6 +64,8 @@ type Leader struct {
 	drains           map[DrainTarget]bool
 	schedules        scheduleBook
 	unavailable      map[uint64]bool
+	// suspects holds the forwarders with an unconfirmed suspicion.
+	suspects map[*node]bool
 
 	effects           Effects
 	pendingWriteCount int
@@ -82,6 +84,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 			Policy: settings.Policy, FailoverReserve: settings.FailoverReserve, Rebalancing: settings.Rebalancing, Random: random,
 		}),
 		nodes: map[uint64]*node{}, newestNodes: map[nodeIdentity]*node{}, meetings: map[string]*meeting{}, drains: map[DrainTarget]bool{},
+		suspects: map[*node]bool{},
 	}
 	var overflowZones []provision.ZoneOptions
 	for _, zone := range cluster.Zones {

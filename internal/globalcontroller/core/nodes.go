@@ -23,6 +23,8 @@ type node struct {
 	isTerminating bool
 	// isSuperseded is set once the same name registers again.
 	isSuperseded bool
+	// suspicion is nil unless clients do not reach a forwarder.
+	suspicion *suspicion
 	// isUnavailable and isDraining are derived by updateNodeState.
 	isUnavailable, isDraining bool
 
@@ -100,7 +102,7 @@ func (l *Leader) updateNodeState(target *node) {
 	wasDraining := target.isDraining
 	registration := target.registration
 	target.isUnavailable = target.isSuperseded || l.unavailable[registration.Incarnation]
-	target.isDraining = target.isTerminating || l.drains[DrainTarget{NodeName: registration.Name}] ||
+	target.isDraining = target.isTerminating || target.isExcludedAsUnreachable() || l.drains[DrainTarget{NodeName: registration.Name}] ||
 		l.findZoneOrPlaceholder(registration.Zone).IsExcluded
 	if target.forwarder != nil {
 		target.forwarder.IsUnavailable, target.forwarder.IsDraining = target.isUnavailable, target.isDraining
@@ -168,6 +170,7 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 	}
 	if load := report.GetForwarder(); load != nil && reporter.forwarder != nil {
 		l.fleet.ApplyReport(now, reporter.forwarder, convertReport(now-age, load))
+		l.applyReachability(now, reporter, load)
 	}
 	if load := report.GetGateway(); load != nil {
 		l.countJoins(reporter, load.JoinCount)

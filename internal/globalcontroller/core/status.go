@@ -82,10 +82,17 @@ func (n *node) getStatus() *clusterpb.NodeStatus {
 	} else if n.isDraining {
 		status.State = NodeStateDraining
 	}
+	for _, owned := range n.ownedMeetings {
+		if owned.isRunning() {
+			status.RunningMeetingCount++
+		}
+	}
 	if forwarder := n.forwarder; forwarder != nil {
+		status.Unreachable = n.suspicion != nil
 		status.MeetingCount = uint32(len(forwarder.GetShares()))
 		for _, share := range forwarder.GetShares() {
 			status.MemberCount += uint32(share.GetReportedMemberCount())
+			status.RunningMeetingCount += uint32(min(1, share.GetReportedMemberCount()))
 		}
 		status.CapacityKbps, status.MeasuredKbps = uint64(forwarder.GetCapacityKbps()), uint64(forwarder.GetMeasuredKbps())
 		status.PresentKbps, status.ReservedKbps = uint64(forwarder.GetLoad().Present), uint64(forwarder.GetLoad().Reserved)

@@ -6,7 +6,7 @@ function createForwarder(zoneNumber, number) {
   return {
     node: { name: `zone-${zoneNumber}-forwarder-${number}`, zone: `zone-${zoneNumber}`, role: 'NODE_ROLE_FORWARDER' },
     state: { '2/300': 'unavailable', '3/40': 'draining' }[`${zoneNumber}/${number}`] ?? 'active',
-    meeting_count: Math.round(8 * share),
+    running_meeting_count: Math.round(8 * share),
     member_count: Math.round(160 * share),
     capacity_kbps: String(CAPACITY_KBPS),
     present_kbps: String(Math.round(share * CAPACITY_KBPS)),
@@ -30,7 +30,7 @@ export function createFleetStatus() {
   return {
     leader: 'global-1',
     leader_epoch: '5',
-    meeting_count: sumField(nodes, 'meeting_count'),
+    meeting_count: sumField(nodes, 'running_meeting_count'),
     member_count: sumField(nodes, 'member_count'),
     join_count: '0',
     zones: [...fleets.map((zoneNodes) => createZone(zoneNodes[0].node.zone, zoneNodes)), createZone('overflow-1', [])],
