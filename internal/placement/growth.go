@@ -18,7 +18,7 @@ const (
 
 	// joinRateTimeConstant is the memory of the join rates, and imminentTime is how far they are extrapolated.
 	joinRateTimeConstant = 1500 * time.Millisecond
-	imminentTime         = 8 * time.Second
+	imminentTime         = 12 * time.Second
 )
 
 // Attendance is what the rosters say about a meeting's size.
@@ -102,7 +102,9 @@ func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (i
 	if g.GrownAt-g.CreatedAt < arrivalPeriod {
 		missingCount := max(0, g.predictSize(history)-float64(g.PeakMemberCount))
 		declaredCount := history.getDeclarationShare()*float64(g.declaredSize) - float64(g.PeakMemberCount)
-		imminent, reserved = max(min(missingCount, joinRate*imminentTime.Seconds()), weight*declaredCount), weight*missingCount
+		// A meeting whose rate is too low for its expected size is probably a smaller one.
+		share := min(joinRate*imminentTime.Seconds()/max(missingCount, 1), 1)
+		imminent, reserved = max(share*share*share*missingCount, weight*declaredCount), weight*missingCount
 	}
 	if g.declaredSize == 0 || g.PeakMemberCount > g.declaredSize {
 		imminent = max(imminent, g.getJoinRate(now)*joinRateTimeConstant.Seconds()) // A meeting can outgrow its expected size.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 )
@@ -20,6 +21,9 @@ const (
 	// minShareDivisor sets the smallest part of a spanning meeting, as a fraction of
 	// the load to place. Smaller parts cost more in relays than they gain.
 	minShareDivisor = 16
+	// growthDeviationCount standard deviations of the imminent growth, counted as classes that come at
+	// random, stay free of new meetings. Classes that turn out large would otherwise lose members.
+	growthDeviationCount = 0.3
 	// extensionGrowthDivisor reserves a fraction of a meeting's present load on a
 	// forwarder that is added to it.
 	extensionGrowthDivisor = 4
@@ -165,17 +169,17 @@ func (f *Fleet) isHeldForSchedules(meeting *Meeting, zones []*Zone) bool {
 	return memberCount > 0 && f.sumFreeKbps(zones) < int64(scheduledKbps)+meeting.load.Imminent
 }
 
-// sumFreeKbps returns the usable capacity that imminent load leaves. A forwarder whose meetings
-// will outgrow it counts as negative free capacity, because they will extend to the others.
+// sumFreeKbps returns the usable capacity that imminent load leaves, less a margin for the error of its growth.
+// A forwarder whose meetings will outgrow it counts as negative free capacity, because they will extend to the others.
 func (f *Fleet) sumFreeKbps(zones []*Zone) int64 {
 	query := search{fitHorizon: horizonImminent, maxUtilization: f.getUsableShare()}
-	var freeKbps int64
+	var freeKbps, growthKbps int64
 	for _, zone := range zones {
 		for _, forwarder := range zone.forwarders {
 			if forwarder.IsActive() {
-				freeKbps += f.getFreeKbps(forwarder, &query)
+				freeKbps, growthKbps = freeKbps+f.getFreeKbps(forwarder, &query), growthKbps+forwarder.load.Imminent-forwarder.load.Present
 			}
 		}
 	}
-	return freeKbps
+	return freeKbps - int64(growthDeviationCount*math.Sqrt(float64(growthKbps)*f.estimateClassKbps()))
 }
