@@ -62,7 +62,7 @@ type Options struct {
 	CostFactor float64
 	// EgressKbps is the egress limit, or zero for none.
 	EgressKbps int64
-	// FailoverReserve is the least share of the capacity that the Reserve covers, of the full cost too.
+	// FailoverReserve is a share of both limits that stays free besides the Reserve, and opens with it.
 	FailoverReserve float64
 }
 
@@ -123,8 +123,8 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	if kind == KindRehoming || kind == KindRunningMeeting && b.reserve.IsOpen {
 		return Cost{b.scaleCapacity(b.base, baseShare), b.scaleCapacity(b.full, 1)}
 	}
-	fullReserve := b.options.FailoverReserve
-	return Cost{b.scaleCapacity(b.base, baseShare*(1-max(b.reserve.BaseShare, fullReserve))), b.scaleCapacity(b.full, 1-fullReserve)}
+	usableShare := 1 - b.options.FailoverReserve
+	return Cost{b.scaleCapacity(b.base, baseShare*usableShare*(1-b.reserve.BaseShare)), b.scaleCapacity(b.full, usableShare)}
 }
 
 func (b *Budget) scaleCapacity(calibrated calibration, share float64) Resources {

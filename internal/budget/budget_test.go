@@ -1,0 +1,125 @@
+package budget
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+var (
+	stripCost   = ComputeViewerCost([]uint32{2, 0, 0, 0, 0})
+	galleryCost = ComputeViewerCost(make([]uint32, 25))
+)
+
+func newTestBudget(loopCount int, egressKbps int64) *Budget {
+	return New(Options{LoopCount: loopCount, CoreCount: float64(loopCount), CostFactor: 1, EgressKbps: egressKbps, FailoverReserve: 0.1})
+}
+
+func fillBudget(b *Budget, kind Kind, cost Cost) (count int) {
+	for b.Admit(kind, cost) == nil {
+		count++
+	}
+	return count
+}
+
+// runLoops calibrates b for duration with loops that each deliver workCores on a machine with costFactor.
+func runLoops(b *Budget, duration time.Duration, workCores, costFactor float64, isShedding bool) {
+	loopCount, loop := float64(b.options.LoopCount), LoopSample{WorkCores: workCores, IsShedding: isShedding}
+	loop.Utilization = costFactor * loop.ComputeReferenceCores()
+	for range duration / (500 * time.Millisecond) {
+		b.Calibrate(Sample{500 * time.Millisecond, loopCount * loop.Utilization, loopCount, slices.Repeat([]LoopSample{loop}, b.options.LoopCount)})
+	}
+}
+
+func TestAdmissionsLeaveTheCapacityUnchanged(t *testing.T) {
+	b := newTestBudget(1, 0)
+	capacityKbps := b.GetCapacityKbps()
+	require.Positive(t, fillBudget(b, KindNewMeeting, stripCost))
+	require.Positive(t, fillBudget(b, KindRehoming, stripCost))
+	for range 10 {
+		runLoops(b, time.Second, 0.8, 1, true)
+		require.Zero(t, fillBudget(b, KindRehoming, stripCost))
+	}
+	require.InEpsilon(t, capacityKbps, b.GetCapacityKbps(), 0.001)
+}
+
+func TestCamerasCountBeforeTheyAreOn(t *testing.T) {
+	b := newTestBudget(2, 0)
+	runLoops(b, time.Minute, 0.05, 1, false)
+	workCores := float64(fillBudget(b, KindRunningMeeting, galleryCost)) * galleryCost.Base.CPUTime.Seconds()
+	require.Less(t, LoopSample{WorkCores: workCores / 2}.ComputeReferenceCores(), 0.8)
+}
+
+func TestOnlyRunningMeetingsUseAnOpenReserve(t *testing.T) {
+	b := newTestBudget(8, 100*stripCost.Full.Kbps)
+	require.Equal(t, 90, fillBudget(b, KindRunningMeeting, stripCost))
+	b.SetReserve(7, Reserve{IsOpen: true})
+	b.SetReserve(6, Reserve{})
+	require.ErrorContains(t, b.Admit(KindNewMeeting, stripCost), "full-quality egress")
+	require.Equal(t, 10, fillBudget(b, KindRunningMeeting, stripCost))
+	require.NoError(t, b.Admit(KindRunningMeeting, Cost{}.Subtract(stripCost)), "a smaller layout always fits")
+}
+
+func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		egressKbps := rapid.SampledFrom([]int64{0, 300_000}).Draw(t, "egress")
+		cost := ComputeViewerCost(rapid.SliceOfN(rapid.Uint32Range(0, 2), 0, 32).Draw(t, "layers"))
+		var budgets []*Budget
+		var largestKbps, totalKbps int64
+		for _, loopCount := range rapid.SliceOfN(rapid.IntRange(1, 4), 3, 6).Draw(t, "loops") {
+			b := newTestBudget(4, int64(loopCount)*egressKbps/4)
+			if egressKbps == 0 {
+				b = newTestBudget(loopCount, 0)
+			}
+			budgets, largestKbps, totalKbps = append(budgets, b), max(largestKbps, b.GetCapacityKbps()), totalKbps+b.GetCapacityKbps()
+		}
+		failed, displacedCount := rapid.SampledFrom(budgets).Draw(t, "failed"), 0
+		for _, b := range budgets {
+			b.SetReserve(1, Reserve{BaseShare: ComputeBaseReserve(len(budgets), largestKbps, totalKbps)})
+			count := fillBudget(b, KindRunningMeeting, cost)
+			require.LessOrEqual(t, b.ConvertToKbps(b.GetCommitted()), b.GetCapacityKbps()*9/10+1)
+			if b == failed {
+				displacedCount += count
+			} else {
+				// Less than one viewer's capacity can remain unusable on each forwarder.
+				displacedCount -= fillBudget(b, KindRehoming, cost) + 1
+			}
+		}
+		require.LessOrEqual(t, displacedCount, 0)
+	})
+}
+
+func TestCapacityFollowsTheCPUTimeOfDeliveredWork(t *testing.T) {
+	for _, costFactor := range []float64{0.7, 1.5} {
+		b := newTestBudget(4, 0)
+		runLoops(b, 40*time.Second, 0.4, costFactor, false)
+		fillBudget(b, KindNewMeeting, stripCost)
+		loop := LoopSample{WorkCores: b.GetCommitted().Full.CPUTime.Seconds() / 4}
+		require.InDelta(t, 0.85, costFactor*loop.ComputeReferenceCores(), 0.04)
+	}
+}
+
+func TestCheaperBaseServiceRaisesOnlyTheLimitOfBaseCosts(t *testing.T) {
+	b, unchanged := newTestBudget(1, 0), newTestBudget(1, 0)
+	runLoops(b, time.Minute, 1.2, 0.7, true)
+	require.Equal(t, unchanged.GetCapacityKbps(), b.GetCapacityKbps())
+	require.Greater(t, fillBudget(b, KindRehoming, stripCost), fillBudget(unchanged, KindRehoming, stripCost)*3/2)
+}
+
+func TestQuotaAndStarvationLowerTheCapacityWithAnyLoopCount(t *testing.T) {
+	for _, loopCount := range []int{1, 2, 8, 32} {
+		b, cores := newTestBudget(loopCount, 0), float64(loopCount)
+		capacityKbps := b.GetCapacityKbps()
+		loops := slices.Repeat([]LoopSample{{WorkCores: 0.2, Utilization: 1, IsShedding: true}}, loopCount)
+		for _, quota := range []float64{cores, 0.4 * cores} {
+			b.Calibrate(Sample{Duration: time.Second, UsedCores: 0.4 * cores, CoreCount: quota, Loops: loops})
+			require.Equal(t, quota == cores, b.IsStarved())
+			require.InEpsilon(t, 0.4*float64(capacityKbps), b.GetCapacityKbps(), 0.01)
+		}
+		runLoops(b, time.Second, 0.1, 1, false)
+		require.InEpsilon(t, capacityKbps, b.GetCapacityKbps(), 0.01)
+	}
+}
