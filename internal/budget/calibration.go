@@ -8,9 +8,9 @@ const (
 	pollingShare   = 0.2
 	pollingPerWork = 2
 	// A sample weighs its duration times the square of its load, because the polling hides the cost of a light one.
-	// The measurement at the start has initialWeight, and maxWeight is the memory: 6 s at half load.
+	// The measurement at the start has initialWeight, and maxWeight is the memory: 16 s at half load.
 	initialWeight = 300 * time.Millisecond
-	maxWeight     = 1500 * time.Millisecond
+	maxWeight     = 4 * time.Second
 	// A forwarder is starved if a loop that lacks time is busy beyond saturatedUtilization,
 	// while the process gets the CPU for less than starvedCPUShare of its loops' busy time.
 	saturatedUtilization = 0.75

@@ -91,7 +91,7 @@ func (f *Fleet) balanceForwarder(source *Forwarder) *Meeting {
 		return nil
 	}
 	moved := f.moveToEmptiest(source, []*Zone{source.zone}, minBalanceGain)
-	if moved == nil && source.load.Present > scaleKbps(source.capacityKbps, f.getUsableShare()) {
+	if moved == nil && f.isOverfull(source) {
 		moved = f.moveToEmptiest(source, f.zones, minCrossZoneGain)
 	}
 	return moved

@@ -59,7 +59,7 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	}
 	f.updateLoad(meeting)
 	zones := slices.Concat(preference...)
-	if !request.IsScheduled && f.isHeldForSchedules(meeting, zones) ||
+	if f.isCapacityOwed(meeting, zones, request) ||
 		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeWithoutMargin(meeting, zones, request.FirstMemberKbps) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
@@ -137,8 +137,7 @@ func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 // placeWithoutMargin places a new meeting on a fleet whose reservations leave no margin.
 // Many reservations are never used, so only imminent load can refuse the meeting.
 func (f *Fleet) placeWithoutMargin(meeting *Meeting, zones []*Zone, firstMemberKbps int64) bool {
-	// Of a large meeting, a class's worth must fit.
-	kbps := firstMemberKbps + min(meeting.load.Imminent, int64(f.estimateClassKbps()))
+	kbps := f.estimateStartKbps(meeting, firstMemberKbps)
 	query := search{kbps: kbps, fitHorizon: horizonImminent, rankHorizon: horizonExpected, maxUtilization: f.getUsableShare(), meeting: meeting}
 	if f.sumFreeKbps(zones) < kbps {
 		return false
@@ -159,14 +158,22 @@ func (f *Fleet) estimateClassKbps() float64 {
 	return f.history.predictSize(1) * f.memberCost.estimateMemberKbps(0, 0)
 }
 
-// isHeldForSchedules reports whether the scheduled meetings of zones need the capacity that meeting would take.
-func (f *Fleet) isHeldForSchedules(meeting *Meeting, zones []*Zone) bool {
-	memberCount := 0
+// estimateStartKbps returns the free capacity that a new meeting needs. Of a large one, a class's worth must fit.
+func (f *Fleet) estimateStartKbps(meeting *Meeting, firstMemberKbps int64) int64 {
+	return firstMemberKbps + min(meeting.load.Imminent, int64(f.estimateClassKbps()))
+}
+
+// isCapacityOwed reports whether the capacity that a new meeting would take in zones is needed by
+// scheduled meetings, or by running ones that must leave a forwarder beyond its usable capacity.
+func (f *Fleet) isCapacityOwed(meeting *Meeting, zones []*Zone, request Request) bool {
+	scheduledCount := 0
 	for _, zone := range zones {
-		memberCount += zone.ScheduledMemberCount
+		if !request.IsScheduled {
+			scheduledCount += zone.ScheduledMemberCount
+		}
 	}
-	scheduledKbps := float64(memberCount) * f.history.getDeclarationShare() * f.memberCost.estimateMemberKbps(0, 0)
-	return memberCount > 0 && f.sumFreeKbps(zones) < int64(scheduledKbps)+meeting.load.Imminent
+	scheduledKbps := int64(float64(scheduledCount) * f.history.getDeclarationShare() * f.memberCost.estimateMemberKbps(0, 0))
+	return (scheduledCount > 0 || f.hasOverfullForwarder) && f.sumFreeKbps(zones) < scheduledKbps+f.estimateStartKbps(meeting, request.FirstMemberKbps)
 }
 
 // sumFreeKbps returns the usable capacity that imminent load leaves, less a margin for the error of its growth.

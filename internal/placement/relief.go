@@ -68,13 +68,13 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 	return moved
 }
 
-// canRelieve reports false while shedding is widespread. Its cause is then common, such
-// as a starved host, and moves would only pile the load onto the last to report it.
+// canRelieve reports false while shedding that no load explains is widespread. Its cause is then common,
+// such as a starved host, and moves would only pile the load onto the last to report it.
 func (f *Fleet) canRelieve(forwarder *Forwarder) bool {
 	var sheddingCount, relievedCount int
 	for _, zone := range f.zones {
 		for _, other := range zone.forwarders {
-			if other != forwarder && other.report.IsShedding {
+			if other != forwarder && other.report.IsShedding && (other.report.IsStarved || !f.isOverfull(other)) {
 				sheddingCount++
 			}
 			if other != forwarder && f.now < other.reliefEndsAt {

@@ -15,14 +15,21 @@ func (f *Fleet) GetReserve() budget.Reserve { return f.reserve }
 func (f *Fleet) updateReserve() {
 	var count int
 	var largestKbps, totalKbps int64
+	f.hasOverfullForwarder = false
 	for _, zone := range f.zones {
 		for _, forwarder := range zone.forwarders {
 			if forwarder.IsActive() {
 				count, largestKbps, totalKbps = count+1, max(largestKbps, forwarder.capacityKbps), totalKbps+forwarder.capacityKbps
+				f.hasOverfullForwarder = f.hasOverfullForwarder || f.isOverfull(forwarder)
 			}
 		}
 	}
 	f.reserve = budget.Reserve{BaseShare: budget.ComputeBaseReserve(count, largestKbps, totalKbps), IsOpen: f.now < f.reserveClosesAt}
+}
+
+// isOverfull reports whether the forwarder's members use a part of the reserve.
+func (f *Fleet) isOverfull(forwarder *Forwarder) bool {
+	return forwarder.load.Present > scaleKbps(forwarder.capacityKbps, f.getUsableShare())
 }
 
 // getUsableShare returns the share of a forwarder's capacity that joins may fill.

@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// A round sends messageCount messages of a class's typical shape. All rounds take about 5 ms.
-	roundCount, messageCount, segmentCount, segmentBytes = 31, 12, 5, 800
-	// referenceRoundTime is the median round on the reference core of package budget.
+	// A round sends messageCount messages of a class's typical shape. The fastest round counts, because other
+	// processes start at the same time. For that, groups of groupRoundCount rounds lie groupInterval apart.
+	roundCount, messageCount, segmentCount, segmentBytes = 48, 12, 5, 800
+	groupRoundCount, groupInterval                       = 4, 8 * time.Millisecond
+	// referenceRoundTime is the fastest round on the reference core of package budget.
 	referenceRoundTime = 108 * time.Microsecond
 )
 
@@ -36,6 +38,9 @@ func MeasureCostFactor(address netip.Addr, disableSegmentation bool) (_ float64,
 	defer runtime.UnlockOSThread()
 	times := make([]time.Duration, roundCount)
 	for round := range times {
+		if round%groupRoundCount == 0 {
+			time.Sleep(groupInterval)
+		}
 		startTime := clock.ReadThreadCPUTime()
 		for _, message := range messages {
 			for datagram := range slices.Chunk(message.Payload, segmentBytes) {
@@ -49,6 +54,5 @@ func MeasureCostFactor(address netip.Addr, disableSegmentation bool) (_ float64,
 			return 0, err
 		}
 	}
-	slices.Sort(times)
-	return float64(max(times[roundCount/2], 1)) / float64(referenceRoundTime), nil
+	return float64(max(slices.Min(times), 1)) / float64(referenceRoundTime), nil
 }

@@ -43,6 +43,9 @@ var (
 // errPinnedZoneFull is no overload of the fleet, so it does not lengthen the retry interval of other clients.
 var errPinnedZoneFull = &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder of the pinned zone has capacity for a new meeting"}
 
+// errNoRehomingCapacity keeps the shortest retry interval, so that members without media get freed capacity first.
+var errNoRehomingCapacity = &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for the member's base layers"}
+
 // Reply receives the result of a request: at once, or from a later CompleteWrite.
 // It is never called if the term ends first.
 type Reply func(*clusterpb.AssignmentResponse, error)
@@ -121,7 +124,7 @@ func (l *Leader) newRefusalResponse(now time.Duration, cause *signaling.Error) *
 		if cause.Code == signaling.CodeOverloaded {
 			minInterval = minOverloadRetryInterval
 		}
-		if cause.Code == signaling.CodeOverloaded && cause != errPinnedZoneFull {
+		if cause.Code == signaling.CodeOverloaded && cause != errPinnedZoneFull && cause != errNoRehomingCapacity {
 			minInterval += min(l.recordOverload(now)/overloadBackoffDivisor, maxOverloadBackoff)
 		}
 		refusal.RetryAfterMs = uint32(minInterval.Milliseconds() + l.random.Int64N(2*minInterval.Milliseconds()))
@@ -164,15 +167,18 @@ func (l *Leader) ExtendAssignment(now time.Duration, request *clusterpb.ExtendAs
 		l.commitMeeting(target, reply)
 		return
 	}
+	isRehoming := request.AdmissionClass == clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING
 	err = l.fleet.ExtendMeeting(now, target.placement, placement.Extension{
-		WaitingMemberCount: int(request.WaitingMemberCount), RequiredKbps: int64(request.RequiredKbps),
-		IsRehoming: request.AdmissionClass == clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING,
+		WaitingMemberCount: int(request.WaitingMemberCount), RequiredKbps: int64(request.RequiredKbps), IsRehoming: isRehoming,
 	})
-	if err != nil {
+	switch {
+	case err == nil:
+		l.commitMeeting(target, reply)
+	case isRehoming:
+		reply(l.newRefusalResponse(now, errNoRehomingCapacity), nil)
+	default:
 		reply(l.newRefusalResponse(now, &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for another member"}), nil)
-		return
 	}
-	l.commitMeeting(target, reply)
 }
 
 // ConfirmStopped removes a leaving forwarder. For any other forwarder or epoch, or a caller
