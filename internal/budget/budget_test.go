@@ -28,7 +28,7 @@ func fillBudget(b *Budget, kind Kind, cost Cost) (count int) {
 // runLoops calibrates b for duration with loops that each deliver workCores on a machine with costFactor.
 func runLoops(b *Budget, duration time.Duration, workCores, costFactor float64, isShedding bool) {
 	loopCount, loop := float64(b.options.LoopCount), LoopSample{WorkCores: workCores, IsShedding: isShedding}
-	loop.Utilization = costFactor * loop.ComputeReferenceCores()
+	loop.Utilization = loop.ComputeUsedCores(costFactor)
 	for range duration / (500 * time.Millisecond) {
 		b.Calibrate(Sample{500 * time.Millisecond, loopCount * loop.Utilization, loopCount, slices.Repeat([]LoopSample{loop}, b.options.LoopCount)})
 	}
@@ -50,7 +50,7 @@ func TestCamerasCountBeforeTheyAreOn(t *testing.T) {
 	b := newTestBudget(2, 0)
 	runLoops(b, time.Minute, 0.05, 1, false)
 	workCores := float64(fillBudget(b, KindRunningMeeting, galleryCost)) * galleryCost.Base.CPUTime.Seconds()
-	require.Less(t, LoopSample{WorkCores: workCores / 2}.ComputeReferenceCores(), 0.8)
+	require.Less(t, LoopSample{WorkCores: workCores / 2}.ComputeUsedCores(1), 0.8)
 }
 
 func TestOnlyRunningMeetingsUseAnOpenReserve(t *testing.T) {
@@ -95,10 +95,10 @@ func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
 func TestCapacityFollowsTheCPUTimeOfDeliveredWork(t *testing.T) {
 	for _, costFactor := range []float64{0.7, 1.5} {
 		b := newTestBudget(4, 0)
-		runLoops(b, 40*time.Second, 0.4, costFactor, false)
+		runLoops(b, time.Minute, 0.5, costFactor, false)
 		fillBudget(b, KindNewMeeting, stripCost)
 		loop := LoopSample{WorkCores: b.GetCommitted().Full.CPUTime.Seconds() / 4}
-		require.InDelta(t, 0.85, costFactor*loop.ComputeReferenceCores(), 0.04)
+		require.InDelta(t, 0.85, loop.ComputeUsedCores(costFactor), 0.04)
 	}
 }
 

@@ -7,8 +7,9 @@ const (
 	// runtime. A quiet loop spends at most pollingPerWork times its work there.
 	pollingShare   = 0.2
 	pollingPerWork = 2
-	// A sample weighs its duration times the square of its load, because the polling hides the cost of a light one.
+	// A sample weighs its duration times its load beyond minLoad, below which the polling hides the cost of the work.
 	// The measurement at the start has initialWeight, and maxWeight is the memory: 16 s at half load.
+	minLoad       = 0.25
 	initialWeight = 300 * time.Millisecond
 	maxWeight     = 4 * time.Second
 	// A forwarder is starved if a loop that lacks time is busy beyond saturatedUtilization,
@@ -92,7 +93,7 @@ func (p *processor) Calibrate(sample Sample) {
 		return
 	}
 	load := min(p.base.costFactor*workCores, usedCores) / p.coreCount
-	if weight := time.Duration(load * load * float64(sample.Duration)); weight > 0 {
+	if weight := time.Duration((load - minLoad) * float64(sample.Duration)); weight > 0 {
 		costFactor := p.base.costFactor * usedCores / expectedCores
 		p.base.addSample(costFactor, weight)
 		if !isShedding {

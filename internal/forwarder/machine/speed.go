@@ -19,7 +19,7 @@ const (
 	roundCount, messageCount, segmentCount, segmentBytes = 48, 12, 5, 800
 	groupRoundCount, groupInterval                       = 4, 8 * time.Millisecond
 	// referenceRoundTime is the fastest round on the reference core of package budget.
-	referenceRoundTime = 108 * time.Microsecond
+	referenceRoundTime = 90 * time.Microsecond
 )
 
 // MeasureCostFactor encrypts and sends media to a socket of its own on address, and returns
