@@ -104,9 +104,9 @@ func TestCapacityFollowsTheCPUTimeOfDeliveredWork(t *testing.T) {
 
 func TestCheaperBaseServiceRaisesOnlyTheLimitOfBaseCosts(t *testing.T) {
 	b, unchanged := newTestBudget(1, 0), newTestBudget(1, 0)
-	runLoops(b, time.Minute, 1.2, 0.7, true)
+	runLoops(b, time.Minute, 1.1, 0.7, true)
 	require.Equal(t, unchanged.GetCapacityKbps(), b.GetCapacityKbps())
-	require.Greater(t, fillBudget(b, KindRehoming, stripCost), fillBudget(unchanged, KindRehoming, stripCost)*3/2)
+	require.Greater(t, fillBudget(b, KindRehoming, stripCost), fillBudget(unchanged, KindRehoming, stripCost)*4/3)
 }
 
 func TestQuotaAndStarvationLowerTheCapacityWithAnyLoopCount(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	// Padding, which also trades a viewer's resources for CPU, starts at the lower one and ends at paddingEgress.
 	lowUtilization, highUtilization = 0.2, 0.4
 	paddingEgress                   = 0.7
+	// copyUtilization is what admission fills a loop to. Copies beyond it would keep the loop on the verge of lateness.
+	copyUtilization = 0.85
 	// busyUtilization is where polling becomes cheaper than a wake-up per datagram.
 	busyUtilization = 0.05
 	// wakeUpSlack is the part of an overlong wait that is ordinary timer latency. The rest means that the CPU was denied.
@@ -161,8 +163,10 @@ func (g *Governor) AllowsPadding() bool {
 	return g.utilization > lowUtilization && g.egressUtilization < paddingEgress
 }
 
-// AllowsCopies reports whether the loop has the time and the egress for proactive retransmissions.
-func (g *Governor) AllowsCopies() bool { return !g.IsLate() && g.egressUtilization < paddingEgress }
+// AllowsCopies reports whether the loop has the time and the egress for proactive retransmissions, which no budget reserves.
+func (g *Governor) AllowsCopies() bool {
+	return !g.IsLate() && g.utilization < copyUtilization && g.egressUtilization < paddingEgress
+}
 
 // IsBusy reports whether the loop should poll its socket instead of waiting for it.
 func (g *Governor) IsBusy() bool { return g.utilization > busyUtilization }
