@@ -257,7 +257,7 @@ func (e *Engine) sendJoin(now time.Duration) {
 		ChatPosition:       new(e.meeting.chat.position),
 	}
 	if e.meeting.memberIndex != 0 {
-		subscribe := e.buildSubscribe()
+		subscribe := signaling.Subscribe{Tiles: e.slots.tiles}
 		join.Resume, join.RosterVersion, join.Subscribe = true, e.meeting.rosterVersion, &subscribe
 		join.Transports = e.listAnsweredTransports()
 	} else if !e.config.DisableMedia {

@@ -14,9 +14,7 @@ const keyframeRequestInterval = 200 * time.Millisecond
 type sourceState struct {
 	// position is the last delivered one. It only increases.
 	position signaling.Position
-	// deliveryTime is when the video packet at position was delivered.
-	deliveryTime time.Duration
-	id           signaling.SourceID
+	id       signaling.SourceID
 	// transportID and slot name the one stream from which video is delivered. transportID is zero if there is none.
 	transportID uint16
 	// successorID is a newer transport that already carries the source, or zero.
@@ -66,7 +64,7 @@ func (t *transport) deliverVideo(now time.Duration, slot *videoSlot, packet *Pac
 	if !t.selectStream(now, source, packet) || packet.Position <= source.position {
 		return
 	}
-	source.position, source.isAtPictureEnd, source.deliveryTime = packet.Position, packet.EndOfPicture, now
+	source.position, source.isAtPictureEnd = packet.Position, packet.EndOfPicture
 	source.needsKeyframe = (source.needsKeyframe || packet.AfterGap) && !packet.KeyframeStart
 	if source.needsKeyframe {
 		e.RequestKeyframe(now, source.id)

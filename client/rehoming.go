@@ -18,8 +18,6 @@ const (
 	handoverTimeout = 2500 * time.Millisecond
 	// handoverPollInterval is the delay between the end of a planned move and CloseTransport.
 	handoverPollInterval = 25 * time.Millisecond
-	// handoverStallTimeout is the silence of the main tile after which the old transport counts as stalled.
-	handoverStallTimeout = 120 * time.Millisecond
 	// maxFencedTransportCount bounds the closed transports whose arrivals are still reported.
 	maxFencedTransportCount = 2
 )
@@ -76,14 +74,14 @@ func (e *Engine) addTransport() {
 	e.media.transports = append(slices.Clip(e.media.transports), added)
 }
 
-// buildOffer describes the newest transport, with the current tiles and positions.
+// buildOffer describes the newest transport, with the current tiles.
 func (e *Engine) buildOffer() *signaling.Offer {
 	transport := e.media.getNewestTransport()
 	certificate, _ := loadCertificate() // NewEngine has checked the error.
 	return &signaling.Offer{
 		TransportID:  transport.id,
 		SDP:          writeOfferSDP(&e.config, transport.localCredentials, certificate.Fingerprint),
-		Subscribe:    e.buildSubscribe(),
+		Subscribe:    signaling.Subscribe{Tiles: e.slots.tiles},
 		EstimateKbps: e.media.viewerStatus.EstimateKbps,
 		Adoptable:    !e.config.DisableAdoption,
 	}
@@ -135,6 +133,10 @@ func (e *Engine) applyRehome(now time.Duration, rehome signaling.Rehome) {
 		return
 	}
 	named := e.media.findTransport(rehome.TransportID)
+	// The gateway knows no transport of the session, or names an adoption whose message was lost.
+	if newest := e.media.getNewestTransport(); newest != nil && newest.isAnswered() && (rehome.TransportID == 0 || rehome.TransportID > newest.id) {
+		named = newest
+	}
 	if named != nil && (!rehome.Planned || named.state != TransportConnected) {
 		e.releaseTransport(now, named, errReplaced)
 	}
@@ -213,25 +215,11 @@ func (e *Engine) runMediaTimers(now time.Duration) {
 		return
 	}
 	if now < newest.stateTime+handoverTimeout && !e.isHandoverComplete(now, newest) {
-		e.reportStalledMainTile(now, newest)
 		e.scheduleTimer(now + handoverPollInterval)
 		return
 	}
 	for _, older := range e.media.transports[:len(e.media.transports)-1] {
 		e.releaseTransport(now, older, errReplaced)
-	}
-}
-
-// reportStalledMainTile asks the new transport for a replay if the old one has stopped delivering the main tile.
-func (e *Engine) reportStalledMainTile(now time.Duration, newest *transport) {
-	// The forwarder gets its keys after the client, and discards earlier requests.
-	if len(e.slots.tiles) == 0 || now < newest.stateTime+handoverPollInterval {
-		return
-	}
-	tile := e.slots.tiles[0]
-	source := e.media.sources[tile.SourceID]
-	if source != nil && now-source.deliveryTime > handoverStallTimeout && !newest.receiver.videoSlots[tile.Slot].buffer.isStarted {
-		newest.requestKeyframe(now, tile.Slot)
 	}
 }
 

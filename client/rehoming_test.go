@@ -10,7 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-func TestFenceOmittedForwarderAndResumeAfterLastPosition(t *testing.T) {
+func TestFenceOmittedForwarderAndDeliverNothingTwice(t *testing.T) {
 	h, stale := startConnected(t)
 	stale.sendPicture(1, 1, true)
 	stale.sendPicture(2, 1, false)
@@ -22,7 +22,6 @@ func TestFenceOmittedForwarderAndResumeAfterLastPosition(t *testing.T) {
 
 	replacement, offer := h.rehome(1, buildAssignment(2, 2), false)
 	require.EqualValues(t, 2, offer.TransportID)
-	require.Equal(t, []signaling.SourcePosition{{SourceID: teacherCamera, Position: signaling.MakePosition(1, 20)}}, offer.Subscribe.Positions)
 	replacement.sendPicture(1, 2, true)
 	replacement.sendPicture(2, 2, false)
 	replacement.sendPicture(3, 2, false)
@@ -76,17 +75,6 @@ func TestCloseOldTransportWithoutWaitingForSuspendedTile(t *testing.T) {
 		h.advanceTime(handoverPollInterval)
 	}
 	require.EqualValues(t, 1, h.takeMessage().CloseTransport.TransportID)
-}
-
-func TestAskSuccessorForReplayOnlyWhileMainTileIsStalled(t *testing.T) {
-	h, old := startConnected(t)
-	old.sendPicture(1, 1, true)
-	successor, _ := h.rehome(1, buildAssignment(2, 1, 2), true)
-	old.sendPicture(2, 1, false)
-	h.advanceTime(handoverStallTimeout)
-	require.Empty(t, takeRTCP[*rtcp.PictureLossIndication](successor))
-	h.advanceTime(handoverPollInterval)
-	require.Len(t, takeRTCP[*rtcp.PictureLossIndication](successor), 1)
 }
 
 func TestSwitchToSlowerSuccessorAfterEqualPicture(t *testing.T) {

@@ -88,17 +88,6 @@ func (m *slotMap) findSlot(source signaling.SourceID) (slot uint8, isPresent boo
 // resendChangedTiles subscribes if the tiles differ from those that the gateway was last told.
 func (e *Engine) resendChangedTiles(announced []signaling.Tile) {
 	if !e.config.DisableMedia && !slices.Equal(announced, e.slots.tiles) {
-		subscribe := e.buildSubscribe()
-		e.sendMessage(&signaling.ClientMessage{Subscribe: &subscribe})
+		e.sendMessage(&signaling.ClientMessage{Subscribe: &signaling.Subscribe{Tiles: e.slots.tiles}})
 	}
-}
-
-func (e *Engine) buildSubscribe() signaling.Subscribe {
-	subscribe := signaling.Subscribe{Tiles: e.slots.tiles}
-	for _, tile := range e.slots.tiles {
-		if source := e.media.sources[tile.SourceID]; source != nil && source.position != 0 {
-			subscribe.Positions = append(subscribe.Positions, signaling.SourcePosition{SourceID: tile.SourceID, Position: source.position})
-		}
-	}
-	return subscribe
 }

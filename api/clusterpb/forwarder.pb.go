@@ -128,6 +128,7 @@ type Command struct {
 	//	*Command_Subscribe
 	//	*Command_CloseMeeting
 	//	*Command_HandOver
+	//	*Command_TakeOver
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -259,10 +260,19 @@ func (x *Command) GetCloseMeeting() *CloseMeeting {
 	return nil
 }
 
-func (x *Command) GetHandOver() *TransportKey {
+func (x *Command) GetHandOver() *HandOver {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_HandOver); ok {
 			return x.HandOver
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTakeOver() *TakeOver {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_TakeOver); ok {
+			return x.TakeOver
 		}
 	}
 	return nil
@@ -297,9 +307,11 @@ type Command_CloseMeeting struct {
 }
 
 type Command_HandOver struct {
-	// The transport's successor is connected. Each tile stops before its next keyframe,
-	// at which the successor starts, so that the viewer's link never carries it twice.
-	HandOver *TransportKey `protobuf:"bytes,16,opt,name=hand_over,json=handOver,proto3,oneof"`
+	HandOver *HandOver `protobuf:"bytes,30,opt,name=hand_over,json=handOver,proto3,oneof"`
+}
+
+type Command_TakeOver struct {
+	TakeOver *TakeOver `protobuf:"bytes,31,opt,name=take_over,json=takeOver,proto3,oneof"`
 }
 
 func (*Command_SyncMeeting) isCommand_Kind() {}
@@ -315,6 +327,8 @@ func (*Command_Subscribe) isCommand_Kind() {}
 func (*Command_CloseMeeting) isCommand_Kind() {}
 
 func (*Command_HandOver) isCommand_Kind() {}
+
+func (*Command_TakeOver) isCommand_Kind() {}
 
 // TransportKey names one admission within a meeting.
 type TransportKey struct {
@@ -589,12 +603,12 @@ type Admit struct {
 	// Absent for a reservation without media.
 	Parameters *TransportParameters `protobuf:"bytes,4,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	Tiles      []*Tile              `protobuf:"bytes,5,rep,name=tiles,proto3" json:"tiles,omitempty"`
-	Positions  []*SourcePosition    `protobuf:"bytes,6,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The last estimate of the viewer's downlink, or zero.
 	InitialEstimateKbps uint32 `protobuf:"varint,7,opt,name=initial_estimate_kbps,json=initialEstimateKbps,proto3" json:"initial_estimate_kbps,omitempty"`
-	// Another transport delivers the tiles until hand_over. This one then replays nothing:
-	// it starts each tile at the first keyframe after its handshake.
+	// An earlier transport may have delivered the tiles, so this one replays no keyframe from before its admission.
 	IsSuccessor bool `protobuf:"varint,8,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
+	// An earlier transport still delivers. This one sends no media until TakeOver.
+	IsHeld bool `protobuf:"varint,22,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	// signaling.Offer.Adoptable. The forwarder then reports TransportState.association.
 	IsAdoptable bool `protobuf:"varint,20,opt,name=is_adoptable,json=isAdoptable,proto3" json:"is_adoptable,omitempty"`
 	// If set, the transport continues this association and has no DTLS handshake.
@@ -668,13 +682,6 @@ func (x *Admit) GetTiles() []*Tile {
 	return nil
 }
 
-func (x *Admit) GetPositions() []*SourcePosition {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
-
 func (x *Admit) GetInitialEstimateKbps() uint32 {
 	if x != nil {
 		return x.InitialEstimateKbps
@@ -685,6 +692,13 @@ func (x *Admit) GetInitialEstimateKbps() uint32 {
 func (x *Admit) GetIsSuccessor() bool {
 	if x != nil {
 		return x.IsSuccessor
+	}
+	return false
+}
+
+func (x *Admit) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
 	}
 	return false
 }
@@ -959,7 +973,6 @@ type Subscribe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transport     *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
 	Tiles         []*Tile                `protobuf:"bytes,2,rep,name=tiles,proto3" json:"tiles,omitempty"`
-	Positions     []*SourcePosition      `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,13 +1017,6 @@ func (x *Subscribe) GetTransport() *TransportKey {
 func (x *Subscribe) GetTiles() []*Tile {
 	if x != nil {
 		return x.Tiles
-	}
-	return nil
-}
-
-func (x *Subscribe) GetPositions() []*SourcePosition {
-	if x != nil {
-		return x.Positions
 	}
 	return nil
 }
@@ -1076,7 +1082,178 @@ func (x *Tile) GetMaxLayer() uint32 {
 	return 0
 }
 
-// SourcePosition is signaling.SourcePosition.
+// HandOver ends the downlink of a transport in a planned move. The forwarder requests keyframes, stops each
+// tile before its next one, and stops everything when the main tile has one. It then sends HandedOver.
+type HandOver struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Transport *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
+	// Stop without waiting for a keyframe.
+	IsImmediate   bool `protobuf:"varint,2,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOver) Reset() {
+	*x = HandOver{}
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOver) ProtoMessage() {}
+
+func (x *HandOver) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
+func (*HandOver) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HandOver) GetTransport() *TransportKey {
+	if x != nil {
+		return x.Transport
+	}
+	return nil
+}
+
+func (x *HandOver) GetIsImmediate() bool {
+	if x != nil {
+		return x.IsImmediate
+	}
+	return false
+}
+
+// HandedOver says that a transport sends no more media.
+type HandedOver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transport     *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
+	Positions     []*SourcePosition      `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandedOver) Reset() {
+	*x = HandedOver{}
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandedOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandedOver) ProtoMessage() {}
+
+func (x *HandedOver) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandedOver.ProtoReflect.Descriptor instead.
+func (*HandedOver) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HandedOver) GetTransport() *TransportKey {
+	if x != nil {
+		return x.Transport
+	}
+	return nil
+}
+
+func (x *HandedOver) GetPositions() []*SourcePosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// TakeOver starts the downlink of a transport that is_held.
+type TakeOver struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Transport *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
+	// Those of HandedOver. The transport sends nothing at or before them.
+	Positions []*SourcePosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	// False if there was no HandedOver. The transport then replays no keyframe from before this command.
+	HasPositions  bool `protobuf:"varint,3,opt,name=has_positions,json=hasPositions,proto3" json:"has_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeOver) Reset() {
+	*x = TakeOver{}
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeOver) ProtoMessage() {}
+
+func (x *TakeOver) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
+func (*TakeOver) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TakeOver) GetTransport() *TransportKey {
+	if x != nil {
+		return x.Transport
+	}
+	return nil
+}
+
+func (x *TakeOver) GetPositions() []*SourcePosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *TakeOver) GetHasPositions() bool {
+	if x != nil {
+		return x.HasPositions
+	}
+	return false
+}
+
+// SourcePosition is the signaling.Position of the last packet of a source that a viewer was sent.
 type SourcePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SourceId      uint32                 `protobuf:"varint,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
@@ -1087,7 +1264,7 @@ type SourcePosition struct {
 
 func (x *SourcePosition) Reset() {
 	*x = SourcePosition{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1276,7 @@ func (x *SourcePosition) String() string {
 func (*SourcePosition) ProtoMessage() {}
 
 func (x *SourcePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1289,7 @@ func (x *SourcePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourcePosition.ProtoReflect.Descriptor instead.
 func (*SourcePosition) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{13}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourcePosition) GetSourceId() uint32 {
@@ -1139,7 +1316,7 @@ type CloseMeeting struct {
 
 func (x *CloseMeeting) Reset() {
 	*x = CloseMeeting{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1328,7 @@ func (x *CloseMeeting) String() string {
 func (*CloseMeeting) ProtoMessage() {}
 
 func (x *CloseMeeting) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1341,7 @@ func (x *CloseMeeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseMeeting.ProtoReflect.Descriptor instead.
 func (*CloseMeeting) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{14}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{17}
 }
 
 type Event struct {
@@ -1181,7 +1358,7 @@ type Event struct {
 	//	*Event_ViewerStatus
 	//	*Event_LayerDemand
 	//	*Event_Speaker
-	//	*Event_AwaitedTiles
+	//	*Event_HandedOver
 	//	*Event_LayoutState
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -1190,7 +1367,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1379,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1392,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{15}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetMeetingId() string {
@@ -1302,10 +1479,10 @@ func (x *Event) GetSpeaker() *Speaker {
 	return nil
 }
 
-func (x *Event) GetAwaitedTiles() *AwaitedTiles {
+func (x *Event) GetHandedOver() *HandedOver {
 	if x != nil {
-		if x, ok := x.Kind.(*Event_AwaitedTiles); ok {
-			return x.AwaitedTiles
+		if x, ok := x.Kind.(*Event_HandedOver); ok {
+			return x.HandedOver
 		}
 	}
 	return nil
@@ -1352,8 +1529,8 @@ type Event_Speaker struct {
 	Speaker *Speaker `protobuf:"bytes,16,opt,name=speaker,proto3,oneof"`
 }
 
-type Event_AwaitedTiles struct {
-	AwaitedTiles *AwaitedTiles `protobuf:"bytes,17,opt,name=awaited_tiles,json=awaitedTiles,proto3,oneof"`
+type Event_HandedOver struct {
+	HandedOver *HandedOver `protobuf:"bytes,40,opt,name=handed_over,json=handedOver,proto3,oneof"`
 }
 
 type Event_LayoutState struct {
@@ -1374,7 +1551,7 @@ func (*Event_LayerDemand) isEvent_Kind() {}
 
 func (*Event_Speaker) isEvent_Kind() {}
 
-func (*Event_AwaitedTiles) isEvent_Kind() {}
+func (*Event_HandedOver) isEvent_Kind() {}
 
 func (*Event_LayoutState) isEvent_Kind() {}
 
@@ -1388,7 +1565,7 @@ type MeetingSynced struct {
 
 func (x *MeetingSynced) Reset() {
 	*x = MeetingSynced{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1577,7 @@ func (x *MeetingSynced) String() string {
 func (*MeetingSynced) ProtoMessage() {}
 
 func (x *MeetingSynced) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1590,7 @@ func (x *MeetingSynced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingSynced.ProtoReflect.Descriptor instead.
 func (*MeetingSynced) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{16}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MeetingSynced) GetTransports() []*TransportKey {
@@ -1437,7 +1614,7 @@ type Admitted struct {
 
 func (x *Admitted) Reset() {
 	*x = Admitted{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1626,7 @@ func (x *Admitted) String() string {
 func (*Admitted) ProtoMessage() {}
 
 func (x *Admitted) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1639,7 @@ func (x *Admitted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admitted.ProtoReflect.Descriptor instead.
 func (*Admitted) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{17}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Admitted) GetIceUfrag() string {
@@ -1505,7 +1682,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1694,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1707,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{18}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Candidate) GetProtocol() string {
@@ -1561,7 +1738,7 @@ type TransportState struct {
 
 func (x *TransportState) Reset() {
 	*x = TransportState{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1750,7 @@ func (x *TransportState) String() string {
 func (*TransportState) ProtoMessage() {}
 
 func (x *TransportState) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1763,7 @@ func (x *TransportState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransportState.ProtoReflect.Descriptor instead.
 func (*TransportState) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{19}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransportState) GetTransport() *TransportKey {
@@ -1626,7 +1803,7 @@ type ViewerStatus struct {
 
 func (x *ViewerStatus) Reset() {
 	*x = ViewerStatus{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1815,7 @@ func (x *ViewerStatus) String() string {
 func (*ViewerStatus) ProtoMessage() {}
 
 func (x *ViewerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1828,7 @@ func (x *ViewerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewerStatus.ProtoReflect.Descriptor instead.
 func (*ViewerStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{20}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ViewerStatus) GetTransport() *TransportKey {
@@ -1694,7 +1871,7 @@ type LayoutState struct {
 
 func (x *LayoutState) Reset() {
 	*x = LayoutState{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1883,7 @@ func (x *LayoutState) String() string {
 func (*LayoutState) ProtoMessage() {}
 
 func (x *LayoutState) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1896,7 @@ func (x *LayoutState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayoutState.ProtoReflect.Descriptor instead.
 func (*LayoutState) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LayoutState) GetTransport() *TransportKey {
@@ -1736,60 +1913,6 @@ func (x *LayoutState) GetIsRefused() bool {
 	return false
 }
 
-// AwaitedTiles lists the tiles of a successor that still wait for their first keyframe. The previous
-// transport need not deliver the others, which have started or do not fit the link.
-type AwaitedTiles struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transport     *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
-	SourceIds     []uint32               `protobuf:"varint,2,rep,packed,name=source_ids,json=sourceIds,proto3" json:"source_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AwaitedTiles) Reset() {
-	*x = AwaitedTiles{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AwaitedTiles) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AwaitedTiles) ProtoMessage() {}
-
-func (x *AwaitedTiles) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AwaitedTiles.ProtoReflect.Descriptor instead.
-func (*AwaitedTiles) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *AwaitedTiles) GetTransport() *TransportKey {
-	if x != nil {
-		return x.Transport
-	}
-	return nil
-}
-
-func (x *AwaitedTiles) GetSourceIds() []uint32 {
-	if x != nil {
-		return x.SourceIds
-	}
-	return nil
-}
-
 // LayerDemand tells a publisher how many layers viewers on any forwarder request.
 type LayerDemand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1803,7 +1926,7 @@ type LayerDemand struct {
 
 func (x *LayerDemand) Reset() {
 	*x = LayerDemand{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1938,7 @@ func (x *LayerDemand) String() string {
 func (*LayerDemand) ProtoMessage() {}
 
 func (x *LayerDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1951,7 @@ func (x *LayerDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerDemand.ProtoReflect.Descriptor instead.
 func (*LayerDemand) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{23}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LayerDemand) GetTransport() *TransportKey {
@@ -1863,7 +1986,7 @@ type Speaker struct {
 
 func (x *Speaker) Reset() {
 	*x = Speaker{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1998,7 @@ func (x *Speaker) String() string {
 func (*Speaker) ProtoMessage() {}
 
 func (x *Speaker) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2011,7 @@ func (x *Speaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speaker.ProtoReflect.Descriptor instead.
 func (*Speaker) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{24}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Speaker) GetMemberIndex() uint32 {
@@ -1907,7 +2030,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\v2\x1c.galemeet.cluster.v1.CommandR\bcommands\"@\n" +
 	"\n" +
 	"EventBatch\x122\n" +
-	"\x06events\x18\x01 \x03(\v2\x1a.galemeet.cluster.v1.EventR\x06events\"\xfe\x04\n" +
+	"\x06events\x18\x01 \x03(\v2\x1a.galemeet.cluster.v1.EventR\x06events\"\xbe\x05\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1923,9 +2046,10 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06commit\x18\f \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x06commit\x12=\n" +
 	"\arelease\x18\r \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\arelease\x12>\n" +
 	"\tsubscribe\x18\x0e \x01(\v2\x1e.galemeet.cluster.v1.SubscribeH\x00R\tsubscribe\x12H\n" +
-	"\rclose_meeting\x18\x0f \x01(\v2!.galemeet.cluster.v1.CloseMeetingH\x00R\fcloseMeeting\x12@\n" +
-	"\thand_over\x18\x10 \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\bhandOverB\x06\n" +
-	"\x04kind\"T\n" +
+	"\rclose_meeting\x18\x0f \x01(\v2!.galemeet.cluster.v1.CloseMeetingH\x00R\fcloseMeeting\x12<\n" +
+	"\thand_over\x18\x1e \x01(\v2\x1d.galemeet.cluster.v1.HandOverH\x00R\bhandOver\x12<\n" +
+	"\ttake_over\x18\x1f \x01(\v2\x1d.galemeet.cluster.v1.TakeOverH\x00R\btakeOverB\x06\n" +
+	"\x04kindJ\x04\b\x10\x10\x11\"T\n" +
 	"\fTransportKey\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12!\n" +
 	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xf3\x01\n" +
@@ -1949,7 +2073,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06camera\x18\x04 \x01(\bR\x06camera\x12\x16\n" +
 	"\x06screen\x18\x05 \x01(\bR\x06screen\x12\x1d\n" +
 	"\n" +
-	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\xab\x04\n" +
+	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\x87\x04\n" +
 	"\x05Admit\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12L\n" +
 	"\x0fadmission_class\x18\x02 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12\x1f\n" +
@@ -1958,12 +2082,12 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\n" +
 	"parameters\x18\x04 \x01(\v2(.galemeet.cluster.v1.TransportParametersR\n" +
 	"parameters\x12/\n" +
-	"\x05tiles\x18\x05 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\x12A\n" +
-	"\tpositions\x18\x06 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\x122\n" +
+	"\x05tiles\x18\x05 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\x122\n" +
 	"\x15initial_estimate_kbps\x18\a \x01(\rR\x13initialEstimateKbps\x12!\n" +
-	"\fis_successor\x18\b \x01(\bR\visSuccessor\x12!\n" +
+	"\fis_successor\x18\b \x01(\bR\visSuccessor\x12\x17\n" +
+	"\ais_held\x18\x16 \x01(\bR\x06isHeld\x12!\n" +
 	"\fis_adoptable\x18\x14 \x01(\bR\visAdoptable\x12:\n" +
-	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadopted\"\xcd\x04\n" +
+	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadoptedJ\x04\b\x06\x10\a\"\xcd\x04\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -1986,15 +2110,25 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\fUplinkStream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x03 \x01(\rR\artxSsrc\"\xc0\x01\n" +
+	"\brtx_ssrc\x18\x03 \x01(\rR\artxSsrc\"\x83\x01\n" +
 	"\tSubscribe\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12/\n" +
-	"\x05tiles\x18\x02 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\x12A\n" +
-	"\tpositions\x18\x03 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\"T\n" +
+	"\x05tiles\x18\x02 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tilesJ\x04\b\x03\x10\x04\"T\n" +
 	"\x04Tile\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1b\n" +
-	"\tmax_layer\x18\x03 \x01(\rR\bmaxLayer\"I\n" +
+	"\tmax_layer\x18\x03 \x01(\rR\bmaxLayer\"n\n" +
+	"\bHandOver\x12?\n" +
+	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12!\n" +
+	"\fis_immediate\x18\x02 \x01(\bR\visImmediate\"\x90\x01\n" +
+	"\n" +
+	"HandedOver\x12?\n" +
+	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12A\n" +
+	"\tpositions\x18\x02 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\"\xb3\x01\n" +
+	"\bTakeOver\x12?\n" +
+	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12A\n" +
+	"\tpositions\x18\x02 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\x12#\n" +
+	"\rhas_positions\x18\x03 \x01(\bR\fhasPositions\"I\n" +
 	"\x0eSourcePosition\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x0e\n" +
@@ -2011,10 +2145,11 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0ftransport_state\x18\r \x01(\v2#.galemeet.cluster.v1.TransportStateH\x00R\x0etransportState\x12H\n" +
 	"\rviewer_status\x18\x0e \x01(\v2!.galemeet.cluster.v1.ViewerStatusH\x00R\fviewerStatus\x12E\n" +
 	"\flayer_demand\x18\x0f \x01(\v2 .galemeet.cluster.v1.LayerDemandH\x00R\vlayerDemand\x128\n" +
-	"\aspeaker\x18\x10 \x01(\v2\x1c.galemeet.cluster.v1.SpeakerH\x00R\aspeaker\x12H\n" +
-	"\rawaited_tiles\x18\x11 \x01(\v2!.galemeet.cluster.v1.AwaitedTilesH\x00R\fawaitedTiles\x12E\n" +
+	"\aspeaker\x18\x10 \x01(\v2\x1c.galemeet.cluster.v1.SpeakerH\x00R\aspeaker\x12B\n" +
+	"\vhanded_over\x18( \x01(\v2\x1f.galemeet.cluster.v1.HandedOverH\x00R\n" +
+	"handedOver\x12E\n" +
 	"\flayout_state\x18\x1e \x01(\v2 .galemeet.cluster.v1.LayoutStateH\x00R\vlayoutStateB\x06\n" +
-	"\x04kind\"R\n" +
+	"\x04kindJ\x04\b\x11\x10\x12\"R\n" +
 	"\rMeetingSynced\x12A\n" +
 	"\n" +
 	"transports\x18\x01 \x03(\v2!.galemeet.cluster.v1.TransportKeyR\n" +
@@ -2041,11 +2176,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\vLayoutState\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x02 \x01(\bR\tisRefused\"n\n" +
-	"\fAwaitedTiles\x12?\n" +
-	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
-	"\n" +
-	"source_ids\x18\x02 \x03(\rR\tsourceIds\"\x8c\x01\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"\x8c\x01\n" +
 	"\vLayerDemand\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1f\n" +
@@ -2068,7 +2199,7 @@ func file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_forwarder_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*CommandBatch)(nil),        // 0: galemeet.cluster.v1.CommandBatch
 	(*EventBatch)(nil),          // 1: galemeet.cluster.v1.EventBatch
@@ -2083,72 +2214,77 @@ var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*UplinkStream)(nil),        // 10: galemeet.cluster.v1.UplinkStream
 	(*Subscribe)(nil),           // 11: galemeet.cluster.v1.Subscribe
 	(*Tile)(nil),                // 12: galemeet.cluster.v1.Tile
-	(*SourcePosition)(nil),      // 13: galemeet.cluster.v1.SourcePosition
-	(*CloseMeeting)(nil),        // 14: galemeet.cluster.v1.CloseMeeting
-	(*Event)(nil),               // 15: galemeet.cluster.v1.Event
-	(*MeetingSynced)(nil),       // 16: galemeet.cluster.v1.MeetingSynced
-	(*Admitted)(nil),            // 17: galemeet.cluster.v1.Admitted
-	(*Candidate)(nil),           // 18: galemeet.cluster.v1.Candidate
-	(*TransportState)(nil),      // 19: galemeet.cluster.v1.TransportState
-	(*ViewerStatus)(nil),        // 20: galemeet.cluster.v1.ViewerStatus
-	(*LayoutState)(nil),         // 21: galemeet.cluster.v1.LayoutState
-	(*AwaitedTiles)(nil),        // 22: galemeet.cluster.v1.AwaitedTiles
-	(*LayerDemand)(nil),         // 23: galemeet.cluster.v1.LayerDemand
-	(*Speaker)(nil),             // 24: galemeet.cluster.v1.Speaker
-	(*Assignment)(nil),          // 25: galemeet.cluster.v1.Assignment
-	(AdmissionClass)(0),         // 26: galemeet.cluster.v1.AdmissionClass
-	(*Refusal)(nil),             // 27: galemeet.cluster.v1.Refusal
+	(*HandOver)(nil),            // 13: galemeet.cluster.v1.HandOver
+	(*HandedOver)(nil),          // 14: galemeet.cluster.v1.HandedOver
+	(*TakeOver)(nil),            // 15: galemeet.cluster.v1.TakeOver
+	(*SourcePosition)(nil),      // 16: galemeet.cluster.v1.SourcePosition
+	(*CloseMeeting)(nil),        // 17: galemeet.cluster.v1.CloseMeeting
+	(*Event)(nil),               // 18: galemeet.cluster.v1.Event
+	(*MeetingSynced)(nil),       // 19: galemeet.cluster.v1.MeetingSynced
+	(*Admitted)(nil),            // 20: galemeet.cluster.v1.Admitted
+	(*Candidate)(nil),           // 21: galemeet.cluster.v1.Candidate
+	(*TransportState)(nil),      // 22: galemeet.cluster.v1.TransportState
+	(*ViewerStatus)(nil),        // 23: galemeet.cluster.v1.ViewerStatus
+	(*LayoutState)(nil),         // 24: galemeet.cluster.v1.LayoutState
+	(*LayerDemand)(nil),         // 25: galemeet.cluster.v1.LayerDemand
+	(*Speaker)(nil),             // 26: galemeet.cluster.v1.Speaker
+	(*Assignment)(nil),          // 27: galemeet.cluster.v1.Assignment
+	(AdmissionClass)(0),         // 28: galemeet.cluster.v1.AdmissionClass
+	(*Refusal)(nil),             // 29: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	2,  // 0: galemeet.cluster.v1.CommandBatch.commands:type_name -> galemeet.cluster.v1.Command
-	15, // 1: galemeet.cluster.v1.EventBatch.events:type_name -> galemeet.cluster.v1.Event
+	18, // 1: galemeet.cluster.v1.EventBatch.events:type_name -> galemeet.cluster.v1.Event
 	4,  // 2: galemeet.cluster.v1.Command.sync_meeting:type_name -> galemeet.cluster.v1.SyncMeeting
 	7,  // 3: galemeet.cluster.v1.Command.admit:type_name -> galemeet.cluster.v1.Admit
 	3,  // 4: galemeet.cluster.v1.Command.commit:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 5: galemeet.cluster.v1.Command.release:type_name -> galemeet.cluster.v1.TransportKey
 	11, // 6: galemeet.cluster.v1.Command.subscribe:type_name -> galemeet.cluster.v1.Subscribe
-	14, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
-	3,  // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.TransportKey
-	25, // 9: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
-	6,  // 10: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
-	5,  // 11: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
-	3,  // 12: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 13: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
-	26, // 14: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	8,  // 15: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	12, // 16: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
-	13, // 17: galemeet.cluster.v1.Admit.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	17, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
+	13, // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.HandOver
+	15, // 9: galemeet.cluster.v1.Command.take_over:type_name -> galemeet.cluster.v1.TakeOver
+	27, // 10: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
+	6,  // 11: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
+	5,  // 12: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
+	3,  // 13: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 14: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
+	28, // 15: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	8,  // 16: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
+	12, // 17: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
 	9,  // 18: galemeet.cluster.v1.Admit.adopted:type_name -> galemeet.cluster.v1.Association
 	10, // 19: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
 	8,  // 20: galemeet.cluster.v1.Association.parameters:type_name -> galemeet.cluster.v1.TransportParameters
 	3,  // 21: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
 	12, // 22: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
-	13, // 23: galemeet.cluster.v1.Subscribe.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	27, // 24: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
-	16, // 25: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
-	17, // 26: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
-	19, // 27: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
-	20, // 28: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	23, // 29: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	24, // 30: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	22, // 31: galemeet.cluster.v1.Event.awaited_tiles:type_name -> galemeet.cluster.v1.AwaitedTiles
-	21, // 32: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
-	3,  // 33: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	18, // 34: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 35: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 36: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 37: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 38: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 39: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 40: galemeet.cluster.v1.AwaitedTiles.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 41: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 42: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 43: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	43, // [43:44] is the sub-list for method output_type
-	42, // [42:43] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	3,  // 23: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 24: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 25: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	3,  // 26: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 27: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	29, // 28: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	19, // 29: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
+	20, // 30: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
+	22, // 31: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
+	23, // 32: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
+	25, // 33: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	26, // 34: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	14, // 35: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
+	24, // 36: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
+	3,  // 37: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	21, // 38: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 39: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 40: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 41: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 42: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 43: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 44: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 45: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 46: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	46, // [46:47] is the sub-list for method output_type
+	45, // [45:46] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -2165,8 +2301,9 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Command_Subscribe)(nil),
 		(*Command_CloseMeeting)(nil),
 		(*Command_HandOver)(nil),
+		(*Command_TakeOver)(nil),
 	}
-	file_galemeet_cluster_v1_forwarder_proto_msgTypes[15].OneofWrappers = []any{
+	file_galemeet_cluster_v1_forwarder_proto_msgTypes[18].OneofWrappers = []any{
 		(*Event_Refusal)(nil),
 		(*Event_MeetingSynced)(nil),
 		(*Event_Admitted)(nil),
@@ -2174,7 +2311,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Event_ViewerStatus)(nil),
 		(*Event_LayerDemand)(nil),
 		(*Event_Speaker)(nil),
-		(*Event_AwaitedTiles)(nil),
+		(*Event_HandedOver)(nil),
 		(*Event_LayoutState)(nil),
 	}
 	type x struct{}
@@ -2183,7 +2320,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_forwarder_proto_rawDesc), len(file_galemeet_cluster_v1_forwarder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

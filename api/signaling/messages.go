@@ -213,8 +213,6 @@ type Reservation struct {
 type Subscribe struct {
 	// Tiles has the highest priority first. Slots and sources are distinct.
 	Tiles []Tile `json:"tiles,omitempty"`
-	// Positions has the last received position of each tile's source, on any transport.
-	Positions []SourcePosition `json:"positions,omitempty"`
 }
 
 // Tile maps a video source to a receive slot.
@@ -222,12 +220,6 @@ type Tile struct {
 	Slot     uint8    `json:"slot"`
 	SourceID SourceID `json:"source_id"`
 	MaxLayer uint8    `json:"max_layer"`
-}
-
-// SourcePosition is a client's progress in one source. The forwarder sends nothing at or before it.
-type SourcePosition struct {
-	SourceID SourceID `json:"source_id"`
-	Position Position `json:"position"`
 }
 
 // Speaker names the dominant speaker and the one before it by member index. Zero is nobody.

@@ -53,14 +53,14 @@ func (r *registry) setViewerCost(m *meeting, t *transport, cost budget.Cost) {
 
 // setTiles admits a layout. If it exceeds what the viewer holds and the budget refuses
 // the difference, the viewer gets the part that it holds, and the gateway is told.
-func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
+func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterpb.Tile) {
 	t := m.transports[key]
 	wasRefused := t.refusedTiles != nil
 	if t.refusedTiles = nil; !r.admitLayout(m, t, tiles) {
 		r.refusalCount++
 		t.refusedTiles, tiles = tiles, reduceTiles(tiles, t.cost)
 	}
-	r.loops[t.loopIndex].SetTiles(m.key, key, tiles, positions)
+	r.loops[t.loopIndex].SetTiles(m.key, key, tiles)
 	if wasRefused || t.refusedTiles != nil {
 		state := &clusterpb.LayoutState{Transport: key.ConvertToProto(), IsRefused: t.refusedTiles != nil}
 		m.emitEvent(&clusterpb.Event{Kind: &clusterpb.Event_LayoutState{LayoutState: state}})
@@ -70,7 +70,7 @@ func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterp
 // retryRefusedLayout grants a refused layout once it fits.
 func (r *registry) retryRefusedLayout(m *meeting, key engine.SessionKey, t *transport) {
 	if t.refusedTiles != nil && r.admitLayout(m, t, t.refusedTiles) {
-		r.setTiles(m, key, t.refusedTiles, nil)
+		r.setTiles(m, key, t.refusedTiles)
 	}
 }
 

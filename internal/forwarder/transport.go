@@ -51,7 +51,13 @@ func (r *registry) executeTransportCommand(command *clusterpb.Command) *clusterp
 	case *clusterpb.Command_Commit:
 		return r.commitTransport(m, convertToSessionKey(kind.Commit))
 	case *clusterpb.Command_HandOver:
-		return r.handOverTransport(m, convertToSessionKey(kind.HandOver))
+		return r.commandSession(m, kind.HandOver.GetTransport(), func(loop *engine.Loop, key engine.SessionKey) {
+			loop.HandOverSession(m.key, key, kind.HandOver.IsImmediate)
+		})
+	case *clusterpb.Command_TakeOver:
+		return r.commandSession(m, kind.TakeOver.GetTransport(), func(loop *engine.Loop, key engine.SessionKey) {
+			loop.TakeOverSession(m.key, key, kind.TakeOver)
+		})
 	case *clusterpb.Command_Subscribe:
 		return r.subscribeTransport(m, kind.Subscribe)
 	}
@@ -100,10 +106,11 @@ func (r *registry) startSession(m *meeting, key engine.SessionKey, added *transp
 		Parameters:          added.parameters,
 		InitialEstimateKbps: int(admit.InitialEstimateKbps),
 		IsSuccessor:         admit.IsSuccessor,
+		IsHeld:              admit.IsHeld,
 		IsAdoptable:         admit.IsAdoptable,
 		Adopted:             admit.Adopted,
 	})
-	r.setTiles(m, key, admit.Tiles, admit.Positions)
+	r.setTiles(m, key, admit.Tiles)
 }
 
 func (r *registry) describeTransport(t *transport) *clusterpb.Event {
@@ -135,12 +142,14 @@ func (r *registry) commitTransport(m *meeting, key engine.SessionKey) *clusterpb
 	return &clusterpb.Event{}
 }
 
-func (r *registry) handOverTransport(m *meeting, key engine.SessionKey) *clusterpb.Event {
+// commandSession calls sendCommand with the loop of an admitted transport.
+func (r *registry) commandSession(m *meeting, transportKey *clusterpb.TransportKey, sendCommand func(*engine.Loop, engine.SessionKey)) *clusterpb.Event {
+	key := convertToSessionKey(transportKey)
 	transport := m.transports[key]
 	if transport == nil {
 		return refuseUnknownTransport(key)
 	}
-	r.loops[transport.loopIndex].HandOverSession(m.key, key)
+	sendCommand(r.loops[transport.loopIndex], key)
 	return &clusterpb.Event{}
 }
 
@@ -153,10 +162,10 @@ func (r *registry) subscribeTransport(m *meeting, subscribe *clusterpb.Subscribe
 	if transport.parameters == nil {
 		return &clusterpb.Event{}
 	}
-	if err := validateSubscription(subscribe.Tiles, subscribe.Positions, transport.parameters.VideoSlotCount); err != nil {
+	if err := validateSubscription(subscribe.Tiles, transport.parameters.VideoSlotCount); err != nil {
 		return newRefusal(signaling.CodeInvalidRequest, "%v", err)
 	}
-	r.setTiles(m, key, subscribe.Tiles, subscribe.Positions)
+	r.setTiles(m, key, subscribe.Tiles)
 	return &clusterpb.Event{}
 }
 

@@ -16,8 +16,6 @@ const (
 	maxPayloadType = 127
 	// maxExtensionID is the limit of one-byte header extensions, which downlink packets use.
 	maxExtensionID = 14
-	// maxPositionCount allows a position for every video and audio slot, before and after a change of tiles.
-	maxPositionCount = 2 * (signaling.MaxVideoSlotCount + signaling.MaxAudioSlotCount)
 )
 
 // validateAdmit establishes what the event loops assume of an admission.
@@ -40,7 +38,7 @@ func validateAdmit(admit *clusterpb.Admit) error {
 	}
 	return errors.Join(
 		validateParameters(admit.Parameters),
-		validateSubscription(admit.Tiles, admit.Positions, admit.Parameters.VideoSlotCount))
+		validateSubscription(admit.Tiles, admit.Parameters.VideoSlotCount))
 }
 
 func validateParameters(p *clusterpb.TransportParameters) error {
@@ -64,10 +62,7 @@ func validateParameters(p *clusterpb.TransportParameters) error {
 	return nil
 }
 
-func validateSubscription(tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition, videoSlotCount uint32) error {
-	if len(positions) > maxPositionCount {
-		return fmt.Errorf("the subscription has %d positions; expected at most %d", len(positions), maxPositionCount)
-	}
+func validateSubscription(tiles []*clusterpb.Tile, videoSlotCount uint32) error {
 	for index, tile := range tiles {
 		overlaps := func(other *clusterpb.Tile) bool { return other.Slot == tile.Slot || other.SourceId == tile.SourceId }
 		switch {

@@ -103,7 +103,7 @@ func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
 	isAudio := frame.Kind == signaling.SourceMicrophone
 	// A browser would display these pictures again. Only the Go client can discard them by their position.
 	if !isAudio && !packet.Retransmission && s.transportCount == 1 && packet.TransportID > received.transportID && frame.Number < received.lastPicture.Number {
-		m.reportViolation("replay after re-homing", "%v (no positions: %v) got picture %d of %v after %d at %v", s, s.lacksPositions(), frame.Number, key.publisher, received.lastPicture.Number, now)
+		m.reportViolation("replay after re-homing", "%v got picture %d of %v after %d at %v", s, frame.Number, key.publisher, received.lastPicture.Number, now)
 	}
 	if key.publisher.role == signaling.RoleViewer || isAudio && key.publisher.participantID == mutedID {
 		m.reportViolation("forbidden source", "%v received kind %d of %v at %v", s, frame.Kind, key.publisher, now)

@@ -141,31 +141,9 @@ func (s *session) handleMessage(now time.Duration, connection client.ConnectionI
 // SendMessage implements client.Host.
 func (s *session) SendMessage(_ client.ConnectionID, message *signaling.ClientMessage) {
 	if s.webSocket != nil {
-		if s.lacksPositions() {
-			message = removePositions(message)
-		}
 		s.recordRequest(message)
 		s.webSocket.SendMessage(message)
 	}
-}
-
-// lacksPositions selects the sessions that behave as a browser, which cannot read source positions.
-func (s *session) lacksPositions() bool { return s.number%2 == 1 }
-
-func removePositions(message *signaling.ClientMessage) *signaling.ClientMessage {
-	stripped := *message
-	if message.Subscribe != nil {
-		stripped.Subscribe = &signaling.Subscribe{Tiles: message.Subscribe.Tiles}
-	}
-	if message.Offer != nil {
-		stripped.Offer = new(*message.Offer)
-		stripped.Offer.Subscribe.Positions = nil
-	}
-	if join := message.Join; join != nil && join.Subscribe != nil {
-		stripped.Join = new(*join)
-		stripped.Join.Subscribe = &signaling.Subscribe{Tiles: join.Subscribe.Tiles}
-	}
-	return &stripped
 }
 
 // CloseConnection implements client.Host.

@@ -105,6 +105,8 @@ func (w *workload) startSession(id string) {
 	var err error
 	if config.Token, err = w.cluster.keyring.IssueToken(claims); err == nil {
 		w.current[id] = w.addSession(claims.ParticipantID, claims.Role)
+		// Half of the sessions open a new connection for each move, as released clients do.
+		config.DisableAdoption = w.current[id].number%2 == 1
 		err = w.current[id].startEngine(config, w.cluster.httpClient)
 	}
 	if err != nil {

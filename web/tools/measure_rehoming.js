@@ -8,7 +8,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { getForwarderCandidate, joinMeeting, launchChromium, launchFirefox, waitForVideo } from '../test/support/browser.js';
 import { getConnectionCount, recordConnections, recordFrames, summarizeFrames, waitForOtherForwarder } from '../test/support/rehoming.js';
-import { createHomeNetwork, deploySite, runShell } from '../test/support/site.js';
+import { createHomeNetwork, deploySite, FORWARDER_ADDRESSES, runShell } from '../test/support/site.js';
 
 const { values: options } = parseArgs({
   options: {
@@ -21,13 +21,13 @@ const { values: options } = parseArgs({
 const LAUNCHERS = { chromium: launchChromium, firefox: launchFirefox };
 
 const MEDIA_PORTS = '10000-10099';
-// Under NAT, each forwarder sees another source port.
+// Under NAT, each forwarder sees another source port. The firewall passes a forwarder's own TCP bridge.
 const PATH_RULES = {
   udp: '',
   nat: `add chain ip path translation { type nat hook postrouting priority 100; }
     add rule ip path translation udp dport ${MEDIA_PORTS} masquerade fully-random`,
   tcp: `add chain ip path firewall { type filter hook input priority 0; }
-    add rule ip path firewall udp dport ${MEDIA_PORTS} drop`,
+    add rule ip path firewall ip saddr != { ${FORWARDER_ADDRESSES.join(', ')} } udp dport ${MEDIA_PORTS} drop`,
 };
 
 test('re-homing', async (context) => {
@@ -54,6 +54,6 @@ test('re-homing', async (context) => {
   for (const { id, page, results } of viewers) {
     await waitForVideo(page, 'teacher');
     const gapsMs = results.map(({ longestGapMs }) => longestGapMs).sort((first, second) => first - second);
-    console.log(`${id}: longest gaps ${gapsMs.join(' ')} ms; heights ${results.map((result) => `${result.initialHeight}>${result.lowestHeight}`).join(' ')}; ${await getConnectionCount(page)} connections`);
+    console.log(`${id}: longest gaps ${gapsMs.join(' ')} ms; heights ${results.map((result) => `${result.initialHeight}>${result.lowestHeight}`).join(' ')}; ${await getConnectionCount(page)} connections; ${(await getForwarderCandidate(page)).protocol}`);
   }
 });

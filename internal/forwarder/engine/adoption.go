@@ -52,9 +52,7 @@ func (s *session) installKeys(localKey, remoteKey srtp.MasterKey) {
 		s.receiveContext.AdoptStreams()
 		s.bandwidth.controller.StartSequenceAt(uint16(adopted.TransportSequence + adoptedSequenceStep))
 	}
-	if s.config.IsSuccessor {
-		s.viewing.successionTime = s.loop.now
-	}
+	s.viewing.holdEndTime = s.loop.now + holdTimeout
 	s.reportTransportState()
 	s.scheduleService(s.loop.now)
 }

@@ -24,8 +24,6 @@ const (
 	minExtraSpeakerCount = 0.25
 	// replayWindow is the link time that base-layer replays may take at once. Tiles beyond it wait for a new keyframe.
 	replayWindow = 250 * time.Millisecond
-	// narrowLinkKbps is the estimate below which a link has no room for media on two transports.
-	narrowLinkKbps = 1000
 	// paddingHeadroom is how far the estimate must exceed the allocated rate before packets are padded.
 	paddingHeadroom = 1.4
 	// failoverReservationDuration is how much later than a viewer its publishers usually finish re-homing, at most.
@@ -114,10 +112,6 @@ func (s *session) allocateLayers() {
 	}
 	if now < s.bandwidth.reservationEndTime {
 		reserveSilentSources(tiles, audioKbps, &limits)
-	}
-	if s.viewing.handOverTime != 0 && controller.HasCollapsed(now) {
-		// The link's queue must drain before the successor's keyframes arrive.
-		limits.KeepKbps = 0
 	}
 	result := s.bandwidth.member.Allocate(controller, now, tiles, audioKbps, limits)
 

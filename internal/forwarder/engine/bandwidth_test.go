@@ -53,20 +53,6 @@ func TestRehomedViewerReservesBandwidthForSilentSources(t *testing.T) {
 	require.Equal(t, 1, session.slots[0].cursor.GetTargetLayer())
 }
 
-func TestHandOverEndsVideoAtOnceOnlyOnCollapsedLink(t *testing.T) {
-	for capacityKbps, expectedLayer := range map[int]int{400: packetlog.NoLayer, 8000: packetlog.TopLayer} {
-		s := newSimulation(1, 1, 0)
-		s.runTicks(1000)
-		s.viewers[0].capacityKbps = capacityKbps
-		s.runTicks(500)
-		session := s.viewers[0].session
-		require.NotEqual(t, packetlog.NoLayer, session.slots[0].cursor.GetTargetLayer())
-		session.setHandOverTime(s.getTime())
-		session.allocateLayers()
-		require.Equal(t, expectedLayer, session.slots[0].cursor.GetTargetLayer())
-	}
-}
-
 func TestFallTowardsTheAllocatedRateIsReportedAtOnce(t *testing.T) {
 	s := newSimulation(1, 1, 0)
 	s.runTicks(1000)

@@ -135,8 +135,8 @@ type SessionConfig struct {
 	Credentials         ice.Credentials
 	Parameters          *clusterpb.TransportParameters
 	InitialEstimateKbps int
-	// IsSuccessor is Admit.is_successor.
-	IsSuccessor bool
+	// IsSuccessor is Admit.is_successor, and IsHeld is Admit.is_held.
+	IsSuccessor, IsHeld bool
 	// IsAdoptable is Admit.is_adoptable, and Adopted is Admit.adopted.
 	IsAdoptable bool
 	Adopted     *clusterpb.Association
@@ -188,13 +188,18 @@ func (l *Loop) RemoveSession(meetingKey relay.MeetingKey, key SessionKey) {
 }
 
 // SetTiles replaces a viewer's subscriptions. The caller has validated them.
-func (l *Loop) SetTiles(meetingKey relay.MeetingKey, key SessionKey, tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
-	l.postSessionTask(meetingKey, key, func(s *session) { s.setTiles(tiles, positions) })
+func (l *Loop) SetTiles(meetingKey relay.MeetingKey, key SessionKey, tiles []*clusterpb.Tile) {
+	l.postSessionTask(meetingKey, key, func(s *session) { s.setTiles(tiles) })
 }
 
-// HandOverSession stops each tile of a transport before its next keyframe.
-func (l *Loop) HandOverSession(meetingKey relay.MeetingKey, key SessionKey) {
-	l.postSessionTask(meetingKey, key, func(s *session) { s.setHandOverTime(l.now) })
+// HandOverSession performs clusterpb.HandOver.
+func (l *Loop) HandOverSession(meetingKey relay.MeetingKey, key SessionKey, isImmediate bool) {
+	l.postSessionTask(meetingKey, key, func(s *session) { s.startHandOver(isImmediate) })
+}
+
+// TakeOverSession performs clusterpb.TakeOver.
+func (l *Loop) TakeOverSession(meetingKey relay.MeetingKey, key SessionKey, command *clusterpb.TakeOver) {
+	l.postSessionTask(meetingKey, key, func(s *session) { s.takeOver(command) })
 }
 
 // DeliverRelayMessage queues a copy of an authenticated bundle from another forwarder.

@@ -1,115 +1,167 @@
 package engine
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
-// handOverMargin covers the relay that a keyframe may pass to reach the previous transport's
-// forwarder. A keyframe within it may be delivered twice; with no margin it could be delivered by neither.
-const handOverMargin = 20 * time.Millisecond
+// In a planned move, a viewer's previous session stops before the main tile's next keyframe and reports its
+// positions. Its successor is held until then, and starts at that keyframe.
 
-// handOverTimeout is far more than a client needs to get a keyframe of each tile and close the old transport.
-const handOverTimeout = 5 * time.Second
+const (
+	// movingPublisherTimeout is how long a hand-over waits for the keyframe with which a moving publisher starts.
+	movingPublisherTimeout = 500 * time.Millisecond
+	// keyframeTimeout ends a hand-over whose main tile gets no keyframe.
+	keyframeTimeout = 1200 * time.Millisecond
+	// holdTimeout starts a connected successor, and handOverTimeout resumes its predecessor, if the move's gateway has failed.
+	holdTimeout     = 3 * time.Second
+	handOverTimeout = 4 * time.Second
 
-// maxHandOverReplayAge bounds what a successor may send in vain to about 16 kB.
-const maxHandOverReplayAge = 600 * time.Millisecond
+	// maxResumptionAge is the oldest keyframe at which a re-homed viewer with spare capacity starts with all its layers.
+	maxResumptionAge = 250 * time.Millisecond
+	// maxMainReplayAge is the oldest keyframe whose base layer a re-homed viewer's main tile replays on any link.
+	maxMainReplayAge = 400 * time.Millisecond
 
-// firstPacketCount covers 98% of loss bursts with a mean length of two packets.
-const firstPacketCount = 6
+	// firstPacketCount covers 98% of loss bursts with a mean length of two packets.
+	firstPacketCount = 6
+)
 
-// setHandOverTime starts the hand-over of every tile or, with zero, ends it.
+// succession is a session's part in the moves of its viewer.
+type succession struct {
+	// handOverTime is when the session began to hand over, or zero. isHandedOver is set once it has stopped.
+	handOverTime time.Duration
+	isHandedOver bool
+	// isHeld means that the previous session still sends. holdEndTime is zero until this one has connected.
+	isHeld      bool
+	holdEndTime time.Duration
+	// successionTime is the arrival time before which the previous session may have sent a keyframe, or zero.
+	successionTime time.Duration
+}
+
+func (s *session) startSuccession() {
+	s.viewing.isHeld = s.config.IsHeld
+	if s.config.IsSuccessor {
+		s.viewing.successionTime = s.loop.now
+	}
+}
+
+// setHandOverTime makes every tile stop before its next keyframe or, with zero, continue.
 func (s *session) setHandOverTime(handOverTime time.Duration) {
 	s.viewing.handOverTime = handOverTime
 	for index := range s.videoSlotCount {
 		s.slots[index].cursor.HandOver(handOverTime)
 	}
-	s.assignAudioSlots()
 }
 
-// checkHandOver resumes a transport that is still in use long after its hand-over, because its successor has failed.
-func (s *session) checkHandOver() {
-	if s.viewing.handOverTime != 0 && s.loop.now-s.viewing.handOverTime > handOverTimeout {
-		s.setHandOverTime(0)
+func (s *session) startHandOver(isImmediate bool) {
+	s.setHandOverTime(s.loop.now)
+	if isImmediate || s.viewing.isHandedOver || !s.isConnected() {
+		s.finishHandOver()
+	} else {
+		s.scheduleService(s.loop.now)
 	}
 }
 
-// acceptKeyframe reports whether the slot may start at the newest keyframe of log now. It
-// skips one that is the previous transport's, which a relay can also supply after the handshake.
-//
-// The exception is the main tile of a client that reports positions, and so discards what it has
-// already received. A replay of its base layer fills the gap if the previous forwarder has stalled.
-func (s *slot) acceptKeyframe(now time.Duration, log *packetlog.Log) bool {
-	start := log.FindKeyframe()
-	if start == nil || start.ArrivalTime+handOverMargin >= s.session.viewing.successionTime {
-		return true
-	}
-	if age := now - start.ArrivalTime; age <= maxHandOverReplayAge && s.allowsHandOverReplay() {
-		// A fresh keyframe would start the enhancement layers too, which the link need not carry twice.
-		return age > packetlog.FreshKeyframeAge || s.cursor.GetTargetLayer() == 0
-	}
-	return false
-}
-
-// allowsHandOverReplay requires a link that can carry the main tile's base layer twice.
-func (s *slot) allowsHandOverReplay() bool {
-	bandwidth := &s.session.bandwidth
-	return s.isFirstTile() && s.session.viewing.reportsPositions && bandwidth.controller.EstimateKbps() >= narrowLinkKbps &&
-		(bandwidth.hasSpareCapacity || s.cursor.GetTargetLayer() == 0)
-}
-
-// reportAwaitedTiles lets the gateway end the tiles that the previous transport sends in vain. That
-// one misses the keyframes that arrive before its hand-over does, and has its own set of suspended tiles.
-func (s *session) reportAwaitedTiles() {
-	if s.viewing.successionTime == 0 || s.loop.now-s.viewing.successionTime > handOverTimeout {
+// advanceHandOver follows each service while handOverTime is set.
+func (s *session) advanceHandOver() {
+	if s.viewing.isHandedOver {
 		return
 	}
-	var assumedSlots uint64
-	var awaitedIDs []uint32
+	elapsed := s.loop.now - s.viewing.handOverTime
+	if s.mainSlot == nil || s.mainSlot.hasHandOverKeyframe() || elapsed > keyframeTimeout {
+		s.finishHandOver()
+		return
+	}
 	for _, slot := range s.viewing.tileSlots {
-		if slot.cursor.GetSentCount() > 0 || slot.cursor.GetTargetLayer() == packetlog.NoLayer {
-			assumedSlots |= 1 << slot.index
-		} else {
-			awaitedIDs = append(awaitedIDs, slot.source.id)
+		// A publisher that moves has a newer stream without packets. A keyframe on its old one would be wasted.
+		stream := slot.source.findActiveStream()
+		isNeeded := stream != nil && slot.cursor.GetTargetLayer() != packetlog.NoLayer && !slot.hasHandOverKeyframe()
+		if isNeeded && (stream == slot.source.streams[0] || elapsed > movingPublisherTimeout) {
+			stream.requestKeyframe(keyframe.PriorityUrgent)
 		}
 	}
-	if assumedSlots != s.viewing.assumedSlots {
-		s.viewing.assumedSlots = assumedSlots
-		awaited := &clusterpb.AwaitedTiles{Transport: s.config.Key.ConvertToProto(), SourceIds: awaitedIDs}
-		s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_AwaitedTiles{AwaitedTiles: awaited}})
+}
+
+// hasHandOverKeyframe reports whether the keyframe at which the successor starts the slot's source has arrived.
+func (s *slot) hasHandOverKeyframe() bool {
+	return slices.ContainsFunc(s.source.streams, func(stream *stream) bool {
+		start := stream.log.FindKeyframe()
+		return start != nil && start.ArrivalTime > s.session.viewing.handOverTime
+	})
+}
+
+func (s *session) finishHandOver() {
+	s.viewing.isHandedOver = true
+	// A slot stores its position when it releases its source.
+	s.applySubscriptions()
+	report := &clusterpb.HandedOver{Transport: s.config.Key.ConvertToProto()}
+	for _, stored := range s.viewing.positions {
+		report.Positions = append(report.Positions, &clusterpb.SourcePosition{SourceId: stored.sourceID, Position: uint64(stored.position)})
 	}
+	s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_HandedOver{HandedOver: report}})
+}
+
+func (s *session) takeOver(command *clusterpb.TakeOver) {
+	if !s.viewing.isHeld {
+		return
+	}
+	s.viewing.isHeld, s.viewing.successionTime = false, s.loop.now
+	if command.GetHasPositions() {
+		s.viewing.successionTime = 0
+	}
+	for _, reported := range command.GetPositions() {
+		s.storePosition(reported.SourceId, rtpheader.Position(reported.Position))
+	}
+	s.applySubscriptions()
+}
+
+// checkHandOver ends the states of a move that its gateway has not completed.
+func (s *session) checkHandOver() {
+	v := &s.viewing
+	if v.handOverTime != 0 && s.loop.now-v.handOverTime > handOverTimeout {
+		s.setHandOverTime(0)
+		v.isHandedOver = false
+		s.applySubscriptions()
+	}
+	if v.isHeld && v.holdEndTime != 0 && s.loop.now > v.holdEndTime {
+		s.takeOver(nil)
+	}
+}
+
+// seekKeyframe starts the slot at the newest keyframe of log, unless the previous session may have sent that.
+func (s *slot) seekKeyframe(now time.Duration, log *packetlog.Log) {
+	session, start := s.session, log.FindKeyframe()
+	if start == nil || session.viewing.isHeld || start.ArrivalTime < session.viewing.successionTime {
+		return
+	}
+	bandwidth := &session.bandwidth
+	seekTime, budgetBytes := now, bandwidth.getReplayBudget(now)
+	// The keyframe of a move is a round trip old when the viewer connects, and the next one may take 500 ms.
+	if age := now - start.ArrivalTime; session.config.Key.TransportID > 1 && s.cursor.GetSentCount() == 0 {
+		if age <= maxResumptionAge && bandwidth.hasSpareCapacity {
+			seekTime = min(now, start.ArrivalTime+packetlog.FreshKeyframeAge)
+		} else if age <= maxMainReplayAge && s.isFirstTile() {
+			budgetBytes = math.MaxInt
+		}
+	}
+	bandwidth.chargeReplay(now, s.cursor.SeekKeyframe(seekTime, log, budgetBytes))
 }
 
 // retransmitFirstPackets answers a keyframe request just after a slot's start. A browser sends
 // no NACK for packets before the first that it receives, but it still accepts them.
 func (s *slot) retransmitFirstPackets() {
 	session := s.session
-	if s.cursor.GetSentCount() == 0 {
-		s.replayOnRequest()
-		return
-	}
-	if !s.cursor.IsStarting(session.loop.now) || session.rtxPayloadType == 0 || len(session.retransmissions) > firstPacketCount {
+	if s.cursor.GetSentCount() == 0 || !s.cursor.IsStarting(session.loop.now) || session.rtxPayloadType == 0 || len(session.retransmissions) > firstPacketCount {
 		return
 	}
 	for sequence := range uint16(firstPacketCount) {
 		session.retransmissions = append(session.retransmissions, retransmission{s, sequence})
 	}
 	session.scheduleService(session.loop.now)
-}
-
-// replayOnRequest starts a replay on any link, for a client whose previous transport has stopped delivering.
-func (s *slot) replayOnRequest() {
-	if s.source == nil || !s.session.viewing.reportsPositions || s.session.viewing.successionTime == 0 {
-		return
-	}
-	now, bandwidth := s.session.loop.now, &s.session.bandwidth
-	if newest := s.source.findActiveStream(); newest != nil {
-		// The client may have that keyframe already. It discards the replay up to its last picture.
-		s.cursor.Detach(0)
-		bandwidth.chargeReplay(now, s.cursor.SeekKeyframe(now, newest.log, bandwidth.getReplayBudget(now)))
-		s.session.readySlots |= 1 << s.index
-		s.session.scheduleService(now)
-	}
 }

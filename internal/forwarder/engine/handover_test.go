@@ -6,6 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 )
 
@@ -20,23 +23,62 @@ func TestKeyframeRequestRepairsFirstPacketsOnlyAtTheStart(t *testing.T) {
 	}
 }
 
-func TestSuccessorReportsTilesUntilAllHaveStarted(t *testing.T) {
-	s := newSimulation(1, 1, 1)
+// startMove returns a viewer's session, its connected and held successor, and their meeting's HandedOver events.
+func startMove() (s *simulation, old, successor *session, reports *[]*clusterpb.HandedOver) {
+	s, reports = newSimulation(1, 1, 1), new([]*clusterpb.HandedOver)
 	s.warmUp()
-	old := s.viewers[0].session
-	var reports [][]uint32
+	old = s.viewers[0].session
 	old.meeting.state.EmitEvent = func(event *clusterpb.Event) {
-		if awaited := event.GetAwaitedTiles(); awaited != nil {
-			reports = append(reports, awaited.SourceIds)
+		if report := event.GetHandedOver(); report != nil {
+			*reports = append(*reports, report)
 		}
 	}
 	s.addViewer(old.meeting, 200, old.viewing.requestedTiles)
-	s.viewers[1].session.viewing.successionTime = s.getTime()
-	// The request limit delays the thumbnail's keyframe.
-	thumbnail := s.publishers[1].video
-	thumbnail.keyframes.ObserveKeyframe(s.getTime())
-	s.runTicks(1500)
-	require.Equal(t, [][]uint32{{thumbnail.id.SourceID}, nil}, reports)
+	successor = s.viewers[1].session
+	successor.config.Key.TransportID, successor.viewing.isHeld = 2, true
+	successor.applySubscriptions()
+	return s, old, successor, reports
+}
+
+func TestEveryPictureIsSentOnceAcrossHandOver(t *testing.T) {
+	s, old, successor, reports := startMove()
+	// The simulated loop is busy, so pictures wait for a periodic service.
+	sendPendingPictures := func(viewer *session) {
+		viewer.service(0)
+		s.loop.flushBatch()
+	}
+	sendPendingPictures(old)
+	initialMarkerCount, initialPictureID := s.viewers[0].markerCount, s.publishers[0].pictureID
+	old.startHandOver(false)
+	// The report reaches the successor, and the client connects, five pictures after the keyframe.
+	s.runTicks(6 * pictureTickCount)
+	require.Len(t, *reports, 1)
+	require.Zero(t, s.viewers[1].markerCount)
+
+	successor.takeOver(&clusterpb.TakeOver{HasPositions: true, Positions: (*reports)[0].Positions})
+	s.runTicks(10 * pictureTickCount)
+	sendPendingPictures(successor)
+	require.EqualValues(t, s.publishers[0].pictureID-initialPictureID, s.viewers[0].markerCount-initialMarkerCount+s.viewers[1].markerCount)
+	require.Equal(t, packetlog.TopLayer, successor.slots[0].cursor.GetLayer())
+	require.Positive(t, successor.slots[1].cursor.GetSentCount())
+}
+
+func TestSuccessorSkipsKeyframeThatPredecessorHasSent(t *testing.T) {
+	for _, hasPositions := range []bool{true, false} {
+		s, old, successor, reports := startMove()
+		s.publishers[0].video.requestKeyframe(keyframe.PriorityUrgent)
+		s.runTicks(2 * pictureTickCount)
+		old.startHandOver(true)
+		command := &clusterpb.TakeOver{}
+		if hasPositions {
+			command = &clusterpb.TakeOver{HasPositions: true, Positions: (*reports)[0].Positions}
+		}
+		successor.takeOver(command)
+		s.runTicks(2 * pictureTickCount)
+		require.Zero(t, s.viewers[1].markerCount)
+		s.runTicks(int(keyframe.UrgentInterval / tickDuration))
+		require.Positive(t, s.viewers[1].markerCount)
+	}
 }
 
 func TestSpeakerWhoBecomesDominantDuringItsMoveIsReported(t *testing.T) {
@@ -56,47 +98,24 @@ func TestSpeakerWhoBecomesDominantDuringItsMoveIsReported(t *testing.T) {
 	require.Equal(t, 1, reportCount)
 }
 
-func TestSuccessorReplaysOnlyTheMainTileOfAClientWithPositions(t *testing.T) {
-	for _, reportsPositions := range []bool{false, true} {
-		s := newSimulation(1, 1, 1)
-		s.runTicks(200)
-		old := s.viewers[0].session
-		s.addViewer(old.meeting, 200, old.viewing.requestedTiles)
-		successor := s.viewers[1].session
-		successor.viewing.successionTime, successor.viewing.reportsPositions = s.getTime(), reportsPositions
-		s.runTicks(pictureTickCount)
-		require.Equal(t, reportsPositions, successor.slots[0].cursor.GetLayer() == 0)
-		require.Zero(t, successor.slots[1].cursor.GetSentCount())
-	}
-}
-
-func TestAudioStopsAtTheHandOverAndResumesAfterItsTimeout(t *testing.T) {
-	s := newSimulation(1, 1, 0)
-	s.warmUp()
-	session := s.viewers[0].session
-	audio := &session.slots[session.videoSlotCount].cursor
-	packetCount := audio.GetSentCount()
-	session.setHandOverTime(s.getTime())
-	s.runTicks(int(handOverTimeout / tickDuration))
-	require.Equal(t, packetCount, audio.GetSentCount())
-	s.runTicks(int(2 * maintenanceInterval / tickDuration))
-	require.Greater(t, audio.GetSentCount(), packetCount)
-}
-
-func TestSuccessorOnNarrowLinkReplaysOnlyOnRequest(t *testing.T) {
-	s := newSimulation(1, 1, 0)
-	s.runTicks(200)
-	old := s.viewers[0].session
-	s.addViewer(old.meeting, 200, old.viewing.requestedTiles)
-	successor := s.viewers[1].session
-	successor.config.InitialEstimateKbps = 1600
-	successor.startBandwidthEstimation()
-	successor.viewing.successionTime, successor.viewing.reportsPositions = s.getTime(), true
-	s.runTicks(pictureTickCount)
+func TestHandOverResumesAndHoldEndsWithoutGateway(t *testing.T) {
+	s, old, successor, _ := startMove()
+	old.startHandOver(true)
+	s.runTicks(int(holdTimeout/tickDuration) - 1)
+	packetCount := old.slots[old.videoSlotCount].cursor.GetSentCount()
 	require.Zero(t, s.viewers[1].markerCount)
-	successor.slots[0].cursor.SkipThrough(old.slots[0].cursor.GetPosition())
+	s.runTicks(int((handOverTimeout - holdTimeout + 4*maintenanceInterval) / tickDuration))
+	require.Greater(t, old.slots[old.videoSlotCount].cursor.GetSentCount(), packetCount)
+	require.Positive(t, successor.slots[0].cursor.GetSentCount())
+}
 
-	successor.handleRTCPPacket(rtcppacket.Packet{Kind: rtcppacket.KindKeyframeRequest, MediaSSRC: successor.slots[0].ssrc})
-	s.runTicks(pictureTickCount)
-	require.Equal(t, s.viewers[0].markerCount, s.viewers[1].markerCount)
+func TestHandOverRequestsNoKeyframeFromPublisherThatMoves(t *testing.T) {
+	s, old, _, reports := startMove()
+	camera := s.publishers[0].video
+	old.meeting.ensureStream(relay.StreamID{SourceID: camera.id.SourceID, Generation: 2}).setRoute(Peer{}, true)
+	old.startHandOver(false)
+	s.runTicks(int(movingPublisherTimeout / tickDuration))
+	require.Empty(t, *reports)
+	s.runTicks(3 * pictureTickCount)
+	require.Len(t, *reports, 1)
 }

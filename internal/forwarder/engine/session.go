@@ -85,6 +85,7 @@ func (m *meeting) addSession(config SessionConfig) {
 		lastReceiveTime: m.loop.now,
 	}
 	s.bandwidth.claim.Rank = m.computeSheddingRank(config.Key.MemberIndex)
+	s.startSuccession()
 	s.createSlots(int(parameters.VideoSlotCount), int(parameters.AudioSlotCount))
 	s.createUplinks(parameters.UplinkStreams)
 	m.sessions[config.Key] = s
@@ -102,7 +103,9 @@ func (s *session) isConnected() bool { return s.sendContext != nil && !s.isSilen
 
 // isWatching reports whether the session's tiles count as demand. They do during
 // the handshake, so that relays and publishers are ready when it completes.
-func (s *session) isWatching() bool { return s.isCommitted && !s.isSilent && !s.isClosed }
+func (s *session) isWatching() bool {
+	return s.isCommitted && !s.isSilent && !s.isClosed && !s.viewing.isHandedOver
+}
 
 func (s *session) commit() {
 	s.isCommitted = true

@@ -39,15 +39,8 @@ type viewing struct {
 	hasScreen    bool
 	screenWindow congestion.TransferWindow
 	positions    []sourcePosition
-	// reportsPositions is false for a browser, which cannot read them.
-	reportsPositions bool
-	status           reportedStatus
-	// handOverTime is when the successor of the transport connected, or zero.
-	handOverTime time.Duration
-	// successionTime is when the transport connected if it is a successor, or zero.
-	successionTime time.Duration
-	// assumedSlots has bit n set if slots[n] was reported as not needed from the previous transport.
-	assumedSlots uint64
+	status       reportedStatus
+	succession
 }
 
 type sourcePosition struct {
@@ -77,11 +70,7 @@ func (s *session) findVideoSlot(ssrc uint32) *slot {
 	return nil
 }
 
-func (s *session) setTiles(tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
-	for _, received := range positions {
-		s.viewing.reportsPositions = true
-		s.storePosition(received.SourceId, rtpheader.Position(received.Position))
-	}
+func (s *session) setTiles(tiles []*clusterpb.Tile) {
 	s.viewing.requestedTiles = tiles
 	s.applySubscriptions()
 }
@@ -122,8 +111,7 @@ func (s *session) applySubscriptions() {
 func (s *session) assignAudioSlots() {
 	audioSlots := s.slots[s.videoSlotCount:]
 	selected := make([]uint32, 0, signaling.MaxAudioSlotCount)
-	// Audio needs no keyframe, so a connected successor delivers it already.
-	isListening := s.isWatching() && s.viewing.handOverTime == 0
+	isListening := s.isWatching() && !s.viewing.isHeld
 	for _, sourceID := range s.meeting.speakers.Loudest {
 		if isListening && len(selected) < len(audioSlots) && signaling.SourceID(sourceID).GetMemberIndex() != s.config.Key.MemberIndex {
 			selected = append(selected, sourceID)
@@ -188,9 +176,8 @@ func (s *slot) seekNewestStream(now time.Duration) {
 	for _, stream := range s.source.streams {
 		if s.source.audio {
 			s.cursor.SeekNewest(now, stream.log)
-		} else if s.cursor.CanSeekKeyframe(stream.log) && s.acceptKeyframe(now, stream.log) {
-			bandwidth := &s.session.bandwidth
-			bandwidth.chargeReplay(now, s.cursor.SeekKeyframe(now, stream.log, bandwidth.getReplayBudget(now)))
+		} else if s.cursor.CanSeekKeyframe(stream.log) {
+			s.seekKeyframe(now, stream.log)
 		}
 		if s.cursor.GetLog() == stream.log {
 			return
@@ -200,7 +187,7 @@ func (s *slot) seekNewestStream(now time.Duration) {
 
 // requestKeyframes repeats the keyframe request of every tile that needs one.
 func (s *session) requestKeyframes() {
-	if s.bandwidth.controller.IsDraining(s.loop.now) {
+	if s.viewing.isHeld || s.bandwidth.controller.IsDraining(s.loop.now) {
 		return
 	}
 	for _, slot := range s.viewing.tileSlots {

@@ -240,10 +240,12 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 		Adopted:             t.request.adopted,
 	}
 	if t.id != 0 && t.member.subscription != nil {
-		admit.Tiles, admit.Positions = ConvertSubscription(t.member.subscription)
+		admit.Tiles = convertTiles(t.member.subscription)
 	}
-	// A browser cannot read positions, so a replay could repeat pictures of its earlier transport.
-	admit.IsSuccessor = t.findPredecessor() != nil || (t.id > 1 && len(admit.Positions) == 0 && c.mayHaveSeenPublisher(t.member))
+	if t.findPredecessor() != nil {
+		c.holdSuccessor(t)
+	}
+	admit.IsHeld, admit.IsSuccessor = t.isHeld, t.isHeld || t.id > 1 && c.mayHaveSeenPublisher(t.member)
 	f.attachTransport(t)
 	t.state = stateAdmitting
 	t.requestID = c.sendRequest(f, &clusterpb.Command{Kind: &clusterpb.Command_Admit{Admit: admit}})

@@ -21,11 +21,14 @@ type adoptionState struct {
 }
 
 // recordAssociation follows each report of t's state. It keeps association, which may be nil, if t is its member's newest transport.
-func (c *Coordinator) recordAssociation(t *transport, association *clusterpb.Association) {
+func (c *Coordinator) recordAssociation(now time.Duration, t *transport, association *clusterpb.Association) {
 	if t.isAwaitingCheck && t.hasKeys {
 		t.isAwaitingCheck, t.releaseTime = false, 0
 		delete(c.expiring, t)
 		c.queueMove(t.member)
+		if old := t.findPredecessor(); old != nil {
+			old.releaseTime, c.expiring[old] = now+uplinkDrainTimeout, struct{}{}
+		}
 	}
 	if m := t.member; t.id >= m.lastTransportID {
 		m.adoption.transportID, m.adoption.association = t.id, association
@@ -53,12 +56,19 @@ func (c *Coordinator) startAdoption(now time.Duration, m *member) {
 	t.isAdopted = true
 }
 
-// activateAdoption starts t and gives the client its credentials. That raises lastTransportID,
-// so this owner announces no other forwarder for the same transport ID.
+// activateAdoption starts t. That raises lastTransportID, so this owner announces no other forwarder for the same transport ID.
 func (c *Coordinator) activateAdoption(now time.Duration, t *transport) {
-	c.activateTransport(now, t)
-	t.releaseTime, c.expiring[t] = now+adoptionTimeout, struct{}{}
 	t.isAwaitingCheck = true
+	c.activateTransport(now, t)
+	if !t.isHeld {
+		c.announceAdoption(now, t)
+	}
+}
+
+// announceAdoption gives the client the credentials of t.
+func (c *Coordinator) announceAdoption(now time.Duration, t *transport) {
+	t.isAnnounced = true
+	t.releaseTime, c.expiring[t] = now+adoptionTimeout, struct{}{}
 	adopt := &signaling.Adopt{
 		TransportID: t.id,
 		Forwarder:   t.forwarder.incarnation,

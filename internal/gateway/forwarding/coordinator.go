@@ -109,6 +109,8 @@ func (c *Coordinator) Flush(now time.Duration) Effects {
 		c.startMoves(now)
 		c.placeWaiting(now)
 		c.syncPublishers()
+		c.advanceHandOvers(now)
+		c.syncPublishers()
 		c.sendEnforcementRequests()
 	}
 	c.closeForwarders(now)

@@ -23,14 +23,15 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 	case *clusterpb.Event_TransportState:
 		if t := c.findTransport(f, kind.TransportState.Transport); t != nil {
 			t.hasKeys = kind.TransportState.Connected
-			c.recordAssociation(t, kind.TransportState.Association)
-			if old := t.findPredecessor(); old != nil && t.hasKeys {
-				c.sendCommand(old.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_HandOver{HandOver: old.getKey()}})
+			c.recordAssociation(now, t, kind.TransportState.Association)
+			if t.grant == nil && t.reportDeadline == 0 && t.findPredecessor() != nil {
+				// An earlier owner has begun this move.
+				c.holdSuccessor(t)
 			}
 		}
-	case *clusterpb.Event_AwaitedTiles:
-		if t := c.findTransport(f, kind.AwaitedTiles.Transport); t != nil {
-			c.restrictPredecessor(t, kind.AwaitedTiles.SourceIds)
+	case *clusterpb.Event_HandedOver:
+		if t := c.findTransport(f, kind.HandedOver.Transport); t != nil {
+			c.handleHandedOver(now, t, kind.HandedOver)
 		}
 	case *clusterpb.Event_ViewerStatus:
 		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.state == stateActive && !t.isSuperseded() {

@@ -58,9 +58,10 @@ type transport struct {
 	remoteUfrag string
 	// hasKeys is true while the forwarder reports the transport as connected.
 	hasKeys bool
-	// isAdopted means that the transport continues the previous one. isAwaitingCheck is set from its
-	// announcement until its client has reached the forwarder.
-	isAdopted, isAwaitingCheck bool
+	// isAdopted means that the transport continues the previous one. isAwaitingCheck is set from its activation
+	// until its client has reached the forwarder, and isAnnounced once the client was given its credentials.
+	isAdopted, isAwaitingCheck, isAnnounced bool
+	succession
 	// silenceTime is when the client last reported that it receives nothing, or zero.
 	silenceTime time.Duration
 	// releaseTime is when a replaced or leaving transport is released unasked.
@@ -203,22 +204,17 @@ func (c *Coordinator) FindReservation(index uint32) uint64 {
 
 func (c *Coordinator) sendSubscription(t *transport, subscription *signaling.Subscribe) {
 	if t.forwarder != nil && t.id != 0 && subscription != nil {
-		tiles, positions := ConvertSubscription(subscription)
 		c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_Subscribe{
-			Subscribe: &clusterpb.Subscribe{Transport: t.getKey(), Tiles: tiles, Positions: positions},
+			Subscribe: &clusterpb.Subscribe{Transport: t.getKey(), Tiles: convertTiles(subscription)},
 		}})
 	}
 }
 
-// ConvertSubscription returns a client's subscription as the control protocol writes it.
-func ConvertSubscription(subscription *signaling.Subscribe) (tiles []*clusterpb.Tile, positions []*clusterpb.SourcePosition) {
+func convertTiles(subscription *signaling.Subscribe) (tiles []*clusterpb.Tile) {
 	for _, tile := range subscription.Tiles {
 		tiles = append(tiles, &clusterpb.Tile{Slot: uint32(tile.Slot), SourceId: uint32(tile.SourceID), MaxLayer: uint32(tile.MaxLayer)})
 	}
-	for _, position := range subscription.Positions {
-		positions = append(positions, &clusterpb.SourcePosition{SourceId: uint32(position.SourceID), Position: uint64(position.Position)})
-	}
-	return tiles, positions
+	return tiles
 }
 
 // recoverTransport records an active transport that an earlier owner admitted. It returns

@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -25,6 +24,8 @@ type moveState struct {
 	nextStepTime         time.Duration
 	// failed has the members whose reservation found no forwarder. Each tick retries them.
 	failed []*member
+	// successors has the transports that are held, and may have others.
+	successors []*transport
 }
 
 // needsMove reports whether m has no transport, and is getting none, on a forwarder that stays.
@@ -92,7 +93,7 @@ func (c *Coordinator) startMoveStep(now time.Duration, queue *[]*member, limit i
 		m.isMoveQueued = false
 		switch {
 		case !m.needsMove():
-		case m.isConnected && m.isAdoptable() && m.findNewestTransport() == nil:
+		case m.isConnected && m.isAdoptable():
 			// Without a handshake, a move needs no pacing.
 			c.startAdoption(now, m)
 		default:
@@ -122,20 +123,4 @@ func (c *Coordinator) startMove(now time.Duration, m *member) {
 	if m.isConnected {
 		c.notifyMember(m, &signaling.ServerMessage{Rehome: rehome})
 	}
-}
-
-// restrictPredecessor leaves the transport before successor only the tiles with awaitedSourceIDs, and the
-// main tile: the client may have taken its keyframe from that transport, and then needs the following pictures.
-func (c *Coordinator) restrictPredecessor(successor *transport, awaitedSourceIDs []uint32) {
-	old, subscription := successor.findPredecessor(), successor.member.subscription
-	if old == nil || subscription == nil {
-		return
-	}
-	var restricted signaling.Subscribe
-	for index, tile := range subscription.Tiles {
-		if index == 0 || slices.Contains(awaitedSourceIDs, uint32(tile.SourceID)) {
-			restricted.Tiles = append(restricted.Tiles, tile)
-		}
-	}
-	c.sendSubscription(old, &restricted)
 }

@@ -130,7 +130,7 @@ func TestFullForwarderExtendsAssignmentOrRefuses(t *testing.T) {
 
 		c.setForwarders(assignForwarder(1), assignForwarder(3))
 		students[0].offerTransport()
-		require.True(t, c.forwarders[3].lastAdmit.IsSuccessor, "a client without positions gets no replay of a surviving publisher")
+		require.True(t, c.forwarders[3].lastAdmit.IsSuccessor, "a surviving publisher is not replayed")
 	})
 }
 

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxPositionCount is a position for each tile and for recent audio sources.
-	maxPositionCount = 4 * signaling.MaxVideoSlotCount
 	// maxTransportCount is twice what a client uses during a move.
 	maxTransportCount = 4
 )
@@ -125,9 +123,8 @@ func (m *Message) parseOffer(offer *signaling.Offer) (err error) {
 }
 
 func validateSubscribe(subscribe *signaling.Subscribe) error {
-	if len(subscribe.Tiles) > signaling.MaxVideoSlotCount || len(subscribe.Positions) > maxPositionCount {
-		return fmt.Errorf("subscribe has %d tiles and %d positions; the limits are %d and %d",
-			len(subscribe.Tiles), len(subscribe.Positions), signaling.MaxVideoSlotCount, maxPositionCount)
+	if len(subscribe.Tiles) > signaling.MaxVideoSlotCount {
+		return fmt.Errorf("subscribe has %d tiles; the limit is %d", len(subscribe.Tiles), signaling.MaxVideoSlotCount)
 	}
 	for index, tile := range subscribe.Tiles {
 		kind := tile.SourceID.GetKind()

@@ -1,0 +1,96 @@
+package forwarding
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+// In a planned move, the successor sends nothing until the previous transport has stopped and reported
+// its positions. So no packet reaches the client twice, and its link never carries both.
+
+const (
+	// handOverReportTimeout exceeds the time for which a forwarder waits for a keyframe before it stops.
+	handOverReportTimeout = 1500 * time.Millisecond
+	// uplinkDrainTimeout is how long the previous transport still receives after its adoption.
+	uplinkDrainTimeout = 500 * time.Millisecond
+)
+
+// succession is the state of a transport that was admitted while an earlier one delivered the media.
+type succession struct {
+	// isHeld is set until TakeOver is sent.
+	isHeld bool
+	// reportDeadline is set when HandOver is sent.
+	reportDeadline time.Duration
+}
+
+func (c *Coordinator) holdSuccessor(t *transport) {
+	if !t.isHeld {
+		t.isHeld, c.moves.successors = true, append(c.moves.successors, t)
+	}
+}
+
+// advanceHandOvers follows syncPublishers, so that a forwarder knows which publishers move when it starts a hand-over.
+func (c *Coordinator) advanceHandOvers(now time.Duration) {
+	var mainPublishers map[uint32]bool
+	for _, t := range c.moves.successors {
+		if t.state != stateActive || !t.isHeld {
+			continue
+		}
+		switch old := t.findPredecessor(); {
+		case old == nil:
+			c.takeOver(now, t, nil)
+		case t.reportDeadline == 0 && (t.isAdopted || t.hasKeys):
+			if mainPublishers == nil {
+				mainPublishers = c.listMainPublishers()
+			}
+			// Viewers wait for the keyframe with which this publisher starts, so it must not wait for one itself.
+			c.startHandOver(now, t, old, t.isAdopted && mainPublishers[t.member.Index])
+		case t.reportDeadline != 0 && now >= t.reportDeadline:
+			c.releaseTransport(old)
+			c.takeOver(now, t, nil)
+		}
+		if t.isHeld && t.reportDeadline != 0 {
+			c.wakeAt(t.reportDeadline)
+		}
+	}
+	c.moves.successors = slices.DeleteFunc(c.moves.successors, func(t *transport) bool { return !t.isHeld || t.state == stateReleased })
+}
+
+// listMainPublishers returns the indexes of the members that are in some member's main tile.
+func (c *Coordinator) listMainPublishers() map[uint32]bool {
+	indexes := map[uint32]bool{}
+	for _, m := range c.members {
+		if m.subscription != nil && len(m.subscription.Tiles) > 0 {
+			indexes[m.subscription.Tiles[0].SourceID.GetMemberIndex()] = true
+		}
+	}
+	return indexes
+}
+
+func (c *Coordinator) startHandOver(now time.Duration, successor, old *transport, isImmediate bool) {
+	successor.reportDeadline = now + handOverReportTimeout
+	handOver := &clusterpb.HandOver{Transport: old.getKey(), IsImmediate: isImmediate}
+	c.sendCommand(old.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_HandOver{HandOver: handOver}})
+	if isImmediate {
+		c.announceAdoption(now, successor)
+	}
+}
+
+func (c *Coordinator) handleHandedOver(now time.Duration, old *transport, report *clusterpb.HandedOver) {
+	successor := old.member.findTransport(func(t *transport) bool { return t.isHeld && t.reportDeadline != 0 && t.id > old.id })
+	if successor != nil {
+		c.takeOver(now, successor, report)
+	}
+}
+
+// takeOver lets t send. report is nil if the previous transport has ended without one.
+func (c *Coordinator) takeOver(now time.Duration, t *transport, report *clusterpb.HandedOver) {
+	t.isHeld = false
+	takeOver := &clusterpb.TakeOver{Transport: t.getKey(), HasPositions: report != nil, Positions: report.GetPositions()}
+	c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_TakeOver{TakeOver: takeOver}})
+	if t.isAdopted && !t.isAnnounced {
+		c.announceAdoption(now, t)
+	}
+}
