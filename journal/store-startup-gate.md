@@ -31,3 +31,15 @@ A restore reuses the rule. It gives one member the term `generation << 32`, so e
 Real processes on a 32-vCPU AMD EPYC VM shared with other work, with a database of a few kilobytes, one run each, including the bootstrap: three restarts of one member with an empty, a stale and a corrupt disk took 1.5 s in all, and two crashes of all members 2.9 s.
 
 The crashes are SIGKILL, which keeps the page cache. The full disk is `RLIMIT_FSIZE`.
+
+## Bootstrap is a command
+
+`--bootstrap` in a unit file stays there. With every disk empty or unmounted, the members then created an empty store in place of the old one.
+
+| Option | Outcome |
+|---|---|
+| Refuse the flag if the directory has a store | A restart before the operator has removed the flag would be an outage |
+| A marker file beside the cluster file | That directory is read-only under the unit's `ProtectSystem` |
+| Ask the zone controllers whether they know a generation | They have no disk, so after a power loss they know none |
+| Accept the flag only shortly after `init` | It leaves the fault for that time |
+| `galemeet bootstrap` grants a permission that lives 30 s in memory | Built. The flag is ignored, so old unit files still start |

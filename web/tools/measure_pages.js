@@ -23,7 +23,7 @@ async function measureMedian(measureOnce) {
 // Joins students that have no media and ignore what they receive. Returns their WebSockets.
 async function addStudents(cluster, meeting, studentCount) {
   const [gatewayURL] = cluster.gateway_urls;
-  const headers = { Authorization: `Bearer ${cluster.runCommand('token', '--api', 'measurement')}` };
+  const headers = { Authorization: `Bearer ${cluster.runCommand('token', '--api', 'measurement', '--scope', 'meetings')}` };
   const addStudent = async (index) => {
     const body = JSON.stringify({ meeting_id: meeting, participant_id: `s${index}`, name: `Student ${index}` });
     const { token } = await (await fetch(`${gatewayURL}/v1/tokens`, { method: 'POST', headers, body })).json();

@@ -1,0 +1,52 @@
+# Events move into few compressed records, and the store has no hard quota
+
+## Problem
+
+Each roster commit wrote one key to the log and one to the webhook's outbox, and both stayed as they were. A report on the first release measured, with one store member:
+
+- Expiry of 400,000 log keys raised commit p99 from 11 to 275 ms.
+- Draining an outbox of 4.8 million keys raised the median to 1.2 s.
+
+Fourteen days are 34 million keys, far beyond 8 GiB. The cause of the latency is in etcd's `treeIndex.Revisions`: a `Range` visits every key of its range to fill `Count`, whatever its limit, and holds the index's read lock meanwhile. Every put needs the write lock.
+
+## Reading a page
+
+| Option | Outcome |
+|---|---|
+| Narrow time windows that grow while they are empty | Not built. A window's cost still depends on its density, and each reader needs the logic |
+| `RangeStream`, canceled after enough keys | Not built. Its chunks skip the count, but with a limit it counts at the end, and without one it sends until the 4 MB flow window is full |
+| An interceptor in the embedded server that calls etcd's own `txn.Range` without the count | Built, 20 lines. No caller reads `Count` of a limited range |
+
+Deleted keys stay in the index until the next compaction, one to two minutes later. A pass therefore continues from its last key, and the outbox is read from its start only every 10 s.
+
+## Archive layout
+
+| Option | Keys for 14 days | Why not |
+|---|---|---|
+| One record per lesson | About 1.75 million | Each compaction, once a minute, reads every key in batches of 1,000 with a commit between them, and each start rebuilds the index. It also needs a lesson's end to be recorded |
+| Segments of one hour, ordered by meeting | About 130,000 | A query reads one segment per hour, 1 to 3 MB |
+| 16,384 hash buckets per day, one compressed block per meeting and hour | 229,000 | Built. A query reads 14 records of about 7 KB; 300 sessions took 5 ms |
+
+The first two are estimates. Blocks are appended without recompression. With random names a session takes 40 bytes, and 14 days 1,586 MB of database pages. The standard library's DEFLATE was enough, so zstd was not tried. A tutoring pair compresses worse than a class of 20; that was not measured.
+
+The roster commit writes the same keys as before, so a join costs the same and the first release's records need no conversion: they are simply an old log. The format number stays 2. Raising it would have made records unreadable for gateways that are not upgraded yet.
+
+Commit latency during each step is in `docs/deployment.md`: p99 was 8 to 19 ms, with steps of 400 records and pauses of 25 ms. No other step size was tried.
+
+## Webhook queue
+
+The outbox is moved into records of 500 events with sequence numbers, at 32 bytes per event. The backlog's size is then a subtraction, a confirmation is one put, and a replay moves the cursor back. Keeping delivered events for all 14 days would add 2.1 GB, so they are kept for 3.
+
+An event's ID contained the present generation, and so changed with a restore. The key of its record already ends in a version of the generation that wrote it, so the ID now uses that, also for old records. The log omits joins, which gave one event two indexes; log records now store the index.
+
+## A full store
+
+At its quota, etcd refuses every transaction with a put, including a leader's takeover.
+
+| Option | Outcome |
+|---|---|
+| Delete the oldest attendance above a threshold | Rejected. It loses confirmed data, and all of it if something else fills the store. The used size falls only two minutes after a deletion, so it would also overshoot |
+| Stop recording events above a threshold | Rejected. An acknowledged change would lack its event |
+| Turn etcd's quota off, alert on 8 GiB and on the disk, and offer `prune` | Built. Retention bounds the data, and a larger database is slower to copy but works |
+
+A member also clears a stored quota alarm when it starts, so a store that the first release filled recovers with the upgrade.
