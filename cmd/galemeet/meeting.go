@@ -83,7 +83,8 @@ func writeMeetingDescription(output io.Writer, description *meeting.Description)
 		len(description.Roster.Members), description.Lobby.Count, description.OwnerGateway, description.Roster.Version)
 	fmt.Fprintf(table, "Settings: %s\n\nPARTICIPANT\tNAME\tROLE\tSTATE\n", listSetFlags(
 		namedFlag{"mute_all", settings.MuteAll}, namedFlag{"locked", settings.Locked}, namedFlag{"lobby", settings.Lobby},
-		namedFlag{"chat_disabled", settings.ChatDisabled}, namedFlag{"teacher_absence=" + string(settings.TeacherAbsence), settings.TeacherAbsence != ""}))
+		namedFlag{"chat_disabled", settings.ChatDisabled}, namedFlag{"cameras_disabled", settings.CamerasDisabled},
+		namedFlag{"screens_disabled", settings.ScreensDisabled}, namedFlag{"teacher_absence=" + string(settings.TeacherAbsence), settings.TeacherAbsence != ""}))
 	for _, member := range description.Roster.Members {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", member.ID, member.Name, member.Role, listSetFlags(
 			namedFlag{"microphone", member.Microphone}, namedFlag{"camera", member.Camera}, namedFlag{"screen", member.Screen},
@@ -91,6 +92,9 @@ func writeMeetingDescription(output io.Writer, description *meeting.Description)
 	}
 	for _, waiting := range description.Lobby.Participants {
 		fmt.Fprintf(table, "%s\t%s\t-\tin the lobby\n", waiting.ID, waiting.Name)
+	}
+	for _, banned := range description.Bans.Participants {
+		fmt.Fprintf(table, "%s\t%s\t-\tbanned\n", banned.ID, banned.Name)
 	}
 	return table.Flush()
 }

@@ -32,7 +32,7 @@ type Description struct {
 	Assignment   *signaling.Assignment     `json:"assignment"`
 	Roster       *signaling.RosterSnapshot `json:"roster"`
 	Lobby        *signaling.Lobby          `json:"lobby"`
-	Bans         *signaling.Bans           `json:"bans"`
+	Bans         signaling.Bans            `json:"bans"`
 	// LessonID is absent between two lessons.
 	LessonID int64 `json:"lesson_id,omitempty"`
 }
@@ -98,7 +98,7 @@ func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 		return &Reply{Participant: m.describeParticipant(call.ParticipantID)}
 	default:
 		return &Reply{Meeting: &Description{
-			m.id, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), m.lobby.describe(), m.roster.ListBans(), m.roster.GetLesson().ID,
+			m.id, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), m.lobby.describe(), *m.roster.ListBans(), m.roster.GetLesson().ID,
 		}}
 	}
 }

@@ -11,6 +11,9 @@ test('a student continues after a full network cut and after a sleep, but enters
   const teacher = await joinMeeting(await launchChromium(context, [], 10), site.createLink({ id: 'teacher', role: 'teacher' }));
   const browser = await launchChromium(context, homePrefix, 10);
   const student = await joinMeeting(browser, site.createLink({ id: 'student' }));
+  const otherStudent = await joinMeeting(browser, site.createLink({ meeting: 'physics', id: 'other', role: 'viewer' }));
+  const otherTeacher = await joinMeeting(teacher.browser(), site.createLink({ meeting: 'physics', id: 'teacher', role: 'teacher' }));
+  await waitForVideo(otherStudent, 'teacher');
   await waitForVideo(student, 'teacher');
   await teacher.evaluate(() => session.moderate('enable_lobby'));
   await student.click('#hand');
@@ -18,7 +21,7 @@ test('a student continues after a full network cut and after a sleep, but enters
   await student.waitForFunction(() => session.self.hand_order && !session.self.microphone);
   const cutNetwork = () => runShell('ip link set home down', homePrefix);
   const restoreNetwork = () => runShell('ip link set home up; ip route replace default via 192.0.2.1', homePrefix);
-  const waitForExpiry = () => teacher.waitForFunction(() => session.members.length === 1);
+  const waitForExpiry = (page) => page.waitForFunction(() => session.members.length === 1);
   const sendChat = (text) => teacher.evaluate((text) => session.sendChat(text), text);
   const checkRecovery = async (subtest, expectedChatText) => {
     const startMs = performance.now();
@@ -45,7 +48,11 @@ test('a student continues after a full network cut and after a sleep, but enters
     try {
       cutNetwork();
       await sendChat('during the sleep');
-      await Promise.all([waitForExpiry(), sleep(30_000)]);
+      await Promise.all([waitForExpiry(teacher), waitForExpiry(otherTeacher), sleep(30_000)]);
+      await otherTeacher.evaluate(() => session.moderate('end'));
+      await otherTeacher.locator('#rejoin').click();
+      await otherTeacher.locator('#join').click();
+      await otherTeacher.waitForFunction(() => globalThis.session?.state === 'joined');
       restoreNetwork();
     } finally {
       process.kill(-browser.process().pid, 'SIGCONT');
@@ -53,14 +60,7 @@ test('a student continues after a full network cut and after a sleep, but enters
     await checkRecovery(subtest, 'during the sleep');
   });
 
-  await context.test('a cut beyond the member timeout, during which the next lesson starts', async () => {
-    cutNetwork();
-    await waitForExpiry();
-    await teacher.evaluate(() => session.moderate('end'));
-    await teacher.locator('#rejoin').click();
-    await teacher.locator('#join').click();
-    await teacher.waitForFunction(() => globalThis.session?.state === 'joined');
-    restoreNetwork();
-    await waitForText(student, '#ended-reason', 'ended the meeting');
+  await context.test('a student whose lesson was ended during the sleep is told so', async () => {
+    await waitForText(otherStudent, '#ended-reason', 'ended the meeting');
   });
 });
