@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewood-learning/galemeet/internal/loadtest/fleetsim"
 	"github.com/galewood-learning/galemeet/internal/loadtest/report"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
@@ -24,7 +23,6 @@ type simulateOptions struct {
 	reportPath, historyDirectory string
 	seedCount                    uint64
 	metricNames                  []string
-	hasNoAdmissionLimit          bool
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -45,7 +43,6 @@ func newSimulateCommand() *cobra.Command {
 	flags.Float64Var(&options.CPUFactor, "cpu-factor", 1, "factor for the CPU time of a forwarder's work")
 	flags.StringVar((*string)(&options.Policy), "policy", string(placement.PolicyReservations), fmt.Sprintf("placement policy, one of %v", placement.ListPolicies()))
 	flags.IntVar(&options.FailedZoneStartCount, "failed-zone-starts", 0, "number of each overflow zone's first start commands that fail")
-	flags.BoolVar(&options.hasNoAdmissionLimit, "no-admission-limit", false, "let forwarders admit everyone, to show the load that placement alone causes")
 	flags.BoolVar(&options.isTraced, "trace", false, "print each fault and move, and with --packets each forwarder's load every second")
 	flags.StringVar(&options.reportPath, "report", "", "JSON report; an HTML page with plots is written beside it")
 	flags.BoolVar(&options.hasPackets, "packets", false, "run the clients' media too, and judge it as the bench does")
@@ -63,8 +60,8 @@ func newSimulateCommand() *cobra.Command {
 		if options.isTraced {
 			options.Trace = command.ErrOrStderr()
 		}
-		if !(options.Scale > 0 && options.FleetScale > 0 && options.FleetScale <= fleetsim.MaxFleetScale) {
-			return fmt.Errorf("--scale is %v and --fleet-scale is %v; expected positive numbers, the second at most %d", options.Scale, options.FleetScale, fleetsim.MaxFleetScale)
+		if !(options.Scale > 0 && options.FleetScale > 0 && options.FleetScale <= simulator.MaxFleetScale) {
+			return fmt.Errorf("--scale is %v and --fleet-scale is %v; expected positive numbers, the second at most %d", options.Scale, options.FleetScale, simulator.MaxFleetScale)
 		}
 		if arguments[0] != randomOverloadName {
 			if options.Scenario, err = scenario.Load(arguments[0]); err != nil {
@@ -82,9 +79,7 @@ func newSimulateCommand() *cobra.Command {
 		case slices.ContainsFunc([]string{"history", "stall", "seed-count"}, flags.Changed):
 			return errors.New("--history, --stall and --seed-count require --packets")
 		}
-		result, err := fleetsim.Run(command.Context(), fleetsim.Options{
-			Scenario: options.Scenario, Seed: options.Seed, Scale: options.Scale, FleetScale: options.FleetScale, Policy: options.Policy, HasNoAdmissionLimit: options.hasNoAdmissionLimit,
-		})
+		result, err := simulator.RunFlows(command.Context(), options.Options)
 		if err != nil {
 			return err
 		}
@@ -99,7 +94,7 @@ func newSimulateCommand() *cobra.Command {
 	return command
 }
 
-func writeSimulationReport(result *fleetsim.Result, jsonPath string) error {
+func writeSimulationReport(result *simulator.FlowResult, jsonPath string) error {
 	if jsonPath == "" {
 		return nil
 	}

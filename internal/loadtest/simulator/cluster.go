@@ -93,8 +93,8 @@ type counters struct {
 	violations     []string
 	// faultedMemberCount were on a forwarder when it was killed, undrainedMemberCount of them after a SIGTERM.
 	faultedMemberCount, undrainedMemberCount int
-	// fullForwarderCount have refused an admission.
-	fullForwarderCount                                int
+	// fullForwarderCount have refused an admission. overloadedForwarderCount have reported more load than capacity without a throttle.
+	fullForwarderCount, overloadedForwarderCount      int
 	overflowStartCount, overflowStopCount, writeCount int
 	firstOverflowStartTime                            time.Duration
 	// moveCounts has the planned moves of each meeting.

@@ -156,7 +156,7 @@ func (c *connection) refuseJoin(join *meeting.Message, refusal *signaling.Error)
 }
 
 func (c *connection) Send(payload []byte) {
-	if c.isClosed {
+	if c.isClosed || !c.hasMedia && isBroadcast(payload) {
 		return
 	}
 	if table := &c.connections; len(c.outbox) == 0 {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/budget"
 	production "github.com/galewood-learning/galemeet/internal/forwarder"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
@@ -45,8 +46,8 @@ type forwarder struct {
 	// load is the last report.
 	load *clusterpb.ForwarderLoad
 	// cpuTimes has the process's CPU time at each of the last seconds.
-	cpuTimes   []time.Duration
-	hasRefused bool
+	cpuTimes                  []time.Duration
+	hasRefused, wasOverloaded bool
 }
 
 func startForwarder(n *node, incarnation uint64) {
@@ -126,6 +127,10 @@ func (f *forwarder) reportLoad() {
 	}
 	load := f.CollectLoad()
 	f.load = load
+	if load.CommittedKbps > load.CapacityKbps && f.GetQuota() == 0 && !f.wasOverloaded {
+		f.wasOverloaded = true
+		f.cluster.counters.overloadedForwarderCount++
+	}
 	f.sendLoadReport(&clusterpb.LoadReport{Forwarder: load})
 	if load.Shedding {
 		f.NoteInput()
@@ -161,8 +166,11 @@ func (f *forwarder) recordUsage() {
 	}
 }
 
-// measureRecentUsage returns the mean number of cores that the process used in the last seconds.
+// measureRecentUsage returns the mean number of cores that the process used in the last seconds, or that its reservations would.
 func (f *forwarder) measureRecentUsage() float64 {
+	if !f.cluster.hasMedia {
+		return f.cluster.options.CPUFactor * float64(f.load.GetCommittedKbps()) / float64(budget.ConvertCPUToKbps(time.Second))
+	}
 	last := len(f.cpuTimes) - 1
 	return (f.cpuTimes[last] - f.cpuTimes[0]).Seconds() / float64(max(last, 1))
 }

@@ -64,8 +64,6 @@ func (n *node) sendLoadReport(report *clusterpb.LoadReport) {
 	})
 }
 
-func (g *gateway) releaseResources() { g.cluster.connections.breakConnections(g) }
-
 // applyAssignment starts, updates or stops a meeting. It returns the meeting if assignment gives it to this gateway.
 func (g *gateway) applyAssignment(assignment *clusterpb.Assignment) *ownedMeeting {
 	id := assignment.MeetingId

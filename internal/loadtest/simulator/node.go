@@ -23,6 +23,7 @@ type zone struct {
 	cluster *cluster
 	// nodes has the running processes in the order of their start.
 	nodes       []*node
+	gateways    []*gateway
 	reportDelay time.Duration
 	// isStarted is true from a successful start command until the stop.
 	isStarted         bool
@@ -75,6 +76,7 @@ func (z *zone) startNode(name string, isForwarder bool) *node {
 	} else {
 		n.leaseDuration = c.config.GetLeaseConfig().GetMaxNodeLeaseDuration()
 		startGateway(n)
+		z.gateways = append(z.gateways, n.gateway)
 	}
 	n.registration.Incarnation = incarnation
 	c.nodes[incarnation], z.nodes = n, append(z.nodes, n)
@@ -186,6 +188,7 @@ func (n *node) endProcess() {
 	if n.forwarder != nil {
 		n.forwarder.releaseResources()
 	} else {
-		n.gateway.releaseResources()
+		n.zone.gateways = slices.DeleteFunc(n.zone.gateways, func(other *gateway) bool { return other == n.gateway })
+		n.cluster.connections.breakConnections(n.gateway)
 	}
 }

@@ -1,46 +1,46 @@
-package fleetsim
+package simulator
 
 import (
 	"cmp"
 	"context"
-	"math"
 	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
 // maxConcurrentPlanCount bounds the memory of the plans, which are far larger than a workload.
 const maxConcurrentPlanCount = 4
 
-// session is one participant-session, reduced to what placement sees.
-type session struct {
-	meeting *meeting
-	layout  *layout
-	// start is the first join attempt, and end is when the member leaves the roster.
-	start, end time.Duration
-	isHost     bool
-
-	// forwarder is nil while the member is not admitted or is re-homing.
-	forwarder              *forwarder
-	isInRoster, hasLeft    bool
-	wasAdmitted, isWaiting bool
+// plannedMeeting and session are the plan, reduced to what placement sees.
+type plannedMeeting struct {
+	id, groupName, originZone string
+	declaredSize, plannedSize int
+	// sessionCount numbers the sessions that have started.
+	sessionCount    int
+	hasAdmittedHost bool
 }
 
-type layout struct {
+type session struct {
+	meeting    *plannedMeeting
 	slotLayers []uint32
-	cost       budget.Cost
+	start, end time.Duration
+	// member is set from start until end.
+	member *member
+	// isAbruptLeave is false before a rejoin, which would replace the member at once.
+	isHost, isAbruptLeave bool
+	// wasAdmitted means admitted within the deadline.
+	wasAdmitted bool
 }
 
 // workload holds the sessions of the same plan that the bench would run.
 type workload struct {
-	meetings []*meeting
+	meetings []*plannedMeeting
 	sessions []*session
-	// arrivals and departures hold the sessions that are still to come, in time order.
+	// arrivals and departures hold the sessions in time order.
 	arrivals, departures []*session
 }
 
@@ -95,49 +95,21 @@ func sortSessions(sessions []*session, getTime func(*session) time.Duration) []*
 }
 
 func (w *workload) addPlan(plan *scenario.Plan) {
-	layouts := map[*scenario.Layout]*layout{}
+	layouts := map[*scenario.Layout][]uint32{}
 	for _, planned := range plan.Meetings {
-		added := &meeting{id: planned.ID, originZone: planned.OriginZone, declaredSize: planned.Group.DeclaredSize, plannedSize: len(planned.Members)}
+		added := &plannedMeeting{id: planned.ID, groupName: planned.Group.Name, originZone: planned.OriginZone, declaredSize: planned.Group.DeclaredSize, plannedSize: len(planned.Members)}
 		w.meetings = append(w.meetings, added)
 		for _, participant := range planned.Members {
 			if layouts[participant.Layout] == nil {
-				layouts[participant.Layout] = newLayout(participant.Layout)
+				layouts[participant.Layout] = make([]uint32, 1+participant.Layout.ThumbnailCount)
+				layouts[participant.Layout][0] = uint32(participant.Layout.MainMaxLayer)
 			}
 			for index, presence := range participant.Sessions {
-				end := presence.End
-				if presence.IsAbruptLeave && index == len(participant.Sessions)-1 {
-					end += memberExpiryTime
-				}
 				w.sessions = append(w.sessions, &session{
-					meeting: added, layout: layouts[participant.Layout], start: presence.Start, end: end, isHost: participant.IsHost(),
+					meeting: added, slotLayers: layouts[participant.Layout], start: presence.Start, end: presence.End, isHost: participant.IsHost(),
+					isAbruptLeave: presence.IsAbruptLeave && index == len(participant.Sessions)-1,
 				})
 			}
 		}
-	}
-}
-
-func newLayout(planned *scenario.Layout) *layout {
-	slotLayers := make([]uint32, 1+planned.ThumbnailCount)
-	slotLayers[0] = uint32(planned.MainMaxLayer)
-	return &layout{slotLayers: slotLayers, cost: budget.ComputeViewerCost(slotLayers)}
-}
-
-// peekEvent returns the next arrival or departure. at is the maximum duration if there is none.
-func (w *workload) peekEvent() (next *session, isArrival bool, at time.Duration) {
-	at = math.MaxInt64
-	if len(w.departures) > 0 {
-		next, at = w.departures[0], w.departures[0].end
-	}
-	if len(w.arrivals) > 0 && w.arrivals[0].start <= at {
-		return w.arrivals[0], true, w.arrivals[0].start
-	}
-	return next, false, at
-}
-
-func (w *workload) skipEvent(isArrival bool) {
-	if isArrival {
-		w.arrivals = w.arrivals[1:]
-	} else {
-		w.departures = w.departures[1:]
 	}
 }

@@ -1,18 +1,17 @@
-package fleetsim_test
+package simulator_test
 
 import (
 	"bytes"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/internal/loadtest/fleetsim"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
@@ -22,21 +21,13 @@ func loadScenario(t testing.TB, name string) *scenario.Scenario {
 	return loaded
 }
 
-func parseScenario(t testing.TB, text string) *scenario.Scenario {
-	path := filepath.Join(t.TempDir(), "scenario.yaml")
-	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	parsed, err := scenario.Load(path)
-	require.NoError(t, err)
-	return parsed
-}
-
-func runSimulation(t testing.TB, options fleetsim.Options) *fleetsim.Result {
-	result, err := fleetsim.Run(t.Context(), options)
+func runFlows(t testing.TB, options simulator.Options) *simulator.FlowResult {
+	result, err := simulator.RunFlows(t.Context(), options)
 	require.NoError(t, err)
 	return result
 }
 
-func requirePassed(t *testing.T, result *fleetsim.Result) {
+func requirePassed(t *testing.T, result *simulator.FlowResult) {
 	var table bytes.Buffer
 	require.NoError(t, result.WriteTable(&table))
 	require.True(t, result.Passed, table.String())
@@ -44,12 +35,13 @@ func requirePassed(t *testing.T, result *fleetsim.Result) {
 }
 
 func TestPlacementScenariosMeetTheirSimulatedCriteria(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"herding", "period-change", "hot-forwarder", "overflow", "overload", "assembly"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			loaded := loadScenario(t, name)
 			for _, seed := range []uint64{loaded.Seed, 1, 2} {
-				requirePassed(t, runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: seed}))
+				requirePassed(t, runFlows(t, simulator.Options{Scenario: loaded, Seed: seed}))
 			}
 		})
 	}
@@ -57,18 +49,20 @@ func TestPlacementScenariosMeetTheirSimulatedCriteria(t *testing.T) {
 
 // With these seeds, the arrivals are slow at first and then steep.
 func TestOverflowZoneStartsInTimeWithoutOvercommitment(t *testing.T) {
+	t.Parallel()
 	loaded := loadScenario(t, "overflow")
 	for _, seed := range []uint64{451, 7301, 7302} {
-		result := runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: seed})
+		result := runFlows(t, simulator.Options{Scenario: loaded, Seed: seed})
 		requirePassed(t, result)
 		require.LessOrEqual(t, result.Metrics["peak_forwarder_utilization"], 0.9)
 	}
 }
 
 func TestNearlyFullFleetSpreadsAFailoverOverAllZones(t *testing.T) {
+	t.Parallel()
 	loaded := loadScenario(t, "school-hour")
 	for seed := range uint64(10) {
-		result := runSimulation(t, fleetsim.Options{Scenario: loaded, Seed: seed, Scale: 3.6})
+		result := runFlows(t, simulator.Options{Scenario: loaded, Seed: seed, Scale: 3.6})
 		requirePassed(t, result)
 		require.Less(t, result.Metrics["peak_forwarder_utilization"], 0.95, "seed %d", seed)
 		require.Less(t, result.Metrics["moved_meeting_count"], 25.0, "seed %d", seed)
@@ -76,7 +70,8 @@ func TestNearlyFullFleetSpreadsAFailoverOverAllZones(t *testing.T) {
 }
 
 func TestFullOriginZoneSplitsFewMeetings(t *testing.T) {
-	result := runSimulation(t, fleetsim.Options{Scenario: loadScenario(t, "separate-machines/full-scale"), Seed: 1, Scale: 0.125, FleetScale: 0.125})
+	t.Parallel()
+	result := runFlows(t, simulator.Options{Scenario: loadScenario(t, "separate-machines/full-scale"), Seed: 1, Scale: 0.125, FleetScale: 0.125})
 	requirePassed(t, result)
 	require.Less(t, result.Metrics["split_small_meeting_share"], 0.025)
 }
@@ -88,6 +83,7 @@ name: storm
 duration_s: 100
 cluster:
   zones: [{name: north, role: home, forwarder_count: 100, origin_share: 1}]
+  cores_per_forwarder: 4
   forwarder_egress_limit_mbps: 4500
   load_report_delay_ms: %d
   rebalancing: false
@@ -98,24 +94,27 @@ faults:
 pass_criteria: {max_safety_violation_count: 0, max_refused_session_share: 0, max_overloaded_forwarder_count: 0, max_forwarder_peak_to_mean_load: 1.25}
 `
 
-// The forwarders have no admission limit here, so only placement prevents an overload.
+// No forwarder has to refuse a member, so placement alone has prevented an overload.
 func TestDistributeJoinsWithStaleReports(t *testing.T) {
-	for _, delayMs := range []int{2000, 10_000} {
+	t.Parallel()
+	for delayMs, scale := range map[int]float64{2000: 0.2, 10_000: 1} {
 		t.Run(fmt.Sprint(delayMs, "ms"), func(t *testing.T) {
 			t.Parallel()
-			options := fleetsim.Options{Scenario: parseScenario(t, fmt.Sprintf(stormScenario, delayMs)), Seed: 1, HasNoAdmissionLimit: true}
-			result := runSimulation(t, options)
+			options := simulator.Options{Scenario: parseScenario(t, fmt.Sprintf(stormScenario, delayMs)), Seed: 1, Scale: scale, FleetScale: scale}
+			result := runFlows(t, options)
 			requirePassed(t, result)
+			require.Zero(t, result.Metrics["full_forwarder_count"])
 			require.Equal(t, result.Metrics["session_count"], result.Metrics["admitted_session_count"])
 		})
 	}
 }
 
 func TestLeastLoadedPolicyHerdsOnStaleReports(t *testing.T) {
-	options := fleetsim.Options{Scenario: loadScenario(t, "herding"), Seed: 1, Policy: placement.PolicyLeastLoaded, HasNoAdmissionLimit: true}
-	result := runSimulation(t, options)
+	t.Parallel()
+	options := simulator.Options{Scenario: loadScenario(t, "herding"), Seed: 1, Policy: placement.PolicyLeastLoaded}
+	result := runFlows(t, options)
 	require.False(t, result.Passed)
-	require.Positive(t, result.Metrics["overloaded_forwarder_count"])
+	require.Positive(t, result.Metrics["full_forwarder_count"])
 }
 
 const faultScenario = `
@@ -144,9 +143,10 @@ pass_criteria: {max_safety_violation_count: 0, max_refused_session_share: 0, min
 `
 
 func TestFaultsAndWrongDeclarationsLeaveNobodyUnserved(t *testing.T) {
+	t.Parallel()
 	parsed := parseScenario(t, faultScenario)
 	for seed := range uint64(5) {
-		result := runSimulation(t, fleetsim.Options{Scenario: parsed, Seed: seed})
+		result := runFlows(t, simulator.Options{Scenario: parsed, Seed: seed})
 		requirePassed(t, result)
 		require.Empty(t, result.Notes)
 		require.Positive(t, result.Metrics["faulted_viewer_count"])
@@ -155,9 +155,10 @@ func TestFaultsAndWrongDeclarationsLeaveNobodyUnserved(t *testing.T) {
 }
 
 func TestEqualOptionsGiveEqualMetrics(t *testing.T) {
-	options := fleetsim.Options{Scenario: parseScenario(t, faultScenario), Seed: 7}
-	first, second := runSimulation(t, options), runSimulation(t, options)
-	for _, result := range []*fleetsim.Result{first, second} {
+	t.Parallel()
+	options := simulator.Options{Scenario: parseScenario(t, faultScenario), Seed: 7}
+	first, second := runFlows(t, options), runFlows(t, options)
+	for _, result := range []*simulator.FlowResult{first, second} {
 		maps.DeleteFunc(result.Metrics, func(name string, _ float64) bool {
 			return strings.HasPrefix(name, "leader_") || name == "simulation_time_s"
 		})
@@ -170,8 +171,8 @@ func TestEqualOptionsGiveEqualMetrics(t *testing.T) {
 }
 
 func BenchmarkSchoolDay(b *testing.B) {
-	options := fleetsim.Options{Scenario: loadScenario(b, "school-day")}
+	options := simulator.Options{Scenario: loadScenario(b, "school-day")}
 	for b.Loop() {
-		runSimulation(b, options)
+		runFlows(b, options)
 	}
 }

@@ -1,4 +1,4 @@
-package fleetsim
+package simulator
 
 import (
 	"encoding/json"
@@ -13,8 +13,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
-// Result is the outcome of one simulation.
-type Result struct {
+// FlowResult is the outcome of RunFlows.
+type FlowResult struct {
 	Scenario   string           `json:"scenario"`
 	Seed       uint64           `json:"seed"`
 	Scale      float64          `json:"scale"`
@@ -33,14 +33,14 @@ type Result struct {
 	samples   []Sample
 }
 
-func (s *simulation) buildResult(elapsed time.Duration) *Result {
-	options := s.options
-	result := &Result{
+func (r *flowRun) buildResult(elapsed time.Duration) *FlowResult {
+	options := r.options
+	result := &FlowResult{
 		Scenario: options.Scenario.Name, Seed: options.Seed, Scale: options.Scale, FleetScale: options.FleetScale, Policy: options.Policy,
-		Passed: s.tally.violationCount == 0, Metrics: s.computeMetrics(), Violations: s.tally.violations, Notes: s.tally.notes, samples: s.tally.samples,
+		Passed: r.counters.violationCount == 0, Metrics: r.computeMetrics(), Violations: r.counters.violations, Notes: r.faults.notes, samples: r.samples,
 	}
 	result.Metrics["simulation_time_s"] = elapsed.Seconds()
-	for _, current := range s.fleet.zones {
+	for _, current := range r.zones {
 		result.zoneNames = append(result.zoneNames, current.Name)
 	}
 	for _, criterion := range options.Scenario.ListCriteria() {
@@ -55,7 +55,7 @@ func (s *simulation) buildResult(elapsed time.Duration) *Result {
 	return result
 }
 
-func (r *Result) describeRun() string {
+func (r *FlowResult) describeRun() string {
 	verdict := "FAILED"
 	if r.Passed {
 		verdict = "PASSED"
@@ -64,7 +64,7 @@ func (r *Result) describeRun() string {
 }
 
 // WriteTable writes the verdict and all metrics as text.
-func (r *Result) WriteTable(output io.Writer) error {
+func (r *FlowResult) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s\n\n", r.describeRun())
 	for _, name := range slices.Sorted(maps.Keys(r.Metrics)) {
@@ -86,14 +86,14 @@ func (r *Result) WriteTable(output io.Writer) error {
 }
 
 // WriteJSON writes the result without its samples.
-func (r *Result) WriteJSON(output io.Writer) error {
+func (r *FlowResult) WriteJSON(output io.Writer) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(r)
 }
 
 // WriteHTML writes a page with the plots and metrics.
-func (r *Result) WriteHTML(output io.Writer) error {
+func (r *FlowResult) WriteHTML(output io.Writer) error {
 	newSeries := func(name string, getValue func(Sample) float64) report.TimeSeries {
 		series := report.TimeSeries{Name: name}
 		for _, sample := range r.samples {

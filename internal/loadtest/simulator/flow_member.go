@@ -1,0 +1,167 @@
+package simulator
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
+	"github.com/galewood-learning/galemeet/internal/loadtest/virtual"
+)
+
+const (
+	reconnectDelay = 100 * time.Millisecond
+	// tokenLifetime outlasts any scenario.
+	tokenLifetime                 = 365 * 24 * time.Hour
+	joinRequestID, leaveRequestID = 1, 2
+)
+
+// member is the client of one session in flow mode. It joins, resumes and leaves, and keeps no roster.
+type member struct {
+	run     *flowRun
+	session *session
+	id      string
+	// connection is nil between two attempts.
+	connection         *connection
+	connectionSequence uint32
+	// forwarder is the incarnation that holds the reservation.
+	forwarder           uint64
+	isJoined, isLeaving bool
+}
+
+// memberConnection is the client's end of one connection.
+type memberConnection struct {
+	*member
+	sequence uint32
+}
+
+// isBroadcast recognizes the roster updates and assignments, which are most of a gateway's messages and of no use to a member.
+func isBroadcast(payload []byte) bool {
+	return bytes.HasPrefix(payload, []byte(`{"delta"`)) || bytes.HasPrefix(payload, []byte(`{"assignment"`)) || bytes.HasPrefix(payload, []byte(`{"roster"`))
+}
+
+func (r *flowRun) startSession(s *session) {
+	s.member = &member{run: r, session: s, id: strconv.Itoa(s.meeting.sessionCount)}
+	s.meeting.sessionCount++
+	s.member.connectGateway()
+}
+
+// selectGateway returns a random gateway of the origin zone, or else of the first zone that has one, or nil.
+func (m *member) selectGateway() *gateway {
+	for _, z := range slices.Insert(slices.Clone(m.run.zones), 0, m.run.findZone(m.session.meeting.originZone)) {
+		if len(z.gateways) > 0 {
+			return z.gateways[m.run.random.IntN(len(z.gateways))]
+		}
+	}
+	return nil
+}
+
+func (m *member) connectGateway() {
+	if m.isLeaving {
+		return
+	}
+	g := m.selectGateway()
+	if g == nil {
+		m.reconnect(reconnectDelay)
+		return
+	}
+	m.connectionSequence++
+	m.connection = g.acceptConnection(memberConnection{m, m.connectionSequence}, m.getClaims)
+	m.sendMessage(&signaling.ClientMessage{RequestID: joinRequestID, Join: &signaling.Join{
+		SessionID: m.id, ConnectionSequence: m.connectionSequence, Resume: m.isJoined, SlotLayers: m.session.slotLayers,
+	}})
+}
+
+func (m *member) getClaims(string) auth.Claims {
+	planned, role := m.session.meeting, signaling.RoleStudent
+	if m.session.isHost {
+		role = signaling.RoleTeacher
+	}
+	return auth.Claims{
+		ParticipantID: m.id, MeetingID: planned.id, Name: m.id, Role: role, DeclaredSize: uint32(planned.declaredSize), ExpiresAt: virtual.WallClockOrigin.Add(tokenLifetime),
+	}
+}
+
+func (m *member) sendMessage(message *signaling.ClientMessage) {
+	payload, _ := json.Marshal(message) // The message types have no field that JSON cannot represent.
+	m.connection.HandlePayload(payload)
+}
+
+func (m *member) closeConnection() {
+	if m.connection != nil {
+		m.connection.HandleClose(false)
+		m.connection = nil
+	}
+}
+
+func (m *member) reconnect(delay time.Duration) {
+	m.closeConnection()
+	m.run.Schedule(delay, m.connectGateway)
+}
+
+// leaveMeeting leaves a member that disappears, or whose request fails, to the gateway's timeout.
+func (m *member) leaveMeeting() {
+	m.isLeaving, m.session.member = true, nil
+	if m.isJoined {
+		m.run.memberCount--
+	}
+	if m.isJoined && m.connection != nil && !m.session.isAbruptLeave {
+		m.sendMessage(&signaling.ClientMessage{RequestID: leaveRequestID, Leave: &signaling.Empty{}})
+	} else {
+		m.closeConnection()
+	}
+}
+
+func (c memberConnection) isCurrent() bool {
+	return c.connection != nil && c.sequence == c.connectionSequence
+}
+
+func (c memberConnection) HandleClose(bool) {
+	if c.isCurrent() {
+		c.reconnect(reconnectDelay)
+	}
+}
+
+func (c memberConnection) HandlePayload(payload []byte) {
+	var message struct {
+		RequestID   uint64                 `json:"request_id"`
+		Joined      *signaling.Joined      `json:"joined"`
+		Reservation *signaling.Reservation `json:"reservation"`
+		Error       *signaling.Error       `json:"error"`
+	}
+	_ = json.Unmarshal(payload, &message) // A meeting has encoded it.
+	switch {
+	case !c.isCurrent():
+	case message.RequestID == leaveRequestID:
+		c.closeConnection()
+	case message.Error != nil && message.Error.RetryAfterMs > 0:
+		c.reconnect(time.Duration(message.Error.RetryAfterMs) * time.Millisecond)
+	case message.Error != nil && !c.isLeaving:
+		c.run.addViolation("a member of %s got the final error %v", c.session.meeting.id, message.Error)
+		c.closeConnection()
+	case message.Reservation != nil:
+		c.forwarder = message.Reservation.Forwarder
+	case message.Joined != nil:
+		if c.forwarder = message.Joined.Forwarder; !c.isJoined {
+			c.recordAdmission()
+		}
+	}
+}
+
+func (m *member) recordAdmission() {
+	r, s := m.run, m.session
+	delay := r.GetTime() - s.start
+	m.isJoined, s.wasAdmitted = true, delay <= generator.JoinGracePeriod
+	s.meeting.hasAdmittedHost = s.meeting.hasAdmittedHost || s.isHost && s.wasAdmitted
+	r.memberCount++
+	r.admissionCount++
+	r.peakMemberCount, r.longestJoin = max(r.peakMemberCount, r.memberCount), max(r.longestJoin, delay)
+	if n := r.nodes[m.forwarder]; n != nil && n.zone.Name == s.meeting.originZone {
+		r.originZoneAdmissionCount++
+	}
+}
