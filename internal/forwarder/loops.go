@@ -6,42 +6,50 @@ import (
 	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
-// Loads are CPU time, in the unit of budget.ConvertCPUToKbps.
+// Loads are shares of what saturates one loop.
 const (
-	// A loop below quietLoopKbps and quietLoopMeetingCount takes new meetings before an
+	// A loop below quietLoopShare and quietLoopMeetingCount takes new meetings before an
 	// idle one does, because a lightly loaded loop spends most of its CPU on wake-ups.
-	quietLoopKbps         = 100_000
+	quietLoopShare        = 0.06
 	quietLoopMeetingCount = 4
-	// meetingGrowthKbps is what each meeting adds to its first loop's load when a new meeting is placed.
-	meetingGrowthKbps = 10_000
-	// A meeting also uses the least loaded loop once its own loops carry imbalanceKbps more, or
-	// busyImbalanceKbps more and over busyLoopKbps. Each further loop copies the meeting's
+	// meetingGrowthShare is what each meeting adds to its first loop's load when a new meeting is placed.
+	meetingGrowthShare = 0.006
+	// A meeting also uses the least loaded loop once its own loops carry imbalanceShare more, or
+	// busyImbalanceShare more and over busyLoopShare. Each further loop copies the meeting's
 	// packets, but the busiest loop decides the forwarder's capacity.
-	imbalanceKbps     = 150_000
-	busyImbalanceKbps = 20_000
-	busyLoopKbps      = 600_000
+	imbalanceShare     = 0.1
+	busyImbalanceShare = 0.0125
+	busyLoopShare      = 0.375
 )
 
 // loopBalancer divides the admitted viewers among the event loops.
 type loopBalancer struct {
-	loopKbps []int64
+	// getCapacityKbps returns the load that saturates one loop. Loads are CPU time, in the unit of budget.ConvertCPUToKbps.
+	getCapacityKbps func() int64
+	loopKbps        []int64
 	// meetingCounts holds the number of meetings that started on each loop.
 	meetingCounts []int64
 }
 
-func newLoopBalancer(loopCount int) *loopBalancer {
-	return &loopBalancer{loopKbps: make([]int64, loopCount), meetingCounts: make([]int64, loopCount)}
+func newLoopBalancer(loopCount int, getCapacityKbps func() int64) *loopBalancer {
+	return &loopBalancer{getCapacityKbps: getCapacityKbps, loopKbps: make([]int64, loopCount), meetingCounts: make([]int64, loopCount)}
 }
 
 func (b *loopBalancer) replaceCost(loopIndex int, previous, next budget.Cost) {
 	b.loopKbps[loopIndex] += budget.ConvertCPUToKbps(next.Full.CPUTime) - budget.ConvertCPUToKbps(previous.Full.CPUTime)
 }
 
+func (b *loopBalancer) convertToKbps(share float64) int64 {
+	return int64(share * float64(b.getCapacityKbps()))
+}
+
 // addMeeting returns the first loop of a new meeting.
 func (b *loopBalancer) addMeeting() (loopIndex int) {
-	projectLoad := func(index int) int64 { return b.loopKbps[index] + b.meetingCounts[index]*meetingGrowthKbps }
+	projectLoad := func(index int) int64 {
+		return b.loopKbps[index] + b.meetingCounts[index]*b.convertToKbps(meetingGrowthShare)
+	}
 	for index := range b.loopKbps {
-		if b.loopKbps[index] < quietLoopKbps && b.meetingCounts[index] < quietLoopMeetingCount {
+		if b.loopKbps[index] < b.convertToKbps(quietLoopShare) && b.meetingCounts[index] < quietLoopMeetingCount {
 			loopIndex = index
 			break
 		}
@@ -60,7 +68,7 @@ func (b *loopBalancer) removeMeeting(loopIndex int) { b.meetingCounts[loopIndex]
 func (b *loopBalancer) selectLoop(meetingLoops []int) int {
 	leastKbps := slices.Min(b.loopKbps)
 	selected := slices.Index(b.loopKbps, leastKbps)
-	limitKbps := max(min(leastKbps+imbalanceKbps, busyLoopKbps), leastKbps+busyImbalanceKbps)
+	limitKbps := max(min(leastKbps+b.convertToKbps(imbalanceShare), b.convertToKbps(busyLoopShare)), leastKbps+b.convertToKbps(busyImbalanceShare))
 	for _, index := range meetingLoops {
 		if b.loopKbps[index] <= limitKbps {
 			selected, limitKbps = index, b.loopKbps[index]

@@ -6,9 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// The capacity is that of a slow core.
+const (
+	testCapacityKbps  = 160_000
+	imbalanceKbps     = imbalanceShare * testCapacityKbps
+	busyLoopKbps      = busyLoopShare * testCapacityKbps
+	busyImbalanceKbps = busyImbalanceShare * testCapacityKbps
+)
+
+func getTestCapacityKbps() int64 { return testCapacityKbps }
+
 func TestMeetingStaysOnItsLoopUntilTheLoopsAreUnbalanced(t *testing.T) {
 	selectLoop := func(firstKbps, secondKbps int64, meetingLoops ...int) int {
-		return (&loopBalancer{loopKbps: []int64{firstKbps, secondKbps}}).selectLoop(meetingLoops)
+		return (&loopBalancer{getCapacityKbps: getTestCapacityKbps, loopKbps: []int64{firstKbps, secondKbps}}).selectLoop(meetingLoops)
 	}
 	require.Equal(t, 0, selectLoop(imbalanceKbps, 0, 0))
 	require.Equal(t, 1, selectLoop(imbalanceKbps+1, 0, 0))
@@ -18,7 +28,7 @@ func TestMeetingStaysOnItsLoopUntilTheLoopsAreUnbalanced(t *testing.T) {
 }
 
 func TestFirstMeetingsShareALoopAndLaterOnesSpread(t *testing.T) {
-	balancer := newLoopBalancer(2)
+	balancer := newLoopBalancer(2, getTestCapacityKbps)
 	var loopIndexes []int
 	for range 12 {
 		loopIndexes = append(loopIndexes, balancer.addMeeting())

@@ -69,7 +69,7 @@ func newRegistry(config registryConfig) *registry {
 		registryConfig: config,
 		meetings:       map[string]*meeting{},
 		closedMeetings: map[string]closedMeeting{},
-		balancer:       newLoopBalancer(len(config.loops)),
+		balancer:       newLoopBalancer(len(config.loops), config.budget.GetLoopKbps),
 		meter:          newWorkMeter(len(config.loops), config.system.ReadProcessCPUTime()),
 		loadTime:       config.system.ReadWallClock(),
 	}
