@@ -254,6 +254,7 @@ func (e *Engine) sendJoin(now time.Duration) {
 		ConnectionSequence: uint32(e.connection.id),
 		SlotLayers:         e.config.SlotLayers,
 		State:              e.config.State,
+		CompactHands:       true,
 		ChatPosition:       new(e.meeting.chat.position),
 	}
 	if e.meeting.memberIndex != 0 {

@@ -69,6 +69,7 @@ func (e *Engine) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
 		e.requestSnapshot()
 		return
 	}
+	delta = m.expandHands(delta)
 	removedIDs := slices.Clone(delta.Removed)
 	for _, member := range delta.Updated {
 		// A new session of a participant replaces the old one under a new index.
@@ -85,6 +86,23 @@ func (e *Engine) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
 	}
 	m.rosterVersion = delta.Version
 	e.emitEvent(now, RosterEvent{Version: delta.Version, Delta: delta})
+}
+
+// expandHands returns a delta in which Updated also has the members of Hands.
+func (m *meetingState) expandHands(delta *signaling.RosterDelta) *signaling.RosterDelta {
+	if len(delta.Hands) == 0 {
+		return delta
+	}
+	expanded := *delta
+	expanded.Hands, expanded.Updated = nil, slices.Clone(delta.Updated)
+	for _, hand := range delta.Hands {
+		if index, isPresent := m.findMember(signaling.Member{Index: hand[0]}); isPresent {
+			member := m.members[index]
+			member.HandOrder = hand[1]
+			expanded.Updated = append(expanded.Updated, member)
+		}
+	}
+	return &expanded
 }
 
 func (e *Engine) requestSnapshot() {

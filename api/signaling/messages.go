@@ -114,6 +114,8 @@ type Join struct {
 	Offer *Offer `json:"offer,omitempty"`
 	// Subscribe restores the tiles of a resuming client.
 	Subscribe *Subscribe `json:"subscribe,omitempty"`
+	// CompactHands permits RosterDelta.Hands, whose entries have an eighth of the size of those in Updated.
+	CompactHands bool `json:"compact_hands,omitempty"`
 	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all.
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// LessonID is set by a client that replaces an expired session on its own. The join is

@@ -49,6 +49,8 @@ type RosterDelta struct {
 	Removed []string `json:"removed,omitempty"`
 	// Updated has new and changed members.
 	Updated []Member `json:"updated,omitempty"`
+	// Hands has the Index and HandOrder of members with no other change, for a client that set Join.CompactHands.
+	Hands [][2]uint32 `json:"hands,omitempty"`
 	// Settings, if present, replaces all settings.
 	Settings *Settings `json:"settings,omitempty"`
 }

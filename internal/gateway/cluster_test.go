@@ -120,6 +120,7 @@ func TestServeMeetingsOnRealCluster(t *testing.T) {
 	t.Run("ModerateAndExportAttendance", c.testModerateAndExportAttendance)
 	t.Run("ExportAndReplayEvents", c.testExportAndReplayEvents)
 	t.Run("ScheduleInBulkAndReadPages", c.testScheduleInBulkAndReadPages)
+	t.Run("StartLessonWithScheduledPolicy", c.testStartLessonWithScheduledPolicy)
 	t.Run("ScheduleAndDrain", c.testScheduleAndDrain)
 	t.Run("KeepRosterThroughOutageOfStoreAndOwners", c.testKeepRosterThroughOutage)
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"slices"
@@ -16,6 +17,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 )
+
+var hasCompactHands = flag.Bool("hands.compact", true, "whether the clients of BenchmarkRaisedHands set compact_hands")
 
 // BenchmarkRaisedHands measures, on real processes and WebSockets without TLS, how long the members
 // of an assembly wait for their acknowledgements when all raise a hand at once.
@@ -37,7 +40,7 @@ func BenchmarkRaisedHands(b *testing.B) {
 		sockets[index], _, err = websocket.Dial(b.Context(), gatewayURLs[index%len(gatewayURLs)]+signaling.Path, options) //nolint:bodyclose // Dial closes it.
 		require.NoError(b, err)
 		go readAnswers(b, sockets[index], answers)
-		join := fmt.Appendf(nil, `{"request_id":1,"join":{"token":%q,"session_id":"session","connection_sequence":1}}`, token)
+		join := fmt.Appendf(nil, `{"request_id":1,"join":{"token":%q,"session_id":"session","connection_sequence":1,"compact_hands":%t}}`, token, *hasCompactHands)
 		require.NoError(b, sockets[index].Write(b.Context(), websocket.MessageText, join))
 		require.NotContains(b, string(<-answers), `"error":`)
 	}
@@ -70,6 +73,11 @@ func readAnswers(b *testing.B, socket *websocket.Conn, answers chan<- []byte) {
 	for {
 		_, message, err := socket.Reader(b.Context())
 		if err != nil {
+			// The benchmark would otherwise wait for this connection's answer for ever.
+			select {
+			case answers <- fmt.Appendf(nil, `"error": %v`, err):
+			case <-b.Context().Done():
+			}
 			return
 		}
 		start, _ := io.ReadAll(io.LimitReader(message, 64))

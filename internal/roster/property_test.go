@@ -71,10 +71,12 @@ func (m *faultModel) checkInvariants(t *rapid.T) {
 		require.Equal(t, rostertest.NewReplica(roster.New(state, roster.Options{}, 0).GetSnapshot()), current, "the visible roster is the stored one")
 	}
 	for version, earlier := range m.replicas {
-		earlier.Members = maps.Clone(earlier.Members)
-		if version != 0 {
-			require.NoError(t, earlier.ApplyDelta(m.GetDelta(version)))
-			require.Equal(t, current, earlier, "the delta from version %d", version)
+		for _, hasCompactHands := range []bool{false, true} {
+			if replica := earlier; version != 0 {
+				replica.Members = maps.Clone(earlier.Members)
+				require.NoError(t, replica.ApplyDelta(m.GetDelta(version, hasCompactHands)))
+				require.Equal(t, current, replica, "the delta from version %d", version)
+			}
 		}
 	}
 	m.replicas[current.Version] = current

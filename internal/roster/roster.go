@@ -41,6 +41,8 @@ type Roster struct {
 	memberCount, teacherCount int
 	banCount                  int
 	lastIndex                 uint32
+	// handOnlyVersions has, for members whose last commit changed at most the hand, the version of their last other change.
+	handOnlyVersions map[string]uint64
 	// isHeadUnwritten is set while head differs from the stored one, which predates lessons.
 	isHeadUnwritten bool
 	lessonInput     lessonInput
@@ -165,7 +167,14 @@ func (r *Roster) Tick(now, availableSince time.Duration) []Outcome {
 
 // putRecord makes participant the committed record of its ID and returns the previous one, or nil.
 func (r *Roster) putRecord(now time.Duration, participant *Participant) *Participant {
+	handOnlyVersion := r.handOnlyVersions[participant.ID]
 	previous := r.deleteRecord(participant.ID)
+	if previous.IsMember() && differsOnlyInHand(previous.Member, participant.Member) {
+		if r.handOnlyVersions == nil {
+			r.handOnlyVersions = map[string]uint64{}
+		}
+		r.handOnlyVersions[participant.ID] = cmp.Or(handOnlyVersion, previous.Version)
+	}
 	r.records[participant.ID] = r.history.PushBack(participant)
 	r.countRecord(participant, 1)
 	if !participant.IsMember() {
@@ -176,12 +185,18 @@ func (r *Roster) putRecord(now time.Duration, participant *Participant) *Partici
 	return previous
 }
 
+func differsOnlyInHand(first, second signaling.Member) bool {
+	first.HandOrder = second.HandOrder
+	return first == second
+}
+
 func (r *Roster) deleteRecord(participantID string) *Participant {
 	element := r.records[participantID]
 	if element == nil {
 		return nil
 	}
 	delete(r.records, participantID)
+	delete(r.handOnlyVersions, participantID)
 	participant := r.history.Remove(element).(*Participant)
 	r.countRecord(participant, -1)
 	return participant

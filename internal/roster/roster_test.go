@@ -245,8 +245,8 @@ func TestPrunedOrRestoredHistoryRequiresSnapshot(t *testing.T) {
 	w := newWriter(t, roster.Options{})
 	w.addMembers(signaling.RoleTeacher, "teacher")
 	oldVersion := w.GetVersion()
-	require.Nil(t, w.GetDelta(oldVersion-1<<40), "a version of an earlier generation")
-	require.Nil(t, w.GetDelta(oldVersion+1))
+	require.Nil(t, w.GetDelta(oldVersion-1<<40, false), "a version of an earlier generation")
+	require.Nil(t, w.GetDelta(oldVersion+1, false))
 	for index := range signaling.MaxMeetingSize + 10 {
 		participantID := fmt.Sprint("visitor-", index)
 		w.addMembers(signaling.RoleStudent, participantID)
@@ -255,6 +255,6 @@ func TestPrunedOrRestoredHistoryRequiresSnapshot(t *testing.T) {
 	recentVersion := w.GetVersion()
 	w.takeOver()
 	require.Nil(t, w.FindParticipant("visitor-0"))
-	require.Nil(t, w.GetDelta(oldVersion))
-	require.NotNil(t, w.GetDelta(recentVersion))
+	require.Nil(t, w.GetDelta(oldVersion, false))
+	require.NotNil(t, w.GetDelta(recentVersion, false))
 }

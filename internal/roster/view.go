@@ -21,8 +21,8 @@ func (r *Roster) GetSnapshot() *signaling.RosterSnapshot {
 // GetDelta returns the changes since fromVersion, which must be a version that this
 // meeting has had, under any owner. It returns nil if the client needs a snapshot: records
 // were pruned since, or a restore of the store may have lost that version.
-// Its cost is proportional to the number of changed records.
-func (r *Roster) GetDelta(fromVersion uint64) *signaling.RosterDelta {
+// Its cost is proportional to the number of changed records. hasCompactHands permits RosterDelta.Hands.
+func (r *Roster) GetDelta(fromVersion uint64, hasCompactHands bool) *signaling.RosterDelta {
 	if fromVersion == 0 || fromVersion > r.version || fromVersion < r.head.PrunedVersion || fromVersion>>generationShift != r.version>>generationShift {
 		return nil
 	}
@@ -32,7 +32,9 @@ func (r *Roster) GetDelta(fromVersion uint64) *signaling.RosterDelta {
 		if participant.Version <= fromVersion {
 			break
 		}
-		if participant.IsMember() {
+		if version, isHandOnly := r.handOnlyVersions[participant.ID]; isHandOnly && hasCompactHands && version <= fromVersion {
+			delta.Hands = append(delta.Hands, [2]uint32{participant.Index, participant.HandOrder})
+		} else if participant.IsMember() {
 			delta.Updated = append(delta.Updated, participant.Member)
 		} else if len(participant.EndedSessions) > 0 {
 			delta.Removed = append(delta.Removed, participant.ID)

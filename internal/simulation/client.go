@@ -141,7 +141,7 @@ func (c *client) pollRoster() {
 		if meeting.roster.Connect(origin) == nil {
 			meeting.connections[origin] = meeting.session.node.readClock()
 		}
-		delta, isSnapshot := meeting.roster.GetDelta(knownVersion), false
+		delta, isSnapshot := meeting.roster.GetDelta(knownVersion, false), false
 		if delta == nil {
 			snapshot := meeting.roster.GetSnapshot()
 			delta, isSnapshot = &signaling.RosterDelta{Version: snapshot.Version, Updated: snapshot.Members}, true

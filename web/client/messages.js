@@ -30,7 +30,7 @@
 /** @typedef {{epoch?: number, sequence?: number}} ChatPosition */
 
 /** @typedef {{version: number, members: Member[] | null, settings?: Settings}} RosterSnapshot */
-/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], settings?: Settings}} RosterDelta */
+/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], hands?: [number, number][], settings?: Settings}} RosterDelta */
 /** @typedef {{slot: number, source_id: number, max_layer: number}} Tile */
 /** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number, adoptable: boolean}} Offer */
 /** @typedef {{transport_id: number, sdp: string, forwarder: number}} Answer */

@@ -25,6 +25,10 @@ export class Roster {
     if (delta.from_version !== this.version) return false;
     for (const id of delta.removed ?? []) this.members.delete(id);
     for (const member of delta.updated ?? []) this.members.set(member.id, member);
+    const handOrders = new Map(delta.hands);
+    for (const member of handOrders.size > 0 ? this.members.values() : []) {
+      if (handOrders.has(member.index)) this.members.set(member.id, { ...member, hand_order: handOrders.get(member.index) || undefined });
+    }
     this.settings = delta.settings ?? this.settings;
     this.version = delta.version;
     return true;

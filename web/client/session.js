@@ -337,6 +337,7 @@ export class MeetingSession extends EventTarget {
       session_id: this.#sessionID,
       connection_sequence: connectionSequence,
       slot_layers: this.#options.slotLayers,
+      compact_hands: true,
       chat_position: this.#chat.position,
       offer: this.#joinOffer,
     };

@@ -37,7 +37,7 @@ type broadcastState struct {
 	nextTime, deferredTime time.Duration
 	speaker                signaling.Speaker
 	// updates has the encoded roster update from each version to updateVersion.
-	updates       map[uint64][]byte
+	updates       map[updateKey][]byte
 	updateVersion uint64
 }
 
@@ -124,7 +124,7 @@ func (m *Meeting) sendToStripes(count int, message *signaling.ServerMessage) {
 	stepInterval := (m.services.GetHeartbeatInterval() - deferralMargin) / time.Duration(stepCount)
 	b.deferredTime = (m.now + stepInterval).Round(deferralResolution)
 	version := m.roster.GetVersion()
-	payloads := map[uint64][]byte{}
+	payloads := map[updateKey][]byte{}
 	for client := range m.clients {
 		if !client.isJoined || (message == nil && client.sentVersion == version) {
 			continue
@@ -137,31 +137,31 @@ func (m *Meeting) sendToStripes(count int, message *signaling.ServerMessage) {
 			m.sendRosterUpdate(client)
 			continue
 		}
-		fromVersion := client.sentVersion
-		if payloads[fromVersion] == nil {
+		key := client.getUpdateKey()
+		if payloads[key] == nil {
 			combined := *message
-			payloads[fromVersion] = Encode(m.addRosterUpdate(client, &combined))
+			payloads[key] = Encode(m.addRosterUpdate(client, &combined))
 		}
 		client.sentVersion = version
-		client.connection.Send(payloads[fromVersion])
+		client.connection.Send(payloads[key])
 	}
 }
 
 // sendRosterUpdate brings a joined client's roster up to date. All clients with the same
 // version share the payload until the tasks of the batch have run.
 func (m *Meeting) sendRosterUpdate(client *Client) {
-	b, fromVersion, version := &m.broadcast, client.sentVersion, m.roster.GetVersion()
-	if !client.isJoined || fromVersion == version {
+	b, key, version := &m.broadcast, client.getUpdateKey(), m.roster.GetVersion()
+	if !client.isJoined || client.sentVersion == version {
 		return
 	}
 	if b.updates == nil || b.updateVersion != version {
-		b.updates, b.updateVersion = map[uint64][]byte{}, version
+		b.updates, b.updateVersion = map[updateKey][]byte{}, version
 	}
-	if b.updates[fromVersion] == nil {
-		b.updates[fromVersion] = Encode(m.addRosterUpdate(client, &signaling.ServerMessage{}))
+	if b.updates[key] == nil {
+		b.updates[key] = Encode(m.addRosterUpdate(client, &signaling.ServerMessage{}))
 	}
 	client.sentVersion = version
-	client.connection.Send(b.updates[fromVersion])
+	client.connection.Send(b.updates[key])
 }
 
 // addRosterUpdate adds what brings a joined client's roster up to date to message, which the caller must send.
@@ -169,7 +169,7 @@ func (m *Meeting) addRosterUpdate(client *Client, message *signaling.ServerMessa
 	if !client.isJoined || (client.sentVersion == m.roster.GetVersion() && message.Joined == nil) {
 		return message
 	}
-	if message.Delta = m.roster.GetDelta(client.sentVersion); message.Delta == nil {
+	if message.Delta = m.roster.GetDelta(client.sentVersion, client.hasCompactHands); message.Delta == nil {
 		message.Roster = m.roster.GetSnapshot()
 	}
 	client.sentVersion = m.roster.GetVersion()

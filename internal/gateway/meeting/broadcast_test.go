@@ -113,19 +113,22 @@ func TestDeferrableChangeAfterUrgentOneTakesOneHeartbeatInterval(t *testing.T) {
 func TestAcknowledgementsOfOneCommitShareTheirDelta(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		students := c.storeStudents(300)
-		for _, student := range students {
+		for index, student := range students {
+			student.join.CompactHands = index%2 == 1
 			student.prepareResume()
 			student.connect(c.owner)
 		}
 		c.advance(2 * c.heartbeatInterval)
 		for _, student := range students {
-			student.connection.takePayloads()
+			student.receive()
 			student.notify(signaling.ClientMessage{RequestID: 2, Change: &signaling.Change{Hand: new(true)}})
 		}
 		c.advance(time.Second)
 		deltas, acknowledgementCount := map[*byte]bool{}, 0
-		for _, student := range students {
-			for _, payload := range student.connection.takePayloads() {
+		byteCounts := make([]int, len(students))
+		for index, student := range students {
+			for _, payload := range student.connection.payloads {
+				byteCounts[index] += len(payload)
 				if bytes.HasPrefix(payload, []byte(`{"request_id":2,"acknowledgement":`)) {
 					acknowledgementCount++
 				} else {
@@ -135,5 +138,9 @@ func TestAcknowledgementsOfOneCommitShareTheirDelta(t *testing.T) {
 		}
 		require.Equal(t, len(students), acknowledgementCount)
 		require.Less(t, len(deltas), 30)
+		require.Less(t, 4*byteCounts[1], byteCounts[0])
+		for _, student := range students[:2] {
+			require.Equal(t, c.readStoredRoster(), student.receive().replica)
+		}
 	})
 }

@@ -56,8 +56,9 @@ type Client struct {
 	hasJoined bool
 	isClosed  bool
 	// sentVersion is the roster version that the client has after the queued messages.
-	sentVersion uint64
-	status      statusHold
+	sentVersion     uint64
+	hasCompactHands bool
+	status          statusHold
 }
 
 func sortClients[V any](clients map[*Client]V) iter.Seq2[*Client, V] {
@@ -121,6 +122,14 @@ func (c *Client) Deliver(payload []byte) {
 func (c *Client) Detach() {
 	c.meeting.queueTask(func() { c.meeting.removeClient(c) })
 }
+
+// updateKey is equal for clients that get the same roster update.
+type updateKey struct {
+	fromVersion     uint64
+	hasCompactHands bool
+}
+
+func (c *Client) getUpdateKey() updateKey { return updateKey{c.sentVersion, c.hasCompactHands} }
 
 func (c *Client) send(message *signaling.ServerMessage) {
 	if !c.isClosed {

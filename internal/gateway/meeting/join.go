@@ -207,7 +207,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		}
 	}
 	// A version from before the session belongs to another meeting with the same ID.
-	client.sentVersion = 0
+	client.sentVersion, client.hasCompactHands = 0, join.CompactHands
 	if join.Resume && join.RosterVersion >= participant.Session.JoinVersion {
 		client.sentVersion = join.RosterVersion
 	}

@@ -34,6 +34,16 @@ func (r *Replica) ApplyDelta(delta *signaling.RosterDelta) error {
 	for _, member := range delta.Updated {
 		r.Members[member.ID] = member
 	}
+	handOrders := map[uint32]uint32{}
+	for _, hand := range delta.Hands {
+		handOrders[hand[0]] = hand[1]
+	}
+	for participantID, member := range r.Members {
+		if handOrder, isChanged := handOrders[member.Index]; isChanged {
+			member.HandOrder = handOrder
+			r.Members[participantID] = member
+		}
+	}
 	if delta.Settings != nil {
 		r.Settings = *delta.Settings
 	}
