@@ -31,7 +31,7 @@ The first two are estimates. Blocks are appended without recompression. With ran
 
 The roster commit writes the same keys as before, so a join costs the same and the first release's records need no conversion: they are simply an old log. The format number stays 2. Raising it would have made records unreadable for gateways that are not upgraded yet.
 
-Commit latency during each step is in `docs/deployment.md`: p99 was 8 to 19 ms, with steps of 400 records and pauses of 25 ms. No other step size was tried.
+Commit latency during each step is in `docs/deployment.md`: p99 was 8 to 19 ms, with steps of 400 records and pauses of 25 ms. No other step size was tried. With 85 days, 9.6 GB, etcd's compactions alone gave a p99 of 47 ms. Smaller compaction batches were not tried, because a pass would then outlast its interval of one minute.
 
 ## Webhook queue
 
