@@ -13,8 +13,8 @@ import (
 const (
 	// videoSourceCount is the camera and the screen.
 	videoSourceCount = 2
-	// initialUplinkKbps admits all layers of one source. The first keyframe measures a slower uplink.
-	initialUplinkKbps = 1600
+	// initialUplinkKbps is Chromium's start rate. Probes after the first keyframe measure the uplink.
+	initialUplinkKbps = 300
 	// maxQueueAge is the wait in the pacer after which a picture is useless to viewers and only delays a newer one.
 	maxQueueAge = time.Second
 	// maxQueuedBytes bounds the pacer's queue for an encoder that ignores EncoderTarget.QueueDelay.
@@ -27,7 +27,7 @@ var ErrPictureDiscarded = errors.New("client: picture discarded: no transport is
 // publisherState is the part of publishing that outlives a transport.
 type publisherState struct {
 	sources [videoSourceCount]publishedSource
-	// uplinkKbps is the latest estimate, with which the next transport starts.
+	// uplinkKbps is the latest estimate, with which an adopted transport starts.
 	uplinkKbps int
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/congestion"
 )
 
 func buildTestPicture(isKeyframe bool, frameBytes ...int) *Picture {
@@ -20,6 +21,13 @@ func buildTestPicture(isKeyframe bool, frameBytes ...int) *Picture {
 		picture.Frames = append(picture.Frames, bytes.Repeat([]byte{byte(layer + 1)}, size))
 	}
 	return picture
+}
+
+// measuredUplinkKbps admits all layers of one source.
+const measuredUplinkKbps = 1600
+
+func (h *harness) raiseUplinkEstimate() {
+	h.engine.media.getConnectedTransport().getSender(h.now).controller.Reset(h.now, congestion.Config{InitialKbps: measuredUplinkKbps, IsUplink: true})
 }
 
 func (h *harness) publishPicture(picture *Picture) error {
@@ -32,6 +40,7 @@ func (h *harness) getCameraTarget() EncoderTarget {
 
 func TestPacketizeLayersEvenlyAndPaceThem(t *testing.T) {
 	h, forwarder := startConnected(t)
+	h.raiseUplinkEstimate()
 	picture := buildTestPicture(true, 1000, 3000, 12_000)
 	require.NoError(t, h.publishPicture(picture))
 	require.Positive(t, h.getCameraTarget().QueueDelay)
@@ -81,20 +90,22 @@ func TestRetransmitRequestedPacketOncePerRoundTrip(t *testing.T) {
 
 func TestPassKeyframeRequestAndLayerDemandToEncoder(t *testing.T) {
 	h, forwarder := startConnected(t)
-	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequired: true, DemandedLayerCount: 3, LayerCount: 3, UplinkKbps: initialUplinkKbps}, h.getCameraTarget())
+	h.raiseUplinkEstimate()
+	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequired: true, DemandedLayerCount: 3, LayerCount: 3, UplinkKbps: measuredUplinkKbps}, h.getCameraTarget())
 	require.ErrorIs(t, h.publishPicture(buildTestPicture(false, 100)), ErrPictureDiscarded)
 	require.NoError(t, h.publishPicture(buildTestPicture(true, 100)))
 
 	forwarder.sendRTCP(&rtcp.ReceiverReport{}, &rtcp.PictureLossIndication{MediaSSRC: getUplinkSSRC(signaling.SourceCamera)})
 	h.receive(&signaling.ServerMessage{LayerDemand: &signaling.LayerDemand{SourceID: signaling.MakeSourceID(ownMemberIndex, signaling.SourceCamera), LayerCount: 2}})
 	require.NoError(t, h.publishPicture(buildTestPicture(false, 100)))
-	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequested: true, DemandedLayerCount: 2, LayerCount: 2, UplinkKbps: initialUplinkKbps}, h.getCameraTarget())
+	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequested: true, DemandedLayerCount: 2, LayerCount: 2, UplinkKbps: measuredUplinkKbps}, h.getCameraTarget())
 	require.NoError(t, h.publishPicture(buildTestPicture(true, 100)))
 	require.False(t, h.getCameraTarget().KeyframeRequested)
 }
 
 func TestDropUpperLayersWithoutFeedback(t *testing.T) {
 	h, _ := startConnected(t)
+	h.raiseUplinkEstimate()
 	for index := range 60 {
 		require.NoError(t, h.publishPicture(buildTestPicture(index == 0, 100)))
 		h.advanceTime(33 * time.Millisecond)
@@ -104,6 +115,7 @@ func TestDropUpperLayersWithoutFeedback(t *testing.T) {
 
 func TestDiscardStalePicturesAndFinishStartedOne(t *testing.T) {
 	h, forwarder := startConnected(t)
+	h.raiseUplinkEstimate()
 	// Without feedback, the limit on bytes in flight blocks the pacer.
 	require.NoError(t, h.publishPicture(buildTestPicture(true, 210_000)))
 	require.NoError(t, h.publishPicture(buildTestPicture(false, 100)))
@@ -172,4 +184,11 @@ func TestFinishStartedPictureAfterItsSentPacketsExpired(t *testing.T) {
 	stream.expireHistory(now)
 	require.Zero(t, stream.discardPicturesBefore(now), "a picture without its top layer would switch the viewers between keyframes")
 	require.True(t, stream.peekQueue().marker)
+}
+
+func TestStartWithBaseLayerAsChromiumDoes(t *testing.T) {
+	h, _ := startConnected(t)
+	target := h.getCameraTarget()
+	require.Equal(t, 300, target.UplinkKbps)
+	require.Equal(t, 1, target.LayerCount)
 }

@@ -26,6 +26,8 @@ type receiver struct {
 	videoSlots []videoSlot
 	// feedbackDeadline is never while arrivals has nothing to report.
 	feedbackDeadline time.Duration
+	// reportDeadline is never while no media flows.
+	reportDeadline time.Duration
 	// repairDeadline is the earliest timer of any slot's reorder buffer, or never.
 	repairDeadline time.Duration
 	// arrivals is nil until the first RTP packet, and after the transport has closed.
@@ -54,6 +56,7 @@ func newReceiver(key srtp.MasterKey, videoSlotCount int, extensionIDs rtpheader.
 		videoSlots:       make([]videoSlot, videoSlotCount),
 		feedbackDeadline: never,
 		repairDeadline:   never,
+		reportDeadline:   never,
 		extensionIDs:     extensionIDs,
 	}
 }
@@ -184,6 +187,9 @@ func (t *transport) recordArrival(now time.Duration, packet *AuthenticatedPacket
 	r := t.receiver
 	t.checker.recordArrival(now)
 	t.checker.lastMediaTime = now
+	if r.reportDeadline == never {
+		t.scheduleReport(now)
+	}
 	if !packet.hasTransportSequence {
 		return
 	}
@@ -279,6 +285,7 @@ func (t *transport) runReceiverTimers(now time.Duration) {
 		r.feedbackDeadline = deadline
 		e.scheduleTimer(deadline)
 	}
+	t.runReportTimer(now)
 	if e.pollDeadline(now, r.repairDeadline) {
 		r.repairDeadline = never
 		for index := range r.videoSlots {

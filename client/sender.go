@@ -18,8 +18,6 @@ const (
 	uplinkOverheadBytes = 28 + rtpheader.UplinkBytes + srtp.TagBytes
 	// activityTimeout is how long a stream counts as being published after its last packet.
 	activityTimeout = 250 * time.Millisecond
-	// senderReportInterval spaces the reports that relate RTP timestamps to one clock, for lip synchronization.
-	senderReportInterval = time.Second
 	// audioFramesPerSecond converts the size of an Opus frame of 20 ms to a rate.
 	audioFramesPerSecond = 50
 
@@ -61,9 +59,9 @@ type sender struct {
 	// pacingDeadline is never while queuedBytes is zero.
 	pacingDeadline time.Duration
 	// reportDeadline is never while nothing was sent and the histories are empty.
-	reportDeadline time.Duration
-	controller     congestion.Controller
-	audioHistory   audioHistory
+	reportDeadline, nextAudioReportTime time.Duration
+	controller                          congestion.Controller
+	audioHistory                        audioHistory
 }
 
 func (t *transport) getSender(now time.Duration) *sender {
@@ -77,7 +75,12 @@ func (t *transport) getSender(now time.Duration) *sender {
 		stream.rtpStream, stream.rtx = t.engine.newRTPStream(ssrc, vp9PayloadType), t.engine.newRTPStream(ssrc+1, rtxPayloadType)
 		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(t.engine.random.Uint32())
 	}
-	s.controller.Reset(now, congestion.Config{InitialKbps: t.engine.getPublisher().uplinkKbps, IsUplink: true, Seed: t.engine.random.Uint64()})
+	publisher := t.engine.getPublisher()
+	if t.closedSender == nil {
+		// As in a browser, only an adopted transport keeps its estimate.
+		publisher.uplinkKbps = initialUplinkKbps
+	}
+	s.controller.Reset(now, congestion.Config{InitialKbps: publisher.uplinkKbps, IsUplink: true, Seed: t.engine.random.Uint64()})
 	s.continueStreams()
 	t.sender = s
 	return s
@@ -200,7 +203,7 @@ func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.
 	}
 	t.checker.lastMediaTime = now
 	if s.reportDeadline == never {
-		s.reportDeadline = now + senderReportInterval/4
+		s.reportDeadline = now + videoReportInterval/4
 		t.engine.scheduleTimer(s.reportDeadline)
 	}
 }
@@ -219,7 +222,10 @@ func (s *sender) runTimers(now time.Duration) {
 	if !e.pollDeadline(now, s.reportDeadline) {
 		return
 	}
-	isBusy := s.sendSenderReport(now, &s.audio, audioClockRate)
+	if now >= s.nextAudioReportTime && s.sendSenderReport(now, &s.audio, audioClockRate) {
+		s.nextAudioReportTime = now + audioReportInterval
+	}
+	isBusy := s.audio.isActive(now)
 	for index := range s.video {
 		stream := &s.video[index]
 		stream.expireHistory(now)
@@ -227,7 +233,7 @@ func (s *sender) runTimers(now time.Duration) {
 	}
 	s.reportDeadline = never
 	if isBusy {
-		s.reportDeadline = now + senderReportInterval
+		s.reportDeadline = now + s.getSenderReportInterval(now)
 		e.scheduleTimer(s.reportDeadline)
 	}
 }

@@ -58,6 +58,9 @@ func describeStream(stream history.Stream) string {
 	if stream.IsAudio {
 		return "the audio of " + describeSession(stream.Source)
 	}
+	if stream.IsScreen {
+		return "the screen of " + describeSession(stream.Source)
+	}
 	return "the video of " + describeSession(stream.Source)
 }
 

@@ -47,6 +47,9 @@ func (s *session) observeAttemptStart(now time.Duration, started client.AttemptS
 	if request.Change != nil && request.Change.Camera != nil {
 		s.requestedState.Camera = *request.Change.Camera
 	}
+	if request.Change != nil && request.Change.Screen != nil {
+		s.requestedState.Screen = *request.Change.Screen
+	}
 	s.openAttempts = append(s.openAttempts, history.Attempt{Operation: operation, RequestID: request.RequestID, Start: now, State: s.requestedState})
 }
 

@@ -31,8 +31,9 @@ func NewEncoderConfig(media *scenario.Media) synthetic.Config {
 	}
 }
 
-func (s *session) startPublisher(senders signaling.MemberState) {
-	if media := &s.loop.plan.Scenario.Media; senders != (signaling.MemberState{}) && s.getMediaMode() != scenario.MediaNone {
+func (s *session) startPublisher() {
+	participant, media := s.plan.Participant, &s.loop.plan.Scenario.Media
+	if (participant.HasOpenMicrophone || participant.Camera.Overlaps(s.plan.Interval)) && s.getMediaMode() != scenario.MediaNone {
 		config := NewEncoderConfig(media)
 		config.PauseWhenUnwatched = s.getMediaMode() == scenario.MediaFirstFrame
 		s.encoder = synthetic.NewEncoder(config, s.seed)
@@ -49,8 +50,11 @@ func (s *session) startPublisher(senders signaling.MemberState) {
 		}
 	}
 	s.resumeCapture(s.now)
-	if senders.Microphone {
-		s.scheduleSpeech()
+	if participant.HasOpenMicrophone {
+		s.startMicrophone()
+	}
+	if participant.IsHost() {
+		s.scheduleScreenShares()
 	}
 }
 
@@ -93,24 +97,63 @@ func (s *session) capturePicture(now time.Duration) {
 	s.scheduleTask(s.nextCaptureTime, s.captureTask)
 }
 
-// scheduleSpeech sends audio during each of the participant's turns as the speaker.
-func (s *session) scheduleSpeech() {
-	changes := s.plan.Participant.Meeting.SpeakerChanges
-	for index, change := range changes {
-		turn := scenario.Interval{Start: change.At, End: s.plan.End}
-		if index+1 < len(changes) {
-			turn.End = changes[index+1].At
+// startMicrophone sends speech during the participant's turns as the speaker, and noise or silence between them.
+func (s *session) startMicrophone() {
+	participant, at := s.plan.Participant, s.plan.Start
+	// changes[0] is the current turn.
+	changes := participant.Meeting.SpeakerChanges
+	var sendPacket func(now time.Duration)
+	sendPacket = func(now time.Duration) {
+		for len(changes) > 1 && changes[1].At <= at {
+			changes = changes[1:]
 		}
-		if turn = turn.Intersect(s.plan.Interval); change.Speaker != s.plan.Participant || turn.GetDuration() == 0 {
-			continue
-		}
-		var sendFrame func(now time.Duration)
-		sendFrame = func(now time.Duration) {
+		switch {
+		case changes[0].Speaker == participant:
 			s.encoder.PublishAudio(now, s.engine)
-			if turn.Start += synthetic.AudioFrameInterval; turn.Start < turn.End {
-				s.scheduleTask(turn.Start, sendFrame)
+			at += synthetic.AudioFrameInterval
+		case participant.IsNoisy:
+			s.encoder.PublishNoise(now, s.engine)
+			at += synthetic.AudioFrameInterval
+		default:
+			s.encoder.PublishSilence(now, s.engine)
+			at += synthetic.SilenceInterval
+			for index := 1; index < len(changes) && changes[index].At < at; index++ {
+				if changes[index].Speaker == participant {
+					at = changes[index].At
+				}
 			}
 		}
-		s.scheduleTask(turn.Start, sendFrame)
+		if at < s.plan.End {
+			s.scheduleTask(at, sendPacket)
+		}
+	}
+	s.scheduleTask(at, sendPacket)
+}
+
+// scheduleScreenShares publishes the host's screen during each of the meeting's shares.
+func (s *session) scheduleScreenShares() {
+	shares := s.plan.Participant.Meeting.Screen.Intersect(s.plan.Interval)
+	if len(shares) == 0 {
+		return
+	}
+	media := s.loop.plan.Scenario.Media.GetScreen()
+	config := NewEncoderConfig(&media)
+	config.IsScreen = true
+	encoder := synthetic.NewEncoder(config, s.seed+1)
+	for _, share := range shares {
+		var capturePicture func(now time.Duration)
+		capturePicture = func(now time.Duration) {
+			encoder.PublishPicture(now, s.engine)
+			if share.Start += media.GetFrameInterval(); share.Start < share.End {
+				s.scheduleTask(share.Start, capturePicture)
+			}
+		}
+		s.scheduleTask(share.Start, func(now time.Duration) {
+			s.engine.Change(now, signaling.Change{Screen: new(true)})
+			capturePicture(now)
+		})
+		if share.End < s.plan.End {
+			s.scheduleTask(share.End, func(now time.Duration) { s.engine.Change(now, signaling.Change{Screen: new(false)}) })
+		}
 	}
 }

@@ -22,6 +22,8 @@ type rosterView struct {
 	cameras map[*scenario.Participant]cameraSource
 	// sourceSessions maps the member index of every publisher so far to its session.
 	sourceSessions map[uint32]*scenario.Session
+	// screenID is the host's screen while the roster has it on, and otherwise 0.
+	screenID signaling.SourceID
 	// messageBytes is the size of the signaling message that the engine is handling.
 	messageBytes int
 	// unrecordedBytes is the size of the roster messages since the last history.RosterView.
@@ -43,6 +45,7 @@ func (s *session) observeRoster(now time.Duration, change client.RosterEvent) {
 		clear(s.memberHashes)
 		clear(s.browserHashes)
 		clear(s.cameras)
+		s.screenID = 0
 		_, members := s.engine.GetRoster()
 		s.digest, delta = 0, &signaling.RosterDelta{Updated: members}
 	}
@@ -81,8 +84,13 @@ func (s *session) replaceMember(id string, member *signaling.Member) (isPublishe
 	}
 	s.digest += hash - s.memberHashes[participant.MemberIndex]
 	s.memberHashes[participant.MemberIndex] = hash
-	if len(participant.Camera) == 0 && !participant.IsHost() {
+	if len(participant.Camera) == 0 && !participant.IsHost() && !participant.IsNoisy {
 		return false
+	}
+	if participant.IsHost() {
+		if s.screenID = 0; member != nil && member.Screen {
+			s.screenID = signaling.MakeSourceID(member.Index, signaling.SourceScreen)
+		}
 	}
 	delete(s.cameras, participant)
 	if source := findSessionByName(participant, member); source != nil {

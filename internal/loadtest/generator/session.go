@@ -95,7 +95,7 @@ func startSession(owner *loop, planned *scenario.Session) (err error) {
 	owner.sessions[s] = struct{}{}
 	owner.updateStatus(func(status *Status) { status.StartedCount++ })
 	s.scheduleAddressChanges()
-	s.startPublisher(config.Senders)
+	s.startPublisher()
 	s.startViewer()
 	if planned.End < owner.plan.Scenario.Duration {
 		s.scheduleTask(planned.End, s.leaveMeeting)
@@ -109,20 +109,19 @@ func (s *session) getMediaMode() string { return s.plan.Participant.Meeting.Grou
 func (s *session) buildConfig() (client.Config, error) {
 	participant, options := s.plan.Participant, &s.loop.generator.options
 	media := &options.Plan.Scenario.Media
-	hasAudio := media.AudioKbps > 0 && s.getMediaMode() == scenario.MediaFull
-	isSpeaker := slices.ContainsFunc(participant.Meeting.SpeakerChanges, func(change scenario.SpeakerChange) bool { return change.Speaker == participant })
+	// Like the browser client, every session negotiates all senders and all audio slots.
 	config := client.Config{
 		GatewayURLs:     options.OrderGatewayURLs(participant.Meeting.OriginZone, int(s.seed>>33)),
 		SlotLayers:      make([]uint32, 1+participant.Layout.ThumbnailCount),
-		Senders:         signaling.MemberState{Microphone: hasAudio && isSpeaker, Camera: participant.Camera.Overlaps(s.plan.Interval)},
+		Senders:         signaling.MemberState{Microphone: true, Camera: true, Screen: true},
+		AudioSlotCount:  signaling.MaxAudioSlotCount,
 		DisableMedia:    s.getMediaMode() == scenario.MediaNone,
 		MaxPayloadBytes: media.MaxPayloadBytes,
 		Random:          rand.NewPCG(s.seed, 2),
 	}
 	config.SlotLayers[0] = uint32(participant.Layout.MainMaxLayer)
-	config.State = signaling.MemberState{Microphone: config.Senders.Microphone, Camera: participant.Camera.Contains(s.plan.Start)}
-	if hasAudio {
-		config.AudioSlotCount = signaling.MaxAudioSlotCount
+	config.State = signaling.MemberState{
+		Microphone: participant.HasOpenMicrophone, Camera: participant.Camera.Contains(s.plan.Start),
 	}
 	claims := auth.Claims{
 		ParticipantID: participant.GetIdentity(), MeetingID: options.MeetingIDPrefix + participant.Meeting.ID,
@@ -178,15 +177,15 @@ func (s *session) closeEndpoint() {
 	}
 }
 
+// scheduleAddressChanges emulates NAT rebinding: as in a browser, nothing tells the client.
 func (s *session) scheduleAddressChanges() {
 	for _, phase := range s.plan.Participant.Addresses[1:] {
 		if s.plan.Contains(phase.Start) {
-			s.scheduleTask(phase.Start, func(now time.Duration) {
+			s.scheduleTask(phase.Start, func(time.Duration) {
 				s.disconnectSignaling()
 				if err := s.moveToAddress(phase.Address); err != nil {
 					s.loop.reportError(err)
 				}
-				s.engine.HandleAddressChange(now)
 			})
 		}
 	}

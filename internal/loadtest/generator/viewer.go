@@ -18,8 +18,9 @@ const renderDeadline = 400 * time.Millisecond
 // viewer is the receiving side of a session.
 type viewer struct {
 	decoder synthetic.Decoder
-	// tiles is the current subscription.
-	tiles []scenario.Tile
+	// tiles and watchedScreenID, which may be 0, are the current subscription.
+	tiles           []scenario.Tile
+	watchedScreenID signaling.SourceID
 	// canPause is set in first_frame mode. isPaused means that such a viewer has its picture.
 	canPause, isPaused bool
 	// announcedSpeaker is the member index of the dominant speaker, or 0.
@@ -94,7 +95,12 @@ func (s *session) updateTiles(now time.Duration) {
 	if len(tiles) > 0 && s.getMediaMode() == scenario.MediaFirstFrame {
 		tiles = []scenario.Tile{{Source: tiles[0].Source}}
 	}
-	if !slices.Equal(tiles, s.tiles) {
+	var screenID signaling.SourceID
+	if s.plan.Participant.IsWatchingScreen(now) {
+		screenID = s.screenID
+	}
+	if !slices.Equal(tiles, s.tiles) || screenID != s.watchedScreenID {
+		s.watchedScreenID = screenID
 		s.subscribeToTiles(now, tiles)
 	}
 }
@@ -107,6 +113,9 @@ func (s *session) subscribeToTiles(now time.Duration, tiles []scenario.Tile) {
 		record.Tiles[index] = history.Tile{Source: tile.Source.ID, MaxLayer: tile.MaxLayer}
 	}
 	s.writeRecord(&record)
+	if s.watchedScreenID != 0 {
+		subscriptions = slices.Insert(subscriptions, 0, client.Subscription{SourceID: s.watchedScreenID, MaxLayer: uint8(s.plan.Participant.Layout.MainMaxLayer)})
+	}
 	if err := s.engine.Subscribe(now, subscriptions); err != nil {
 		s.loop.reportError(err)
 	}
@@ -141,7 +150,7 @@ func (s *session) findStream(packet *client.Packet) *history.StreamRecorder {
 		if s.streams == nil {
 			s.streams = map[signaling.SourceID]*history.StreamRecorder{}
 		}
-		stream = s.loop.writer.NewStreamRecorder(s.plan, history.Stream{Source: source.ID, IsAudio: packet.IsAudio()})
+		stream = s.loop.writer.NewStreamRecorder(s.plan, history.Stream{Source: source.ID, IsAudio: packet.IsAudio(), IsScreen: packet.SourceID.GetKind() == signaling.SourceScreen})
 		s.streams[packet.SourceID] = stream
 	}
 	s.slotStreams[slotIndex] = slotStream{packet.SourceID, stream}
@@ -200,10 +209,14 @@ func (s *session) DeliverPacket(now time.Duration, packet *client.Packet) {
 	if picture == nil {
 		return
 	}
-	stream.RecordPicture(history.ReceivedPicture{
-		CompletedAt: now, Number: picture.Number, PayloadBytes: uint32(picture.PayloadBytes),
-		PacketCount: uint16(picture.PacketCount), TopLayer: picture.Layer, IsCorrupt: picture.Corrupt,
-	})
+	if picture.SourceID.GetKind() != signaling.SourceScreen {
+		stream.RecordPicture(history.ReceivedPicture{
+			CompletedAt: now, Number: picture.Number, PayloadBytes: uint32(picture.PayloadBytes),
+			PacketCount: uint16(picture.PacketCount), TopLayer: picture.Layer, IsCorrupt: picture.Corrupt,
+		})
+	} else if picture.Decodable {
+		s.writeRecord(&history.ScreenPicture{CapturedAt: picture.CaptureTime, CompletedAt: now})
+	}
 	if !picture.Decodable {
 		s.engine.RequestKeyframe(now, picture.SourceID)
 		return

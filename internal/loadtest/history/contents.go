@@ -21,6 +21,7 @@ type Session struct {
 	ConnectedTransports []TransportConnected
 	LinkSaturations     []LinkSaturation
 	Duplicates          []Duplicates
+	ScreenPictures      []ScreenPicture
 	// Pictures has the received pictures of each source.
 	Pictures map[SessionID][]ReceivedPicture
 	// Audio has the received audio frames of each source.
@@ -88,6 +89,7 @@ func (r *TransportConnected) addToSession(s *Session) {
 }
 
 func (r *LinkSaturation) addToSession(s *Session) { s.LinkSaturations = append(s.LinkSaturations, *r) }
+func (r *ScreenPicture) addToSession(s *Session)  { s.ScreenPictures = append(s.ScreenPictures, *r) }
 func (r *Duplicates) addToSession(s *Session)     { s.Duplicates = append(s.Duplicates, *r) }
 func (r *ReceivedBytes) addToSession(s *Session)  { s.ReceivedBytes = *r }
 func (r *Attempt) addToSession(s *Session)        { s.Attempts = append(s.Attempts, *r) }

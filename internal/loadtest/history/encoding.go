@@ -48,6 +48,7 @@ const (
 	kindDuplicates
 	kindReceivedBytes
 	kindBrowserSample
+	kindScreenPicture
 	kindCount
 )
 
@@ -82,6 +83,7 @@ var recordConstructors = [kindCount]func() record{
 	kindDuplicates:         func() record { return new(Duplicates) },
 	kindReceivedBytes:      func() record { return new(ReceivedBytes) },
 	kindBrowserSample:      func() record { return new(BrowserSample) },
+	kindScreenPicture:      func() record { return new(ScreenPicture) },
 }
 
 func (*Attempt) getKind() recordKind            { return kindAttempt }
@@ -114,6 +116,7 @@ func (*ReceivedAudio) getKind() recordKind      { return kindReceivedAudio }
 func (*Duplicates) getKind() recordKind         { return kindDuplicates }
 func (*ReceivedBytes) getKind() recordKind      { return kindReceivedBytes }
 func (*BrowserSample) getKind() recordKind      { return kindBrowserSample }
+func (*ScreenPicture) getKind() recordKind      { return kindScreenPicture }
 
 func (r *Attempt) codeFields(c *codec) {
 	codeInteger(c, &r.Operation)
@@ -193,14 +196,14 @@ func (r *ReceivedPictures) codeFields(c *codec) {
 
 func (r *DeliveredRun) codeFields(c *codec) {
 	codeInteger(c, &r.Source)
-	c.codeFlags(&r.IsAudio)
+	c.codeFlags(&r.IsAudio, &r.IsScreen)
 	c.codeTime(&r.At)
 	codeSequenceRun(c, &r.SequenceRun)
 }
 
 func (r *WireRun) codeFields(c *codec) {
 	codeInteger(c, &r.Source)
-	c.codeFlags(&r.IsAudio)
+	c.codeFlags(&r.IsAudio, &r.IsScreen)
 	codeInteger(c, &r.TransportID)
 	c.codeTime(&r.At)
 	codeSequenceRun(c, &r.SequenceRun)
@@ -229,9 +232,14 @@ func (r *ReceivedAudio) codeFields(c *codec) {
 	})
 }
 
+func (r *ScreenPicture) codeFields(c *codec) {
+	c.codeTime(&r.CapturedAt)
+	c.codeTimeDelta(&r.CompletedAt, r.CapturedAt)
+}
+
 func (r *Duplicates) codeFields(c *codec) {
 	codeInteger(c, &r.Source)
-	c.codeFlags(&r.IsAudio)
+	c.codeFlags(&r.IsAudio, &r.IsScreen)
 	c.codeTime(&r.At)
 	codeInteger(c, &r.TransportID)
 	codeInteger(c, &r.ReplayCount)

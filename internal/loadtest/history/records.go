@@ -220,10 +220,13 @@ type ReceivedAudio struct {
 	Frames []AudioFrame
 }
 
-// Stream is the camera or the microphone of one session.
+// ScreenPicture is one complete picture of the host's screen whose references were complete too.
+type ScreenPicture struct{ CapturedAt, CompletedAt time.Duration }
+
+// Stream is the camera, the microphone or the screen of one session.
 type Stream struct {
-	Source  SessionID
-	IsAudio bool
+	Source            SessionID
+	IsAudio, IsScreen bool
 }
 
 // SequenceRun summarizes consecutive packets whose sender's sequence numbers strictly increase.

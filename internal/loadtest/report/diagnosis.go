@@ -104,6 +104,8 @@ func describeReason(session *score.SessionScore, reason score.Reason) Example {
 		return describeShare(float64(session.DelayedPictureCount)/float64(session.RenderedPictureCount), "delayed")
 	case score.ReasonLowEnhancement:
 		return Example{session.ID, fmt.Sprintf("ratio %.2f", session.GetEnhancementRatio()), -session.GetEnhancementRatio()}
+	case score.ReasonStaleScreen:
+		return describeShare(1-float64(session.TimelyScreenCount)/float64(session.ScreenSampleCount), "outdated")
 	case score.ReasonMissingAudio:
 		return describeShare(1-float64(session.TimelyAudioCount)/float64(session.ExpectedAudioCount), "missing or late")
 	default:

@@ -38,6 +38,21 @@ func (p *Plan) planCamerasAndSpeakers(meeting *Meeting, random *stream) {
 		member.firstThumbnail = page.drawIndex(len(meeting.Publishers))
 	}
 	s.planSpeakers(meeting, promotions, random.deriveStream("speaker", 0))
+	if s.Media.AudioKbps > 0 && meeting.Group.MediaMode == MediaFull {
+		planMicrophones(meeting)
+	}
+}
+
+func planMicrophones(meeting *Meeting) {
+	for _, member := range meeting.Members {
+		random := member.random.deriveStream("microphone", 0)
+		member.HasOpenMicrophone = random.drawFraction() < meeting.Group.OpenMicrophoneShare
+		member.IsNoisy = member.HasOpenMicrophone && random.drawFraction() < meeting.Group.NoisyMicrophoneShare
+	}
+	for _, change := range meeting.SpeakerChanges {
+		change.Speaker.HasOpenMicrophone = true
+	}
+	meeting.NoisyMembers = filterMembers(meeting.Members, func(member *Participant) bool { return member.IsNoisy })
 }
 
 // enableCamera adds the parts of interval during which the participant is present.
@@ -62,6 +77,13 @@ func applyEvent(meeting *Meeting, event Event, random stream) []promotion {
 		for _, member := range meeting.Members {
 			if random.drawFraction() < event.ParticipantShare {
 				member.KeyframeRequests = append(member.KeyframeRequests, KeyframeRequestBurst{drawInterval(), event.RequestsPerSecond})
+			}
+		}
+	case EventShareScreen:
+		interval := drawInterval()
+		for _, session := range meeting.Members[0].Sessions {
+			if meeting.Group.MediaMode == MediaFull {
+				meeting.Screen = MergeIntervals(append(meeting.Screen, session.Intersect(interval))...)
 			}
 		}
 	case EventPromoteViewer:

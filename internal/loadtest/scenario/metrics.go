@@ -13,7 +13,7 @@ var Percentiles = []int{50, 90, 95, 99}
 var durationDistributions = []string{
 	"join_acknowledgement", "join_to_first_frame", "explicit_refusal", "picture_delay", "speaker_switch",
 	"downswitch", "upswitch", "fault_freeze", "migration_freeze", "roster_convergence",
-	"browser_join_to_first_frame", "browser_fault_freeze", "browser_audio_offset",
+	"screen_age", "browser_join_to_first_frame", "browser_fault_freeze", "browser_audio_offset",
 }
 
 // countDistributions each yield NAME, the maximum, and NAME_pNN.
@@ -26,7 +26,7 @@ var scalarMetrics = []string{
 	"admitted_smooth_session_share", "admitted_smooth_session_share_before_event",
 	"refused_session_share", "unanswered_join_count", "admission_share_for_members_of_active_classes",
 	"aggregate_enhancement_ratio", "rendered_picture_share", "main_freeze_share", "thumbnail_freeze_share",
-	"timely_audio_share", "clean_link_repair_share",
+	"timely_audio_share", "timely_screen_share", "clean_link_repair_share",
 	"peak_smooth_viewers", "smooth_viewers_per_core", "viewers_per_forwarder_core",
 	"payload_mbps_per_forwarder_core", "media_packets_per_s_per_forwarder_core",
 	"server_cpu_cores", "forwarder_cpu_cores", "control_cpu_cores", "server_memory_bytes", "forwarder_memory_bytes", "control_memory_bytes",

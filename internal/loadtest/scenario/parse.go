@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -48,7 +49,10 @@ func Parse(source Source) (*Scenario, error) {
 }
 
 func parse(source Source, readTraceFile func(name string) (string, error)) (*Scenario, error) {
-	scenario := &Scenario{Cluster: Cluster{Rebalancing: true}}
+	scenario := &Scenario{
+		Cluster: Cluster{Rebalancing: true},
+		Media:   Media{ScreenKbps: 300, ScreenFrameRate: 5, SlideBytes: 50_000, SlideInterval: 10 * time.Second},
+	}
 	if _, err := decodeDocument("defaults.yaml", scenarios.Defaults, scenario); err != nil {
 		return nil, err
 	}

@@ -38,6 +38,10 @@ type Meeting struct {
 	Publishers []*Participant
 	// SpeakerChanges is ascending. The first entry makes the host the speaker at time 0.
 	SpeakerChanges []SpeakerChange
+	// NoisyMembers are the members whose microphone is audible all the time.
+	NoisyMembers []*Participant
+	// Screen is the time during which the host shares its screen. Each interval lies within one session.
+	Screen Intervals
 }
 
 // SpeakerChange makes Speaker the one member that sends audio, from At until the next change.
@@ -60,6 +64,8 @@ type Participant struct {
 	Sessions []*Session
 	// Camera is the time during which the camera is on. Each interval lies within one session.
 	Camera Intervals
+	// HasOpenMicrophone is also set for a member that ever speaks. IsNoisy implies it.
+	HasOpenMicrophone, IsNoisy bool
 	// LinkPhases is ascending; the first starts at time 0.
 	LinkPhases []LinkPhase
 	// Addresses is ascending; the first applies from time 0, and each other is an address change.

@@ -32,6 +32,13 @@ func (m Media) GetVideoIPKbps(topLayer int) float64 {
 	return lowerKbps + packetsPerPicture*m.FrameRate*PacketOverheadBytes*8/1000
 }
 
+// GetScreen returns the shared screen's stream in the form of a camera's.
+func (m Media) GetScreen() Media {
+	m.CumulativeLayerKbps, m.FrameRate, m.PeriodicKeyframeInterval = []float64{m.ScreenKbps}, m.ScreenFrameRate, m.SlideInterval
+	m.KeyframeSizeRatio = float64(m.SlideBytes) / (m.ScreenKbps * 1000 / 8 / m.ScreenFrameRate)
+	return m
+}
+
 // GetAudioIPKbps returns the nominal IP-level rate of the current speaker's audio.
 func (m Media) GetAudioIPKbps() float64 {
 	if m.AudioKbps == 0 {

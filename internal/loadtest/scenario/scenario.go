@@ -115,6 +115,12 @@ type Media struct {
 	MinKeyframeInterval      time.Duration `key:"min_keyframe_interval_ms"`
 	// AudioKbps is the payload rate of the current speaker's audio; 0 means no audio.
 	AudioKbps float64 `key:"audio_kbps"`
+	// A shared screen has one layer. ScreenKbps is its mean payload rate, and includes a keyframe of
+	// SlideBytes at each SlideInterval.
+	ScreenKbps      float64       `key:"screen_kbps,positive"`
+	ScreenFrameRate float64       `key:"screen_frame_rate,positive"`
+	SlideBytes      int           `key:"slide_bytes,positive"`
+	SlideInterval   time.Duration `key:"slide_interval_s,positive"`
 }
 
 // Layout is a main tile up to MainMaxLayer and ThumbnailCount tiles at layer 0.
@@ -184,6 +190,10 @@ type MeetingGroup struct {
 	DepartureUnit       string        `key:"departure_unit"`
 	MemberArrivalSpread time.Duration `key:"member_arrival_spread_s"`
 	MediaMode           string        `key:"media_mode"`
+	// OpenMicrophoneShare of the members are unmuted while they do not speak. NoisyMicrophoneShare of
+	// those send audible noise all the time, and the others silence.
+	OpenMicrophoneShare  float64 `key:"open_microphone_share,share"`
+	NoisyMicrophoneShare float64 `key:"noisy_microphone_share,share"`
 }
 
 // Churn holds the rates of the Poisson processes that run during a meeting. A zero disables one.
@@ -231,6 +241,7 @@ const (
 	EventEnableCameras          = "enable_cameras"
 	EventRepeatKeyframeRequests = "repeat_keyframe_requests"
 	EventPromoteViewer          = "promote_viewer_to_speaker"
+	EventShareScreen            = "share_screen"
 )
 
 // AllGroups is the value of Event.Group that selects every meeting group.

@@ -34,6 +34,7 @@ func (m *Meeting) findPreviousSpeaker(speaker *Participant, at time.Duration) *P
 
 // SelectTiles returns the tiles that the viewer requests at a time, in priority order. The first
 // is the main tile: the speaker, else the previous speaker, else another publisher.
+// A shared screen is no tile, but takes one's slot and leaves the others at layer 0.
 //
 // speaker is the speaker that the viewer knows of; nil stands for the scheduled one. A publisher
 // is eligible while its camera is scheduled on and isPublishing accepts its session.
@@ -67,11 +68,25 @@ func (p *Participant) SelectTiles(at time.Duration, speaker *Participant, isPubl
 		}
 	}
 	slices.SortFunc(tiles[1:], func(a, b Tile) int { return a.Source.Participant.MemberIndex - b.Source.Participant.MemberIndex })
+	if p.IsWatchingScreen(at) {
+		tiles[0].MaxLayer = 0
+		return tiles[:min(len(tiles), p.Layout.ThumbnailCount)]
+	}
 	return tiles
 }
 
+// IsWatchingScreen reports whether the host's screen is scheduled for the participant at a time.
+func (p *Participant) IsWatchingScreen(at time.Duration) bool {
+	return !p.IsHost() && p.Meeting.Screen.Contains(at)
+}
+
+// IsAudible reports whether the participant sends speech or noise at a time.
+func (p *Participant) IsAudible(at time.Duration) bool {
+	return (p.IsNoisy || p.Meeting.GetSpeaker(at) == p) && p.FindSession(at) != nil
+}
+
 // ListTileChangeTimes returns the ascending times at which the schedule can change the tiles of
-// the meeting's members: camera starts and stops, and speaker changes. Each viewer adds its own
+// the meeting's members: starts and stops of cameras and screens, and speaker changes. Each viewer adds its own
 // PageChanges.
 func (m *Meeting) ListTileChangeTimes() []time.Duration {
 	var times []time.Duration
@@ -79,6 +94,9 @@ func (m *Meeting) ListTileChangeTimes() []time.Duration {
 		for _, interval := range publisher.Camera {
 			times = append(times, interval.Start, interval.End)
 		}
+	}
+	for _, interval := range m.Screen {
+		times = append(times, interval.Start, interval.End)
 	}
 	for _, change := range m.SpeakerChanges[1:] {
 		times = append(times, change.At)

@@ -43,6 +43,7 @@ var (
 	eventRules = map[string]keyRule{
 		EventEnableCameras:          {"at_s publisher_share", "group duration_s spread_s"},
 		EventRepeatKeyframeRequests: {"at_s requests_per_s", "group duration_s spread_s participant_share"},
+		EventShareScreen:            {"at_s", "group duration_s spread_s"},
 		EventPromoteViewer:          {"at_s", "group duration_s spread_s"},
 	}
 	faultRules = map[string]keyRule{
@@ -134,6 +135,12 @@ func (v *validator) validateMedia() {
 	}
 	if media.FrameRate < 1 || media.FrameRate > 240 {
 		v.fail("media.frame_rate", "must be between 1 and 240, got %v", media.FrameRate)
+	}
+	if media.ScreenFrameRate < 1 || media.ScreenFrameRate > 60 {
+		v.fail("media.screen_frame_rate", "must be between 1 and 60, got %v", media.ScreenFrameRate)
+	}
+	if slideKbps := float64(media.SlideBytes) * 8 / 1000 / media.SlideInterval.Seconds(); slideKbps > media.ScreenKbps {
+		v.fail("media.slide_bytes", "the slides alone need %.0f kbps, which exceeds screen_kbps %v", slideKbps, media.ScreenKbps)
 	}
 	if media.MaxPayloadBytes+rtpOverheadBytes > media.MaxDatagramBytes {
 		v.fail("media.max_payload_bytes", "%d plus %d bytes of RTP header and authentication tag exceeds max_datagram_bytes %d",
@@ -227,6 +234,12 @@ func (v *validator) validateMeetingGroup(path string, group *MeetingGroup) {
 	v.applyChoice(path+".arrival_unit", &group.ArrivalUnit, UnitParticipant, UnitMeeting)
 	v.applyChoice(path+".departure_unit", &group.DepartureUnit, UnitParticipant, UnitMeeting)
 	v.applyChoice(path+".media_mode", &group.MediaMode, MediaFull, MediaFirstFrame, MediaNone)
+	if group.NoisyMicrophoneShare > 0 && group.OpenMicrophoneShare == 0 {
+		v.fail(path+".noisy_microphone_share", "is a share of the open microphones, so it requires open_microphone_share")
+	}
+	if group.OpenMicrophoneShare > 0 && (group.MediaMode != MediaFull || v.scenario.Media.AudioKbps == 0) {
+		v.fail(path+".open_microphone_share", "requires media_mode full and a positive media.audio_kbps")
+	}
 	if group.MemberArrivalSpread > 0 && group.ArrivalUnit != UnitMeeting {
 		v.fail(path+".member_arrival_spread_s", "requires arrival_unit: meeting")
 	}

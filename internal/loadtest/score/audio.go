@@ -41,7 +41,7 @@ func (v *viewer) countSpeakerFrames(quality *Quality, speaker *viewer, turn inte
 	}
 	slices.Sort(timely)
 	timely = slices.Compact(timely)
-	for _, period := range (intervals{turn}).Subtract(v.listAudioExclusions(speaker)) {
+	for _, period := range (intervals{turn}).Subtract(v.listPathExclusions(speaker, v.meeting.audioKbps)) {
 		expectedCount := int(period.GetDuration() / scenario.AudioFrameInterval)
 		quality.ExpectedAudioCount += expectedCount
 		quality.TimelyAudioCount += min(expectedCount, countWithin(timely, period))
@@ -57,15 +57,15 @@ func (v *viewer) getConnectionTime() time.Duration {
 	return min(deadline, v.ConnectedTransports[0].At)
 }
 
-// listAudioExclusions returns the capture times that a new connection, an outage, a capacity
-// reduction or a fault excludes, at the viewer or at the speaker.
-func (v *viewer) listAudioExclusions(speaker *viewer) intervals {
+// listPathExclusions returns the capture times that a new connection, a link too narrow for
+// streamKbps, a capacity reduction or a fault excludes, at the viewer or at the source.
+func (v *viewer) listPathExclusions(source *viewer, streamKbps float64) intervals {
 	var exclusions []interval
 	// A frame that was captured shortly before a disruption is still on its way.
 	exclude := func(start, end time.Duration) {
-		exclusions = append(exclusions, makeInterval(start-v.getPropagation(speaker, start), end))
+		exclusions = append(exclusions, makeInterval(start-v.getPropagation(source, start), end))
 	}
-	for _, participant := range []*viewer{v, speaker} {
+	for _, participant := range []*viewer{v, source} {
 		for _, connected := range participant.ConnectedTransports {
 			exclude(connected.At, connected.At+audioStartExclusion)
 		}
@@ -73,22 +73,22 @@ func (v *viewer) listAudioExclusions(speaker *viewer) intervals {
 			exclude(change.Start, change.Start+audioStartExclusion)
 		}
 	}
-	for _, reduction := range v.listReductions(speaker) {
+	for _, reduction := range v.listReductions(source) {
 		exclude(reduction.Start, reduction.Start+changeExclusion)
 	}
-	capacities := []stepFunction{v.link.downlinkKbps, speaker.link.uplinkKbps}
+	capacities := []stepFunction{v.link.downlinkKbps, source.link.uplinkKbps}
 	if v.link.shared != nil {
 		capacities = append(capacities, v.link.shared.fairShareKbps)
 	}
 	for _, capacity := range capacities {
 		for _, current := range capacity {
-			if current.value*referenceCapacityShare < v.meeting.audioKbps {
+			if current.value*referenceCapacityShare < streamKbps {
 				exclude(current.at, min(v.End, capacity.findNextStepTime(current.at))+audioStartExclusion)
 			}
 		}
 	}
 	for _, fault := range v.meeting.Faults {
-		if v.hasOnMediaPath(fault) || fault.Type != scenario.FaultDelayLoadReports && speaker.isServedByTarget(fault, fault.Exclusion) {
+		if v.hasOnMediaPath(fault) || fault.Type != scenario.FaultDelayLoadReports && source.isServedByTarget(fault, fault.Exclusion) {
 			exclude(fault.At, fault.Exclusion.End)
 		}
 	}

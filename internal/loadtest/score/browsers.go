@@ -100,7 +100,7 @@ func (b browserSamples) isServedByTarget(fault Fault) bool {
 
 // addFeedbackRate adds the datagrams that a synthetic viewer without a camera or microphone sends.
 func (t *Tally) addFeedbackRate(v *viewer) {
-	if len(v.Participant.Camera) > 0 || len(v.Pictures) == 0 {
+	if len(v.Participant.Camera) > 0 || v.Participant.HasOpenMicrophone || len(v.Pictures) == 0 {
 		return
 	}
 	for _, sample := range v.LinkSamples {

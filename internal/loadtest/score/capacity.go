@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
@@ -160,7 +161,7 @@ func (s *Scorer) computeFairShare(members map[*scenario.Participant]*accessLink,
 		if participant.FindSession(at) == nil {
 			continue
 		}
-		requestedKbps := s.getAudioKbps(participant, at)
+		requestedKbps := s.getPriorityKbps(participant, at)
 		for _, tile := range participant.SelectTiles(at, nil, func(*scenario.Session) bool { return true }) {
 			requestedKbps += s.videoKbps[tile.MaxLayer]
 		}
@@ -178,10 +179,20 @@ func (s *Scorer) computeFairShare(members map[*scenario.Participant]*accessLink,
 	return math.Inf(1), demandKbps
 }
 
-// getAudioKbps returns the rate of the audio that is scheduled for a viewer.
-func (s *Scorer) getAudioKbps(viewer *scenario.Participant, at time.Duration) float64 {
-	if speaker := viewer.Meeting.GetSpeaker(at); speaker != viewer && speaker.FindSession(at) != nil {
-		return s.audioKbps
+// getPriorityKbps returns the rate that is scheduled for a viewer before its tiles: the audio of the
+// speaker and of noisy members, as far as it has slots, and a shared screen.
+func (s *Scorer) getPriorityKbps(viewer *scenario.Participant, at time.Duration) (kbps float64) {
+	audibleCount := 0
+	if speaker := viewer.Meeting.GetSpeaker(at); speaker != viewer && !speaker.IsNoisy && speaker.IsAudible(at) {
+		audibleCount++
 	}
-	return 0
+	for _, member := range viewer.Meeting.NoisyMembers {
+		if member != viewer && audibleCount < signaling.MaxAudioSlotCount && member.IsAudible(at) {
+			audibleCount++
+		}
+	}
+	if viewer.IsWatchingScreen(at) {
+		kbps = s.screenKbps
+	}
+	return kbps + float64(audibleCount)*s.audioKbps
 }

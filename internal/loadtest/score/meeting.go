@@ -70,6 +70,10 @@ func (t *Tally) AddMeeting(records *history.Meeting) {
 
 func (t *Tally) addSession(v *viewer) {
 	quality, freezes := v.measureQuality(Never, &t.pictureDelays)
+	for _, age := range quality.screenAges {
+		t.addDuration("screen_age", age)
+	}
+	quality.screenAges = nil
 	session := SessionScore{
 		Session: v.Session.Session, Quality: quality, Reasons: v.listReasons(quality, Never),
 		IsAdmitted: v.isAdmittedOnTime(), JoinDuration: Never, IsFaulted: len(v.faults) > 0,
@@ -96,7 +100,7 @@ func (t *Tally) addSession(v *viewer) {
 		session.JoinDuration = v.admittedAt - v.Start
 		present := makeInterval(v.admittedAt, v.GetActualEnd())
 		t.getSeries(SeriesAdmittedSessions).addInterval(present, time.Second, 1)
-		if session.IsSmoothOnceAdmitted() && mode == scenario.MediaFull && quality.TileTime > 0 {
+		if session.IsSmoothOnceAdmitted() && mode == scenario.MediaFull && (quality.TileTime > 0 || quality.ScreenSampleCount > 0) {
 			t.getSeries(SeriesSmoothViewers).addInterval(present, time.Second, 1)
 		}
 	}

@@ -66,7 +66,7 @@ func (v *viewer) buildSpans() {
 func (v *viewer) extendSpan(source *viewer, isMain bool, maxLayer int, part interval) *span {
 	if len(v.phases) > 0 {
 		for _, s := range v.phases[len(v.phases)-1].spans {
-			if s.source == source && s.isMain == isMain {
+			if s.source == source && s.isMain == isMain && s.maxLayer == maxLayer {
 				s.End = part.End
 				return s
 			}
@@ -107,7 +107,7 @@ func (v *viewer) visitAllocations(window time.Duration, visit func(part interval
 func (v *viewer) allocateLayers(spans []*span, at, window time.Duration, downlinkKbps float64) []int {
 	videoKbps := v.meeting.videoKbps
 	// The tolerance keeps a rounding error from rejecting a rate that fits exactly.
-	budgetKbps := downlinkKbps*referenceCapacityShare - v.meeting.getAudioKbps(v.Participant, at) + 1e-6
+	budgetKbps := downlinkKbps*referenceCapacityShare - v.meeting.getPriorityKbps(v.Participant, at) + 1e-6
 	layers := make([]int, len(spans))
 	for index, s := range spans {
 		if layers[index] = noLayer; budgetKbps >= videoKbps[0] && s.source.getUplinkLayer(at, window) != noLayer {
@@ -132,8 +132,11 @@ func (v *viewer) allocateLayers(spans []*span, at, window time.Duration, downlin
 // getUplinkLayer returns the highest layer that the publisher's uplink admits to a reference.
 func (v *viewer) getUplinkLayer(at, window time.Duration) int {
 	budgetKbps := v.link.uplinkKbps.getLowest(at, window) * referenceCapacityShare
-	if v.Participant.Meeting.GetSpeaker(at) == v.Participant {
+	if v.Participant.IsAudible(at) {
 		budgetKbps -= v.meeting.audioKbps
+	}
+	if v.Participant.IsHost() && v.Participant.Meeting.Screen.Contains(at) {
+		budgetKbps -= v.meeting.screenKbps
 	}
 	layer := len(v.meeting.videoKbps) - 1
 	for layer > noLayer && v.meeting.videoKbps[layer] > budgetKbps {

@@ -23,6 +23,7 @@ const (
 
 	forwarderKill = "faults: [{at_s: 20, type: kill, target: forwarder_with_most_viewers}]\n"
 	ramp          = "link_changes: [{type: shared_capacity_curve, target: 'provider:only', kbps_per_active_member: [[10, 3000], [30, 1000]]}]"
+	screenShare   = "events: [{at_s: 10, type: share_screen, duration_s: 20}]\n"
 	promotion     = "events: [{at_s: 20.1, type: promote_viewer_to_speaker}]\n"
 )
 
@@ -46,6 +47,21 @@ func delayAudio(f *fixture, delay time.Duration) {
 	for index := range frames {
 		frames[index].ArrivedAt = frames[index].CapturedAt + delay
 	}
+}
+
+func delayScreen(f *fixture, delay time.Duration) {
+	pictures := f.GetSession(viewerID).ScreenPictures
+	for index := range pictures {
+		pictures[index].CompletedAt = pictures[index].CapturedAt + delay + time.Millisecond
+	}
+}
+
+func TestNoisyMicrophonesAndScreenPrecedeTilesInReference(t *testing.T) {
+	text := strings.Replace(historytest.Class, "publisher_share", "open_microphone_share: 1, noisy_microphone_share: 1, publisher_share", 1)
+	f := historytest.Synthesize(t, text+screenShare)
+	scorer, viewer := NewScorer(f.Manifest, f.Plan, f.Run), f.Plan.Sessions[viewerID].Participant
+	require.InDelta(t, 3*62.4, scorer.getPriorityKbps(viewer, 5*time.Second), 1e-9)
+	require.InDelta(t, 3*62.4+300+7*5*0.608, scorer.getPriorityKbps(viewer, 15*time.Second), 1e-9)
 }
 
 func TestFlawlessRunWithChurnAndLinkStepsIsSmooth(t *testing.T) {
@@ -134,6 +150,12 @@ func TestEachConditionOfSmoothness(t *testing.T) {
 			f.InjectFault(0, historytest.FirstForwarder.Name)
 			f.DropAudio(viewerID, makePeriod(20, 23))
 		}, nil},
+		{"screen is 1 s old", screenShare, func(f *fixture) { delayScreen(f, 800*time.Millisecond) }, nil},
+		{"screen is 1.4 s old", screenShare, func(f *fixture) { delayScreen(f, 1200*time.Millisecond) }, []Reason{ReasonStaleScreen}},
+		{"screen is 1.4 s old where a slide takes 0.6 s", screenShare + "link_changes: [{type: step, downlink_kbps: 800}]", func(f *fixture) {
+			delayScreen(f, 1200*time.Millisecond)
+		}, nil},
+		{"screen never arrives", screenShare, func(f *fixture) { f.GetSession(viewerID).ScreenPictures = nil }, []Reason{ReasonStaleScreen}},
 		{"freeze on a ramp before the reference changes", ramp, func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(12, 12.5)) }, []Reason{ReasonMainFreezes}},
 		{"freeze on a ramp after the reference changes", ramp, func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(21, 22.5)) }, nil},
 		{"freeze within 2 s of a reduction", slowLink, func(f *fixture) { f.DropPictures(viewerID, 0, makePeriod(10, 12)) }, nil},

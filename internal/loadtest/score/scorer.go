@@ -65,8 +65,9 @@ type Scorer struct {
 	Faults []Fault
 
 	// videoKbps is the nominal IP rate up to each layer, and audioKbps that of the speaker's audio.
-	videoKbps []float64
-	audioKbps float64
+	videoKbps  []float64
+	audioKbps  float64
+	screenKbps float64
 	// sharedLinks has one entry for each provider; it is nil where there is no shared link.
 	sharedLinks     []*sharedLink
 	generatorStalls intervals
@@ -91,6 +92,7 @@ type Fault struct {
 func NewScorer(manifest history.Manifest, plan *scenario.Plan, run *history.Run) *Scorer {
 	media := plan.Scenario.Media
 	s := &Scorer{Manifest: manifest, Plan: plan, Run: run, audioKbps: media.GetAudioIPKbps(), generatorStalls: listGeneratorStalls(run)}
+	s.screenKbps = media.GetScreen().GetVideoIPKbps(0)
 	for layer := range media.CumulativeLayerKbps {
 		s.videoKbps = append(s.videoKbps, media.GetVideoIPKbps(layer))
 	}

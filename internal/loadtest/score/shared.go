@@ -64,7 +64,7 @@ func (t *Tally) addSharedLinkUsage(v *viewer) {
 	v.visitAllocations(0, func(part interval, spans []*span, layers []int) {
 		for bin := convertToBin(part.Start); bin < convertToBin(part.End) && len(spans) > 0; bin++ {
 			at, isRecovered := time.Duration(bin)*sharedBinWidth, true
-			usage.selectedKbps[bin] += v.meeting.getAudioKbps(v.Participant, at)
+			usage.selectedKbps[bin] += v.meeting.getPriorityKbps(v.Participant, at)
 			for index, s := range spans {
 				usage.selectedKbps[bin] += v.getSelectedKbps(s, at)
 				isRecovered = isRecovered && v.getRenderedLayer(s, at) >= layers[index]

@@ -160,7 +160,7 @@ func (v *viewer) fitsCapacity(at time.Duration, capacityKbps float64) bool {
 			videoKbps += v.meeting.videoKbps[layer]
 		}
 	}
-	return videoKbps == 0 || videoKbps+v.meeting.getAudioKbps(v.Participant, at) <= capacityKbps
+	return videoKbps == 0 || videoKbps+v.meeting.getPriorityKbps(v.Participant, at) <= capacityKbps
 }
 
 // allocateCurrentLayers returns the tiles at a time and their reference for the capacity of that

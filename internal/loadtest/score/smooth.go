@@ -22,12 +22,13 @@ const (
 	ReasonMedianDelay      Reason = "median_delay"
 	ReasonLowEnhancement   Reason = "low_enhancement"
 	ReasonMissingAudio     Reason = "missing_audio"
+	ReasonStaleScreen      Reason = "stale_screen"
 )
 
 // Reasons lists every Reason.
 var Reasons = []Reason{
 	ReasonNotAdmitted, ReasonEvicted, ReasonLateFirstPicture, ReasonLongMainFreeze, ReasonMainFreezes,
-	ReasonThumbnailFreezes, ReasonMissingPictures, ReasonMedianDelay, ReasonLowEnhancement, ReasonMissingAudio,
+	ReasonThumbnailFreezes, ReasonMissingPictures, ReasonMedianDelay, ReasonLowEnhancement, ReasonMissingAudio, ReasonStaleScreen,
 }
 
 // Quality holds the sums behind the conditions of smoothness. All but TileTime omit the exclusions.
@@ -45,6 +46,9 @@ type Quality struct {
 	EnhancementSeconds, EnhancedSeconds float64
 	// TimelyAudioCount is the part of the speaker's ExpectedAudioCount frames that met their deadline.
 	ExpectedAudioCount, TimelyAudioCount int
+	// TimelyScreenCount is the part of ScreenSampleCount at which a shared screen was up to date.
+	ScreenSampleCount, TimelyScreenCount int
+	screenAges                           []time.Duration
 }
 
 // Freeze is a freeze outside the exclusions.
@@ -84,6 +88,8 @@ func (q *Quality) add(other Quality) {
 	q.EnhancedSeconds += other.EnhancedSeconds
 	q.ExpectedAudioCount += other.ExpectedAudioCount
 	q.TimelyAudioCount += other.TimelyAudioCount
+	q.ScreenSampleCount += other.ScreenSampleCount
+	q.TimelyScreenCount += other.TimelyScreenCount
 }
 
 // measureQuality scores the viewer's tiles until horizon, and adds each picture's delay to delays.
@@ -116,6 +122,7 @@ func (v *viewer) measureQuality(horizon time.Duration, delays *history.Histogram
 		}
 	}
 	v.countAudioFrames(&quality, horizon)
+	quality.screenAges = v.measureScreenAges(&quality, horizon)
 	return quality, freezes
 }
 
@@ -229,5 +236,6 @@ func (v *viewer) listReasons(quality Quality, horizon time.Duration) []Reason {
 	if isScored || time.Duration(quality.ExpectedAudioCount)*scenario.AudioFrameInterval >= minTileTime {
 		check(ReasonMissingAudio, float64(quality.TimelyAudioCount) < minTimelyAudioShare*float64(quality.ExpectedAudioCount))
 	}
+	check(ReasonStaleScreen, float64(quality.TimelyScreenCount) < minRenderedShare*float64(quality.ScreenSampleCount))
 	return reasons
 }

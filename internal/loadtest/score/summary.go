@@ -101,6 +101,7 @@ func (t *Tally) summarizeSessions() {
 	t.addRatio("aggregate_enhancement_ratio", quality.EnhancedSeconds, quality.EnhancementSeconds)
 	t.addRatio("rendered_picture_share", quality.GetRenderedShare()*quality.ExpectedPictureCount, quality.ExpectedPictureCount)
 	t.addRatio("timely_audio_share", float64(quality.TimelyAudioCount), float64(quality.ExpectedAudioCount))
+	t.addRatio("timely_screen_share", float64(quality.TimelyScreenCount), float64(quality.ScreenSampleCount))
 	t.addRatio("main_freeze_share", quality.MainFreezeTime.Seconds(), quality.MainTime.Seconds())
 	t.addRatio("thumbnail_freeze_share", quality.ThumbnailFreezeTime.Seconds(), quality.ThumbnailTime.Seconds())
 }

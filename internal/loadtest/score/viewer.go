@@ -77,7 +77,7 @@ func (s *Scorer) newMeeting(records *history.Meeting) *meeting {
 				v.listedAt = min(v.listedAt, attempt.Start)
 			}
 		}
-		if v.isAdmitted && len(session.Participant.Camera) > 0 {
+		if v.isAdmitted && (len(session.Participant.Camera) > 0 || session.Participant.IsNoisy) {
 			m.changeTimes = append(m.changeTimes, v.listedAt, v.Start, v.GetActualEnd(), v.End)
 		}
 		m.viewers = append(m.viewers, v)

@@ -14,8 +14,10 @@ import (
 const (
 	// AudioFrameInterval is the duration of one audio frame.
 	AudioFrameInterval = 20 * time.Millisecond
-	// speechLevel is the audio level of a speaker, in -dBov.
-	speechLevel = 20
+	// SilenceInterval is the time between two packets of Opus's discontinuous transmission.
+	SilenceInterval = 400 * time.Millisecond
+	// The audio levels of a speaker, of a noisy room and of a quiet one, in -dBov.
+	speechLevel, noiseLevel, silenceLevel = 20, 55, 90
 
 	// maxQueueDelay is the pacer backlog above which the encoder skips pictures, as a browser's does.
 	maxQueueDelay = 300 * time.Millisecond
@@ -51,6 +53,8 @@ type Config struct {
 	AudioKbps           float64
 	// PauseWhenUnwatched sends no picture while nobody watches. Otherwise the base layer continues.
 	PauseWhenUnwatched bool
+	// IsScreen publishes the pictures as the screen instead of the camera.
+	IsScreen bool
 }
 
 // Session is the part of client.Engine that an Encoder uses.
@@ -101,13 +105,17 @@ func NewEncoder(config Config, seed uint64) *Encoder {
 	return encoder
 }
 
-// PublishPicture captures a picture at time now and publishes it as the session's camera.
+// PublishPicture captures a picture at time now and publishes it as the session's camera or screen.
 // Call it FrameRate times per second. It returns false if it skips the picture.
 func (e *Encoder) PublishPicture(now time.Duration, session Session) (PictureInfo, bool) {
-	if session.SetLayerRates(signaling.SourceCamera, e.layerKbps) != nil {
+	kind := signaling.SourceCamera
+	if e.config.IsScreen {
+		kind = signaling.SourceScreen
+	}
+	if session.SetLayerRates(kind, e.layerKbps) != nil {
 		return PictureInfo{}, false
 	}
-	target := session.GetEncoderTarget(now, signaling.SourceCamera)
+	target := session.GetEncoderTarget(now, kind)
 	if !target.Connected || target.QueueDelay > maxQueueDelay || e.config.PauseWhenUnwatched && target.DemandedLayerCount == 0 {
 		return PictureInfo{}, false
 	}
@@ -120,7 +128,7 @@ func (e *Encoder) PublishPicture(now time.Duration, session Session) (PictureInf
 	}
 	scratch := scratchPictures.Get().(*scratchPicture)
 	defer scratchPictures.Put(scratch)
-	if session.PublishPicture(now, signaling.SourceCamera, e.encodePicture(scratch, &info, session.GetMemberIndex())) != nil {
+	if session.PublishPicture(now, kind, e.encodePicture(scratch, &info, session.GetMemberIndex())) != nil {
 		return PictureInfo{}, false
 	}
 	e.previous = info
@@ -205,6 +213,21 @@ func (e *Encoder) encodePicture(scratch *scratchPicture, info *PictureInfo, memb
 // PublishAudio publishes one frame of speech. Call it every AudioFrameInterval while the member
 // speaks. It returns false if the scenario has no audio or the session has no microphone.
 func (e *Encoder) PublishAudio(now time.Duration, session Session) bool {
+	return e.publishSound(now, session, speechLevel)
+}
+
+// PublishNoise is PublishAudio for an open microphone in a noisy room.
+func (e *Encoder) PublishNoise(now time.Duration, session Session) bool {
+	return e.publishSound(now, session, noiseLevel)
+}
+
+// PublishSilence publishes a packet without a frame. Call it every SilenceInterval while an open microphone is silent.
+func (e *Encoder) PublishSilence(now time.Duration, session Session) bool {
+	frame := client.AudioFrame{Data: []byte{opus.SpeechTOC}, Timestamp: e.advanceAudioTimestamp(now), Level: silenceLevel}
+	return session.PublishAudio(now, frame) == nil
+}
+
+func (e *Encoder) publishSound(now time.Duration, session Session, level uint8) bool {
 	if e.config.AudioKbps <= 0 {
 		return false
 	}
@@ -215,11 +238,16 @@ func (e *Encoder) PublishAudio(now time.Duration, session Session) bool {
 	stamp := Stamp{CaptureTime: now, Number: e.audioFrameCount, MemberIndex: session.GetMemberIndex(), PacketCount: 1, SentLayerCount: 1}
 	data[0] = opus.SpeechTOC
 	stamp.writeTo(data[1:])
-	// A microphone's timestamps count samples, so only a pause changes their step.
+	frame := client.AudioFrame{Data: data, Timestamp: e.advanceAudioTimestamp(now), Level: level}
+	return session.PublishAudio(now, frame) == nil
+}
+
+// advanceAudioTimestamp returns the next frame's timestamp. It counts samples, so only a pause changes its step.
+func (e *Encoder) advanceAudioTimestamp(now time.Duration) uint32 {
+	isFirst := e.audioTimestamp == 0
 	e.audioTimestamp += opus.FrameTicks
-	if clock := uint32(now.Microseconds() * 48 / 1000); e.audioFrameCount == 1 || int32(clock-e.audioTimestamp) > opus.FrameTicks {
+	if clock := uint32(now.Microseconds() * 48 / 1000); isFirst || int32(clock-e.audioTimestamp) > opus.FrameTicks {
 		e.audioTimestamp = clock
 	}
-	frame := client.AudioFrame{Data: data, Timestamp: e.audioTimestamp, Level: speechLevel}
-	return session.PublishAudio(now, frame) == nil
+	return e.audioTimestamp
 }

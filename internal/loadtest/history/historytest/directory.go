@@ -54,6 +54,7 @@ func writeSession(writer *history.Writer, session *history.Session) {
 	writeAll(session.ConnectedTransports, write)
 	writeAll(session.LinkSaturations, write)
 	writeAll(session.Duplicates, write)
+	writeAll(session.ScreenPictures, write)
 	write(&session.ReceivedBytes)
 	for source, frames := range session.Audio {
 		write(&history.ReceivedAudio{Source: source, Frames: frames})

@@ -68,6 +68,7 @@ func Synthesize(t testing.TB, text string) *Fixture {
 		f.Meetings = append(f.Meetings, meeting)
 		synthesizeSignaling(meeting, f.Plan.Scenario.Duration)
 		synthesizeMedia(meeting, f.Plan.Scenario.Media)
+		synthesizeScreen(meeting, f.Plan.Scenario.Media.GetScreen().GetFrameInterval())
 		synthesizeAudio(meeting, f.Plan.Scenario.Duration)
 	}
 	return f

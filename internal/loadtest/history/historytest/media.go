@@ -118,3 +118,16 @@ func synthesizeAudio(meeting *history.Meeting, duration time.Duration) {
 		}
 	}
 }
+
+// synthesizeScreen gives every member but the host each picture of the shared screen.
+func synthesizeScreen(meeting *history.Meeting, frameInterval time.Duration) {
+	for _, share := range meeting.Screen {
+		for at := share.Start; at < share.End; at += frameInterval {
+			for _, viewer := range meeting.Sessions {
+				if viewer.Contains(at) && viewer.Participant.IsWatchingScreen(at) {
+					viewer.ScreenPictures = append(viewer.ScreenPictures, history.ScreenPicture{CapturedAt: at, CompletedAt: at + PictureDelay})
+				}
+			}
+		}
+	}
+}
