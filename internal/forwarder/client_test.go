@@ -57,6 +57,7 @@ type testClient struct {
 	indexes        map[uint32]uint64
 	recorder       twcc.Recorder
 	received       []receivedPacket
+	origins        []netip.AddrPort
 	// rtcpNonces has the sender's SSRC and the index of each received SRTCP packet.
 	rtcpNonces [][2]uint32
 
@@ -173,6 +174,9 @@ func (c *testClient) run(ctx context.Context) {
 		c.update(func() {
 			for messages, _ := c.socket.Receive(); len(messages) > 0; messages, _ = c.socket.Receive() {
 				for _, message := range messages {
+					if !slices.Contains(c.origins, message.Remote) {
+						c.origins = append(c.origins, message.Remote)
+					}
 					c.handleDatagram(message.Payload)
 				}
 			}

@@ -42,11 +42,12 @@ type CoreOptions struct {
 	ReadCoreCount func() float64
 
 	// These are the fields of engine.Config.
-	Certificate    *dtls.Certificate
-	StartHandshake dtls.StartFunc
-	Cores          []int
-	Providers      engine.ProviderExchange
-	OnOverload     func()
+	Certificate       *dtls.Certificate
+	StartHandshake    dtls.StartFunc
+	Cores             []int
+	Providers         engine.ProviderExchange
+	OnOverload        func()
+	FindBridgedClient func(origin netip.AddrPort) (netip.Addr, bool)
 }
 
 // Core is a forwarder without I/O of its own: admission, the meetings, the relays and the event loops.
@@ -72,14 +73,15 @@ func NewCore(options CoreOptions) *Core {
 	})
 	c := &Core{relays: newRelaySocket(options.SendRelayDatagram, options.ClusterKey, options.Lease)}
 	loopConfig := engine.Config{
-		System:          options.System,
-		Host:            c.relays,
-		Certificate:     options.Certificate,
-		StartHandshake:  options.StartHandshake,
-		Egress:          overload.NewEgressLimiter(uint64(limitKbps)),
-		Cores:           options.Cores,
-		MaxPaddingShare: settings.MaxPaddingShare,
-		OnOverload:      options.OnOverload,
+		System:            options.System,
+		Host:              c.relays,
+		Certificate:       options.Certificate,
+		StartHandshake:    options.StartHandshake,
+		Egress:            overload.NewEgressLimiter(uint64(limitKbps)),
+		Cores:             options.Cores,
+		MaxPaddingShare:   settings.MaxPaddingShare,
+		OnOverload:        options.OnOverload,
+		FindBridgedClient: options.FindBridgedClient,
 	}
 	if !settings.DisableProviderGroups {
 		loopConfig.Providers = options.Providers

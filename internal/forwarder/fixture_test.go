@@ -53,9 +53,14 @@ func (f *testForwarder) ReportSuspicion(uint64) { f.isSuspected.Store(true) }
 
 func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKbps uint64) *testForwarder {
 	t.Helper()
+	return startConfiguredForwarder(t, incarnation, Options{LoopCount: loopCount, MediaAddress: loopback, PublicAddresses: []netip.Addr{loopback}}, limitKbps)
+}
+
+func startConfiguredForwarder(t *testing.T, incarnation uint64, options Options, limitKbps uint64) *testForwarder {
+	t.Helper()
 	certificate, err := dtls.GenerateCertificate()
 	require.NoError(t, err)
-	sockets, err := openMediaSockets(Options{LoopCount: loopCount, MediaAddress: loopback}, false)
+	sockets, err := openMediaSockets(options, false)
 	require.NoError(t, err)
 	datagrams, err := clusternet.New(loopback, nil, nil).ListenDatagrams(0)
 	require.NoError(t, err)
@@ -66,7 +71,7 @@ func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKb
 	cluster.Forwarder.EgressLimitMbps, cluster.Placement.FailoverReserve = float64(limitKbps)/1000, 0.1
 	core := NewCore(CoreOptions{
 		System: system.Real{}, Cluster: cluster, Lease: f, MediaSockets: sockets, SendRelayDatagram: datagrams.Send,
-		ClusterKey: []byte("cluster key"), PublicAddresses: []netip.Addr{loopback}, TCPPort: 443, Certificate: certificate,
+		ClusterKey: []byte("cluster key"), PublicAddresses: options.PublicAddresses, TCPPort: 443, Certificate: certificate,
 	})
 	f.registry = core.registry
 	f.registry.startIncarnation(incarnation)

@@ -113,6 +113,7 @@ func newForwarder(
 		Cores:             engine.ListPermittedCores(),
 		Providers:         providers,
 		OnOverload:        f.handleOverload,
+		FindBridgedClient: sockets.bridge.FindClient,
 	})
 	f.createMembership(sockets.control.Addr().String(), sockets.relay.GetAddress().String())
 	environment.SetReadinessCheck(f.registry.checkReachability)

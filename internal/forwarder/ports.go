@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"runtime"
 
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -70,6 +71,7 @@ func openMediaSockets(options Options, disableSegmentation bool) (sockets []udp.
 		}
 		socket, err := udp.Listen(udp.Options{
 			Address:             netip.AddrPortFrom(options.MediaAddress, port),
+			PacketInfo:          options.MediaAddress.IsUnspecified() && runtime.GOOS == "linux",
 			Timestamps:          true,
 			BufferBytes:         socketBufferBytes,
 			DisableSegmentation: disableSegmentation,

@@ -8,7 +8,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { getForwarderCandidate, joinMeeting, launchChromium, launchFirefox, waitForVideo } from '../test/support/browser.js';
 import { getConnectionCount, recordConnections, recordFrames, summarizeFrames, waitForOtherForwarder } from '../test/support/rehoming.js';
-import { createHomeNetwork, deploySite, FORWARDER_ADDRESSES, runShell } from '../test/support/site.js';
+import { createHomeNetwork, deploySite, runShell } from '../test/support/site.js';
 
 const { values: options } = parseArgs({
   options: {
@@ -20,22 +20,28 @@ const { values: options } = parseArgs({
 });
 const LAUNCHERS = { chromium: launchChromium, firefox: launchFirefox };
 
-const MEDIA_PORTS = '10000-10099';
-// Under NAT, each forwarder sees another source port. The firewall passes a forwarder's own TCP bridge.
-const PATH_RULES = {
-  udp: '',
-  nat: `add chain ip path translation { type nat hook postrouting priority 100; }
-    add rule ip path translation udp dport ${MEDIA_PORTS} masquerade fully-random`,
-  tcp: `add chain ip path firewall { type filter hook input priority 0; }
-    add rule ip path firewall ip saddr != { ${FORWARDER_ADDRESSES.join(', ')} } udp dport ${MEDIA_PORTS} drop`,
-};
+// Each forwarder then sees another source port of a client.
+const NAT_RULES = `add table ip nat
+  add chain ip nat postrouting { type nat hook postrouting priority 100; }
+  add rule ip nat postrouting udp dport 10000-10099 masquerade fully-random`;
+
+async function preparePage(page) {
+  await recordConnections(page);
+  if (options.path !== 'tcp') return;
+  await page.evaluateOnNewDocument(() => {
+    const { setRemoteDescription } = RTCPeerConnection.prototype;
+    RTCPeerConnection.prototype.setRemoteDescription = function ({ type, sdp }) {
+      return setRemoteDescription.call(this, { type, sdp: sdp.replaceAll(/^a=candidate:\S+ 1 udp .*\r\n/gm, '') });
+    };
+  });
+}
 
 test('re-homing', async (context) => {
   const homePrefix = await createHomeNetwork(context);
   // Firefox runs in the site's namespace.
-  for (const prefix of [homePrefix, []]) runShell(`nft 'add table ip path; ${PATH_RULES[options.path]}'`, prefix);
+  if (options.path === 'nat') for (const prefix of [homePrefix, []]) runShell(`nft '${NAT_RULES}'`, prefix);
   const site = await deploySite(context, { nodeLease: '400ms' });
-  const join = async (browser, claims) => joinMeeting(await LAUNCHERS[browser](context, homePrefix), site.createLink(claims), recordConnections);
+  const join = async (browser, claims) => joinMeeting(await LAUNCHERS[browser](context, homePrefix), site.createLink(claims), preparePage);
   const teacher = await join(options.teacher, { id: 'teacher', role: 'teacher' });
   const viewers = await Promise.all(Object.keys(LAUNCHERS).map(async (id) => ({ id, page: await join(id, { id, role: 'viewer' }), results: [] })));
   await sleep(5000);

@@ -81,7 +81,7 @@ func (s *session) noteAddressChange() {
 	s.nextAllocationTime = 0
 	s.leaveProviderGroup()
 	if providers := s.loop.config.Providers; providers != nil {
-		s.loop.providerGroups.tracker.Join(&s.bandwidth.member, providers.FindKey(s.address.Addr()), uint64(s.meeting.state.Key), s.loop.config.System.Uint64())
+		s.loop.providerGroups.tracker.Join(&s.bandwidth.member, providers.FindKey(s.findClientAddress()), uint64(s.meeting.state.Key), s.loop.config.System.Uint64())
 	}
 }
 

@@ -93,6 +93,8 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	}
 	buffer := l.reserveMessage(maxSTUNResponseBytes)
 	l.commitMessage(l.stunCodec.AppendResponse(buffer, request.TransactionID, origin, s.config.Credentials.Password), origin, 0, 1)
+	// A client checks each of the forwarder's addresses, and accepts a response only from the one that it asked.
+	l.batch.messages[len(l.batch.messages)-1].Local = l.arrivalAddress
 
 	s.registerAddress(origin)
 	isDelayed := origin == s.connection.previousAddress && l.now-s.connection.addressChangeTime < addressHoldTime
@@ -148,11 +150,15 @@ func (s *session) registerAddress(address netip.AddrPort) {
 func (s *session) unregisterAddress(address netip.AddrPort) {
 	if s.loop.sessionsByAddress[address] == s {
 		delete(s.loop.sessionsByAddress, address)
+		delete(s.loop.localAddresses, address)
 	}
 }
 
 // selectAddress makes address the destination of everything that the session sends.
 func (s *session) selectAddress(address netip.AddrPort) {
+	if s.loop.arrivalAddress.IsValid() {
+		s.loop.localAddresses[address] = s.loop.arrivalAddress
+	}
 	if address == s.address {
 		return
 	}
@@ -160,6 +166,16 @@ func (s *session) selectAddress(address netip.AddrPort) {
 	s.connection.previousAddress, s.connection.addressChangeTime = s.address, s.loop.now
 	s.address = address
 	s.noteAddressChange()
+}
+
+// findClientAddress returns the address from which the client reaches the forwarder, also through the ICE-TCP bridge.
+func (s *session) findClientAddress() netip.Addr {
+	if findBridged := s.loop.config.FindBridgedClient; findBridged != nil {
+		if address, isBridged := findBridged(s.address); isBridged {
+			return address
+		}
+	}
+	return s.address.Addr()
 }
 
 func (s *session) releaseConnection() {

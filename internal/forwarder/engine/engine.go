@@ -58,6 +58,8 @@ type Config struct {
 	Cores []int
 	// Providers coordinates the viewers of one provider network. With nil, each viewer backs off on its own.
 	Providers ProviderExchange
+	// FindBridgedClient, unless nil, is icetcp.Bridge.FindClient.
+	FindBridgedClient func(origin netip.AddrPort) (netip.Addr, bool)
 	// OnOverload, unless nil, is called when a loop's statistics ask for relief. It must not block.
 	OnOverload func()
 }

@@ -49,7 +49,11 @@ type Loop struct {
 	meetings           map[relay.MeetingKey]*meeting
 	sessionsByAddress  map[netip.AddrPort]*session
 	sessionsByFragment map[string]*session
-	wheel              serviceQueue
+	// On a socket with a wildcard address, arrivalAddress is the destination of the datagram that is being handled,
+	// and localAddresses has the source address for each client. The kernel would choose the route's instead.
+	arrivalAddress netip.Addr
+	localAddresses map[netip.AddrPort]netip.Addr
+	wheel          serviceQueue
 	// updatedSources have new packets of which their subscribers have not been told.
 	updatedSources []*source
 	// polledStreams have repair or keyframe requests to send, from nextPollTime on.
@@ -97,6 +101,7 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 		now:                now,
 		meetings:           map[relay.MeetingKey]*meeting{},
 		sessionsByAddress:  map[netip.AddrPort]*session{},
+		localAddresses:     map[netip.AddrPort]netip.Addr{},
 		sessionsByFragment: map[string]*session{},
 		ended:              make(chan struct{}),
 		governor:           overload.NewGovernor(now),
@@ -158,6 +163,7 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		receivedCount += l.drainInbox()
 		l.prefetchReceivers(messages)
 		for index := range messages {
+			l.arrivalAddress = messages[index].Local
 			l.handleDatagram(messages[index].Payload, messages[index].Remote, l.now-messages[index].Age)
 		}
 		receivedCount += len(messages)

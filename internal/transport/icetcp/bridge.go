@@ -53,6 +53,9 @@ type Bridge struct {
 	listener      *net.TCPListener
 	loopAddresses []netip.AddrPort
 
+	// clients maps the netip.AddrPort of each local UDP socket to its client's netip.Addr.
+	clients sync.Map
+
 	connectionCount, rejectedCount atomic.Int64
 }
 
@@ -74,6 +77,13 @@ func (b *Bridge) GetAddress() netip.AddrPort {
 // GetCounts returns the open connections, and those refused for their number or their first frame.
 func (b *Bridge) GetCounts() (connectionCount, rejectedCount int64) {
 	return b.connectionCount.Load(), b.rejectedCount.Load()
+}
+
+// FindClient returns the address of the client whose datagrams reach a loop from origin, if the bridge carries them.
+func (b *Bridge) FindClient(origin netip.AddrPort) (address netip.Addr, isBridged bool) {
+	stored, _ := b.clients.Load(origin)
+	address, isBridged = stored.(netip.Addr)
+	return address, isBridged
 }
 
 // Run serves until ctx ends, then closes the listener and all connections.
@@ -125,6 +135,11 @@ func (b *Bridge) serveConnection(client *net.TCPConn) error {
 	var downlink sync.WaitGroup
 	defer downlink.Wait()
 	defer loop.Close()
+	origin, _ := loop.LocalAddr().(*net.UDPAddr)
+	remote, _ := client.RemoteAddr().(*net.TCPAddr)
+	key := netip.AddrPortFrom(origin.AddrPort().Addr().Unmap(), origin.AddrPort().Port())
+	b.clients.Store(key, remote.AddrPort().Addr().Unmap())
+	defer b.clients.Delete(key)
 	defer client.Close()
 	downlink.Go(func() {
 		defer client.Close()

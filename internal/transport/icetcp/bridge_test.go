@@ -72,6 +72,20 @@ func (f *fixture) connectClient() (net.Conn, netip.AddrPort) {
 	return connection, origin
 }
 
+func TestFindClientWhileItsConnectionIsOpen(t *testing.T) {
+	f := startBridge(t)
+	connection, origin := f.connectClient()
+	address, isBridged := f.bridge.FindClient(origin)
+	require.True(t, isBridged)
+	require.Equal(t, connection.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), address)
+
+	require.NoError(t, connection.Close())
+	require.Eventually(t, func() bool {
+		_, isBridged := f.bridge.FindClient(origin)
+		return !isBridged
+	}, time.Minute, time.Millisecond)
+}
+
 // One of 30 receivers stops reading. 24 MB are sent to it while the others get every datagram.
 func TestIsolateBlockedReceiver(t *testing.T) {
 	f := startBridge(t)
