@@ -733,6 +733,7 @@ type TransportParameters struct {
 	VideoSlotCount               uint32          `protobuf:"varint,9,opt,name=video_slot_count,json=videoSlotCount,proto3" json:"video_slot_count,omitempty"`
 	AudioSlotCount               uint32          `protobuf:"varint,10,opt,name=audio_slot_count,json=audioSlotCount,proto3" json:"audio_slot_count,omitempty"`
 	UplinkStreams                []*UplinkStream `protobuf:"bytes,11,rep,name=uplink_streams,json=uplinkStreams,proto3" json:"uplink_streams,omitempty"`
+	PlayoutDelayExtensionId      uint32          `protobuf:"varint,12,opt,name=playout_delay_extension_id,json=playoutDelayExtensionId,proto3" json:"playout_delay_extension_id,omitempty"`
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
@@ -844,6 +845,13 @@ func (x *TransportParameters) GetUplinkStreams() []*UplinkStream {
 	return nil
 }
 
+func (x *TransportParameters) GetPlayoutDelayExtensionId() uint32 {
+	if x != nil {
+		return x.PlayoutDelayExtensionId
+	}
+	return 0
+}
+
 // Association is what a successor needs to adopt a transport. It holds secrets: never log or store it.
 type Association struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -910,11 +918,13 @@ func (x *Association) GetParameters() *TransportParameters {
 type UplinkStream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signaling.SourceKind.
-	Kind          uint32 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	Ssrc          uint32 `protobuf:"varint,2,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
-	RtxSsrc       uint32 `protobuf:"varint,3,opt,name=rtx_ssrc,json=rtxSsrc,proto3" json:"rtx_ssrc,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind    uint32 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Ssrc    uint32 `protobuf:"varint,2,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
+	RtxSsrc uint32 `protobuf:"varint,3,opt,name=rtx_ssrc,json=rtxSsrc,proto3" json:"rtx_ssrc,omitempty"`
+	// With simulcast, this stream is the smallest encoding, and these are the others in ascending order.
+	UpperEncodings []*UplinkStream `protobuf:"bytes,4,rep,name=upper_encodings,json=upperEncodings,proto3" json:"upper_encodings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UplinkStream) Reset() {
@@ -966,6 +976,13 @@ func (x *UplinkStream) GetRtxSsrc() uint32 {
 		return x.RtxSsrc
 	}
 	return 0
+}
+
+func (x *UplinkStream) GetUpperEncodings() []*UplinkStream {
+	if x != nil {
+		return x.UpperEncodings
+	}
+	return nil
 }
 
 // Subscribe replaces a viewer's tiles.
@@ -2087,7 +2104,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\fis_successor\x18\b \x01(\bR\visSuccessor\x12\x17\n" +
 	"\ais_held\x18\x16 \x01(\bR\x06isHeld\x12!\n" +
 	"\fis_adoptable\x18\x14 \x01(\bR\visAdoptable\x12:\n" +
-	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadoptedJ\x04\b\x06\x10\a\"\xcd\x04\n" +
+	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadoptedJ\x04\b\x06\x10\a\"\x8a\x05\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -2100,17 +2117,19 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x10video_slot_count\x18\t \x01(\rR\x0evideoSlotCount\x12(\n" +
 	"\x10audio_slot_count\x18\n" +
 	" \x01(\rR\x0eaudioSlotCount\x12H\n" +
-	"\x0euplink_streams\x18\v \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\ruplinkStreams\"\x9f\x01\n" +
+	"\x0euplink_streams\x18\v \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\ruplinkStreams\x12;\n" +
+	"\x1aplayout_delay_extension_id\x18\f \x01(\rR\x17playoutDelayExtensionId\"\x9f\x01\n" +
 	"\vAssociation\x12\x17\n" +
 	"\x04keys\x18\x01 \x01(\fB\x03\x80\x01\x01R\x04keys\x12-\n" +
 	"\x12transport_sequence\x18\x02 \x01(\rR\x11transportSequence\x12H\n" +
 	"\n" +
 	"parameters\x18\x03 \x01(\v2(.galemeet.cluster.v1.TransportParametersR\n" +
-	"parameters\"Q\n" +
+	"parameters\"\x9d\x01\n" +
 	"\fUplinkStream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x03 \x01(\rR\artxSsrc\"\x83\x01\n" +
+	"\brtx_ssrc\x18\x03 \x01(\rR\artxSsrc\x12J\n" +
+	"\x0fupper_encodings\x18\x04 \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\x0eupperEncodings\"\x83\x01\n" +
 	"\tSubscribe\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12/\n" +
 	"\x05tiles\x18\x02 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tilesJ\x04\b\x03\x10\x04\"T\n" +
@@ -2254,37 +2273,38 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	9,  // 18: galemeet.cluster.v1.Admit.adopted:type_name -> galemeet.cluster.v1.Association
 	10, // 19: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
 	8,  // 20: galemeet.cluster.v1.Association.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	3,  // 21: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 22: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 23: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 24: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	16, // 25: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	3,  // 26: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	16, // 27: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	29, // 28: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
-	19, // 29: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
-	20, // 30: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
-	22, // 31: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
-	23, // 32: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	25, // 33: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	26, // 34: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	14, // 35: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
-	24, // 36: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
-	3,  // 37: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	21, // 38: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 39: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 40: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 41: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 42: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 43: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 44: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 45: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 46: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	46, // [46:47] is the sub-list for method output_type
-	45, // [45:46] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	10, // 21: galemeet.cluster.v1.UplinkStream.upper_encodings:type_name -> galemeet.cluster.v1.UplinkStream
+	3,  // 22: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 23: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 24: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 25: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 26: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	3,  // 27: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 28: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	29, // 29: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	19, // 30: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
+	20, // 31: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
+	22, // 32: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
+	23, // 33: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
+	25, // 34: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	26, // 35: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	14, // 36: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
+	24, // 37: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
+	3,  // 38: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	21, // 39: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 40: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 41: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 42: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 43: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 44: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 45: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 46: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 47: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	47, // [47:48] is the sub-list for method output_type
+	46, // [46:47] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }

@@ -47,7 +47,7 @@ func validateParameters(p *clusterpb.TransportParameters) error {
 		return fmt.Errorf("remote_fingerprint has %d bytes; expected %d", len(p.RemoteFingerprint), sha256.Size)
 	case max(p.Vp9PayloadType, p.RtxPayloadType, p.OpusPayloadType) > maxPayloadType:
 		return fmt.Errorf("a payload type exceeds %d", maxPayloadType)
-	case max(p.TransportSequenceExtensionId, p.AudioLevelExtensionId, p.SourcePositionExtensionId) > maxExtensionID:
+	case max(p.TransportSequenceExtensionId, p.AudioLevelExtensionId, p.SourcePositionExtensionId, p.PlayoutDelayExtensionId) > maxExtensionID:
 		return fmt.Errorf("a header extension ID exceeds %d", maxExtensionID)
 	case p.VideoSlotCount > signaling.MaxVideoSlotCount || p.AudioSlotCount > signaling.MaxAudioSlotCount:
 		return fmt.Errorf("the transport has %d video and %d audio slots; expected at most %d and %d",

@@ -2,40 +2,29 @@
 /** @import { SourceKind } from './sources.js' */
 
 import { createPendingCandidate, replaceForwarder, replaceSSRCs } from './adoption.js';
+import { CameraEncoder, createCameraEncodings } from './camera.js';
 import { SOURCE_KINDS } from './sources.js';
 import { startLipSync } from './synchronization.js';
 
 /** Firefox has its own ICE agent. It accepts a successor's credentials only in answer to an ICE restart. */
 const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
 const AUDIO_SLOT_COUNT = 3;
-const CUMULATIVE_LAYER_BITRATES = [150_000, 500_000, 1_200_000];
-const LAYER_COUNT = CUMULATIVE_LAYER_BITRATES.length;
+/** While the uplink's estimate is below the camera's needs, it is probed at this interval. */
+const UPLINK_PROBE_INTERVAL_MS = 2000;
 
 /**
- * A lower maxBitrate alone saves nothing: Chromium pads up to the rate of its configured layers.
- * @param {number} layerCount
- */
-function getCameraEncoding(layerCount) {
-  return {
-    scalabilityMode: `L${layerCount}T1`,
-    scaleResolutionDownBy: 2 ** (LAYER_COUNT - layerCount),
-    maxBitrate: CUMULATIVE_LAYER_BITRATES[layerCount - 1],
-  };
-}
-
-/**
- * A browser that does not know scalabilityMode ignores it and sends one layer.
+ * Firefox has no SVC. Other browsers name the streams of simulcast only by RID, which a forwarder does not read.
  * A screen has one layer, because text is unreadable at a lower resolution.
- * @type {Record<SourceKind, RTCRtpEncodingParameters & {scalabilityMode?: string}>}
+ * @type {Record<SourceKind, RTCRtpEncodingParameters[]>}
  */
 const ENCODINGS = {
-  microphone: { maxBitrate: 32_000 },
-  camera: getCameraEncoding(LAYER_COUNT),
-  screen: { maxBitrate: 500_000, maxFramerate: 10 },
+  microphone: [{ maxBitrate: 32_000 }],
+  camera: createCameraEncodings(false),
+  screen: [{ maxBitrate: 500_000, maxFramerate: 10 }],
 };
 
 /** The gateway ignores these lines. They are half of an offer, which a slow uplink must carry before the join. */
-const UNUSED_SDP_LINE = /^a=(extmap:\S+ (?!.*(transport-wide-cc|ssrc-audio-level))|rtcp:|rtcp-xr:|ice-options:|rtcp-fb:\S+ (goog-remb|ccm fir)).*\r\n/gm;
+const UNUSED_SDP_LINE = /^a=(extmap:\S+ (?!.*(transport-wide-cc|ssrc-audio-level|playout-delay))|rtcp:|rtcp-xr:|ice-options:|rtcp-fb:\S+ (goog-remb|ccm fir)).*\r\n/gm;
 
 /** One RTCPeerConnection with fixed slots. It has one offer and answer, and continues under a new ID with each adoption. */
 export class Transport {
@@ -51,7 +40,8 @@ export class Transport {
   #audioReceivers;
   #videoReceivers;
   #stopLipSync;
-  #layerUpdate = Promise.resolve();
+  #camera;
+  #uplinkProbeTimer;
   /** The answer that the peer connection has, or gets when #negotiation ends. */
   #answerSDP = '';
   #appliedAnswerSDP = '';
@@ -61,8 +51,11 @@ export class Transport {
   constructor(videoSlotCount) {
     for (const kind of SOURCE_KINDS) {
       const mediaKind = kind === 'microphone' ? 'audio' : 'video';
-      this.#senders.set(kind, this.#addTransceiver(mediaKind, { direction: 'sendonly', sendEncodings: [ENCODINGS[kind]] }).sender);
+      this.#senders.set(kind, this.#addTransceiver(mediaKind, { direction: 'sendonly', sendEncodings: ENCODINGS[kind] }).sender);
     }
+    this.#camera = new CameraEncoder(/** @type {RTCRtpSender} */ (this.#senders.get('camera')));
+    // A probe that fails leaves the browser's own, slower recovery.
+    this.#uplinkProbeTimer = setInterval(() => this.#probeUplink().catch(() => {}), UPLINK_PROBE_INTERVAL_MS);
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
@@ -166,26 +159,30 @@ export class Transport {
    * @param {MediaStreamTrack | null} track
    */
   async setTrack(kind, track) {
-    if (this.peerConnection.signalingState !== 'closed') await this.#senders.get(kind)?.replaceTrack(track);
+    if (this.peerConnection.signalingState === 'closed') return;
+    await this.#senders.get(kind)?.replaceTrack(track);
+    if (kind === 'camera') await this.#camera.updateEncoding();
   }
 
-  /** @param {number} layerCount The base layer is sent even with zero, so that a new viewer does not wait for it. */
+  /** @param {number} layerCount */
   setCameraLayerCount(layerCount) {
-    const sender = this.#senders.get('camera');
-    // setParameters rejects parameters that were read before an earlier call completed.
-    this.#layerUpdate = this.#layerUpdate
-      .then(async () => {
-        if (!sender || this.peerConnection.signalingState === 'closed') return;
-        const parameters = sender.getParameters();
-        // Otherwise Chromium shrinks all layers at a low rate, and growing them again takes 7 s.
-        parameters.degradationPreference = 'maintain-resolution';
-        const [encoding] = parameters.encodings;
-        // A single layer at the top rate would be paused for every viewer with a narrow link.
-        const maxLayerCount = 'scalabilityMode' in encoding ? LAYER_COUNT : LAYER_COUNT - 1;
-        Object.assign(encoding, getCameraEncoding(Math.min(Math.max(layerCount, 1), maxLayerCount)));
-        await sender.setParameters(parameters);
-      })
-      .catch(reportError);
+    this.#camera.setDemand(layerCount);
+  }
+
+  /**
+   * Chromium raises a low estimate by 8% per second, and probes only when its maximum rate is raised.
+   * That maximum is the answer's, and is above anything that the client sends.
+   */
+  async #probeUplink() {
+    if (IS_FIREFOX || !this.isConnected() || this.isFenced) return;
+    const requiredBitrate = this.#camera.getRequiredBitrate();
+    if (requiredBitrate === 0) return;
+    const report = await this.#senders.get('camera')?.getStats();
+    let isLimited = false;
+    report?.forEach((entry) => (isLimited ||= entry.availableOutgoingBitrate < requiredBitrate));
+    if (!isLimited) return;
+    const raiseMaximum = (/** @type {string} */ _, /** @type {string} */ lines, kbps = '10000') => `${lines}b=AS:${Number(kbps) + 1}\r\n`;
+    await this.#renegotiate(this.#answerSDP.replace(/(^m=video .*\r\nc=.*\r\n)(?:b=AS:(\d+)\r\n)?/m, raiseMaximum));
   }
 
   getAudioTracks() {
@@ -205,6 +202,7 @@ export class Transport {
 
   close() {
     this.#stopLipSync();
+    clearInterval(this.#uplinkProbeTimer);
     this.peerConnection.close();
   }
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/burst"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
@@ -172,6 +173,8 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 		header.PayloadType, header.AudioLevel = s.opusPayloadType, output.Packet.AudioLevel
 	} else {
 		vp9.OffsetIndexes(body, output.PictureIDOffset, output.TemporalBaseOffset)
+		// A browser takes the transfer time of a screen's large pictures for jitter, and would delay all by seconds.
+		header.PlaysImmediately = signaling.SourceID(output.SourceID).GetKind() == signaling.SourceScreen
 	}
 	b.sealRTP(datagram, &header, packetIndex, slot, size.Short)
 	return message
@@ -189,7 +192,7 @@ func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packet
 	s := b.session
 	ids := s.extensionIDs
 	if isAudio {
-		header.TransportSequence = slot.recordAudioPacket(b.now, packetIndex, len(datagram))
+		ids.PlayoutDelay, header.TransportSequence = 0, slot.recordAudioPacket(b.now, packetIndex, len(datagram))
 	} else {
 		ids.AudioLevel, header.TransportSequence = 0, s.bandwidth.controller.RecordSentPacket(b.now, len(datagram)+ipOverheadBytes)
 	}

@@ -169,7 +169,7 @@ func (s *stream) replayKeyframe(peer Peer, start *packetlog.Packet, topLayer uin
 		topLayer = 0
 	}
 	for sequence := start.Sequence; sequence < s.log.GetNextSequence(); sequence++ {
-		if entry := s.log.FindPacket(sequence); entry.Layer <= topLayer && len(entry.Payload) > 0 {
+		if entry := s.log.FindPacket(sequence); entry.Layer <= topLayer && len(entry.Payload) > 0 || entry.IsIndependent {
 			s.sendEntry(peer, entry, topLayer)
 		}
 	}
@@ -190,10 +190,11 @@ func (s *stream) handleRepair(peer Peer, sequences []uint32) {
 }
 
 // relayPacket passes a new entry on at once, even out of order, so that a loss
-// in one layer does not delay the viewers of the lower layers downstream.
+// in one layer does not delay the viewers of the lower layers downstream. Independent layers
+// have no order from which downstream could tell a filtered packet from a lost one, so each is announced.
 func (s *stream) relayPacket(entry *packetlog.Packet) {
 	for _, link := range s.links {
-		if entry.Layer < link.layerCount || entry.Layer == packetlog.PaddingLayer {
+		if entry.Layer < link.layerCount || entry.Layer == packetlog.PaddingLayer || entry.IsIndependent {
 			s.sendEntry(link.peer, entry, link.layerCount-1)
 		}
 	}

@@ -77,6 +77,7 @@ func (m *meeting) addSession(config SessionConfig) {
 		extensionIDs: rtpheader.ExtensionIDs{
 			TransportSequence: uint8(parameters.TransportSequenceExtensionId),
 			Position:          uint8(parameters.SourcePositionExtensionId),
+			PlayoutDelay:      uint8(parameters.PlayoutDelayExtensionId),
 			AudioLevel:        uint8(parameters.AudioLevelExtensionId),
 		},
 		vp9PayloadType:  uint8(parameters.Vp9PayloadType),

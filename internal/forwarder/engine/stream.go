@@ -156,7 +156,7 @@ func computeCompletedLayers(entry *packetlog.Packet, isInOrder bool) uint8 {
 	switch {
 	case !isInOrder:
 		return allLayers
-	case entry.Marker:
+	case entry.Marker && !entry.IsIndependent:
 		return allLayers << entry.Layer
 	case entry.EndOfFrame:
 		return 1 << entry.Layer
@@ -167,6 +167,11 @@ func computeCompletedLayers(entry *packetlog.Packet, isInOrder bool) uint8 {
 func (s *stream) measureRates() allocation.Rates {
 	now := s.getLoop().now
 	rates := s.meter.GetRates(now)
+	if kbps := &rates.CumulativeKbps; s.log.IsIndependent() {
+		// A viewer gets only one of the layers.
+		middleKbps := max(kbps[1]-kbps[0], kbps[0])
+		kbps[1], kbps[2] = middleKbps, max(kbps[2]-kbps[1], middleKbps)
+	}
 	if start := s.log.FindKeyframe(); start != nil && start.ActiveLayerCount > 0 && now-start.ArrivalTime < announcementLifetime {
 		rates.TopLayer = int8(min(start.ActiveLayerCount-1, start.CarriedLayer))
 	}
@@ -195,13 +200,15 @@ func (l *Loop) pollStreams() {
 	l.nextPollTime = l.now + streamPollInterval
 	remaining := l.polledStreams[:0]
 	for _, stream := range l.polledStreams {
+		var hasPendingRepairs bool
 		if stream.uplink != nil {
-			stream.uplink.sendRequests()
+			hasPendingRepairs = stream.uplink.sendRequests()
 		} else {
 			stream.sendUpstreamRequests()
+			hasPendingRepairs = stream.log.HasPendingRepairs()
 		}
 		stream.pollReorderDeadline()
-		stream.isPolled = stream.log.HasPendingRepairs() || stream.reorderDeadline != 0 || stream.isAwaitingAnswer() ||
+		stream.isPolled = hasPendingRepairs || stream.reorderDeadline != 0 || stream.isAwaitingAnswer() ||
 			stream.keyframes.GetPendingPriority(l.now) != keyframe.PriorityNone
 		if stream.isPolled {
 			remaining = append(remaining, stream)

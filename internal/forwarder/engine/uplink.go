@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/media/simulcast"
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
 	"github.com/galewood-learning/galemeet/internal/media/vp9"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
@@ -33,7 +34,9 @@ const (
 
 // publishing is the receiving side of a session.
 type publishing struct {
-	uplinks []*uplink
+	// uplinks has one entry for each of sourceCount sources, then the upper encodings of simulcast.
+	uplinks     []*uplink
+	sourceCount int
 	// feedbackTime is when RTCP for the publisher is due, or zero if there is none.
 	feedbackTime time.Duration
 	// probeWindow serves SSRC 0, on which Chromium probes before it sends media.
@@ -44,13 +47,16 @@ type publishing struct {
 	recorder       twcc.Recorder
 }
 
-// uplink is one source as its publisher sends it.
+// uplink is one source, or one of its simulcast encodings, as its publisher sends it.
 type uplink struct {
 	session                *session
 	stream                 *stream
 	ssrc, rtxSSRC          uint32
 	mediaWindow, rtxWindow srtp.ReplayWindow
-	reportedLayerCount     int
+	// merger is nil without simulcast. With it, the uplink carries one layer.
+	merger             *simulcast.Merger
+	layer              int
+	reportedLayerCount int
 
 	// These go into the session's next RTCP packet.
 	lostSequences              []uint32
@@ -66,7 +72,7 @@ func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
 	if len(streams) == 0 {
 		return
 	}
-	s.publishing = &publishing{}
+	s.publishing = &publishing{sourceCount: len(streams)}
 	s.publishing.uplinks = s.publishing.uplinkPointers[:0]
 	for index, description := range streams {
 		sourceID := signaling.MakeSourceID(s.config.Key.MemberIndex, signaling.SourceKind(description.Kind))
@@ -78,13 +84,19 @@ func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
 		s.publishing.uplinks = append(s.publishing.uplinks, stream.uplink)
 		stream.updateForwarding()
 	}
+	for index, description := range streams {
+		if len(description.UpperEncodings) > 0 {
+			s.publishing.addUpperEncodings(s.publishing.uplinks[index], description.UpperEncodings)
+		}
+	}
 }
 
+// getUplinks returns one uplink for each source.
 func (s *session) getUplinks() []*uplink {
 	if s.publishing == nil {
 		return nil
 	}
-	return s.publishing.uplinks
+	return s.publishing.uplinks[:s.publishing.sourceCount]
 }
 
 // findUplink returns the replay window of ssrc and its uplink. Both are nil for an unknown SSRC, and the uplink for probes.
@@ -144,7 +156,7 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 	packet := packetlog.Packet{
 		Payload:      payload,
 		ArrivalTime:  arrivalTime,
-		Sequence:     u.stream.log.ExtendSequence(sequence),
+		Sequence:     u.getLog().ExtendSequence(sequence),
 		Timestamp:    header.Timestamp,
 		Marker:       header.Marker,
 		CarriedLayer: packetlog.TopLayer,
@@ -161,6 +173,8 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 	}
 	if u.stream.source.audio {
 		u.observeAudio(&packet)
+	} else if u.merger != nil {
+		return u.mergePacket(&packet)
 	}
 	return u.stream.ingestPacket(&packet)
 }
@@ -169,6 +183,9 @@ func (u *uplink) handleSenderReport(mapping rtcppacket.ClockMapping) {
 	now := u.session.loop.now
 	u.senderReport, u.senderReportTime, u.needsReport = mapping, now, true
 	mapping.Timestamp += u.audio.timestampOffset
+	if u.merger != nil {
+		mapping.Timestamp += u.merger.GetTimestampOffset()
+	}
 	u.stream.clockMapping = mapping
 	u.session.scheduleFeedback(now + twcc.FeedbackInterval)
 }
@@ -181,16 +198,22 @@ func (s *session) scheduleFeedback(feedbackTime time.Duration) {
 	}
 }
 
-// sendRequests sends the stream's due repair and keyframe requests to the publisher.
-func (u *uplink) sendRequests() {
-	now := u.session.loop.now
-	u.lostSequences = u.stream.log.AppendRepairRequests(u.lostSequences, now)
-	u.lostSequences = u.lostSequences[:min(len(u.lostSequences), maxNACKCount)]
+// sendRequests sends the stream's due repair and keyframe requests to the publisher, and reports whether repairs remain.
+func (u *uplink) sendRequests() (hasPendingRepairs bool) {
+	now, log := u.session.loop.now, u.stream.log
 	// A publisher starts with a keyframe unasked.
-	if !u.stream.log.IsEmpty() && u.stream.log.AllowsKeyframeRequest(now) && u.stream.keyframes.PollRequest(now) {
+	if !u.getLog().IsEmpty() && log.AllowsKeyframeRequest(now) && u.stream.keyframes.PollRequest(now) {
 		u.needsKeyframe = true
 	}
-	if (u.needsKeyframe || len(u.lostSequences) > 0) && u.session.isConnected() {
+	hasRequests := u.needsKeyframe
+	for _, encoding := range u.session.publishing.uplinks {
+		if encoding.stream == u.stream {
+			lost := encoding.getLog().AppendRepairRequests(encoding.lostSequences, now)
+			encoding.lostSequences = lost[:min(len(lost), maxNACKCount)]
+			hasRequests, hasPendingRepairs = hasRequests || len(lost) > 0, hasPendingRepairs || encoding.getLog().HasPendingRepairs()
+		}
+	}
+	if hasRequests && u.session.isConnected() {
 		// Every viewer of the source waits for this, so it does not queue behind their services.
 		u.session.publishing.feedbackTime = now
 		builder := &u.session.loop.builder
@@ -198,6 +221,7 @@ func (u *uplink) sendRequests() {
 		builder.addRTCP()
 		builder.sendBurst()
 	}
+	return hasPendingRepairs
 }
 
 // appendFeedback appends everything that is pending for the publisher.
@@ -206,6 +230,10 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 	compound = p.recorder.AppendFeedback(compound, forwarderSSRC, p.uplinks[0].ssrc)
 	if p.recorder.HasPending() {
 		p.feedbackTime = loop.now + tickDuration
+	}
+	for _, upper := range p.uplinks[p.sourceCount:] {
+		// The layers of simulcast change together, at keyframes of all encodings.
+		upper.needsKeyframe = upper.stream.uplink.needsKeyframe
 	}
 	for _, u := range p.uplinks {
 		if len(u.lostSequences) > 0 {
@@ -221,7 +249,7 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 		}
 		if u.needsReport {
 			compound = rtcppacket.AppendReceiverReport(compound, forwarderSSRC, u.ssrc, u.audio.fractionLost,
-				u.stream.log.GetNextSequence()-1, u.senderReport.NTPTime, loop.now-u.senderReportTime)
+				u.getLog().GetNextSequence()-1, u.senderReport.NTPTime, loop.now-u.senderReportTime)
 		}
 		u.lostSequences, u.needsKeyframe, u.needsReport = u.lostSequences[:0], false, false
 	}

@@ -40,6 +40,12 @@ const (
 	statusBytes    = 12
 )
 
+// The flags of a KindMedia message.
+const (
+	markerFlag = 1 << iota
+	independentFlag
+)
+
 // ErrMalformed means that a message is truncated or has a field out of range.
 var ErrMalformed = errors.New("relay: message is truncated or has a field out of range")
 
@@ -88,13 +94,16 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 	buffer = order.AppendUint16(order.AppendUint32(buffer, m.Stream.SourceID), m.Stream.Generation)
 	switch m.Kind {
 	case KindMedia:
-		packet, marker := &m.Packet, byte(0)
+		packet, flags := &m.Packet, byte(0)
 		if packet.Marker {
-			marker = 1
+			flags |= markerFlag
+		}
+		if packet.IsIndependent {
+			flags |= independentFlag
 		}
 		buffer = order.AppendUint32(order.AppendUint32(buffer, packet.Sequence), packet.Timestamp)
 		buffer = order.AppendUint16(buffer, uint16(min(max(now-packet.ArrivalTime, 0), time.Minute).Milliseconds()))
-		buffer = append(append(buffer, packet.Layer, packet.CarriedLayer, packet.AudioLevel, marker), packet.Payload...)
+		buffer = append(append(buffer, packet.Layer, packet.CarriedLayer, packet.AudioLevel, flags), packet.Payload...)
 	case KindSubscribe:
 		buffer = append(buffer, m.Subscription.LayerCount, byte(m.Subscription.KeyframePriority))
 		buffer = order.AppendUint32(buffer, m.Subscription.KeyframeEnd)
@@ -123,14 +132,15 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 	switch {
 	case m.Kind == KindMedia && len(body) >= mediaBytes:
 		m.Packet = packetlog.Packet{
-			Sequence:     order.Uint32(body),
-			Timestamp:    order.Uint32(body[4:]),
-			ArrivalTime:  now - time.Duration(order.Uint16(body[8:]))*time.Millisecond,
-			Layer:        body[10],
-			CarriedLayer: body[11],
-			AudioLevel:   body[12],
-			Marker:       body[13] != 0,
-			Payload:      body[mediaBytes:],
+			Sequence:      order.Uint32(body),
+			Timestamp:     order.Uint32(body[4:]),
+			ArrivalTime:   now - time.Duration(order.Uint16(body[8:]))*time.Millisecond,
+			Layer:         body[10],
+			CarriedLayer:  body[11],
+			AudioLevel:    body[12],
+			Marker:        body[13]&markerFlag != 0,
+			IsIndependent: body[13]&independentFlag != 0,
+			Payload:       body[mediaBytes:],
 		}
 	case m.Kind == KindSubscribe && len(body) >= subscribeBytes &&
 		body[0] <= packetlog.LayerCount && keyframe.Priority(body[1]) <= keyframe.PriorityUrgent:

@@ -73,10 +73,13 @@ func (s *section) writeAnswer(answer *strings.Builder) {
 	writeExtension(answer, s.sourcePositionID, signaling.SourcePositionExtensionURI)
 	if s.direction == directionSend {
 		writeExtension(answer, s.audioLevelID, audioLevelURI)
+	} else {
+		writeExtension(answer, s.playoutDelayID, playoutDelayURI)
 	}
 	s.writeCodecs(answer)
 	if s.direction == directionSend {
 		answer.WriteString("a=recvonly\r\n")
+		s.writeSimulcast(answer)
 	} else {
 		s.writeSlot(answer)
 	}
@@ -105,6 +108,15 @@ func (s *section) writeCodecs(answer *strings.Builder) {
 	}
 	if s.rtxPayloadType != 0 {
 		fmt.Fprintf(answer, "a=rtpmap:%[1]d rtx/90000\r\na=fmtp:%[1]d apt=%[2]d\r\n", s.rtxPayloadType, s.payloadType)
+	}
+}
+
+func (s *section) writeSimulcast(answer *strings.Builder) {
+	for _, rid := range s.rids {
+		fmt.Fprintf(answer, "a=rid:%s recv\r\n", strings.TrimPrefix(rid, "~"))
+	}
+	if len(s.rids) > 0 {
+		fmt.Fprintf(answer, "a=simulcast:recv %s\r\n", strings.Join(s.rids, ";"))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 const (
 	transportSequenceURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	audioLevelURI        = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
+	playoutDelayURI      = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 
 	// maxSectionCount is every slot, a microphone, a camera and a screen.
 	maxSectionCount = signaling.MaxVideoSlotCount + signaling.MaxAudioSlotCount + 3
@@ -42,7 +43,12 @@ type section struct {
 	mid                                                 string
 	payloadType, rtxPayloadType                         uint32
 	transportSequenceID, audioLevelID, sourcePositionID uint32
-	ssrc, rtxSSRC                                       uint32
+	playoutDelayID                                      uint32
+	// ssrc is the first a=ssrc, and ssrcGroups has each FID group's media SSRC and RTX SSRC.
+	ssrc       uint32
+	ssrcGroups [][2]uint32
+	// rids lists the encodings of a=simulcast, smallest first. The FID groups have the same order.
+	rids []string
 	// slot is the index among the recvonly sections of the same kind.
 	slot int
 }
@@ -138,8 +144,12 @@ func (s *section) addAttribute(name, value string, codecs *codecTable) {
 			s.ssrc = parseNumber(first, 1<<32-1)
 		}
 	case "ssrc-group":
-		if primary, retransmission, _ := strings.Cut(remainder, " "); first == "FID" {
-			s.ssrc, s.rtxSSRC = parseNumber(primary, 1<<32-1), parseNumber(retransmission, 1<<32-1)
+		if primary, retransmission, _ := strings.Cut(remainder, " "); first == "FID" && len(s.ssrcGroups) <= signaling.LayerCount {
+			s.ssrcGroups = append(s.ssrcGroups, [2]uint32{parseNumber(primary, 1<<32-1), parseNumber(retransmission, 1<<32-1)})
+		}
+	case "simulcast":
+		if first == "send" {
+			s.rids = strings.SplitN(strings.Clone(remainder), ";", signaling.LayerCount+1)
 		}
 	}
 }
@@ -151,6 +161,8 @@ func (s *section) addExtension(idAndDirection, uriAndAttributes string) {
 		s.transportSequenceID = parseNumber(id, maxExtensionID)
 	case audioLevelURI:
 		s.audioLevelID = parseNumber(id, maxExtensionID)
+	case playoutDelayURI:
+		s.playoutDelayID = parseNumber(id, maxExtensionID)
 	case signaling.SourcePositionExtensionURI:
 		s.sourcePositionID = parseNumber(id, maxExtensionID)
 	}

@@ -38,8 +38,24 @@ func TestParseBrowserOffers(t *testing.T) {
 		require.Len(t, p.UplinkStreams, 3)
 		require.Equal(t, expected.cameraSSRCs, []uint32{p.UplinkStreams[1].Ssrc, p.UplinkStreams[1].RtxSsrc})
 		require.Equal(t, uint32(signaling.SourceScreen), p.UplinkStreams[2].Kind)
-		require.NotContains(t, []uint32{0, p.TransportSequenceExtensionId, p.AudioLevelExtensionId}, p.SourcePositionExtensionId)
+		require.Zero(t, p.SourcePositionExtensionId)
+		require.NotZero(t, p.PlayoutDelayExtensionId)
 	}
+}
+
+func TestAcceptSimulcastWithDeclaredSSRCs(t *testing.T) {
+	const baseGroup = "a=ssrc-group:FID 1273561935 2346543392"
+	addLines := func(lines string) string {
+		return strings.Replace(readOffer(t, "firefox-153"), baseGroup, baseGroup+"\r\n"+lines, 1)
+	}
+	offer, err := ParseOffer(addLines("a=ssrc-group:FID 11 12\r\na=simulcast:send low;~high"))
+	require.NoError(t, err)
+	camera := offer.Parameters.UplinkStreams[1]
+	require.Equal(t, []uint32{1273561935, 11, 12}, []uint32{camera.Ssrc, camera.UpperEncodings[0].Ssrc, camera.UpperEncodings[0].RtxSsrc})
+	require.Contains(t, offer.WriteAnswer(admitted), "a=rid:low recv\r\na=rid:high recv\r\na=simulcast:recv low;~high\r\n")
+
+	_, err = ParseOffer(addLines("a=simulcast:send low;high"))
+	require.ErrorContains(t, err, "a=ssrc-group:FID for each")
 }
 
 func TestAnswerMirrorsSectionsAndDeclaresSlots(t *testing.T) {

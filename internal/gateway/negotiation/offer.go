@@ -25,6 +25,8 @@ type Offer struct {
 	// Parameters is what the forwarder needs to know.
 	Parameters *clusterpb.TransportParameters
 	sections   []section
+	// ssrcs has those of the uplink streams.
+	ssrcs []uint32
 }
 
 // ParseOffer validates sdp. An error names the section and the attribute at fault.
@@ -73,6 +75,7 @@ func (o *Offer) addSection(index int, bundledMIDs []string) error {
 	err := errors.Join(
 		mergeValue("transport-wide sequence number extension ID", &parameters.TransportSequenceExtensionId, s.transportSequenceID),
 		mergeValue("audio level extension ID", &parameters.AudioLevelExtensionId, s.audioLevelID),
+		mergeValue("playout delay extension ID", &parameters.PlayoutDelayExtensionId, s.playoutDelayID),
 		mergeValue("source position extension ID", &parameters.SourcePositionExtensionId, s.sourcePositionID),
 	)
 	if s.isVideo {
@@ -113,17 +116,11 @@ func (o *Offer) addSlot(s *section) error {
 }
 
 func (o *Offer) addUplinkStream(s *section) error {
-	if s.ssrc == 0 || s.ssrc == s.rtxSSRC {
-		return errors.New("a sendonly section needs a=ssrc with a value other than 0 and its RTX SSRC")
-	}
 	kind := signaling.SourceMicrophone
 	if s.isVideo {
 		kind = signaling.SourceCamera
 	}
 	for _, stream := range o.Parameters.UplinkStreams {
-		if slices.Contains([]uint32{stream.Ssrc, stream.RtxSsrc}, s.ssrc) || (s.rtxSSRC != 0 && slices.Contains([]uint32{stream.Ssrc, stream.RtxSsrc}, s.rtxSSRC)) {
-			return errors.New("an earlier section has the same SSRC")
-		}
 		if signaling.SourceKind(stream.Kind) != kind {
 			continue
 		}
@@ -132,31 +129,67 @@ func (o *Offer) addUplinkStream(s *section) error {
 		}
 		kind = signaling.SourceScreen
 	}
-	o.Parameters.UplinkStreams = append(o.Parameters.UplinkStreams, &clusterpb.UplinkStream{Kind: uint32(kind), Ssrc: s.ssrc, RtxSsrc: s.rtxSSRC})
+	encodings, err := s.listEncodings(kind)
+	if err != nil {
+		return err
+	}
+	for _, encoding := range encodings {
+		if encoding.Ssrc == 0 || encoding.Ssrc == encoding.RtxSsrc {
+			return errors.New("a sendonly section needs a=ssrc with a value other than 0 and its RTX SSRC")
+		}
+		if slices.Contains(o.ssrcs, encoding.Ssrc) || encoding.RtxSsrc != 0 && slices.Contains(o.ssrcs, encoding.RtxSsrc) {
+			return errors.New("an earlier section has the same SSRC")
+		}
+		o.ssrcs = append(o.ssrcs, encoding.Ssrc, encoding.RtxSsrc)
+	}
+	encodings[0].UpperEncodings = encodings[1:]
+	o.Parameters.UplinkStreams = append(o.Parameters.UplinkStreams, encodings[0])
 	return nil
 }
 
-// completeParameters checks the shared values against each other. Every downlink packet
-// has the source position, so a client that did not offer it gets an ID that it ignores.
+// listEncodings returns at least one stream of a sendonly section, smallest first.
+func (s *section) listEncodings(kind signaling.SourceKind) (encodings []*clusterpb.UplinkStream, err error) {
+	if len(s.rids) > 0 && (kind != signaling.SourceCamera || len(s.rids) > signaling.LayerCount || len(s.rids) != len(s.ssrcGroups) ||
+		slices.ContainsFunc(s.rids, func(rid string) bool { return !isToken(rid) || len(rid) > maxMIDBytes })) {
+		return nil, fmt.Errorf("a=simulcast needs a camera with at most %d RIDs, and an a=ssrc-group:FID for each", signaling.LayerCount)
+	}
+	if len(s.ssrcGroups) == 0 {
+		return []*clusterpb.UplinkStream{{Kind: uint32(kind), Ssrc: s.ssrc}}, nil
+	}
+	for _, group := range s.ssrcGroups[:max(len(s.rids), 1)] {
+		encodings = append(encodings, &clusterpb.UplinkStream{Kind: uint32(kind), Ssrc: group[0], RtxSsrc: group[1]})
+	}
+	return encodings, nil
+}
+
+// completeParameters checks the shared values against each other. Every downlink packet has
+// a transport-wide sequence number, so a client that did not offer it gets an ID that it ignores.
 func (o *Offer) completeParameters() error {
 	p := o.Parameters
 	if p.VideoSlotCount > 0 && (p.TransportSequenceExtensionId == 0 || p.RtxPayloadType == 0) {
 		return fmt.Errorf("video slots need RTX and the extension %s with an ID of at most %d", transportSequenceURI, maxExtensionID)
 	}
-	if hasDuplicate(p.TransportSequenceExtensionId, p.AudioLevelExtensionId, p.SourcePositionExtensionId) {
+	extensionIDs := []uint32{p.TransportSequenceExtensionId, p.AudioLevelExtensionId, p.SourcePositionExtensionId, p.PlayoutDelayExtensionId}
+	if hasDuplicate(extensionIDs...) {
 		return errors.New("two header extensions have the same ID")
 	}
 	if hasDuplicate(p.Vp9PayloadType, p.RtxPayloadType, p.OpusPayloadType) {
 		return errors.New("two codecs have the same payload type")
 	}
-	for _, missingID := range []*uint32{&p.SourcePositionExtensionId, &p.TransportSequenceExtensionId} {
-		for id := uint32(maxExtensionID); *missingID == 0; id-- {
-			if id != p.TransportSequenceExtensionId && id != p.AudioLevelExtensionId && id != p.SourcePositionExtensionId {
-				*missingID = id
-			}
+	for id := uint32(maxExtensionID); p.TransportSequenceExtensionId == 0; id-- {
+		if !slices.Contains(extensionIDs, id) {
+			p.TransportSequenceExtensionId = id
 		}
 	}
 	return nil
 }
 
-func hasDuplicate(a, b, c uint32) bool { return (a != 0 && (a == b || a == c)) || (b != 0 && b == c) }
+// hasDuplicate ignores zeros.
+func hasDuplicate(values ...uint32) bool {
+	for index, value := range values {
+		if value != 0 && slices.Contains(values[:index], value) {
+			return true
+		}
+	}
+	return false
+}

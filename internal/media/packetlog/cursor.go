@@ -121,6 +121,9 @@ func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe
 		return keyframe.PriorityDeferred
 	case c.log != newest || min(int8(c.layer), activeLayer) > c.target:
 		return keyframe.PriorityUrgent
+	case newest.isIndependent && activeLayer >= 0 && int8(c.layer) > activeLayer:
+		// The encoding has stopped, and the cursor forwards no lower one.
+		return keyframe.PriorityUrgent
 	case int8(c.layer) < min(c.target, activeLayer):
 		return max(keyframe.PriorityDeferred, c.viewerPriority)
 	}
@@ -240,7 +243,14 @@ func (c *Cursor) findNextPacket(now time.Duration) *Packet {
 		switch {
 		case packet == nil:
 			c.log = nil
-		case packet.Layer > c.layer:
+		case packet.IsIndependent && len(packet.Payload) > 0 && packet.IsKeyframeStart():
+			// Every layer changes at the base layer's keyframe, even if the previous one has stopped inside a picture.
+			if c.insidePicture = false; !c.beginPicture(now, packet) {
+				c.log = nil
+			} else if c.layer == 0 {
+				return packet
+			}
+		case packet.Layer > c.layer || packet.IsIndependent && packet.Layer < c.layer:
 		case len(packet.Payload) > 0:
 			return packet
 		case packet.missing && now-packet.ArrivalTime < RepairTimeout:

@@ -39,6 +39,8 @@ type Log struct {
 	sourceID   uint32
 	generation uint16
 	audio      bool
+	// isIndependent is that of the newest keyframe.
+	isIndependent bool
 	// screen is nil unless the source is a screen.
 	screen *screenPictures
 
@@ -92,6 +94,9 @@ func (l *Log) getRetentionTime() time.Duration {
 	return retentionTime + l.replayExtension
 }
 
+// IsIndependent reports whether the log holds the layers of simulcast.
+func (l *Log) IsIndependent() bool { return l.isIndependent }
+
 // GetPosition returns the source position of a packet of this log.
 func (l *Log) GetPosition(packet *Packet) rtpheader.Position {
 	return rtpheader.NewPosition(l.generation, packet.Sequence)
@@ -128,7 +133,7 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 		return entry
 	}
 	if entry.IsKeyframeStart() && sequence > l.keyframe {
-		l.keyframe, l.replayBytes = sequence, 0
+		l.keyframe, l.replayBytes, l.isIndependent = sequence, 0, entry.IsIndependent
 	}
 	if l.screen != nil && len(payload) > 0 {
 		l.screen.addPacket(entry)

@@ -43,6 +43,8 @@ type Packet struct {
 	EndOfFrame       bool
 	// Intra reports that the packet's frame refers to no earlier picture.
 	Intra bool
+	// IsIndependent marks a layer of simulcast, which needs no lower one. Its payload does not name the layer.
+	IsIndependent bool
 
 	missing      bool
 	requestCount uint8
@@ -54,9 +56,13 @@ func (p *Packet) ParseVideoPayload() error {
 	if _, err := descriptor.Parse(p.Payload); err != nil {
 		return err
 	}
-	p.PictureID, p.Layer, p.TemporalBaseIndex = descriptor.PictureID, descriptor.SpatialLayer, descriptor.TemporalBaseIndex
+	p.PictureID, p.TemporalBaseIndex = descriptor.PictureID, descriptor.TemporalBaseIndex
 	p.StartOfFrame, p.EndOfFrame, p.Intra = descriptor.StartOfFrame, descriptor.EndOfFrame, !descriptor.InterPicturePredicted
-	p.ActiveLayerCount = min(descriptor.SpatialLayerCount, LayerCount)
+	if !p.IsIndependent {
+		p.Layer, p.ActiveLayerCount = descriptor.SpatialLayer, min(descriptor.SpatialLayerCount, LayerCount)
+	} else if p.ActiveLayerCount = 0; p.IsKeyframeStart() {
+		p.ActiveLayerCount = p.CarriedLayer + 1
+	}
 	return nil
 }
 

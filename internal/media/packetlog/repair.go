@@ -57,7 +57,7 @@ func (l *Log) findMediaPacket(sequence, step int64) *Packet {
 // received ones. A picture's layers are sent in ascending order, so a gap that
 // does not contain the start of a picture holds only the rest of before's picture.
 func (l *Log) inferLayers(before, after *Packet) {
-	if before == nil || after == nil {
+	if before == nil || after == nil || before.IsIndependent {
 		return
 	}
 	startsNextPicture := after.PictureID == (before.PictureID+1)&vp9.PictureIDMask && after.StartOfFrame && after.Layer == 0

@@ -29,6 +29,10 @@ const (
 	positionBytes    = 6
 	audioLevelMask   = 0x7f
 	extensionHeading = 4
+
+	// The playout delay has a minimum and a maximum of 12 bits each, in units of 10 ms.
+	playoutDelayBytes      = 3
+	defaultMaxPlayoutDelay = 1000
 )
 
 // ErrMalformed means that a packet is not RTP version 2, or that a length in it exceeds the packet.
@@ -54,6 +58,8 @@ type ExtensionIDs struct {
 	TransportSequence uint8
 	Position          uint8
 	AudioLevel        uint8
+	// PlayoutDelay is written in place of Position, and only if that is zero. Browsers read the one and not the other.
+	PlayoutDelay uint8
 }
 
 // Header is a decoded RTP header. The writers ignore Size and the Has fields other than HasPadding.
@@ -71,6 +77,8 @@ type Header struct {
 	// AudioLevel is the level in -dBov (RFC 6464): 0 is loudest and SilentLevel is silence.
 	AudioLevel uint8
 	Marker     bool
+	// PlaysImmediately sets the playout delay to zero, instead of the range that a browser has by default.
+	PlaysImmediately bool
 	// HasPadding reports that the payload's last byte is the number of padding bytes.
 	HasPadding bool
 
@@ -166,8 +174,8 @@ func (h *Header) ExtractPayload(packet []byte) ([]byte, error) {
 }
 
 // PutDownlink writes h to the first DownlinkBytes of packet: the fixed header,
-// SourceID as the only CSRC, then the transport sequence number, position and
-// audio level extensions. An extension whose ID is zero becomes padding.
+// SourceID as the only CSRC, then the transport sequence number, audio level, and
+// position or playout delay extensions. An extension whose ID is zero becomes padding.
 func (h *Header) PutDownlink(packet []byte, ids ExtensionIDs) {
 	header := (*[DownlinkBytes]byte)(packet)
 	*header = [DownlinkBytes]byte{16: oneByteProfile >> 8, 17: oneByteProfile & 0xff, 19: 3}
@@ -178,6 +186,11 @@ func (h *Header) PutDownlink(packet []byte, ids ExtensionIDs) {
 		header[25] = ids.Position<<4 | (positionBytes - 1)
 		binary.BigEndian.PutUint16(header[26:], h.Position.GetGeneration())
 		binary.BigEndian.PutUint32(header[28:], h.Position.GetSequenceNumber())
+	} else if ids.PlayoutDelay != 0 {
+		header[25] = ids.PlayoutDelay<<4 | (playoutDelayBytes - 1)
+		if !h.PlaysImmediately {
+			binary.BigEndian.PutUint16(header[27:], defaultMaxPlayoutDelay)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ async function installFixture() {
   const getClock = () => Math.floor(Date.now() / TIME_UNIT_MS) % 2 ** TIME_BIT_COUNT;
   const findSourceID = (id, memberID, kind = 'camera') => getSourceID(sessions[id].members.find((member) => member.id === memberID), kind);
   const playTrack = (track) =>
-    Object.assign(document.body.appendChild(document.createElement(track.kind)), { autoplay: true, muted: track.kind === 'video', srcObject: new MediaStream([track]) });
+    Object.assign(document.body.appendChild(document.createElement(track.kind)), { autoplay: true, muted: track.kind === 'video', style: 'position: fixed; top: 0; width: 320px', srcObject: new MediaStream([track]) });
   const probe = new OffscreenCanvas(160, 90).getContext('2d', { willReadFrequently: true });
   const receivers = [];
   const { addTransceiver } = RTCPeerConnection.prototype;
