@@ -33,12 +33,31 @@ type layerPeriod struct {
 	layer int
 }
 
+// findSpeaker returns the last scheduled speaker up to a time that was connected for audioStartExclusion of its turn, or nil
+// if there is none. A member that was refused has never spoken, so no server could announce it.
+func (m *meeting) findSpeaker(at time.Duration) *scenario.Participant {
+	if m.audioKbps == 0 || m.records.Group.MediaMode != scenario.MediaFull || m.Run.IsFormat1 {
+		return nil
+	}
+	turnEnd := Never
+	for _, change := range slices.Backward(m.records.SpeakerChanges) {
+		if change.At <= at && slices.ContainsFunc(change.Speaker.Sessions, func(session *scenario.Session) bool {
+			speaker := m.findViewer(session.ID)
+			return speaker.listedAt <= at && max(change.At, speaker.getConnectionTime())+audioStartExclusion < min(turnEnd, speaker.GetActualEnd())
+		}) {
+			return change.Speaker
+		}
+		turnEnd = change.At
+	}
+	return nil
+}
+
 // buildSpans derives the tiles that the viewer is due, and their reference allocation.
 func (v *viewer) buildSpans() {
 	m := v.meeting
 	for _, part := range splitInterval(makeInterval(v.scoredFrom, v.End), slices.Concat(m.changeTimes, v.Participant.PageChanges)) {
 		current := phase{interval: part}
-		for index, tile := range v.Participant.SelectTiles(part.Start, nil, func(session *scenario.Session) bool {
+		for index, tile := range v.Participant.SelectTiles(part.Start, m.findSpeaker(part.Start), func(session *scenario.Session) bool {
 			source := m.findViewer(session.ID)
 			return source.listedAt <= part.Start && part.Start < source.GetActualEnd()
 		}) {
