@@ -29,3 +29,5 @@ A gateway changed to announce only the first speaker scored 23% smooth on smoke.
 - A synthetic flawless school hour still showed seven thumbnail freezes. A tile can enter the reference with no change of its own: another tile ends, or the viewer becomes the speaker and needs no audio. It is affected by that subscription change, and now has its exclusion.
 - A session first counted as admitted whenever its join was acknowledged. In overload.yaml 18 of 393 got in after more than 5 s of refusals, and were then both refused and admitted but not smooth: the share before the event was 0.947, against 0.992 for the other 375. The deadline now decides both. Their wait had also been reported as a lost base layer.
 - The history of a run that was still going showed 56,000 violations, all of them records not yet written. The table now says only that the history is incomplete.
+
+Enhancement is now measured in delivered bytes, and late admissions are scored: see [the stricter benchmark](stricter-benchmark.md).

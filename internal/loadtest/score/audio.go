@@ -14,34 +14,37 @@ func (v *viewer) countAudioFrames(quality *Quality, horizon time.Duration) {
 	if !v.isAdmitted || m.audioKbps == 0 || m.records.Group.MediaMode != scenario.MediaFull || m.Run.IsFormat1 {
 		return
 	}
+	turns := map[*scenario.Participant]intervals{}
 	for index, change := range m.records.SpeakerChanges {
 		turn := makeInterval(change.At+audioStartExclusion, horizon)
 		if index+1 < len(m.records.SpeakerChanges) {
 			turn.End = min(turn.End, m.records.SpeakerChanges[index+1].At)
 		}
-		for _, session := range change.Speaker.Sessions {
-			if speaker := m.findViewer(session.ID); speaker.isAdmitted && change.Speaker != v.Participant {
-				v.countSpeakerFrames(quality, speaker, turn)
+		if change.Speaker != v.Participant && turn.GetDuration() > 0 {
+			turns[change.Speaker] = append(turns[change.Speaker], turn)
+		}
+	}
+	for participant, speech := range turns {
+		for _, session := range participant.Sessions {
+			if speaker := m.findViewer(session.ID); speaker.isAdmitted {
+				v.countSpeakerFrames(quality, speaker, speech)
 			}
 		}
 	}
 }
 
-func (v *viewer) countSpeakerFrames(quality *Quality, speaker *viewer, turn interval) {
+func (v *viewer) countSpeakerFrames(quality *Quality, speaker *viewer, speech intervals) {
 	end := min(v.GetActualEnd(), speaker.GetActualEnd())
-	turn = turn.Intersect(makeInterval(max(v.getConnectionTime(), speaker.getConnectionTime()), end-audioDeadline-v.getPropagation(speaker, end)))
-	if turn.GetDuration() == 0 {
-		return
-	}
+	speech = speech.Intersect(makeInterval(max(v.getConnectionTime(), speaker.getConnectionTime()), end-audioDeadline-v.getPropagation(speaker, end)))
 	var timely []time.Duration
 	for _, frame := range v.Audio[speaker.ID] {
-		if turn.Contains(frame.CapturedAt) && frame.ArrivedAt <= frame.CapturedAt+audioDeadline+v.getPropagation(speaker, frame.CapturedAt) {
+		if frame.ArrivedAt <= frame.CapturedAt+audioDeadline+v.getPropagation(speaker, frame.CapturedAt) {
 			timely = append(timely, frame.CapturedAt)
 		}
 	}
 	slices.Sort(timely)
 	timely = slices.Compact(timely)
-	for _, period := range (intervals{turn}).Subtract(v.listPathExclusions(speaker, v.meeting.audioKbps)) {
+	for _, period := range speech.Subtract(v.listPathExclusions(speaker, v.meeting.audioKbps)) {
 		expectedCount := int(period.GetDuration() / scenario.AudioFrameInterval)
 		quality.ExpectedAudioCount += expectedCount
 		quality.TimelyAudioCount += min(expectedCount, countWithin(timely, period))

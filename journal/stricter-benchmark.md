@@ -1,0 +1,93 @@
+# Making the benchmark see what a browser sees
+
+## Problem
+
+The benchmark passed with all audio removed, with every packet sent twice, and with a store that never called `fsync`. Check 9 needed pinned cores or an egress limit, so it could not fail under default settings. The scored client sent fewer datagrams than Chromium and knew things that a browser does not.
+
+Unless a row says otherwise, figures are from real processes on one AMD EPYC virtual machine with 8 vCPUs, one run each.
+
+## Mutated products
+
+Each mutation was a patch of one or two lines in a copy of the tree.
+
+| Mutation | Scenario | Result |
+|---|---|---|
+| None | `smoke.yaml` | Passes; 39 of 39 smooth |
+| `assignAudioSlots` returns at once | `smoke.yaml` | `missing_audio` for all 33 listeners; 15% smooth, the speakers |
+| `flushBatch` sends each batch twice | `smoke.yaml` | 1,296 violations of check 6, from SRTP's replay filter |
+| Each feedback packet retransmits each slot's last packet | `smoke.yaml` | Check 6: repair is 9.2% on clean links |
+| The encoder halves its upper layers | `smoke.yaml` | Enhancement ratio 0.51 instead of 0.98; 5% smooth |
+| etcd with `UnsafeNoFsync` | `power-loss.yaml` | 3,063 violations, 91 evictions |
+| The same | The same with `kill` for `power_loss` | Passes, which was the gap |
+| None | `power-loss.yaml`, 2 seeds | Passes |
+
+Four checks needed no mutation, because the product of that time failed them:
+
+| Check | Run | Before | After |
+|---|---|---|---|
+| Overlap of two transports | `hot-forwarder.yaml --scale 0.5` | Not recorded | 68 violations |
+| Falling ramp | `provider-ramp.yaml --scale 0.4`, one history | 363 downshifts, 31% late | 773, 37% late |
+| Start of cross traffic | `busy-households.yaml --scale 0.4`, one history | 109 downshifts, 3 late | 195, 9 late |
+| Falls of a trace | Four LTE traces, one history | 56 downshifts, 12% late | 112, 85% late |
+
+The ramp's smooth share rose from 75% to 84% with the stricter reading. The 32 s of the slow ramp had been excluded, and now dilute the freezes of the fast collapse.
+
+## Check 9 without a measure of load
+
+Counting every freeze that the media's own links did not explain gave these false reports:
+
+| Case | Explanation added |
+|---|---|
+| Tiles returned 5.4 s after a 10 s outage of a trace, just outside the reference's window | The links since the last rendered picture |
+| A client learned of a new camera 226 ms before it learned of the new speaker, and dropped a thumbnail meanwhile | Its own subscription, within 2 s of a scheduled change |
+
+Faults, the feedback's links and a stalled generator explain a freeze too. They apply only while no forwarder on the path is measurably loaded, so nothing that counted before is excused, apart from the client's own subscription. The first true report was a provider group that suspended base layers on idle 19 Mbit/s links for 4 s.
+
+Tests on real processes leave check 9 out, because other tests take the servers' CPU time. It could not fail in them before.
+
+## Readings
+
+| Question | Choice | Why |
+|---|---|---|
+| Does a late admission count in `peak_smooth_viewers`? | Yes, if it is smooth from its accepted attempt | It takes capacity like any other. It stays out of `admitted_session_count` and `smooth_session_share` |
+| Must layers beside a download fit the fair share? | Or stay free of freezes for 4 s | On a shared link only the total must fit, and the download yields. A sender cannot measure the fair share |
+| Does a trace's outage stop a downshift's clock? | No | That was built first, and left no sample: the only falls of the four traces that alter a reference are outages. Suspending the tiles completes the downshift |
+| Enhancement in bytes | Against the nominal reference | The cap of 1 per second costs a flawless run 1.1% (0.989 in the two simulated capacity scenarios, which require 0.98) |
+| Duplicates across transports | Overlap of the sender's sequence ranges | The last packets of the old transport may arrive after the first of the new one. That is no duplicate |
+
+## Power loss
+
+| Option | Outcome |
+|---|---|
+| A switch in the store | Not built. It would test the switch, not whether etcd's writes are synchronized |
+| Intercept `fsync` with seccomp and copy the file | Not built. Each call would copy a 64 MB log |
+| A device-mapper target | Not built. It needs root and a block device |
+| A FUSE file system with an undo log per file | Built, on go-fuse. It is mounted only for a scenario with this fault |
+
+Directory operations are durable at once, and no write is torn.
+
+## Chromium's traffic
+
+Chromium 156 with two network interfaces, 40 ms round trip, datagrams per second:
+
+| Role | Feedback | Reports | Checks | Total |
+|---|---|---|---|---|
+| Viewer, 1 slot | 16.1 | 1.1 | 0.8 | 18.0 |
+| Viewer, 5 slots | 16.0 | 5.3 | 0.8 | 22.1 |
+| Viewer, 25 slots, 5 in use | 16.1 | 24.9 | 0.7 | 41.7 |
+| Publisher of the base layer | 16.0 | 2.1 | 0.8 | |
+| Publisher of all layers, with audio | | 4.9 | 0.7 | |
+
+The wrong guess was a faster feedback rate. The difference is one report per negotiated video slot, so the 33 datagrams/s that prompted this work fit a page with 16 slots. The generator now sends 19.9 instead of 17.0 per viewer in the school hour.
+
+Chromium's estimate was 300 kbps at first and 3,340 kbps 200 ms later. The client's start rate fell from 1,600 to 300 kbps; it has its second layer after 0.2 to 0.4 s. In a simulated school hour at scale 0.3, that and the unannounced address changes left the first frame at 1,159 ms at p99, and moved the enhancement ratio from 0.9763 to 0.9756.
+
+## Real browsers
+
+| Option | Outcome |
+|---|---|
+| Browsers replace planned members | Not built. Chromium cannot decode synthetic pictures, and synthetic viewers cannot check Chromium's |
+| Groups of browsers as guests of planned meetings | Built |
+| Drive Chromium with a DevTools library | Not needed. The page asks its own origin for the join and posts its samples. The DevTools pipe only ends Chromium with the bench |
+| The offset from `estimatedPlayoutTimestamp` | Not built. It would trust the forwarder's sender reports |
+| The offset from a tone and a clock in the picture | Built. One chunk of 10 ms was not enough: a run had an offset of 2,128 ms, probably from the synthetic speaker's noise. A tone now lasts 100 ms before it counts |
