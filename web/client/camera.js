@@ -6,14 +6,17 @@ const LAYERS = [
 ];
 /** A camera fills a layer that is slightly larger than its pictures. */
 const MIN_SIZE_SHARE = 0.85;
+/** If the sizes of simulcast are exact doubles, Firefox 153 encodes all in one pass, and all at the smallest size. */
+const SIMULCAST_SIZES = [176, 360, 720];
 
 /**
  * A lower maxBitrate alone saves nothing: Chromium pads up to the rate of its configured layers.
  * @param {number} layer
  * @param {number} cameraSize
+ * @param {boolean} isSimulcast
  */
-function getLayerEncoding(layer, cameraSize) {
-  return { scaleResolutionDownBy: Math.max(cameraSize / LAYERS[layer].size, 1), maxBitrate: LAYERS[layer].bitrate };
+function getLayerEncoding(layer, cameraSize, isSimulcast = false) {
+  return { scaleResolutionDownBy: Math.max(cameraSize / (isSimulcast ? SIMULCAST_SIZES[layer] : LAYERS[layer].size), 1), maxBitrate: LAYERS[layer].bitrate };
 }
 
 /**
@@ -22,7 +25,7 @@ function getLayerEncoding(layer, cameraSize) {
  */
 export function createCameraEncodings(isSimulcast) {
   const topLayer = LAYERS.length - 1;
-  const encodings = LAYERS.map((_, layer) => getLayerEncoding(layer, LAYERS[topLayer].size));
+  const encodings = LAYERS.map((_, layer) => getLayerEncoding(layer, LAYERS[topLayer].size, isSimulcast));
   return isSimulcast ? encodings.map((encoding, layer) => ({ ...encoding, rid: String(layer) })) : [{ ...encodings[topLayer], scalabilityMode: `L${LAYERS.length}T1` }];
 }
 
@@ -69,7 +72,7 @@ export class CameraEncoder {
     parameters.degradationPreference = 'maintain-resolution';
     for (const [layer, encoding] of parameters.encodings.entries()) {
       if (parameters.encodings.length > 1) {
-        Object.assign(encoding, getLayerEncoding(layer, cameraSize), { active: layer < layerCount });
+        Object.assign(encoding, getLayerEncoding(layer, cameraSize, true), { active: layer < layerCount });
       } else if ('scalabilityMode' in encoding) {
         Object.assign(encoding, getLayerEncoding(layerCount - 1, cameraSize), { scalabilityMode: `L${layerCount}T1` });
       } else {

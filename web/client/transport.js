@@ -19,7 +19,7 @@ const UPLINK_PROBE_INTERVAL_MS = 2000;
  */
 const ENCODINGS = {
   microphone: [{ maxBitrate: 32_000 }],
-  camera: createCameraEncodings(false),
+  camera: createCameraEncodings(IS_FIREFOX),
   screen: [{ maxBitrate: 500_000, maxFramerate: 10 }],
 };
 
