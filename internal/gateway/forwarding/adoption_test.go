@@ -195,3 +195,11 @@ func TestSuccessorStartsWithoutPositionsIfPredecessorIsSilent(t *testing.T) {
 	require.False(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetTakeOver).HasPositions)
 	require.Len(t, f.members[viewerIndex].transports, 1)
 }
+
+func TestSuccessorIsHeldAlthoughPredecessorHasNotReportedItsHandshake(t *testing.T) {
+	f := newMoveFixture(false)
+	f.members[viewerIndex].transports[0].hasKeys = false
+	f.setAssignment(assignForwarders(1, 1, 2))
+	f.openTransport(viewerIndex, 2, nil)
+	require.True(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit).IsHeld)
+}

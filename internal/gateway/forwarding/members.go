@@ -94,9 +94,10 @@ func (m *member) findNewestTransport() *transport {
 	return newest
 }
 
-// findPredecessor returns the earlier transport that still delivers the member's media, or nil.
+// findPredecessor returns the earlier transport that may still deliver the member's media, or nil. It need
+// not have keys: its handshake may complete, or be reported, after its successor's admission.
 func (t *transport) findPredecessor() *transport {
-	return t.member.findTransport(func(other *transport) bool { return other.state == stateActive && other.hasKeys && other.id < t.id })
+	return t.member.findTransport(func(other *transport) bool { return other.state == stateActive && other.id != 0 && other.id < t.id })
 }
 
 // isSuperseded reports whether a later transport of the member is connected.
