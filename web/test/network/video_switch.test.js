@@ -1,0 +1,99 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { launchChromium, waitUntil } from '../support/browser.js';
+import { callFixture, openClientPage } from '../support/client_page.js';
+import { createHomeNetwork, deploySite } from '../support/site.js';
+
+// More rounds give more samples of the printed times.
+const ROUND_COUNT = Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
+
+test('changes of source and layer', async (context) => {
+  const homePrefix = await createHomeNetwork(context);
+  const site = await deploySite(context);
+  const browser = await launchChromium(context, homePrefix);
+  const openMeeting = async (context, meeting, cameras, viewerIDs, preparePage) => {
+    const page = await openClientPage(browser, site, preparePage);
+    context.after(() => page.close());
+    for (const [id, size] of Object.entries(cameras)) {
+      await page.evaluate((id, token, size) => fixture.join(id, token, { camera: fixture.createCamera(...size) }), id, site.createToken({ meeting, id }), size);
+    }
+    for (const id of viewerIDs) await callFixture(page, 'join', id, site.createToken({ meeting, id }));
+    const readVideo = async (id) => (await callFixture(page, 'listStatistics', id, 'inbound-rtp', 'video'))[0] ?? {};
+    const waitForHeight = (id, height) => waitUntil(`${id} decodes ${height}p`, async () => (await readVideo(id)).frameHeight === height);
+    return { page, readVideo, waitForHeight };
+  };
+
+  await context.test('a slot that starts from an old keyframe shows current pictures', async (context) => {
+    const camera = [320, 180, 30, 5];
+    const { page, waitForHeight } = await openMeeting(context, 'replay', { first: camera, second: camera }, ['viewer', 'other']);
+    await callFixture(page, 'watch', 'viewer', ['first', 0]);
+    await waitForHeight('viewer', 180);
+    await page.evaluate(() => (globalThis.video = fixture.playTrack(fixture.receivers.findLast((receiver) => receiver.track.kind === 'video' && receiver.getContributingSources().length).track)));
+    const measureAgeMs = () => page.evaluate(async () => {
+      const agesMs = [];
+      for (; agesMs.length < 15; await fixture.sleep(50)) agesMs.push(fixture.measurePictureAgeMs(globalThis.video));
+      return agesMs.sort((a, b) => a - b)[7];
+    });
+    await sleep(2000);
+    const steadyAgeMs = await measureAgeMs();
+    for (const id of Array(ROUND_COUNT).fill(['second', 'first']).flat()) {
+      // The other viewer causes the keyframe.
+      await callFixture(page, 'watch', 'other', [id, 0]);
+      await sleep(900);
+      await callFixture(page, 'watch', 'viewer', [id, 0]);
+      await sleep(300);
+      const ageMs = await measureAgeMs();
+      context.diagnostic(`pictures are ${ageMs} ms old, against ${steadyAgeMs} ms before`);
+      assert.ok(ageMs < steadyAgeMs + 300, `ageMs is ${ageMs}`);
+    }
+  });
+
+  for (const [width, height, expectedHeights] of [[640, 360, [180, 360, 360]], [640, 480, [180, 360, 360]], [1920, 1080, [180, 360, 720]]]) {
+    await context.test(`a camera of ${width}x${height} has the layers ${expectedHeights}`, async (context) => {
+      const { page, waitForHeight } = await openMeeting(context, `camera-${height}`, { camera: [width, height, 10] }, ['main', 'thumbnail']);
+      await callFixture(page, 'watch', 'thumbnail', ['camera', 0]);
+      for (const layer of [2, 1, 0]) {
+        await callFixture(page, 'watch', 'main', ['camera', layer]);
+        // The sender's encoding follows the demand.
+        await waitUntil('the sender drops its upper layers', async () => (await callFixture(page, 'listStatistics', 'camera', 'outbound-rtp', 'video')).some((entry) => entry.frameHeight === expectedHeights[layer]));
+        await waitForHeight('main', expectedHeights[layer]);
+        await waitForHeight('thumbnail', expectedHeights[0]);
+      }
+    });
+  }
+
+  await context.test('a thumbnail that becomes the main tile returns to 720p', async (context) => {
+    const { page, waitForHeight } = await openMeeting(context, 'speaker', { speaker: [1280, 720, 30] }, ['viewer']);
+    for (let round = 0; round < ROUND_COUNT; round++) {
+      await callFixture(page, 'watch', 'viewer', ['speaker', 0]);
+      await waitUntil('the sender drops its upper layers', async () => (await callFixture(page, 'listStatistics', 'speaker', 'outbound-rtp', 'video')).some((entry) => entry.frameHeight === 180));
+      await sleep(3000);
+      const startTime = performance.now();
+      await callFixture(page, 'watch', 'viewer', ['speaker', 2]);
+      await waitForHeight('viewer', 720);
+      context.diagnostic(`720p after ${Math.round(performance.now() - startTime)} ms`);
+    }
+  });
+
+  await context.test('every layer of L3T1_KEY decodes', async (context) => {
+    const useKeyMode = (page) => page.evaluateOnNewDocument(() => {
+      const { setParameters } = RTCRtpSender.prototype;
+      RTCRtpSender.prototype.setParameters = function (parameters) {
+        for (const encoding of parameters.encodings) encoding.scalabilityMode &&= encoding.scalabilityMode.replace(/^(L[23]T1)$/, '$1_KEY');
+        return setParameters.call(this, parameters);
+      };
+    });
+    const { page, readVideo, waitForHeight } = await openMeeting(context, 'key', { camera: [1280, 720, 15] }, ['main', 'viewer'], useKeyMode);
+    await callFixture(page, 'watch', 'main', ['camera', 2]);
+    await waitUntil('the sender uses L3T1_KEY', async () => (await callFixture(page, 'listStatistics', 'camera', 'outbound-rtp', 'video')).some((entry) => entry.scalabilityMode === 'L3T1_KEY'));
+    for (const layer of [2, 0, 1, 2]) {
+      await callFixture(page, 'watch', 'viewer', ['camera', layer]);
+      await waitForHeight('viewer', 180 << layer);
+      const initial = await readVideo('viewer');
+      await waitUntil('20 more frames are decoded', async () => (await readVideo('viewer')).framesDecoded > initial.framesDecoded + 20);
+      await waitForHeight('viewer', 180 << layer);
+      assert.equal((await readVideo('viewer')).pliCount, initial.pliCount);
+    }
+  });
+});
