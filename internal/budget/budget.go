@@ -18,6 +18,9 @@ const (
 	// baseShare is the part of the capacity that base costs may fill. Nothing can be shed
 	// beyond it, so the rest must hold keyframes, repairs and handshakes.
 	baseShare = 0.85
+	// minBaseReserve is kept from joins in a fleet of any size. When all cameras come on at once,
+	// their first keyframes and unwatched layers take that much more for some seconds.
+	minBaseReserve = 0.15
 	// referenceCoreKbps expresses CPU time as the egress that a school's mix of layouts reaches with it.
 	referenceCoreKbps = 2_000_000
 	// minProtectedForwarderCount is the smallest fleet that keeps capacity for the loss of its largest forwarder.
@@ -124,7 +127,7 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 		return Cost{b.scaleCapacity(b.base, baseShare), b.scaleCapacity(b.full, 1)}
 	}
 	usableShare := 1 - b.options.FailoverReserve
-	return Cost{b.scaleCapacity(b.base, baseShare*usableShare*(1-b.reserve.BaseShare)), b.scaleCapacity(b.full, usableShare)}
+	return Cost{b.scaleCapacity(b.base, baseShare*usableShare*(1-max(b.reserve.BaseShare, minBaseReserve))), b.scaleCapacity(b.full, usableShare)}
 }
 
 func (b *Budget) scaleCapacity(calibrated calibration, share float64) Resources {
