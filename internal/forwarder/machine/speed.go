@@ -19,11 +19,12 @@ const (
 	roundCount, messageCount, segmentCount, segmentBytes = 48, 12, 5, 800
 	groupRoundCount, groupInterval                       = 4, 8 * time.Millisecond
 	// referenceRoundTime is the fastest round on the reference core of package budget.
-	referenceRoundTime = 90 * time.Microsecond
+	referenceRoundTime = 100 * time.Microsecond
 )
 
 // MeasureCostFactor encrypts and sends media to a socket of its own on address, and returns
-// the CPU time as a multiple of the reference core's. It is budget.Options.CostFactor.
+// the CPU time as a multiple of the reference core's. It is budget.Options.CostFactor, and at least 1:
+// an idle machine, whose sibling threads are idle too, is up to 30% faster than the same one under load.
 func MeasureCostFactor(address netip.Addr, disableSegmentation bool) (_ float64, err error) {
 	socket, err := udp.Listen(udp.Options{Address: netip.AddrPortFrom(address, 0), DisableSegmentation: disableSegmentation})
 	if err != nil {
@@ -54,5 +55,5 @@ func MeasureCostFactor(address netip.Addr, disableSegmentation bool) (_ float64,
 			return 0, err
 		}
 	}
-	return float64(max(slices.Min(times), 1)) / float64(referenceRoundTime), nil
+	return max(float64(slices.Min(times))/float64(referenceRoundTime), 1), nil
 }
