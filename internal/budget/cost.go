@@ -3,6 +3,7 @@ package budget
 import (
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 )
 
@@ -94,16 +95,12 @@ func ComputeViewerCost(tileLayers []uint32) Cost {
 	return Cost{Base: sumTiles(0), Full: sumTiles(allocation.LayerCount - 1)}
 }
 
-// ComputePublisherCost returns the cost of receiving publisherCount publishers of one meeting.
-func ComputePublisherCost(publisherCount int) Cost {
-	base := Work{ReceivedDatagrams: int64(publisherCount*thumbnailDatagramRate + min(publisherCount, 1)*audioDatagramRate)}
+// ComputePublisherCost returns the cost of receiving publisherCount publishers of one meeting, and of relaying them to
+// peerCount forwarders. That is at least one page of base layers each. A relay cannot be shed, so all of relayKbps is base cost.
+func ComputePublisherCost(publisherCount, peerCount int, relayKbps int64) Cost {
+	relayKbps = max(relayKbps, int64(peerCount*min(publisherCount, signaling.MaxVideoSlotCount))*int64(allocation.NominalRates.CumulativeKbps[0]))
+	base := Work{ReceivedDatagrams: int64(publisherCount*thumbnailDatagramRate + min(publisherCount, 1)*audioDatagramRate), RelayBytes: relayKbps * 1000 / 8}
 	full := base
 	full.ReceivedDatagrams += int64(min(publisherCount, speakerCount)) * (layerDatagramRates[allocation.LayerCount-1] - thumbnailDatagramRate)
-	return Cost{Base: Resources{CPUTime: base.ComputeCPUTime()}, Full: Resources{CPUTime: full.ComputeCPUTime()}}
-}
-
-// ComputeRelayCost returns the cost of relaying kbps to other forwarders. Their viewers decide its layers, so all of it is base cost.
-func ComputeRelayCost(kbps int64) Cost {
-	resources := Resources{Work{RelayBytes: kbps * 1000 / 8}.ComputeCPUTime(), kbps}
-	return Cost{resources, resources}
+	return Cost{Base: Resources{base.ComputeCPUTime(), relayKbps}, Full: Resources{full.ComputeCPUTime(), relayKbps}}
 }

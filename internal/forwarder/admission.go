@@ -22,13 +22,17 @@ func (t *transport) countPublishers() int { return min(len(t.parameters.GetUplin
 
 // computeCost returns everything that the meeting holds of the budget.
 func (m *meeting) computeCost() budget.Cost {
-	return m.viewerCost.Add(budget.ComputePublisherCost(m.publisherCount)).Add(budget.ComputeRelayCost(int64(m.relayKbps)))
+	return m.viewerCost.Add(m.computePublisherCost(m.publisherCount))
+}
+
+func (m *meeting) computePublisherCost(publisherCount int) budget.Cost {
+	return budget.ComputePublisherCost(publisherCount, len(m.otherForwarders), int64(m.relayKbps))
 }
 
 // reserveTransport charges the layout that a new transport has declared, and selects its loop.
 func (r *registry) reserveTransport(m *meeting, added *transport, admit *clusterpb.Admit) error {
 	cost, publisherCount := budget.ComputeViewerCost(admit.SlotLayers), m.publisherCount+added.countPublishers()
-	publisherCost := budget.ComputePublisherCost(publisherCount).Subtract(budget.ComputePublisherCost(m.publisherCount))
+	publisherCost := m.computePublisherCost(publisherCount).Subtract(m.computePublisherCost(m.publisherCount))
 	if err := r.budget.Admit(convertAdmissionClass(admit.AdmissionClass), cost.Add(publisherCost)); err != nil {
 		r.refusalCount++
 		return err

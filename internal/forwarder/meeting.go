@@ -60,10 +60,12 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	m.events.Store(queue)
 	reserve := sync.GetAssignment().GetReserve()
 	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), IsOpen: reserve.GetIsOpen()})
+	previousCost := m.computeCost()
 	m.otherForwarders = nil
 	for _, node := range others {
 		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())
 	}
+	r.budget.ReplaceCost(previousCost, m.computeCost())
 	if !sync.KeepPublishers {
 		m.publishers = sync.Publishers
 	}

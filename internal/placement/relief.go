@@ -51,7 +51,8 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 	})
 	isEmptied, cooldown, maxUtilization := forwarder.report.IsStarved, urgentMoveCooldown, f.getUsableShare()
 	if isEmptied {
-		cooldown, maxUtilization = 0, 1
+		// As after a failure, the others give up enhancement layers within their base reserve.
+		cooldown, maxUtilization = 0, 1/(1-f.reserve.BaseShare)
 	}
 	var moved []*Meeting
 	for _, share := range shares {

@@ -47,12 +47,12 @@ type Governor struct {
 	coalescingDelay                time.Duration
 	// interval ends at the next Update. lateWindow is the current throughputWindow; it is zero on a punctual loop.
 	interval, lateWindow window
-	// idleTime and latenessIntegral, in seconds squared, cover interval.
-	idleTime         time.Duration
-	latenessIntegral float64
-	lastRoundTime    time.Duration
-	lateness         time.Duration
-	starvedUntil     time.Duration
+	// idleTime and latenessIntegral, in seconds squared, cover interval. lateIdleTime covers lateWindow.
+	idleTime, lateIdleTime time.Duration
+	latenessIntegral       float64
+	lastRoundTime          time.Duration
+	lateness               time.Duration
+	starvedUntil           time.Duration
 }
 
 // window is the start of a measurement of the media rate.
@@ -80,7 +80,8 @@ func NewGovernor(now time.Duration) Governor {
 
 // ObserveWait records that the loop waited for elapsed, having asked for at most requested.
 func (g *Governor) ObserveWait(elapsed, requested time.Duration) {
-	g.idleTime += min(elapsed, max(requested, 0)+wakeUpSlack)
+	idleTime := min(elapsed, max(requested, 0)+wakeUpSlack)
+	g.idleTime, g.lateIdleTime = g.idleTime+idleTime, g.lateIdleTime+idleTime
 }
 
 // ObserveRound records how long the next due viewer had waited at the end of a round of sending, and the
@@ -97,13 +98,14 @@ func (g *Governor) ObserveRound(now, lateness time.Duration, mediaBytes uint64) 
 		}
 		return false
 	case g.lateWindow.startTime == 0:
-		g.lateWindow = window{now, mediaBytes}
+		g.lateWindow, g.lateIdleTime = window{now, mediaBytes}, 0
 		return false
 	case now-g.lateWindow.startTime < throughputWindow:
 		return false
 	}
 	deliveredKbps := g.lateWindow.measureKbps(now, mediaBytes)
-	g.lateWindow = window{now, mediaBytes}
+	busyShare := 1 - float64(g.lateIdleTime)/float64(now-g.lateWindow.startTime)
+	g.lateWindow, g.lateIdleTime = window{now, mediaBytes}, 0
 	if deliveredKbps < float64(g.baseKbps) {
 		g.starvedUntil = now + starvationHoldTime
 	}
@@ -114,7 +116,7 @@ func (g *Governor) ObserveRound(now, lateness time.Duration, mediaBytes uint64) 
 	}
 	g.SetLimits(int(share*float64(g.forwardedKbps)-(1-share)*(baseCostRatio-1)*float64(g.baseKbps)), g.raiseLimitKbps)
 	// The smoothed values would take a second to show the saturation.
-	g.utilization, g.mediaKbps, g.coalescingDelay = max(g.utilization, 1-g.idleTime.Seconds()/(now-g.interval.startTime).Seconds()), deliveredKbps, maxCoalescingDelay
+	g.utilization, g.mediaKbps, g.coalescingDelay = max(g.utilization, busyShare), deliveredKbps, maxCoalescingDelay
 	return true
 }
 

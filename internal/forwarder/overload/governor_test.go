@@ -27,3 +27,14 @@ func TestBusyLoopCoalescesAndPadsWithoutShedding(t *testing.T) {
 	runInterval(0.95, 0.8)
 	require.False(t, governor.AllowsPadding(), "egress is as scarce as CPU")
 }
+
+func TestWaitingForEgressIsNoUtilization(t *testing.T) {
+	start := time.Hour
+	g := NewGovernor(start)
+	g.forwardedKbps = 1000
+	g.ObserveRound(start, 2*targetLateness, 0)
+	g.ObserveWait(throughputWindow, throughputWindow)
+	g.Update(start+throughputWindow, 0, Supply{})
+	require.True(t, g.ObserveRound(start+throughputWindow, 2*targetLateness, 0))
+	require.Zero(t, g.GetUtilization())
+}
