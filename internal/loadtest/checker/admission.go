@@ -13,6 +13,8 @@ import (
 const (
 	maxRedirectCount = 3
 	overflowDeadline = time.Minute
+	// minReserveForwarderCount is the smallest fleet in which the load of any one forwarder must fit on the others.
+	minReserveForwarderCount = 3
 	// reconnectionSlack covers a client's longest connection timeout after its link has recovered.
 	reconnectionSlack = 10 * time.Second
 )
@@ -60,24 +62,43 @@ func (c *Checker) checkEvictions(session *history.Session) {
 	}
 }
 
-// checkRehomingRefusals runs the rest of check 8. Reserve remains while some forwarder runs, is
-// not loaded and is no active fault's target.
+// checkRehomingRefusals runs the rest of check 8. Reserve remains, whatever the load, while faults
+// have hit only one of three or more forwarders. Beyond that it remains while some forwarder runs,
+// is not busy and is no active fault's target.
 func (c *Checker) checkRehomingRefusals(summary *score.Summary) {
 	for _, refusal := range c.capacityRefusals {
 		if refusal.Operation != history.OperationRehome && refusal.Operation != history.OperationResume {
 			continue
 		}
+		if c.isWithinReserve(summary, refusal.End) {
+			c.reportViolation(CheckExplicitAnswer, refusal.End, describeSession(refusal.session), "the %s was refused for capacity although at most one of %d or more forwarders had failed", refusal.Operation, minReserveForwarderCount)
+			continue
+		}
 		// Admissions take up the reserve some seconds before their media loads the forwarder.
-		period := scenario.Interval{Start: refusal.Start, End: refusal.End + score.JoinDeadline}
+		period := scenario.Interval{Start: min(refusal.Start, c.scorer.Plan.Scenario.Duration-time.Second), End: refusal.End + score.JoinDeadline}
 		if index := slices.IndexFunc(summary.Forwarders, func(load *score.ForwarderLoad) bool {
 			isTarget := slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool {
 				return fault.Active.Overlaps(period) && slices.Contains(fault.Nodes, load.Name)
 			})
-			return !isTarget && !load.IsLoaded(period) && load.IsRunning(scenario.Interval{Start: refusal.Start - time.Second, End: refusal.Start - time.Second})
+			return !isTarget && !load.IsBusy(period) && load.IsRunning(scenario.Interval{Start: refusal.Start - time.Second, End: refusal.Start - time.Second})
 		}); index >= 0 {
 			c.reportViolation(CheckExplicitAnswer, refusal.End, describeSession(refusal.session), "the %s was refused for capacity while forwarder %s had reserve", refusal.Operation, summary.Forwarders[index].Name)
 		}
 	}
+}
+
+// isWithinReserve reports whether the faults up to a time have hit at most one forwarder, of a fleet that keeps a reserve for one.
+func (c *Checker) isWithinReserve(summary *score.Summary, at time.Duration) bool {
+	initialCount, faultedCount := 0, 0
+	for _, load := range summary.Forwarders {
+		if load.IsRunning(scenario.Interval{End: time.Second}) {
+			initialCount++
+		}
+		if slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool { return fault.At <= at && slices.Contains(fault.Nodes, load.Name) }) {
+			faultedCount++
+		}
+	}
+	return initialCount >= minReserveForwarderCount && faultedCount <= 1
 }
 
 // checkOverflow runs check 11 and adds its metrics to summary.

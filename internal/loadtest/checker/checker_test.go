@@ -367,6 +367,21 @@ func TestMissingAnswerIsReported(t *testing.T) {
 		{name: "refusal has no code", check: CheckExplicitAnswer, message: "without an error code", edit: prependAttempt(history.Attempt{Outcome: history.OutcomeRefused})},
 		{name: "fourth redirect", check: CheckExplicitAnswer, message: "redirected 4 times", edit: func(f *fixture) { f.GetSession(viewer).Attempts[0].RedirectCount = 4 }},
 		{name: "re-homing is refused with reserve", check: CheckExplicitAnswer, message: "had reserve", edit: refuseRehoming},
+		{name: "re-homing is refused while both forwarders are half full", edit: func(f *fixture) {
+			refuseRehoming(f)
+			for _, forwarder := range []history.Forwarder{historytest.FirstForwarder, historytest.SecondForwarder} {
+				f.Run.EgressSamples = append(f.Run.EgressSamples, history.EgressSample{Second: 20, Forwarder: forwarder.Name, OfferedBytes: 6_300_000})
+			}
+		}},
+		{name: "re-homing is refused after one of three loaded forwarders fails", sections: "faults: [{at_s: 19, type: kill, target: forwarder_with_most_viewers}]",
+			check: CheckExplicitAnswer, message: "at most one of 3", edit: func(f *fixture) {
+				refuseRehoming(f)
+				f.Run.Nodes = append(f.Run.Nodes, history.Node{Name: "third", Role: history.RoleForwarder})
+				f.Run.NodeSamples = append(f.Run.NodeSamples, history.NodeSample{Interval: makePeriod(0, 19), Name: "third"})
+				f.InjectFault(0, "third")
+				loadForwarder(f, historytest.FirstForwarder, 20)
+				loadForwarder(f, historytest.SecondForwarder, 20)
+			}},
 		{name: "re-homing is refused without reserve", edit: func(f *fixture) {
 			refuseRehoming(f)
 			loadForwarder(f, historytest.FirstForwarder, 20)

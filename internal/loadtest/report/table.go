@@ -150,7 +150,7 @@ func (r *Report) writeBrowserRows(columns io.Writer) {
 	} {
 		fmt.Fprintf(columns, "%s\t%s\t%s\t%s\n", names[0], r.formatMetric(names[0]), names[1], r.formatMetric(names[1]))
 	}
-	for _, name := range []string{"browser_audio_offset_p50_ms", "browser_audio_offset_p95_ms"} {
+	for _, name := range []string{"browser_frame_rate", "browser_audio_offset_p50_ms", "browser_audio_offset_p95_ms"} {
 		fmt.Fprintf(columns, "%s\t%s\t\t\n", name, r.formatMetric(name))
 	}
 }

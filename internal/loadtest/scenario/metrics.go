@@ -37,7 +37,7 @@ var scalarMetrics = []string{
 	"shared_link_utilization", "shared_link_drop_share", "shared_link_throughput_variation", "recovery_to_reference_s",
 	"moved_meeting_count", "moves_per_meeting", "split_small_meeting_share", "origin_zone_share",
 	"roster_bytes_per_participant", "overflow_start_count", "overflow_activation_s",
-	"browser_freeze_share", "browser_concealed_audio_share", "browser_uplink_datagrams_per_s", "viewer_uplink_datagrams_per_s",
+	"browser_freeze_share", "browser_frame_rate", "browser_concealed_audio_share", "browser_uplink_datagrams_per_s", "viewer_uplink_datagrams_per_s",
 	"generator_scheduling_delay_p99_ms", "generator_socket_drop_count",
 }
 

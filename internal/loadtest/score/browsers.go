@@ -11,6 +11,16 @@ import (
 // browserSamples are the records of one browser, in order of time. There is at least one.
 type browserSamples []history.BrowserSample
 
+func listBrowserMicrophones(plan *scenario.Plan, run *history.Run) map[*scenario.Meeting][]time.Duration {
+	joinTimes, isListed := map[*scenario.Meeting][]time.Duration{}, map[int]bool{}
+	for _, sample := range run.BrowserSamples {
+		if meeting := plan.Participants[sample.Participant].Meeting; sample.Index == sample.PublisherIndex && !isListed[sample.Index] {
+			joinTimes[meeting], isListed[sample.Index] = append(joinTimes[meeting], sample.JoinTime), true
+		}
+	}
+	return joinTimes
+}
+
 // summarizeBrowsers adds the metrics of the real browsers that watch a publisher.
 func (t *Tally) summarizeBrowsers() {
 	browsers := make([]browserSamples, t.scorer.Manifest.BrowserCount)
@@ -67,6 +77,7 @@ func (t *Tally) addBrowser(viewer, publisher browserSamples) {
 		if period.Start >= joinTime+JoinDeadline {
 			t.addRatio("browser_concealed_audio_share", concealedShare, 1)
 		}
+		t.addRatio("browser_frame_rate", float64(len(sample.PictureTimes)), period.GetDuration().Seconds())
 		t.addRatio("browser_uplink_datagrams_per_s", float64(sample.UplinkDatagramCount), period.GetDuration().Seconds())
 		for _, offset := range sample.AudioOffsets {
 			t.addDuration("browser_audio_offset", offset.Abs())

@@ -30,7 +30,7 @@ func TestBrowserMetrics(t *testing.T) {
 	metrics := summarize(f).Metrics
 	for name, expected := range map[string]float64{
 		"browser_join_to_first_frame_ms": 500, "browser_fault_freeze_ms": 800, "browser_freeze_share": 0.35 / 34,
-		"browser_concealed_audio_share": 0.02, "browser_audio_offset_p95_ms": 30, "browser_uplink_datagrams_per_s": 20,
+		"browser_concealed_audio_share": 0.02, "browser_audio_offset_p95_ms": 30, "browser_uplink_datagrams_per_s": 20, "browser_frame_rate": 20 - 6.0/34,
 	} {
 		require.InDelta(t, expected, metrics[name], 1e-6, name)
 	}

@@ -180,11 +180,16 @@ func (s *Scorer) computeFairShare(members map[*scenario.Participant]*accessLink,
 }
 
 // getPriorityKbps returns the rate that is scheduled for a viewer before its tiles: the audio of the
-// speaker and of noisy members, as far as it has slots, and a shared screen.
+// speaker, of browsers and of noisy members, as far as it has slots, and a shared screen.
 func (s *Scorer) getPriorityKbps(viewer *scenario.Participant, at time.Duration) (kbps float64) {
 	audibleCount := 0
 	if speaker := viewer.Meeting.GetSpeaker(at); speaker != viewer && !speaker.IsNoisy && speaker.IsAudible(at) {
 		audibleCount++
+	}
+	for _, joinTime := range s.browserMicrophones[viewer.Meeting] {
+		if joinTime <= at && audibleCount < signaling.MaxAudioSlotCount {
+			audibleCount++
+		}
 	}
 	for _, member := range viewer.Meeting.NoisyMembers {
 		if member != viewer && audibleCount < signaling.MaxAudioSlotCount && member.IsAudible(at) {

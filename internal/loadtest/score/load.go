@@ -13,6 +13,8 @@ import (
 const (
 	// loadedShare is the share of its egress limit or of its cores at which a forwarder counts as loaded.
 	loadedShare = 0.9
+	// busyShare is the share from which its base costs can have filled it, since idle layouts reserve capacity too.
+	busyShare = 0.5
 	// balanceSecondCount is the end of the run over which forwarders' loads are compared.
 	balanceSecondCount = 10
 )
@@ -23,13 +25,18 @@ type ForwarderLoad struct {
 	// EgressKbps is the offered IP egress, with the nominal load of sessions without continuous media.
 	EgressKbps Series
 	CPUCores   Series
-	// isRunning and isLoaded have one entry for each second.
-	isRunning, isLoaded []bool
+	// The flags have one entry for each second.
+	isRunning, isBusy, isLoaded []bool
 }
 
 // IsLoaded reports whether the forwarder was near or beyond a limit at any time of period.
 func (l *ForwarderLoad) IsLoaded(period scenario.Interval) bool {
 	return containsSecond(l.isLoaded, period)
+}
+
+// IsBusy reports whether the forwarder used half of a limit at any time of period.
+func (l *ForwarderLoad) IsBusy(period scenario.Interval) bool {
+	return containsSecond(l.isBusy, period) || l.IsLoaded(period)
 }
 
 // IsRunning reports whether the forwarder's process existed at any time of period.
@@ -92,7 +99,7 @@ func (t *Tally) buildForwarderLoads() []*ForwarderLoad {
 	loads := map[string]*ForwarderLoad{}
 	ensureLoad := func(name string) *ForwarderLoad {
 		if loads[name] == nil {
-			loads[name] = &ForwarderLoad{name, "", make(Series, secondCount), make(Series, secondCount), make([]bool, secondCount), make([]bool, secondCount)}
+			loads[name] = &ForwarderLoad{name, "", make(Series, secondCount), make(Series, secondCount), make([]bool, secondCount), make([]bool, secondCount), make([]bool, secondCount)}
 		}
 		return loads[name]
 	}
@@ -142,10 +149,12 @@ func (t *Tally) markLoadedSeconds(loads []*ForwarderLoad) {
 	for _, load := range loads {
 		referenceKbps := ensureSeries(t.referenceKbps, load.Name, len(allCores))
 		for second := range load.isLoaded {
-			// The reference reveals a forwarder that stays far below its limit by withholding media.
-			isAtLimit := limitKbps > 0 && max(load.EgressKbps[second], referenceKbps[second]) >= loadedShare*limitKbps
-			isSaturated := allCoreCount > 0 && (allCores[second] >= loadedShare*allCoreCount || ownCoreCount > 0 && load.CPUCores[second] >= loadedShare*ownCoreCount)
-			load.isLoaded[second] = load.isLoaded[second] || isAtLimit || isSaturated
+			reachesShare := func(share float64) bool {
+				// The reference reveals a forwarder that stays far below its limit by withholding media.
+				return limitKbps > 0 && max(load.EgressKbps[second], referenceKbps[second]) >= share*limitKbps ||
+					allCoreCount > 0 && (allCores[second] >= share*allCoreCount || ownCoreCount > 0 && load.CPUCores[second] >= share*ownCoreCount)
+			}
+			load.isBusy[second], load.isLoaded[second] = reachesShare(busyShare), load.isLoaded[second] || reachesShare(loadedShare)
 		}
 		for _, fault := range s.Faults {
 			if fault.Type == scenario.FaultCPUThrottle && slices.Contains(fault.Nodes, load.Name) {

@@ -71,6 +71,8 @@ type Scorer struct {
 	// sharedLinks has one entry for each provider; it is nil where there is no shared link.
 	sharedLinks     []*sharedLink
 	generatorStalls intervals
+	// browserMicrophones has the join time of each meeting's publishing browsers.
+	browserMicrophones map[*scenario.Meeting][]time.Duration
 }
 
 // Fault is an injected fault with its schedule.
@@ -92,7 +94,7 @@ type Fault struct {
 func NewScorer(manifest history.Manifest, plan *scenario.Plan, run *history.Run) *Scorer {
 	media := plan.Scenario.Media
 	s := &Scorer{Manifest: manifest, Plan: plan, Run: run, audioKbps: media.GetAudioIPKbps(), generatorStalls: listGeneratorStalls(run)}
-	s.screenKbps = media.GetScreen().GetVideoIPKbps(0)
+	s.screenKbps, s.browserMicrophones = media.GetScreen().GetVideoIPKbps(0), listBrowserMicrophones(plan, run)
 	for layer := range media.CumulativeLayerKbps {
 		s.videoKbps = append(s.videoKbps, media.GetVideoIPKbps(layer))
 	}

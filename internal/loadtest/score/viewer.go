@@ -62,6 +62,7 @@ type pictureList []picture
 
 func (s *Scorer) newMeeting(records *history.Meeting) *meeting {
 	m := &meeting{Scorer: s, records: records, forwarders: records.MapForwarders(), changeTimes: records.ListTileChangeTimes()}
+	m.changeTimes = append(m.changeTimes, s.browserMicrophones[records.Meeting]...)
 	for _, session := range records.Sessions {
 		v := &viewer{Session: session, meeting: m, link: s.newAccessLink(session.Participant), transports: session.ListTransports(), listedAt: Never}
 		if session.Participant.UsesSharedLink() {
