@@ -134,3 +134,47 @@ The cost is the upshift: within 2 s from 47% to 12%, although within 5 s from 95
 ## Downloads
 
 Results in the test bed are mixed. With steps beside a download, smooth viewers rose from 30% to 53% and downshifts within 2 s from 94% to 98%, but upshifts within 2 s fell from 65% to 50%. Beside a steady download, smooth viewers fell from 46% to 39%, and the single run of RFC 8867 5.6 went from 8% to 23% frozen. It is 41% at f7eff17. Removing the limit of 60% gave 42%, the higher ceiling after a trial 35%, and the floor after a fall or the spacing of retransmissions 41%, so the cause remains unknown. Forward error correction for base layers is still untried.
+
+## The last figures of the testbed
+
+The testbed had its own viewers and source, with no engine. Its cases now run in the simulator. It was last present at commit cbde377.
+
+`go run ./internal/media/testbed/report -seed 21` runs 1,000 viewers per case for a minute, on the link classes of `scenarios/defaults.yaml`. Steps go to between 120 and 2,500 kbps and back.
+
+| Case | Smooth | Enhancement ratio | Downshifts within 2 s | Downshift median | Upshifts within 2 s / 5 s |
+|---|---|---|---|---|---|
+| Steps | 100% | 0.999 | all 1,317 | 0.36 s | 98.6% / 100% |
+| Steps, 1 s queue | 100% | 0.999 | all | 0.42 s | 97.8% / 100% |
+| Steps, 20% of feedback lost | 99.9% | 0.999 | all | 0.42 s | 96.0% / 100% |
+| Steps, 10% of keyframe requests lost | 100% | 0.999 | 99.9% | 0.36 s | 97.9% / 100% |
+| Steps, 200 ms round trip | 98.9% | 0.993 | 99.9% | 0.66 s | 94.2% / 100% |
+| Steps, 30 kB token bucket | 97.9% | 0.998 | 98.3% | 0.42 s | 11.2% / 98.0% |
+| Steps beside a TCP download, 50 ms queue | 53.0% | 0.858 | 97.9% | 0.48 s | 49.5% / 74.8% |
+| Decline by 12% every 4 s | 100% | 0.999 | 99.96% | | |
+| 3% random loss | 100% | 0.995 | | | |
+| 30 ms of jitter | 100% | 0.997 | | | |
+| Round trip rises by 100 ms | 99.8% | 0.995 | | | |
+| TCP download on 3 to 10 Mbit/s | 41.2% | 0.863 | | | |
+
+`go run ./internal/media/testbed/report -case provider-collapse -viewers 11000 -seed 21 -plot FILE` puts 10,000 viewers on one link. Link figures are from the worse of the two limited phases, at commit e207003.
+
+| Policy | Smooth | Utilization | Drops | Throughput variation | Padding | Keyframes per source and minute |
+|---|---|---|---|---|---|---|
+| Groups | 100% | 0.87 | 0 | 0.026 | 9% | 11 |
+| Groups without zone controllers | 99.3% | 0.88 | 0 | 0.028 | 8% | 11 |
+| Independent backoff | 29.7% | 0.91 | 17% | 0.020 | 6% | 43 |
+
+![Capacity and offered, rendered and dropped rates of the shared link under the three policies](provider-collapse.svg)
+
+`go test -v -run RFC8867 ./internal/media/testbed` runs the cases of RFC 8867, section 5, with 30 ms of jitter and a 300 ms queue. Each is one run, and the competing flows' figures vary widely with small changes.
+
+| Section | Rendered kbps per flow | Frozen time |
+|---|---|---|
+| 5.1 Variable capacity | 605; downshift and upshifts 1.1 s | 0 |
+| 5.2 Variable capacity, two flows | 1,029 and 711 | 3% and 8% |
+| 5.3 Congested feedback | 1,299 | 0 |
+| 5.4 Three flows on 3.5 Mbit/s | 1,241, 1,065 and 678 | up to 6% |
+| 5.5 Five round-trip times on 4 Mbit/s | 1,255, and 331 to 733 | up to 14% |
+| 5.6 Long TCP flow on 2 Mbit/s | 626 | 23% |
+| 5.7 Short TCP flows on 2 Mbit/s | 901 | 0 |
+| 5.8 Pause and resume | 1,302, 733 and 814 | up to 7% |

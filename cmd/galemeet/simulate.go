@@ -47,6 +47,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringVar(&options.reportPath, "report", "", "JSON report; an HTML page with plots is written beside it")
 	flags.BoolVar(&options.hasPackets, "packets", false, "run the clients' media too, and judge it as the bench does")
 	flags.StringVar(&options.historyDirectory, "history", "", "with --packets, keep the history in `DIRECTORY` for galemeet check")
+	flags.BoolVar(&options.DisableProviderGroups, "no-provider-groups", false, "with --packets, let each viewer back off on its own")
 	flags.DurationVar(&options.MeanStall, "stall", 0, "with --packets, mean duration of an event loop's stall in each second")
 	flags.Uint64Var(&options.seedCount, "seed-count", 1, "with --packets, run this many consecutive seeds and print one line for each")
 	flags.StringSliceVar(&options.metricNames, "metrics", []string{"admitted_session_count", "admitted_smooth_session_share"}, "the metrics in each line of --seed-count")

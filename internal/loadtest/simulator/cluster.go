@@ -51,6 +51,8 @@ type Options struct {
 	MeanStall time.Duration
 	// FailedZoneStartCount is the number of an overflow zone's first start commands that fail.
 	FailedZoneStartCount int
+	// DisableProviderGroups makes each viewer back off on its own, for comparisons.
+	DisableProviderGroups bool
 	// Trace, if set, receives a line for each fault, move and load report.
 	Trace io.Writer
 }
@@ -110,7 +112,7 @@ func newCluster(options Options, hasMedia bool) (*cluster, error) {
 	c.random, c.store, c.control = rand.New(c.Process), newStore(c), newControlPlane(c)
 	planned := options.Scenario.Cluster
 	c.config.Placement.Policy, c.config.Placement.Rebalancing = options.Policy, planned.Rebalancing
-	c.config.Forwarder.EgressLimitMbps = planned.ForwarderEgressLimitMbps
+	c.config.Forwarder.EgressLimitMbps, c.config.Forwarder.DisableProviderGroups = planned.ForwarderEgressLimitMbps, options.DisableProviderGroups
 	scaleCount := func(count int) int { return int(math.Round(float64(count) * options.FleetScale)) }
 	for _, settings := range planned.Zones {
 		settings.ForwarderCount, settings.InitialForwarderCount = scaleCount(settings.ForwarderCount), scaleCount(settings.InitialForwarderCount)

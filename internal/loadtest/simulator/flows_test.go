@@ -100,6 +100,9 @@ func TestDistributeJoinsWithStaleReports(t *testing.T) {
 	for delayMs, scale := range map[int]float64{2000: 0.2, 10_000: 1} {
 		t.Run(fmt.Sprint(delayMs, "ms"), func(t *testing.T) {
 			t.Parallel()
+			if testing.Short() && scale == 1 {
+				t.Skip("the full storm takes a minute")
+			}
 			options := simulator.Options{Scenario: parseScenario(t, fmt.Sprintf(stormScenario, delayMs)), Seed: 1, Scale: scale, FleetScale: scale}
 			result := runFlows(t, options)
 			requirePassed(t, result)
@@ -171,7 +174,7 @@ func TestEqualOptionsGiveEqualMetrics(t *testing.T) {
 }
 
 func BenchmarkSchoolDay(b *testing.B) {
-	options := simulator.Options{Scenario: loadScenario(b, "school-day")}
+	options := simulator.Options{Scenario: loadScenario(b, "school-day"), Scale: *scale, FleetScale: *scale}
 	for b.Loop() {
 		runFlows(b, options)
 	}

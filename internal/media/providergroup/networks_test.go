@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Package testbed covers the control of groups in a closed loop.
+// Package simulator covers the control of groups in a closed loop.
 
 func TestAddressesAreGroupedByLongestPrefixThenByDefaultPrefix(t *testing.T) {
 	networks, err := ParseNetworks(strings.NewReader("# table\n10.0.0.0/8 AS1\n10.1.2.0/24 school # one building\n2001:db8::/40 AS1\n"))

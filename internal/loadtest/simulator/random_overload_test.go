@@ -1,0 +1,31 @@
+package simulator_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
+)
+
+// The sample has the first seeds whose fleets have at most four cores and whose faults stay within the reserve. A large fleet takes over a minute.
+func TestRandomOverloadKeepsBaseLayers(t *testing.T) {
+	t.Parallel()
+	for seed, count := uint64(0), 0; count < 4; seed++ {
+		drawn, err := simulator.DrawRandomOverload(seed)
+		require.NoError(t, err)
+		if drawn.CPUFactor > 12 || drawn.ExceedsReserve {
+			continue
+		}
+		count++
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			result, table := runPackets(t, drawn.Options, t.TempDir()), &bytes.Buffer{}
+			require.NoError(t, result.WriteTable(table))
+			require.Zero(t, drawn.CountViolations(result), "%s\n%s", result.Description, table)
+			require.Greater(t, result.Metrics["admitted_session_count"], 50.0)
+		})
+	}
+}
