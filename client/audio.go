@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/opus"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
 
@@ -37,8 +38,53 @@ func (s *audioSlot) isRequested(sequence uint16) bool {
 	return s.requested>>(s.endSequence-1-sequence)&1 != 0
 }
 
+// acceptAudio reports the arrival of packet and of the frames that it recovers, and passes them on.
+func (t *transport) acceptAudio(now time.Duration, slot *audioSlot, packet *Packet, isRedundant bool) {
+	var blockStorage [opus.MaxRedundantCount]opus.Block
+	blocks := blockStorage[:0]
+	if isRedundant {
+		if blocks, packet.Data = opus.SplitRedundant(blocks, packet.Data); len(packet.Data) == 0 {
+			return
+		}
+	}
+	packet.Retransmission = slot.isRequested(packet.Sequence)
+	isOpen := !packet.Fenced && t.state == TransportConnected
+	followsLoss := slot.isStarted && int16(packet.Sequence-slot.endSequence) > 0
+	isRecovered := t.recoverFrames(now, slot, packet, blocks, isOpen && followsLoss)
+	t.engine.observer.ObserveArrival(now, packet)
+	if isOpen {
+		t.reorderAudio(now, slot, packet, isRecovered)
+	}
+}
+
+// recoverFrames reports the RED blocks of packet as retransmissions, with their frames only if followsLoss.
+// If they hold everything since the last delivered frame, it delivers them and returns true.
+func (t *transport) recoverFrames(now time.Duration, slot *audioSlot, packet *Packet, blocks []opus.Block, followsLoss bool) (isRecovered bool) {
+	if len(blocks) == 0 {
+		return false
+	}
+	recovered := *packet
+	recovered.Position -= signaling.Position(opus.CountFrames(packet.Data) + len(blocks))
+	recovered.Retransmission = true
+	isRecovered = followsLoss && len(slot.entries) == 0 && recovered.Position <= t.engine.media.findSource(&slot.source, packet.SourceID).position
+	for _, block := range blocks {
+		recovered.Position++
+		recovered.Data, recovered.Timestamp, recovered.DatagramBytes = nil, packet.Timestamp-block.Age, uint16(len(block.Payload))
+		packet.DatagramBytes -= recovered.DatagramBytes
+		if followsLoss {
+			recovered.Data = block.Payload
+		}
+		t.engine.observer.ObserveArrival(now, &recovered)
+		if isRecovered {
+			t.engine.deliverAudio(now, slot, &recovered)
+		}
+	}
+	return isRecovered
+}
+
 // reorderAudio delivers packet in its order, and requests the packets that are missing before it.
-func (t *transport) reorderAudio(now time.Duration, slot *audioSlot, packet *Packet) {
+// Like Chromium, it requests them even if their frames are recovered, but then does not wait for them.
+func (t *transport) reorderAudio(now time.Duration, slot *audioSlot, packet *Packet, isRecovered bool) {
 	gapLength := int(int16(packet.Sequence - slot.endSequence))
 	if !slot.isStarted || gapLength >= audioHistoryLength {
 		t.releaseAudio(now, slot, never)
@@ -58,8 +104,12 @@ func (t *transport) reorderAudio(now time.Duration, slot *audioSlot, packet *Pac
 		stored.Data = append(stored.buffer[:0], packet.Data...)
 		slot.entries[index].packet = stored
 	}
-	t.releaseAudio(now, slot, now)
 	t.requestAudio(now, packet.Slot, max(gapLength, 0))
+	if isRecovered {
+		t.releaseAudio(now, slot, never)
+	} else {
+		t.releaseAudio(now, slot, now)
+	}
 }
 
 // requestAudio requests the newCount packets before the newest one, and all that are missing if that is due.

@@ -94,7 +94,8 @@ type Packet struct {
 	EndOfPicture bool
 	// KeyframeStart marks the first packet of a keyframe.
 	KeyframeStart bool
-	// Retransmission reports that the packet arrived on the RTX stream.
+	// Retransmission reports a repair: a packet of the RTX stream, a requested audio packet, or an audio
+	// frame that a later packet repeats. On arrival, such a frame has Data only after a loss.
 	Retransmission bool
 	// Fenced reports that the transport is closed, so the packet is never delivered.
 	Fenced bool

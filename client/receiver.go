@@ -93,6 +93,8 @@ type AuthenticatedPacket struct {
 	// isInSlot means that the packet takes a sequence number of its slot.
 	isInSlot    bool
 	isAudioSlot bool
+	// isRedundant means that Data is a RED payload.
+	isRedundant bool
 }
 
 // AuthenticateDatagram and HandleAuthenticatedPacket are the two halves of HandleDatagram, for a host
@@ -153,7 +155,7 @@ func (t *transport) describePacket(packet *AuthenticatedPacket, header *rtpheade
 	packet.isInSlot = t.decodePacket(&packet.Packet, header, payload) && err == nil
 	packet.DatagramBytes = uint16(len(plaintext) + srtp.TagBytes)
 	packet.transport, packet.hasTransportSequence = t, header.HasTransportSequence
-	packet.isAudioSlot = header.SSRC < signaling.FirstVideoSlotSSRC
+	packet.isAudioSlot, packet.isRedundant = header.SSRC < signaling.FirstVideoSlotSSRC, header.PayloadType == redPayloadType
 }
 
 // acceptPacket is the path of every media packet that is no replay. It does not allocate.
@@ -169,16 +171,13 @@ func (t *transport) acceptPacket(now time.Duration, authenticated *Authenticated
 	*packet = authenticated.Packet
 	packet.Fenced = t.state == TransportClosed || t.isSuperseded
 	if authenticated.isAudioSlot {
-		packet.Retransmission = r.audioSlots[packet.Slot].isRequested(packet.Sequence)
+		t.acceptAudio(now, &r.audioSlots[packet.Slot], packet, authenticated.isRedundant)
+		return
 	}
 	if packet.SourceID != 0 {
 		e.observer.ObserveArrival(now, packet)
 	}
-	switch {
-	case packet.Fenced || t.state != TransportConnected:
-	case authenticated.isAudioSlot:
-		t.reorderAudio(now, &r.audioSlots[packet.Slot], packet)
-	default:
+	if !packet.Fenced && t.state == TransportConnected {
 		t.reorderVideo(now, &r.videoSlots[packet.Slot], packet)
 	}
 }

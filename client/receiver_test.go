@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/opus"
 )
 
 func TestRepairLossWithNACKAndDeliverInOrder(t *testing.T) {
@@ -209,4 +210,21 @@ func FuzzHandleDatagram(f *testing.F) {
 		}
 		require.False(t, h.engine.IsClosed())
 	})
+}
+
+func TestRecoverAudioFromRedundancyWithoutWaiting(t *testing.T) {
+	h, _ := startConnected(t)
+	transport := h.engine.media.getConnectedTransport()
+	acceptPacket := func(sequence uint16, blocks ...opus.Block) {
+		payload := opus.AppendRedundant(nil, opusPayloadType, blocks, []byte{opus.SpeechTOC, byte(sequence)})
+		packet := Packet{Data: payload, SourceID: teacherMicrophone, Sequence: sequence, Position: signaling.MakePosition(1, uint32(sequence))}
+		transport.acceptAudio(h.now, &transport.receiver.audioSlots[0], &packet, true)
+	}
+	createBlock := func(sequence byte) opus.Block { return opus.Block{Payload: []byte{opus.SpeechTOC, sequence}} }
+	acceptPacket(1)
+	acceptPacket(3, createBlock(1), createBlock(2))
+	require.Equal(t, []byte{opus.SpeechTOC, 2}, h.deliveries[1].Data)
+	require.Equal(t, []uint32{1, 2, 3}, h.takeSequences())
+	acceptPacket(7, createBlock(5), createBlock(6))
+	require.Empty(t, h.takeSequences(), "frame 4 can still be repaired")
 }

@@ -22,6 +22,7 @@ const (
 	vp9PayloadType  = 98
 	rtxPayloadType  = 99
 	opusPayloadType = 111
+	redPayloadType  = 63
 )
 
 // feedbackSSRC is the sender SSRC of RTCP packets, as in a browser that sends no media.
@@ -57,9 +58,10 @@ func writeOfferSDP(config *Config, credentials ice.Credentials, fingerprint dtls
 var (
 	commonExtensionLines = fmt.Sprintf("a=extmap:%d %s\r\na=extmap:%d %s\r\n",
 		offeredExtensionIDs.TransportSequence, sdp.TransportCCURI, offeredExtensionIDs.Position, signaling.SourcePositionExtensionURI)
-	audioMediaLine  = fmt.Sprintf("m=audio 9 UDP/TLS/RTP/SAVPF %d\r\n", opusPayloadType)
-	audioCodecLines = fmt.Sprintf("a=extmap:%d %s\r\na=rtpmap:%[3]d opus/48000/2\r\na=rtcp-fb:%[3]d transport-cc\r\n",
-		offeredExtensionIDs.AudioLevel, sdp.AudioLevelURI, opusPayloadType)
+	audioMediaLine  = fmt.Sprintf("m=audio 9 UDP/TLS/RTP/SAVPF %d %d\r\n", opusPayloadType, redPayloadType)
+	audioCodecLines = fmt.Sprintf("a=extmap:%d %s\r\na=rtpmap:%[3]d opus/48000/2\r\na=rtcp-fb:%[3]d transport-cc\r\n"+
+		"a=rtcp-fb:%[3]d nack\r\na=rtpmap:%[4]d red/48000/2\r\na=fmtp:%[4]d %[3]d/%[3]d\r\n",
+		offeredExtensionIDs.AudioLevel, sdp.AudioLevelURI, opusPayloadType, redPayloadType)
 	videoMediaLine  = fmt.Sprintf("m=video 9 UDP/TLS/RTP/SAVPF %d %d\r\n", vp9PayloadType, rtxPayloadType)
 	videoCodecLines = fmt.Sprintf("a=rtpmap:%[1]d VP9/90000\r\na=rtcp-fb:%[1]d transport-cc\r\na=rtcp-fb:%[1]d nack\r\n"+
 		"a=rtcp-fb:%[1]d nack pli\r\na=fmtp:%[1]d profile-id=0\r\na=rtpmap:%[2]d rtx/90000\r\na=fmtp:%[2]d apt=%[1]d\r\n",

@@ -734,8 +734,12 @@ type TransportParameters struct {
 	AudioSlotCount               uint32          `protobuf:"varint,10,opt,name=audio_slot_count,json=audioSlotCount,proto3" json:"audio_slot_count,omitempty"`
 	UplinkStreams                []*UplinkStream `protobuf:"bytes,11,rep,name=uplink_streams,json=uplinkStreams,proto3" json:"uplink_streams,omitempty"`
 	PlayoutDelayExtensionId      uint32          `protobuf:"varint,12,opt,name=playout_delay_extension_id,json=playoutDelayExtensionId,proto3" json:"playout_delay_extension_id,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The audio slots accept Opus with redundancy (RFC 2198) under this payload type, unless it is zero.
+	RedPayloadType uint32 `protobuf:"varint,13,opt,name=red_payload_type,json=redPayloadType,proto3" json:"red_payload_type,omitempty"`
+	// The client requests lost audio packets. Otherwise its transport-wide feedback counts as the request.
+	SendsAudioNack bool `protobuf:"varint,14,opt,name=sends_audio_nack,json=sendsAudioNack,proto3" json:"sends_audio_nack,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TransportParameters) Reset() {
@@ -850,6 +854,20 @@ func (x *TransportParameters) GetPlayoutDelayExtensionId() uint32 {
 		return x.PlayoutDelayExtensionId
 	}
 	return 0
+}
+
+func (x *TransportParameters) GetRedPayloadType() uint32 {
+	if x != nil {
+		return x.RedPayloadType
+	}
+	return 0
+}
+
+func (x *TransportParameters) GetSendsAudioNack() bool {
+	if x != nil {
+		return x.SendsAudioNack
+	}
+	return false
 }
 
 // Association is what a successor needs to adopt a transport. It holds secrets: never log or store it.
@@ -2104,7 +2122,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\fis_successor\x18\b \x01(\bR\visSuccessor\x12\x17\n" +
 	"\ais_held\x18\x16 \x01(\bR\x06isHeld\x12!\n" +
 	"\fis_adoptable\x18\x14 \x01(\bR\visAdoptable\x12:\n" +
-	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadoptedJ\x04\b\x06\x10\a\"\x8a\x05\n" +
+	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadoptedJ\x04\b\x06\x10\a\"\xde\x05\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -2118,7 +2136,9 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x10audio_slot_count\x18\n" +
 	" \x01(\rR\x0eaudioSlotCount\x12H\n" +
 	"\x0euplink_streams\x18\v \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\ruplinkStreams\x12;\n" +
-	"\x1aplayout_delay_extension_id\x18\f \x01(\rR\x17playoutDelayExtensionId\"\x9f\x01\n" +
+	"\x1aplayout_delay_extension_id\x18\f \x01(\rR\x17playoutDelayExtensionId\x12(\n" +
+	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12(\n" +
+	"\x10sends_audio_nack\x18\x0e \x01(\bR\x0esendsAudioNack\"\x9f\x01\n" +
 	"\vAssociation\x12\x17\n" +
 	"\x04keys\x18\x01 \x01(\fB\x03\x80\x01\x01R\x04keys\x12-\n" +
 	"\x12transport_sequence\x18\x02 \x01(\rR\x11transportSequence\x12H\n" +

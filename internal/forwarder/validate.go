@@ -45,7 +45,7 @@ func validateParameters(p *clusterpb.TransportParameters) error {
 	switch {
 	case len(p.RemoteFingerprint) != sha256.Size:
 		return fmt.Errorf("remote_fingerprint has %d bytes; expected %d", len(p.RemoteFingerprint), sha256.Size)
-	case max(p.Vp9PayloadType, p.RtxPayloadType, p.OpusPayloadType) > maxPayloadType:
+	case max(p.Vp9PayloadType, p.RtxPayloadType, p.OpusPayloadType, p.RedPayloadType) > maxPayloadType:
 		return fmt.Errorf("a payload type exceeds %d", maxPayloadType)
 	case max(p.TransportSequenceExtensionId, p.AudioLevelExtensionId, p.SourcePositionExtensionId, p.PlayoutDelayExtensionId) > maxExtensionID:
 		return fmt.Errorf("a header extension ID exceeds %d", maxExtensionID)

@@ -79,7 +79,7 @@ export class Transport {
     const transceiver = this.peerConnection.addTransceiver(mediaKind, options);
     // Offering only the service's codecs keeps an offer with 25 slots small.
     const codecs = (RTCRtpReceiver.getCapabilities(mediaKind)?.codecs ?? []).filter(
-      (codec) => /\/(opus|vp9|rtx)$/i.test(codec.mimeType) && !/profile-id=[1-3]/.test(codec.sdpFmtpLine ?? ''),
+      (codec) => /^(audio\/(opus|red)|video\/(vp9|rtx))$/i.test(codec.mimeType) && !/profile-id=[1-3]/.test(codec.sdpFmtpLine ?? ''),
     );
     transceiver.setCodecPreferences(codecs);
     return transceiver;
@@ -89,7 +89,9 @@ export class Transport {
   async #createOffer() {
     const offer = await this.peerConnection.createOffer();
     await this.peerConnection.setLocalDescription(offer);
-    return (offer.sdp ?? '').replaceAll(UNUSED_SDP_LINE, '');
+    const sdp = (offer.sdp ?? '').replaceAll(UNUSED_SDP_LINE, '');
+    // Chromium requests audio packets if the answer permits it, but does not offer that. Firefox never does.
+    return IS_FIREFOX ? sdp : sdp.replaceAll(/^a=rtpmap:(\d+) opus.*\r\n/gm, '$&a=rtcp-fb:$1 nack\r\n');
   }
 
   /** @param {Answer} answer */

@@ -15,6 +15,10 @@ const (
 	minAudioPause = 120 * time.Millisecond
 	// audioFrameDuration is the unit by which timestamps are shifted, so that frames stay aligned.
 	audioFrameDuration = 20 * time.Millisecond
+	// A request for an audio packet that is older than lateAudioRepairAge risks a delay of 200 ms. For redundancyDuration
+	// after one, the viewer's packets repeat the frames before them, if its link has room.
+	lateAudioRepairAge = 120 * time.Millisecond
+	redundancyDuration = 20 * time.Second
 	// lossReportPacketCount is the number of audio packets that one receiver report covers: a second of speech.
 	lossReportPacketCount = 50
 )
@@ -95,7 +99,6 @@ func (s *stream) pollReorderDeadline() {
 func (s *session) handleAudioNACK(packet rtcppacket.Packet) {
 	for index := s.videoSlotCount; index < len(s.slots); index++ {
 		if slot := &s.slots[index]; slot.ssrc == packet.MediaSSRC && slot.source != nil {
-			s.rtcp.sendsAudioNACK = true
 			for sequence := range packet.IterateLostSequences {
 				slot.sendAudioRepair(sequence)
 			}
@@ -113,6 +116,8 @@ func (s *session) repairReportedAudio(feedback []byte) {
 		for index := s.videoSlotCount; index < len(s.slots) && !status.IsReceived; index++ {
 			slot := &s.slots[index]
 			if sequence, isSent := slot.cursor.FindSentAudio(status.Sequence); isSent && slot.source != nil {
+				// Feedback reports a packet only once, so the loss of a single repair would be final.
+				slot.sendAudioRepair(sequence)
 				slot.sendAudioRepair(sequence)
 			}
 		}
@@ -125,8 +130,11 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	builder := &loop.builder
 	builder.startBurst(session, loop.now)
 	packet := &builder.packets[0]
-	if !session.isConnected() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio) {
+	if !session.isConnected() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio, session.opusPayloadType) {
 		return
+	}
+	if loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge && session.config.Parameters.RedPayloadType != 0 {
+		session.redundancyEndTime = loop.now + redundancyDuration
 	}
 	packet.slot = s
 	builder.sizes[0] = burst.Packet{Bytes: rtpOverheadBytes + len(packet.output.Packet.Payload), Lane: s.index, Short: true}
@@ -134,6 +142,22 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	datagram := builder.appendDatagram(loop.reserveMessage(datagramBytes), 0, datagramBytes)
 	session.meeting.clientBytes += uint64(loop.commitMessage(datagram, session.address, datagramBytes, 1))
 	loop.counters.Retransmissions++
+}
+
+// completeAudioPacket adds the frames that wait behind the packet, and on a slow and lossy path also those before it.
+func (s *slot) completeAudioPacket(now time.Duration, packet *burstPacket) {
+	s.cursor.JoinAudio(&packet.output, &packet.joinedAudio)
+	if session := s.session; now < session.redundancyEndTime && session.bandwidth.hasSpareCapacity {
+		s.cursor.AddRedundancy(&packet.output, &packet.joinedAudio, session.opusPayloadType)
+	}
+}
+
+// getAudioPayloadType returns the payload type of the audio packet with the index.
+func (s *slot) getAudioPayloadType(index uint64) uint8 {
+	if s.cursor.GetAudioRecord(index).RedundantCount > 0 {
+		return uint8(s.session.config.Parameters.RedPayloadType)
+	}
+	return s.session.opusPayloadType
 }
 
 // recordAudioPacket returns the transport-wide sequence number of the audio datagram with the index.

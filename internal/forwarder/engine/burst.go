@@ -79,7 +79,7 @@ func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 	}
 	isAudio := int(slot.index) >= b.session.videoSlotCount
 	if isAudio {
-		slot.cursor.JoinAudio(&packet.output, &packet.joinedAudio)
+		slot.completeAudioPacket(b.now, packet)
 	}
 	payloadBytes := len(packet.output.Packet.Payload)
 	if b.isCold {
@@ -170,7 +170,7 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 		rtpheader.PutPadding(body[payloadBytes:])
 	}
 	if size.Short {
-		header.PayloadType, header.AudioLevel = s.opusPayloadType, output.Packet.AudioLevel
+		header.PayloadType, header.AudioLevel = slot.getAudioPayloadType(output.Index), output.Packet.AudioLevel
 	} else {
 		vp9.OffsetIndexes(body, output.PictureIDOffset, output.TemporalBaseOffset)
 		// A browser takes the transfer time of a screen's large pictures for jitter, and would delay all by seconds.

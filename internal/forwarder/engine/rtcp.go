@@ -29,8 +29,6 @@ type rtcpState struct {
 	senders []rtcpSender
 	// nextIndex is the SRTCP index of the next sent packet, shared by all SSRCs.
 	nextIndex uint32
-	// sendsAudioNACK means that the client has requested an audio packet.
-	sendsAudioNACK bool
 }
 
 type rtcpSender struct {
@@ -90,7 +88,7 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 	case rtcppacket.KindTransportFeedback:
 		lostCount := s.bandwidth.controller.GetCounters().LostPackets
 		isValid := s.handleTransportFeedback(packet.Bytes)
-		if s.bandwidth.controller.GetCounters().LostPackets != lostCount && !s.rtcp.sendsAudioNACK {
+		if s.bandwidth.controller.GetCounters().LostPackets != lostCount && !s.config.Parameters.SendsAudioNack {
 			s.repairReportedAudio(packet.Bytes)
 		}
 		return isValid

@@ -31,6 +31,8 @@ type session struct {
 	meeting            *meeting
 	nextAllocationTime time.Duration
 	nextReportTime     time.Duration
+	// redundancyEndTime is the time until which audio packets repeat earlier frames.
+	redundancyEndTime time.Duration
 	// paddingCredit is the number of padding bytes that the session may still add.
 	paddingCredit int
 

@@ -1,6 +1,7 @@
 package negotiation
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -55,15 +56,15 @@ func writeCandidates(answer *strings.Builder, candidates []*clusterpb.Candidate)
 }
 
 func (s *section) writeAnswer(answer *strings.Builder) {
-	switch {
-	case !s.isVideo:
-		fmt.Fprintf(answer, "m=audio 9 UDP/TLS/RTP/SAVPF %d\r\n", s.payloadType)
-	case s.rtxPayloadType == 0:
-		fmt.Fprintf(answer, "m=video 9 UDP/TLS/RTP/SAVPF %d\r\n", s.payloadType)
-	default:
-		fmt.Fprintf(answer, "m=video 9 UDP/TLS/RTP/SAVPF %d %d\r\n", s.payloadType, s.rtxPayloadType)
+	kind := "audio"
+	if s.isVideo {
+		kind = "video"
 	}
-	fmt.Fprintf(answer, "c=IN IP4 0.0.0.0\r\na=mid:%s\r\na=setup:active\r\na=rtcp-mux\r\n", s.mid)
+	fmt.Fprintf(answer, "m=%s 9 UDP/TLS/RTP/SAVPF %d", kind, s.payloadType)
+	if repairType := cmp.Or(s.rtxPayloadType, s.redPayloadType); repairType != 0 {
+		fmt.Fprintf(answer, " %d", repairType)
+	}
+	fmt.Fprintf(answer, "\r\nc=IN IP4 0.0.0.0\r\na=mid:%s\r\na=setup:active\r\na=rtcp-mux\r\n", s.mid)
 	if s.hasReducedSizeRTCP {
 		answer.WriteString("a=rtcp-rsize\r\n")
 	}
@@ -108,6 +109,9 @@ func (s *section) writeCodecs(answer *strings.Builder) {
 	}
 	if s.rtxPayloadType != 0 {
 		fmt.Fprintf(answer, "a=rtpmap:%[1]d rtx/90000\r\na=fmtp:%[1]d apt=%[2]d\r\n", s.rtxPayloadType, s.payloadType)
+	}
+	if s.redPayloadType != 0 {
+		fmt.Fprintf(answer, "a=rtpmap:%[1]d red/48000/2\r\na=fmtp:%[1]d %[2]d/%[2]d\r\n", s.redPayloadType, s.payloadType)
 	}
 }
 

@@ -41,6 +41,8 @@ type section struct {
 	direction                                           direction
 	hasReducedSizeRTCP                                  bool
 	mid                                                 string
+	hasNACK                                             bool
+	redPayloadType                                      uint32
 	payloadType, rtxPayloadType                         uint32
 	transportSequenceID, audioLevelID, sourcePositionID uint32
 	playoutDelayID                                      uint32
@@ -55,8 +57,8 @@ type section struct {
 
 // codecTable has what a section says about each payload type. The lines may come in any order.
 type codecTable [maxPayloadType + 1]struct {
-	isSupported, isRTX, hasOtherProfile bool
-	associatedType                      uint8
+	isSupported, isRTX, isRED, hasOtherProfile bool
+	associatedType                             uint8
 }
 
 // parseDescription makes one pass over sdp. A browser's offer has thousands of lines,
@@ -127,6 +129,9 @@ func (s *section) addAttribute(name, value string, codecs *codecTable) {
 		codec := &codecs[parseNumber(first, maxPayloadType)]
 		codec.isSupported = (s.isVideo && strings.EqualFold(remainder, "VP9/90000")) || (!s.isVideo && strings.EqualFold(remainder, "opus/48000/2"))
 		codec.isRTX = s.isVideo && strings.EqualFold(remainder, "rtx/90000")
+		codec.isRED = !s.isVideo && strings.EqualFold(remainder, "red/48000/2")
+	case "rtcp-fb":
+		s.hasNACK = s.hasNACK || remainder == "nack"
 	case "fmtp":
 		codec := &codecs[parseNumber(first, maxPayloadType)]
 		for parameter := range strings.SplitSeq(remainder, ";") {
@@ -182,6 +187,9 @@ func (d *description) selectCodecs(codecs *codecTable) {
 	for payloadType := 1; payloadType <= maxPayloadType && s.rtxPayloadType == 0; payloadType++ {
 		if codecs[payloadType].isRTX && uint32(codecs[payloadType].associatedType) == s.payloadType {
 			s.rtxPayloadType = uint32(payloadType)
+		}
+		if codecs[payloadType].isRED && s.direction == directionReceive {
+			s.redPayloadType = uint32(payloadType)
 		}
 	}
 	clear(codecs[:])

@@ -82,7 +82,9 @@ func (o *Offer) addSection(index int, bundledMIDs []string) error {
 		err = errors.Join(err, mergeValue("VP9 payload type", &parameters.Vp9PayloadType, s.payloadType),
 			mergeValue("RTX payload type", &parameters.RtxPayloadType, s.rtxPayloadType))
 	} else {
-		err = errors.Join(err, mergeValue("Opus payload type", &parameters.OpusPayloadType, s.payloadType))
+		err = errors.Join(err, mergeValue("Opus payload type", &parameters.OpusPayloadType, s.payloadType),
+			mergeValue("RED payload type", &parameters.RedPayloadType, s.redPayloadType))
+		parameters.SendsAudioNack = parameters.SendsAudioNack || s.hasNACK
 	}
 	if err != nil {
 		return err
@@ -173,7 +175,7 @@ func (o *Offer) completeParameters() error {
 	if hasDuplicate(extensionIDs...) {
 		return errors.New("two header extensions have the same ID")
 	}
-	if hasDuplicate(p.Vp9PayloadType, p.RtxPayloadType, p.OpusPayloadType) {
+	if hasDuplicate(p.Vp9PayloadType, p.RtxPayloadType, p.OpusPayloadType, p.RedPayloadType) {
 		return errors.New("two codecs have the same payload type")
 	}
 	for id := uint32(maxExtensionID); p.TransportSequenceExtensionId == 0; id-- {

@@ -1,6 +1,10 @@
 package packetlog
 
-import "time"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/opus"
+)
 
 const (
 	// AudioReorderTimeout is how long an audio cursor waits for a missing packet. It then leaves
@@ -24,7 +28,9 @@ type AudioRecord struct {
 	sequence uint32
 	// TransportSequence and DatagramBytes are the sender's. DatagramBytes is zero until the index is sent.
 	TransportSequence, DatagramBytes uint16
-	repairCount                      uint8
+	// RedundantCount is the number of earlier log entries that the packet repeats. If it is not zero, the payload is RED.
+	RedundantCount uint8
+	repairCount    uint8
 	// joinedCount is the number of following log entries that the packet also holds.
 	joinedCount uint8
 	// isAwaited means that the viewer has requested the packet before the log received it.
@@ -71,7 +77,7 @@ func (r *rewriter) GetAudioRecord(index uint64) *AudioRecord {
 // ReadAudioRepair fills output with the audio packet that the viewer requests by its RTP sequence number.
 // It returns false if the packet is too old or was repaired too often. It also does if the packet is
 // missing in the log; FindAwaitedAudio then reports the request. storage is that of JoinAudio.
-func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output, storage *Packet) bool {
+func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output, storage *Packet, opusPayloadType uint8) bool {
 	index, source := r.findMapping(sequence, audioHistoryLength)
 	if source == nil {
 		return false
@@ -85,7 +91,11 @@ func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output, storage *Pac
 	record.repairCount++
 	source.fillOutput(packet, index, packet.Marker, output)
 	joinFrames(source.log, record.joinedCount, output, storage)
-	return true
+	var blockStorage [opus.MaxRedundantCount]opus.Block
+	blocks := listBlocks(blockStorage[:0], source.log, output.Packet, int(record.RedundantCount))
+	wrapRedundant(blocks, output, storage, opusPayloadType)
+	// Without a block that has left the log, the datagram would be no copy.
+	return len(blocks) == int(record.RedundantCount)
 }
 
 // FindAwaitedAudio returns the RTP sequence number by which the viewer has requested a packet that has now arrived.

@@ -43,17 +43,17 @@ func TestKeepIndexOfLostAudioForRepair(t *testing.T) {
 	path.receivePackets(20*time.Millisecond, 1, 3, 4)
 	require.Equal(t, map[uint32]uint64{1: 0, 3: 2, 4: 3}, path.indexes)
 	require.Equal(t, []uint32{2}, path.log.AppendRepairRequests(nil, path.now))
-	require.False(t, path.cursor.ReadAudioRepair(1, &output, nil))
+	require.False(t, path.cursor.ReadAudioRepair(1, &output, nil, 111))
 
 	path.receivePackets(time.Millisecond, 2)
 	require.NotContains(t, path.indexes, uint32(2), "a late packet is sent only on request")
 	sequence, isAwaited := path.cursor.FindAwaitedAudio(path.log.FindPacket(2))
 	require.True(t, isAwaited)
 	for range maxAudioRepairCount {
-		require.True(t, path.cursor.ReadAudioRepair(sequence, &output, nil))
+		require.True(t, path.cursor.ReadAudioRepair(sequence, &output, nil, 111))
 		require.Equal(t, [2]uint64{1, 2 * 960}, [2]uint64{output.Index, uint64(output.Timestamp)})
 	}
-	require.False(t, path.cursor.ReadAudioRepair(sequence, &output, nil))
+	require.False(t, path.cursor.ReadAudioRepair(sequence, &output, nil, 111))
 }
 
 func TestSkipLongAudioGapWithoutRepair(t *testing.T) {
@@ -80,6 +80,6 @@ func TestJoinWaitingFramesAndRepairThemWithTheSameBytes(t *testing.T) {
 	require.Equal(t, []byte{opus.SpeechTOC, 5}, output.Packet.Payload, "a missing packet ends the run")
 	require.Equal(t, [2]uint64{first.Index + 1, 5 * 960}, [2]uint64{output.Index, uint64(output.Timestamp)})
 
-	require.True(t, path.cursor.ReadAudioRepair(uint16(first.Index), &output, new(Packet)))
+	require.True(t, path.cursor.ReadAudioRepair(uint16(first.Index), &output, new(Packet), 111))
 	require.Equal(t, first, output)
 }
