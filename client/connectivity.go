@@ -19,9 +19,10 @@ const (
 	minCheckInterval = 50 * time.Millisecond
 	maxCheckInterval = 500 * time.Millisecond
 	// mediaSilenceTimeout starts checks when media stops. They also announce a new address after NAT rebinding.
-	mediaSilenceTimeout = 200 * time.Millisecond
+	// The browser client takes 500 to 750 ms.
+	mediaSilenceTimeout = 625 * time.Millisecond
 	// silenceReportTimeout, plus a round trip, is how long checks go unanswered before the gateway is told.
-	silenceReportTimeout = 300 * time.Millisecond
+	silenceReportTimeout = 500 * time.Millisecond
 	// pathFailureTimeout is how long checks go unanswered before the transport is replaced.
 	pathFailureTimeout = 5 * time.Second
 	// initialRoundTripTime applies until the first response.

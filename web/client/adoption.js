@@ -34,12 +34,22 @@ export function replaceForwarder(answerSDP, adopt) {
 }
 
 /**
- * Returns a candidate that is never checked, because no answer has its username fragment. While one is
- * pending, libwebrtc looks for new candidates every 48 ms instead of every 250 ms.
+ * Returns a candidate that is never checked, because no answer has its username fragment. While one is pending,
+ * libwebrtc looks for new candidates every 48 ms instead of every 250 ms. It also forgets the earlier ones, which
+ * later local addresses need, so those of the answer follow.
  * @param {string} answerSDP
- * @returns {RTCIceCandidateInit}
+ * @returns {RTCIceCandidateInit[]}
  */
-export function createPendingCandidate(answerSDP) {
-  const address = answerSDP.match(/^a=candidate:(?:\S+ ){4}(\S+)/m)?.[1];
-  return { sdpMLineIndex: 0, candidate: `candidate:0 1 udp ${2 ** 31 - 1} ${address} 65535 typ host ufrag pending` };
+export function listPendingCandidates(answerSDP) {
+  const candidates = (answerSDP.match(/(?<=^a=)candidate:.*/gm) ?? []).filter((candidate) => !candidate.startsWith('candidate:0 '));
+  const pending = `candidate:0 1 udp ${2 ** 31 - 1} ${candidates[0]?.split(' ')[4]} 65535 typ host ufrag pending`;
+  return [pending, ...candidates].map((candidate) => ({ sdpMLineIndex: 0, candidate }));
+}
+
+/**
+ * If an answer lacks this attribute of the offer, Chromium replaces its encoders at each negotiation.
+ * @param {string} answerSDP
+ */
+export function allowMixedExtensions(answerSDP) {
+  return answerSDP.replace('a=ice-lite\r\n', '$&a=extmap-allow-mixed\r\n');
 }

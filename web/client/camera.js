@@ -46,10 +46,13 @@ export class CameraEncoder {
     this.updateEncoding();
   }
 
-  /** Follows a change of the sender's track. */
-  updateEncoding() {
+  /**
+   * Follows a change of the sender's track.
+   * @param {boolean} [needsKeyframe] Only Chromium produces one on demand.
+   */
+  updateEncoding(needsKeyframe = false) {
     // setParameters rejects parameters that were read before an earlier call completed.
-    this.#update = this.#update.then(() => this.#applyEncoding()).catch((error) => {
+    this.#update = this.#update.then(() => this.#applyEncoding(needsKeyframe)).catch((error) => {
       // The connection has closed.
       if (error.name !== 'InvalidStateError') reportError(error);
     });
@@ -62,7 +65,8 @@ export class CameraEncoder {
     return encodings.reduce((sum, { active, maxBitrate = 0 }) => sum + (active ? maxBitrate : 0), 0);
   }
 
-  async #applyEncoding() {
+  /** @param {boolean} needsKeyframe */
+  async #applyEncoding(needsKeyframe) {
     if (!this.#sender.track) return;
     const { width = Infinity, height = LAYERS[LAYERS.length - 1].size } = this.#sender.track.getSettings();
     const cameraSize = Math.min(width, height);
@@ -80,6 +84,6 @@ export class CameraEncoder {
         Object.assign(encoding, getLayerEncoding(Math.min(layerCount - 1, 1), cameraSize));
       }
     }
-    await this.#sender.setParameters(parameters);
+    await this.#sender.setParameters(parameters, { encodingOptions: parameters.encodings.map(() => ({ keyFrame: needsKeyframe })) });
   }
 }

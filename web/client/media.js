@@ -1,6 +1,7 @@
 /** @import { Adopt, Answer, Assignment, Offer, ServerMessage, Tile } from './messages.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
+import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
 import { SlotHistory } from './slot_history.js';
 import { assignSlots, getSourceKind } from './sources.js';
 import { Transport } from './transport.js';
@@ -52,6 +53,8 @@ export class MediaConnection {
   #statusTransportID = 0;
   #transportStartTime = 0;
   #pollTimer;
+  #pathTimer;
+  #pathMonitor = new PathMonitor();
   #slotCount;
   #listener;
 
@@ -63,10 +66,12 @@ export class MediaConnection {
     this.#slotCount = slotCount;
     this.#listener = listener;
     this.#pollTimer = setInterval(() => this.#pollTransports(), POLL_INTERVAL_MS);
+    this.#pathTimer = setInterval(() => this.#pollPath(), PATH_POLL_INTERVAL_MS);
   }
 
   close() {
     clearInterval(this.#pollTimer);
+    clearInterval(this.#pathTimer);
     for (const transport of this.#getTransports()) transport.close();
     this.#spareTransport?.close();
     this.transport = this.#replacedTransport = this.#spareTransport = null;
@@ -118,6 +123,7 @@ export class MediaConnection {
     transport.id = ++this.lastTransportID;
     this.#spareTransport = null;
     this.transport = transport;
+    this.#pathMonitor = new PathMonitor();
     this.#transportStartTime = performance.now();
     transport.peerConnection.onconnectionstatechange = () => this.#handleConnectionState(transport);
     await Promise.all([...this.#localTracks].map(([kind, track]) => transport.setTrack(kind, track)));
@@ -185,6 +191,7 @@ export class MediaConnection {
     this.#finishMove();
     this.lastTransportID = adopt.transport_id;
     this.#transportStartTime = performance.now();
+    this.#pathMonitor.reset();
     transport.adopt(adopt).catch(() => this.#abandonTransport(transport));
   }
 
@@ -244,9 +251,22 @@ export class MediaConnection {
   #handleConnectionState(transport) {
     if (transport !== this.transport) return;
     const state = transport.peerConnection.connectionState;
-    if (state === 'connected') this.audioStream = new MediaStream(transport.getAudioTracks());
-    if (state === 'disconnected' || state === 'failed') this.#replaceTransport(false);
+    const audioTracks = transport.getAudioTracks();
+    if (state === 'connected' && !this.audioStream.getTracks().includes(audioTracks[0])) this.audioStream = new MediaStream(audioTracks);
+    if (state === 'failed') this.#replaceTransport(false);
     this.#listener.onChange();
+  }
+
+  async #pollPath() {
+    const [transport, monitor] = [this.transport, this.#pathMonitor];
+    if (!transport?.isConnected()) return;
+    const report = await transport.peerConnection.getStats().catch(() => null);
+    if (!report || transport !== this.transport || transport.isFenced) return;
+    const action = monitor.observe(/** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values());
+    const isIdleAndLost = transport.peerConnection.connectionState === 'disconnected' && monitor.isSilent();
+    if (action === 'replace' || isIdleAndLost) this.#replaceTransport(false);
+    else if (action === 'report') this.#listener.send({ report_silence: transport.getReference() });
+    else if (action === 'restart') transport.restartICE().catch(() => this.#abandonTransport(transport));
   }
 
   #pollTransports() {

@@ -1,7 +1,7 @@
 /** @import { Adopt, Answer, TransportReference } from './messages.js' */
 /** @import { SourceKind } from './sources.js' */
 
-import { createPendingCandidate, replaceForwarder, replaceSSRCs } from './adoption.js';
+import { allowMixedExtensions, listPendingCandidates, replaceForwarder, replaceSSRCs } from './adoption.js';
 import { CameraEncoder, createCameraEncodings } from './camera.js';
 import { SOURCE_KINDS } from './sources.js';
 import { startLipSync } from './synchronization.js';
@@ -40,6 +40,7 @@ export class Transport {
   #audioReceivers;
   #videoReceivers;
   #stopLipSync;
+  #hasConnected = false;
   #camera;
   #uplinkProbeTimer;
   /** The answer that the peer connection has, or gets when #negotiation ends. */
@@ -59,7 +60,6 @@ export class Transport {
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
-    this.peerConnection.onicegatheringstatechange = () => this.#addPendingCandidate();
     this.offerSDP = this.#createOffer();
   }
 
@@ -97,7 +97,7 @@ export class Transport {
   /** @param {Answer} answer */
   async applyAnswer(answer) {
     this.forwarder = answer.forwarder;
-    this.#answerSDP = answer.sdp;
+    this.#answerSDP = IS_FIREFOX ? answer.sdp : allowMixedExtensions(answer.sdp);
     this.#negotiation = this.#setAnswer();
     await this.#negotiation;
   }
@@ -116,18 +116,27 @@ export class Transport {
     this.id = adopt.transport_id;
     this.forwarder = adopt.forwarder;
     this.isFenced = false;
+    // The successor asks for a keyframe too, but Chromium ignores a request within 300 ms of the previous one.
+    const iceTransport = this.#audioReceivers[0].transport?.iceTransport;
+    iceTransport?.addEventListener('selectedcandidatepairchange', () => this.#camera.updateEncoding(true), { once: true });
     await this.#renegotiate(replaceForwarder(replaceSSRCs(this.#answerSDP, this.id), adopt));
+  }
+
+  /** Checks the same forwarder from the current local addresses. It needs no signaling, because the forwarder is ICE-lite. */
+  restartICE() {
+    return this.#renegotiate(this.#answerSDP, true);
   }
 
   /**
    * Replaces the answer without signaling. Calls that overlap share one negotiation if they can.
    * @param {string} answerSDP
+   * @param {boolean} [isRestart]
    */
-  #renegotiate(answerSDP) {
+  #renegotiate(answerSDP, isRestart = false) {
     this.#answerSDP = answerSDP;
     this.#negotiation = this.#negotiation.then(async () => {
-      if (this.#answerSDP === this.#appliedAnswerSDP) return;
-      await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: IS_FIREFOX }));
+      if (this.#answerSDP === this.#appliedAnswerSDP && !isRestart) return;
+      await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: isRestart || IS_FIREFOX }));
       await this.#setAnswer();
     });
     return this.#negotiation;
@@ -136,15 +145,11 @@ export class Transport {
   async #setAnswer() {
     this.#appliedAnswerSDP = this.#answerSDP;
     await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: this.#answerSDP });
-    this.#addPendingCandidate();
-  }
-
-  /** It makes Chromium forget the forwarder's candidates, so every local candidate must have been paired with them. */
-  #addPendingCandidate() {
-    const { iceGatheringState, signalingState } = this.peerConnection;
-    if (IS_FIREFOX || iceGatheringState !== 'complete' || signalingState !== 'stable') return;
-    // Without the candidate, an adoption is only slower.
-    this.peerConnection.addIceCandidate(createPendingCandidate(this.#appliedAnswerSDP)).catch(() => {});
+    if (IS_FIREFOX) return;
+    for (const candidate of listPendingCandidates(this.peerConnection.remoteDescription?.sdp ?? '')) {
+      // It fails only if the connection has closed.
+      this.peerConnection.addIceCandidate(candidate).catch(() => {});
+    }
   }
 
   /** @returns {TransportReference} */
@@ -153,7 +158,9 @@ export class Transport {
   }
 
   isConnected() {
-    return this.peerConnection.connectionState === 'connected';
+    // The connection's own state falls back during an ICE restart, and in Firefox after one lost check.
+    this.#hasConnected ||= this.peerConnection.connectionState === 'connected';
+    return this.#hasConnected && this.peerConnection.connectionState !== 'closed';
   }
 
   /**

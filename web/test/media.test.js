@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { getStatistics, joinMeeting, launchChromium, waitForText, waitForVideo, waitUntil } from './support/browser.js';
+import { getForwarderCandidate, getStatistics, getTileState, joinMeeting, launchChromium, waitForText, waitForVideo, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 import { LimitedLink } from './support/limited_link.js';
 
@@ -36,6 +36,15 @@ test('two Chromium pages decode each other, follow a limited link and survive th
     link.downlinkKbps = Infinity;
     await student.waitForSelector(placeholder, { hidden: true });
     await waitForVideo(student, 'teacher');
+  });
+
+  await context.test('video resumes on the same connection after the path is lost', async () => {
+    const { trackID: oldTrackID } = await getTileState(student, 'teacher');
+    const { port } = await getForwarderCandidate(student);
+    link.closePaths();
+    await waitUntil('the student has another path', async () => ![port, undefined].includes((await getForwarderCandidate(student))?.port));
+    await waitForVideo(student, 'teacher', { isExpected: ({ trackID }) => trackID === oldTrackID });
+    await waitForVideo(teacher, 'student');
   });
 
   await context.test('video resumes on another forwarder after a kill', async () => {

@@ -1,7 +1,7 @@
-// Kills or drains the forwarder of a lesson again and again, and prints the longest gap that each browser saw.
+// Repeats a fault in a lesson, and prints the longest gap that each viewing browser saw.
 // It needs an empty network namespace:
 //
-//   unshare --map-root-user --net node tools/measure_rehoming.js [--signal SIGKILL] [--count 20] [--path udp|nat|tcp] [--teacher chromium]
+//   unshare --map-root-user --net node tools/measure_rehoming.js [--fault kill|drain|binding|address] [--count 20] [--path udp|nat|tcp] [--teacher chromium]
 
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -12,7 +12,7 @@ import { createHomeNetwork, deploySite, runShell } from '../test/support/site.js
 
 const { values: options } = parseArgs({
   options: {
-    signal: { type: 'string', default: 'SIGKILL' },
+    fault: { type: 'string', default: 'kill' },
     count: { type: 'string', default: '20' },
     path: { type: 'string', default: 'udp' },
     teacher: { type: 'string', default: 'chromium' },
@@ -24,6 +24,18 @@ const LAUNCHERS = { chromium: launchChromium, firefox: launchFirefox };
 const NAT_RULES = `add table ip nat
   add chain ip nat postrouting { type nat hook postrouting priority 100; }
   add rule ip nat postrouting udp dport 10000-10099 masquerade fully-random`;
+
+// As a NAT does that loses its bindings or its public address.
+function dropExistingFlows(mark) {
+  runShell(`nft 'add table ip flows
+    add chain ip flows input { type filter hook input priority 0; }
+    flush chain ip flows input
+    add rule ip flows input udp dport 10000-10099 ct state new ct mark set ${mark}
+    add rule ip flows input udp dport 10000-10099 ct mark != ${mark} drop
+    add chain ip flows output { type filter hook output priority 0; }
+    flush chain ip flows output
+    add rule ip flows output udp sport 10000-10099 ct mark != ${mark} drop'`);
+}
 
 async function preparePage(page) {
   await recordConnections(page);
@@ -40,22 +52,26 @@ test('re-homing', async (context) => {
   const homePrefix = await createHomeNetwork(context);
   // Firefox runs in the site's namespace.
   if (options.path === 'nat') for (const prefix of [homePrefix, []]) runShell(`nft '${NAT_RULES}'`, prefix);
+  if (options.fault === 'binding') dropExistingFlows(0);
   const site = await deploySite(context, { nodeLease: '400ms' });
-  const join = async (browser, claims) => joinMeeting(await LAUNCHERS[browser](context, homePrefix), site.createLink(claims), preparePage);
-  const teacher = await join(options.teacher, { id: 'teacher', role: 'teacher' });
-  const viewers = await Promise.all(Object.keys(LAUNCHERS).map(async (id) => ({ id, page: await join(id, { id, role: 'viewer' }), results: [] })));
+  const join = async (browser, claims, prefix) => joinMeeting(await LAUNCHERS[browser](context, prefix), site.createLink(claims), preparePage);
+  const teacher = await join(options.teacher, { id: 'teacher', role: 'teacher' }, options.fault === 'address' ? [] : homePrefix);
+  const viewers = await Promise.all(Object.keys(LAUNCHERS).map(async (id) => ({ id, page: await join(id, { id, role: 'viewer' }, homePrefix), results: [] })));
   await sleep(5000);
 
   for (let round = 0; round < Number(options.count); round++) {
     await Promise.all(viewers.map(({ page }) => waitForVideo(page, 'teacher').then(() => recordFrames(page, 'teacher'))));
     await sleep(300 + 250 * Math.random());
     const { address } = await getForwarderCandidate(teacher);
-    site.killForwarder(address, options.signal);
+    const isMove = ['kill', 'drain'].includes(options.fault);
+    if (isMove) site.killForwarder(address, options.fault === 'kill' ? 'SIGKILL' : 'SIGTERM');
+    else if (options.fault === 'binding') dropExistingFlows(round + 1);
+    else runShell(`ip address del 192.0.2.${100 + round}/24 dev home; ip address add 192.0.2.${101 + round}/24 dev home; ip route add default dev home`, homePrefix);
     await Promise.all(viewers.map(async ({ page, results }) => {
-      await waitForOtherForwarder(page, address);
+      await (isMove ? waitForOtherForwarder(page, address) : sleep(2000));
       results.push(await summarizeFrames(page, 2000));
     }));
-    await site.restartForwarder(address);
+    if (isMove) await site.restartForwarder(address);
   }
   for (const { id, page, results } of viewers) {
     await waitForVideo(page, 'teacher');

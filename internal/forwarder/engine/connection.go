@@ -86,9 +86,8 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 		return false
 	}
 	s := l.sessionsByFragment[string(request.LocalFragment)]
-	// Firefox changes its own username fragment for an adoption.
-	if s == nil || s.config.Adopted == nil && string(request.RemoteFragment) != s.config.Parameters.RemoteIceUfrag ||
-		l.stunCodec.VerifyIntegrity(s.config.Credentials.Password) != nil {
+	// A browser restarts ICE without signaling, which changes its own username fragment. The password authenticates it.
+	if s == nil || l.stunCodec.VerifyIntegrity(s.config.Credentials.Password) != nil {
 		return false
 	}
 	buffer := l.reserveMessage(maxSTUNResponseBytes)

@@ -32,23 +32,28 @@ export class LimitedLink {
   constructor(context, { address = '127.0.0.1', roundTripMs = 0 } = {}) {
     this.#address = address;
     this.#oneWayMs = roundTripMs / 2;
-    context.after(() => this.#sockets.splice(0).forEach((socket) => socket.close()));
+    context.after(() => this.closePaths());
   }
 
   // Makes the page's answers name the relay instead of the forwarder.
   async attach(page) {
-    // A page repeats the forwarder's username fragment when it rewrites an answer for the same path.
+    // A page repeats both username fragments when it rewrites an answer for the same path.
     const relayPorts = {};
     await page.exposeFunction('openRelay', (address, port, fragment) => (relayPorts[fragment] ??= this.#openRelay(address, port)));
     await page.evaluateOnNewDocument((relayAddress) => {
       const { setRemoteDescription } = RTCPeerConnection.prototype;
       RTCPeerConnection.prototype.setRemoteDescription = async function ({ type, sdp }) {
         const [, address, port] = sdp.match(/ udp \d+ (\S+) (\d+) typ host/i);
-        const relayPort = await globalThis.openRelay(address, Number(port), sdp.match(/ice-ufrag:(\S+)/)[1]);
+        const relayPort = await globalThis.openRelay(address, Number(port), (sdp + this.localDescription.sdp).match(/ice-ufrag:\S+/g).join());
         const udpOnly = sdp.replace(/a=candidate:\S+ \d+ tcp .*\r\n/gi, '');
         return setRemoteDescription.call(this, { type, sdp: udpOnly.replaceAll(` ${address} ${port} typ`, ` ${relayAddress} ${relayPort} typ`) });
       };
     }, this.#address);
+  }
+
+  // Ends the existing paths, as a change of the client's network does.
+  closePaths() {
+    for (const socket of this.#sockets.splice(0)) socket.close();
   }
 
   async #openSocket() {

@@ -1,0 +1,50 @@
+/** The time between two calls of PathMonitor.observe. */
+export const PATH_POLL_INTERVAL_MS = 250;
+/** Media counts as flowing, and then as interrupted, after this many consecutive polls. */
+const FLOW_POLL_COUNT = 2;
+/** Checks have this many polls to be answered. */
+const REPORT_POLL_COUNT = FLOW_POLL_COUNT + 2;
+const RESTART_INTERVAL_POLL_COUNT = 4;
+const FAILURE_POLL_COUNT = FLOW_POLL_COUNT + 20;
+
+/** Notices that a path has stopped delivering, which takes a browser 5 s or more. */
+export class PathMonitor {
+  /** Consecutive polls without a datagram. */
+  #silentPollCount = 0;
+  /** Consecutive polls with media, before those. */
+  #flowPollCount = 0;
+  /** @type {Map<string, {bytesReceived?: number, responsesReceived?: number}>} */
+  #previousPairs = new Map();
+
+  /** Starts again, for a new path. */
+  reset() {
+    this.#silentPollCount = this.#flowPollCount = 0;
+  }
+
+  /** @returns {boolean} True if nothing has arrived for as long as a path with media is given. */
+  isSilent() {
+    return this.#silentPollCount >= FAILURE_POLL_COUNT;
+  }
+
+  /**
+   * @param {Iterable<any>} statistics The entries of an RTCStatsReport.
+   * @returns {'restart' | 'report' | 'replace' | null} Whether to restart ICE, tell the gateway, or open a new connection.
+   */
+  observe(statistics) {
+    const pairs = [...statistics].filter((entry) => entry.type === 'candidate-pair');
+    const hasGrown = (/** @type {'bytesReceived' | 'responsesReceived'} */ name) =>
+      pairs.some((pair) => pair[name] > (this.#previousPairs.get(pair.id)?.[name] ?? 0));
+    const [hasMedia, hasResponse] = [hasGrown('bytesReceived'), hasGrown('responsesReceived')];
+    this.#previousPairs = new Map(pairs.map((pair) => [pair.id, pair]));
+    if (hasMedia || hasResponse) {
+      this.#flowPollCount = hasMedia ? (this.#silentPollCount === 0 ? this.#flowPollCount : 0) + 1 : 0;
+      this.#silentPollCount = 0;
+      return null;
+    }
+    this.#silentPollCount++;
+    if (this.#flowPollCount < FLOW_POLL_COUNT) return null;
+    if (this.isSilent()) return 'replace';
+    if (this.#silentPollCount === REPORT_POLL_COUNT) return 'report';
+    return this.#silentPollCount % RESTART_INTERVAL_POLL_COUNT === FLOW_POLL_COUNT ? 'restart' : null;
+  }
+}

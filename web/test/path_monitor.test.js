@@ -1,0 +1,27 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { PathMonitor } from '../client/path_monitor.js';
+
+// Each character is one poll: m has media, r has only a response to a check, and a dot has nothing.
+function listActions(polls) {
+  const monitor = new PathMonitor();
+  const pair = { id: 'pair', type: 'candidate-pair', bytesReceived: 0, responsesReceived: 0 };
+  return [...polls].map((poll) => {
+    pair.bytesReceived += poll === 'm' ? 1000 : 0;
+    pair.responsesReceived += poll === 'r' ? 1 : 0;
+    return monitor.observe([{ ...pair }]);
+  }).filter(Boolean);
+}
+
+test('interrupted media restarts ICE, is reported once, and ends in a new connection', () => {
+  assert.deepEqual(listActions('mm..'), ['restart']);
+  assert.deepEqual(listActions(`mm${'.'.repeat(22)}`), ['restart', 'report', 'restart', 'restart', 'restart', 'restart', 'replace']);
+});
+
+test('a forwarder that answers checks is not reported, although its media has ended', () => {
+  assert.deepEqual(listActions(`mm..r${'.'.repeat(30)}`), ['restart']);
+});
+
+test('sparse traffic is no interruption', () => {
+  assert.deepEqual(listActions('m...m...r........m....'), []);
+});
