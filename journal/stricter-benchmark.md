@@ -91,3 +91,21 @@ Chromium's estimate was 300 kbps at first and 3,340 kbps 200 ms later. The clien
 | Drive Chromium with a DevTools library | Not needed. The page asks its own origin for the join and posts its samples. The DevTools pipe only ends Chromium with the bench |
 | The offset from `estimatedPlayoutTimestamp` | Not built. It would trust the forwarder's sender reports |
 | The offset from a tone and a clock in the picture | Built. One chunk of 10 ms was not enough: a run had an offset of 2,128 ms, probably from the synthetic speaker's noise. A tone now lasts 100 ms before it counts |
+
+The first camera drew 30 random rectangles per picture. Chromium's encoder dropped two thirds of those pictures at 1,200 kbps, and the viewers showed 10 per second, which no metric revealed. Drifting, blurred shapes give 29.8, and the report now has the frame rate.
+
+## Check 8 on a fleet that is bound by CPU
+
+Re-homing counted as falsely refused while any forwarder was below 90% of its cores. Admission now stops near 75%, so a simulated kill of one of two full forwarders gave 997 false violations. The same rule excused every refusal on a loaded fleet, where the reserve matters. A refusal now always counts while faults have hit at most one of three or more forwarders. Beyond that it counts while a forwarder is below 50%.
+
+## Cost to the headline figure
+
+The same servers under the earlier and the present client, alternately, on six seeds: the school hour's population at scale 1.1 (about 1,130 viewers), without the kill, on two forwarders with one pinned core each.
+
+| Cores | Earlier client | Present client | Change per seed |
+|---|---|---|---|
+| Forwarders | 1.10, 1.21, 1.26, 1.12, 1.21, 1.21 | 1.18, 1.25, 1.28, 1.20, 1.25, 1.20 | -1 to +8%, mean 3.6% |
+| Control plane | 0.341 on average | 0.350 | Mean 2.7% |
+| Generator, in the 90th second | 1.68 on average | 1.79 | Mean 6% |
+
+So Chromium's traffic costs about 3.5% of the smooth viewers per core. That is an estimate from CPU time at 60% load, not a capacity search. The new scoring took no session from the smooth ones in a school hour at scale 1 (1,068 sessions, 99.99% timely audio).

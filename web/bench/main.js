@@ -5,8 +5,8 @@ import { createCamera, createMicrophone, followTone, measurePictureDelayMs, read
 
 const TOP_LAYER = 2;
 const REPORT_INTERVAL_MS = 1000;
-/** A tone change has an offset only if a picture was shown within this time before it. */
-const MAX_PICTURE_AGE_MS = 100;
+/** A tone change has an offset only if a picture is shown within this time. */
+const MAX_PICTURE_WAIT_MS = 100;
 
 const video = /** @type {HTMLVideoElement} */ (document.querySelector('video'));
 
@@ -15,7 +15,8 @@ function createReport() {
 }
 
 let report = createReport();
-let picture = { displayTime: 0, delayMs: 0 };
+/** The latest tone change, until the next picture. Reading the clock of every picture would be costly. */
+let toneChange = { detectionTime: 0, delayMs: 0 };
 /** The audio track that carries the publisher's tone. The others carry synthetic members. */
 let toneTrackID = '';
 
@@ -31,7 +32,10 @@ function routeMediaThroughLink() {
 /** @type {VideoFrameRequestCallback} */
 function recordPicture(_, metadata) {
   const displayTime = performance.timeOrigin + metadata.expectedDisplayTime;
-  picture = { displayTime, delayMs: measurePictureDelayMs(video, displayTime) };
+  if (readClock() - toneChange.detectionTime < MAX_PICTURE_WAIT_MS) {
+    report.audio_offsets_ms.push(toneChange.delayMs - measurePictureDelayMs(video, displayTime));
+    toneChange.detectionTime = 0;
+  }
   report.picture_times_ms.push(displayTime);
   video.requestVideoFrameCallback(recordPicture);
 }
@@ -56,7 +60,7 @@ function watchPublisher(session, publisherID) {
       players.set(audioTrack, Object.assign(new Audio(), { autoplay: true, srcObject: new MediaStream([audioTrack]) }));
       followTone(audioTrack, (delayMs) => {
         toneTrackID = audioTrack.id;
-        if (readClock() - picture.displayTime < MAX_PICTURE_AGE_MS) report.audio_offsets_ms.push(delayMs - picture.delayMs);
+        toneChange = { detectionTime: readClock(), delayMs };
       });
     }
   });

@@ -5,8 +5,9 @@ const HEIGHT = 720;
 const FRAME_INTERVAL_MS = 1000 / 30;
 /** The top row of the picture holds the capture time, modulo 65 s. */
 const CLOCK_BIT_COUNT = 16;
-/** Enough changing content that the encoder reaches its target rate. */
-const SHAPE_COUNT = 30;
+/** Soft shapes that drift, like people before a camera. Content that is harder to predict makes the encoder drop pictures. */
+const SHAPE_COUNT = 6;
+const SHAPE_SIZE = 240;
 /** The tone changes at each whole second. Each has whole periods in a chunk of 10 ms. */
 const TONE_FREQUENCIES_HZ = [400, 700, 500, 900];
 /** About -33 dBov: forwarded, but quieter than the scenario's speaker. */
@@ -23,14 +24,29 @@ export function readClock() {
   return performance.timeOrigin + performance.now();
 }
 
+function createShape() {
+  const shape = new OffscreenCanvas(SHAPE_SIZE, SHAPE_SIZE);
+  const drawing = /** @type {OffscreenCanvasRenderingContext2D} */ (shape.getContext('2d'));
+  drawing.filter = 'blur(3px)';
+  for (let index = 0; index < SHAPE_SIZE; index++) {
+    drawing.fillStyle = `hsl(${Math.random() * 360} 40% 50%)`;
+    drawing.fillRect(Math.random() * SHAPE_SIZE, Math.random() * SHAPE_SIZE, SHAPE_SIZE / 8, SHAPE_SIZE / 8);
+  }
+  return shape.transferToImageBitmap();
+}
+
 export function createCamera() {
   const canvas = Object.assign(document.createElement('canvas'), { width: WIDTH, height: HEIGHT });
   const drawing = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d', { alpha: false }));
+  const shapes = Array.from({ length: SHAPE_COUNT }, createShape);
   setInterval(() => {
-    for (let index = 0; index < SHAPE_COUNT; index++) {
-      drawing.fillStyle = `hsl(${Math.random() * 360} 60% 50%)`;
-      drawing.fillRect(Math.random() * WIDTH, Math.random() * HEIGHT, WIDTH / 20, HEIGHT / 20);
-    }
+    const seconds = performance.now() / 1000;
+    drawing.fillStyle = 'gray';
+    drawing.fillRect(0, 0, WIDTH, HEIGHT);
+    shapes.forEach((shape, index) => {
+      const x = ((WIDTH - SHAPE_SIZE) * (index + 0.5 + Math.sin(seconds + index))) / SHAPE_COUNT;
+      drawing.drawImage(shape, x, HEIGHT / 2 + (SHAPE_SIZE / 2) * (Math.cos(0.7 * seconds + 2 * index) - 1));
+    });
     const clock = Math.floor(readClock()) % 2 ** CLOCK_BIT_COUNT;
     for (let bit = 0; bit < CLOCK_BIT_COUNT; bit++) {
       drawing.fillStyle = (clock >> bit) & 1 ? 'white' : 'black';
