@@ -62,6 +62,7 @@ func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterp
 	wasRefused := t.refusedTiles != nil
 	if t.refusedTiles = nil; !r.admitLayout(m, t, tiles) {
 		r.refusalCount++
+		m.pendingKeys[key] = struct{}{}
 		t.refusedTiles, tiles = tiles, reduceTiles(tiles, t.cost)
 	}
 	r.loops[t.loopIndex].SetTiles(m.key, key, tiles)

@@ -24,6 +24,8 @@ type meeting struct {
 	// otherForwarders lists the assignment's incarnations besides this one.
 	otherForwarders []uint64
 	transports      map[engine.SessionKey]*transport
+	// pendingKeys has at least the transports that are uncommitted or have a refused layout.
+	pendingKeys map[engine.SessionKey]struct{}
 	// loopIndexes lists the loops that serve the meeting. The first is the primary
 	// loop: other forwarders and the other loops get every stream through it.
 	loopIndexes []int
@@ -87,6 +89,7 @@ func (r *registry) ensureMeeting(meetingID string, sender epochs) *meeting {
 			key:         relay.ComputeMeetingKey(meetingID),
 			epochs:      sender,
 			transports:  map[engine.SessionKey]*transport{},
+			pendingKeys: map[engine.SessionKey]struct{}{},
 			loopIndexes: []int{r.balancer.addMeeting()},
 		}
 	}

@@ -83,7 +83,7 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 	if err := r.reserveTransport(m, added, admit); err != nil {
 		return newRefusal(signaling.CodeOverloaded, "the forwarder is full: %v", err)
 	}
-	m.transports[key] = added
+	m.transports[key], m.pendingKeys[key] = added, struct{}{}
 	if added.parameters != nil {
 		r.startSession(m, key, added, admit)
 	}

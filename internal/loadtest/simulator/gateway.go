@@ -15,6 +15,8 @@ import (
 
 const (
 	gatewayURLPrefix = "https://"
+	// flowHeartbeatInterval spaces the deferred roster updates, which no member reads in flow mode.
+	flowHeartbeatInterval = 15 * time.Second
 	// meetingIdleMargin is added to the member timeout, the longest timer of a meeting without restrictions.
 	meetingIdleMargin = 2 * time.Second
 )
@@ -42,10 +44,14 @@ func startGateway(n *node) {
 	c := n.cluster
 	g := &gateway{node: n, meetings: map[string]*ownedMeeting{}, links: map[uint64]*controlLink{}, resolutions: map[string][]core.Reply{}}
 	n.gateway, n.registration = g, &clusterpb.Node{Role: clusterpb.NodeRole_NODE_ROLE_GATEWAY, Name: n.name, Zone: n.zone.Name, PublicUrl: gatewayURLPrefix + n.name}
+	heartbeatInterval := signaling.HeartbeatInterval
+	if !c.hasMedia {
+		heartbeatInterval = flowHeartbeatInterval
+	}
 	g.services = meeting.Services{
 		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, Rosters: c.store,
 		Leader: leaderClient{caller: n}, Cluster: g, Observer: g, Logger: slog.New(slog.DiscardHandler),
-		PromptMessages: meeting.NewPromptMessageLimiter(), GetHeartbeatInterval: func() time.Duration { return signaling.HeartbeatInterval },
+		PromptMessages: meeting.NewPromptMessageLimiter(), GetHeartbeatInterval: func() time.Duration { return heartbeatInterval },
 	}
 	n.Repeat(membership.LoadReportInterval, func() {
 		n.sendLoadReport(&clusterpb.LoadReport{Gateway: &clusterpb.GatewayLoad{
