@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/speaker"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 )
+
+// speakerRepeatInterval bounds how long the gateway names the wrong speaker of a meeting on several loops.
+const speakerRepeatInterval = 500 * time.Millisecond
 
 // meeting is the part of a meeting that one loop serves.
 type meeting struct {
@@ -24,7 +28,8 @@ type meeting struct {
 	speakers speaker.Selector
 	// reportedSpeaker is the last stream of speakers.Dominant that was handled. In a planned
 	// move, a speaker can become dominant on a relayed stream and then continue on this loop.
-	reportedSpeaker relay.StreamID
+	reportedSpeaker   relay.StreamID
+	speakerReportTime time.Duration
 	// clientBytes and relayBytes have not been added to state.Usage yet.
 	clientBytes, relayBytes uint64
 }
@@ -136,9 +141,11 @@ func (m *meeting) observeAudio(stream *stream, level uint8) bool {
 			session.assignAudioSlots()
 		}
 	}
-	if m.speakers.Dominant == sourceID && m.reportedSpeaker != stream.id {
-		m.reportedSpeaker = stream.id
-		// Every loop of the meeting detects the change. The speaker's own loop reports it.
+	// Every loop of the meeting detects a change, each at its own time, and the speaker's loop reports it. The gateway
+	// keeps the last report, which can be one that the other loops never agreed with. An undisputed speaker corrects that.
+	isRepeated := len(stream.links) > 0 && m.loop.now >= m.speakerReportTime+speakerRepeatInterval && m.speakers.IsUndisputed
+	if m.speakers.Dominant == sourceID && (m.reportedSpeaker != stream.id || isRepeated) {
+		m.reportedSpeaker, m.speakerReportTime = stream.id, m.loop.now
 		if stream.uplink != nil {
 			m.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_Speaker{
 				Speaker: &clusterpb.Speaker{MemberIndex: stream.uplink.session.config.Key.MemberIndex},

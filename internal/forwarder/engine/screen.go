@@ -16,17 +16,23 @@ const (
 	windowPollInterval = 15 * time.Millisecond
 )
 
-// fitScreens gives the base layer of each screen a rate that fits availableKbps after the tiles before it.
-// A screen that needs more is queued, so it arrives later instead of being suspended.
+// fitScreens gives the base layer of each screen a rate that fits availableKbps. It takes more than quietScreenKbps only
+// from enhancement layers. A screen that needs more is queued, so it arrives later instead of being suspended.
 func (s *session) fitScreens(tiles []allocation.Tile, availableKbps int) {
+	remainingKbps, laterKbps := int32(availableKbps), int32(0)
+	for index := range tiles {
+		laterKbps += tiles[index].Rates.CumulativeKbps[0]
+	}
 	for index, slot := range s.viewing.tileSlots {
 		rates := &tiles[index].Rates
+		laterKbps -= rates.CumulativeKbps[0]
 		if slot.source.isScreen && len(slot.source.streams) > 0 {
 			// An unchanged screen may send nothing, and is not silent.
 			rates.TopLayer = max(rates.TopLayer, 0)
-			rates.CumulativeKbps[0] = min(max(rates.CumulativeKbps[0], quietScreenKbps), int32(max(availableKbps, minScreenKbps)))
+			screenKbps := max(min(rates.CumulativeKbps[0], remainingKbps-laterKbps), quietScreenKbps)
+			rates.CumulativeKbps[0] = min(screenKbps, max(remainingKbps, minScreenKbps))
 		}
-		availableKbps -= int(rates.CumulativeKbps[0])
+		remainingKbps -= rates.CumulativeKbps[0]
 	}
 }
 

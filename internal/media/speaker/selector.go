@@ -64,6 +64,8 @@ type Selector struct {
 	Loudest []uint32
 	// Dominant is the source ID of the last dominant speaker, or zero before the first.
 	Dominant uint32
+	// IsUndisputed means that Dominant would replace any other source, so every selector with the same input has chosen it.
+	IsUndisputed bool
 
 	talkers         []talker
 	nextRankingTime time.Duration
@@ -108,17 +110,21 @@ func (s *Selector) addSound(now time.Duration, sourceID uint32, level uint8, isT
 }
 
 func (s *Selector) updateDominant() {
-	bestScore, bestSourceID := float64(dominantScore), s.Dominant
-	for index := range s.talkers {
-		score := s.talkers[index].score
-		if s.talkers[index].sourceID == s.Dominant {
-			score *= incumbentScoreFactor
+	var best talker
+	var secondScore, incumbentScore float64
+	for _, current := range s.talkers {
+		secondScore = max(secondScore, min(current.score, best.score))
+		if current.score > best.score {
+			best = current
 		}
-		if score > bestScore {
-			bestScore, bestSourceID = score, s.talkers[index].sourceID
+		if current.sourceID == s.Dominant {
+			incumbentScore = current.score
 		}
 	}
-	s.Dominant = bestSourceID
+	if best.score > max(dominantScore, incumbentScoreFactor*incumbentScore) {
+		s.Dominant = best.sourceID
+	}
+	s.IsUndisputed = best.score > max(dominantScore, incumbentScoreFactor*secondScore)
 }
 
 func (s *Selector) rankTalkers(now time.Duration) {

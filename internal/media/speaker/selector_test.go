@@ -66,3 +66,12 @@ func TestSilentSourcesAreNotSelected(t *testing.T) {
 	meeting.sendAudio(holdTime, 70, 70, 127)
 	require.Empty(t, meeting.Loudest)
 }
+
+func TestDominantSpeakerIsUndisputedOnlyIfAnyIncumbentWouldYield(t *testing.T) {
+	var meeting conversation
+	meeting.sendAudio(time.Second, 30, 60)
+	require.True(t, meeting.IsUndisputed)
+	meeting.sendAudio(time.Second, 30, 33)
+	require.Equal(t, uint32(1), meeting.Dominant)
+	require.False(t, meeting.IsUndisputed)
+}
