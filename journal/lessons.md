@@ -42,3 +42,16 @@ A slot's newest CSRC was taken as proof of its source. After the subscriptions A
 
 ## 3,000 hands
 
+`BenchmarkRaisedHands`: real processes and WebSockets without TLS, two gateways, on 8 reserved cores of a shared 32-vCPU AMD EPYC VM that also read all 3,000 sockets. Each figure is one run's slowest round until the last acknowledgement.
+
+| Design | Time | Notes |
+|---|---|---|
+| Each acknowledgement encodes its own delta | 2.1, 2.0, 2.4 s | One run had 486 refusals |
+| One delta per version, sent before each acknowledgement | 1.1, 1.5 s | The members' entries still add up to about 900 MB. One later run lost its proxy stream, and three were stopped by the runner's time limit without a result |
+| The same, and `compact_hands` | 0.41, 0.30, 0.35, 0.28 s | One more run was stopped by that limit, while the benchmark still joined its members one by one |
+| **All deltas grouped by payload, then the acknowledgements**, without `compact_hands` | 1.17, 0.58, 0.92 s | |
+| **The same, and `compact_hands`** | 0.18, 0.26, 0.34 s | |
+
+The wrong guess was that a shared payload is enough. A proxy stream merges only consecutive messages with one payload, so alternating deltas and acknowledgements sent the delta once per client and overflowed the stream's 256 MB queue. Broadcasts to clients at different versions had the same flaw, and now share the grouping.
+
+Sending the acknowledgement before the delta would have hidden the bytes from the measurement, but a client that is behind its acknowledgement asks for a snapshot, and 300 KB still occupy a 1 Mbit/s link for 2.4 s.

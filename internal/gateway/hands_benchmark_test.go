@@ -25,7 +25,7 @@ var hasCompactHands = flag.Bool("hands.compact", true, "whether the clients of B
 //
 //	go test ./internal/gateway -run '^$' -bench RaisedHands -benchtime 5x
 func BenchmarkRaisedHands(b *testing.B) {
-	const memberCount = 3000
+	const memberCount, joinBatchSize = 3000, 20
 	cluster := clustertest.Start(b, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 2, GatewayCount: 2}}, PlainHTTP: true})
 	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(b, err)
@@ -42,7 +42,11 @@ func BenchmarkRaisedHands(b *testing.B) {
 		go readAnswers(b, sockets[index], answers)
 		join := fmt.Appendf(nil, `{"request_id":1,"join":{"token":%q,"session_id":"session","connection_sequence":1,"compact_hands":%t}}`, token, *hasCompactHands)
 		require.NoError(b, sockets[index].Write(b.Context(), websocket.MessageText, join))
-		require.NotContains(b, string(<-answers), `"error":`)
+		if (index+1)%joinBatchSize == 0 {
+			for range joinBatchSize {
+				require.NotContains(b, string(<-answers), `"error":`)
+			}
+		}
 	}
 	var durations []time.Duration
 	refusalCount := 0

@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,9 +37,8 @@ type broadcastState struct {
 	// nextTime is the earliest time of the next broadcast, and deferredTime the latest.
 	nextTime, deferredTime time.Duration
 	speaker                signaling.Speaker
-	// updates has the encoded roster update from each version to updateVersion.
-	updates       map[updateKey][]byte
-	updateVersion uint64
+	// receivers is empty except during a broadcast, and keeps its capacity.
+	receivers []*Client
 }
 
 func (b *broadcastState) getSpeaker() *signaling.Speaker {
@@ -114,8 +114,7 @@ func (m *Meeting) sendToMembers(message *signaling.ServerMessage) {
 	m.sendToStripes(stripeCount, message)
 }
 
-// sendToStripes is sendToMembers for the next count stripes. It encodes one payload for all
-// clients that have the same roster version.
+// sendToStripes is sendToMembers for the next count stripes.
 func (m *Meeting) sendToStripes(count int, message *signaling.ServerMessage) {
 	b, firstStripe := &m.broadcast, m.broadcast.nextStripe
 	b.nextStripe, b.pendingStripeCount = (firstStripe+count)%stripeCount, max(b.pendingStripeCount-count, 0)
@@ -123,55 +122,51 @@ func (m *Meeting) sendToStripes(count int, message *signaling.ServerMessage) {
 	stepCount := (stripeCount-1)/m.countStripesPerStep() + 1
 	stepInterval := (m.services.GetHeartbeatInterval() - deferralMargin) / time.Duration(stepCount)
 	b.deferredTime = (m.now + stepInterval).Round(deferralResolution)
-	version := m.roster.GetVersion()
-	payloads := map[updateKey][]byte{}
 	for client := range m.clients {
-		if !client.isJoined || (message == nil && client.sentVersion == version) {
-			continue
-		}
 		// A client that has only a preview does not wait for its stripe.
-		if client.sentVersion != 0 && (int(client.session.index)+stripeCount-firstStripe)%stripeCount >= count {
-			continue
+		if client.isJoined && (client.sentVersion == 0 || (int(client.session.index)+stripeCount-firstStripe)%stripeCount < count) {
+			b.receivers = append(b.receivers, client)
 		}
-		if message == nil {
-			m.sendRosterUpdate(client)
-			continue
-		}
-		key := client.getUpdateKey()
-		if payloads[key] == nil {
-			combined := *message
-			payloads[key] = Encode(m.addRosterUpdate(client, &combined))
-		}
-		client.sentVersion = version
-		client.connection.Send(payloads[key])
 	}
+	m.sendToReceivers(message)
 }
 
-// sendRosterUpdate brings a joined client's roster up to date. All clients with the same
-// version share the payload until the tasks of the batch have run.
-func (m *Meeting) sendRosterUpdate(client *Client) {
-	b, key, version := &m.broadcast, client.getUpdateKey(), m.roster.GetVersion()
-	if !client.isJoined || client.sentVersion == version {
-		return
+// sendToReceivers sends message, which may be nil, and the missing roster changes to the joined clients in
+// broadcastState.receivers, and empties that list. Clients with the same update get one payload
+// consecutively, so that it crosses each proxy stream once.
+func (m *Meeting) sendToReceivers(message *signaling.ServerMessage) {
+	b, version := &m.broadcast, m.roster.GetVersion()
+	for len(b.receivers) > 0 {
+		key, payload := b.receivers[0].getUpdateKey(), []byte(nil)
+		if message != nil || key.fromVersion != version {
+			combined := *cmp.Or(message, &signaling.ServerMessage{})
+			payload = Encode(m.addUpdateFrom(key, &combined))
+		}
+		b.receivers = slices.DeleteFunc(b.receivers, func(client *Client) bool {
+			if client.getUpdateKey() != key {
+				return false
+			}
+			if client.sentVersion = version; payload != nil {
+				client.connection.Send(payload)
+			}
+			return true
+		})
 	}
-	if b.updates == nil || b.updateVersion != version {
-		b.updates, b.updateVersion = map[updateKey][]byte{}, version
-	}
-	if b.updates[key] == nil {
-		b.updates[key] = Encode(m.addRosterUpdate(client, &signaling.ServerMessage{}))
-	}
-	client.sentVersion = version
-	client.connection.Send(b.updates[key])
 }
 
 // addRosterUpdate adds what brings a joined client's roster up to date to message, which the caller must send.
 func (m *Meeting) addRosterUpdate(client *Client, message *signaling.ServerMessage) *signaling.ServerMessage {
-	if !client.isJoined || (client.sentVersion == m.roster.GetVersion() && message.Joined == nil) {
+	key := client.getUpdateKey()
+	client.sentVersion = m.roster.GetVersion()
+	return m.addUpdateFrom(key, message)
+}
+
+func (m *Meeting) addUpdateFrom(key updateKey, message *signaling.ServerMessage) *signaling.ServerMessage {
+	if key.fromVersion == m.roster.GetVersion() && message.Joined == nil {
 		return message
 	}
-	if message.Delta = m.roster.GetDelta(client.sentVersion, client.hasCompactHands); message.Delta == nil {
+	if message.Delta = m.roster.GetDelta(key.fromVersion, key.hasCompactHands); message.Delta == nil {
 		message.Roster = m.roster.GetSnapshot()
 	}
-	client.sentVersion = m.roster.GetVersion()
 	return message
 }

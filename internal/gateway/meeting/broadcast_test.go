@@ -119,26 +119,22 @@ func TestAcknowledgementsOfOneCommitShareTheirDelta(t *testing.T) {
 			student.connect(c.owner)
 		}
 		c.advance(2 * c.heartbeatInterval)
+		c.proxiedByteCount.Store(0)
 		for _, student := range students {
 			student.receive()
 			student.notify(signaling.ClientMessage{RequestID: 2, Change: &signaling.Change{Hand: new(true)}})
 		}
 		c.advance(time.Second)
-		deltas, acknowledgementCount := map[*byte]bool{}, 0
-		byteCounts := make([]int, len(students))
-		for index, student := range students {
-			for _, payload := range student.connection.payloads {
-				byteCounts[index] += len(payload)
-				if bytes.HasPrefix(payload, []byte(`{"request_id":2,"acknowledgement":`)) {
-					acknowledgementCount++
-				} else {
-					deltas[&payload[0]] = true
-				}
-			}
+		var byteCounts [2]int
+		for index := range byteCounts {
+			byteCounts[index] = len(bytes.Join(students[index].connection.payloads, nil))
 		}
-		require.Equal(t, len(students), acknowledgementCount)
-		require.Less(t, len(deltas), 30)
 		require.Less(t, 4*byteCounts[1], byteCounts[0])
+		require.Less(t, int(c.proxiedByteCount.Load()), 10*byteCounts[0])
+		for _, student := range students {
+			student.lastRequestID = 2
+			require.NotNil(t, student.findAnswer().Acknowledgement)
+		}
 		for _, student := range students[:2] {
 			require.Equal(t, c.readStoredRoster(), student.receive().replica)
 		}

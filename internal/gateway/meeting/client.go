@@ -161,7 +161,7 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 		m.media.ReportSilence(m.now, client.session.index, message.ReportSilence.TransportID)
 	case message.Resync != nil:
 		client.sentVersion = 0
-		m.sendRosterUpdate(client)
+		client.send(m.addRosterUpdate(client, &signaling.ServerMessage{}))
 	}
 }
 

@@ -104,6 +104,13 @@ func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]ro
 }
 
 func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
+	// A client has the roster that an acknowledgement names before it gets the acknowledgement.
+	for _, outcome := range outcomes {
+		if tag, isClient := outcome.Request.Tag.(clientRequest); isClient && outcome.Err == nil && tag.client.isJoined {
+			m.broadcast.receivers = append(m.broadcast.receivers, tag.client)
+		}
+	}
+	m.sendToReceivers(nil)
 	for _, outcome := range outcomes {
 		request := outcome.Request
 		if outcome.Err == nil && request.Moderate != nil {
@@ -118,7 +125,6 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 			if outcome.Err != nil {
 				m.sendError(tag.client, request.ID, outcome.Err)
 			} else {
-				m.sendRosterUpdate(tag.client)
 				tag.client.send(&signaling.ServerMessage{RequestID: request.ID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}})
 			}
 		case operatorRequest:

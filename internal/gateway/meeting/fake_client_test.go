@@ -18,6 +18,7 @@ var offerSDP = "a=group:BUNDLE 0\r\na=ice-ufrag:client\r\na=fingerprint:sha-256 
 	"\r\nm=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=mid:0\r\na=recvonly\r\na=rtpmap:111 opus/48000/2\r\n"
 
 type fakeConnection struct {
+	cluster  *fakeCluster
 	mutex    sync.Mutex
 	payloads [][]byte
 	isClosed bool
@@ -27,6 +28,9 @@ func (c *fakeConnection) Send(payload []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.payloads = append(c.payloads, payload)
+	if len(payload) > 0 && c.cluster.lastPayload.Swap(&payload[0]) != &payload[0] {
+		c.cluster.proxiedByteCount.Add(int64(len(payload)))
+	}
 }
 
 func (c *fakeConnection) Close(lastPayload []byte) {
@@ -102,7 +106,7 @@ func (p *participant) connect(owner *Meeting) {
 	p.lastRequestID++
 	message, err := ParseMessage(encodeRequest(signaling.ClientMessage{RequestID: p.lastRequestID, Join: &p.join}))
 	require.Nil(p.cluster.t, err)
-	p.connection, p.messages = &fakeConnection{}, nil
+	p.connection, p.messages = &fakeConnection{cluster: p.cluster}, nil
 	p.upstream = owner.Attach(p.connection, Source{"edge", time.Since(p.cluster.startTime) - p.connectionAge}, p.claims, message)
 }
 

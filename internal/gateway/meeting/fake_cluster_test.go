@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,9 @@ type fakeCluster struct {
 	t         *testing.T
 	store     *rostertest.Store
 	startTime time.Time
+	// proxiedByteCount counts consecutive messages with one payload once, as a proxy stream does.
+	proxiedByteCount atomic.Int64
+	lastPayload      atomic.Pointer[byte]
 	// owner is the current owner's meeting.
 	owner *Meeting
 

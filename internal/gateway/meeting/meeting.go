@@ -167,7 +167,6 @@ func (m *Meeting) runTasks(tasks []func()) {
 	if !m.isStopped && m.roster != nil {
 		m.flush()
 	}
-	m.broadcast.updates = nil
 }
 
 // flush starts the I/O that the tasks have made necessary.
