@@ -29,10 +29,10 @@ func (f *Fleet) getBalanceCeiling(zone *Zone) float64 {
 }
 
 // canMoveOptionally requires a settled meeting whose forwarders are healthy and have
-// reported it. In a storm, handshakes are scarce and a pause in growth means little.
+// reported it.
 func (m *Meeting) canMoveOptionally(now time.Duration) bool {
 	isEnding := float64(m.growth.MemberCount) <= endingShareOfPeak*float64(m.growth.PeakMemberCount)
-	if isEnding || m.originZone.isInStorm(now) || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
+	if isEnding || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
 		return false
 	}
 	return !slices.ContainsFunc(m.Shares, func(share *Share) bool {
@@ -62,7 +62,7 @@ func (f *Fleet) consolidateMeeting(meeting *Meeting, ceilings map[*Zone]float64)
 	var bestExcess float64
 	for _, source := range meeting.Shares {
 		for _, target := range meeting.Shares {
-			query := search{kbps: source.load.Imminent, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare(), meeting: meeting, includesCurrent: true}
+			query := search{kbps: source.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare(), meeting: meeting, includesCurrent: true}
 			if source == target || !f.isEligible(target.Forwarder, &query) {
 				continue
 			}
@@ -87,7 +87,7 @@ func (f *Fleet) moveShareTo(share *Share, reason MoveReason, forwarder *Forwarde
 
 // balanceForwarder moves one small meeting within the zone or, off a forwarder beyond its usable capacity, to any zone.
 func (f *Fleet) balanceForwarder(source *Forwarder) *Meeting {
-	if !source.IsActive() || source.leavingKbps > 0 || f.now < source.settledAt-reportTime {
+	if !source.IsActive() || source.leavingKbps > 0 {
 		return nil
 	}
 	moved := f.moveToEmptiest(source, []*Zone{source.zone}, minBalanceGain)
@@ -100,7 +100,7 @@ func (f *Fleet) balanceForwarder(source *Forwarder) *Meeting {
 // moveToEmptiest moves the meeting that leaves source and the emptiest forwarder of zones
 // most even. That forwarder must stay minGain below the present utilization of source.
 func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone, minGain float64) *Meeting {
-	query := search{fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minGain), meeting: &Meeting{}}
+	query := search{fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minGain), meeting: &Meeting{}}
 	target := f.findInZones(zones, &query)
 	if target == nil {
 		return nil

@@ -1,12 +1,6 @@
 package placement
 
-import (
-	"slices"
-	"time"
-)
-
-// handshakeTime is how long re-homed members and their first keyframes saturate a forwarder, with the recovery of its layers.
-const handshakeTime = 5 * time.Second
+import "slices"
 
 // replaceLostShares allots a meeting's unserved load, using the failover reserve
 // if it must. It reports whether it changed the meeting's shares.
@@ -15,15 +9,9 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 		return false
 	}
 	isReplaced := f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1)
-	if isReplaced {
-		for _, share := range meeting.Shares {
-			if share.AllottedKbps > share.load.Imminent && !share.IsLeaving {
-				share.Forwarder.settledAt = f.now + handshakeTime
-			}
-		}
-	} else {
-		// Some members may still fit. The forwarder's own counters decide.
-		query := search{fitHorizon: horizonPresent, rankHorizon: horizonPresent, maxUtilization: unboundedUtilization, meeting: meeting, includesCurrent: true, includesAvoided: true}
+	if !isReplaced {
+		// Only the base cost must fit, which the forwarder decides on its own counters.
+		query := search{fitHorizon: getPresentKbps, rankHorizon: getPresentKbps, maxUtilization: unboundedUtilization, meeting: meeting, includesCurrent: true, includesAvoided: true}
 		if forwarder := f.findInZones(f.zones, &query); forwarder != nil {
 			f.attachShare(meeting, forwarder, meeting.unservedKbps)
 			isReplaced = true
@@ -50,19 +38,14 @@ func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization 
 			share.AllottedKbps = share.load.Imminent
 		}
 	}
-	if f.placeWithMargin(meeting, preference, kbps, horizonImminent) {
+	if f.placeWithMargin(meeting, preference, kbps, getImminentKbps) {
 		return true
 	}
-	query := search{kbps: kbps, fitHorizon: horizonPresent, rankHorizon: horizonImminent, maxUtilization: maxUtilization, meeting: meeting, includesCurrent: true}
-	for level := f.getComfortableUtilization(); meeting.isLarge() && level < maxUtilization; level += spreadUtilizationStep {
-		levelQuery := query
-		if levelQuery.maxUtilization, levelQuery.spreadUtilization = level, maxSpreadUtilization; f.spanForwarders(zonePreference{f.zones}, levelQuery) {
-			return true
-		}
-	}
-	for spread := maxSpreadUtilization; meeting.isLarge() && spread < maxUtilization; spread += spreadUtilizationStep {
-		spreadQuery := query
-		if spreadQuery.spreadUtilization = spread; f.spanForwarders(zonePreference{f.zones}, spreadQuery) {
+	query := search{kbps: kbps, fitHorizon: getPresentKbps, rankHorizon: getImminentKbps, maxUtilization: maxUtilization, meeting: meeting, includesCurrent: true}
+	for extra := 0.0; meeting.isLarge() && maxSpreadUtilization+extra < maxUtilization; extra += spreadUtilizationStep {
+		even := query
+		even.maxUtilization, even.spreadUtilization = min(f.getComfortableUtilization()+extra, maxUtilization), maxSpreadUtilization+extra
+		if f.spanForwarders(zonePreference{f.zones}, even) {
 			return true
 		}
 	}

@@ -1,6 +1,9 @@
 package placement
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Extension describes members that every forwarder of a meeting has refused.
 type Extension struct {
@@ -18,9 +21,11 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 	growthKbps := max(meeting.load.Reserved-meeting.load.Present, meeting.load.Present/extensionGrowthDivisor)
 	if extension.IsRehoming {
 		growthKbps = 0
+	} else if !meeting.isLarge() && slices.ContainsFunc(meeting.Shares, func(s *Share) bool { return s.Forwarder.load.Present > s.Forwarder.capacityKbps }) {
+		return ErrNoCapacity // Each forwarder of the meeting must relay to the new one.
 	}
 	preference := f.getZonePreference(meeting.getZone())
-	query := search{kbps: requiredKbps + growthKbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare(), meeting: meeting}
+	query := search{kbps: requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare(), meeting: meeting}
 	if meeting.growth.MemberCount > largeMeetingMemberCount {
 		// A large meeting stays in its zone for as long as a useful part fits there.
 		query.kbps = requiredKbps + growthKbps/minShareDivisor
@@ -28,7 +33,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 	forwarder := f.findForwarder(preference, query)
 	if forwarder == nil {
 		query.kbps = requiredKbps / int64(max(extension.WaitingMemberCount, 1))
-		query.fitHorizon, query.rankHorizon, query.includesAvoided = horizonPresent, horizonPresent, true
+		query.fitHorizon, query.rankHorizon, query.includesAvoided = getPresentKbps, getPresentKbps, true
 		if extension.IsRehoming || f.reserve.IsOpen {
 			query.maxUtilization = 1
 		}
@@ -96,7 +101,7 @@ func (f *Fleet) allotGrowth(meeting *Meeting) bool {
 	// Steps in proportion to the size keep the number of new epochs logarithmic.
 	preference := f.getZonePreference(meeting.getZone())
 	for _, divisor := range []int64{extensionGrowthDivisor, minShareDivisor} {
-		if f.placeWithMargin(meeting, preference, missingKbps+meeting.load.Present/divisor, horizonImminent) {
+		if f.placeWithMargin(meeting, preference, missingKbps+meeting.load.Present/divisor, getImminentKbps) {
 			f.updateLoad(meeting)
 			return true
 		}

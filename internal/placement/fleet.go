@@ -125,12 +125,10 @@ type Fleet struct {
 	// splitMeetings holds every meeting that has more than one share.
 	splitMeetings []*Meeting
 	// unservedMeetings holds every meeting that lost a share and found no replacement.
-	unservedMeetings []*Meeting
-	memberCost       costEstimator
-	history          growthHistory
-	reserve          budget.Reserve
-	// hasOverfullForwarder is as old as reserve.
-	hasOverfullForwarder bool
+	unservedMeetings     []*Meeting
+	memberCost           costEstimator
+	history              growthHistory
+	reserve              budget.Reserve
 	now, reserveClosesAt time.Duration
 }
 

@@ -17,10 +17,6 @@ const (
 	noiseDeviationCount = 2
 	// accelerationFactor allows for a storm whose rate is still rising.
 	accelerationFactor = 1.6
-
-	// A zone is in a storm while its demand grows by stormGrowthShare within stormWindow.
-	stormWindow      = 4 * time.Second
-	stormGrowthShare = 0.02
 )
 
 type demandSample struct {
@@ -36,15 +32,6 @@ func (z *Zone) recordDemand(now time.Duration) {
 	for len(z.demandHistory) > 1 && now-z.demandHistory[1].at >= maxDemandWindow {
 		z.demandHistory = z.demandHistory[1:]
 	}
-}
-
-func (z *Zone) isInStorm(now time.Duration) bool {
-	for index := len(z.demandHistory) - 1; index >= 0; index-- {
-		if sample := z.demandHistory[index]; now-sample.at >= stormWindow {
-			return z.demandKbps > scaleKbps(sample.kbps, 1+stormGrowthShare)
-		}
-	}
-	return false
 }
 
 // projectDemandKbps extrapolates the zone's growth over lookahead. classKbps is the load of a typical meeting.

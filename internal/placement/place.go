@@ -23,7 +23,7 @@ const (
 	minShareDivisor = 16
 	// growthDeviationCount standard deviations of the imminent growth, counted as classes that come at
 	// random, stay free of new meetings. Classes that turn out large would otherwise lose members.
-	growthDeviationCount = 0.3
+	growthDeviationCount = 0.65
 	// extensionGrowthDivisor reserves a fraction of a meeting's present load on a
 	// forwarder that is added to it.
 	extensionGrowthDivisor = 4
@@ -59,8 +59,8 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	}
 	f.updateLoad(meeting)
 	zones := slices.Concat(preference...)
-	if f.isCapacityOwed(meeting, zones, request) ||
-		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.placeWithoutMargin(meeting, zones, request.FirstMemberKbps) {
+	if f.sumFreeKbps(zones, request.IsScheduled) < request.FirstMemberKbps ||
+		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, getReservedKbps) && !f.placeWithoutMargin(meeting, zones, request.FirstMemberKbps) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
 	}
@@ -74,7 +74,7 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 // spans several of that zone before it goes to another zone.
 func (f *Fleet) placeWithMargin(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
 	query := search{
-		kbps: kbps, fitHorizon: selected, rankHorizon: horizonExpected, meeting: meeting, includesCurrent: true,
+		kbps: kbps, fitHorizon: selected, rankHorizon: getExpectedKbps, meeting: meeting, includesCurrent: true,
 		maxUtilization: f.getComfortableUtilization(),
 	}
 	if meeting.isLarge() {
@@ -134,17 +134,12 @@ func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 	return true
 }
 
-// placeWithoutMargin places a new meeting on a fleet whose reservations leave no margin.
-// Many reservations are never used, so only imminent load can refuse the meeting.
+// placeWithoutMargin places a new meeting on a fleet whose reservations leave no margin. Many of them are never used.
 func (f *Fleet) placeWithoutMargin(meeting *Meeting, zones []*Zone, firstMemberKbps int64) bool {
-	kbps := f.estimateStartKbps(meeting, firstMemberKbps)
-	query := search{kbps: kbps, fitHorizon: horizonImminent, rankHorizon: horizonExpected, maxUtilization: f.getUsableShare(), meeting: meeting}
-	if f.sumFreeKbps(zones) < kbps {
-		return false
-	}
+	query := search{kbps: meeting.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getExpectedKbps, maxUtilization: f.getUsableShare(), meeting: meeting}
 	forwarder := f.findInZones(zones, &query)
 	if forwarder == nil {
-		query.kbps, query.rankHorizon, query.includesAvoided = firstMemberKbps, horizonImminent, true
+		query.kbps, query.rankHorizon, query.includesAvoided = firstMemberKbps, getImminentKbps, true
 		forwarder = f.findInZones(zones, &query)
 	}
 	if forwarder != nil {
@@ -158,35 +153,19 @@ func (f *Fleet) estimateClassKbps() float64 {
 	return f.history.predictSize(1) * f.memberCost.estimateMemberKbps(0, 0)
 }
 
-// estimateStartKbps returns the free capacity that a new meeting needs. Of a large one, a class's worth must fit.
-func (f *Fleet) estimateStartKbps(meeting *Meeting, firstMemberKbps int64) int64 {
-	return firstMemberKbps + min(meeting.load.Imminent, int64(f.estimateClassKbps()))
-}
-
-// isCapacityOwed reports whether the capacity that a new meeting would take in zones is needed by
-// scheduled meetings, or by running ones that must leave a forwarder beyond its usable capacity.
-func (f *Fleet) isCapacityOwed(meeting *Meeting, zones []*Zone, request Request) bool {
-	scheduledCount := 0
+// sumFreeKbps returns the usable capacity that running meetings, their imminent growth and, unless isScheduled, scheduled
+// meetings leave to a new one. Load beyond a forwarder's usable capacity counts against the others, to which it will move.
+func (f *Fleet) sumFreeKbps(zones []*Zone, isScheduled bool) int64 {
+	classKbps := f.estimateClassKbps()
+	freeKbps, loadKbps, growthKbps := 0.0, 0.0, classKbps
 	for _, zone := range zones {
-		if !request.IsScheduled {
-			scheduledCount += zone.ScheduledMemberCount
+		summary := zone.Summarize()
+		freeKbps, loadKbps = freeKbps+f.getUsableShare()*float64(summary.CapacityKbps), loadKbps+float64(summary.Load.Imminent)
+		growthKbps += float64(summary.Load.Imminent - summary.Load.Present)
+		if !isScheduled {
+			freeKbps -= float64(zone.ScheduledMemberCount) * f.history.getDeclarationShare() * f.memberCost.estimateMemberKbps(0, 0)
 		}
 	}
-	scheduledKbps := int64(float64(scheduledCount) * f.history.getDeclarationShare() * f.memberCost.estimateMemberKbps(0, 0))
-	return (scheduledCount > 0 || f.hasOverfullForwarder) && f.sumFreeKbps(zones) < scheduledKbps+f.estimateStartKbps(meeting, request.FirstMemberKbps)
-}
-
-// sumFreeKbps returns the usable capacity that imminent load leaves, less a margin for the error of its growth.
-// A forwarder whose meetings will outgrow it counts as negative free capacity, because they will extend to the others.
-func (f *Fleet) sumFreeKbps(zones []*Zone) int64 {
-	query := search{fitHorizon: horizonImminent, maxUtilization: f.getUsableShare()}
-	var freeKbps, growthKbps int64
-	for _, zone := range zones {
-		for _, forwarder := range zone.forwarders {
-			if forwarder.IsActive() {
-				freeKbps, growthKbps = freeKbps+f.getFreeKbps(forwarder, &query), growthKbps+forwarder.load.Imminent-forwarder.load.Present
-			}
-		}
-	}
-	return freeKbps - int64(growthDeviationCount*math.Sqrt(float64(growthKbps)*f.estimateClassKbps()))
+	// The margin protects running meetings, so an idle fleet of any size takes its first one.
+	return int64(freeKbps - loadKbps - min(growthDeviationCount*math.Sqrt(growthKbps*classKbps), loadKbps))
 }

@@ -15,12 +15,10 @@ func (f *Fleet) GetReserve() budget.Reserve { return f.reserve }
 func (f *Fleet) updateReserve() {
 	var count int
 	var largestKbps, totalKbps int64
-	f.hasOverfullForwarder = false
 	for _, zone := range f.zones {
 		for _, forwarder := range zone.forwarders {
 			if forwarder.IsActive() {
 				count, largestKbps, totalKbps = count+1, max(largestKbps, forwarder.capacityKbps), totalKbps+forwarder.capacityKbps
-				f.hasOverfullForwarder = f.hasOverfullForwarder || f.isOverfull(forwarder)
 			}
 		}
 	}

@@ -2,30 +2,15 @@ package placement
 
 import "math"
 
-// horizon selects how much of a Load's growth counts.
-type horizon int
+// A horizon selects how much of a Load's growth counts.
+type horizon func(Load) int64
 
-const (
-	horizonPresent horizon = iota
-	horizonImminent
-	// horizonExpected is halfway between Imminent and Reserved, because a meeting that
-	// has stopped growing is as likely to be complete as to have slow members.
-	horizonExpected
-	horizonReserved
-)
+func getPresentKbps(l Load) int64  { return l.Present }
+func getImminentKbps(l Load) int64 { return l.Imminent }
+func getReservedKbps(l Load) int64 { return l.Reserved }
 
-func (l Load) get(selected horizon) int64 {
-	switch selected {
-	case horizonPresent:
-		return l.Present
-	case horizonImminent:
-		return l.Imminent
-	case horizonExpected:
-		return (l.Imminent + l.Reserved) / 2
-	default:
-		return l.Reserved
-	}
-}
+// getExpectedKbps is halfway, because a meeting that has stopped growing is as likely to be complete as to have slow members.
+func getExpectedKbps(l Load) int64 { return (l.Imminent + l.Reserved) / 2 }
 
 // search describes the forwarder that a caller needs. A linear scan of 400
 // forwarders takes about a microsecond, so the fleet keeps no index by load.
@@ -50,7 +35,7 @@ func (f *Fleet) getLoadKbps(forwarder *Forwarder, selected horizon) int64 {
 	if f.options.Policy != PolicyReservations {
 		return forwarder.report.CommittedKbps
 	}
-	return forwarder.load.get(selected) + forwarder.leavingKbps
+	return selected(forwarder.load) + forwarder.leavingKbps
 }
 
 // getFreeKbps returns how much load the forwarder can take within the search's limit.

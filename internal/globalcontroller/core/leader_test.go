@@ -289,6 +289,7 @@ func TestEndMeetingNeedsCurrentEpochAndRecreationGetsNewOne(t *testing.T) {
 func TestNewMeetingIsRefusedBeforeMemberOfRunningOne(t *testing.T) {
 	leader := newTestLeader(t, 2)
 	running := leader.createMeeting("first", 131)
+	leader.advance(time.Minute)
 	leader.createMeeting("second", 120)
 	leader.advance(time.Minute)
 

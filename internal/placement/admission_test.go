@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/budget"
+)
+
+// openMeetings tries a meeting every interval. Each gains a member every memberInterval, up to size. It returns the number refused.
+func openMeetings(fleet *Fleet, count, size int, interval, memberInterval time.Duration) (refusedCount int) {
+	var opened []*Meeting
+	for range count {
+		fleet.AdvanceClock(fleet.now + interval)
+		for _, meeting := range opened {
+			fleet.SetMemberCount(fleet.now, meeting, min(size, 1+int((fleet.now-meeting.growth.CreatedAt)/memberInterval)))
+		}
+		if meeting, err := fleet.PlaceMeeting(fleet.now, newRequest(fleet, 0)); err == nil {
+			opened = append(opened, meeting)
+		} else {
+			refusedCount++
+		}
+	}
+	return refusedCount
+}
+
+func TestJoinRateTellsSmallMeetingsFromClasses(t *testing.T) {
+	require.Zero(t, openMeetings(newTestFleet(4), 150, 3, 30*time.Millisecond, 2*time.Second))
+	// 720 members fit, which are 29 classes.
+	require.InDelta(t, 29, 150-openMeetings(newTestFleet(4), 150, 25, 100*time.Millisecond, 300*time.Millisecond), 3)
+}
+
+func TestExpectedSizeAndDeclarationsAreLearned(t *testing.T) {
+	fleet := newTestFleet(100)
+	for range 50 {
+		placeMeeting(t, fleet, 0, 2)
+		placeMeeting(t, fleet, 0, 10)
+		placeMeeting(t, fleet, 40, 4)
+		fleet.AdvanceClock(fleet.now + 2*declaredHoldTime)
+	}
+	require.InDelta(t, 6*memberKbps, placeMeeting(t, fleet, 0, 1).load.Reserved, memberKbps)
+	require.InDelta(t, 10*memberKbps, placeMeeting(t, fleet, 0, 3).load.Reserved, memberKbps)
+	declared := placeMeeting(t, fleet, 100, 1)
+	fleet.AdvanceClock(fleet.now + 10*time.Second)
+	require.InDelta(t, 10*memberKbps, declared.load.Imminent, memberKbps)
+	require.EqualValues(t, 100*memberKbps, declared.load.Reserved)
+}
+
+func TestScheduledMeetingsComeBeforeOthers(t *testing.T) {
+	fleet := newTestFleet(1)
+	fleet.zones[0].ScheduledMemberCount = 400
+	request := newRequest(fleet, 0)
+	_, err := fleet.PlaceMeeting(0, request)
+	require.ErrorIs(t, err, ErrNoCapacity)
+	request.IsScheduled = true
+	_, err = fleet.PlaceMeeting(0, request)
+	require.NoError(t, err)
+}
+
+// newFullFleet has three forwarders at 85% of their capacity.
+func newFullFleet(t *testing.T) *Fleet {
+	fleet := newTestFleet(3)
+	for range 15 {
+		placeMeeting(t, fleet, 34, 34)
+		runMoves(fleet, time.Minute)
+	}
+	return fleet
+}
+
+func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
+	fleet := newFullFleet(t)
+	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.GetReserve())
+	require.Len(t, fleet.RemoveForwarders([]uint64{1}), 5)
+	require.Equal(t, budget.Reserve{IsOpen: true}, fleet.GetReserve())
+
+	tryMeeting := func() bool {
+		meeting, err := fleet.PlaceMeeting(fleet.now, newRequest(fleet, 100))
+		if err == nil {
+			fleet.SetMemberCount(fleet.now, meeting, 30)
+		}
+		return err == nil
+	}
+	require.False(t, tryMeeting())
+	fleet.AddForwarder(4, fleet.zones[0], forwarderKbps)
+	tryMeeting()
+	require.False(t, tryMeeting())
+	require.GreaterOrEqual(t, runMoves(fleet, openReserveTime), 3)
+	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.GetReserve())
+}
+
+func TestStarvedForwarderIsEmptiedIntoTheReserve(t *testing.T) {
+	fleet := newFullFleet(t)
+	starved := fleet.forwarders[1]
+	report := buildReport(fleet, starved, true)
+	report.IsStarved = true
+	fleet.ApplyReport(fleet.now, starved, report)
+	require.Len(t, fleet.PlanRelief(fleet.now, starved), 5)
+}
+
+func TestIdleFleetSmallerThanAClassTakesAMeeting(t *testing.T) {
+	fleet := newTestFleet(0)
+	fleet.AddForwarder(1, fleet.zones[0], 3*memberKbps)
+	placeMeeting(t, fleet, 0, 2)
+}
