@@ -1,5 +1,7 @@
 # A CPU-bound fleet is filled evenly across zones
 
+The smoothing, early spill, overruling and guarantees below are in `cbde377`. The budget of `cpu-budget.md` replaced them.
+
 ## Problem
 
 `school-hour.yaml` needs scale 4.4 for 500 smooth viewers per server core. After the kill, six cores then carry about 780 viewers each, so the fleet's capacity is that of its fullest forwarder. The load reports of a run at scale 4.5 showed five defects:

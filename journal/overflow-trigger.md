@@ -1,4 +1,4 @@
-# The overflow trigger discounts Poisson noise, and the home zone bridges a late start
+# The overflow trigger allows for Poisson noise
 
 ## Problem
 
@@ -61,6 +61,19 @@ Real processes, on 8 or 9 cores of a 32-vCPU AMD EPYC VM with AVX-512, shared wi
 In the first run, three more classes moved 4 s after the relief, because their forwarders were still recovering their layers. Saturated egress now starts no further relief for 15 s after a boot.
 
 The guarantee is a load per meeting, not a flag or a higher limit per forwarder. It is used up by the members for which it was given, so nothing has to revoke it. A CPU-bound forwarder is never overcommitted: shedding half of its bits lowered its utilization only from 97% to 93%.
+
+## No overcommit, and an earlier start
+
+The overcommit assumed that the zone would come and suffice. In `overflow-exhausted.yaml` it does not, and 19 to 26% of the admitted were smooth. Guarantees were removed (they are in `cbde377`), and with them the rule that `--scale 0.3` starts no zone. The deviations are now added. Simulation, 500 seeds, or 200 in the last row:
+
+| Deviations added | Runs with a refused session | Mean start | Needless starts at scale 0.1, 0.3 |
+|---|---|---|---|
+| 0 | 4.2% | 11.6 s | 0%, 93% |
+| 0.5 | 2.4% | 9.9 s | 1%, 100% |
+| 1 | 1.4% | 8.8 s | 5%, 100% |
+| **2** | 0% | 6.6 s | 44%, 100% |
+
+At scale 0.3 the zone ends half full, but its first 20 s cannot be told from a slow start at scale 1. The simulated school day still starts a zone 10 times.
 
 ## Starting 400 forwarders on one machine
 
