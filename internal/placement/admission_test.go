@@ -50,7 +50,7 @@ func TestExpectedSizeAndDeclarationsAreLearned(t *testing.T) {
 
 func TestScheduledMeetingsComeBeforeOthers(t *testing.T) {
 	fleet := newTestFleet(1)
-	fleet.zones[0].ScheduledMemberCount = 400
+	fleet.zones[0].ScheduledMemberCount = 180
 	request := newRequest(fleet, 0)
 	_, err := fleet.PlaceMeeting(0, request)
 	require.ErrorIs(t, err, ErrNoCapacity)

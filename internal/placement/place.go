@@ -163,7 +163,7 @@ func (f *Fleet) sumFreeKbps(zones []*Zone, isScheduled bool) int64 {
 		freeKbps, loadKbps = freeKbps+f.getUsableShare()*float64(summary.CapacityKbps), loadKbps+float64(summary.Load.Imminent)
 		growthKbps += float64(summary.Load.Imminent - summary.Load.Present)
 		if !isScheduled {
-			freeKbps -= float64(zone.ScheduledMemberCount) * f.history.getDeclarationShare() * f.memberCost.estimateMemberKbps(0, 0)
+			freeKbps -= float64(zone.ScheduledMemberCount) * f.memberCost.estimateMemberKbps(0, 0)
 		}
 	}
 	// The margin protects running meetings, so an idle fleet of any size takes its first one.
