@@ -134,6 +134,9 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 	} else if entry.ActiveLayerCount > 0 {
 		if start := s.log.FindKeyframe(); start != nil && entry.ActiveLayerCount > start.ActiveLayerCount {
 			s.keyframes.ObserveAddedLayers(now - start.ArrivalTime)
+			// The keyframe's announcement would hide the new layers from the allocation.
+			start.ActiveLayerCount = entry.ActiveLayerCount
+			s.source.refreshRates()
 		}
 	}
 	if s.isReceivingKeyframe {

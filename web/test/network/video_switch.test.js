@@ -63,14 +63,25 @@ test('changes of source and layer', async (context) => {
     });
   }
 
-  await context.test('a thumbnail that becomes the main tile returns to 720p', async (context) => {
-    const { page, waitForHeight } = await openMeeting(context, 'speaker', { speaker: [1280, 720, 30] }, ['viewer']);
+  await context.test('a member who starts to speak goes from a thumbnail to 720p', async (context) => {
+    const { page, waitForHeight } = await openMeeting(context, 'speaker', {}, ['viewer']);
+    await page.evaluate(async (tokens) => {
+      await fixture.join('teacher', tokens[0], { microphone: await fixture.createMicrophone(0.15) });
+      await fixture.join('student', tokens[1], { microphone: await fixture.createMicrophone(0), camera: fixture.createCamera(1280, 720, 30, 5) });
+      const { viewer, student } = fixture.sessions;
+      const followSpeaker = () => fixture.watch('viewer', ['student', viewer.speaker.current === student.self.index ? 2 : 0]);
+      viewer.addEventListener('change', followSpeaker);
+      await followSpeaker();
+    }, ['teacher', 'student'].map((id) => site.createToken({ meeting: 'speaker', id })));
+    const setSpeaker = (speakerID) => page.evaluate((speakerID) => {
+      for (const id of ['teacher', 'student']) fixture.sessions[id].tracks.microphone.voice.value = id === speakerID ? 0.15 : 0;
+    }, speakerID);
     for (let round = 0; round < ROUND_COUNT; round++) {
-      await callFixture(page, 'watch', 'viewer', ['speaker', 0]);
-      await waitUntil('the sender drops its upper layers', async () => (await callFixture(page, 'listStatistics', 'speaker', 'outbound-rtp', 'video')).some((entry) => entry.frameHeight === 180));
+      await setSpeaker('teacher');
+      await waitUntil('the sender drops its upper layers', async () => (await callFixture(page, 'listStatistics', 'student', 'outbound-rtp', 'video')).some((entry) => entry.frameHeight === 180));
       await sleep(3000);
       const startTime = performance.now();
-      await callFixture(page, 'watch', 'viewer', ['speaker', 2]);
+      await setSpeaker('student');
       await waitForHeight('viewer', 720);
       context.diagnostic(`720p after ${Math.round(performance.now() - startTime)} ms`);
     }
