@@ -79,7 +79,7 @@ func (k *checker) recordAssignment(previous, assignment *clusterpb.Assignment) {
 	k.assignments[assignment.Epoch] = assignment
 	for _, entry := range previous.GetForwarders() {
 		if forwarder := k.cluster.findNode(entry.Node); !forwarder.isRunning && findForwarder(assignment, entry.Node.Incarnation) == nil {
-			k.cluster.result.FailoverTimes = append(k.cluster.result.FailoverTimes, k.cluster.now-forwarder.crashedAt)
+			k.cluster.result.FailoverTimes = append(k.cluster.result.FailoverTimes, k.cluster.GetTime()-forwarder.crashedAt)
 		}
 	}
 	k.checkAllNodes()

@@ -51,7 +51,7 @@ func (c *client) advanceClock() {
 		c.connect()
 		return
 	}
-	if c.request == nil && c.cluster.now < getEndTime()-quietPeriod && c.cluster.random.IntN(4) == 0 {
+	if c.request == nil && c.cluster.GetTime() < getEndTime()-quietPeriod && c.cluster.random.IntN(4) == 0 {
 		c.startRequest()
 	}
 	c.pollRoster()

@@ -71,7 +71,7 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 
 func (c *cluster) scheduleFault(start, duration time.Duration, inject fault) {
 	c.result.FaultCount++
-	c.scheduleAfter(start, func() { c.scheduleAfter(duration, inject(duration)) })
+	c.Schedule(start, func() { c.Schedule(duration, inject(duration)) })
 }
 
 // scheduleRandomFaults draws a subset of the kinds for each seed, so that rare
@@ -146,7 +146,7 @@ func crashProcesses(targets ...*process) (restart func()) {
 
 func (c *cluster) pauseTargets(duration time.Duration) func() {
 	for _, target := range c.chooseTargets() {
-		target.pausedUntil = max(target.pausedUntil, c.now+duration)
+		target.pausedUntil = max(target.pausedUntil, c.GetTime()+duration)
 	}
 	return func() {}
 }
@@ -182,7 +182,7 @@ func (c *cluster) degradeNetwork(time.Duration) func() {
 
 // stopStore stands for a lost quorum. Requests wait, and apply long after their timeouts.
 func (c *cluster) stopStore(duration time.Duration) func() {
-	c.store.pausedUntil = max(c.store.pausedUntil, c.now+duration)
+	c.store.pausedUntil = max(c.store.pausedUntil, c.GetTime()+duration)
 	return func() {}
 }
 
@@ -205,7 +205,7 @@ func (c *cluster) drainNode(time.Duration) func() {
 		if c.store.drains[target] {
 			setDrain(false)
 		}
-		c.scheduleAfter(2*time.Second, undoDrain)
+		c.Schedule(2*time.Second, undoDrain)
 	}
 	return undoDrain
 }

@@ -67,9 +67,9 @@ func (n *network) sendDatagram(source, destination *process, deliver func()) {
 		return
 	}
 	arrive := func() { destination.execute(destination.boot, deliver) }
-	n.scheduler.scheduleAfter(delay, arrive)
+	n.scheduler.Schedule(delay, arrive)
 	if delay > 2*interZoneDelay {
-		n.scheduler.scheduleAfter(n.scheduler.chooseDuration(0, delay), arrive)
+		n.scheduler.Schedule(n.scheduler.chooseDuration(0, delay), arrive)
 	}
 }
 
@@ -86,6 +86,6 @@ func (n *network) call(source, destination *process, handle func(reply replyFunc
 
 func (n *network) sendWithinBoot(source, destination *process, boot int, deliver func()) {
 	if delay, isDelivered := n.chooseDelay(source, destination); isDelivered {
-		n.scheduler.scheduleAfter(delay, func() { destination.execute(boot, deliver) })
+		n.scheduler.Schedule(delay, func() { destination.execute(boot, deliver) })
 	}
 }

@@ -1,51 +1,18 @@
 package simulation
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/virtual"
 )
-
-type event struct {
-	time     time.Duration
-	sequence uint64
-	run      func()
-}
-
-// eventQueue implements heap.Interface. Simultaneous events run in the order of their scheduling.
-type eventQueue []*event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(a, b int) { q[a], q[b] = q[b], q[a] }
-func (q eventQueue) Less(a, b int) bool {
-	return q[a].time < q[b].time || q[a].time == q[b].time && q[a].sequence < q[b].sequence
-}
-func (q *eventQueue) Push(element any) { *q = append(*q, element.(*event)) }
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
 
 // scheduler owns real time, which no simulated process can read.
 type scheduler struct {
+	*virtual.Scheduler
 	random     *rand.Rand
 	clockDrift float64
-	now        time.Duration
-	events     eventQueue
-	sequence   uint64
 	processes  []*process
-}
-
-func (s *scheduler) scheduleAfter(delay time.Duration, run func()) {
-	s.sequence++
-	heap.Push(&s.events, &event{time: s.now + delay, sequence: s.sequence, run: run})
-}
-
-func (s *scheduler) runNextEvent() {
-	next := heap.Pop(&s.events).(*event)
-	s.now = next.time
-	next.run()
 }
 
 // chooseDuration returns a uniform duration in [low, high).
@@ -76,7 +43,7 @@ func (s *scheduler) newProcess(zone string, initialize func()) *process {
 }
 
 func (p *process) readClock() time.Duration {
-	return p.clockOffset + time.Duration(float64(p.scheduler.now)*p.clockRate)
+	return p.clockOffset + time.Duration(float64(p.scheduler.GetTime())*p.clockRate)
 }
 
 // start boots the process with an unrelated clock, as after a reboot.
@@ -90,19 +57,19 @@ func (p *process) start() {
 
 func (p *process) crash() {
 	if p.isRunning {
-		p.isRunning, p.crashedAt = false, p.scheduler.now
+		p.isRunning, p.crashedAt = false, p.scheduler.GetTime()
 		p.boot++
 	}
 }
 
-func (p *process) isResponsive() bool { return p.isRunning && p.scheduler.now >= p.pausedUntil }
+func (p *process) isResponsive() bool { return p.isRunning && p.scheduler.GetTime() >= p.pausedUntil }
 
 // execute calls run in boot, now or at the end of a pause. It drops run if that boot has ended.
 func (p *process) execute(boot int, run func()) {
 	switch {
 	case !p.isRunning || p.boot != boot:
-	case p.scheduler.now < p.pausedUntil:
-		p.scheduler.scheduleAfter(p.pausedUntil-p.scheduler.now, func() { p.execute(boot, run) })
+	case p.scheduler.GetTime() < p.pausedUntil:
+		p.scheduler.Schedule(p.pausedUntil-p.scheduler.GetTime(), func() { p.execute(boot, run) })
 	default:
 		run()
 	}
@@ -110,7 +77,7 @@ func (p *process) execute(boot int, run func()) {
 
 func (p *process) runAfter(delay time.Duration, run func()) {
 	boot := p.boot
-	p.scheduler.scheduleAfter(delay, func() { p.execute(boot, run) })
+	p.scheduler.Schedule(delay, func() { p.execute(boot, run) })
 }
 
 // runPeriodically calls run every interval, from a random phase until the boot ends.

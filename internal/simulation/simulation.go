@@ -16,6 +16,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/loadtest/virtual"
 )
 
 const (
@@ -88,7 +89,7 @@ func Run(options Options) (Result, error) {
 	if options.HomeZoneCount == 0 {
 		options.HomeZoneCount = 1 + random.IntN(4)
 	}
-	c := &cluster{scheduler: &scheduler{random: random, clockDrift: options.ClockDrift}, config: config.NewCluster()}
+	c := &cluster{scheduler: &scheduler{Scheduler: virtual.NewScheduler(0), random: random, clockDrift: options.ClockDrift}, config: config.NewCluster()}
 	c.network, c.checker = &network{scheduler: c.scheduler}, newChecker(c)
 	for index := range options.HomeZoneCount {
 		c.config.Zones = append(c.config.Zones, config.Zone{Name: fmt.Sprintf("zone-%d", index), Role: config.ZoneRoleHome})
@@ -100,8 +101,8 @@ func Run(options Options) (Result, error) {
 	c.leaseConfig = c.config.GetLeaseConfig()
 	c.startProcesses()
 	c.scheduleFaults(options.Faults)
-	for c.now < getEndTime() && c.checker.violation == nil {
-		c.runNextEvent()
+	for c.GetTime() < getEndTime() && c.checker.violation == nil {
+		c.RunNextEvent()
 		c.result.EventCount++
 	}
 	err := c.checker.violation
@@ -109,7 +110,7 @@ func Run(options Options) (Result, error) {
 		err = errors.Join(c.checker.checkRecovery()...)
 	}
 	if err != nil {
-		return c.result, fmt.Errorf("seed %d at %v: %w", options.Seed, c.now, err)
+		return c.result, fmt.Errorf("seed %d at %v: %w", options.Seed, c.GetTime(), err)
 	}
 	return c.result, nil
 }

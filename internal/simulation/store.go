@@ -60,9 +60,9 @@ func (s *store) electLeader() {
 		return replica.isResponsive() && !c.network.isPartitioned(s.process, replica.process)
 	}
 	if c.leader != nil && isEligible(c.leader) {
-		s.leaderSeenAt = c.now
-	} else if candidate := chooseOne(c.random, c.globals); isEligible(candidate) && (c.leader == nil || c.now-s.leaderSeenAt > electionTimeout) {
-		c.leader, s.leaderSeenAt = candidate, c.now
+		s.leaderSeenAt = c.GetTime()
+	} else if candidate := chooseOne(c.random, c.globals); isEligible(candidate) && (c.leader == nil || c.GetTime()-s.leaderSeenAt > electionTimeout) {
+		c.leader, s.leaderSeenAt = candidate, c.GetTime()
 	}
 }
 

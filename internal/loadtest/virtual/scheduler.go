@@ -36,12 +36,17 @@ func (s *Scheduler) Schedule(delay time.Duration, run func()) {
 // RunUntil runs the events up to endTime, and advances the time to it.
 func (s *Scheduler) RunUntil(endTime time.Duration) {
 	for len(s.events) > 0 && s.events[0].time <= endTime {
-		next := s.events[0]
-		heap.Pop(&s.events)
-		s.now = next.time
-		next.run()
+		s.RunNextEvent()
 	}
 	s.now = endTime
+}
+
+// RunNextEvent advances the time to the earliest event, which must exist, and runs it.
+func (s *Scheduler) RunNextEvent() {
+	next := s.events[0]
+	heap.Pop(&s.events)
+	s.now = next.time
+	next.run()
 }
 
 // Stop makes every task return from its current and all later waits at once. The caller has told them to end.
