@@ -82,6 +82,8 @@ The wrong guess was a faster feedback rate. The difference is one report per neg
 
 Chromium's estimate was 300 kbps at first and 3,340 kbps 200 ms later. The client's start rate fell from 1,600 to 300 kbps; it has its second layer after 0.2 to 0.4 s. In a simulated school hour at scale 0.3, that and the unannounced address changes left the first frame at 1,159 ms at p99, and moved the enhancement ratio from 0.9763 to 0.9756.
 
+A client without a speaker announcement had shown the scheduled speaker, so servers that never announced one would have passed. It now shows the host, as the meeting page does.
+
 ## Real browsers
 
 | Option | Outcome |

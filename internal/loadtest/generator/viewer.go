@@ -87,6 +87,9 @@ func (s *session) updateTiles(now time.Duration) {
 		var speaker *scenario.Participant
 		if source := s.sourceSessions[s.announcedSpeaker]; source != nil {
 			speaker = source.Participant
+		} else if host := s.plan.Participant.Meeting.Members[0]; host.HasOpenMicrophone {
+			// The meeting page shows the teacher. Only a meeting without audio follows the schedule.
+			speaker = host
 		}
 		tiles = s.plan.Participant.SelectTiles(now, speaker, func(source *scenario.Session) bool {
 			return s.cameras[source.Participant].session == source
