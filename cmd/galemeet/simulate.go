@@ -55,14 +55,11 @@ func newSimulateCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("seed-count", name)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if !(options.CPUFactor > 0 && options.CPUFactor <= simulator.MaxCPUFactor) {
-			return fmt.Errorf("--cpu-factor is %v; expected a positive number of at most %d", options.CPUFactor, simulator.MaxCPUFactor)
+		if err := options.validateFlags(arguments[0] == randomOverloadName, flags.Changed); err != nil {
+			return err
 		}
 		if options.isTraced {
 			options.Trace = command.ErrOrStderr()
-		}
-		if !(options.Scale > 0 && options.FleetScale > 0 && options.FleetScale <= simulator.MaxFleetScale) {
-			return fmt.Errorf("--scale is %v and --fleet-scale is %v; expected positive numbers, the second at most %d", options.Scale, options.FleetScale, simulator.MaxFleetScale)
 		}
 		if arguments[0] != randomOverloadName {
 			if options.Scenario, err = scenario.Load(arguments[0]); err != nil {
@@ -72,13 +69,11 @@ func newSimulateCommand() *cobra.Command {
 				options.Seed = options.Scenario.Seed
 			}
 		}
-		switch hasPackets := options.hasPackets || options.Scenario == nil; {
-		case hasPackets && flags.Changed("seed-count"):
+		if flags.Changed("seed-count") {
 			return options.sweepSeeds(command.Context(), command.OutOrStdout())
-		case hasPackets:
+		}
+		if options.hasPackets || options.Scenario == nil {
 			return options.simulatePackets(command.Context(), command.OutOrStdout())
-		case slices.ContainsFunc([]string{"history", "stall", "seed-count"}, flags.Changed):
-			return errors.New("--history, --stall and --seed-count require --packets")
 		}
 		result, err := simulator.RunFlows(command.Context(), options.Options)
 		if err != nil {
@@ -93,6 +88,26 @@ func newSimulateCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+func (o *simulateOptions) validateFlags(isDrawn bool, isSet func(flagName string) bool) error {
+	knownMetrics := scenario.ListMetricNames()
+	unknownIndex := slices.IndexFunc(o.metricNames, func(name string) bool { return !slices.Contains(knownMetrics, name) })
+	switch {
+	case !(o.Scale > 0 && o.FleetScale > 0 && o.FleetScale <= simulator.MaxFleetScale):
+		return fmt.Errorf("--scale is %v and --fleet-scale is %v; expected positive numbers, the second at most %d", o.Scale, o.FleetScale, simulator.MaxFleetScale)
+	case !(o.CPUFactor > 0 && o.CPUFactor <= simulator.MaxCPUFactor):
+		return fmt.Errorf("--cpu-factor is %v; expected a positive number of at most %d", o.CPUFactor, simulator.MaxCPUFactor)
+	case o.seedCount == 0 || o.MeanStall < 0:
+		return fmt.Errorf("--seed-count is %d and --stall is %v; expected at least 1 and at least 0s", o.seedCount, o.MeanStall)
+	case unknownIndex >= 0:
+		return fmt.Errorf("--metrics names the unknown metric %q", o.metricNames[unknownIndex])
+	case isDrawn && slices.ContainsFunc([]string{"scale", "fleet-scale", "cpu-factor", "failed-zone-starts"}, isSet):
+		return errors.New("the seed of " + randomOverloadName + " draws --scale, --fleet-scale, --cpu-factor and --failed-zone-starts; omit them")
+	case !isDrawn && !o.hasPackets && slices.ContainsFunc([]string{"history", "stall", "no-provider-groups", "seed-count"}, isSet):
+		return errors.New("--history, --stall, --no-provider-groups and --seed-count require --packets")
+	}
+	return nil
 }
 
 func writeSimulationReport(result *simulator.FlowResult, jsonPath string) error {

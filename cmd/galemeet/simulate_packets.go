@@ -25,7 +25,7 @@ func (o *simulateOptions) runPackets(ctx context.Context, seed uint64) (result *
 		if run, err = simulator.DrawRandomOverload(seed); err != nil {
 			return nil, "", err
 		}
-		run.Trace, run.Policy, run.MeanStall = o.Trace, o.Policy, o.MeanStall
+		run.Trace, run.Policy, run.MeanStall, run.DisableProviderGroups = o.Trace, o.Policy, o.MeanStall, o.DisableProviderGroups
 	}
 	directory := o.historyDirectory
 	if directory == "" {
@@ -47,7 +47,9 @@ func (o *simulateOptions) runPackets(ctx context.Context, seed uint64) (result *
 		}
 	}
 	for _, criterion := range result.Criteria {
-		if !criterion.Passed && criterion.Metric != "safety_violation_count" {
+		if criterion.Error != "" {
+			causes = append(causes, criterion.Metric+": "+criterion.Error)
+		} else if !criterion.Passed && criterion.Metric != "safety_violation_count" {
 			causes = append(causes, fmt.Sprintf("%s %.4g", criterion.Metric, result.Metrics[criterion.Metric]))
 		}
 	}
