@@ -119,7 +119,9 @@ func TestQuotaAndStarvationLowerTheCapacityWithAnyLoopCount(t *testing.T) {
 			require.Equal(t, quota == cores, b.IsStarved())
 			require.InEpsilon(t, 0.4*float64(capacityKbps), b.GetCapacityKbps(), 0.01)
 		}
-		runLoops(b, time.Second, 0.1, 1, false)
+		runLoops(b, time.Second, 0.01, 1, false)
+		require.Less(t, b.GetCapacityKbps(), capacityKbps/2)
+		runLoops(b, RecoveryTime, 0.01, 1, false)
 		require.InEpsilon(t, capacityKbps, b.GetCapacityKbps(), 0.01)
 	}
 }

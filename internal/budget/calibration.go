@@ -16,6 +16,8 @@ const (
 	// while the process gets the CPU for less than starvedCPUShare of its loops' busy time.
 	saturatedUtilization = 0.75
 	starvedCPUShare      = 0.7
+	// RecoveryTime is how long a starved forwarder needs to count on all its cores again. Once it is relieved, it cannot see the cause.
+	RecoveryTime = 30 * time.Second
 )
 
 // Sample is one measurement interval of a forwarder.
@@ -85,14 +87,15 @@ func (p *processor) Calibrate(sample Sample) {
 		isSaturated = isSaturated || loop.IsShedding && loop.Utilization > saturatedUtilization
 	}
 	loopCount, usedCores := float64(len(sample.Loops)), sample.UsedCores
-	p.coreCount = min(sample.CoreCount, loopCount)
+	coreCount := min(sample.CoreCount, loopCount)
+	p.coreCount = min(max(p.coreCount+coreCount*float64(sample.Duration)/float64(RecoveryTime), usedCores), coreCount)
 	// A loop that waits for its own quota is merely full.
-	p.isStarved = isSaturated && usedCores < starvedCPUShare*min(busyCores, p.coreCount)
+	p.isStarved = isSaturated && usedCores < starvedCPUShare*min(busyCores, coreCount)
 	if p.isStarved {
-		p.coreCount = min(p.coreCount, loopCount*usedCores/busyCores)
+		p.coreCount = min(coreCount, loopCount*usedCores/busyCores)
 		return
 	}
-	load := min(p.base.costFactor*workCores, usedCores) / p.coreCount
+	load := min(p.base.costFactor*workCores, usedCores) / coreCount
 	if weight := time.Duration((load - minLoad) * float64(sample.Duration)); weight > 0 {
 		costFactor := p.base.costFactor * usedCores / expectedCores
 		p.base.addSample(costFactor, weight)

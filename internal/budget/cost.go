@@ -23,8 +23,9 @@ const (
 	audioDatagramRate = 50
 	// joinedAudioDatagramRate is what a viewer gets: the frames of one service share a datagram.
 	joinedAudioDatagramRate = 30
-	feedbackDatagramRate    = 20
-	thumbnailDatagramRate   = 30
+	// feedbackDatagramRate is a viewer's transport-wide feedback. Each tile adds one receiver report.
+	feedbackDatagramRate  = 17
+	thumbnailDatagramRate = 30
 	// speakerCount publishers of a meeting send every layer: the speaker, and the one whom the speaker watches.
 	speakerCount = 2
 )
@@ -57,9 +58,9 @@ type Resources struct {
 	Kbps int64
 }
 
-// Cost is what a forwarder reserves, with every camera on.
+// Cost is what a forwarder reserves. Every tile counts, whether or not its camera is on.
 type Cost struct {
-	// Base covers audio and base layers, which are never shed. Full also covers the enhancement layers.
+	// Base covers audio and base layers, which are never shed, with every camera on. Full is the expected cost of all layers.
 	Base, Full Resources
 }
 
@@ -87,6 +88,7 @@ func ComputeViewerCost(tileLayers []uint32) Cost {
 	sumTiles := func(maxLayer uint32) Resources {
 		work, kbps := Work{ViewerTime: time.Second, SentDatagrams: joinedAudioDatagramRate, ReceivedDatagrams: feedbackDatagramRate}, int64(audioKbps)
 		for _, layer := range tileLayers {
+			work.ReceivedDatagrams++
 			work.SentDatagrams += layerDatagramRates[min(layer, maxLayer)]
 			kbps += int64(allocation.NominalRates.CumulativeKbps[min(layer, maxLayer)])
 		}
@@ -95,12 +97,22 @@ func ComputeViewerCost(tileLayers []uint32) Cost {
 	return Cost{Base: sumTiles(0), Full: sumTiles(allocation.LayerCount - 1)}
 }
 
-// ComputePublisherCost returns the cost of receiving publisherCount publishers of one meeting, and of relaying them to
-// peerCount forwarders. That is at least one page of base layers each. A relay cannot be shed, so all of relayKbps is base cost.
-func ComputePublisherCost(publisherCount, peerCount int, relayKbps int64) Cost {
-	relayKbps = max(relayKbps, int64(peerCount*min(publisherCount, signaling.MaxVideoSlotCount))*int64(allocation.NominalRates.CumulativeKbps[0]))
-	base := Work{ReceivedDatagrams: int64(publisherCount*thumbnailDatagramRate + min(publisherCount, 1)*audioDatagramRate), RelayBytes: relayKbps * 1000 / 8}
-	full := base
-	full.ReceivedDatagrams += int64(min(publisherCount, speakerCount)) * (layerDatagramRates[allocation.LayerCount-1] - thumbnailDatagramRate)
-	return Cost{Base: Resources{base.ComputeCPUTime(), relayKbps}, Full: Resources{full.ComputeCPUTime(), relayKbps}}
+// Publishers describes the senders of one meeting on one forwarder.
+type Publishers struct {
+	// Count transports can send media, and ActiveCount of them have a source on.
+	Count, ActiveCount int
+	// PeerCount is the number of the meeting's other forwarders, and RelayKbps the measured rate to them.
+	PeerCount int
+	RelayKbps int64
+}
+
+// ComputeCost returns the cost of receiving and relaying the publishers. Each peer gets
+// at least one page of base layers. A relay cannot be shed, so all of it is base cost.
+func (p Publishers) ComputeCost() Cost {
+	relayKbps := max(p.RelayKbps, int64(p.PeerCount*min(p.Count, signaling.MaxVideoSlotCount))*int64(allocation.NominalRates.CumulativeKbps[0]))
+	sumPublishers := func(count int, enhancementRate int64) Resources {
+		datagramRate := int64(count*thumbnailDatagramRate+min(count, 1)*audioDatagramRate) + int64(min(count, speakerCount))*enhancementRate
+		return Resources{Work{ReceivedDatagrams: datagramRate, RelayBytes: relayKbps * 1000 / 8}.ComputeCPUTime(), relayKbps}
+	}
+	return Cost{Base: sumPublishers(p.Count, 0), Full: sumPublishers(p.ActiveCount, layerDatagramRates[allocation.LayerCount-1]-thumbnailDatagramRate)}
 }

@@ -22,22 +22,31 @@ func (t *transport) countPublishers() int { return min(len(t.parameters.GetUplin
 
 // computeCost returns everything that the meeting holds of the budget.
 func (m *meeting) computeCost() budget.Cost {
-	return m.viewerCost.Add(m.computePublisherCost(m.publisherCount))
+	return m.viewerCost.Add(m.senders.ComputeCost())
 }
 
-func (m *meeting) computePublisherCost(publisherCount int) budget.Cost {
-	return budget.ComputePublisherCost(publisherCount, len(m.otherForwarders), int64(m.relayKbps))
+// updateSenders charges the sources that are on, the other forwarders and the measured relays. None of them can be refused.
+func (r *registry) updateSenders(m *meeting) {
+	previous := m.computeCost()
+	m.senders = budget.Publishers{Count: m.senders.Count, PeerCount: len(m.otherForwarders), RelayKbps: int64(m.relayKbps)}
+	for _, publisher := range m.publishers {
+		if publisher.ForwarderIncarnation == r.incarnation {
+			m.senders.ActiveCount++
+		}
+	}
+	r.budget.ReplaceCost(previous, m.computeCost())
 }
 
 // reserveTransport charges the layout that a new transport has declared, and selects its loop.
 func (r *registry) reserveTransport(m *meeting, added *transport, admit *clusterpb.Admit) error {
-	cost, publisherCount := budget.ComputeViewerCost(admit.SlotLayers), m.publisherCount+added.countPublishers()
-	publisherCost := m.computePublisherCost(publisherCount).Subtract(m.computePublisherCost(m.publisherCount))
+	cost, senders := budget.ComputeViewerCost(admit.SlotLayers), m.senders
+	senders.Count += added.countPublishers()
+	publisherCost := senders.ComputeCost().Subtract(m.senders.ComputeCost())
 	if err := r.budget.Admit(convertAdmissionClass(admit.AdmissionClass), cost.Add(publisherCost)); err != nil {
 		r.refusalCount++
 		return err
 	}
-	m.publisherCount, added.reservation, added.loopIndex = publisherCount, cost, r.balancer.selectLoop(m.loopIndexes)
+	m.senders, added.reservation, added.loopIndex = senders, cost, r.balancer.selectLoop(m.loopIndexes)
 	r.setViewerCost(m, added, cost)
 	return nil
 }
@@ -45,7 +54,7 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 // freeTransport undoes reserveTransport and all later changes of the layout.
 func (r *registry) freeTransport(m *meeting, t *transport) {
 	previous := m.computeCost()
-	m.publisherCount -= t.countPublishers()
+	m.senders.Count -= t.countPublishers()
 	r.setViewerCost(m, t, budget.Cost{})
 	r.budget.ReplaceCost(previous, m.computeCost())
 }

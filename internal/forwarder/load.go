@@ -94,11 +94,11 @@ func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.D
 			r.retryRefusedLayout(m, key, transport)
 		}
 	}
-	previous, intervalMs := m.computeCost(), uint64(interval.Milliseconds())
+	intervalMs := uint64(interval.Milliseconds())
 	m.clientKbps = (m.clientKbps + m.usage.ClientBytes.Swap(0)*8/intervalMs) / 2
 	m.relayKbps = (m.relayKbps + m.usage.RelayBytes.Swap(0)*8/intervalMs) / 2
+	r.updateSenders(m)
 	cost, measuredKbps := m.computeCost(), m.clientKbps+m.relayKbps
-	r.budget.ReplaceCost(previous, cost)
 	// Placement also sees a meeting that sends more than it has reserved.
 	cost.Full.Kbps = max(cost.Full.Kbps, int64(measuredKbps))
 	return &clusterpb.MeetingLoad{

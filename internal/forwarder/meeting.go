@@ -32,9 +32,9 @@ type meeting struct {
 	usage       engine.Usage
 	// clientKbps and relayKbps are the smoothed rates of usage.
 	clientKbps, relayKbps uint64
-	// viewerCost is the sum of the transports' costs. publisherCount of them can send media.
-	viewerCost     budget.Cost
-	publisherCount int
+	// viewerCost is the sum of the transports' costs.
+	viewerCost budget.Cost
+	senders    budget.Publishers
 }
 
 func (m *meeting) listTransports() iter.Seq2[engine.SessionKey, *transport] {
@@ -62,15 +62,14 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	m.events.Store(queue)
 	reserve := sync.GetAssignment().GetReserve()
 	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), IsOpen: reserve.GetIsOpen()})
-	previousCost := m.computeCost()
 	m.otherForwarders = nil
 	for _, node := range others {
 		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())
 	}
-	r.budget.ReplaceCost(previousCost, m.computeCost())
 	if !sync.KeepPublishers {
 		m.publishers = sync.Publishers
 	}
+	r.updateSenders(m)
 	answer := &clusterpb.Event{}
 	if sync.Roster != nil {
 		answer.Kind = &clusterpb.Event_MeetingSynced{MeetingSynced: r.reconcileTransports(m, sync.Roster.MemberIndexes)}

@@ -3,10 +3,9 @@ package placement
 import (
 	"cmp"
 	"time"
-)
 
-// starvedAvoidanceTime keeps load off a forwarder that may be starved again.
-const starvedAvoidanceTime = 30 * time.Second
+	"github.com/galewood-learning/galemeet/internal/budget"
+)
 
 // Report is a forwarder's load report.
 type Report struct {
@@ -35,7 +34,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, report Repo
 	forwarder.report, forwarder.capacityKbps = report, cmp.Or(report.CapacityKbps, forwarder.capacityKbps)
 	forwarder.report.Meetings = nil
 	if report.IsStarved {
-		forwarder.avoidedUntil = now + starvedAvoidanceTime
+		forwarder.avoidedUntil = now + budget.RecoveryTime
 	}
 	unattributedKbps := report.CommittedKbps
 	for _, entry := range report.Meetings {
