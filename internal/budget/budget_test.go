@@ -114,7 +114,7 @@ func TestQuotaAndStarvationLowerTheCapacityWithAnyLoopCount(t *testing.T) {
 		b, cores := newTestBudget(loopCount, 0), float64(loopCount)
 		capacityKbps := b.GetCapacityKbps()
 		loops := slices.Repeat([]LoopSample{{WorkCores: 0.2, Utilization: 1, IsShedding: true}}, loopCount)
-		for _, quota := range []float64{cores, 0.4 * cores} {
+		for _, quota := range []float64{0.4 * cores, cores} {
 			b.Calibrate(Sample{Duration: time.Second, UsedCores: 0.4 * cores, CoreCount: quota, Loops: loops})
 			require.Equal(t, quota == cores, b.IsStarved())
 			require.InEpsilon(t, 0.4*float64(capacityKbps), b.GetCapacityKbps(), 0.01)

@@ -61,9 +61,9 @@ func (c *calibration) addSample(costFactor float64, weight time.Duration) {
 type processor struct {
 	// full covers the samples without shedding, and base all of them.
 	full, base calibration
-	// coreCount is the CPU time per second that the loops can get.
-	coreCount float64
-	isStarved bool
+	// coreCount is the CPU time per second that the loops may use. The host has recently withheld deniedShare of it.
+	coreCount, deniedShare float64
+	isStarved              bool
 }
 
 func newProcessor(options Options) processor {
@@ -73,7 +73,7 @@ func newProcessor(options Options) processor {
 
 // computeReferenceCores returns the work per second, in seconds of the reference core, that saturates the CPU.
 func (p *processor) computeReferenceCores(calibrated calibration) float64 {
-	return p.coreCount * (1 - pollingShare) / calibrated.costFactor
+	return p.coreCount * (1 - p.deniedShare) * (1 - pollingShare) / calibrated.costFactor
 }
 
 // Calibrate corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in it.
@@ -87,15 +87,15 @@ func (p *processor) Calibrate(sample Sample) {
 		isSaturated = isSaturated || loop.IsShedding && loop.Utilization > saturatedUtilization
 	}
 	loopCount, usedCores := float64(len(sample.Loops)), sample.UsedCores
-	coreCount := min(sample.CoreCount, loopCount)
-	p.coreCount = min(max(p.coreCount+coreCount*float64(sample.Duration)/float64(RecoveryTime), usedCores), coreCount)
+	p.coreCount = min(sample.CoreCount, loopCount)
+	p.deniedShare = max(min(p.deniedShare-float64(sample.Duration)/float64(RecoveryTime), 1-usedCores/p.coreCount), 0)
 	// A loop that waits for its own quota is merely full.
-	p.isStarved = isSaturated && usedCores < starvedCPUShare*min(busyCores, coreCount)
+	p.isStarved = isSaturated && usedCores < starvedCPUShare*min(busyCores, p.coreCount)
 	if p.isStarved {
-		p.coreCount = min(coreCount, loopCount*usedCores/busyCores)
+		p.deniedShare = max(1-loopCount*usedCores/busyCores/p.coreCount, 0)
 		return
 	}
-	load := min(p.base.costFactor*workCores, usedCores) / coreCount
+	load := min(p.base.costFactor*workCores, usedCores) / p.coreCount
 	if weight := time.Duration((load - minLoad) * float64(sample.Duration)); weight > 0 {
 		costFactor := p.base.costFactor * usedCores / expectedCores
 		p.base.addSample(costFactor, weight)

@@ -23,7 +23,7 @@ const (
 	minShareDivisor = 16
 	// growthDeviationCount standard deviations of the imminent growth, counted as classes that come at
 	// random, stay free of new meetings. Classes that turn out large would otherwise lose members.
-	growthDeviationCount = 0.65
+	growthDeviationCount = 0.5
 	// extensionGrowthDivisor reserves a fraction of a meeting's present load on a
 	// forwarder that is added to it.
 	extensionGrowthDivisor = 4
