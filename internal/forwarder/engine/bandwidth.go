@@ -79,6 +79,9 @@ func (s *session) startBandwidthEstimation() {
 // noteAddressChange runs when the session gets its first address, which precedes the handshake, and each later one.
 func (s *session) noteAddressChange() {
 	s.nextAllocationTime = 0
+	if s.isConnected() {
+		s.bandwidth.controller.HandlePathChange(s.loop.now)
+	}
 	s.leaveProviderGroup()
 	if providers := s.loop.config.Providers; providers != nil {
 		s.loop.providerGroups.tracker.Join(&s.bandwidth.member, providers.FindKey(s.findClientAddress()), uint64(s.meeting.state.Key), s.loop.config.System.Uint64())
@@ -124,7 +127,7 @@ func (s *session) allocateLayers() {
 		backlog := slot.cursor.MeasureBacklog(now)
 		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(now, backlog) {
 			slot.cursor.Pause()
-		} else if backlog > 0 && controller.ObserveBacklog(now, backlog) {
+		} else if backlog > 0 && controller.ObserveBacklog(now, backlog, slot.cursor.GetKeyframeTime()) {
 			// The tile continues until the keyframe, because its backlog may drain sooner.
 			slot.cursor.ExpediteViewerRequest()
 		}

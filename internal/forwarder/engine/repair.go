@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
 
 // allowRetransmission reports whether the retransmission of output is useful and within the budget, and charges it.
@@ -14,7 +15,15 @@ func (s *slot) allowRetransmission(now time.Duration, output *packetlog.Output, 
 		// The tile has paused, switched down or skipped ahead. The repair would only delay its keyframe.
 		return false
 	}
-	controller.ObserveRepair(now, s.cursor.MeasureAge(now, output))
+	if s.cursor.IsQueueing() {
+		// The repair is paced like the rest of the queue, and any alternative is larger.
+		s.cursor.NoteRepair(now)
+		return s.cursor.RecordRetransmission(now, controller.GetRetransmissionInterval(), output)
+	}
+	if s.session.loop.governor.AllowsCopies() {
+		// On a full loop the age says nothing about the link.
+		controller.ObserveRepair(now, s.cursor.MeasureAge(now, output))
+	}
 	if !s.cursor.RecordRetransmission(now, controller.GetRetransmissionInterval(), output) {
 		return false
 	}
@@ -29,11 +38,14 @@ func (s *slot) allowRetransmission(now time.Duration, output *packetlog.Output, 
 // handleKeyframeRequest ignores a request that has crossed a keyframe. A viewer that still needs one repeats it.
 func (s *slot) handleKeyframeRequest(now time.Duration) {
 	controller := &s.session.bandwidth.controller
-	if !s.cursor.IsStarting(now) && now-s.cursor.GetKeyframeTime() < controller.GetRoundTripTime()*3/4 {
+	if !s.cursor.IsStarting(now) && now-s.cursor.GetKeyframeTime() < controller.GetRoundTripTime()+twcc.FeedbackInterval {
+		return
+	}
+	s.retransmitFirstPackets()
+	if s.cursor.IsSendingSlowly(now) {
 		return
 	}
 	s.cursor.NoteViewerRequest(now)
-	s.retransmitFirstPackets()
 	if controller.IsRecovering(now) {
 		s.cursor.ExpediteViewerRequest()
 	}

@@ -58,6 +58,8 @@ type Limits struct {
 	// share never suspends the first tile.
 	FairShareKbps int
 	Dither        float32
+	// BaseShareKbps is a total up to which base layers are granted whatever the share and the dither.
+	BaseShareKbps int
 }
 
 // NewLimits returns the limits of a link, with no further limit on enhancement layers.
@@ -140,7 +142,7 @@ func (r *Result) allocateStep(tile *Tile, layer int8, limits *Limits, isFirst, i
 		switch {
 		case r.NextKbps != 0:
 		case limits.fitsLink(r.AllocatedKbps+stepKbps, isHeld) &&
-			(isFirst || limits.fitsFairShare(r.AllocatedKbps, stepKbps, isHeld)):
+			(isFirst || layer == 0 && r.AllocatedKbps+stepKbps <= limits.BaseShareKbps || limits.fitsFairShare(r.AllocatedKbps, stepKbps, isHeld)):
 			r.AllocatedKbps += stepKbps
 			isGranted = true
 		default:

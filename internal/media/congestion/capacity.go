@@ -23,13 +23,11 @@ const (
 	minSampleBytes      = 500
 	minSampleDeviations = 3
 
-	// With no queue, a fall to more than marginalShare of the estimate is followed by only marginalDecay
-	// per sample. Jitter has outliers that small samples mistake for one, and a real overload queues.
-	marginalShare = 0.72
-	marginalDecay = 0.97
-
-	// The same holds for a fall by less than significantDeviations of the window's noise, or one seen only in short trains.
+	// With no queue, a fall by less than significantDeviations of the window's noise, or one seen only in
+	// short trains, is followed by only marginalDecay per sample. Jitter has outliers that small samples
+	// mistake for one, and a real overload queues.
 	significantDeviations = 5
+	marginalDecay         = 0.97
 
 	// modelError is the relative error of a sample that averaging does not remove.
 	modelError = 0.02
@@ -68,11 +66,6 @@ func (e *capacityEstimator) reset(initial rate) {
 	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, provenRate: initial}
 }
 
-// discardSamples makes the next sample count as the first. Until then only provenRate is proven.
-func (e *capacityEstimator) discardSamples(provenRate rate) {
-	e.sampleCount, e.provenRate = 0, min(e.provenRate, provenRate)
-}
-
 // addSample updates the estimate, and reports whether it used the sample. noiseSeconds is the standard
 // deviation of one train's duration, and isOverloadLikely that the transport's own queue stands, loses packets
 // or has just overflowed.
@@ -104,7 +97,7 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 		confirmed = latest // The initial value is no measurement.
 	}
 	isSignificant := window.hasLongTrains() && window.seconds-window.byteCount/float32(e.estimate) > significantDeviations*deviation
-	if !isOverloadLikely && (confirmed > e.estimate*marginalShare || !isSignificant) {
+	if !isOverloadLikely && !isSignificant {
 		confirmed = max(confirmed, e.estimate*marginalDecay)
 	}
 	e.estimate, e.latest = confirmed, latest

@@ -33,8 +33,12 @@ const (
 	// oneTileKbps carries audio and one base layer.
 	oneTileKbps = 280
 
-	// initialRoundTripTime applies until the first feedback.
+	// Until the first feedback, the round trip is expected to be initialRoundTripTime and may be maxRoundTripTime.
 	initialRoundTripTime = 100 * time.Millisecond
+	maxRoundTripTime     = time.Second
+
+	// standingQueueDelay is the least queueing delay that jitter does not explain.
+	standingQueueDelay = 25 * time.Millisecond
 )
 
 // Config holds the initial state of a Controller.
@@ -50,32 +54,25 @@ type Config struct {
 
 // Controller is the congestion controller of one transport. It is not safe for concurrent use.
 type Controller struct {
-	pacer      pacer
-	delay      delayTracker
-	capacity   capacityEstimator
-	ceiling    lossCeiling
-	prober     prober
-	contention contentionDetector
-	random     rand.PCG
+	pacer    pacer
+	delay    delayTracker
+	capacity capacityEstimator
+	ceiling  ceiling
+	prober   prober
+	loss     lossTracker
+	random   rand.PCG
 
-	// estimate is the lower of the capacity and the loss ceiling.
-	estimate                  rate
+	// pathRate is the lower of the capacity and the ceiling, and estimate the transport's share of it.
+	pathRate, estimate        rate
 	allocatedRate, demandRate rate
 	// roundTripTime excludes the transport's own queue.
 	roundTripTime time.Duration
-	// isCollapsed means that the overload before recoveryEnd was below collapseShare.
-	isCollapsed               bool
-	recoveryEnd, largeFallEnd time.Duration
-	// Layers are shed from sheddingStart to sheddingEnd, and base layers too if isSheddingTiles.
-	sheddingStart, sheddingEnd time.Duration
-	isSheddingTiles            bool
-	// drainTime is when the sender last had no backlog, and the bottleneck no queue of this transport.
-	drainTime time.Duration
+	// state applies from stateStart until stateEnd.
+	stateStart, stateEnd time.Duration
+	state                state
+	isUplink             bool
 	// controlBytes is the size of the RTCP that has followed the latest RTP packet.
 	controlBytes int
-	// unansweredSince is the send time of the first packet after the last feedback, if isUnanswered.
-	unansweredSince time.Duration
-	isUnanswered    bool
 	// protectionEnd is the time until which NeedsProtection applies.
 	protectionEnd time.Duration
 	counters      Counters
@@ -105,22 +102,27 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	if config.InitialKbps > 0 {
 		initial = clampRate(rateFromKbps(config.InitialKbps))
 	}
-	*c = Controller{estimate: initial, roundTripTime: initialRoundTripTime, drainTime: now}
+	*c = Controller{pathRate: initial, estimate: initial, roundTripTime: initialRoundTripTime, isUplink: config.IsUplink}
 	c.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	if config.InitialKbps > 0 && !config.IsUplink {
-		c.prober.initialProbeCount, c.contention.ownLossEnd = initialProbeCount, now+handOverDuration
+		// The previous transport may still be sending, and cause loss.
+		c.prober.initialProbeCount, c.loss.ignoreUntil = initialProbeCount, now+stateDuration
 	}
 	c.capacity.reset(initial)
 	c.delay.reset()
 	c.pacer.reset(now, initial)
 }
 
+// HandlePathChange forgets what was learned about the previous path, except the estimate.
+func (c *Controller) HandlePathChange(now time.Duration) {
+	c.ceiling, c.loss, c.protectionEnd = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, 0
+	c.capacity.reset(c.pathRate)
+	c.delay.reset()
+}
+
 // RecordSentPacket records a packet of ipBytes that leaves at time now, and returns the transport-wide
 // sequence number to write into it. Call it for every RTP packet: media, RTX and padding.
 func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
-	if !c.isUnanswered {
-		c.isUnanswered, c.unansweredSince = true, now
-	}
 	spacingBytes := ipBytes
 	if c.controlBytes > 0 && (now == c.pacer.lastSendTime || c.delay.ownQueueDelay > standingQueueDelay) {
 		spacingBytes += c.controlBytes
@@ -142,10 +144,11 @@ func (c *Controller) RecordControlPacket(now time.Duration, ipBytes int) {
 // SetRates tells the controller the rate of the selected layers and the rate of everything that the
 // receiver requests. The controller probes only while demandKbps is above allocatedKbps.
 func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
-	if rateFromKbps(allocatedKbps) < c.allocatedRate*largeFallShare {
+	if rateFromKbps(allocatedKbps) < c.allocatedRate*collapseShare {
 		// Repairs of the old layers must not use up the budget for the keyframe of the new one.
 		c.pacer.retransmissionDebtEnd = 0
-		c.contention.ownLossEnd = max(c.contention.ownLossEnd, c.pacer.lastSendTime+downshiftLossDuration)
+		// The packets of the old layers are lost at the transport's own queue.
+		c.loss.ignoreUntil = max(c.loss.ignoreUntil, c.pacer.lastSendTime+2*UpdateInterval)
 	}
 	c.allocatedRate, c.demandRate = rateFromKbps(allocatedKbps), rateFromKbps(demandKbps)
 }

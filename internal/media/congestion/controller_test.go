@@ -10,7 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
 
-// These tests cover the controller's interface. Package testbed covers its behavior in a closed loop.
+// These tests cover the controller's interface. Package simulator covers its behavior in a closed loop.
 
 const testPacketBytes = 1000
 
@@ -120,7 +120,7 @@ func TestMissingFeedbackLimitsBytesInFlightAndThenLayers(t *testing.T) {
 		}
 	}
 	require.Less(t, sentBytes, 100_000)
-	require.Greater(t, controller.GetLimits(start+feedbackTimeout/2).KeepKbps, 1300)
+	require.Greater(t, controller.GetLimits(start+stateDuration/2).KeepKbps, 1300)
 	require.Less(t, controller.GetLimits(path.now).KeepKbps, 150)
 
 	path.exchangeBursts(t, 1)
@@ -135,7 +135,7 @@ func TestOverdueFeedbackIsSolicitedWhileNoMediaFlows(t *testing.T) {
 	path.exchangeBursts(t, 10)
 	require.Zero(t, path.controller.TakeProbeBytes(path.now))
 	path.sendBurst(1)
-	require.Positive(t, path.controller.TakeProbeBytes(path.now+feedbackTimeout/2))
+	require.Positive(t, path.controller.TakeProbeBytes(path.now+stateDuration/2))
 	require.Positive(t, path.controller.TakeProbeBytes(path.now+time.Minute))
 }
 
@@ -144,21 +144,22 @@ func TestLateBacklogShedsLayersAndSkipsOnlyAfterCollapse(t *testing.T) {
 	controller := path.controller
 	controller.SetRates(1700, 1700)
 	path.exchangeBursts(t, 40)
-	require.False(t, controller.ObserveBacklog(path.now, lateQueueDelay/2))
+	require.False(t, controller.ObserveBacklog(path.now, lateQueueDelay/2, 0))
 	require.Greater(t, controller.GetLimits(path.now).KeepKbps, 1700)
-	require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
+	require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay, 0))
 	require.Less(t, controller.GetLimits(path.now).EnhancementKeepKbps, 1500)
 	require.Greater(t, controller.GetLimits(path.now).KeepKbps, 1700)
-	for end := path.now + 2*tileSheddingDelay; path.now < end; {
+	for end := path.now + 2*stateDuration; path.now < end; {
 		path.exchangeBursts(t, 1)
-		require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
+		require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay, 0))
 	}
 	require.Less(t, controller.GetLimits(path.now).KeepKbps, 1500)
-	require.Greater(t, controller.GetLimits(path.now+sheddingDuration).KeepKbps, 1700)
+	require.Greater(t, controller.GetLimits(path.now+stateDuration).KeepKbps, 1700)
 
 	path.setRate(1000)
 	path.exchangeBursts(t, 2)
-	require.True(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay))
+	require.True(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay, 0))
+	require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay, path.now), "a tile skips once per collapse")
 }
 
 func TestRetransmissionsAreBudgeted(t *testing.T) {

@@ -37,9 +37,10 @@ func (c *Controller) HandleFeedback(now time.Duration, packet []byte) error {
 	if !c.history.isInFlight(end - 1) {
 		return nil // Reordered or duplicated feedback.
 	}
-	c.isUnanswered = false
-	c.delay.isQueueLikely = now < c.contention.ownLossEnd || c.isCollapsed && now < c.recoveryEnd || c.contention.lossShare > overflowLossShare
-	c.updateEstimate(now, c.readStatuses(now, &parser))
+	c.delay.isQueueLikely = now < c.loss.ignoreUntil || c.getState(now) == stateCollapsed || c.isContended(now) || c.loss.meanShare > queueLossShare
+	r := c.readStatuses(now, &parser)
+	c.history.updateOldestSendTime(now)
+	c.updateEstimate(now, r)
 	return nil
 }
 
@@ -75,64 +76,49 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 	}
 	sendSpan, arrivalSpan := c.delay.previousSendTime-previousSendTime, c.delay.previousArrival-previousArrival
 	// Longer spans mean that the transport was idle or the receiver's clock stepped.
-	if hasPrevious && arrivalSpan >= 0 && max(sendSpan, arrivalSpan) < feedbackTimeout {
+	if hasPrevious && arrivalSpan >= 0 && max(sendSpan, arrivalSpan) < stateDuration {
 		r.sendSpan, r.arrivalSpan = sendSpan, arrivalSpan
 	}
 	return r
 }
 
 func (c *Controller) updateEstimate(now time.Duration, r report) {
-	c.counters.ReceivedPackets += uint64(r.receivedCount)
-	c.counters.LostPackets += uint64(r.lostCount)
 	hasSample := false
 	if r.receivedCount > 0 {
-		// A sample includes the time that the receiver held the feedback, so decreases count more.
-		sample := max(now-c.delay.previousSendTime-c.delay.getLastOwnDelay(), 0)
-		if sample < c.roundTripTime {
-			c.roundTripTime += (sample - c.roundTripTime) / 2
-		} else {
-			c.roundTripTime += (sample - c.roundTripTime) / 16
-		}
-
+		c.updateRoundTripTime(now)
 		serialized := c.delay.finishReport(now)
-		isOverloadLikely := c.delay.ownQueueDelay > standingQueueDelay || r.lostCount > 1 || now < c.ceiling.reboundEnd && serialized.hasLongTrains()
+		isOverloadLikely := c.delay.ownQueueDelay > standingQueueDelay || r.lostCount > 1
 		hasSample = c.capacity.addSample(now, serialized, c.delay.getSpacingNoise(), isOverloadLikely)
-		if !hasSample && r.lostCount > 1 && c.delay.ownQueueDelay > standingQueueDelay {
-			// A full queue may pass no two consecutive packets. Its loss confirms the last sample instead.
-			c.capacity.estimate = min(c.capacity.estimate, c.capacity.latest)
-		}
 		c.observeReport(r)
 		c.pacer.observeQueue(now, r.maxDelay-c.delay.baseDelay, r.lostCount)
 	}
+	c.counters.ReceivedPackets += uint64(r.receivedCount)
+	c.counters.LostPackets += uint64(r.lostCount)
 	c.detectContention(now, r)
 	c.updateCeiling(now, r, hasSample)
-	estimate := c.capacity.estimate
+	c.pathRate = c.capacity.estimate
 	if c.ceiling.isActive() {
-		estimate = min(estimate, c.ceiling.limit)
+		c.pathRate = min(c.pathRate, c.ceiling.limit)
 	}
-	c.setEstimate(now, estimate)
+	c.setEstimate(now, min(c.pathRate, c.getCapacityShare(now)))
 	// A trial's padding must not use up the media's budget.
-	pacedEstimate := max(c.estimate, c.getTrialRate(now))
+	pacedRate := max(c.estimate, c.getTrialRate(now))
 	if hasSample {
 		// Pacing follows an unconfirmed decrease until the next feedback. A wrong one delays few packets.
-		pacedEstimate = min(pacedEstimate, c.capacity.latest)
+		pacedRate = min(pacedRate, c.capacity.latest)
 	}
 	c.pacer.burstDuration = max(burstDuration, c.GetBurstInterval())
-	c.pacer.setEstimate(pacedEstimate, min(c.delay.ownQueueDelay, c.projectQueueDelay()+standingQueueDelay))
+	c.pacer.setEstimate(pacedRate, min(c.delay.ownQueueDelay, c.projectQueueDelay()+standingQueueDelay))
 }
 
-// setEstimate starts a recovery if the allocated rate no longer fits. Just after a large fall it does
-// so with more margin, because a rate that barely exceeds the capacity takes seconds to show a queue.
-func (c *Controller) setEstimate(now time.Duration, estimate rate) {
-	if estimate < c.estimate*largeFallShare {
-		c.largeFallEnd = now + recoveryDuration
-	}
-	c.estimate = estimate
-	if estimate*keepShare < c.allocatedRate || now < c.largeFallEnd && estimate*recoveryShare < c.allocatedRate {
-		c.isCollapsed = c.isCollapsed && now < c.recoveryEnd || estimate < c.allocatedRate*collapseShare
-		c.recoveryEnd = now + recoveryDuration
-	}
-	if now < min(c.largeFallEnd, c.recoveryEnd) && c.projectQueueDelay() > inFlightAllowance {
-		c.isCollapsed = true // The layers have followed the estimate in several small steps.
+func (c *Controller) updateRoundTripTime(now time.Duration) {
+	// A sample includes the time that the receiver held the feedback, so decreases count more.
+	switch sample := max(now-c.delay.previousSendTime-c.delay.getLastOwnDelay(), 0); {
+	case c.counters.ReceivedPackets == 0:
+		c.roundTripTime = sample
+	case sample < c.roundTripTime:
+		c.roundTripTime += (sample - c.roundTripTime) / 2
+	default:
+		c.roundTripTime += (sample - c.roundTripTime) / 16
 	}
 }

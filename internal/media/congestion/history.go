@@ -20,11 +20,16 @@ type sendHistory struct {
 	oldest, next uint16
 	// bytesInFlight is the sum of their sizes.
 	bytesInFlight int32
-	entries       [historyCapacity]uint32
+	// oldestSendTime is the send time of the packet at oldest, or of an earlier one that the history has displaced.
+	oldestSendTime time.Duration
+	entries        [historyCapacity]uint32
 }
 
 func (h *sendHistory) addPacket(now time.Duration, ipBytes int) uint16 {
-	if h.next-h.oldest == historyCapacity {
+	switch h.next - h.oldest {
+	case 0:
+		h.oldestSendTime = now
+	case historyCapacity:
 		h.removeOldest(now)
 	}
 	size := min(max(ipBytes, 1), historySizeMask)
@@ -52,7 +57,17 @@ func (h *sendHistory) removeOldest(now time.Duration) (sendTime time.Duration, i
 	h.oldest++
 	ipBytes = int32(entry & historySizeMask)
 	h.bytesInFlight -= ipBytes
+	return decodeSendTime(now, entry), ipBytes
+}
+
+func (h *sendHistory) isEmpty() bool { return h.oldest == h.next }
+
+func (h *sendHistory) updateOldestSendTime(now time.Duration) {
+	h.oldestSendTime = decodeSendTime(now, h.entries[h.oldest%historyCapacity])
+}
+
+func decodeSendTime(now time.Duration, entry uint32) time.Duration {
 	nowUnits := now >> historyTimeShift
 	ageUnits := (uint32(nowUnits) - entry>>historySizeBits) & historyTimeMask
-	return (nowUnits - time.Duration(ageUnits)) << historyTimeShift, ipBytes
+	return (nowUnits - time.Duration(ageUnits)) << historyTimeShift
 }

@@ -107,7 +107,7 @@ func (c *Controller) HasShallowQueue(now time.Duration) bool { return now < c.pa
 // subtract the sizes itself.
 func (c *Controller) GetSendBudget(now time.Duration) int {
 	budgetBytes := c.pacer.getBudgetBytes(now)
-	if c.isInFlightLimitReached() {
+	if c.isInFlightLimitReached(now) {
 		if now-c.pacer.lastSendTime < inFlightRetryInterval {
 			return 0
 		}
@@ -130,7 +130,7 @@ func (c *Controller) GetNextSendTime(now time.Duration) time.Duration {
 	// Waiting for less than a full burst leaves room for a late timer.
 	missingBytes := max(c.pacer.getBurstBytes()*3/4, minBurstBytes-1) - c.pacer.getBudgetBytes(now)
 	wait := max(c.pacer.pacingRate.getDuration(missingBytes), time.Millisecond)
-	if c.isInFlightLimitReached() {
+	if c.isInFlightLimitReached(now) {
 		wait = max(wait, burstDuration)
 	}
 	return now + min(wait, UpdateInterval)
@@ -147,10 +147,13 @@ func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
 	return true
 }
 
-func (c *Controller) isInFlightLimitReached() bool {
+func (c *Controller) isInFlightLimitReached(now time.Duration) bool {
 	allowance := inFlightAllowance
-	if c.delay.queueDelay <= standingQueueDelay && c.pacer.lastSendTime >= c.recoveryEnd {
+	if c.delay.queueDelay <= standingQueueDelay && c.getState(now) == stateSteady {
 		allowance = emptyQueueAllowance
 	}
-	return float32(c.history.bytesInFlight) > c.estimate.getBytesIn(c.roundTripTime+allowance)
+	// An estimate far above the allocated rate permits many bytes, so their age counts too. A
+	// publisher's feedback may be waiting in its downlink, which is no reason to stop all its viewers.
+	isOverdue := !c.isUplink && c.measureOverdueTime(now) > max(allowance, lateQueueDelay)
+	return isOverdue || float32(c.history.bytesInFlight) > c.pathRate.getBytesIn(c.roundTripTime+allowance)
 }

@@ -66,11 +66,10 @@ type prober struct {
 // that leaves at time now, regardless of SendBudget. The probe counts as sent. Call it at the end of
 // every burst that leaves no backlog, and every UpdateInterval if there is no media.
 func (c *Controller) TakeProbeBytes(now time.Duration) int {
-	if c.delay.ownQueueDelay <= standingQueueDelay {
-		c.drainTime = now
-	}
 	var probeBytes int
 	switch trialRate := c.getTrialRate(now); {
+	case c.measureOverdueTime(now) > lateQueueDelay:
+		c.prober.paddedUntil = now
 	case c.shared.PaddingKbps > 0:
 		probeBytes = c.takePaddingBytes(now, rateFromKbps(c.shared.PaddingKbps))
 	case trialRate > c.allocatedRate:
@@ -79,7 +78,7 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 		c.prober.paddedUntil = now
 		probeBytes = c.takeTrainBytes(now)
 	}
-	if c.isUnanswered && now-c.pacer.lastSendTime >= solicitationInterval {
+	if !c.history.isEmpty() && now-c.pacer.lastSendTime >= solicitationInterval {
 		probeBytes = max(probeBytes, solicitationBytes)
 	}
 	c.counters.ProbeBytes += uint64(probeBytes)
@@ -115,7 +114,7 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if isMeasured || isProven {
 		return 0
 	}
-	probeBytes := min(c.capacity.lowerBound, 2*c.demandRate).getBytesIn(probeDuration) * stretch
+	probeBytes := min((c.capacity.lowerBound+c.capacity.estimate)/2, 2*c.demandRate).getBytesIn(probeDuration) * stretch
 	if paddingPacketBytes/float32(c.capacity.estimate) < noiseSeconds*minSampleDeviations {
 		probeBytes = max(probeBytes, minNoisyProbeBytes)
 	}

@@ -57,7 +57,7 @@ func (c *Controller) SetSharedControl(now time.Duration, control SharedControl) 
 	if !control.IsOverloaded {
 		return
 	}
-	if now > c.shared.lastOverloadTime+recoveryDuration {
+	if now > c.shared.lastOverloadTime+stateDuration {
 		c.shared.drainEnd = now + sharedDrainDuration
 	}
 	c.shared.lastOverloadTime = now
@@ -69,7 +69,7 @@ func (c *Controller) observeReport(r report) {
 	if r.sendSpan+r.arrivalSpan == 0 {
 		return
 	}
-	if o.SendSpan > feedbackTimeout {
+	if o.SendSpan > stateDuration {
 		*o = Observation{} // Nobody takes the observations.
 	}
 	o.LastSendTime = c.delay.previousSendTime

@@ -7,14 +7,27 @@ import (
 
 // shouldEnter reports whether an idle group starts its first episode.
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
-	isWidespread := g.isCongestionWidespread()
-	if !isWidespread || !g.isDegraded(now) {
-		g.harmedSince = now
-		return isWidespread && g.isLimitedElsewhere(now, fleet)
+	if !g.isCongestionWidespread() || !g.congested.isOneQueue() {
+		g.evidence, g.initialDelay = 0, 0
+		return false
 	}
-	isLasting := now-g.harmedSince >= entryDuration || g.congested.getLossShare() > overloadLossShare/2
+	isSharp := g.congested.getVariation() < sharpQueueVariation
+	isUnanimous := isSharp && g.congested.sendSeconds > unanimousShare*g.allSeconds
+	if isUnanimous && g.initialDelay == 0 {
+		g.initialDelay = g.congested.getQueueDelay()
+	}
+	switch {
+	case isUnanimous && (g.isOverflowing() || g.hasQueueGrown(now)):
+		g.evidence += 8 * tickInterval
+	case !g.isDegraded(now):
+		g.evidence = 0
+	case isSharp:
+		g.evidence += 2 * tickInterval
+	default:
+		g.evidence += tickInterval
+	}
 	congestedCount := max(countMembers(g.congested.sendSeconds), fleet.CongestedCount)
-	return g.isLimitedElsewhere(now, fleet) || congestedCount >= minCongestedCount && isLasting && g.congested.isOneQueue()
+	return g.isLimitedElsewhere(now, fleet) || congestedCount >= minCongestedCount && g.evidence >= entryDuration
 }
 
 // isCongestionWidespread reports whether entryShare of the members is congested, beyond sampling error.
@@ -33,8 +46,7 @@ func (g *group) isEntryConfirmed(now time.Duration, fleet Summary) bool {
 	if g.measurement.arrivalSeconds <= 0 || g.isLimitedElsewhere(now, fleet) {
 		return g.measurement.arrivalSeconds > 0
 	}
-	isLasting := now-g.harmedSince >= entryDuration || g.congested.getLossShare() > 2*overloadLossShare
-	return isLasting && g.congested.isOneQueue() && g.isDegraded(now)
+	return g.congested.isOneQueue() && (g.isDegraded(now) || g.hasQueueGrown(now))
 }
 
 // isDegraded reports whether the congested members have loss or a delay that video cannot tolerate.
@@ -44,4 +56,14 @@ func (g *group) isDegraded(now time.Duration) bool {
 		return excessLossShare > overloadLossShare
 	}
 	return excessLossShare > entryLossShare || g.congested.getQueueDelay() > entryQueueDelay
+}
+
+// isOverflowing reports whether the congested members have more loss than a change of route would bring.
+func (g *group) isOverflowing() bool {
+	return g.congested.getLossShare()-g.usualLossShare > overloadLossShare
+}
+
+// hasQueueGrown reports whether the members send more than gets through. A longer route raises the delay only once.
+func (g *group) hasQueueGrown(now time.Duration) bool {
+	return now >= g.foreignDelayEnd && g.initialDelay > 0 && g.congested.getQueueDelay() > g.initialDelay*5/4+congestedQueueDelay
 }

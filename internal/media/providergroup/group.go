@@ -28,14 +28,18 @@ type group struct {
 	phaseEnd time.Duration
 	// episode counts the starts of phaseMeasuring. firstEpisode is the one that left phaseIdle.
 	episode, firstEpisode uint32
-	// harmedSince is the last time in phaseIdle at which the conditions for entry did not hold.
-	harmedSince time.Duration
+	// evidence is the weighted time in phaseIdle for which the conditions for entry have held.
+	evidence time.Duration
+	// initialDelay is the delay on which the members first agreed, or 0 while they are not congested.
+	initialDelay time.Duration
 	// agreementTime is when the fleet's share is adopted, or 0 if it has been.
 	agreementTime time.Duration
 
 	// shareKbps moves to targetKbps by raiseStepKbps per tick. measuredKbps is this loop's own view of
 	// the right share, which it publishes.
 	shareKbps, targetKbps, raiseStepKbps, measuredKbps float32
+	// baseShareKbps is the share without the further cut that drains a queue. Base layers may use it.
+	baseShareKbps float32
 	// steadyCount is the number of consecutive measurements that were smoothed into measuredKbps.
 	steadyCount int
 	// maxDemandKbps is the highest demand of a limited member since the ramp started.
@@ -50,7 +54,7 @@ type group struct {
 	// congested holds the decaying observations of congested members, and calm those of the others.
 	congested, calm signals
 	// measurement holds the observations of phaseMeasuring.
-	measurement    signals
+	measurement    measurement
 	usualLossShare float32
 
 	// overloadEnd is when the layer switches after a cut for overload have completed.
@@ -84,6 +88,7 @@ func (g *group) addObservation(m *Member, o congestion.Observation) {
 	}
 	if g.phase == phaseMeasuring && isCongested {
 		g.measurement.addObservation(o, g.getRampKbps(o.LastSendTime-o.SendSpan/2-paddingLag))
+		g.measurement.addAllocation(m, g.shareKbps, float32(o.SendSpan.Seconds()))
 	}
 }
 
@@ -93,7 +98,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 		if g.shouldEnter(now, fleet) {
 			// Skipping episodes exempts every member until it sees this one.
 			g.episode += toleratedMissCount + 1
-			g.firstEpisode, g.ineffectiveCutCount = g.episode+1, 0
+			g.firstEpisode, g.ineffectiveCutCount, g.evidence = g.episode+1, 0, 0
 			g.shareKbps, g.targetKbps, g.measuredKbps = 0, 0, 0
 			g.startEpisode(now)
 		}
@@ -127,7 +132,7 @@ func countMembers(seconds float32) uint32 {
 
 func (g *group) startEpisode(now time.Duration) {
 	g.episode++
-	g.measurement = signals{}
+	g.measurement = measurement{}
 	g.rampEnd = min(g.rampEnd, now)
 	g.setPhase(phaseMeasuring, now, measurementDuration)
 }
@@ -166,6 +171,8 @@ func (g *group) continueRest(now time.Duration, fleet Summary) {
 		g.maxDemandKbps = 0
 		g.rampStart, g.rampEnd = now, now+time.Hour
 		g.setPhase(phaseRamping, now, 0)
+	case g.congested.getQueueDelay() > 2*congestedQueueDelay && !g.congested.isOneQueue() && g.congested.arrivalSeconds > g.congested.sendSeconds*0.98:
+		g.phase = phaseIdle
 	case g.ineffectiveCutCount >= maxIneffectiveCutCount && (lossShare < randomLossShare || !g.congested.isOneQueue()):
 		g.phase, g.foreignDelayEnd = phaseIdle, now+foreignDelayHold
 	default:
@@ -181,6 +188,9 @@ func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
 	agreedKbps := g.measuredKbps
 	if fleet.LimitedCount > 0 {
 		agreedKbps = max(float32(fleet.ShareSumKbps)/float32(fleet.LimitedCount), minShareKbps)
+	}
+	if g.isCongested() {
+		agreedKbps = min(agreedKbps, g.targetKbps)
 	}
 	if phaseEnd := g.phaseEnd; now < phaseEnd {
 		// The members are following an urgent change already.

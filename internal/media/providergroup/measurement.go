@@ -1,6 +1,34 @@
 package providergroup
 
-import "time"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+)
+
+// measurement sums the observations and allocations of the congested members in phaseMeasuring.
+type measurement struct {
+	signals
+	// baseKilobits is the rate of audio and base layers integrated over sendSeconds.
+	baseKilobits float32
+	// fixedKilobits is the same for the whole rate of the members who do not follow a small change of the
+	// share, because they request less or have only base layers above it. boundSeconds is the time of the others.
+	fixedKilobits, boundSeconds float32
+}
+
+func (s *measurement) addAllocation(m *Member, shareKbps, seconds float32) {
+	s.baseKilobits += float32(m.baseKbps) * seconds
+	if float32(m.demandKbps) > shareKbps && float32(m.baseKbps) < shareKbps {
+		s.boundSeconds += seconds
+	} else {
+		s.fixedKilobits += float32(m.allocatedKbps) * seconds
+	}
+}
+
+// carriesBaseLayers reports whether the delivered rate suffices for all audio and base layers.
+func (s *measurement) carriesBaseLayers() bool {
+	return s.baseKilobits*s.arrivalSeconds <= s.receivedBytes*8/1000*s.sendSeconds*targetLoad
+}
 
 // finishMeasurement ends phaseMeasuring and sets the share if that is urgent. Any other correction
 // waits for the fleet's mean, which has less noise.
@@ -43,6 +71,14 @@ func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bo
 	capacityKbps, lossShare := g.measureCapacity(isFirst)
 	isExceeded = lossShare > entryLossShare || capacityKbps < g.shareKbps && g.measurement.getQueueDelay() > 3*congestedQueueDelay
 	shareKbps := capacityKbps * targetLoad
+	switch isCut := isFirst || now < g.overloadEnd || g.ineffectiveCutCount > 0; {
+	case now < g.overloadEnd+restDuration && !isFirst && lossShare < overloadLossShare:
+		// The queue is still draining the keyframes of the cut.
+	case !isCut || !g.measurement.carriesBaseLayers():
+		g.baseShareKbps = shareKbps
+	case isFirst:
+		g.baseShareKbps = allocation.NoLimit / 2
+	}
 	steadyCount := g.steadyCount
 	g.steadyCount = 0
 	switch {
@@ -51,12 +87,17 @@ func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bo
 		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
 	case isFirst && fleet.LimitedCount >= minCongestedCount:
 		shareKbps = float32(fleet.ShareSumKbps) / float32(fleet.LimitedCount)
-	case g.ineffectiveCutCount == maxIneffectiveCutCount:
-		shareKbps = capacityKbps * decisiveLoad
-	case !isExceeded && g.ineffectiveCutCount == 0 && shareKbps <= g.measuredKbps*smoothingRange:
+	case !isFirst && (isExceeded || g.ineffectiveCutCount > 0):
+		// The members who follow the share must also make room for those who do not.
+		if g.ineffectiveCutCount == maxIneffectiveCutCount {
+			shareKbps = capacityKbps * decisiveLoad
+		}
+		fixedKbps := min(g.measurement.fixedKilobits/max(g.measurement.boundSeconds, 1e-6), g.shareKbps)
+		shareKbps -= fixedKbps * max(1-shareKbps/g.shareKbps, 0)
+	case shareKbps <= g.measuredKbps*smoothingRange:
 		shareKbps = g.measuredKbps + smoothingGain*(shareKbps-g.measuredKbps)
 		g.steadyCount = steadyCount + 1
-	case !isExceeded && steadyCount >= steadyMeasurementCount && g.measuredKbps < shareKbps && shareKbps < g.measuredKbps*urgentRaiseGain:
+	case steadyCount >= steadyMeasurementCount && g.measuredKbps < shareKbps && shareKbps < g.measuredKbps*urgentRaiseGain:
 		shareKbps = g.measuredKbps
 	}
 	g.measuredKbps = max(shareKbps, minShareKbps)

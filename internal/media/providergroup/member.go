@@ -30,8 +30,8 @@ type Member struct {
 	episode uint32
 	// observedEpisode is the latest episode in which the member has reported anything.
 	observedEpisode uint32
-	// allocatedKbps and demandKbps are from the member's latest allocation.
-	allocatedKbps, demandKbps int32
+	// allocatedKbps, baseKbps and demandKbps are from the member's latest allocation.
+	allocatedKbps, baseKbps, demandKbps int32
 }
 
 // computeDither returns a value that is uniform in [0, 1) and close to that of the meeting's others.
@@ -57,12 +57,13 @@ func (m *Member) Allocate(
 		}
 		if m.IsLimited() {
 			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.dither
+			limits.BaseShareKbps = int(g.baseShareKbps)
 			control = g.getControl()
 			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())
 		}
 	}
 	result := allocation.Allocate(tiles, audioKbps, limits)
-	m.allocatedKbps, m.demandKbps = int32(result.AllocatedKbps), int32(result.DemandKbps)
+	m.allocatedKbps, m.baseKbps, m.demandKbps = int32(result.AllocatedKbps), int32(result.BaseKbps), int32(result.DemandKbps)
 	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	controller.SetSharedControl(now, control)
 	return result

@@ -9,12 +9,17 @@ const (
 
 	// A group becomes limited when entryShare of its local members, and minCongestedCount members in
 	// the fleet, are congested, and they have entryLossShare more loss than usual or entryQueueDelay.
-	// Delay alone may be a longer route. Unless the loss is heavy, that must last entryDuration.
-	entryDuration     = 800 * time.Millisecond
-	entryShare        = 0.3
-	minCongestedCount = 12
-	entryLossShare    = 0.02
-	entryQueueDelay   = 250 * time.Millisecond
+	// Delay alone may be a longer route. That must last entryDuration. Downloads on separate lines
+	// can look alike for a moment, so the time counts twice if the delays vary by less than
+	// sharpQueueVariation, and eight times if unanimousShare of the members has them too. Then it also
+	// suffices that the queue has grown.
+	entryDuration       = 800 * time.Millisecond
+	sharpQueueVariation = 0.15
+	unanimousShare      = 0.8
+	entryShare          = 0.3
+	minCongestedCount   = 12
+	entryLossShare      = 0.02
+	entryQueueDelay     = 250 * time.Millisecond
 
 	// Among n local members, entryShare rises by entrySamplingError/sqrt(n), up to maxEntryShare. That is
 	// two standard deviations: a few of ten viewers often have a download at the same time.

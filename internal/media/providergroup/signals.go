@@ -1,6 +1,7 @@
 package providergroup
 
 import (
+	"math"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
@@ -51,6 +52,8 @@ func (s *signals) getQueueDelay() time.Duration {
 }
 
 // isOneQueue reports whether the members' delays are as alike as those of one queue.
-func (s *signals) isOneQueue() bool {
-	return s.queueSquares*s.sendSeconds <= (1+maxQueueVariation*maxQueueVariation)*s.queueSeconds*s.queueSeconds
+func (s *signals) isOneQueue() bool { return s.getVariation() <= maxQueueVariation }
+
+func (s *signals) getVariation() float32 {
+	return float32(math.Sqrt(float64(max(s.queueSquares*s.sendSeconds/(s.queueSeconds*s.queueSeconds)-1, 0))))
 }

@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBaseLayersAreKeptWithinTheUncertaintyUntilAQueueLasts(t *testing.T) {
+func TestBaseLayersAreKeptWithinTheUncertaintyUntilAQueueStands(t *testing.T) {
 	controller := New(0, Config{InitialKbps: 950})
 	controller.capacity.lowerBound = rateFromKbps(850)
-	controller.TakeProbeBytes(time.Second)
 	require.Greater(t, controller.GetLimits(time.Second).KeepKbps, 950)
 	require.Less(t, controller.GetLimits(time.Second).EnhancementKeepKbps, 920)
-	require.Less(t, controller.GetLimits(time.Second+2*lastingQueueDuration).KeepKbps, 920)
+	controller.delay.ownQueueDelay = 2 * standingQueueDelay
+	require.Less(t, controller.GetLimits(time.Second).KeepKbps, 920)
 }
 
 func TestFallWithinTheNoiseNeedsAQueue(t *testing.T) {
@@ -86,15 +86,17 @@ func TestLossInAForeignQueueLimitsLayersUntilTheQueueIsEmpty(t *testing.T) {
 	lossy := report{receivedCount: 80, lostCount: 20, firstSendTime: now}
 	controller.delay.baseDelay, controller.delay.floorDelay = 0, 0
 	controller.detectContention(now, lossy)
-	require.Greater(t, controller.GetLimits(now).KeepKbps, 900)
+	require.Greater(t, controller.getCapacityShare(now).toKbps(), 900)
 
 	controller.delay.floorDelay, controller.delay.queueDelay = 2*standingQueueDelay, 2*standingQueueDelay
 	controller.detectContention(now, lossy)
-	require.Equal(t, 600, controller.GetLimits(now+time.Second).KeepKbps)
+	require.Equal(t, 500, controller.getCapacityShare(now+time.Second).toKbps())
 
 	controller.delay.floorDelay, controller.delay.queueDelay = 0, 0
-	controller.detectContention(now+time.Second, lossy)
-	require.Greater(t, controller.GetLimits(now+time.Second).KeepKbps, 900)
+	controller.detectContention(now+emptyQueueDuration/2, lossy)
+	require.True(t, controller.isContended(now+emptyQueueDuration/2))
+	controller.detectContention(now+2*emptyQueueDuration, lossy)
+	require.False(t, controller.isContended(now+2*emptyQueueDuration))
 }
 
 func TestQueueIsShallowAfterLossAtAShortDelay(t *testing.T) {
@@ -111,23 +113,46 @@ func TestQueueIsShallowAfterLossAtAShortDelay(t *testing.T) {
 	}
 }
 
-func TestLossAtASharedBottleneckDoesNotLimitRaises(t *testing.T) {
-	var controller Controller
-	controller.capacity.reset(rateFromKbps(5000))
-	controller.ceiling.runReceivedBytes, controller.ceiling.runLostBytes = 2500, 50_000
-	controller.reactToLoss(time.Second, minLossDuration)
-
-	controller.shared.IsCongested = true
-	controller.updateCeiling(1100*time.Millisecond, report{}, false)
-
-	if capacity := controller.capacity; capacity.provenRate != capacity.estimate || capacity.lowerBound != capacity.estimate {
-		t.Errorf("provenRate = %v, lowerBound = %v, expected the estimate %v", capacity.provenRate, capacity.lowerBound, capacity.estimate)
+func TestCeilingEndsAtASharedBottleneckAndOnANewPath(t *testing.T) {
+	for _, endCeiling := range []func(*Controller, time.Duration){
+		func(c *Controller, now time.Duration) { c.SetSharedControl(now, SharedControl{IsCongested: true}) },
+		(*Controller).HandlePathChange,
+	} {
+		path := newTestPath(5000)
+		path.exchangeBursts(t, 10)
+		path.controller.setCeiling(path.now, rateFromKbps(500))
+		path.exchangeBursts(t, 2)
+		require.Equal(t, 500, path.controller.EstimateKbps())
+		endCeiling(path.controller, path.now)
+		path.exchangeBursts(t, 2)
+		require.Greater(t, path.controller.GetLimits(path.now).RaiseKbps, 2000)
 	}
+}
+
+// A trickle of feedback must not keep the tiles on a link that delivers almost nothing.
+func TestTricklingLinkStopsVideoWithinTheDeadline(t *testing.T) {
+	path := newTestPath(20_000)
+	path.exchangeBursts(t, 20)
+	start := path.now
+	first := path.controller.RecordSentPacket(start, testPacketBytes)
+	for index := range 10 {
+		path.controller.RecordSentPacket(start+time.Duration(index)*80*time.Millisecond, testPacketBytes)
+	}
+	path.recorder.RecordPacket(start+700*time.Millisecond, first)
+	require.NoError(t, path.controller.HandleFeedback(start+800*time.Millisecond, path.sendBurst(0)))
+	require.Positive(t, path.controller.GetLimits(start+800*time.Millisecond).KeepKbps)
+	require.Zero(t, path.controller.GetLimits(start+1120*time.Millisecond).KeepKbps)
+}
+
+func TestFirstFeedbackMayTakeTheLongestRoundTrip(t *testing.T) {
+	controller := New(0, Config{})
+	controller.RecordSentPacket(0, testPacketBytes)
+	require.Positive(t, controller.GetLimits(maxRoundTripTime+stateDuration/2).KeepKbps)
 }
 
 func TestRecoveryMarginOfBaseLayersEndsWhenTheQueueHasDrained(t *testing.T) {
 	controller := New(0, Config{InitialKbps: 800})
-	controller.recoveryEnd, controller.isCollapsed = time.Second, true
+	controller.enterState(0, stateCollapsed)
 	require.Greater(t, controller.GetLimits(0).KeepKbps, 760)
 	controller.delay.queueDelay = pauseQueueDelay
 	require.Less(t, controller.GetLimits(0).KeepKbps, 745)

@@ -1,0 +1,117 @@
+package congestion
+
+import "time"
+
+const (
+	// The loss score rises by 1 for a lost packet and falls by a credit for a received one, so it
+	// drifts upwards above a loss rate of about that credit. Loss in a standing queue is more likely
+	// congestion than loss without one, and a mean above queueLossShare suggests that the queue is full.
+	randomLossShare = 0.12
+	queueLossShare  = 0.06
+
+	// lossScoreThreshold is high enough that 3% loss in bursts of two packets practically never reaches it.
+	lossScoreThreshold = 24
+
+	// minLossDuration is the least time over which loss must continue and the delivery rate is measured.
+	minLossDuration = 300 * time.Millisecond
+
+	// lossWindowCount is the number of packets in the mean loss.
+	lossWindowCount = 100
+
+	// While another flow overflows the queue, the estimate is contentionShare of the capacity. That lasts for
+	// contentionDuration after the queue has shrunk following a loss, which a longer route never does. It
+	// ends when the queue has been empty for emptyQueueDuration, which exceeds a download's backoff.
+	contentionShare    = 0.5
+	contentionDuration = 8 * time.Second
+	emptyQueueDuration = time.Second
+)
+
+// lossTracker tells congestion from random loss.
+type lossTracker struct {
+	score float32
+	// meanShare is the mean loss over lossWindowCount packets.
+	meanShare float32
+	// runStart, runReceivedBytes and runLostBytes describe the packets since score was last 0.
+	runStart                       time.Duration
+	runReceivedBytes, runLostBytes float32
+	// ignoreUntil excludes the packets whose loss the transport's own overload explains.
+	ignoreUntil time.Duration
+	// contentionEnd is the time until which contentionShare applies.
+	contentionEnd time.Duration
+	// lastQueueTime and lastEmptyTime are the latest times with and without a standing queue.
+	lastQueueTime, lastEmptyTime time.Duration
+	// overflowDelay is the delay of the other traffic's queue at the latest loss.
+	overflowDelay time.Duration
+}
+
+func (c *Controller) isContended(now time.Duration) bool { return now < c.loss.contentionEnd }
+
+// getCapacityShare returns the part of the capacity that the transport may use.
+func (c *Controller) getCapacityShare(now time.Duration) rate {
+	if c.isContended(now) {
+		return c.capacity.estimate * contentionShare
+	}
+	return c.capacity.estimate
+}
+
+// detectContention recognizes a download, which fills the queue whatever the transport sends.
+func (c *Controller) detectContention(now time.Duration, r report) {
+	l := &c.loss
+	if c.delay.queueDelay >= standingQueueDelay {
+		l.lastQueueTime = now
+	} else if l.lastEmptyTime = now; now > l.lastQueueTime+emptyQueueDuration {
+		l.contentionEnd = 0
+	}
+	if r.firstSendTime < l.ignoreUntil {
+		l.meanShare = 0
+		return
+	}
+	l.meanShare = (l.meanShare*lossWindowCount + float32(r.lostCount)) / (lossWindowCount + float32(r.receivedCount+r.lostCount))
+	switch {
+	case c.shared.IsCongested:
+	case c.isContended(now) && c.delay.queueDelay+standingQueueDelay < l.overflowDelay:
+		l.contentionEnd, l.overflowDelay = now+contentionDuration, 0
+	case r.lostCount > 0 && c.delay.hasForeignQueue():
+		l.overflowDelay = c.delay.floorDelay - c.delay.baseDelay
+		if l.meanShare > queueLossShare {
+			l.contentionEnd = max(l.contentionEnd, now+2*stateDuration)
+		}
+	}
+}
+
+func (c *Controller) updateLossScore(r report) {
+	l := &c.loss
+	if r.firstSendTime < l.ignoreUntil || r.lastSendTime-r.firstSendTime > minLossDuration {
+		// Neither an overload that is over nor an outage says what the path carries now.
+		l.score = 0
+		return
+	}
+	credit := float32(randomLossShare)
+	if c.delay.queueDelay > standingQueueDelay {
+		credit = queueLossShare
+	}
+	if l.score == 0 {
+		l.runStart, l.runReceivedBytes, l.runLostBytes = r.lastSendTime, 0, 0
+	} else {
+		l.runReceivedBytes += float32(r.receivedBytes)
+		l.runLostBytes += float32(r.lostBytes)
+	}
+	// The bounds keep one burst of loss from reaching the threshold or outlasting minLossDuration there.
+	change := min(float32(r.lostCount)-credit*float32(r.receivedCount), lossScoreThreshold/2)
+	l.score = min(max(l.score+change, 0), lossScoreThreshold)
+}
+
+// measureLossyRate returns the delivery rate if loss has lasted long enough to be congestion, and otherwise 0.
+func (c *Controller) measureLossyRate(now time.Duration, r report) rate {
+	l := &c.loss
+	duration := r.lastSendTime - l.runStart
+	if l.score < lossScoreThreshold || duration < minLossDuration || r.lostCount == 0 {
+		return 0
+	}
+	delivered, floor := rateFromTransfer(l.runReceivedBytes, duration), rateFromKbps(oneTileKbps)
+	// The smallest flow at a shared queue must not yield to the larger ones, unless it loses most packets even at the floor.
+	if c.delay.hasForeignQueue() && (c.pathRate > floor || l.runLostBytes < l.runReceivedBytes) {
+		return max(delivered, floor)
+	}
+	return delivered
+}
