@@ -45,14 +45,16 @@ Runs below are halved copies of the scenarios (one core per forwarder) on 8-vCPU
 | 0.85 × 0.9, with two forwarders | `camera-surge` | 630 to 745 admitted; 6 of 10 runs had 1,800 to 19,000 base-layer freezes |
 | **The same × 0.85** | | 490 to 580 admitted, before the start measurement was bounded; 0, 0, 0 and 11 freezes |
 
-A surge costs 0.2 to 0.3 cores more than its steady state for 4 s: every new camera sends a keyframe, and all three layers until its demand has fallen. The VMs' cores also became 30 to 70% slower for seconds. The scenario's minimum of admitted sessions leaves no room for more slack.
+A surge costs 0.2 to 0.3 cores more than its steady state for 4 s: every new camera sent a keyframe, and all three layers until its demand had fallen. The VMs' cores also became 30 to 70% slower for seconds. The scenario's minimum of admitted sessions leaves no room for more slack.
 
 The 15% is a minimum of the base reserve, not a lower limit for everything. The school hour's seven forwarders keep 14% anyway, and its full cost binds first.
 
 ## What was not the budget
 
 - **Proactive copies.** The first guess for the freezes of `camera-surge.yaml` was an underestimate of galleries. Delivered work was 25% above the reservation, but the excess was 60,000 retransmissions per second on links that lost 1,000. The surge had made every repair late, which started copies for 30 s. A loop above 85% now sends none.
-- **A NaN.** Split classes under an egress limit froze in 10 of 12 simulated seeds. The guess was unreserved relays. The loop's utilization had become 0 / 0. After that fix, and with relays reserved too, 3 of 24 seeds had one or two short freezes.
+- **A NaN.** Split classes under an egress limit froze in 10 of 12 simulated seeds. The guess was unreserved relays. The loop's utilization had become 0 / 0. After that fix, 3 of 24 seeds had one or two short freezes.
+- **Reserved relays.** One page of base layers per other forwarder was reserved for a while (`f582adb`), and removed. A refused join extends its class to forwarders that may admit nobody, and nothing can refuse the cost of that. On simulated slow cores it took the whole failover reserve. Relays count as measured, and the slack covers their growth.
+- **Unwatched layers.** A camera that came on started with three layers. The forwarder now announces a demand of one layer while the camera is off. Before, 3 of 6 runs of `camera-surge.yaml` with the final slack had freezes.
 
 ## One number for placement
 

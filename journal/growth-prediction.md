@@ -31,7 +31,7 @@ With the real gateways, refused clients keep retrying, and what the margin leave
 | 13 s, 0.6 | 10% | 4 | 3 |
 | 14 s, 0.5 | 40% | 3 | 4 |
 
-The choice is 12 s and 0.65, with the new meeting counted as one more growing class. The remaining failures are chance: `overload.yaml` allows 360 to 415 members in the classes that are let in, and the sizes of the 13 classes in flight have a standard deviation of about 16.
+The choice is 12 s and 0.5, with the new meeting counted as one more growing class. With 0.65, 18 of 300 seeds of `overload.yaml` failed, 15 of them for too few admissions. The remaining failures are chance: `overload.yaml` allows 360 to 415 members in the classes that are let in, and the sizes of the 13 classes in flight have a standard deviation of about 16.
 
 ## Limit
 

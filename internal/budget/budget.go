@@ -19,7 +19,7 @@ const (
 	// beyond it, so the rest must hold keyframes, repairs and handshakes.
 	baseShare = 0.85
 	// minBaseReserve is kept from joins in a fleet of any size. When all cameras come on at once,
-	// their first keyframes and unwatched layers take that much more for some seconds.
+	// their first keyframes and subscriptions take that much more for some seconds.
 	minBaseReserve = 0.15
 	// referenceCoreKbps expresses CPU time as the egress that a school's mix of layouts reaches with it.
 	referenceCoreKbps = 2_000_000

@@ -3,7 +3,6 @@ package budget
 import (
 	"time"
 
-	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 )
 
@@ -101,18 +100,15 @@ func ComputeViewerCost(tileLayers []uint32) Cost {
 type Publishers struct {
 	// Count transports can send media, and ActiveCount of them have a source on.
 	Count, ActiveCount int
-	// PeerCount is the number of the meeting's other forwarders, and RelayKbps the measured rate to them.
-	PeerCount int
+	// RelayKbps is the measured rate to the meeting's other forwarders.
 	RelayKbps int64
 }
 
-// ComputeCost returns the cost of receiving and relaying the publishers. Each peer gets
-// at least one page of base layers. A relay cannot be shed, so all of it is base cost.
+// ComputeCost returns the cost of receiving and relaying the publishers. A relay cannot be shed, so all of it is base cost.
 func (p Publishers) ComputeCost() Cost {
-	relayKbps := max(p.RelayKbps, int64(p.PeerCount*min(p.Count, signaling.MaxVideoSlotCount))*int64(allocation.NominalRates.CumulativeKbps[0]))
 	sumPublishers := func(count int, enhancementRate int64) Resources {
 		datagramRate := int64(count*thumbnailDatagramRate+min(count, 1)*audioDatagramRate) + int64(min(count, speakerCount))*enhancementRate
-		return Resources{Work{ReceivedDatagrams: datagramRate, RelayBytes: relayKbps * 1000 / 8}.ComputeCPUTime(), relayKbps}
+		return Resources{Work{ReceivedDatagrams: datagramRate, RelayBytes: p.RelayKbps * 1000 / 8}.ComputeCPUTime(), p.RelayKbps}
 	}
 	return Cost{Base: sumPublishers(p.Count, 0), Full: sumPublishers(p.ActiveCount, layerDatagramRates[allocation.LayerCount-1]-thumbnailDatagramRate)}
 }

@@ -25,10 +25,10 @@ func (m *meeting) computeCost() budget.Cost {
 	return m.viewerCost.Add(m.senders.ComputeCost())
 }
 
-// updateSenders charges the sources that are on, the other forwarders and the measured relays. None of them can be refused.
+// updateSenders charges the sources that are on and the measured relays. Neither can be refused.
 func (r *registry) updateSenders(m *meeting) {
 	previous := m.computeCost()
-	m.senders = budget.Publishers{Count: m.senders.Count, PeerCount: len(m.otherForwarders), RelayKbps: int64(m.relayKbps)}
+	m.senders = budget.Publishers{Count: m.senders.Count, RelayKbps: int64(m.relayKbps)}
 	for _, publisher := range m.publishers {
 		if publisher.ForwarderIncarnation == r.incarnation {
 			m.senders.ActiveCount++
