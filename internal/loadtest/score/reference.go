@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
@@ -33,21 +34,47 @@ type layerPeriod struct {
 	layer int
 }
 
-// findSpeaker returns the last scheduled speaker up to a time that was connected for audioStartExclusion of its turn, or nil
-// if there is none. A member that was refused has never spoken, so no server could announce it.
-func (m *meeting) findSpeaker(at time.Duration) *scenario.Participant {
+// minCertainTurn is the shortest speech that the servers must announce. They may take a shorter one for a cough.
+const minCertainTurn = time.Second
+
+// listSpokenTurns returns the speaker changes that took place. A member that was refused has never spoken, so no server
+// could announce it. A turn shorter than minCertainTurn counts if it reached some client's main tile.
+func (m *meeting) listSpokenTurns() (turns []scenario.SpeakerChange) {
 	if m.audioKbps == 0 || m.records.Group.MediaMode != scenario.MediaFull || m.Run.IsFormat1 {
 		return nil
 	}
-	turnEnd := Never
-	for _, change := range slices.Backward(m.records.SpeakerChanges) {
-		if change.At <= at && slices.ContainsFunc(change.Speaker.Sessions, func(session *scenario.Session) bool {
-			speaker := m.findViewer(session.ID)
-			return speaker.listedAt <= at && max(change.At, speaker.getConnectionTime())+audioStartExclusion < min(turnEnd, speaker.GetActualEnd())
-		}) {
-			return change.Speaker
+	changes := m.records.SpeakerChanges
+	for index, change := range changes {
+		turnEnd := Never
+		if index+1 < len(changes) {
+			turnEnd = changes[index+1].At
 		}
-		turnEnd = change.At
+		for _, session := range change.Speaker.Sessions {
+			speaker := m.findViewer(session.ID)
+			speech := makeInterval(max(change.At, speaker.getConnectionTime()), min(turnEnd, speaker.GetActualEnd()))
+			if duration := speech.GetDuration(); speaker.isAdmitted && (duration >= minCertainTurn || duration > 0 && m.wasSelected(session.ID, speech.Start)) {
+				turns = append(turns, scenario.SpeakerChange{At: max(change.At, speaker.listedAt), Speaker: change.Speaker})
+			}
+		}
+	}
+	return turns
+}
+
+// wasSelected reports whether some client subscribed to source as its main tile within changeExclusion from start.
+func (m *meeting) wasSelected(source history.SessionID, start time.Duration) bool {
+	return slices.ContainsFunc(m.viewers, func(v *viewer) bool {
+		return slices.ContainsFunc(v.Subscriptions, func(subscription history.Subscription) bool {
+			return makeInterval(start, start+changeExclusion).Contains(subscription.At) && len(subscription.Tiles) > 0 && subscription.Tiles[0].Source == source
+		})
+	})
+}
+
+// findSpeaker returns the speaker of the last spoken turn up to a time, or nil.
+func (m *meeting) findSpeaker(at time.Duration) *scenario.Participant {
+	for _, turn := range slices.Backward(m.spokenTurns) {
+		if turn.At <= at {
+			return turn.Speaker
+		}
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ type meeting struct {
 	forwarders map[uint64]history.Forwarder
 	// changeTimes are the times at which any member's tiles or audio can change.
 	changeTimes []time.Duration
+	spokenTurns []scenario.SpeakerChange
 }
 
 // viewer is the analysis of one session. The fields after transports are set by analyzeSession.
@@ -83,6 +84,7 @@ func (s *Scorer) newMeeting(records *history.Meeting) *meeting {
 		}
 		m.viewers = append(m.viewers, v)
 	}
+	m.spokenTurns = m.listSpokenTurns()
 	return m
 }
 
