@@ -25,6 +25,8 @@ const (
 	referenceCoreKbps = 2_000_000
 	// minProtectedForwarderCount is the smallest fleet that keeps capacity for the loss of its largest forwarder.
 	minProtectedForwarderCount = 3
+	// OpenReserveTime is how long after a failover the members of running meetings may use the reserve.
+	OpenReserveTime = time.Minute
 )
 
 // Kind selects the invariants of an admission.
@@ -75,6 +77,7 @@ type Budget struct {
 	committed    Cost
 	reserve      Reserve
 	reserveEpoch uint64
+	reserveAge   time.Duration
 	processor
 }
 
@@ -83,11 +86,18 @@ func New(options Options) *Budget {
 	return &Budget{options: options, processor: newProcessor(options)}
 }
 
-// SetReserve applies the reserve of an assignment, unless one with a later epoch has set it.
+// SetReserve applies the reserve of an assignment, unless one with the same or a later epoch has set it.
 func (b *Budget) SetReserve(epoch uint64, reserve Reserve) {
-	if epoch >= b.reserveEpoch {
-		b.reserve, b.reserveEpoch = reserve, epoch
+	if epoch > b.reserveEpoch {
+		b.reserve, b.reserveEpoch, b.reserveAge = reserve, epoch, 0
 	}
+}
+
+// Calibrate ends a measurement interval. It also closes an open reserve that no assignment has renewed.
+func (b *Budget) Calibrate(sample Sample) {
+	b.calibrateProcessor(sample)
+	b.reserveAge += sample.Duration
+	b.reserve.IsOpen = b.reserve.IsOpen && b.reserveAge < OpenReserveTime
 }
 
 // Admit adds cost if the invariants of kind hold with it. Otherwise the error names the exceeded limit.

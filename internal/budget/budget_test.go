@@ -61,6 +61,8 @@ func TestOnlyRunningMeetingsUseAnOpenReserve(t *testing.T) {
 	require.ErrorContains(t, b.Admit(KindNewMeeting, stripCost), "full-quality egress")
 	require.Equal(t, 10, fillBudget(b, KindRunningMeeting, stripCost))
 	require.NoError(t, b.Admit(KindRunningMeeting, Cost{}.Subtract(stripCost)), "a smaller layout always fits")
+	runLoops(b, OpenReserveTime, 0.01, 1, false)
+	require.Error(t, b.Admit(KindRunningMeeting, stripCost))
 }
 
 func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {

@@ -86,7 +86,7 @@ func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	fleet.AddForwarder(4, fleet.zones[0], forwarderKbps)
 	tryMeeting()
 	require.False(t, tryMeeting())
-	require.GreaterOrEqual(t, runMoves(fleet, openReserveTime), 3)
+	require.GreaterOrEqual(t, runMoves(fleet, budget.OpenReserveTime), 3)
 	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.GetReserve())
 }
 

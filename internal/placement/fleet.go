@@ -193,7 +193,7 @@ func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 	slices.SortStableFunc(affected, func(a, b *Meeting) int { return int(b.unservedKbps - a.unservedKbps) })
 	for _, meeting := range affected {
 		f.replaceLostShares(meeting)
-		f.reserveClosesAt = f.now + openReserveTime
+		f.reserveClosesAt = f.now + budget.OpenReserveTime
 	}
 	f.updateReserve()
 	return affected

@@ -1,13 +1,6 @@
 package placement
 
-import (
-	"time"
-
-	"github.com/galewood-learning/galemeet/internal/budget"
-)
-
-// openReserveTime is how long after a failover the members of running meetings may use the reserve.
-const openReserveTime = time.Minute
+import "github.com/galewood-learning/galemeet/internal/budget"
 
 // GetReserve returns what the forwarders must keep free, as of the last AdvanceClock or failover.
 func (f *Fleet) GetReserve() budget.Reserve { return f.reserve }

@@ -25,3 +25,15 @@ func TestChangedReserveRetriesTheForwarderThatRefused(t *testing.T) {
 	selected, _ := c.selectForwarder(0, waiting)
 	require.Same(t, c.forwarders[0], selected)
 }
+
+func TestClientLearnsOfARefusedLayoutAndOfItsEnd(t *testing.T) {
+	c := New(0, newAssignment(nil), []Member{{Index: 1}})
+	active := c.recoverTransport(c.members[1], 1, c.forwarders[0])
+	for _, isRefused := range []bool{true, false} {
+		state := &clusterpb.LayoutState{Transport: active.getKey(), IsRefused: isRefused}
+		c.HandleEvent(0, 1, &clusterpb.Event{Kind: &clusterpb.Event_LayoutState{LayoutState: state}})
+		messages := c.Flush(0).Messages
+		require.Len(t, messages, 1)
+		require.Equal(t, isRefused, messages[0].Message.ViewerStatus.LayoutRefused)
+	}
+}
