@@ -4,16 +4,16 @@ import { once } from 'node:events';
 const QUEUE_LIMIT_MS = 200;
 const IP_AND_UDP_HEADER_BYTES = 28;
 
-// Loses a share of the datagrams, independently or in bursts of a mean length.
+// Loses a share of the datagrams, in bursts of burstLength that start at random.
 class Loss {
   share = 0;
   burstLength = 1;
-  #isLosing = false;
+  #remainingCount = 0;
 
   drawLoss() {
-    if (this.burstLength === 1) return Math.random() < this.share;
-    const probability = this.#isLosing ? 1 - 1 / this.burstLength : this.share / (1 - this.share) / this.burstLength;
-    return (this.#isLosing = Math.random() < probability);
+    const startProbability = this.share / (this.share + this.burstLength * (1 - this.share));
+    if (this.#remainingCount <= 0 && Math.random() < startProbability) this.#remainingCount = this.burstLength;
+    return this.#remainingCount-- > 0;
   }
 }
 

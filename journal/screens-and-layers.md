@@ -1,0 +1,61 @@
+# Screens, replays and layers in real browsers
+
+Chromium 156 and Firefox ESR 153 against real processes, on 8 cores of a shared 32-vCPU AMD EPYC VM. Links are a kernel `tbf` with a burst of 6 kB and a queue of 200 ms.
+
+## A page of text on a narrow link
+
+A slide of 1080p text is one picture of about 100 kB, which takes 2 s at 400 kbps. The cursor paused at a backlog of 600 ms and asked for a keyframe of the same size, so the viewer saw nothing for 20 to 60 s. Each step below exposed the next cause.
+
+| Step | At 400 kbps |
+|---|---|
+| The cursor queues, the log keeps 20 s, the allocation caps the screen's rate | First picture after 14 s, with 35 keyframe requests and 355 repairs |
+| Each pending repair is queued once | 6.1 s. The estimate jumped between 400 and 6,000 kbps, because the bucket passes short bursts at once. Even a viewer without a limit asked for keyframes: the encoder skips pictures for 3 s after a large one, which is the viewer's timeout |
+| A window of packets in flight that follows the delivered rate; requests are ignored during a slow picture or such a pause | 5.9 s, of which the wait for the keyframe was about half. No request and no keyframe in two slides |
+| A playout delay of zero | Before it, Chromium held received pictures for up to 2.4 s, because it took their transfer time for jitter |
+
+A second viewer in the same test page then seemed to get no picture at all. That was the test: Chromium does not play a muted video element outside the viewport.
+
+What remains is the sender's. Its pacer runs at about 1 Mbit/s without a camera, so a viewer without a limit waits 0.8 s. Often it waits 1 s longer: the encoder skips the changed picture, and a still screen is encoded again only after a second. A minimum frame rate on the track shortens that, but the encoder spends each further picture on quality, which a narrow link must carry too. With a slide every 6 s, 8 slides each:
+
+| Minimum frame rate | Sent | Without a limit | At 400 kbps, beyond the transfer time | Keyframes |
+|---|---|---|---|---|
+| None (in use) | 243 kbps | 0.8 to 2.0 s | 0.1 to 1.1 s | 0 |
+| 2 | 315 kbps | 0.8 to 1.5 s | 0.1 to 1.9 s | 0 |
+| 4 | 396 kbps | 0.8 to 1.5 s | up to 2.5 s | 3 |
+| 10 | 472 kbps | 0.8 to 1.5 s | 1.0 to 3.0 s | 6 |
+
+Without the rule that ignores requests, slides 4.5 s apart took 0.8 to 6.1 s even without a limit, with 6 keyframes for 8 slides.
+
+The allocation first gave a screen its measured rate. That peaks after a slide, and suspended thumbnails for 1 s on links that carry both. The excess over 300 kbps now comes only out of enhancement layers.
+
+A replay of any age would spare all keyframe requests of newcomers, but show them content from before their admission. The limit is 5 s.
+
+## Lag after a change of source
+
+The slot continued its timestamps from the old source's last picture, also for a keyframe of 1 s ago. All pictures of the new source were then due 1 s late, and the browser needed 4 s to adapt. The offset now follows real time, and the replay is squeezed 256 to 1 before the newest picture. Pictures were 544 ms old 0.7 s after a switch before, and 32 to 48 ms in 12 switches after, against 40 ms in the steady state.
+
+## From a thumbnail to 720p
+
+A reconfigured Chromium encoder sends a keyframe of its base layer, and adds the others 25 ms later without one. The upshift then waited for the deferred interval.
+
+| Version | Time |
+|---|---|
+| Before | 1,007 to 1,069 ms from the subscription |
+| Layers that are added within 300 ms of a keyframe lift that interval | 867 to 1,052 ms from the start of speech. The request still came after 510 ms: the keyframe's announcement of one layer hid the others until the next maintenance |
+| The announcement is corrected | 746 to 824 ms from the start of speech, in 6 rounds |
+
+## After an uplink limit
+
+Chromium raises its estimate by 8% per second and needed 16.5 s from 300 kbps to 720p. Its source has two triggers for a probe. A change of `maxBitrate` works only while the sender is application-limited, which it is not. A higher maximum in the remote description always does. The client raises `b=AS` by 1 kbps every 2 s while the estimate is too low: 1.2 to 3.3 s in 4 rounds.
+
+## Simulcast for Firefox
+
+| Design | Verdict |
+|---|---|
+| One stream per encoding throughout | Routes, relays, positions and keyframe requests would all need the encoding |
+| Assemble SVC-like pictures | The encodings have unrelated timestamps, and loss in one would delay the others |
+| One log in arrival order, with only the keyframes aligned | In use. The cursor skips the lower layers, and everything else is unchanged |
+
+With sizes of 180, 360 and 720, Firefox announced those sizes but encoded all three at 320x180. An earlier trial had worked only because its sizes were 136, 270 and 540. The guess is that exact doubles select libwebrtc's single-pass encoder. Listing the largest encoding first also worked, but then a low estimate started the largest and not the smallest. The base is now 176p. A viewer received 129, 413 and 1,090 kbps.
+
+`L3T1_KEY` needed no change: every layer decodes. Leaving out the lower layers between keyframes would save up to 46% of a 720p viewer's rate, but the client never selects that mode, and no hardware encoder was available to test it.

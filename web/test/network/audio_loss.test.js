@@ -1,0 +1,50 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { launchChromium, launchFirefox } from '../support/browser.js';
+import { callFixture, openClientPage, startCounting } from '../support/client_page.js';
+import { LimitedLink } from '../support/limited_link.js';
+import { CONTROLLER_ADDRESS, createHomeNetwork, deploySite } from '../support/site.js';
+
+const ROUND_TRIP_MS = Number(process.env.GALEMEET_TEST_ROUND_TRIP_MS ?? 40);
+const ADAPTATION_MS = 8000;
+const MEASUREMENT_MS = 20_000;
+
+// Each case is a meeting of one speaker and one listener, of which one is behind a lossy link. They run at once.
+test('audio survives 10% loss', { concurrency: true }, async (context) => {
+  const homePrefix = await createHomeNetwork(context);
+  const site = await deploySite(context);
+  const browsers = { Chromium: await launchChromium(context, homePrefix), Firefox: await launchFirefox(context) };
+  const cases = ['Chromium', 'Firefox'].flatMap((name) => ['uplink', 'downlink'].flatMap((direction) => [[name, direction, 1, 0.02], [name, direction, 3, 0.05]]));
+  const meetings = [];
+  for (const [index, [name, direction]] of cases.entries()) {
+    const link = new LimitedLink(context, { address: CONTROLLER_ADDRESS, roundTripMs: ROUND_TRIP_MS });
+    const pages = [await openClientPage(browsers[name], site, (page) => link.attach(page)), await openClientPage(browsers.Chromium, site)];
+    const [speaker, listener] = direction === 'uplink' ? pages : pages.reverse();
+    const createToken = (id) => site.createToken({ meeting: `meeting-${index}`, id });
+    await speaker.evaluate(async (token) => {
+      // Firefox runs no Web Audio without an output device. Its fake microphone is a constant tone.
+      const isFirefox = navigator.userAgent.includes('Firefox/');
+      const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+      const microphone = isFirefox ? (await navigator.mediaDevices.getUserMedia({ audio })).getTracks()[0] : await fixture.createMicrophone(0.15);
+      await fixture.join('speaker', token, { microphone });
+    }, createToken('speaker'));
+    await callFixture(listener, 'listen', 'listener', createToken('listener'));
+    meetings.push({ link, listener });
+  }
+  await Promise.all(cases.map(([name, direction, burstLength, maxConcealedShare], index) =>
+    context.test(`on the ${direction} of ${name}, in bursts of ${burstLength}`, async (context) => {
+      const { link, listener } = meetings[index];
+      Object.assign(link[`${direction}Loss`], { share: 0.1, burstLength });
+      await sleep(ADAPTATION_MS);
+      const getGrowth = await startCounting(listener, 'listener', 'inbound-rtp', 'audio');
+      await sleep(MEASUREMENT_MS);
+      const growth = await getGrowth();
+      // Only one slot plays, at 48 kHz.
+      const concealedShare = growth.concealedSamples / (48 * MEASUREMENT_MS);
+      context.diagnostic(`${(100 * concealedShare).toFixed(1)}% concealed, jitter buffer ${Math.round((1000 * growth.jitterBufferDelay) / growth.jitterBufferEmittedCount)} ms`);
+      assert.ok(growth.totalAudioEnergy > 0 && growth.jitterBufferEmittedCount > 0.8 * 48 * MEASUREMENT_MS);
+      assert.ok(concealedShare < maxConcealedShare, `concealedShare is ${concealedShare}`);
+    }),
+  ));
+});
