@@ -42,6 +42,8 @@ type succession struct {
 	holdEndTime time.Duration
 	// successionTime is the arrival time before which the previous session may have sent a keyframe, or zero.
 	successionTime time.Duration
+	// resumptionEndTime ends the time in which the main tile replays a moving publisher's old stream before its new one.
+	resumptionEndTime time.Duration
 }
 
 func (s *session) startSuccession() {
@@ -59,19 +61,42 @@ func (s *session) setHandOverTime(handOverTime time.Duration) {
 	}
 }
 
+// handOverQueue has the sessions of a loop that wait for a keyframe to stop. They do not wait for
+// their own services, which are hundreds of milliseconds late on the loops that most moves leave.
+type handOverQueue struct {
+	sessions     []*session
+	nextPollTime time.Duration
+}
+
 func (s *session) startHandOver(isImmediate bool) {
-	s.setHandOverTime(s.loop.now)
-	if isImmediate || s.viewing.isHandedOver || !s.isConnected() {
+	if s.viewing.handOverTime == 0 {
+		s.loop.handOvers.sessions = append(s.loop.handOvers.sessions, s)
+	}
+	if s.viewing.handOverTime == 0 || s.viewing.isHandedOver {
+		s.setHandOverTime(s.loop.now)
+	}
+	if isImmediate || s.viewing.isHandedOver || !s.isConnected() || s.mainSlot != nil && s.mainSlot.hasHandOverKeyframe() {
 		s.finishHandOver()
-	} else {
-		s.scheduleService(s.loop.now)
 	}
 }
 
-// advanceHandOver follows each service while handOverTime is set.
-func (s *session) advanceHandOver() {
-	if s.viewing.isHandedOver {
+func (l *Loop) advanceHandOvers() {
+	queue := &l.handOvers
+	if len(queue.sessions) == 0 || l.now < queue.nextPollTime {
 		return
+	}
+	queue.nextPollTime = l.now + streamPollInterval
+	queue.sessions = slices.DeleteFunc(queue.sessions, func(s *session) bool {
+		if !s.isClosed && !s.viewing.isHandedOver {
+			s.advanceHandOver()
+		}
+		return s.isClosed || s.viewing.isHandedOver
+	})
+}
+
+func (s *session) advanceHandOver() {
+	if s.mainSlot == nil {
+		s.allocateLayers()
 	}
 	elapsed := s.loop.now - s.viewing.handOverTime
 	if s.mainSlot == nil || s.mainSlot.hasHandOverKeyframe() || elapsed > keyframeTimeout {
@@ -92,7 +117,11 @@ func (s *session) advanceHandOver() {
 func (s *slot) hasHandOverKeyframe() bool {
 	return slices.ContainsFunc(s.source.streams, func(stream *stream) bool {
 		start := stream.log.FindKeyframe()
-		return start != nil && start.ArrivalTime > s.session.viewing.handOverTime
+		if start == nil || stream.log.GetPosition(start) <= s.cursor.GetPosition() {
+			return false
+		}
+		// A late loop has not sent the keyframe that its own shedding has just requested.
+		return start.ArrivalTime > s.session.viewing.handOverTime-packetlog.FreshKeyframeAge
 	})
 }
 
@@ -115,6 +144,7 @@ func (s *session) takeOver(command *clusterpb.TakeOver) {
 	if command.GetHasPositions() {
 		s.viewing.successionTime = 0
 	}
+	s.viewing.resumptionEndTime = s.loop.now + maxMainReplayAge
 	for _, reported := range command.GetPositions() {
 		s.storePosition(reported.SourceId, rtpheader.Position(reported.Position))
 	}
@@ -134,16 +164,31 @@ func (s *session) checkHandOver() {
 	}
 }
 
+// hasEarlierPictures reports whether the slot can show pictures from the publisher's transport before that of log.
+func (s *slot) hasEarlierPictures(now time.Duration, log *packetlog.Log) bool {
+	earlier := s.source.streams[len(s.source.streams)-1].log
+	if current := s.cursor.GetLog(); earlier == log || current != nil {
+		return current == earlier && earlier != log && s.cursor.HasBacklog()
+	}
+	start := earlier.FindKeyframe()
+	return start != nil && earlier.GetPosition(start) > s.cursor.GetPosition() && now-start.ArrivalTime <= maxMainReplayAge &&
+		start.ArrivalTime >= s.session.viewing.successionTime
+}
+
 // seekKeyframe starts the slot at the newest keyframe of log, unless the previous session may have sent that.
 func (s *slot) seekKeyframe(now time.Duration, log *packetlog.Log) {
 	session, start := s.session, log.FindKeyframe()
-	if start == nil || session.viewing.isHeld || start.ArrivalTime < session.viewing.successionTime {
+	if start == nil || session.viewing.isHeld || session.viewing.handOverTime != 0 || start.ArrivalTime < session.viewing.successionTime {
+		return
+	}
+	isResuming := now < session.viewing.resumptionEndTime
+	if isResuming && s.isFirstTile() && s.hasEarlierPictures(now, log) {
 		return
 	}
 	bandwidth := &session.bandwidth
 	seekTime, budgetBytes := now, bandwidth.getReplayBudget(now)
 	// The keyframe of a move is a round trip old when the viewer connects, and the next one may take 500 ms.
-	if age := now - start.ArrivalTime; session.config.Key.TransportID > 1 && s.cursor.GetSentCount() == 0 {
+	if age := now - start.ArrivalTime; session.config.Key.TransportID > 1 && (isResuming || s.cursor.GetSentCount() == 0) {
 		if age <= maxResumptionAge && bandwidth.hasSpareCapacity {
 			seekTime = min(now, start.ArrivalTime+packetlog.FreshKeyframeAge)
 		} else if age <= maxMainReplayAge && s.isFirstTile() {

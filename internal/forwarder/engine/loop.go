@@ -65,6 +65,7 @@ type Loop struct {
 	batching     batchingPolicy
 	builder      burstBuilder
 	handshakes   handshakeQueue
+	handOvers    handOverQueue
 	relayScratch relayScratch
 	stunCodec    ice.Codec
 	received     inboxContent
@@ -140,6 +141,7 @@ func (l *Loop) Run(ctx context.Context) error {
 func (l *Loop) sendOutput() (hasDueSessions bool) {
 	l.notifySubscribers()
 	l.pollStreams()
+	l.advanceHandOvers()
 	l.advanceHandshakes()
 	if l.now >= l.nextMaintenanceTime {
 		l.runMaintenance()

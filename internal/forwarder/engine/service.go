@@ -75,9 +75,6 @@ func (s *session) service(lateness time.Duration) {
 	if isAllocationDue {
 		s.requestKeyframes()
 	}
-	if s.viewing.handOverTime != 0 {
-		s.advanceHandOver()
-	}
 	if len(s.viewing.tileSlots) > 0 {
 		s.scheduleService(max(s.nextAllocationTime, now) + tickDuration)
 	}

@@ -110,10 +110,12 @@ func (c *Coordinator) Activate(now time.Duration, index uint32, transportID uint
 
 func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 	m := t.member
-	// One earlier transport may carry the media until the new one is connected.
-	previous := m.findTransport(func(other *transport) bool { return other.state == stateActive && other.hasKeys })
-	if previous == nil {
-		previous = m.findNewestTransport()
+	// The newest transport that may have sent media stays until its hand-over.
+	var previous *transport
+	for _, other := range m.transports {
+		if other.state == stateActive && !other.isHeld && (previous == nil || other.id >= previous.id) {
+			previous = other
+		}
 	}
 	c.releaseTransports(m, func(other *transport) bool { return other != t && (other != previous || other.id == 0) })
 	if previous != nil && previous.state == stateActive {
@@ -226,7 +228,8 @@ func (c *Coordinator) isPreferred(candidate, earlier *forwarder, costKbps int64)
 	if len(c.members) <= smallMeetingSize && earlier.getFreeKbps() >= costKbps {
 		return false
 	}
-	return candidate.getFreeKbps() > earlier.getFreeKbps()
+	// reservedKbps is in the budget's unit, so only its proportions count.
+	return (candidate.admittedKbps+costKbps)*earlier.reservedKbps < (earlier.admittedKbps+costKbps)*candidate.reservedKbps
 }
 
 func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {

@@ -23,7 +23,7 @@ type adoptionState struct {
 // recordAssociation follows each report of t's state. It keeps association, which may be nil, if t is its member's newest transport.
 func (c *Coordinator) recordAssociation(now time.Duration, t *transport, association *clusterpb.Association) {
 	if t.isAwaitingCheck && t.hasKeys {
-		t.isAwaitingCheck, t.releaseTime = false, 0
+		t.isAwaitingCheck, t.releaseTime, t.switchTime = false, 0, now
 		delete(c.expiring, t)
 		c.queueMove(t.member)
 		if old := t.findPredecessor(); old != nil {

@@ -203,3 +203,29 @@ func TestSuccessorIsHeldAlthoughPredecessorHasNotReportedItsHandshake(t *testing
 	f.openTransport(viewerIndex, 2, nil)
 	require.True(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit).IsHeld)
 }
+
+func TestViewerStopsWaitingForKeyframeAfterItsPublisherHasSwitched(t *testing.T) {
+	f := newMoveFixture(true)
+	f.setAssignment(assignForwarders(1, 1, 2))
+	f.reportConnected(2, speakerIndex, 2, true)
+	f.advanceTime(publisherSwitchTimeout - time.Millisecond)
+	require.Empty(t, f.messages[viewerIndex])
+	f.advanceTime(time.Millisecond)
+	require.True(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetHandOver).IsImmediate)
+	require.NotNil(t, f.messages[viewerIndex][0].Adopt)
+	require.Nil(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetTakeOver), "the positions are still missing")
+}
+
+func TestThirdTransportFollowsTheOneThatHasSentLast(t *testing.T) {
+	f := newMoveFixture(false)
+	f.setAssignment(assignForwarders(1, 1, 2))
+	f.openTransport(viewerIndex, 2, nil)
+	f.reportConnected(2, viewerIndex, 2, false)
+	f.advanceTime(0)
+	report := &clusterpb.HandedOver{Transport: &clusterpb.TransportKey{MemberIndex: viewerIndex, TransportId: 1}}
+	f.HandleEvent(f.now, 1, &clusterpb.Event{Kind: &clusterpb.Event_HandedOver{HandedOver: report}})
+	f.openTransport(viewerIndex, 3, nil)
+	f.reportConnected(2, viewerIndex, 3, false)
+	f.advanceTime(0)
+	require.EqualValues(t, 2, findCommand(f, viewerIndex, (*clusterpb.Command).GetHandOver).Transport.TransportId)
+}

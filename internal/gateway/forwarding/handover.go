@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 const (
 	// handOverReportTimeout exceeds the time for which a forwarder waits for a keyframe before it stops.
 	handOverReportTimeout = 1500 * time.Millisecond
+	// publisherSwitchTimeout is how long after a publisher's adoption its viewers' hand-overs wait for its keyframe.
+	// It covers the publisher's round trip. A starved forwarder may get that keyframe a second later.
+	publisherSwitchTimeout = 150 * time.Millisecond
 	// uplinkDrainTimeout is how long the previous transport still receives after its adoption.
 	uplinkDrainTimeout = 500 * time.Millisecond
 )
@@ -23,6 +27,10 @@ type succession struct {
 	isHeld bool
 	// reportDeadline is set when HandOver is sent.
 	reportDeadline time.Duration
+	// isImmediate is that of the last HandOver.
+	isImmediate bool
+	// switchTime is when the client reached the transport, if it is adopted.
+	switchTime time.Duration
 }
 
 func (c *Coordinator) holdSuccessor(t *transport) {
@@ -50,12 +58,34 @@ func (c *Coordinator) advanceHandOvers(now time.Duration) {
 		case t.reportDeadline != 0 && now >= t.reportDeadline:
 			c.releaseTransport(old)
 			c.takeOver(now, t, nil)
+		case t.reportDeadline != 0 && !t.isImmediate && c.hasMainPublisherSwitched(now, t.member):
+			c.startHandOver(now, t, old, true)
 		}
 		if t.isHeld && t.reportDeadline != 0 {
 			c.wakeAt(t.reportDeadline)
 		}
 	}
 	c.moves.successors = slices.DeleteFunc(c.moves.successors, func(t *transport) bool { return !t.isHeld || t.state == stateReleased })
+}
+
+// hasMainPublisherSwitched reports whether the source of viewer's main tile has left its old transport publisherSwitchTimeout ago.
+func (c *Coordinator) hasMainPublisherSwitched(now time.Duration, viewer *member) bool {
+	if viewer.subscription == nil || len(viewer.subscription.Tiles) == 0 {
+		return false
+	}
+	publisher := c.members[viewer.subscription.Tiles[0].SourceID.GetMemberIndex()]
+	if publisher == nil {
+		return false
+	}
+	newest := publisher.findNewestTransport()
+	if newest == nil || newest.switchTime == 0 || newest.findPredecessor() == nil {
+		return false
+	}
+	if deadline := newest.switchTime + publisherSwitchTimeout; now < deadline {
+		c.wakeAt(deadline)
+		return false
+	}
+	return true
 }
 
 // listMainPublishers returns the indexes of the members that are in some member's main tile.
@@ -70,10 +100,10 @@ func (c *Coordinator) listMainPublishers() map[uint32]bool {
 }
 
 func (c *Coordinator) startHandOver(now time.Duration, successor, old *transport, isImmediate bool) {
-	successor.reportDeadline = now + handOverReportTimeout
+	successor.reportDeadline, successor.isImmediate = cmp.Or(successor.reportDeadline, now+handOverReportTimeout), isImmediate
 	handOver := &clusterpb.HandOver{Transport: old.getKey(), IsImmediate: isImmediate}
 	c.sendCommand(old.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_HandOver{HandOver: handOver}})
-	if isImmediate {
+	if isImmediate && successor.isAdopted {
 		c.announceAdoption(now, successor)
 	}
 }

@@ -1,0 +1,57 @@
+# A successor adopts a transport under its own SSRCs
+
+## Problem
+
+After a failover each member needed an offer, an answer, ICE and DTLS. 20,000 viewers froze for over 5 s, and Chromium's publishers restarted at 180p. A successor that has the SRTP keys needs none of that, but then several forwarders hold one AES-GCM key, and a paused one can resume at any time.
+
+## How nonces stay unique
+
+| Option | Verdict |
+|---|---|
+| The same SSRCs, with indexes that jump ahead | Not built. A browser accepts a jump of less than 32,768, so each forwarder needs a limit that a gateway keeps extending, and media would stop without gateways. Chromium also plays stale audio on a slot that the successor leaves idle |
+| New SSRCs from a counter at the owner | Not enough: a deposed owner and its successor can give the same number to two forwarders |
+| New SSRCs from ranges that each holder splits for the next | Not built. Halving ends after 16 steps, and fixed blocks need durable state |
+| **New SSRCs from the transport ID, and no encryption before the client's check** | Chosen. The client is the only party that sees every adoption, and it checks one forwarder per ID. No counter is shared, so a new owner can read the keys from the forwarders |
+
+With the SSRC offset removed, `TestNoNonceRepeatsWhenReplacedForwardersResume` reports 23 repeated SRTP nonces and one of SRTCP.
+
+Three things besides the keys had to carry over:
+
+- **Rollover counts** of the uplink. The successor tries 32 per packet, up to 1,024. Reporting them would leave a race at each rollover.
+- **Transport-wide sequence numbers.** By its source, libwebrtc reports from the lowest number that it has seen, so a step backwards would yield feedback for unsent packets. The forwarder reports its number every 4,096 packets, and the successor adds 8,192.
+- **The estimate**, from the last viewer status.
+
+## Browsers
+
+Real processes on 8 cores of a shared 32-vCPU AMD EPYC VM, no added delay (the kernel had no netem), a Chromium teacher at 720p, the default lease of 400 ms. The longest gap of a Chromium viewer; Firefox was within 40 ms of it at the median.
+
+| Step | Fault | Runs | Median, ms | Longest | Lowest picture |
+|---|---|---|---|---|---|
+| New connection | Drain | 12 | 117 | 167 | 180p |
+| Adoption with a local ICE restart | Kill | 6 | 625 | 817 | 720p |
+| Without the restart in Chromium | Kill | 6 | 633 | 683 | 720p |
+| With a pending candidate | Kill | 20 | 575 | 700 | 720p |
+| The same | Drain | 20 | 233 | 283 | 720p |
+| With `a=extmap-allow-mixed` and a forced keyframe | Kill | 20 | 483 | 567 | 720p |
+| The same | Drain | 20 | 108 | 167 | 720p |
+
+**The pending candidate.** Chromium sends the first check for a new candidate at the next tick of a 250 ms timer. The plan was to send the successor's candidate during the lease wait, but the leader suspects a forwarder only about 80 ms before it commits. libwebrtc shortens the tick to 48 ms while any candidate has had fewer than three checks, and one with an unknown username fragment never gets any. Its statistics show no request sent. Added too early, it broke ICE-TCP: it makes libwebrtc forget the real candidates, which later local ports need. The page now adds those again.
+
+**The encoder restart.** The first guess for the drain's 233 ms was the viewer's negotiation. Logs showed 80 to 90 ms without pictures at the publisher instead, and two keyframes. Each `setRemoteDescription` took 67 to 87 ms and reset `framesEncoded`. With the offer's `a=extmap-allow-mixed` repeated in the answer it takes 9 to 13 ms and resets nothing. Repeating the offer's `rtcp-fb` and `rtcp-xr` lines made no difference. One of three traced drains before that change stalled for 617 ms; its cause was not found, and it has not recurred in 32.
+
+## A change of network
+
+The page polls its candidate pairs, and restarts ICE after 500 to 750 ms of silence. The forwarder is ICE-lite, so the old answer serves again.
+
+| Change | Before | After, 8 runs |
+|---|---|---|
+| A NAT loses its bindings | Not measured | 633 to 900 ms in Chromium, 473 to 898 ms in Firefox |
+| Chromium's local address changes | 7,450 ms, one run | 2,100 to 2,267 ms |
+
+The second misses the target of 1.5 s. Chromium on Linux offered the new address 2.04 s after the change, also to an ICE restart that began earlier. Two ways around that were rejected. A peer connection from an iframe without camera permission binds to the wildcard address, as a trial confirmed, but its audio would belong to another frame's playout device and echo canceller. Using such a connection only for recovery needs a new WebSocket and a handshake, and restarts the publisher at 180p.
+
+The Go client checked after 200 ms of silence and reported after 300 ms more. It now has the browser's 625 and 500 ms.
+
+## Synthetic clients
+
+@@RESULTS
