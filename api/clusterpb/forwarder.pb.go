@@ -1174,11 +1174,13 @@ func (x *HandOver) GetIsImmediate() bool {
 
 // HandedOver says that a transport sends no more media.
 type HandedOver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transport     *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
-	Positions     []*SourcePosition      `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Transport *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
+	Positions []*SourcePosition      `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	// An older keyframe may have been sent by an earlier transport, whose positions are unknown.
+	MaxReplayAgeMs uint64 `protobuf:"varint,3,opt,name=max_replay_age_ms,json=maxReplayAgeMs,proto3" json:"max_replay_age_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HandedOver) Reset() {
@@ -1225,16 +1227,23 @@ func (x *HandedOver) GetPositions() []*SourcePosition {
 	return nil
 }
 
+func (x *HandedOver) GetMaxReplayAgeMs() uint64 {
+	if x != nil {
+		return x.MaxReplayAgeMs
+	}
+	return 0
+}
+
 // TakeOver starts the downlink of a transport that is_held.
 type TakeOver struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Transport *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
 	// Those of HandedOver. The transport sends nothing at or before them.
 	Positions []*SourcePosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	// False if there was no HandedOver. The transport then replays no keyframe from before this command.
-	HasPositions  bool `protobuf:"varint,3,opt,name=has_positions,json=hasPositions,proto3" json:"has_positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// That of HandedOver. With zero, the transport replays no keyframe from before this command.
+	MaxReplayAgeMs uint64 `protobuf:"varint,3,opt,name=max_replay_age_ms,json=maxReplayAgeMs,proto3" json:"max_replay_age_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TakeOver) Reset() {
@@ -1281,11 +1290,11 @@ func (x *TakeOver) GetPositions() []*SourcePosition {
 	return nil
 }
 
-func (x *TakeOver) GetHasPositions() bool {
+func (x *TakeOver) GetMaxReplayAgeMs() uint64 {
 	if x != nil {
-		return x.HasPositions
+		return x.MaxReplayAgeMs
 	}
-	return false
+	return 0
 }
 
 // SourcePosition is the signaling.Position of the last packet of a source that a viewer was sent.
@@ -2159,15 +2168,16 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\tmax_layer\x18\x03 \x01(\rR\bmaxLayer\"n\n" +
 	"\bHandOver\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12!\n" +
-	"\fis_immediate\x18\x02 \x01(\bR\visImmediate\"\x90\x01\n" +
+	"\fis_immediate\x18\x02 \x01(\bR\visImmediate\"\xbb\x01\n" +
 	"\n" +
 	"HandedOver\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12A\n" +
-	"\tpositions\x18\x02 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\"\xb3\x01\n" +
+	"\tpositions\x18\x02 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\x12)\n" +
+	"\x11max_replay_age_ms\x18\x03 \x01(\x04R\x0emaxReplayAgeMs\"\xb9\x01\n" +
 	"\bTakeOver\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12A\n" +
-	"\tpositions\x18\x02 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\x12#\n" +
-	"\rhas_positions\x18\x03 \x01(\bR\fhasPositions\"I\n" +
+	"\tpositions\x18\x02 \x03(\v2#.galemeet.cluster.v1.SourcePositionR\tpositions\x12)\n" +
+	"\x11max_replay_age_ms\x18\x03 \x01(\x04R\x0emaxReplayAgeMs\"I\n" +
 	"\x0eSourcePosition\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x0e\n" +

@@ -40,7 +40,7 @@ type succession struct {
 	// isHeld means that the previous session still sends. holdEndTime is zero until this one has connected.
 	isHeld      bool
 	holdEndTime time.Duration
-	// successionTime is the arrival time before which the previous session may have sent a keyframe, or zero.
+	// successionTime is the arrival time before which an earlier session may have sent a keyframe that positions omits, or zero.
 	successionTime time.Duration
 	// resumptionEndTime ends the time in which the main tile replays a moving publisher's old stream before its new one.
 	resumptionEndTime time.Duration
@@ -129,7 +129,7 @@ func (s *session) finishHandOver() {
 	s.viewing.isHandedOver = true
 	// A slot stores its position when it releases its source.
 	s.applySubscriptions()
-	report := &clusterpb.HandedOver{Transport: s.config.Key.ConvertToProto()}
+	report := &clusterpb.HandedOver{Transport: s.config.Key.ConvertToProto(), MaxReplayAgeMs: uint64((s.loop.now - s.viewing.successionTime).Milliseconds())}
 	for _, stored := range s.viewing.positions {
 		report.Positions = append(report.Positions, &clusterpb.SourcePosition{SourceId: stored.sourceID, Position: uint64(stored.position)})
 	}
@@ -140,10 +140,7 @@ func (s *session) takeOver(command *clusterpb.TakeOver) {
 	if !s.viewing.isHeld {
 		return
 	}
-	s.viewing.isHeld, s.viewing.successionTime = false, s.loop.now
-	if command.GetHasPositions() {
-		s.viewing.successionTime = 0
-	}
+	s.viewing.isHeld, s.viewing.successionTime = false, max(s.loop.now-time.Duration(command.GetMaxReplayAgeMs())*time.Millisecond, 0)
 	s.viewing.resumptionEndTime = s.loop.now + maxMainReplayAge
 	for _, reported := range command.GetPositions() {
 		s.storePosition(reported.SourceId, rtpheader.Position(reported.Position))

@@ -55,7 +55,7 @@ func TestEveryPictureIsSentOnceAcrossHandOver(t *testing.T) {
 	require.Len(t, *reports, 1)
 	require.Zero(t, s.viewers[1].markerCount)
 
-	successor.takeOver(&clusterpb.TakeOver{HasPositions: true, Positions: (*reports)[0].Positions})
+	successor.takeOver(&clusterpb.TakeOver{MaxReplayAgeMs: (*reports)[0].MaxReplayAgeMs, Positions: (*reports)[0].Positions})
 	s.runTicks(10 * pictureTickCount)
 	sendPendingPictures(successor)
 	require.EqualValues(t, s.publishers[0].pictureID-initialPictureID, s.viewers[0].markerCount-initialMarkerCount+s.viewers[1].markerCount)
@@ -71,7 +71,7 @@ func TestSuccessorSkipsKeyframeThatPredecessorHasSent(t *testing.T) {
 		old.startHandOver(true)
 		command := &clusterpb.TakeOver{}
 		if hasPositions {
-			command = &clusterpb.TakeOver{HasPositions: true, Positions: (*reports)[0].Positions}
+			command = &clusterpb.TakeOver{MaxReplayAgeMs: (*reports)[0].MaxReplayAgeMs, Positions: (*reports)[0].Positions}
 		}
 		successor.takeOver(command)
 		s.runTicks(2 * pictureTickCount)

@@ -117,6 +117,7 @@ func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 			previous = other
 		}
 	}
+	t.followsPredecessor = previous != nil && previous.id == m.lastTransportID
 	c.releaseTransports(m, func(other *transport) bool { return other != t && (other != previous || other.id == 0) })
 	if previous != nil && previous.state == stateActive {
 		c.expireTransport(now, previous)

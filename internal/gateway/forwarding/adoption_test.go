@@ -192,7 +192,7 @@ func TestSuccessorStartsWithoutPositionsIfPredecessorIsSilent(t *testing.T) {
 	require.NotNil(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetHandOver))
 
 	f.advanceTime(handOverReportTimeout)
-	require.False(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetTakeOver).HasPositions)
+	require.Zero(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetTakeOver).MaxReplayAgeMs)
 	require.Len(t, f.members[viewerIndex].transports, 1)
 }
 
@@ -228,4 +228,18 @@ func TestThirdTransportFollowsTheOneThatHasSentLast(t *testing.T) {
 	f.reportConnected(2, viewerIndex, 3, false)
 	f.advanceTime(0)
 	require.EqualValues(t, 2, findCommand(f, viewerIndex, (*clusterpb.Command).GetHandOver).Transport.TransportId)
+}
+
+func TestPositionsAreIgnoredIfFailedSuccessorHasSentSince(t *testing.T) {
+	f := newMoveFixture(true)
+	report := &clusterpb.Event{Kind: &clusterpb.Event_HandedOver{HandedOver: &clusterpb.HandedOver{
+		Transport: &clusterpb.TransportKey{MemberIndex: viewerIndex, TransportId: 1}, MaxReplayAgeMs: 9000,
+	}}}
+	for _, step := range []struct{ successor, expectedAgeMs uint64 }{{2, 9000}, {3, 0}} {
+		f.setAssignment(assignForwarders(1, 1, step.successor))
+		f.HandleEvent(f.now, 1, report)
+		f.advanceTime(0)
+		require.Equal(t, step.expectedAgeMs, findCommand(f, viewerIndex, (*clusterpb.Command).GetTakeOver).MaxReplayAgeMs)
+		f.reportConnected(step.successor, viewerIndex, uint32(step.successor), true)
+	}
 }

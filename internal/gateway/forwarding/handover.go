@@ -27,6 +27,8 @@ type succession struct {
 	isHeld bool
 	// reportDeadline is set when HandOver is sent.
 	reportDeadline time.Duration
+	// followsPredecessor is false if a transport between the two has been active. The predecessor's positions are then outdated.
+	followsPredecessor bool
 	// isImmediate is that of the last HandOver.
 	isImmediate bool
 	// switchTime is when the client reached the transport, if it is adopted.
@@ -110,15 +112,19 @@ func (c *Coordinator) startHandOver(now time.Duration, successor, old *transport
 
 func (c *Coordinator) handleHandedOver(now time.Duration, old *transport, report *clusterpb.HandedOver) {
 	successor := old.member.findTransport(func(t *transport) bool { return t.isHeld && t.reportDeadline != 0 && t.id > old.id })
-	if successor != nil {
-		c.takeOver(now, successor, report)
+	if successor == nil {
+		return
 	}
+	if !successor.followsPredecessor {
+		report = nil
+	}
+	c.takeOver(now, successor, report)
 }
 
-// takeOver lets t send. report is nil if the previous transport has ended without one.
+// takeOver lets t send. report is nil if the positions of the previous transport are unknown.
 func (c *Coordinator) takeOver(now time.Duration, t *transport, report *clusterpb.HandedOver) {
 	t.isHeld = false
-	takeOver := &clusterpb.TakeOver{Transport: t.getKey(), HasPositions: report != nil, Positions: report.GetPositions()}
+	takeOver := &clusterpb.TakeOver{Transport: t.getKey(), MaxReplayAgeMs: report.GetMaxReplayAgeMs(), Positions: report.GetPositions()}
 	c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_TakeOver{TakeOver: takeOver}})
 	if t.isAdopted && !t.isAnnounced {
 		c.announceAdoption(now, t)
