@@ -49,3 +49,28 @@ Simulation in virtual time: 400 viewers, 40% of them on links that step down to 
 The last is in use. The rest are links at over 85% on which the old transport's backlog meets the new one's keyframe. Without the request, 8 of 131 viewers of a starved forwarder froze for over 300 ms, 7 of them on narrow links.
 
 Serving the main tile first on either transport during the hand-over changed nothing for galleries in simulation, and was not kept.
+
+## An exact hand-over
+
+The designs above cut each tile at a keyframe by arrival time, with a margin. A stricter checker then found 600 to 750 ranges of packets on both transports in a drain of 250 viewers. Only the Go client filtered them, by positions that a browser cannot read. Client positions, the awaited tiles and the replay on request are gone.
+
+Now the old forwarder stops and reports its own positions, and the successor is held until then. The same holds for adoption and for a new connection. Migration freeze p99 in virtual time, 24 seeds of that drain: 133 to 233 ms by adoption, 67 to 133 ms with new connections. Adoption is worse for the two publishers in main tiles, who must switch before any keyframe exists and lose two round trips. Their viewers lose one picture.
+
+Waiting for a requested keyframe before those publishers move was not built: their own keyframe would follow within the 300 ms in which Chromium ignores requests.
+
+Sweeps found two ways to a duplicate, both in the choice of the predecessor: one whose handshake was reported after its successor's admission, and one whose first successor had sent and then failed. A third, in which the older of two transports was kept, was found by reading.
+
+## Leaving a starved forwarder
+
+Real processes on 8-vCPU VMs: 900 members on 3 forwarders of one core, one throttled to half of its usage. The move starts about 250 ms after the throttle, when that forwarder is 200 ms behind. The limit is 300 ms at p99.
+
+| Design | Runs | p50, ms | p99, ms |
+|---|---|---|---|
+| New connections | 3 | 67 to 133 | 367 to 467 |
+| Adoption; the hand-over ends in the viewer's service | 5 | 67 to 267 | 367 to 433 |
+| It ends in the loop, which first sends the main tile's backlog | 7 | 34 to 167 | 333 to 667 |
+| No such burst; a keyframe that shedding has just requested ends it | 4 | 167 to 233 | 267 to 400 |
+| And the successor replays the publisher's old stream from that keyframe | 7 | 133 to 200 | 267 to 1,000 |
+| And the gateway ends the wait 150 ms after the publisher has switched (in use) | 14 | 100 to 333 | 233 to 733, median 367 |
+
+**The limit is met in only 4 of 14 runs.** The burst was a wrong guess: it took the CPU from the commands that end the move. The tail is now mostly the speakers themselves. Their last picture is from the start of the throttle, and their next is the keyframe 100 ms after the move starts, so the 250 ms of detection is the bottleneck. The next idea is to report starvation sooner, or to let a speaker's successor replay from a keyframe that the old forwarder requests at its first lateness. The simulator's model of a throttle gives 200 to 233 ms and does not show this.

@@ -1,5 +1,7 @@
 # New connections after a forwarder fails, not early or standby ones
 
+A new connection is now only the fallback: see `transport-adoption.md`.
+
 ## Problem
 
 After a silent failure, viewers wait for the lease to expire, and then for an offer, an answer, ICE and DTLS. Connecting sooner could hide the second part.

@@ -35,6 +35,8 @@ Real processes on 8 cores of a shared 32-vCPU AMD EPYC VM, no added delay (the k
 | With `a=extmap-allow-mixed` and a forced keyframe | Kill | 20 | 483 | 567 | 720p |
 | The same | Drain | 20 | 108 | 167 | 720p |
 
+With Firefox as the teacher, 20 kills took 367 to 576 ms, and 20 drains a median of 83 ms. Its viewers fell to 176p for a moment after 3 kills, and to 360p from one drain for about 15 s. One drain took 433 ms. Neither was traced.
+
 **The pending candidate.** Chromium sends the first check for a new candidate at the next tick of a 250 ms timer. The plan was to send the successor's candidate during the lease wait, but the leader suspects a forwarder only about 80 ms before it commits. libwebrtc shortens the tick to 48 ms while any candidate has had fewer than three checks, and one with an unknown username fragment never gets any. Its statistics show no request sent. Added too early, it broke ICE-TCP: it makes libwebrtc forget the real candidates, which later local ports need. The page now adds those again.
 
 **The encoder restart.** The first guess for the drain's 233 ms was the viewer's negotiation. Logs showed 80 to 90 ms without pictures at the publisher instead, and two keyframes. Each `setRemoteDescription` took 67 to 87 ms and reset `framesEncoded`. With the offer's `a=extmap-allow-mixed` repeated in the answer it takes 9 to 13 ms and resets nothing. Repeating the offer's `rtcp-fb` and `rtcp-xr` lines made no difference. One of three traced drains before that change stalled for 617 ms; its cause was not found, and it has not recurred in 32.
@@ -54,4 +56,15 @@ The Go client checked after 200 ms of silence and reported after 300 ms more. It
 
 ## Synthetic clients
 
-@@RESULTS
+"New connection" is the same build with `adoptable` off. VMs with 8 vCPUs, real processes, default home links, three seeds each.
+
+| Run | Adoption | New connection |
+|---|---|---|
+| About 500 members on 3 forwarders, one paused: freeze p50 | 420 to 450 ms | 463 to 533 ms |
+| The same, p99 | 444 to 484 ms | 814 to 889 ms |
+| 3,200 members in `first_frame` mode, their only forwarder killed: added forwarder and gateway CPU per member in 3 s | 0.9 to 1.3 ms | At least 2.5 ms, unfinished |
+| The same without resuming their tiles, in 8 s (two seeds) | 0.5 and 0.6 ms | 6.7 ms |
+
+Both CPU rows overloaded the generator's two cores, by 7 s with new connections, so those include repeated handshake flights. Against a clean handshake of about 1.4 ms and the gateway's 0.5 ms, adoption costs 0.3 times as much, not 0.2. `first_frame` mode has no metric for the first picture after a fault.
+
+In virtual time, `school-hour.yaml --scale 3.6` on four seeds has a fault freeze p99 of 548 to 722 ms, against 1,682 to 1,854 ms.
