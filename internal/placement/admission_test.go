@@ -90,13 +90,25 @@ func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.GetReserve())
 }
 
-func TestStarvedForwarderIsEmptiedIntoTheReserve(t *testing.T) {
+func TestReserveTakesWhatAStarvedForwarderCannotCarry(t *testing.T) {
 	fleet := newFullFleet(t)
 	starved := fleet.forwarders[1]
 	report := buildReport(fleet, starved, true)
-	report.IsStarved = true
+	report.IsStarved, report.CapacityKbps = true, forwarderKbps/4
 	fleet.ApplyReport(fleet.now, starved, report)
-	require.Len(t, fleet.PlanRelief(fleet.now, starved), 5)
+	require.Len(t, fleet.PlanRelief(fleet.now, starved), 4)
+}
+
+func TestPinnedMeetingMayUseTheMarginOfRunningOnes(t *testing.T) {
+	fleet := newTestFleet(1)
+	placeMeeting(t, fleet, 0, 175)
+	runMoves(fleet, time.Minute)
+	request := newRequest(fleet, 0)
+	_, err := fleet.PlaceMeeting(fleet.now, request)
+	require.ErrorIs(t, err, ErrNoCapacity)
+	request.IsPinned = true
+	_, err = fleet.PlaceMeeting(fleet.now, request)
+	require.NoError(t, err)
 }
 
 func TestIdleFleetSmallerThanAClassTakesAMeeting(t *testing.T) {

@@ -21,8 +21,6 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 	growthKbps := max(meeting.load.Reserved-meeting.load.Present, meeting.load.Present/extensionGrowthDivisor)
 	if extension.IsRehoming {
 		growthKbps = 0
-	} else if !meeting.isLarge() && slices.ContainsFunc(meeting.Shares, func(s *Share) bool { return s.Forwarder.load.Present > s.Forwarder.capacityKbps }) {
-		return ErrNoCapacity // Each forwarder of the meeting must relay to the new one.
 	}
 	preference := f.getZonePreference(meeting.getZone())
 	query := search{kbps: requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare(), meeting: meeting}
@@ -37,7 +35,13 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Ext
 		if extension.IsRehoming || f.reserve.IsOpen {
 			query.maxUtilization = 1
 		}
-		forwarder = f.findInZones(f.zones, &query)
+		// Each forwarder of a class must relay to the new one. The last free capacity is worth half of their reserve.
+		lacksRelay := func(s *Share) bool {
+			return s.Forwarder.load.Present > scaleKbps(s.Forwarder.capacityKbps, query.maxUtilization+f.options.FailoverReserve/2)
+		}
+		if extension.IsRehoming || meeting.isLarge() || !slices.ContainsFunc(meeting.Shares, lacksRelay) {
+			forwarder = f.findInZones(f.zones, &query)
+		}
 	}
 	if forwarder == nil && extension.IsRehoming {
 		// Only the base cost must fit, which the forwarders decide on their own counters.

@@ -59,7 +59,7 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	}
 	f.updateLoad(meeting)
 	zones := slices.Concat(preference...)
-	if f.sumFreeKbps(zones, request.IsScheduled) < request.FirstMemberKbps ||
+	if f.sumFreeKbps(zones, request) < request.FirstMemberKbps ||
 		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, getReservedKbps) && !f.placeWithoutMargin(meeting, zones, request.FirstMemberKbps) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
@@ -153,18 +153,21 @@ func (f *Fleet) estimateClassKbps() float64 {
 	return f.history.predictSize(1) * f.memberCost.estimateMemberKbps(0, 0)
 }
 
-// sumFreeKbps returns the usable capacity that running meetings, their imminent growth and, unless isScheduled, scheduled
-// meetings leave to a new one. Load beyond a forwarder's usable capacity counts against the others, to which it will move.
-func (f *Fleet) sumFreeKbps(zones []*Zone, isScheduled bool) int64 {
+// sumFreeKbps returns the usable capacity that running meetings, their imminent growth and the schedules of
+// other meetings leave to request. Load beyond a forwarder's usable capacity counts against the others, to which it will move.
+func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
 	classKbps := f.estimateClassKbps()
 	freeKbps, loadKbps, growthKbps := 0.0, 0.0, classKbps
 	for _, zone := range zones {
 		summary := zone.Summarize()
 		freeKbps, loadKbps = freeKbps+f.getUsableShare()*float64(summary.CapacityKbps), loadKbps+float64(summary.Load.Imminent)
 		growthKbps += float64(summary.Load.Imminent - summary.Load.Present)
-		if !isScheduled {
+		if !request.IsScheduled {
 			freeKbps -= float64(zone.ScheduledMemberCount) * f.memberCost.estimateMemberKbps(0, 0)
 		}
+	}
+	if request.IsPinned {
+		return int64(freeKbps - loadKbps) // No other zone can take it.
 	}
 	// The margin protects running meetings, so an idle fleet of any size takes its first one.
 	return int64(freeKbps - loadKbps - min(growthDeviationCount*math.Sqrt(growthKbps*classKbps), loadKbps))

@@ -49,17 +49,20 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 		return cmp.Or(cmp.Compare(a.meeting.moveCount, b.meeting.moveCount), cmp.Compare(a.meeting.getSizeClass(), b.meeting.getSizeClass()),
 			cmp.Compare(b.load.Present, a.load.Present))
 	})
-	isEmptied, cooldown, maxUtilization := forwarder.report.IsStarved, urgentMoveCooldown, f.getUsableShare()
+	isEmptied, cooldown := forwarder.report.IsStarved, urgentMoveCooldown
 	if isEmptied {
-		// As after a failure, the others give up enhancement layers within their base reserve.
-		cooldown, maxUtilization = 0, 1/(1-f.reserve.BaseShare)
+		cooldown = 0
 	}
 	var moved []*Meeting
 	for _, share := range shares {
 		if excessKbps <= 0 || forwarder.leavingKbps >= maxLeavingKbps && !isEmptied {
 			break
 		}
-		kbps := share.load.Present
+		kbps, maxUtilization := share.load.Present, f.getUsableShare()
+		if isEmptied && forwarder.load.Present > forwarder.capacityKbps {
+			// For what it can no longer carry, the others give up enhancement layers, as after a failure.
+			maxUtilization = 1 / (1 - f.reserve.BaseShare)
+		}
 		if kbps > 0 && share.meeting.canMove(f.now, cooldown) && f.moveShare(share, MoveReasonHot, maxUtilization) {
 			excessKbps -= kbps
 			forwarder.reliefEndsAt = now + sustainedTime
