@@ -57,7 +57,8 @@ export class LimitedLink {
   }
 
   async #openSocket() {
-    const socket = createSocket('udp4').bind(0, this.#address);
+    // A page can renegotiate after the test has closed the sockets. The new ones must not keep the process alive.
+    const socket = createSocket('udp4').bind(0, this.#address).unref();
     this.#sockets.push(socket);
     await once(socket, 'listening');
     return socket;
