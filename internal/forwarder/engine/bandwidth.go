@@ -125,7 +125,7 @@ func (s *session) allocateLayers() {
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
 		backlog := slot.cursor.MeasureBacklog(now)
-		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(now, backlog) {
+		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(now, backlog) || controller.IsBlocked(now, backlog) {
 			slot.cursor.Pause()
 		} else if backlog > 0 && controller.ObserveBacklog(now, backlog, slot.cursor.GetKeyframeTime()) {
 			// The tile continues until the keyframe, because its backlog may drain sooner.

@@ -192,3 +192,17 @@ func TestIndependentBackoffOverloadsSharedLink(t *testing.T) {
 	result := buildProviderCase("collapse", 60, 25, 4, collapseCurve, "").run(t, simulator.Options{DisableProviderGroups: true})
 	require.Greater(t, result.Metrics["shared_link_drop_share"], 0.02)
 }
+
+// The scorer counts a gap of 183 ms as a freeze, so lower frame rates cannot be scored.
+func TestLayersFollowStepsAtOtherFrameRatesAndKeyframeSizes(t *testing.T) {
+	t.Parallel()
+	const criteria = "min_downswitch_count: 10, max_downswitch_ms: 2000, min_smooth_session_share: 0.9"
+	var cases []linkCase
+	for _, media := range []struct{ frameRate, keyframeSizeRatio int }{{15, 4}, {60, 16}} {
+		cases = append(cases, linkCase{
+			name: fmt.Sprintf("%d-fps", media.frameRate), durationS: 56, linkChanges: randomSteps, criteria: criteria,
+			workload: classGroups + fmt.Sprintf("media: {frame_rate: %d, keyframe_size_ratio: %d}\n", media.frameRate, media.keyframeSizeRatio),
+		})
+	}
+	requireCriteria(t, cases)
+}

@@ -31,7 +31,7 @@ const (
 	trialHeadroom     = 1.3
 
 	// trialProvenShare of the rate at which a trial meets a shared queue had passed without delay.
-	trialProvenShare = 1.0 / 3
+	trialProvenShare = 0.5
 
 	// After a failure at a token bucket, a trial first sends maxBucketBytes above the ceiling, so slowly that at most
 	// bucketQueueBytes queue until feedback ends it. Such a trial loses nothing.
@@ -165,13 +165,13 @@ func (c *Controller) judgeCeiling(now time.Duration, r report) {
 		// Either bursts measure the path, or the bucket has not refilled yet.
 		l.limit, l.overloadCapacity, l.reboundEnd = 0, min(c.capacity.estimate, c.capacity.latest), now+reboundWindow
 	case isOverloaded || hasQueueGrown:
-		limit := l.limit
+		limit, lossyRate := l.limit, l.lossyRate
 		if c.delay.hasForeignQueue() {
 			// Other flows fill this queue too, so the delivery rate would overstate the free capacity.
 			limit = max(limit, trialRate*trialProvenShare)
 		}
 		c.setCeiling(now, limit)
-		l.hasFailedTrial = true
+		l.hasFailedTrial, l.lossyRate = true, lossyRate
 	case c.hasTrialPassed(r.lastSendTime):
 		l.limit = 0
 	}

@@ -109,7 +109,11 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	isMeasured := recent.seconds > measuredDeviations*noiseSeconds*sqrt(max(recent.trainCount, 1)) && !isRising
 	c.capacity.recent = transfer{}
 	stretch := min(max(probeDeviations*noiseSeconds/toSeconds(probeDuration), 1), 2)
-	p.nextTime, p.lastEstimate = now+c.drawJittered(time.Duration(stretch*float32(probeInterval))), c.capacity.estimate
+	interval := time.Duration(stretch * float32(probeInterval))
+	if c.allocatedRate < rateFromKbps(oneTileKbps)/2 {
+		interval /= 2 // There is no video that a probe could delay.
+	}
+	p.nextTime, p.lastEstimate = now+c.drawJittered(interval), c.capacity.estimate
 	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate && !c.ceiling.isActive()
 	if isMeasured || isProven {
 		return 0

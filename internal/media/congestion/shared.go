@@ -17,7 +17,7 @@ type Observation struct {
 	SendSpan, ArrivalSpan time.Duration
 	// LastSendTime is the end of SendSpan.
 	LastSendTime time.Duration
-	// QueueDelay is the least delay of the latest report above the path's base delay.
+	// QueueDelay is the least delay of the latest report above the path's base delay and its jitter.
 	QueueDelay time.Duration
 
 	ReceivedBytes, LostBytes int32
@@ -77,6 +77,6 @@ func (c *Controller) observeReport(r report) {
 	o.ArrivalSpan += r.arrivalSpan
 	o.ReceivedBytes += r.receivedBytes
 	o.LostBytes += r.lostBytes
-	o.QueueDelay = c.delay.queueDelay
+	o.QueueDelay = max(c.delay.queueDelay-c.delay.jitter, 0)
 	o.HasSpareCapacity = c.capacity.latest > (c.allocatedRate+rateFromKbps(c.shared.PaddingKbps))*spareCapacityRatio
 }

@@ -82,7 +82,8 @@ func (c *Controller) setEstimate(now time.Duration, estimate rate) {
 		c.enterState(now, stateOverloaded)
 	}
 	if c.getState(now) == stateCollapsed && c.isInFlightLimitReached(now) {
-		c.stateStart = now // A keyframe that leaves before the queue has drained does not end the downshift.
+		// A keyframe that leaves before the queue has drained does not end the downshift.
+		c.stateStart, c.stateEnd = now, now+stateDuration
 	}
 }
 
@@ -110,7 +111,7 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 		// fit delays the downshift, so the lower bound applies to it.
 		keep, raise = min(c.estimate*raiseShare*uncertainty, c.capacity.lowerBound*keepShare, keep), 0
 		if c.delay.queueDelay > 2*standingQueueDelay {
-			baseKeep = c.estimate * baseRaiseShare
+			baseKeep = max(c.estimate*baseRaiseShare, min(c.estimate*keepShare, rateFromKbps(oneTileKbps)))
 		}
 	}
 	return allocation.Limits{
@@ -167,6 +168,12 @@ func (c *Controller) ObserveBacklog(now, backlog, keyframeTime time.Duration) (s
 // keyframe would wait behind them, and the next one is granted only after an interval.
 func (c *Controller) IsDraining(now time.Duration) bool {
 	return now < c.shared.drainEnd || c.getState(now) == stateCollapsed && c.projectQueueDelay() > lateQueueDelay
+}
+
+// IsBlocked reports whether a tile should drop its backlog, because that could not arrive in time behind
+// the queue of a collapse. The tile restarts at a keyframe when IsDraining ends.
+func (c *Controller) IsBlocked(now, backlog time.Duration) bool {
+	return c.getState(now) == stateCollapsed && backlog > pauseQueueDelay && c.delay.ownQueueDelay > inFlightAllowance && c.isInFlightLimitReached(now)
 }
 
 // HasCollapsed reports whether a downshift after a collapse of the capacity may still be under way.

@@ -38,8 +38,8 @@ const (
 	// A keyframe that takes longer than harmlessTransferTime on the uplink makes pictures late. Deferred
 	// requests then wait for transferSpacingRatio times the excess. maxSpacing still gives a newcomer
 	// who cannot take a replay its first picture within 5 s.
-	harmlessTransferTime = 150 * time.Millisecond
-	transferSpacingRatio = 20
+	harmlessTransferTime = 280 * time.Millisecond
+	transferSpacingRatio = 30
 	maxSpacing           = 3500 * time.Millisecond
 	// requestLifetime ends a request whose requester has stopped repeating it.
 	requestLifetime = 300 * time.Millisecond

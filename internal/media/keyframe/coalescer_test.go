@@ -87,7 +87,7 @@ func TestExpensiveKeyframePostponesRequests(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, senderInterval, findRequestTime(PriorityUrgent, harmlessTransferTime))
+	require.Equal(t, senderInterval, findRequestTime(PriorityUrgent, senderInterval/2))
 	require.LessOrEqual(t, findRequestTime(PriorityDeferred, harmlessTransferTime), DeferredInterval)
 	require.Equal(t, 800*time.Millisecond, findRequestTime(PriorityUrgent, 400*time.Millisecond))
 	require.Equal(t, maxSpacing, findRequestTime(PriorityDeferred, 400*time.Millisecond))

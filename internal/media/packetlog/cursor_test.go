@@ -125,7 +125,7 @@ func TestUnrepairedLossPausesUntilKeyframe(t *testing.T) {
 	sender := newTestSender(1)
 	cursor := startCursor(t, sender, 0)
 	sender.buildPicture(false, 3)
-	for range 12 {
+	for range RepairTimeout/pictureInterval + 3 {
 		sender.sendPicture(false)
 		require.Empty(t, sender.readLayers(cursor))
 	}

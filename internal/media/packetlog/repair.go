@@ -7,13 +7,13 @@ import (
 )
 
 const (
-	// RepairTimeout is how long a cursor waits for a missing packet. A picture
-	// that is repaired later than this misses its viewer's deadline anyway.
-	RepairTimeout = 300 * time.Millisecond
+	// RepairTimeout is how long a cursor waits for a missing packet. A late repair
+	// still ends a freeze sooner than a keyframe, which takes another round trip to the publisher.
+	RepairTimeout = 500 * time.Millisecond
 	// requestInterval spaces the requests for one packet. It is shorter than some
 	// round trips, because a lost repair costs all viewers more than a duplicate costs the sender.
 	requestInterval = 50 * time.Millisecond
-	maxRequestCount = 5
+	maxRequestCount = 10
 )
 
 type repair struct {

@@ -7,12 +7,13 @@ import (
 
 // shouldEnter reports whether an idle group starts its first episode.
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
-	if !g.isCongestionWidespread() || !g.congested.isOneQueue() {
+	// The reports of a fast rise differ by their timing, so nearly all members suffice with less agreement.
+	variation := g.congested.getVariation()
+	isUnanimous := g.congested.sendSeconds > unanimousShare*g.allSeconds && variation < unanimousQueueVariation
+	if !g.isCongestionWidespread() || !isUnanimous && !g.congested.isOneQueue() {
 		g.evidence, g.initialDelay = 0, 0
 		return false
 	}
-	isSharp := g.congested.getVariation() < sharpQueueVariation
-	isUnanimous := isSharp && g.congested.sendSeconds > unanimousShare*g.allSeconds
 	if isUnanimous && g.initialDelay == 0 {
 		g.initialDelay = g.congested.getQueueDelay()
 	}
@@ -21,7 +22,7 @@ func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 		g.evidence += 8 * tickInterval
 	case !g.isDegraded(now):
 		g.evidence = 0
-	case isSharp:
+	case variation < sharpQueueVariation:
 		g.evidence += 2 * tickInterval
 	default:
 		g.evidence += tickInterval

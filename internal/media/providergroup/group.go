@@ -171,7 +171,8 @@ func (g *group) continueRest(now time.Duration, fleet Summary) {
 		g.maxDemandKbps = 0
 		g.rampStart, g.rampEnd = now, now+time.Hour
 		g.setPhase(phaseRamping, now, 0)
-	case g.congested.getQueueDelay() > 2*congestedQueueDelay && !g.congested.isOneQueue() && g.congested.arrivalSeconds > g.congested.sendSeconds*0.98:
+	case g.congested.getQueueDelay() > 2*congestedQueueDelay && !g.congested.isOneQueue() && g.congested.getGrowth() > drainingGrowth:
+		// The delays come from downloads on separate lines.
 		g.phase = phaseIdle
 	case g.ineffectiveCutCount >= maxIneffectiveCutCount && (lossShare < randomLossShare || !g.congested.isOneQueue()):
 		g.phase, g.foreignDelayEnd = phaseIdle, now+foreignDelayHold

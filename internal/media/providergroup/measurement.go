@@ -82,7 +82,7 @@ func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bo
 	steadyCount := g.steadyCount
 	g.steadyCount = 0
 	switch {
-	case lossShare > overloadLossShare && (isFirst || capacityKbps < g.shareKbps):
+	case (lossShare > overloadLossShare || g.measurement.getGrowth() > overloadGrowth) && (isFirst || capacityKbps < g.shareKbps):
 		shareKbps = capacityKbps * overloadLoad
 		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
 	case isFirst && fleet.LimitedCount >= minCongestedCount:
@@ -94,6 +94,7 @@ func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bo
 		}
 		fixedKbps := min(g.measurement.fixedKilobits/max(g.measurement.boundSeconds, 1e-6), g.shareKbps)
 		shareKbps -= fixedKbps * max(1-shareKbps/g.shareKbps, 0)
+		isExceeded = isExceeded || g.measurement.getQueueDelay() > 2*congestedQueueDelay
 	case shareKbps <= g.measuredKbps*smoothingRange:
 		shareKbps = g.measuredKbps + smoothingGain*(shareKbps-g.measuredKbps)
 		g.steadyCount = steadyCount + 1

@@ -11,15 +11,16 @@ const (
 	// the fleet, are congested, and they have entryLossShare more loss than usual or entryQueueDelay.
 	// Delay alone may be a longer route. That must last entryDuration. Downloads on separate lines
 	// can look alike for a moment, so the time counts twice if the delays vary by less than
-	// sharpQueueVariation, and eight times if unanimousShare of the members has them too. Then it also
-	// suffices that the queue has grown.
-	entryDuration       = 800 * time.Millisecond
-	sharpQueueVariation = 0.15
-	unanimousShare      = 0.8
-	entryShare          = 0.3
-	minCongestedCount   = 12
-	entryLossShare      = 0.02
-	entryQueueDelay     = 250 * time.Millisecond
+	// sharpQueueVariation, and eight times if unanimousShare of the members is congested, within
+	// unanimousQueueVariation. Then it also suffices that the queue has grown.
+	entryDuration           = 800 * time.Millisecond
+	sharpQueueVariation     = 0.15
+	unanimousQueueVariation = 0.35
+	unanimousShare          = 0.8
+	entryShare              = 0.3
+	minCongestedCount       = 12
+	entryLossShare          = 0.02
+	entryQueueDelay         = 250 * time.Millisecond
 
 	// Among n local members, entryShare rises by entrySamplingError/sqrt(n), up to maxEntryShare. That is
 	// two standard deviations: a few of ten viewers often have a download at the same time.
@@ -47,6 +48,11 @@ const (
 	// keyframe at once.
 	overloadLossShare = 0.1
 	overloadLoad      = 0.55
+
+	// A queue whose packets take overloadGrowth times longer to arrive than to leave is about to overflow,
+	// and gets the same cut. Below drainingGrowth it is draining.
+	overloadGrowth = 1.2
+	drainingGrowth = 0.98
 
 	// overloadDuration is the time that the members need to follow such a cut.
 	overloadDuration = 1100 * time.Millisecond

@@ -54,6 +54,10 @@ func (s *signals) getQueueDelay() time.Duration {
 // isOneQueue reports whether the members' delays are as alike as those of one queue.
 func (s *signals) isOneQueue() bool { return s.getVariation() <= maxQueueVariation }
 
+// getVariation returns the coefficient of variation of the queueing delay.
 func (s *signals) getVariation() float32 {
 	return float32(math.Sqrt(float64(max(s.queueSquares*s.sendSeconds/(s.queueSeconds*s.queueSeconds)-1, 0))))
 }
+
+// getGrowth returns the time that the packets took to arrive over the time that they took to leave.
+func (s *signals) getGrowth() float32 { return s.arrivalSeconds / max(s.sendSeconds, 1e-6) }

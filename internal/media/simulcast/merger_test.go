@@ -103,6 +103,6 @@ func TestLossInOneEncodingDoesNotDelayAnother(t *testing.T) {
 	require.Equal(t, "0 0", c.sendPictures("ddx ddd"))
 	require.Equal(t, []uint32{3}, c.merger.GetLog(2).AppendRepairRequests(nil, c.now))
 	require.False(t, c.merger.NeedsKeyframe(c.now))
-	c.sendPictures(strings.Repeat("ddd ", 10))
+	c.sendPictures(strings.Repeat("ddd ", 16))
 	require.True(t, c.merger.NeedsKeyframe(c.now))
 }
