@@ -80,7 +80,7 @@ func (t *transport) getSender(now time.Duration) *sender {
 		// As in a browser, only an adopted transport keeps its estimate.
 		publisher.uplinkKbps = initialUplinkKbps
 	}
-	s.controller.Reset(now, congestion.Config{InitialKbps: publisher.uplinkKbps, IsUplink: true, Seed: t.engine.random.Uint64()})
+	s.controller.Reset(now, congestion.Config{InitialKbps: publisher.uplinkKbps, RoundTripTime: t.checker.roundTripTime, IsUplink: true, Seed: t.engine.random.Uint64()})
 	s.continueStreams()
 	t.sender = s
 	return s

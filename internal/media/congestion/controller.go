@@ -13,6 +13,7 @@
 package congestion
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -46,6 +47,8 @@ type Config struct {
 	// InitialKbps is the estimate until feedback arrives: the previous transport's EstimateKbps after
 	// re-homing. Zero selects DefaultInitialKbps.
 	InitialKbps int
+	// RoundTripTime applies until feedback arrives. Zero means that it is unknown.
+	RoundTripTime time.Duration
 	// IsUplink means that a client sends, whose first keyframe tests InitialKbps without a probe.
 	IsUplink bool
 	// Seed makes the probe timing of this transport differ from that of others.
@@ -70,6 +73,7 @@ type Controller struct {
 	// state applies from stateStart until stateEnd.
 	stateStart, stateEnd time.Duration
 	state                state
+	hasRoundTripTime     bool
 	isUplink             bool
 	// controlBytes is the size of the RTCP that has followed the latest RTP packet.
 	controlBytes int
@@ -102,7 +106,8 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	if config.InitialKbps > 0 {
 		initial = clampRate(rateFromKbps(config.InitialKbps))
 	}
-	*c = Controller{pathRate: initial, estimate: initial, roundTripTime: initialRoundTripTime, isUplink: config.IsUplink}
+	*c = Controller{pathRate: initial, estimate: initial, isUplink: config.IsUplink}
+	c.roundTripTime, c.hasRoundTripTime = cmp.Or(config.RoundTripTime, initialRoundTripTime), config.RoundTripTime > 0
 	c.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	if config.InitialKbps > 0 && !config.IsUplink {
 		// The previous transport may still be sending, and cause loss.

@@ -115,7 +115,7 @@ func (c *Controller) updateRoundTripTime(now time.Duration) {
 	// A sample includes the time that the receiver held the feedback, so decreases count more.
 	switch sample := max(now-c.delay.previousSendTime-c.delay.getLastOwnDelay(), 0); {
 	case c.counters.ReceivedPackets == 0:
-		c.roundTripTime = sample
+		c.roundTripTime, c.hasRoundTripTime = sample, true
 	case sample < c.roundTripTime:
 		c.roundTripTime += (sample - c.roundTripTime) / 2
 	default:

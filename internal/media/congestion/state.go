@@ -127,7 +127,7 @@ func (c *Controller) measureOverdueTime(now time.Duration) time.Duration {
 	switch {
 	case c.history.isEmpty():
 		return 0
-	case c.counters.ReceivedPackets == 0:
+	case !c.hasRoundTripTime:
 		return now - c.history.oldestSendTime - maxRoundTripTime
 	}
 	return now - c.history.oldestSendTime - c.roundTripTime
