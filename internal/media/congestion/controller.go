@@ -47,7 +47,7 @@ type Config struct {
 	// InitialKbps is the estimate until feedback arrives: the previous transport's EstimateKbps after
 	// re-homing. Zero selects DefaultInitialKbps.
 	InitialKbps int
-	// RoundTripTime applies until feedback arrives. Zero means that it is unknown.
+	// RoundTripTime applies until feedback arrives. A client knows it from ICE, but a forwarder does not.
 	RoundTripTime time.Duration
 	// IsUplink means that a client sends, whose first keyframe tests InitialKbps without a probe.
 	IsUplink bool
@@ -107,7 +107,7 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 		initial = clampRate(rateFromKbps(config.InitialKbps))
 	}
 	*c = Controller{pathRate: initial, estimate: initial, isUplink: config.IsUplink}
-	c.roundTripTime, c.hasRoundTripTime = cmp.Or(config.RoundTripTime, initialRoundTripTime), config.RoundTripTime > 0
+	c.roundTripTime, c.hasRoundTripTime = cmp.Or(config.RoundTripTime, initialRoundTripTime), config.IsUplink
 	c.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	if config.InitialKbps > 0 && !config.IsUplink {
 		// The previous transport may still be sending, and cause loss.
