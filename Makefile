@@ -1,4 +1,4 @@
-.PHONY: build test test-go test-browser test-network test-tools lint lint-web typecheck generate
+.PHONY: build test test-go test-simulator test-browser test-network test-tools lint lint-web typecheck generate
 
 PACKAGES ?= ./...
 BINARY := $(CURDIR)/bin/galemeet
@@ -6,11 +6,15 @@ BINARY := $(CURDIR)/bin/galemeet
 build:
 	CGO_ENABLED=0 go build -o $(BINARY) ./cmd/galemeet
 
-test: test-go test-browser
+test: test-go test-simulator test-browser
 
 test-go: build test-tools
 	GALEMEET_TEST_BINARY=$(BINARY) go test -race -count=1 -timeout 20m $(PACKAGES)
 	cd peerbench && go test -race ./...
+
+# The long simulations, which a build with the race detector excludes.
+test-simulator:
+	go test -count=1 -timeout 20m ./internal/loadtest/simulator
 
 test-browser: build test-tools web/node_modules
 	cd web && npm test

@@ -1,3 +1,7 @@
+//go:build !race
+
+// A simulation runs on one goroutine, and takes ten times as long with the race detector.
+
 package simulator_test
 
 import (

@@ -1,0 +1,121 @@
+//go:build !race
+
+// A simulation runs on one goroutine, and takes ten times as long with the race detector.
+
+package simulator_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
+	"github.com/galewood-learning/galemeet/internal/placement"
+)
+
+func requirePassed(t *testing.T, result *simulator.FlowResult) {
+	var table bytes.Buffer
+	require.NoError(t, result.WriteTable(&table))
+	require.True(t, result.Passed, table.String())
+	require.Zero(t, result.Metrics["unserved_viewer_count"]+result.Metrics["undrained_viewer_count"], table.String())
+}
+
+func TestPlacementScenariosMeetTheirSimulatedCriteria(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"herding", "period-change", "hot-forwarder", "overflow", "overload", "assembly"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			loaded := loadScenario(t, name)
+			for _, seed := range []uint64{loaded.Seed, 1, 2} {
+				requirePassed(t, runFlows(t, simulator.Options{Scenario: loaded, Seed: seed}))
+			}
+		})
+	}
+}
+
+// With these seeds, the arrivals are slow at first and then steep.
+func TestOverflowZoneStartsInTimeWithoutOvercommitment(t *testing.T) {
+	t.Parallel()
+	loaded := loadScenario(t, "overflow")
+	for _, seed := range []uint64{451, 7301, 7302} {
+		result := runFlows(t, simulator.Options{Scenario: loaded, Seed: seed})
+		requirePassed(t, result)
+		require.LessOrEqual(t, result.Metrics["peak_forwarder_utilization"], 0.9)
+	}
+}
+
+func TestNearlyFullFleetSpreadsAFailoverOverAllZones(t *testing.T) {
+	t.Parallel()
+	loaded := loadScenario(t, "school-hour")
+	for seed := range uint64(10) {
+		result := runFlows(t, simulator.Options{Scenario: loaded, Seed: seed, Scale: 3.6})
+		requirePassed(t, result)
+		require.Less(t, result.Metrics["peak_forwarder_utilization"], 0.95, "seed %d", seed)
+		require.Less(t, result.Metrics["moved_meeting_count"], 25.0, "seed %d", seed)
+	}
+}
+
+func TestFullOriginZoneSplitsFewMeetings(t *testing.T) {
+	t.Parallel()
+	result := runFlows(t, simulator.Options{Scenario: loadScenario(t, "separate-machines/full-scale"), Seed: 1, Scale: 0.125, FleetScale: 0.125})
+	requirePassed(t, result)
+	require.Less(t, result.Metrics["split_small_meeting_share"], 0.025)
+}
+
+// stormScenario has 2,000 joins per second for 90 s, in meetings that grow after
+// their placement. It fills the fleet to 55%.
+const stormScenario = `
+name: storm
+duration_s: 100
+cluster:
+  zones: [{name: north, role: home, forwarder_count: 100, origin_share: 1}]
+  cores_per_forwarder: 4
+  forwarder_egress_limit_mbps: 4500
+  load_report_delay_ms: %d
+  rebalancing: false
+meeting_groups:
+- {name: classes, meeting_count: 7500, size: [10, 24, 38], publisher_share: 0.001, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [90, 1]]}
+faults:
+- {at_s: 4, type: kill, target: global_controller_leader}
+pass_criteria: {max_safety_violation_count: 0, max_refused_session_share: 0, max_overloaded_forwarder_count: 0, max_forwarder_peak_to_mean_load: 1.25}
+`
+
+// No forwarder has to refuse a member, so placement alone has prevented an overload.
+func TestDistributeJoinsWithStaleReports(t *testing.T) {
+	t.Parallel()
+	for delayMs, scale := range map[int]float64{2000: 0.2, 10_000: 1} {
+		t.Run(fmt.Sprint(delayMs, "ms"), func(t *testing.T) {
+			t.Parallel()
+			if testing.Short() && scale == 1 {
+				t.Skip("the full storm takes a minute")
+			}
+			options := simulator.Options{Scenario: parseScenario(t, fmt.Sprintf(stormScenario, delayMs)), Seed: 1, Scale: scale, FleetScale: scale}
+			result := runFlows(t, options)
+			requirePassed(t, result)
+			require.Zero(t, result.Metrics["full_forwarder_count"])
+			require.Equal(t, result.Metrics["session_count"], result.Metrics["admitted_session_count"])
+		})
+	}
+}
+
+func TestLeastLoadedPolicyHerdsOnStaleReports(t *testing.T) {
+	t.Parallel()
+	options := simulator.Options{Scenario: loadScenario(t, "herding"), Seed: 1, Policy: placement.PolicyLeastLoaded}
+	result := runFlows(t, options)
+	require.False(t, result.Passed)
+	require.Positive(t, result.Metrics["full_forwarder_count"])
+}
+
+func TestFaultsAndWrongDeclarationsLeaveNobodyUnserved(t *testing.T) {
+	t.Parallel()
+	parsed := parseScenario(t, faultScenario)
+	for seed := range uint64(5) {
+		result := runFlows(t, simulator.Options{Scenario: parsed, Seed: seed})
+		requirePassed(t, result)
+		require.Empty(t, result.Notes)
+		require.Positive(t, result.Metrics["faulted_viewer_count"])
+		require.Equal(t, 1.0, result.Metrics["overflow_stop_count"])
+	}
+}
