@@ -139,3 +139,10 @@ func TestRefuseAdoptionWithTruncatedKeys(t *testing.T) {
 	refusal := f.executeAdmit(&clusterpb.Admit{Transport: key, Parameters: association.Parameters, Adopted: &clusterpb.Association{Keys: association.Keys[1:]}}).GetRefusal()
 	require.Equal(t, "adopted.keys has 55 bytes and transport_id is 2; expected 56 and at least 1", refusal.GetMessage())
 }
+
+func TestOfferReplacesAdoptionThatItsClientNeverHeardOf(t *testing.T) {
+	first, second := startTestForwarder(t, 1, 1, 0), startTestForwarder(t, 2, 1, 0)
+	syncAll([]*testForwarder{first, second})
+	key, _ := joinClient(first, 1, 1).admitAdoption(second)
+	joinClient(second, key.MemberIndex, key.TransportId)
+}

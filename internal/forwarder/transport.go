@@ -27,6 +27,7 @@ type transport struct {
 	parameters   *clusterpb.TransportParameters
 	credentials  ice.Credentials
 	admitTime    time.Time
+	isAdopted    bool
 	isCommitted  bool
 }
 
@@ -74,12 +75,13 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 			bytes.Equal(existing.parameters.GetRemoteFingerprint(), admit.Parameters.GetRemoteFingerprint()) {
 			return r.describeTransport(existing)
 		}
-		if existing.isCommitted {
+		// A client that offers the ID of an adoption has never heard of it, as when its owner failed before the announcement.
+		if existing.isCommitted && !existing.isAdopted {
 			return newRefusal(signaling.CodeInvalidRequest, "transport_id %d is in use with another offer", key.TransportID)
 		}
 		r.releaseTransport(m, key)
 	}
-	added := &transport{parameters: admit.Parameters, admitTime: r.system.ReadWallClock()}
+	added := &transport{parameters: admit.Parameters, isAdopted: admit.Adopted != nil, admitTime: r.system.ReadWallClock()}
 	if err := r.reserveTransport(m, added, admit); err != nil {
 		return newRefusal(signaling.CodeOverloaded, "the forwarder is full: %v", err)
 	}

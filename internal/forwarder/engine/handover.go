@@ -161,6 +161,16 @@ func (s *session) checkHandOver() {
 	}
 }
 
+// seekAudio starts the slot at the newest packet of log, unless an earlier session may have sent that.
+func (s *slot) seekAudio(now time.Duration, log *packetlog.Log) {
+	if s.cursor.GetLog() == log {
+		return
+	}
+	if newest := log.FindPacket(log.GetNextSequence() - 1); newest != nil && newest.ArrivalTime >= s.session.viewing.successionTime {
+		s.cursor.SeekNewest(now, log)
+	}
+}
+
 // hasEarlierPictures reports whether the slot can show pictures from the publisher's transport before that of log.
 func (s *slot) hasEarlierPictures(now time.Duration, log *packetlog.Log) bool {
 	earlier := s.source.streams[len(s.source.streams)-1].log

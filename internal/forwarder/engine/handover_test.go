@@ -119,3 +119,14 @@ func TestHandOverRequestsNoKeyframeFromPublisherThatMoves(t *testing.T) {
 	s.runTicks(3 * pictureTickCount)
 	require.Len(t, *reports, 1)
 }
+
+func TestSuccessorWithoutPositionsSkipsAudioFromBeforeItsStart(t *testing.T) {
+	s, old, successor, _ := startMove()
+	s.runTicks(audioTickCount - (s.tickCount+s.publishers[0].phase)%audioTickCount + 2)
+	old.startHandOver(true)
+	successor.takeOver(&clusterpb.TakeOver{})
+	audio := &successor.slots[successor.videoSlotCount].cursor
+	require.Nil(t, audio.GetLog())
+	s.runTicks(5 * audioTickCount)
+	require.NotNil(t, audio.GetLog())
+}

@@ -175,7 +175,7 @@ func (s *session) storePosition(sourceID uint32, position rtpheader.Position) {
 func (s *slot) seekNewestStream(now time.Duration) {
 	for _, stream := range s.source.streams {
 		if s.source.audio {
-			s.cursor.SeekNewest(now, stream.log)
+			s.seekAudio(now, stream.log)
 		} else if s.cursor.CanSeekKeyframe(stream.log) {
 			s.seekKeyframe(now, stream.log)
 		}
