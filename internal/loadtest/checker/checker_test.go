@@ -395,6 +395,37 @@ func loadForwarder(f *fixture, forwarder history.Forwarder, second int) {
 	f.Run.EgressSamples = append(f.Run.EgressSamples, history.EgressSample{Second: second, Forwarder: forwarder.Name, OfferedBytes: 11_400_000})
 }
 
+func TestFreezeOfFaultedSourceIsReportedButNotAsUnaffected(t *testing.T) {
+	for _, isSourceFaulted := range []bool{false, true} {
+		f := historytest.Synthesize(t, historytest.Class+"faults: [{at_s: 0, type: kill, target: forwarder_with_most_viewers}]")
+		if source := f.GetSession(1); isSourceFaulted {
+			source.AssignmentViews[0].Forwarders = []history.Forwarder{historytest.FirstForwarder, historytest.SecondForwarder}
+			// The transport closes before the viewer's tile of source is scored.
+			source.OpenedTransports = append(source.OpenedTransports, history.TransportOpened{TransportID: 2, Forwarder: historytest.SecondForwarder.Incarnation})
+			source.ClosedTransports = append(source.ClosedTransports, history.TransportClosed{TransportID: 2, At: time.Millisecond})
+		}
+		f.InjectFault(0, historytest.SecondForwarder.Name)
+		f.DropPictures(viewer, 1, makePeriod(20, 21))
+		_, summary := runChecks(f)
+		require.False(t, summary.Sessions[viewer].IsFaulted)
+		require.Equal(t, 1.0, summary.Metrics["overload_base_layer_freeze_count"])
+		require.Equal(t, isSourceFaulted, summary.Metrics["unaffected_base_layer_freeze_count"] == 0)
+	}
+}
+
+func TestRosterIsRequiredUnlessAdmissionFollowsDeparture(t *testing.T) {
+	const invalidity = "1 sessions recorded no roster although they were admitted"
+	f := historytest.Synthesize(t, historytest.Class)
+	session := f.GetSession(viewer)
+	session.RosterViews = nil
+	checks, summary := runChecks(f)
+	require.Contains(t, checks.ListInvalidities(summary), invalidity)
+
+	session.Attempts[0].End = session.End + 100*time.Millisecond
+	checks, summary = runChecks(f)
+	require.NotContains(t, checks.ListInvalidities(summary), invalidity)
+}
+
 func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 	const kill = "faults: [{at_s: 16, type: kill, target: forwarder_with_most_viewers}]"
 	freeze := func(f *fixture) { f.DropPictures(viewer, 1, makePeriod(20, 21)) }

@@ -117,7 +117,7 @@ func (c *Checker) checkBaseLayers(summary *score.Summary) {
 		default:
 			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links, with no fault or move, on forwarders %v", freeze.Source, milliseconds, freeze.Forwarders)
 		}
-		if !summary.Sessions[freeze.Session].IsFaulted {
+		if !summary.Sessions[freeze.Session].IsFaulted && !freeze.IsSourceFaulted {
 			unaffectedCount += c.getResult(CheckBaseLayer).ViolationCount - previousCount
 		}
 	}

@@ -31,7 +31,7 @@ func (c *coverage) merge(other coverage) {
 
 func (c *coverage) addMeeting(meeting *history.Meeting) {
 	for _, session := range meeting.Sessions {
-		_, isAdmitted := session.FindAdmission()
+		admittedAt, isAdmitted := session.FindAdmission()
 		hasPictures := len(session.Pictures) > 0
 		for _, requirement := range []struct {
 			missing   string
@@ -39,7 +39,8 @@ func (c *coverage) addMeeting(meeting *history.Meeting) {
 		}{
 			{"join attempt", len(session.Attempts) == 0},
 			{"connection although they were admitted", isAdmitted && len(session.Connections) == 0},
-			{"roster although they were admitted", isAdmitted && len(session.RosterViews) == 0},
+			// The roster follows the acknowledgement, so a session that had already departed receives none.
+			{"roster although they were admitted", isAdmitted && admittedAt < session.End && len(session.RosterViews) == 0},
 			{"assignment although they were admitted", isAdmitted && len(session.AssignmentViews) == 0},
 			{"wire arrival although they received pictures", hasPictures && len(session.WireRuns) == 0},
 			{"packet delivery although they received pictures", hasPictures && len(session.DeliveredRuns) == 0},

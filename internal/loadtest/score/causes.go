@@ -30,6 +30,9 @@ type UnexplainedFreeze struct {
 	HasIndirectCause bool
 	// IsSuspended means that the forwarder announced the tile's suspension.
 	IsSuspended bool
+	// IsSourceFaulted means that a target of an earlier fault served the source, even if the tile
+	// appeared only afterwards.
+	IsSourceFaulted bool
 }
 
 func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
@@ -52,6 +55,9 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 		}
 		unexplained = append(unexplained, UnexplainedFreeze{
 			Freeze: freeze, Session: v.ID, Forwarders: forwarders, IsSuspended: v.isSuspended(source.ID, (freeze.Start+freeze.End)/2),
+			IsSourceFaulted: slices.ContainsFunc(v.meeting.Faults, func(fault Fault) bool {
+				return fault.Type != scenario.FaultDelayLoadReports && fault.At <= freeze.Start && source.isServedByTarget(fault, makeInterval(fault.At, freeze.End))
+			}),
 			HasIndirectCause: v.isExplainedByLinks(source, v, source, freeze.Interval) || v.isExplainedByFault(freeze.Start) ||
 				v.isExplainedByLinks(v, source, source, makeInterval(v.findGapStart(freeze), freeze.End)) ||
 				v.meeting.generatorStalls.Overlaps(makeInterval(freeze.Start, freeze.Start+renderDeadline)),
