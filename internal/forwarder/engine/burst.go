@@ -177,6 +177,12 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 		header.PlaysImmediately = signaling.SourceID(output.SourceID).GetKind() == signaling.SourceScreen
 	}
 	b.sealRTP(datagram, &header, packetIndex, slot, size.Short)
+	if s.enhancementHistory != nil && output.Packet.Layer > 0 {
+		s.enhancementHistory.recordPacket(enhancementRecord{
+			transportSequence: header.TransportSequence, sequence: uint16(output.Index), slotIndex: slot.index,
+			isPending: true, isRetransmission: size.Lane == retransmissionLane,
+		})
+	}
 	return message
 }
 

@@ -88,8 +88,12 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 	case rtcppacket.KindTransportFeedback:
 		lostCount := s.bandwidth.controller.GetCounters().LostPackets
 		isValid := s.handleTransportFeedback(packet.Bytes)
-		if s.bandwidth.controller.GetCounters().LostPackets != lostCount && !s.config.Parameters.SendsAudioNack {
+		hasLoss := s.bandwidth.controller.GetCounters().LostPackets != lostCount
+		if hasLoss && !s.config.Parameters.SendsAudioNack {
 			s.repairReportedAudio(packet.Bytes)
+		}
+		if isValid && (hasLoss || s.enhancementHistory != nil) {
+			s.repairReportedVideo(packet.Bytes)
 		}
 		return isValid
 	case rtcppacket.KindNACK:
@@ -114,19 +118,28 @@ func (s *session) queueRetransmissions(packet rtcppacket.Packet) {
 	if slot == nil || s.rtxPayloadType == 0 {
 		return
 	}
+	s.startEnhancementHistory()
+	for sequence := range packet.IterateLostSequences {
+		if !s.queueRetransmission(retransmission{slot, sequence}) {
+			break
+		}
+	}
+}
+
+// queueRetransmission returns false if the queue is full.
+func (s *session) queueRetransmission(request retransmission) bool {
 	if len(s.retransmissions) == 0 && s.loop.governor.IsLate() {
 		s.loop.wheel.expediteSession(s)
 	}
-	for sequence := range packet.IterateLostSequences {
-		if len(s.retransmissions) == maxPendingRetransmissionCount {
-			break
-		}
-		// A viewer repeats its request while the repair waits for the pacer.
-		if request := (retransmission{slot, sequence}); !slices.Contains(s.retransmissions, request) {
-			s.retransmissions = append(s.retransmissions, request)
-		}
-	}
 	s.scheduleService(s.loop.now)
+	if len(s.retransmissions) == maxPendingRetransmissionCount {
+		return false
+	}
+	// A viewer repeats its request while the repair waits for the pacer.
+	if !slices.Contains(s.retransmissions, request) {
+		s.retransmissions = append(s.retransmissions, request)
+	}
+	return true
 }
 
 // appendRTCP appends the compound packet of this service, which may be empty.

@@ -52,6 +52,8 @@ type simulation struct {
 	loopTime time.Duration
 	// blockedTickCount is the virtual time that the next Send takes.
 	blockedTickCount int
+	// dropsPacket, if set, selects the RTP packets that do not reach their viewer.
+	dropsPacket func(rtpheader.Header) bool
 }
 
 type simulatedPublisher struct {
@@ -89,6 +91,10 @@ func (s *simulation) getTime() time.Duration {
 	return time.Hour + time.Duration(s.tickCount)*tickDuration
 }
 
+func (s *simulation) isDropped(header rtpheader.Header) bool {
+	return s.dropsPacket != nil && s.dropsPacket(header)
+}
+
 func (s *simulation) Send(messages []udp.Message) int {
 	startTime := time.Now()
 	s.tickCount, s.blockedTickCount = s.tickCount+s.blockedTickCount, 0
@@ -97,7 +103,7 @@ func (s *simulation) Send(messages []udp.Message) int {
 		for offset := 0; offset < len(message.Payload); offset += message.SegmentBytes {
 			var header rtpheader.Header
 			if datagram := message.Payload[offset:]; ice.ClassifyDatagram(datagram) == ice.ProtocolRTP &&
-				header.Parse(datagram, viewer.session.extensionIDs) == nil {
+				header.Parse(datagram, viewer.session.extensionIDs) == nil && !s.isDropped(header) {
 				viewer.lastArrivalAt = max(viewer.lastArrivalAt, s.getTime()) + viewer.computeSerializationTime(min(len(datagram), message.SegmentBytes))
 				viewer.recorder.RecordPacket(viewer.lastArrivalAt, header.TransportSequence)
 				if header.Marker && header.SSRC == signaling.GetVideoSlotSSRC(0) {
