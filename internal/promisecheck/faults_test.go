@@ -1,6 +1,7 @@
 package promisecheck
 
 import (
+	"context"
 	"errors"
 	"os/exec"
 	"path/filepath"
@@ -48,6 +49,9 @@ var faultTargets = []faultTarget{
 	{"store", func(r *run) processList { return r.SelectRole(pki.RoleGlobalController) }, false},
 	{"gateways", func(r *run) processList { return r.SelectRole(pki.RoleGateway) }, false},
 	{"forwarders", func(r *run) processList { return r.SelectRole(pki.RoleForwarder) }, false},
+	{"control-plane", func(r *run) processList {
+		return r.Select(func(process *localcluster.Process) bool { return process.Role != pki.RoleForwarder })
+	}, false},
 	{"all", func(r *run) processList { return r.Processes }, false},
 }
 
@@ -102,6 +106,9 @@ func (r *run) applyToProcesses(targets processList, action func(*localcluster.Pr
 func (r *run) killProcesses(targets processList, damageDisk func(*localcluster.Process) error) (restart func()) {
 	localcluster.KillAll(targets)
 	members := slices.DeleteFunc(slices.Clone(targets), func(target *localcluster.Process) bool { return target.DataDirectory == "" })
+	if *powerLossFlag {
+		r.applyToProcesses(members, (*localcluster.Process).DropUnsyncedWrites)
+	}
 	if damageDisk != nil && len(members) > 0 && !r.hasDamagedDisk {
 		r.hasDamagedDisk = true
 		r.applyToProcesses(r.pickProcess(members), damageDisk)
@@ -150,7 +157,8 @@ func (r *run) selectZoneControllers() processList {
 }
 
 // restoreBackup replaces the store with a backup that is some seconds old, as docs/deployment.md describes.
-func (r *run) restoreBackup() {
+// With isErased, all members first run with empty disks, and must not create a store.
+func (r *run) restoreBackup(isErased bool) {
 	runCommand := func(arguments ...string) {
 		output, err := exec.CommandContext(r.t.Context(), r.binary, append(arguments, "--config", r.ConfigPath)...).CombinedOutput()
 		require.NoError(r.t, err, "galemeet %v: %s", arguments, output)
@@ -162,6 +170,14 @@ func (r *run) restoreBackup() {
 	r.killProcesses(r.findForwarder(), nil)()
 	time.Sleep(3 * time.Second)
 	localcluster.KillAll(members)
+	if isErased {
+		r.applyToProcesses(members, (*localcluster.Process).EraseDisk)
+		r.applyToProcesses(members, (*localcluster.Process).Start)
+		ctx, cancel := context.WithTimeout(r.t.Context(), emptyStoreTimeout)
+		defer cancel()
+		require.Error(r.t, members[0].WaitUntilReady(ctx), "members with empty disks created a store without a bootstrap")
+		localcluster.KillAll(members)
+	}
 	for _, w := range r.workloads {
 		w.runLocked(func() {
 			loss.firstVersion = (w.highestVersion>>generationShift + 1) << generationShift
@@ -170,7 +186,13 @@ func (r *run) restoreBackup() {
 	}
 	runCommand("restore", path, "--name", members[0].Name, "--data-directory", members[0].DataDirectory)
 	r.applyToProcesses(members, (*localcluster.Process).Start)
+	// A restored store serves nothing until the permits of the earlier generation have ended.
+	time.Sleep(r.Config.Lease.OutageDuration)
 }
 
-// generationShift is the position of the cluster generation in a version.
-const generationShift = 40
+const (
+	// generationShift is the position of the cluster generation in a version.
+	generationShift = 40
+	// emptyStoreTimeout is several times the duration of a bootstrap.
+	emptyStoreTimeout = 8 * time.Second
+)

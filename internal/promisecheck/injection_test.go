@@ -1,7 +1,9 @@
 package promisecheck
 
 import (
+	"encoding/binary"
 	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -17,10 +19,11 @@ type exampleRecord struct {
 	*meeting
 	teacher, student *session
 	transportID      uint16
+	lessonID         int64
 }
 
 func newExampleRecord() *exampleRecord {
-	e := &exampleRecord{meeting: newMeeting(0)}
+	e := &exampleRecord{meeting: newMeeting(0), lessonID: 1}
 	e.teacher, e.student = e.joinSession(teacherID, signaling.RoleTeacher, 1), e.joinSession(steadyID, signaling.RoleStudent, 2)
 	e.showAssignment(1, 7)
 	return e
@@ -29,7 +32,7 @@ func newExampleRecord() *exampleRecord {
 func (e *exampleRecord) joinSession(id string, role signaling.Role, version uint64) *session {
 	s := e.addSession(id, role)
 	s.recordRequest(&signaling.ClientMessage{RequestID: 1, Join: &signaling.Join{}})
-	s.recordMessage(&signaling.ServerMessage{RequestID: 1, Joined: &signaling.Joined{RosterVersion: version, MemberIndex: s.number + 1}})
+	s.recordMessage(&signaling.ServerMessage{RequestID: 1, Joined: &signaling.Joined{RosterVersion: version, MemberIndex: s.number + 1, LessonID: e.lessonID}})
 	return s
 }
 
@@ -63,6 +66,20 @@ func (e *exampleRecord) receivePicture(frame stamp) {
 	e.teacher.DeliverPacket(0, packet)
 }
 
+// receiveDatagram gives the teacher an SRTP datagram with sequence number 0, from an adopting forwarder's port.
+func (e *exampleRecord) receiveDatagram(port uint16, ssrc uint32, content byte) {
+	remote, datagram := netip.AddrPortFrom(netip.IPv6Loopback(), port), []byte{0: 0x80, 39: content}
+	binary.BigEndian.PutUint32(datagram[8:], ssrc)
+	e.teacher.nonces.handshakeCounts[remote] = 0
+	e.teacher.recordDatagram(remote, datagram)
+}
+
+// endLesson ends the first lesson, so that later sessions join the second.
+func (e *exampleRecord) endLesson() {
+	e.acknowledgeAction(signaling.ActionEnd, "")
+	e.lessonID++
+}
+
 func TestReportInjectedViolations(t *testing.T) {
 	picture := stamp{SessionNumber: 1, Number: 1}
 	for expected, inject := range map[string]func(*exampleRecord){
@@ -79,6 +96,13 @@ func TestReportInjectedViolations(t *testing.T) {
 		"wrong camera": func(e *exampleRecord) {
 			e.acknowledgeRequest(e.student, signaling.ClientMessage{Change: &signaling.Change{Camera: new(false)}}, 3)
 			e.showRoster(3, e.teacher, e.student)
+		},
+		"wrong hand": func(e *exampleRecord) {
+			e.acknowledgeRequest(e.student, signaling.ClientMessage{Change: &signaling.Change{Hand: new(true)}}, 3)
+			e.showRoster(3, e.teacher, e.student)
+		},
+		"hand of an unknown member": func(e *exampleRecord) {
+			e.teacher.recordMessage(&signaling.ServerMessage{Delta: &signaling.RosterDelta{Version: 1, Hands: [][2]uint32{{9, 1}}}})
 		},
 		"wrong permission": func(e *exampleRecord) {
 			e.acknowledgeAction(signaling.ActionMute, steadyID)
@@ -113,6 +137,24 @@ func TestReportInjectedViolations(t *testing.T) {
 			e.receivePicture(picture)
 			e.receivePicture(stamp{SessionNumber: 1, Number: 2, Layer: 1})
 		},
+		"nonce reuse":              func(e *exampleRecord) { e.receiveDatagram(1, 2<<16, 1); e.receiveDatagram(2, 2<<16, 2) },
+		"shared SSRC":              func(e *exampleRecord) { e.receiveDatagram(1, 1, 1) },
+		"lesson changed":           func(e *exampleRecord) { e.lessonID++; e.joinSession(guestID, signaling.RoleStudent, 3) },
+		"lesson without a teacher": func(e *exampleRecord) { e.endLesson(); e.joinSession(guestID, signaling.RoleStudent, 4) },
+		"packet of another lesson": func(e *exampleRecord) { e.student.lessonID++; e.receivePicture(picture) },
+		"join of an ended lesson": func(e *exampleRecord) {
+			e.acknowledgeAction(signaling.ActionEnd, "")
+			e.joinSession(guestID, signaling.RoleStudent, 4)
+		},
+		"inherited setting": func(e *exampleRecord) {
+			e.endLesson()
+			e.joinSession(teacherID, signaling.RoleTeacher, 4).recordMessage(&signaling.ServerMessage{Roster: &signaling.RosterSnapshot{Version: 4, Settings: signaling.Settings{Locked: true}}})
+		},
+		"freeze during an outage": func(e *exampleRecord) {
+			e.receivePicture(picture)
+			w := workload{meeting: e.meeting, current: map[string]*session{teacherID: e.teacher, steadyID: e.student}}
+			w.checkFreezes(readClock() + time.Hour)
+		},
 		"moderation not enforced": func(e *exampleRecord) {
 			e.acknowledgeAction(signaling.ActionRemove, steadyID)
 			e.receivePicture(picture)
@@ -121,9 +163,11 @@ func TestReportInjectedViolations(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			e := newExampleRecord()
 			e.checkRosters()
+			e.checkLessons()
 			require.Empty(t, e.violations)
 			inject(e)
 			e.checkRosters()
+			e.checkLessons()
 			e.checkExposure(new(run).getFaultFreeDuration)
 			require.Contains(t, slices.Collect(maps.Keys(e.violations)), expected)
 		})

@@ -88,6 +88,10 @@ func (s *session) identifyPacket(packet *client.Packet) (frame stamp, key stream
 
 // ObserveArrival implements client.Observer.
 func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
+	if packet.IsAudio() && packet.Retransmission && packet.Data == nil {
+		// The engine omits the content of a redundant frame that follows no loss. Its packet is reported next.
+		return
+	}
 	frame, key, received := s.identifyPacket(packet)
 	if received == nil {
 		return
@@ -99,6 +103,9 @@ func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
 	received.lastCaptureTime = max(received.lastCaptureTime, frame.CaptureTime)
 	if m.isStale(packet.Forwarder, frame.CaptureTime) {
 		m.reportViolation("stale forwarder", "%v received a packet captured at %v from forwarder %d at %v", s, frame.CaptureTime, packet.Forwarder, now)
+	}
+	if key.publisher.lessonID != s.lessonID {
+		m.reportViolation("packet of another lesson", "%v is in lesson %d and received a packet of %v at %v", s, s.lessonID, key.publisher, now)
 	}
 	isAudio := frame.Kind == signaling.SourceMicrophone
 	// A browser would display these pictures again. Only the Go client can discard them by their position.

@@ -26,15 +26,18 @@ import (
 
 var (
 	seedFlag       = flag.Uint64("seed", 1, "seed of the workload and of the faults")
-	faultCountFlag = flag.Int("faults", 0, "number of random faults, followed by a restore; it selects the long run")
+	faultCountFlag = flag.Int("faults", 0, "number of random faults, followed by two outages and a restore; it selects the long run")
 	scriptFlag     = flag.String("script", "", `steps of a long run, such as "kill:owner+pause:leader,isolate:zone,restore"`)
 	relaysFlag     = flag.Bool("relays", false, "make the forwarders of a long run so small that every meeting spans several")
+	powerLossFlag  = flag.Bool("power-loss", false, "make a killed store member lose its unsynchronized writes")
 	logsFlag       = flag.String("logs", "", "directory that receives the nodes' logs and the clients' traces")
 )
 
 const (
 	defaultScript = "kill:forwarder+kill:owner,empty-disk:all"
 	restoreStep   = "restore"
+	// erasedRestoreStep restores after the loss of all disks.
+	erasedRestoreStep = "erase-and-restore"
 	// recoveryTimeout is far above any expected duration, so that a loaded machine fails no test.
 	recoveryTimeout = 60 * time.Second
 	// maxExposure bounds the time without a fault in which a mute or a removal takes effect.
@@ -54,6 +57,9 @@ type run struct {
 	t         *testing.T
 	random    *rand.Rand
 	workloads []*workload
+	// lessons is a further meeting, in which lessons end. stopLessons may be called repeatedly.
+	lessons     *workload
+	stopLessons func()
 	// faultPeriods has the time from each injection to the recovery.
 	faultPeriods   [][2]time.Duration
 	terminations   sync.WaitGroup
@@ -73,7 +79,14 @@ func TestKeepPromisesDuringFaults(t *testing.T) {
 	}
 	t.Logf("the clock starts at %s", processStartTime.Format(time.StampMilli))
 	defer r.checkRecords()
-	defer r.startWorkloads(passiveCounts)()
+	for number, passiveCount := range passiveCounts {
+		w := r.newWorkload(number, passiveCount)
+		r.workloads = append(r.workloads, w)
+		defer w.start(w.runStep)()
+	}
+	r.lessons = r.newWorkload(len(passiveCounts), 0)
+	r.stopLessons = r.lessons.start(r.lessons.runLessonStep)
+	defer r.stopLessons()
 	r.waitUntil("start", (*workload).findMissingService)
 	r.applyToProcesses(r.SelectRole(pki.RoleGlobalController), (*localcluster.Process).SaveDisk)
 	for step := range strings.SplitSeq(script, ",") {
@@ -105,7 +118,8 @@ func (r *run) buildScript() (script string, isLong bool) {
 		}
 		script += ","
 	}
-	return script + restoreStep, true
+	script += outagePrefix + "zone-controllers," + outagePrefix + "control-plane,"
+	return script + []string{restoreStep, erasedRestoreStep}[r.random.IntN(2)], true
 }
 
 func (r *run) drawDuration(limit time.Duration) time.Duration {
@@ -126,6 +140,7 @@ func startCluster(t *testing.T, isLong bool) *testCluster {
 			options.Zones = append(options.Zones, localcluster.Zone{Name: name, ForwarderCount: forwarderCount, GatewayCount: 2})
 		}
 	}
+	options.VolatileDisks = *powerLossFlag
 	cluster := &testCluster{binary: clustertest.BuildBinary(t)}
 	t.Setenv("GALEMEET_TEST_BINARY", cluster.binary)
 	cluster.Cluster = clustertest.Start(t, options)
@@ -139,29 +154,32 @@ func startCluster(t *testing.T, isLong bool) *testCluster {
 	return cluster
 }
 
-// startWorkloads starts one meeting for each entry of passiveCounts.
-func (r *run) startWorkloads(passiveCounts []int) (stop func()) {
-	ctx, cancel := context.WithCancel(r.t.Context())
-	var goroutines sync.WaitGroup
-	for number := range uint32(len(passiveCounts)) {
-		w := &workload{meeting: newMeeting(number), cluster: r.testCluster, random: rand.New(rand.NewPCG(*seedFlag, uint64(number)+1)), current: map[string]*session{}}
-		w.passiveCount, w.requestInterval = passiveCounts[number], classRequestInterval
-		if w.passiveCount > 0 {
-			w.requestInterval = largeMeetingRequestInterval
-		}
-		r.workloads = append(r.workloads, w)
-		goroutines.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(pictureInterval) {
-				w.runLocked(func() { w.runStep(readClock()) })
-			}
-			for _, s := range w.sessions {
-				w.runLocked(s.closeEngine)
-			}
-		})
+func (r *run) newWorkload(number, passiveCount int) *workload {
+	w := &workload{
+		meeting: newMeeting(uint32(number)), cluster: r.testCluster, random: rand.New(rand.NewPCG(*seedFlag, uint64(number)+1)),
+		current: map[string]*session{}, passiveCount: passiveCount, requestInterval: classRequestInterval,
 	}
+	if passiveCount > 0 {
+		w.requestInterval = largeMeetingRequestInterval
+	}
+	return w
+}
+
+// start calls runStep every pictureInterval until stop, which closes the sessions.
+func (w *workload) start(runStep func(now time.Duration)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(pictureInterval) {
+			w.runLocked(func() { runStep(readClock()) })
+		}
+		for _, s := range w.sessions {
+			w.runLocked(s.closeEngine)
+		}
+	})
 	return func() {
 		cancel()
-		goroutines.Wait()
+		goroutine.Wait()
 	}
 }
 
@@ -175,8 +193,13 @@ func (r *run) parseFault(description string) fault {
 
 func (r *run) runStep(step string) {
 	startTime := readClock()
-	if step == restoreStep {
-		r.restoreBackup()
+	isRestore := step == restoreStep || step == erasedRestoreStep
+	if target, isOutage := strings.CutPrefix(step, outagePrefix); isOutage {
+		r.injectOutage(target)
+	} else if isRestore {
+		// A restore may bring back a lesson that has ended.
+		r.stopLessons()
+		r.restoreBackup(step == erasedRestoreStep)
 	} else {
 		r.injectFaults(step)
 	}
@@ -185,6 +208,9 @@ func (r *run) runStep(step string) {
 	defer cancel()
 	r.applyToProcesses(r.Processes, func(process *localcluster.Process) error { return process.WaitUntilReady(ctx) })
 	r.faultPeriods, r.hasDamagedDisk = append(r.faultPeriods, [2]time.Duration{startTime, readClock()}), false
+	if !isRestore && r.isLong {
+		r.waitForMeetings([]*workload{r.lessons}, "end of a lesson after "+step, (*workload).findUnfinishedLesson)
+	}
 }
 
 // injectFaults starts the overlapping faults of one step, and ends them.
@@ -222,7 +248,14 @@ func (r *run) injectFaults(step string) {
 // waitUntil fails the test unless findMissing returns nothing for every meeting within recoveryTimeout.
 func (r *run) waitUntil(description string, findMissing func(*workload, time.Duration) string) {
 	since := readClock()
-	for _, w := range r.workloads {
+	if r.waitForMeetings(r.workloads, description, findMissing) {
+		r.t.Logf("%v: %s took %v", since.Round(time.Millisecond), description, (readClock() - since).Round(time.Millisecond))
+	}
+}
+
+func (r *run) waitForMeetings(workloads []*workload, description string, findMissing func(*workload, time.Duration) string) (isComplete bool) {
+	since := readClock()
+	for _, w := range workloads {
 		for {
 			var missing string
 			if w.runLocked(func() { missing = findMissing(w, since) }); missing == "" {
@@ -230,12 +263,12 @@ func (r *run) waitUntil(description string, findMissing func(*workload, time.Dur
 			}
 			if readClock() > since+recoveryTimeout {
 				r.t.Errorf("no %s between %v and %v: %s", description, since, readClock(), missing)
-				return
+				return false
 			}
 			time.Sleep(pictureInterval)
 		}
 	}
-	r.t.Logf("%v: %s took %v", since.Round(time.Millisecond), description, (readClock() - since).Round(time.Millisecond))
+	return true
 }
 
 func (r *run) getFaultFreeDuration(start, end time.Duration) time.Duration {
@@ -247,19 +280,22 @@ func (r *run) getFaultFreeDuration(start, end time.Duration) time.Duration {
 }
 
 func (r *run) checkRecords() {
-	for _, w := range r.workloads {
+	for _, w := range append(r.workloads, r.lessons) {
 		w.runLocked(func() {
 			if *logsFlag != "" {
 				require.NoError(r.t, errors.Join(os.MkdirAll(*logsFlag, 0o755), os.WriteFile(filepath.Join(*logsFlag, w.id+".trace"), w.trace, 0o644)))
 			}
-			w.checkRosters()
+			if w.checkLessons(); w != r.lessons {
+				w.checkRosters()
+			}
 			w.checkExposure(r.getFaultFreeDuration)
 			exposure, cause := w.measureExposure(func(start, end time.Duration) time.Duration { return end - start })
 			if cause != nil {
 				r.t.Logf("%s: longest exposure %v, after %+v at %v", w.id, exposure, *cause.message.Moderate, cause.endTime)
 			}
-			r.t.Logf("%s: %d sessions, %d requests, %d roster versions, %d previews, %d epochs, %d packets (%d relayed)",
-				w.id, len(w.sessions), len(w.requests), len(w.rosters), w.previewCount, len(w.assignments), w.packetCount, w.relayedPacketCount)
+			r.t.Logf("%s: %d sessions, %d requests, %d roster versions, %d previews, %d epochs, %d packets (%d relayed), %d adoptions, %d repeated datagrams, %d ended lessons",
+				w.id, len(w.sessions), len(w.requests), len(w.rosters), w.previewCount, len(w.assignments), w.packetCount, w.relayedPacketCount,
+				w.adoptionCount, w.repeatedDatagramCount, len(w.findLessonEndTimes()))
 			for kind, description := range w.violations {
 				r.t.Errorf("%s: %s: %s", w.id, kind, description)
 			}

@@ -33,6 +33,8 @@ type meeting struct {
 	// violations has the first description of each kind.
 	violations                                    map[string]string
 	packetCount, relayedPacketCount, previewCount int
+	// repeatedDatagramCount counts the datagrams that equal an earlier one, which audio repairs do.
+	adoptionCount, repeatedDatagramCount int
 }
 
 // request is a join, leave, change or moderation, with all its attempts.
@@ -65,6 +67,17 @@ type roster struct {
 	seenTime time.Duration
 	members  map[string]signaling.Member
 	settings signaling.Settings
+}
+
+func (r *roster) setHandOrder(memberIndex, handOrder uint32) (isFound bool) {
+	for id, member := range r.members {
+		if member.Index == memberIndex {
+			member.HandOrder = handOrder
+			r.members[id] = member
+			return true
+		}
+	}
+	return false
 }
 
 type assignment struct {
@@ -116,6 +129,15 @@ func (s *session) recordMessage(message *signaling.ServerMessage) {
 	if message.Assignment != nil {
 		s.recordAssignment(message.Assignment)
 	}
+	if message.Adopt != nil {
+		s.nonces.adoptedTransportID = message.Adopt.TransportID
+	}
+	if joined := message.Joined; joined != nil {
+		if s.lessonID != 0 && joined.LessonID != s.lessonID {
+			s.meeting.reportViolation("lesson changed", "%v resumed in lesson %d, expected %d", s, joined.LessonID, s.lessonID)
+		}
+		s.lessonID = joined.LessonID
+	}
 	if message.Roster != nil && message.Roster.Version == 0 {
 		s.recordPreview(message)
 	} else if message.Roster != nil || message.Delta != nil {
@@ -159,6 +181,11 @@ func (s *session) recordRoster(message *signaling.ServerMessage) {
 		if delta.Settings != nil {
 			next.settings = *delta.Settings
 		}
+		for _, hand := range delta.Hands {
+			if !next.setHandOrder(hand[0], hand[1]) {
+				m.reportViolation("hand of an unknown member", "%v got the hand of index %d in version %d", s, hand[0], delta.Version)
+			}
+		}
 	} else {
 		m.reportViolation("gap between deltas", "%v has version %d and got a delta from %d", s, s.roster.version, delta.FromVersion)
 		return
@@ -173,6 +200,9 @@ func (s *session) recordRoster(message *signaling.ServerMessage) {
 		m.rosters[next.version] = next
 	} else if known.settings != next.settings || !maps.Equal(known.members, next.members) {
 		m.reportViolation("rosters differ", "%v has %+v, another member had %+v", s, next, known)
+	}
+	if s.roster.version == 0 {
+		s.firstSettings = next.settings
 	}
 	s.roster, m.highestVersion = next, max(m.highestVersion, next.version)
 }

@@ -109,6 +109,12 @@ func (m *meeting) checkMember(s *session, rosters []*roster) {
 		}
 		return nil
 	})
+	hand := m.buildRegister(func(candidate *request) *bool {
+		if candidate.session != s || candidate.message.Change == nil {
+			return nil
+		}
+		return candidate.message.Change.Hand
+	})
 	mute := m.buildActionRegister(s.participantID, signaling.ActionMute, signaling.ActionResetPermission)
 	endVersion := ^uint64(0)
 	for _, other := range m.requests {
@@ -131,6 +137,8 @@ func (m *meeting) checkMember(s *session, rosters []*roster) {
 		case !isPresent:
 		case !camera.permitsValue(member.Camera, seen.version, seen.seenTime):
 			m.reportViolation("wrong camera", "version %d has camera=%v for %v", seen.version, member.Camera, s)
+		case !hand.permitsValue(member.HandOrder != 0, seen.version, seen.seenTime):
+			m.reportViolation("wrong hand", "version %d has hand_order=%d for %v", seen.version, member.HandOrder, s)
 		case !mute.permitsValue(member.Permission == signaling.PermissionMuted, seen.version, seen.seenTime):
 			m.reportViolation("wrong permission", "version %d has permission=%q for %v", seen.version, member.Permission, s)
 		case member.Role != s.role || member.Microphone && (member.Permission == signaling.PermissionMuted || s.role == signaling.RoleViewer):

@@ -4,16 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
 )
 
-const never = time.Duration(math.MaxInt64)
+const (
+	never = time.Duration(math.MaxInt64)
+	// lossProbability applies to the SRTP datagrams of half of the sessions. It causes repairs.
+	lossProbability = 0.02
+)
+
+// usedPorts has the local ports of all sessions. A forwarder keeps sending to a client that has vanished.
+var usedPorts sync.Map
 
 // session is the host and the observer of one client engine. Its meeting's mutex guards it.
 type session struct {
@@ -34,6 +43,9 @@ type session struct {
 	memberIndex uint32
 	roster      *roster
 	epoch       uint64
+	lessonID    int64
+	// firstSettings is that of the session's first roster.
+	firstSettings signaling.Settings
 	// forwarder and ownerGateway are node names.
 	forwarder, ownerGateway string
 	forwarderNames          map[uint64]string
@@ -47,13 +59,14 @@ type session struct {
 
 	lastSent stamp
 	streams  map[streamKey]*stream
+	nonces   nonceRecord
 }
 
 func (m *meeting) addSession(participantID string, role signaling.Role) *session {
 	s := &session{
 		meeting: m, number: uint32(len(m.sessions)), participantID: participantID, role: role,
 		requests: map[uint64]*request{}, roster: &roster{}, forwarderNames: map[uint64]string{}, streams: map[streamKey]*stream{},
-		abandonTime: never, endTime: never,
+		abandonTime: never, endTime: never, nonces: newNonceRecord(),
 	}
 	m.sessions = append(m.sessions, s)
 	return s
@@ -70,13 +83,26 @@ func (s *session) startEngine(config client.Config, httpClient *http.Client) (er
 	if s.engine, err = client.NewEngine(config, s, s); err != nil {
 		return err
 	}
-	if s.socket, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}); err != nil {
+	if s.socket, err = listenOnUnusedPort(); err != nil {
 		return err
 	}
 	s.httpClient, s.timer = httpClient, time.AfterFunc(time.Hour, func() { s.PostTask(s.engine.HandleTimer) })
 	go s.readDatagrams()
 	s.engine.Start(readClock())
 	return nil
+}
+
+func listenOnUnusedPort() (*net.UDPConn, error) {
+	for {
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			return nil, err
+		}
+		if _, isUsed := usedPorts.LoadOrStore(socket.LocalAddr().String(), true); !isUsed {
+			return socket, nil
+		}
+		_ = socket.Close()
+	}
 }
 
 func (s *session) closeEngine() {
@@ -89,13 +115,17 @@ func (s *session) closeEngine() {
 }
 
 func (s *session) readDatagrams() {
-	buffer := make([]byte, 2048)
+	buffer, random := make([]byte, 2048), rand.New(rand.NewPCG(*seedFlag, uint64(s.number)))
 	for {
 		length, remote, err := s.socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		s.PostTask(func(now time.Duration) { s.engine.HandleDatagram(now, remote, buffer[:length]) })
+		s.PostTask(func(now time.Duration) {
+			if isRTP := s.recordDatagram(remote, buffer[:length]); !isRTP || s.number%4 < 2 || random.Float64() >= lossProbability {
+				s.engine.HandleDatagram(now, remote, buffer[:length])
+			}
+		})
 	}
 }
 
@@ -125,12 +155,12 @@ func (s *session) OpenConnection(connection client.ConnectionID, gatewayURL stri
 	s.webSocket = opened
 }
 
-// handleMessage hides a removal from the engine, which then keeps its transport.
+// handleMessage hides a removal and a lesson's end from the engine, which then keeps its transport.
 func (s *session) handleMessage(now time.Duration, connection client.ConnectionID, message *signaling.ServerMessage) {
 	s.recordMessage(message)
 	if refusal := message.Error; refusal != nil && refusal.RetryAfterMs != 0 {
 		s.lastAnswerTime = now
-	} else if refusal != nil && s.join != nil && (refusal.Code == signaling.CodeRemoved || refusal.Code == signaling.CodeBanned) {
+	} else if refusal != nil && s.join != nil && (refusal.Code == signaling.CodeRemoved || refusal.Code == signaling.CodeBanned || refusal.Code == signaling.CodeMeetingEnded) {
 		s.endTime, s.endCause = now, refusal
 		s.CloseConnection(connection)
 		return
@@ -178,6 +208,7 @@ func (s *session) ObserveEvent(now time.Duration, event client.Event) {
 		case client.TransportConnecting:
 			s.forwarder = s.forwarderNames[event.Forwarder]
 			s.transportCount++
+			s.recordTransport(event.TransportID, event.Remote)
 		case client.TransportClosed:
 			s.transportCount--
 		}

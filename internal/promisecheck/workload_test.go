@@ -50,8 +50,8 @@ type workload struct {
 	isEnding bool
 }
 
-// runStep is called every pictureInterval.
-func (w *workload) runStep(now time.Duration) {
+// advanceSessions publishes the sessions' media, and closes those that have lingered.
+func (w *workload) advanceSessions(now time.Duration) {
 	for _, s := range w.sessions {
 		if s.endTime != never && (now > s.endTime+lingerDuration || s.engine.IsClosed()) {
 			s.closeEngine()
@@ -59,6 +59,11 @@ func (w *workload) runStep(now time.Duration) {
 			s.publishMedia(now)
 		}
 	}
+}
+
+// runStep is called every pictureInterval.
+func (w *workload) runStep(now time.Duration) {
+	w.advanceSessions(now)
 	isMuteApplied := slices.ContainsFunc(w.requests, func(r *request) bool { return r.isAction(mutedID, signaling.ActionMute) && r.version != 0 })
 	for _, id := range slices.Concat([]string{teacherID, steadyID, mutedID, viewerID, guestID}, churningIDs) {
 		s, isChurning := w.current[id], id == guestID || slices.Contains(churningIDs, id)
