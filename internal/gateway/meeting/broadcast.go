@@ -37,6 +37,8 @@ type broadcastState struct {
 	// nextTime is the earliest time of the next broadcast, and deferredTime the latest.
 	nextTime, deferredTime time.Duration
 	speaker                signaling.Speaker
+	// announcedSpeaker is the last Current that all clients were sent, or 0 after that member has left.
+	announcedSpeaker uint32
 	// receivers is empty except during a broadcast, and keeps its capacity.
 	receivers []*Client
 }
@@ -55,13 +57,16 @@ func (b *broadcastState) forgetSpeaker(index uint32) {
 		b.speaker.Previous = 0
 	}
 	if b.speaker.Current == index {
-		b.speaker = signaling.Speaker{Current: b.speaker.Previous}
+		b.speaker, b.announcedSpeaker = signaling.Speaker{Current: b.speaker.Previous}, 0
 	}
 }
 
 func (m *Meeting) announceSpeaker(index uint32) {
 	if speaker := &m.broadcast.speaker; speaker.Current != index {
 		*speaker = signaling.Speaker{Current: index, Previous: speaker.Current}
+	}
+	if m.broadcast.announcedSpeaker != index {
+		m.broadcast.announcedSpeaker = index
 		// The roster goes with it, so that clients know the speaker's entry.
 		m.sendToMembers(&signaling.ServerMessage{Speaker: m.broadcast.getSpeaker()})
 	}

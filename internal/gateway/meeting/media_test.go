@@ -233,6 +233,21 @@ func TestStreamResetRepairsLostCommands(t *testing.T) {
 	})
 }
 
+func TestPreviousSpeakerIsAnnouncedAgainAfterSpeakerLeft(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("a")
+		reportSpeaker := func(index uint32) {
+			c.owner.HandleForwarderEvent(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: index}}})
+			c.advance(stepDuration)
+		}
+		reportSpeaker(teacher.index)
+		reportSpeaker(student.index)
+		student.request(leave)
+		reportSpeaker(teacher.index)
+		require.Equal(t, &signaling.Speaker{Current: teacher.index}, teacher.findLast(func(m *signaling.ServerMessage) bool { return m.Speaker != nil }).Speaker)
+	})
+}
+
 func TestForwarderReportsReachClientsAlsoAfterResume(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student := c.addTeacher(), c.addStudent("a")
