@@ -79,10 +79,12 @@ func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bo
 	case isFirst:
 		g.baseShareKbps = allocation.NoLimit / 2
 	}
+	// Growth that a ramp of padding has caused ends with the ramp.
+	isFillingFast := g.measurement.getGrowth() > overloadGrowth && g.measurement.rampKilobits == 0
 	steadyCount := g.steadyCount
 	g.steadyCount = 0
 	switch {
-	case (lossShare > overloadLossShare || g.measurement.getGrowth() > overloadGrowth) && (isFirst || capacityKbps < g.shareKbps):
+	case (lossShare > overloadLossShare || isFillingFast) && (isFirst || capacityKbps < g.shareKbps):
 		shareKbps = capacityKbps * overloadLoad
 		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
 	case isFirst && fleet.LimitedCount >= minCongestedCount:
