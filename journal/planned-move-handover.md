@@ -60,6 +60,8 @@ Waiting for a requested keyframe before those publishers move was not built: the
 
 Sweeps found two ways to a duplicate, both in the choice of the predecessor: one whose handshake was reported after its successor's admission, and one whose first successor had sent and then failed. A third, in which the older of two transports was kept, was found by reading.
 
+The first 26 s of `relay-faults.yaml`, in which a gateway dies and a forwarder pauses during drains, failed in 14 of 96 seeds. A successor without positions repeated the last audio packet. And an adoption that its owner had admitted but not announced made the forwarder refuse the client's offer with the same ID, which ended the session. After both fixes, 287 of 288 seeds pass; the other has one base-layer freeze.
+
 ## Leaving a starved forwarder
 
 Real processes on 8-vCPU VMs: 900 members on 3 forwarders of one core, one throttled to half of its usage. The move starts about 250 ms after the throttle, when that forwarder is 200 ms behind. The limit is 300 ms at p99.
