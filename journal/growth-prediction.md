@@ -37,4 +37,4 @@ The choice is 12 s and 0.5, with the new meeting counted as one more growing cla
 
 Classes whose members arrive over a minute look like small meetings at first. If more of them open than fit, all are placed, and their last members are refused. A declared size or a schedule prevents that.
 
-A pinned meeting needs no margin. With one, the waiting clients of `overflow-exhausted.yaml` once took the whole overflow zone within the 500 ms between two probe meetings.
+The waiting clients of `overflow-exhausted.yaml` claim the whole overflow zone within the 500 ms between two probe meetings: the probe never rendered in 2 of 3 runs. Dropping the margin for pinned meetings did not help (2 of 3 again). Only present load now refuses a meeting that is pinned to an overflow zone.

@@ -99,10 +99,10 @@ func TestReserveTakesWhatAStarvedForwarderCannotCarry(t *testing.T) {
 	require.Len(t, fleet.PlanRelief(fleet.now, starved), 4)
 }
 
-func TestPinnedMeetingMayUseTheMarginOfRunningOnes(t *testing.T) {
+func TestGrowthDoesNotRefuseAMeetingPinnedToAnOverflowZone(t *testing.T) {
 	fleet := newTestFleet(1)
-	placeMeeting(t, fleet, 0, 175)
-	runMoves(fleet, time.Minute)
+	fleet.zones[0].IsOverflow = true
+	placeMeeting(t, fleet, 1000, 100)
 	request := newRequest(fleet, 0)
 	_, err := fleet.PlaceMeeting(fleet.now, request)
 	require.ErrorIs(t, err, ErrNoCapacity)

@@ -139,7 +139,7 @@ func (f *Fleet) placeWithoutMargin(meeting *Meeting, zones []*Zone, firstMemberK
 	query := search{kbps: meeting.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getExpectedKbps, maxUtilization: f.getUsableShare(), meeting: meeting}
 	forwarder := f.findInZones(zones, &query)
 	if forwarder == nil {
-		query.kbps, query.rankHorizon, query.includesAvoided = firstMemberKbps, getImminentKbps, true
+		query.kbps, query.fitHorizon, query.rankHorizon, query.includesAvoided = firstMemberKbps, getPresentKbps, getImminentKbps, true
 		forwarder = f.findInZones(zones, &query)
 	}
 	if forwarder != nil {
@@ -166,8 +166,9 @@ func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
 			freeKbps -= float64(zone.ScheduledMemberCount) * f.memberCost.estimateMemberKbps(0, 0)
 		}
 	}
-	if request.IsPinned {
-		return int64(freeKbps - loadKbps) // No other zone can take it.
+	if request.IsPinned && request.OriginZone.IsOverflow {
+		// Waiting clients claim all of a new zone within a moment, and no other zone can take this meeting.
+		return int64(freeKbps) - request.OriginZone.Summarize().Load.Present
 	}
 	// The margin protects running meetings, so an idle fleet of any size takes its first one.
 	return int64(freeKbps - loadKbps - min(growthDeviationCount*math.Sqrt(growthKbps*classKbps), loadKbps))
