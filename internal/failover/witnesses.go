@@ -42,6 +42,7 @@ type witnessState struct {
 	// poll is the latest one of the newest incarnation.
 	poll       Poll
 	receivedAt time.Duration
+	host       netip.Addr
 }
 
 // witnessPool selects the witnesses and collects their confirmations. Its maps are indexed by forwarder name.
@@ -99,7 +100,7 @@ func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (i
 	if poll.Incarnation < p.witnesses[member.Name].poll.Incarnation {
 		return false
 	}
-	p.witnesses[member.Name] = witnessState{poll, now}
+	p.witnesses[member.Name] = witnessState{poll, now, getHost(member)}
 	for _, incarnation := range poll.Report.Holders {
 		p.holderSeenAt[incarnation] = now
 	}
@@ -120,12 +121,13 @@ func (p *witnessPool) hasAbsentMember() bool {
 	return slices.ContainsFunc(p.getCurrentNames(), func(name string) bool { return p.witnesses[name].receivedAt == 0 })
 }
 
+func getHost(member Member) netip.Addr {
+	address, _ := netip.ParseAddrPort(member.RelayAddress)
+	return address.Addr()
+}
+
 // hasFreeSeat gives a machine one seat at most, because its forwarders fail together.
 func (p *witnessPool) hasFreeSeat(member Member) bool {
-	getHost := func(m Member) netip.Addr {
-		address, _ := netip.ParseAddrPort(m.RelayAddress)
-		return address.Addr()
-	}
 	freeCount := p.seatsPerZone[member.Zone]
 	for _, seated := range p.seats {
 		if getHost(seated) == getHost(member) {
@@ -172,8 +174,10 @@ func (p *witnessPool) isHolder(incarnation uint64) bool { return p.holderSeenAt[
 
 // isExpired reports whether the fenced member, whose fence this leader saw at fencedAt, can hold no lease from witnesses.
 func (p *witnessPool) isExpired(now time.Duration, member Member, fencedAt time.Duration) bool {
-	// A process registers again only after it has ended its previous incarnation.
-	isReplaced := p.witnesses[member.Name].poll.Incarnation > member.Incarnation
+	// A machine registers again only after it has ended its previous incarnation. Another machine
+	// that takes the name, as a replacement or by a copied configuration, proves nothing about it.
+	successor := p.witnesses[member.Name]
+	isReplaced := successor.poll.Incarnation > member.Incarnation && successor.host == getHost(member)
 	if member.IsGateway || isReplaced || now-fencedAt >= lease.AddDriftMargin(p.permitDuration) {
 		return true
 	}
