@@ -96,6 +96,38 @@ A client without a speaker announcement had shown the scheduled speaker, so serv
 
 The first camera drew 30 random rectangles per picture. Chromium's encoder dropped two thirds of those pictures at 1,200 kbps, and the viewers showed 10 per second, which no metric revealed. Drifting, blurred shapes give 29.8, and the report now has the frame rate.
 
+The school hour at scale 0.5 with 8 browsers, on 24 cores of a shared machine:
+
+| Seed | Median fault freeze, browser and synthetic | Audio offset, p50 and p95 | Pictures per second | Result |
+|---|---|---|---|---|
+| 2 | 617 and 573 ms | 21 and 63 ms | 25.6 | Passed |
+| 3 | 783 and 430 ms | 22 and 48 ms | 23 | Failed check 9 twice, when the announced speaker flipped for 0.45 s |
+| 4 | 1,100 and 490 ms | 27 and 107 ms | 16.9, short of CPU | Passed |
+
+So the two medians were within 200 ms on one seed of three.
+
+## Chromium sends one NACK above the base layer
+
+Browsers on lossy links froze for 3.2 s where synthetic viewers never did. In a packet trace, Chromium requested a lost top-layer packet once, and a base-layer packet every 100 ms. The probable cause, not confirmed in its source: the next picture's base layer is continuous, which clears the NACK list. The forwarder now also repairs these packets from transport-wide feedback.
+
+`browser_freeze_share` of three viewers for 110 s, at 2% loss in bursts of 2 and a round trip of 60 ms, on 8-vCPU VMs:
+
+| Forwarder | Seed 10 | 11 | 210 | 211 |
+|---|---|---|---|---|
+| NACK only | 15.1% | 21.8% | 17.1% | 17.4% |
+| Also reported losses, and retransmissions without feedback | 1.3% | 1.4% | 2.7% | 2.5% |
+| Also up to 64 packets without feedback (built) | 1.3% | 0.31% | 0.34% | 0.07% |
+
+An experimental Go client stopped requesting the first missing enhancement packet of a gap once a later base layer had arrived. `smooth_session_share` of the simulated school hour at scale 0.3, seeds 41 to 48:
+
+| Forwarder | Present client | Experimental client |
+|---|---|---|
+| NACK only | 0.998 to 1 | 0.91 to 0.95; all seeds failed |
+| Also reported losses, and retransmissions without feedback | 0.998 to 1 | 0.978 to 0.995; 7 seeds failed |
+| Built | 0.998 to 1 | 0.995 to 1; all seeds passed |
+
+That client is not committed: with it, `random-overload` seed 23 has four freezes of about 200 ms, whose cause is not known. It also kept the timeout of 700 ms, so it understates Chromium's freezes. The CPU cost of the new repair was not measured; a session without a loss pays one nil check per packet.
+
 ## Check 8 on a fleet that is bound by CPU
 
 Re-homing counted as falsely refused while any forwarder was below 90% of its cores. Admission now stops near 75%, so a simulated kill of one of two full forwarders gave 997 false violations. The same rule excused every refusal on a loaded fleet, where the reserve matters. A refusal now always counts while faults have hit at most one of three or more forwarders. Beyond that it counts while a forwarder is below 50%.
