@@ -37,13 +37,17 @@ type layerPeriod struct {
 // minCertainTurn is the shortest speech that the servers must announce. They may take a shorter one for a cough.
 const minCertainTurn = time.Second
 
+func (m *meeting) hasSpeakerDetection() bool {
+	return m.audioKbps != 0 && m.records.Group.MediaMode == scenario.MediaFull && !m.Run.IsFormat1
+}
+
 // listSpokenTurns returns the speaker changes that took place. A member that was refused has never spoken, so no server
 // could announce it. A turn shorter than minCertainTurn counts if it reached some client's main tile.
 func (m *meeting) listSpokenTurns() (turns []scenario.SpeakerChange) {
-	if m.audioKbps == 0 || m.records.Group.MediaMode != scenario.MediaFull || m.Run.IsFormat1 {
+	if !m.hasSpeakerDetection() {
 		return nil
 	}
-	changes := m.records.SpeakerChanges
+	changes, previousSpeaker := m.records.SpeakerChanges, m.records.Members[0]
 	for index, change := range changes {
 		turnEnd := Never
 		if index+1 < len(changes) {
@@ -52,8 +56,9 @@ func (m *meeting) listSpokenTurns() (turns []scenario.SpeakerChange) {
 		for _, session := range change.Speaker.Sessions {
 			speaker := m.findViewer(session.ID)
 			speech := makeInterval(max(change.At, speaker.getConnectionTime()), min(turnEnd, speaker.GetActualEnd()))
-			if duration := speech.GetDuration(); speaker.isAdmitted && (duration >= minCertainTurn || duration > 0 && m.wasSelected(session.ID, speech.Start)) {
+			if duration := speech.GetDuration(); speaker.isAdmitted && (duration >= minCertainTurn || duration > 0 && m.wasSelected(session.ID, speech.Start, previousSpeaker)) {
 				turns = append(turns, scenario.SpeakerChange{At: max(change.At, speaker.listedAt), Speaker: change.Speaker})
+				previousSpeaker = change.Speaker
 			}
 		}
 	}
@@ -61,20 +66,25 @@ func (m *meeting) listSpokenTurns() (turns []scenario.SpeakerChange) {
 }
 
 // wasSelected reports whether some client subscribed to source as its main tile within changeExclusion from start.
-func (m *meeting) wasSelected(source history.SessionID, start time.Duration) bool {
+// The client of previousSpeaker is no evidence: it shows another publisher without any speaker change.
+func (m *meeting) wasSelected(source history.SessionID, start time.Duration, previousSpeaker *scenario.Participant) bool {
 	return slices.ContainsFunc(m.viewers, func(v *viewer) bool {
-		return slices.ContainsFunc(v.Subscriptions, func(subscription history.Subscription) bool {
+		return v.Participant != previousSpeaker && slices.ContainsFunc(v.Subscriptions, func(subscription history.Subscription) bool {
 			return makeInterval(start, start+changeExclusion).Contains(subscription.At) && len(subscription.Tiles) > 0 && subscription.Tiles[0].Source == source
 		})
 	})
 }
 
-// findSpeaker returns the speaker of the last spoken turn up to a time, or nil.
+// findSpeaker returns the speaker of the last spoken turn up to a time. Before the first turn, clients show the host.
+// Without speaker detection it returns nil, which stands for the schedule.
 func (m *meeting) findSpeaker(at time.Duration) *scenario.Participant {
 	for _, turn := range slices.Backward(m.spokenTurns) {
 		if turn.At <= at {
 			return turn.Speaker
 		}
+	}
+	if host := m.records.Members[0]; m.hasSpeakerDetection() && host.HasOpenMicrophone {
+		return host
 	}
 	return nil
 }

@@ -208,6 +208,23 @@ func TestUnannouncedSpeakerCountsAgainstTheServers(t *testing.T) {
 	require.InDelta(t, 1, summary.Metrics["admitted_smooth_session_share_before_event"], 0)
 }
 
+func TestHostIsExpectedUntilAnotherSpeakerIsDetected(t *testing.T) {
+	f := historytest.Synthesize(t, historytest.Class+promotion)
+	m := NewScorer(f.Manifest, f.Plan, f.Run).newMeeting(f.Meetings[0])
+	host := m.records.Members[0]
+	m.spokenTurns = nil
+	require.Same(t, host, m.findSpeaker(30*time.Second))
+
+	for _, session := range f.Meetings[0].Sessions {
+		session.Subscriptions = nil
+	}
+	subscriptions := []history.Subscription{{At: 10 * time.Second, Tiles: []history.Tile{{Source: 1}}}}
+	f.GetSession(0).Subscriptions = subscriptions
+	require.False(t, m.wasSelected(1, 10*time.Second, host))
+	f.GetSession(viewerID).Subscriptions = subscriptions
+	require.True(t, m.wasSelected(1, 10*time.Second, host))
+}
+
 func TestFaultFreezeSumsFreezesUntilTwoSecondsOfRendering(t *testing.T) {
 	f := historytest.Synthesize(t, historytest.Class+forwarderKill)
 	f.InjectFault(0, historytest.FirstForwarder.Name)
