@@ -18,7 +18,7 @@ A picture has 400 ms beyond the propagation delay. Above a round trip of about 5
 | A copy of each packet on the RTX stream, 60 ms later, once a repair was nearly late | 97.1%; 5.5 viewers. Chosen: every receiver decodes it without negotiation |
 | The same, starting at 300 instead of 400 ms | 97.4%, within the noise |
 | ULPFEC or FlexFEC | Not built, so not compared. It would cost fewer bytes than copies, but needs an encoder per viewer after the rewriting of sequence numbers, and a decoder in the Go client |
-| Retransmission from transport-wide feedback | Not built. It does nothing for a round trip above the deadline |
+| Retransmission from transport-wide feedback | Added later for enhancement layers, which Chromium requests only once. It does nothing for a round trip above the deadline |
 
 Real Chromium through a relay on loopback, 40 s, one run each, on 8 cores of a shared VM:
 
@@ -27,6 +27,8 @@ Real Chromium through a relay on loopback, 40 s, one run each, on 8 cores of a s
 | 600 ms, 0.5% loss | 16.5 s | 1.2 s | 50% |
 | 150 ms, 4% loss in bursts of 4 | 6.1 s | 0.7 s | 51% |
 | 600 ms, no loss | 0 | 0 | 0 |
+
+With the final code, which also repairs enhancement layers from feedback, and bursts of exactly 4 packets, neither link froze.
 
 The trigger is the age of a requested packet. That was wrong on a late loop, where every repair is old: a passing overload gave all viewers copies and kept the loop overloaded. A loop without spare time now neither starts nor sends them.
 
@@ -42,6 +44,8 @@ With arrivals every 2 s, the teacher sent a keyframe per second. At 15 times a m
 | Deferred requests spaced by 8 times the transfer time, newcomers from the log | 79.6% |
 | Also let the uplink drain before an urgent one | 83.8% |
 | Spacing 12 times, up to 5 s | 88.1%, but a newcomer without a replay would miss its 5 s |
+
+The final rule starts at a transfer time of 280 ms. Starting at 150 ms cut the upshifts within 2 s from 96% to 73% at ratio 12, and gained nothing. It reaches 82% at ratio 15.
 
 The rest is the keyframe itself. One that needs over 400 ms is late for all viewers, and each downshift needs one. Dropping the publisher's top layer would avoid that, but fails the enhancement ratio of every viewer instead.
 
@@ -64,6 +68,8 @@ Traces of the late cases then showed that most came from ceilings that were too 
 - A download failed every trial, so a ceiling stayed for 30 s. It now ends when the queue grows without a trial. That rule doubled the frozen time of media flows that share a queue (21% against 11%), until it was limited to links that bursts measure well.
 - On a trace, a trickle of feedback restarted the timeout, and the limit on bytes in flight was 2 MB at the stale estimate. The age of the oldest packet in flight replaced both: from 124 of 399 late to 0 of 798 (the scorer changed in between).
 
+Later, pausing tiles behind a collapse took the late downshifts from 32 to about 15 of 20,900. Yet on unused seeds the tail is no better than that of the previous controller: 101 of 98,399 against 16 of 20,806. The goal of none in 100,000 is not met. The gains are on traces, beside downloads and on long paths. In `unstable-links.yaml`, 8 instead of 29 downshifts are late without address changes.
+
 Wrong guesses: a lower state prolonging a higher one made every overload escalate to base layers. Counting the loop's own stall as the path's suspended all viewers after a blocked write. Lifting a ceiling whenever the measured capacity had halved tripled the freezes behind token buckets.
 
 ## Provider groups
@@ -75,6 +81,9 @@ On a ramp the shared queue grew for 2 s before the group reacted to loss, and it
 | The first cut takes no base layer if all fit | `provider-ramp.yaml`: from 1,922 of 5,286 late to about 5% |
 | Entry by weighted evidence, faster the more members agree | `busy-households.yaml`: from 74% to 94% smooth, together with copies |
 | Scale a cut by the share of the members who follow it | 189 to 77 of 11,168 late. Most members are limited by their request or their base layers, so a cut of 11% removed 4% |
+| Treat fast growth of the queue as an overload | 1,610 to 13 late of about 18,400 on the tuning seeds, but 1,169 of 53,254 on 28 others, nearly all in 4 runs. Their cause is not traced |
+| Except under a ramp of padding | On those 28 seeds, 1,693 to 38 freezes on unimpaired links, and about as many late downshifts |
+| Subtract jitter from the members' delay | Enhancement ratio of five flows in RFC 8867 from 0.49 to 0.88 |
 | Leave as soon as the delays differ | Discarded: they also differ while a real queue drains, and the group let go in a collapse |
 | Enter when packets arrive 1% slower than they left | Discarded: noise reaches that on a longer route. The delay must exceed the one first agreed on |
 | Apply cuts without the fleet's agreement | Discarded: reversals rose from 1.9 to 2.8 per minute |
