@@ -49,6 +49,22 @@ A surge costs 0.2 to 0.3 cores more than its steady state for 4 s: every new cam
 
 The 15% is a minimum of the base reserve, not a lower limit for everything. The school hour's seven forwarders keep 14% anyway, and its full cost binds first.
 
+## Beyond capacity
+
+On a quiet 32-vCPU AMD EPYC VM without AVX-512, with 90% of the CPU as capacity, one run each:
+
+| Run | Result |
+|---|---|
+| `camera-surge.yaml`, `full-fleet-failover.yaml` | Pass, with 1,182 and 3,475 admitted |
+| `cpu-overload.yaml` | 791 per core on 3.63 of 4 cores, and one base-layer freeze |
+| `school-hour.yaml --scale 5.2` | No violation, 2 of 5,593 refused, 584 per server core |
+| At 6.5 | 2,144 base-layer freezes, nearly all on one forwarder 11 s after the kill |
+| At 9 | 214 re-homing members refused, 215 base-layer freezes |
+
+The loops ran at 90%, not at the intended 85%: relays of split classes come on top, and a fuller loop batches more, which the calibration credits. The capacity is now 85% of the CPU, with unchanged limits of base costs. The reserve also opened to 2,000 waiting joins in the same instant as to the failed forwarder's members. It now opens to joins 3 s later.
+
+In two simulated seeds in which one of two forwarders dies, a base capacity of 0.75 instead of 0.85 removed the freezes of one. It was not taken: `full-fleet-failover.yaml` would admit under its minimum.
+
 ## What was not the budget
 
 - **Proactive copies.** The first guess for the freezes of `camera-surge.yaml` was an underestimate of galleries. Delivered work was 25% above the reservation, but the excess was 60,000 retransmissions per second on links that lost 1,000. The surge had made every repair late, which started copies for 30 s. A loop above 85% now sends none.

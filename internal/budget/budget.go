@@ -14,10 +14,10 @@ import (
 
 const (
 	// cpuShare is the part of the CPU that is capacity. A loop with less idle time is late after each keyframe.
-	cpuShare = 0.9
-	// baseShare is the part of the capacity that base costs may fill. Nothing can be shed
-	// beyond it, so the rest must hold keyframes, repairs and handshakes.
-	baseShare = 0.85
+	cpuShare = 0.85
+	// Base costs may fill these parts of the CPU and of the egress limit. Nothing can be
+	// shed beyond them, so the rest must hold keyframes, repairs and handshakes.
+	baseCPUShare, baseEgressShare = 0.765, 0.85
 	// minBaseReserve is kept from joins in a fleet of any size. When all cameras come on at once,
 	// their first keyframes and subscriptions take that much more for some seconds.
 	minBaseReserve = 0.15
@@ -133,24 +133,25 @@ func (b *Budget) ReplaceCost(previous, next Cost) {
 func (b *Budget) GetCommitted() Cost { return b.committed }
 
 func (b *Budget) computeLimit(kind Kind) Cost {
-	if kind == KindRehoming || kind == KindRunningMeeting && b.reserve.IsOpen {
-		return Cost{b.scaleCapacity(b.base, baseShare), b.scaleCapacity(b.full, 1)}
+	baseShare, fullShare := 1.0, 1.0
+	if kind == KindNewMeeting || kind == KindRunningMeeting && !b.reserve.IsOpen {
+		fullShare -= b.options.FailoverReserve
+		baseShare = fullShare * (1 - max(b.reserve.BaseShare, minBaseReserve))
 	}
-	usableShare := 1 - b.options.FailoverReserve
-	return Cost{b.scaleCapacity(b.base, baseShare*usableShare*(1-max(b.reserve.BaseShare, minBaseReserve))), b.scaleCapacity(b.full, usableShare)}
+	return Cost{b.scaleSupply(b.base, baseShare*baseCPUShare, baseShare*baseEgressShare), b.scaleSupply(b.full, fullShare*cpuShare, fullShare)}
 }
 
-func (b *Budget) scaleCapacity(calibrated calibration, share float64) Resources {
-	capacity := Resources{time.Duration(share * cpuShare * b.computeReferenceCores(calibrated) * float64(time.Second)), math.MaxInt64}
+func (b *Budget) scaleSupply(calibrated calibration, cpuFactor, egressFactor float64) Resources {
+	supply := Resources{time.Duration(cpuFactor * b.computeReferenceCores(calibrated) * float64(time.Second)), math.MaxInt64}
 	if b.options.EgressKbps > 0 {
-		capacity.Kbps = int64(share * float64(b.options.EgressKbps))
+		supply.Kbps = int64(egressFactor * float64(b.options.EgressKbps))
 	}
-	return capacity
+	return supply
 }
 
 // GetCapacityKbps returns the capacity in the unit of ConvertToKbps.
 func (b *Budget) GetCapacityKbps() int64 {
-	capacity := b.scaleCapacity(b.full, 1)
+	capacity := b.scaleSupply(b.full, cpuShare, 1)
 	return max(min(capacity.Kbps, ConvertCPUToKbps(capacity.CPUTime)), 1)
 }
 

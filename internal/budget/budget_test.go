@@ -100,7 +100,7 @@ func TestCapacityFollowsTheCPUTimeOfDeliveredWork(t *testing.T) {
 		runLoops(b, time.Minute, 0.5, costFactor, false)
 		fillBudget(b, KindNewMeeting, stripCost)
 		loop := LoopSample{WorkCores: b.GetCommitted().Full.CPUTime.Seconds() / 4}
-		require.InDelta(t, 0.85, loop.ComputeUsedCores(costFactor), 0.04)
+		require.InDelta(t, 0.81, loop.ComputeUsedCores(costFactor), 0.04)
 	}
 }
 

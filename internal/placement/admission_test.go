@@ -73,6 +73,8 @@ func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	fleet := newFullFleet(t)
 	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.GetReserve())
 	require.Len(t, fleet.RemoveForwarders([]uint64{1}), 5)
+	require.Equal(t, budget.Reserve{}, fleet.GetReserve())
+	fleet.AdvanceClock(fleet.now + sustainedTime)
 	require.Equal(t, budget.Reserve{IsOpen: true}, fleet.GetReserve())
 
 	tryMeeting := func() bool {

@@ -125,11 +125,12 @@ type Fleet struct {
 	// splitMeetings holds every meeting that has more than one share.
 	splitMeetings []*Meeting
 	// unservedMeetings holds every meeting that lost a share and found no replacement.
-	unservedMeetings     []*Meeting
-	memberCost           costEstimator
-	history              growthHistory
-	reserve              budget.Reserve
-	now, reserveClosesAt time.Duration
+	unservedMeetings []*Meeting
+	memberCost       costEstimator
+	history          growthHistory
+	reserve          budget.Reserve
+	// The reserve opens to joins only once the members of the failed forwarder have taken their part.
+	now, reserveOpensAt, reserveClosesAt time.Duration
 }
 
 // NewFleet returns a fleet with no zones.
@@ -193,7 +194,7 @@ func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 	slices.SortStableFunc(affected, func(a, b *Meeting) int { return int(b.unservedKbps - a.unservedKbps) })
 	for _, meeting := range affected {
 		f.replaceLostShares(meeting)
-		f.reserveClosesAt = f.now + budget.OpenReserveTime
+		f.reserveOpensAt, f.reserveClosesAt = f.now+sustainedTime, f.now+budget.OpenReserveTime
 	}
 	f.updateReserve()
 	return affected

@@ -15,7 +15,7 @@ func (f *Fleet) updateReserve() {
 			}
 		}
 	}
-	f.reserve = budget.Reserve{BaseShare: budget.ComputeBaseReserve(count, largestKbps, totalKbps), IsOpen: f.now < f.reserveClosesAt}
+	f.reserve = budget.Reserve{BaseShare: budget.ComputeBaseReserve(count, largestKbps, totalKbps), IsOpen: f.reserveOpensAt <= f.now && f.now < f.reserveClosesAt}
 }
 
 // isOverfull reports whether the forwarder's members use a part of the reserve.
