@@ -35,10 +35,17 @@ A mistake of the model: it charged a handshake again for each retransmitted flig
 | Loop balancer in shares, and the exact hand-over of planned moves | 160 | 73 | 99 | 31 of 45 |
 | The scorer skips refused speakers | 112 | 67 | 100 | 31 of 32 |
 | Starved forwarders may move into the reserve | 115 | 70 | 99 | 32 of 32 |
+| Seeds 0 to 223, complete | 224 | 143 | 189 | 54 of 55 |
+| Relays counted as measured, and the new congestion controller | 221 | 136 | 168 | 55 of 55 |
+| New seeds, 1000 to 1499 | 500 | 313 | 405 | 122 of 129 |
+| The same seeds. A tile whose source lost its forwarder counts as affected | 500 | 314 | 419 | 122 of 129 |
+| The same seeds. The scorer expects the host until a speaker is detected | 500 | 325 | 433 | 128 of 129 |
 
-Other work landed between the rows too, so a row's gain is not that of its change alone. The later sweeps were read before their slowest seeds had ended.
+Other work landed between the rows too, so a row's gain is not that of its change alone. The sweeps with fewer seeds than 224 were mostly read before their slowest seeds had ended.
 
 The third row was a fault of the checker. Under overload the scheduled speaker is often refused. The scorer then expected "another publisher" on the main tile, while the clients kept the last speaker that the servers had announced, and it counted up to 28 s of freeze on a tile that was playing. The wrong guess was a lost speaker event between loops.
+
+The last two rows change the judge after its results were seen, so 384, 401 and 410 passing seeds are mostly not a gain of the product. On seed 129, the "unaffected" freezes were tiles of publishers whose re-homing had been refused, and who turned their camera on after the kill. On seeds 1434 and 1491, the tile that the scorer called frozen was playing as a thumbnail: it expected a speaker whom no forwarder had detected. The freezes after a fault remain, and their cause is not established.
 
 ## Flow mode
 
@@ -48,7 +55,7 @@ The third row was a fault of the checker. Under overload the scheduled speaker i
 | Real meetings and forwarders with all their timers | By arithmetic, 1.5 billion meeting ticks and 180 million load reports per school day |
 | The same, but an idle process stops its clock | Chosen. A meeting stops 17 s after its last input, and a forwarder after 0.6 s. Skipping timers with a running clock would have looked like a stalled loop to the governor |
 
-The school day took 69 s with the models. The real path costs about 0.3 ms per session in a storm, with a flat profile of cache misses. Two parts stood out at `--scale 0.03`: deferred roster updates of assemblies (19%), which flow mode now spaces by 15 s, and the load report's walk over every transport (13%), which now visits only pending ones in production too.
+The school day took 69 s with the models, and takes 21 minutes now. With the models, ten times the school day took 36 minutes and showed that the leader breaks first: 3.4 s of computing in its busiest second, and 1.6 s for a takeover. That size has not run on the real path. The real path costs about 0.3 ms per session in a storm, with a flat profile of cache misses. Two parts stood out at `--scale 0.03`: deferred roster updates of assemblies (19%), which flow mode now spaces by 15 s, and the load report's walk over every transport (13%), which now visits only pending ones in production too.
 
 `--no-admission-limit` went with the model forwarder. `full_forwarder_count` shows the same herding: zero with reservations, positive with `least-loaded`.
 
