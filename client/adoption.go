@@ -11,7 +11,7 @@ import (
 func (e *Engine) applyAdopt(now time.Duration, adopt *signaling.Adopt) {
 	m := &e.media
 	previous := m.adoptable
-	if previous == nil || previous.id != m.lastTransportID || int(adopt.TransportID) != int(previous.id)+1 || !e.meeting.isAssigned(adopt.Forwarder) {
+	if previous == nil || m.lastAdoptableID != m.lastTransportID || int(adopt.TransportID) != int(m.lastTransportID)+1 || !e.meeting.isAssigned(adopt.Forwarder) {
 		return
 	}
 	description := remoteDescription{extensionIDs: previous.description.extensionIDs}
@@ -24,7 +24,7 @@ func (e *Engine) applyAdopt(now time.Duration, adopt *signaling.Adopt) {
 	if len(description.candidates) == 0 {
 		return
 	}
-	e.emitEvent(now, RehomeEvent{signaling.Rehome{TransportID: previous.id, Planned: adopt.Planned}})
+	e.emitEvent(now, RehomeEvent{signaling.Rehome{TransportID: m.lastTransportID, Planned: adopt.Planned}})
 	for _, older := range m.transports {
 		if older != previous || !adopt.Planned {
 			e.closeTransport(now, older, errReplaced)
@@ -36,6 +36,7 @@ func (e *Engine) applyAdopt(now time.Duration, adopt *signaling.Adopt) {
 	previous.isSuperseded, m.offerDeadline = true, never
 	e.addTransport()
 	t := m.getNewestTransport()
+	m.lastAdoptableID = t.id
 	t.predecessor, t.localCredentials, t.forwarder = previous, previous.localCredentials, adopt.Forwarder
 	t.startConnecting(now, description)
 }

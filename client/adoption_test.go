@@ -58,6 +58,20 @@ func TestContinueKeysAndUplinkIndexesAcrossAdoptions(t *testing.T) {
 	require.Empty(t, h.messages)
 }
 
+func TestAdoptAgainAfterSuccessorFailsBeforeItAnswers(t *testing.T) {
+	h, first := startConnected(t)
+	h.publishKeyframeAndAudio()
+	_, failedAdopt := h.addSuccessor(first, 2, 2)
+	h.receive(&signaling.ServerMessage{Assignment: buildAssignment(2, 2), Adopt: failedAdopt})
+
+	successor, adopt := h.addSuccessor(first, 3, 3)
+	h.receive(&signaling.ServerMessage{Assignment: buildAssignment(3, 3), Adopt: adopt})
+	h.advanceTime(testRoundTripTime)
+	h.publishKeyframeAndAudio()
+	require.NotEmpty(t, successor.uplinkPackets)
+	require.Zero(t, successor.dtlsCount)
+}
+
 func TestCheckOnlyOneForwarderPerTransportID(t *testing.T) {
 	h, first := startConnected(t)
 	successor, adopt := h.addSuccessor(first, 2, 2)

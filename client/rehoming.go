@@ -49,6 +49,8 @@ type mediaState struct {
 	// viewerStatus is the last one that was received.
 	viewerStatus    signaling.ViewerStatus
 	lastTransportID uint16
+	// lastAdoptableID is the highest ID with the keys of adoptable. An adoption that never connected raises it too.
+	lastAdoptableID uint16
 }
 
 // getNewestTransport returns the transport with lastTransportID, or nil if that one is closed.

@@ -183,7 +183,7 @@ func (t *transport) completeHandshake(now time.Duration, result dtls.Result, err
 // markConnected starts to receive the slots' streams, whose SSRCs count from ssrcBase.
 func (t *transport) markConnected(now time.Duration, ssrcBase uint32) {
 	earlyDatagrams := t.earlyDatagrams
-	t.earlyDatagrams, t.engine.media.adoptable = nil, t
+	t.earlyDatagrams, t.engine.media.adoptable, t.engine.media.lastAdoptableID = nil, t, t.id
 	t.receiver = newReceiver(t.inboundKey, len(t.engine.config.SlotLayers), t.description.extensionIDs)
 	t.receiver.ssrcBase = ssrcBase
 	t.state, t.stateTime = TransportConnected, now
