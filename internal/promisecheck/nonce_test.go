@@ -23,8 +23,8 @@ type nonceRecord struct {
 	highestIndexes map[nonceKey]int64
 	// handshakeCounts has an entry for each address to which the session opened a transport.
 	handshakeCounts map[netip.AddrPort]int
-	// adoptedTransportID is that of the last adopt message.
-	adoptedTransportID uint16
+	// answeredTransportID is that of the last answer, which a handshake follows.
+	answeredTransportID uint16
 }
 
 var checksumTable = crc64.MakeTable(crc64.ECMA)
@@ -35,7 +35,7 @@ func newNonceRecord() nonceRecord {
 
 func (s *session) recordTransport(transportID uint16, remote netip.AddrPort) {
 	handshakeCount := s.nonces.handshakeCounts[remote]
-	if transportID == s.nonces.adoptedTransportID {
+	if transportID != s.nonces.answeredTransportID {
 		s.meeting.adoptionCount++
 	} else {
 		handshakeCount++

@@ -129,8 +129,8 @@ func (s *session) recordMessage(message *signaling.ServerMessage) {
 	if message.Assignment != nil {
 		s.recordAssignment(message.Assignment)
 	}
-	if message.Adopt != nil {
-		s.nonces.adoptedTransportID = message.Adopt.TransportID
+	if message.Answer != nil {
+		s.nonces.answeredTransportID = message.Answer.TransportID
 	}
 	if joined := message.Joined; joined != nil {
 		if s.lessonID != 0 && joined.LessonID != s.lessonID {

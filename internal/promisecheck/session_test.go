@@ -1,6 +1,7 @@
 package promisecheck
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -18,7 +19,8 @@ import (
 const (
 	never = time.Duration(math.MaxInt64)
 	// lossProbability applies to the SRTP datagrams of half of the sessions. It causes repairs.
-	lossProbability = 0.02
+	lossProbability        = 0.02
+	maxQueuedDatagramCount = 256
 )
 
 // usedPorts has the local ports of all sessions. A forwarder keeps sending to a client that has vanished.
@@ -114,16 +116,38 @@ func (s *session) closeEngine() {
 	_ = s.socket.Close()
 }
 
+type datagram struct {
+	remote  netip.AddrPort
+	content []byte
+}
+
 func (s *session) readDatagrams() {
-	buffer, random := make([]byte, 2048), rand.New(rand.NewPCG(*seedFlag, uint64(s.number)))
+	queue := make(chan datagram, maxQueuedDatagramCount)
+	defer close(queue)
+	go s.handleDatagrams(queue)
+	buffer := make([]byte, 2048)
 	for {
 		length, remote, err := s.socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		queue <- datagram{remote, bytes.Clone(buffer[:length])}
+	}
+}
+
+// handleDatagrams empties queue each time that it has the meeting's mutex. With one datagram
+// per turn, the other sessions would space a burst, and the forwarder would measure a slow link.
+func (s *session) handleDatagrams(queue chan datagram) {
+	random := rand.New(rand.NewPCG(*seedFlag, uint64(s.number)))
+	for received := range queue {
 		s.PostTask(func(now time.Duration) {
-			if isRTP := s.recordDatagram(remote, buffer[:length]); !isRTP || s.number%4 < 2 || random.Float64() >= lossProbability {
-				s.engine.HandleDatagram(now, remote, buffer[:length])
+			for ; ; received = <-queue {
+				if isRTP := s.recordDatagram(received.remote, received.content); !isRTP || s.number%4 < 2 || random.Float64() >= lossProbability {
+					s.engine.HandleDatagram(now, received.remote, received.content)
+				}
+				if len(queue) == 0 {
+					return
+				}
 			}
 		})
 	}
