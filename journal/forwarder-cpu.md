@@ -91,3 +91,24 @@ The roofline in the runs of the table was 1,960 (1,800 to 2,274) and 1,430 (1,29
 - **130 re-homing handshakes** on a school-hour forwarder at 80% still froze a few of its other viewers' tiles for 200 to 800 ms, in two runs. The two sessions examined had mobile links of twice their rate. Serving backlogged links of up to 4 times their rate first did not help: in virtual time, with stalls of 40 and 100 ms, the p99 delay rose in five of six runs.
 
 Next ideas: joins that cost less outside pion, and a measurement on a network card, where the sender does not pay for the receivers' segmentation and freeing (38% here).
+
+## Joined audio frames
+
+A profile of one loop at 707 school-hour viewers had 70% of its samples in the kernel and no function of ours above 3%, so only fewer datagrams and messages could gain much. Audio was 50 of about 283 datagrams per viewer and second. Each one also had to end a message or be padded to the video's size, which used up the padding budget.
+
+The forwarder now joins the frames that wait for the same service. Asking publishers for 40 ms with `a=ptime` was not tried: the scenarios specify 50 packets per second, and it would delay audio on idle forwarders too.
+
+| Full loop in virtual time (`BenchmarkLoop`), per picture | Datagrams | Messages |
+|---|---|---|
+| Lecture | 6.26 instead of 7.67 (calculated) | 0.96 instead of 1.43 |
+| Class | 10.25 instead of 11.67 (calculated) | 1.50 instead of 1.77 |
+
+`school-hour.yaml` on an idle 32-vCPU AMD EPYC VM without AVX-512, alternating, one pair per scale. `91d803e` is the parent of `a4f2c4b`. Every run failed check 6 in planned moves, which had not been fixed yet.
+
+| Scale, seed | Forwarder cores before, after | Refused | Smooth viewers per server core |
+|---|---|---|---|
+| 4.6, 301 | 6.06, 4.95 | 1.8%, 0 | 532, 537 |
+| 5.7, 302 | 6.29, 6.14 | 7.1%, 2.5% | 545, 641 |
+| 9, 303 | 6.46, 6.40 | 40%, 36% | 439, 317, with 1,220 and 7,652 base-layer freezes |
+
+I expected 10 to 12% less CPU; the one unsaturated pair has 18%. The cost: a lost packet takes up to 60 ms of audio. With every packet forced to 60 ms and 10% loss in bursts, Chromium concealed 5.1% of the samples instead of 3.7%, and its jitter buffer grew from 71-149 to 88-246 ms.
