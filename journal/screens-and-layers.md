@@ -48,6 +48,8 @@ A reconfigured Chromium encoder sends a keyframe of its base layer, and adds the
 
 Chromium raises its estimate by 8% per second and needed 16.5 s from 300 kbps to 720p. Its source has two triggers for a probe. A change of `maxBitrate` works only while the sender is application-limited, which it is not. A higher maximum in the remote description always does. The client raises `b=AS` by 1 kbps every 2 s while the estimate is too low: 1.2 to 3.3 s in 4 rounds.
 
+Four rounds were too few. In 80 runs on all cores of the loaded VM, 21 took up to 3.2 s and 59 took 4.3 to 8.4 s. In traces of the slow runs, `availableOutgoingBitrate` stays at 150 to 200 kbps for 2.7 to 4.5 s after the limit ends, whatever the client requests, and a later probe then raises it to over 2 Mbps. The likely cause is that Chromium sends no probe while its loss-based estimate limits it; this was not checked in its source.
+
 ## Simulcast for Firefox
 
 | Design | Verdict |
