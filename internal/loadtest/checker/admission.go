@@ -62,15 +62,16 @@ func (c *Checker) checkEvictions(session *history.Session) {
 	}
 }
 
-// checkRehomingRefusals runs the rest of check 8. Reserve remains, whatever the load, while faults
-// have hit only one of three or more forwarders. Beyond that it remains while some forwarder runs,
-// is not busy and is no active fault's target.
+// checkRehomingRefusals runs the rest of check 8. Reserve remains, whatever the load, while at most
+// one of three or more forwarders is lost. Otherwise it remains while some forwarder runs, is no active
+// fault's target and is not loaded. Once a forwarder is lost, that one must not be busy either.
 func (c *Checker) checkRehomingRefusals(summary *score.Summary) {
 	for _, refusal := range c.capacityRefusals {
 		if refusal.Operation != history.OperationRehome && refusal.Operation != history.OperationResume {
 			continue
 		}
-		if c.isWithinReserve(summary, refusal.End) {
+		lostCount := c.countLostForwarders(summary, refusal.End)
+		if lostCount <= 1 && countInitialForwarders(summary) >= minReserveForwarderCount {
 			c.reportViolation(CheckExplicitAnswer, refusal.End, describeSession(refusal.session), "the %s was refused for capacity although at most one of %d or more forwarders had failed", refusal.Operation, minReserveForwarderCount)
 			continue
 		}
@@ -80,25 +81,36 @@ func (c *Checker) checkRehomingRefusals(summary *score.Summary) {
 			isTarget := slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool {
 				return fault.Active.Overlaps(period) && slices.Contains(fault.Nodes, load.Name)
 			})
-			return !isTarget && !load.IsBusy(period) && load.IsRunning(scenario.Interval{Start: refusal.Start - time.Second, End: refusal.Start - time.Second})
+			isFull := load.IsLoaded(period) || lostCount > 0 && load.IsBusy(period)
+			return !isTarget && !isFull && load.IsRunning(scenario.Interval{Start: refusal.Start - time.Second, End: refusal.Start - time.Second})
 		}); index >= 0 {
 			c.reportViolation(CheckExplicitAnswer, refusal.End, describeSession(refusal.session), "the %s was refused for capacity while forwarder %s had reserve", refusal.Operation, summary.Forwarders[index].Name)
 		}
 	}
 }
 
-// isWithinReserve reports whether the faults up to a time have hit at most one forwarder, of a fleet that keeps a reserve for one.
-func (c *Checker) isWithinReserve(summary *score.Summary, at time.Duration) bool {
-	initialCount, faultedCount := 0, 0
+// countLostForwarders returns how many forwarders a fault has taken at a time. One that has run free of
+// faults for reconnectionSlack is part of the reserve again.
+func (c *Checker) countLostForwarders(summary *score.Summary, at time.Duration) (lostCount int) {
+	for _, load := range summary.Forwarders {
+		isRunning := func(start time.Duration) bool { return load.IsRunning(scenario.Interval{Start: start, End: start}) }
+		if slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool {
+			hasRecovered := fault.Active.End <= at-reconnectionSlack && isRunning(at-reconnectionSlack) && isRunning(at-time.Second)
+			return fault.Type != scenario.FaultDelayLoadReports && fault.At <= at && slices.Contains(fault.Nodes, load.Name) && !hasRecovered
+		}) {
+			lostCount++
+		}
+	}
+	return lostCount
+}
+
+func countInitialForwarders(summary *score.Summary) (initialCount int) {
 	for _, load := range summary.Forwarders {
 		if load.IsRunning(scenario.Interval{End: time.Second}) {
 			initialCount++
 		}
-		if slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool { return fault.At <= at && slices.Contains(fault.Nodes, load.Name) }) {
-			faultedCount++
-		}
 	}
-	return initialCount >= minReserveForwarderCount && faultedCount <= 1
+	return initialCount
 }
 
 // checkOverflow runs check 11 and adds its metrics to summary.

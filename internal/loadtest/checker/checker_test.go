@@ -352,6 +352,12 @@ func TestMissingAnswerIsReported(t *testing.T) {
 		attempt.Outcome, attempt.End = history.OutcomeUnanswered, attempt.Start+6*time.Second
 	}
 	refuseRehoming := prependAttempt(history.Attempt{Operation: history.OperationRehome, Start: 20 * time.Second, End: 20 * time.Second, Outcome: history.OutcomeRefused, Code: signaling.CodeOverloaded})
+	refuseAtHalfLoad := func(f *fixture) {
+		refuseRehoming(f)
+		for _, forwarder := range []history.Forwarder{historytest.FirstForwarder, historytest.SecondForwarder} {
+			f.Run.EgressSamples = append(f.Run.EgressSamples, history.EgressSample{Second: 20, Forwarder: forwarder.Name, OfferedBytes: 6_300_000})
+		}
+	}
 	runInjections(t, []injection{
 		{name: "join times out", check: CheckExplicitAnswer, message: "neither an acceptance nor an error code", edit: timeOut},
 		{name: "join times out at a paused gateway", sections: "faults: [{at_s: 0, type: pause, target: gateway_with_most_meetings, duration_s: 4}]", edit: func(f *fixture) {
@@ -367,12 +373,16 @@ func TestMissingAnswerIsReported(t *testing.T) {
 		{name: "refusal has no code", check: CheckExplicitAnswer, message: "without an error code", edit: prependAttempt(history.Attempt{Outcome: history.OutcomeRefused})},
 		{name: "fourth redirect", check: CheckExplicitAnswer, message: "redirected 4 times", edit: func(f *fixture) { f.GetSession(viewer).Attempts[0].RedirectCount = 4 }},
 		{name: "re-homing is refused with reserve", check: CheckExplicitAnswer, message: "had reserve", edit: refuseRehoming},
-		{name: "re-homing is refused while both forwarders are half full", edit: func(f *fixture) {
-			refuseRehoming(f)
-			for _, forwarder := range []history.Forwarder{historytest.FirstForwarder, historytest.SecondForwarder} {
-				f.Run.EgressSamples = append(f.Run.EgressSamples, history.EgressSample{Second: 20, Forwarder: forwarder.Name, OfferedBytes: 6_300_000})
-			}
+		{name: "re-homing is refused while both forwarders are half full", check: CheckExplicitAnswer, message: "had reserve", edit: refuseAtHalfLoad},
+		{name: "re-homing is refused while the only survivor is half full", sections: "faults: [{at_s: 19, type: kill, target: forwarder_with_most_viewers}]", edit: func(f *fixture) {
+			refuseAtHalfLoad(f)
+			f.InjectFault(0, historytest.SecondForwarder.Name)
 		}},
+		{name: "re-homing is refused at half load after a forwarder has recovered", sections: "faults: [{at_s: 1, type: pause, target: forwarder_with_most_viewers, duration_s: 1}]",
+			check: CheckExplicitAnswer, message: "had reserve", edit: func(f *fixture) {
+				refuseAtHalfLoad(f)
+				f.InjectFault(0, historytest.SecondForwarder.Name)
+			}},
 		{name: "re-homing is refused after one of three loaded forwarders fails", sections: "faults: [{at_s: 19, type: kill, target: forwarder_with_most_viewers}]",
 			check: CheckExplicitAnswer, message: "at most one of 3", edit: func(f *fixture) {
 				refuseRehoming(f)

@@ -73,6 +73,13 @@ func (c Criterion) IsSatisfiedBy(value float64) bool {
 	return value >= c.Bound
 }
 
+// IsDeliberateOverload reports whether the pass criteria judge smoothness among the admitted sessions only.
+func (s *Scenario) IsDeliberateOverload() bool {
+	return slices.ContainsFunc(s.ListCriteria(), func(criterion Criterion) bool {
+		return strings.HasPrefix(criterion.Metric, "admitted_smooth_session_share")
+	})
+}
+
 // ListCriteria returns the pass criteria in file order.
 func (s *Scenario) ListCriteria() []Criterion {
 	var criteria []Criterion

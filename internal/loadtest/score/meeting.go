@@ -100,7 +100,8 @@ func (t *Tally) addSession(v *viewer) {
 		session.JoinDuration = v.admittedAt - v.Start
 		present := makeInterval(v.admittedAt, v.GetActualEnd())
 		t.getSeries(SeriesAdmittedSessions).addInterval(present, time.Second, 1)
-		if session.IsSmoothOnceAdmitted() && mode == scenario.MediaFull && (quality.TileTime > 0 || quality.ScreenSampleCount > 0) {
+		isSmooth := session.IsSmooth() || session.IsSmoothOnceAdmitted() && t.scorer.Plan.Scenario.IsDeliberateOverload()
+		if isSmooth && mode == scenario.MediaFull && (quality.TileTime > 0 || quality.ScreenSampleCount > 0) {
 			t.getSeries(SeriesSmoothViewers).addInterval(present, time.Second, 1)
 		}
 	}

@@ -338,7 +338,11 @@ func TestLateAdmissionIsRefusedAndScoredFromItsAcceptedAttempt(t *testing.T) {
 	require.InDelta(t, 1.0/6, summary.Metrics["refused_session_share"], 1e-9)
 	require.InDelta(t, 1, summary.Metrics["late_admitted_session_count"], 0)
 	require.InDelta(t, 1, summary.Metrics["admitted_smooth_session_share"], 0)
-	require.InDelta(t, 6, summary.Metrics["peak_smooth_viewers"], 1e-9)
+	require.InDelta(t, 5, summary.Metrics["peak_smooth_viewers"], 1e-9)
+
+	overload := historytest.Synthesize(t, historytest.Class+"pass_criteria: {min_admitted_smooth_session_share: 0.99}")
+	f.Plan.Scenario.PassCriteria = overload.Plan.Scenario.PassCriteria
+	require.InDelta(t, 6, summarize(f).Metrics["peak_smooth_viewers"], 1e-9)
 
 	f.DropPictures(viewerID, 0, makePeriod(20, 22))
 	require.InDelta(t, 5.0/6, summarize(f).Metrics["admitted_smooth_session_share"], 1e-9)
