@@ -17,7 +17,7 @@ At 10% loss a listener concealed 9 to 11% of its samples. Nothing repaired audio
 | The same, and losses in transport-wide feedback count as requests | Firefox as a listener: 1.3%. Feedback reports a packet once, so a lost repair is final; it is now sent twice |
 | The same, and RED for 20 s after a request that comes over 120 ms late | In use. `busy-households.yaml` at half scale, in simulation: 20 of 79 Wi-Fi sessions missed their audio before, none after |
 
-The bursts above have a geometric length with a mean of 3. With RED the listener's buffer shrinks to about 70 ms, so a burst of more than 3 frames is concealed: 3.7% on Chromium's downlink, and 5.1% with every service delayed by 60 ms and its frames joined. A run has only about 33 bursts, so the test uses bursts of exactly 3.
+The bursts above have a geometric length with a mean of 3. With RED the listener's buffer shrinks to about 70 ms, so a burst of more than 3 frames is concealed: 3.7% on Chromium's downlink, and 5.1% with every service delayed by 60 ms and its frames joined. A run has only about 33 bursts, so the test used bursts of exactly 3, as do the figures below. That was weaker, and the [audit](stricter-benchmark.md#audit-of-the-changes-to-the-checks) restored geometric lengths.
 
 At a round trip of 150 ms, Chromium's downlink conceals 0.3% and 3.0% with RED. Its uplink, which has only NACK and FEC, conceals 2.1% and 5.2%. Firefox conceals 5.5% on its uplink and 2.5% on its downlink at random loss. Chromium's own RED on the uplink is the next thing to try.
 

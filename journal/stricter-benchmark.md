@@ -49,7 +49,7 @@ Tests on real processes leave check 9 out, because other tests take the servers'
 
 | Question | Choice | Why |
 |---|---|---|
-| Does a late admission count in `peak_smooth_viewers`? | Yes, if it is smooth from its accepted attempt | It takes capacity like any other. It stays out of `admitted_session_count` and `smooth_session_share` |
+| Does a late admission count in `peak_smooth_viewers`? | In a deliberate overload, if it is smooth from its accepted attempt | At first it counted in every scenario; the audit below reverted that. It stays out of `admitted_session_count` and `smooth_session_share` |
 | Must layers beside a download fit the fair share? | Or stay free of freezes for 4 s | On a shared link only the total must fit, and the download yields. A sender cannot measure the fair share |
 | Does a trace's outage stop a downshift's clock? | No | That was built first, and left no sample: the only falls of the four traces that alter a reference are outages. Suspending the tiles completes the downshift |
 | Enhancement in bytes | Against the nominal reference | The cap of 1 per second costs a flawless run 1.1% (0.989 in the two simulated capacity scenarios, which require 0.98) |
@@ -130,7 +130,7 @@ That client is not committed: with it, `random-overload` seed 23 has four freeze
 
 ## Check 8 on a fleet that is bound by CPU
 
-Re-homing counted as falsely refused while any forwarder was below 90% of its cores. Admission now stops near 75%, so a simulated kill of one of two full forwarders gave 997 false violations. The same rule excused every refusal on a loaded fleet, where the reserve matters. A refusal now always counts while faults have hit at most one of three or more forwarders. Beyond that it counts while a forwarder is below 50%.
+Re-homing counted as falsely refused while any forwarder was below 90% of its cores. Admission now stops near 75%, so a simulated kill of one of two full forwarders gave 997 false violations. The same rule excused every refusal on a loaded fleet, where the reserve matters. A refusal now always counts while faults have hit at most one of three or more forwarders. Beyond that it counts while a forwarder is below 50%. The audit below narrowed this.
 
 ## Cost to the headline figure
 
@@ -143,3 +143,33 @@ The same servers under the earlier and the present client, alternately, on six s
 | Generator, in the 90th second | 1.68 on average | 1.79 | Mean 6% |
 
 So Chromium's traffic costs about 3.5% of the smooth viewers per core. That is an estimate from CPU time at 60% load, not a capacity search. The new scoring took no session from the smooth ones in a school hour at scale 1 (1,068 sessions, 99.99% timely audio).
+
+## Audit of the changes to the checks
+
+Several checks changed after they had failed. A model that wrote none of those changes compared the checker, the scorer and the scenarios with the released ones, the acceptance rules and the requirements. No released scenario changed, and the supplied scenarios are byte for byte the originals.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| Check 8 always counts a refusal within the reserve | Kept | Stricter, and the promised invariant: with three or more forwarders, the largest fits on the others |
+| Check 8 otherwise excuses a refusal from 50% load, not 90% | Tightened | A viewer may wait only "beyond that reserve". The excuse also applied with no fault at all, and counted targets that had long recovered or whose reports were only delayed. It now needs a forwarder that is lost at that time; otherwise 90% applies. The 50% itself is a judgment that no rule states |
+| A tile is affected if its publisher lost its forwarder | Kept | The publisher's forwarder is on the media path, and the definition of `unaffected_smooth_session_share` names it. Check 9 still counts the freeze; only the random sweep omits it, beyond the reserve. That is wider than a literal "the faulted forwarders' viewers", and lasts until the run ends |
+| The host is expected until the first spoken turn | Kept | The schedule makes the host the first speaker. Turns come from the schedule, so a server that announces none still fails |
+| A turn under 1 s counts only if a client switched | Kept | A new speaker is due within 1 s, so a shorter turn need not appear. No tile time is excluded: one of the two speakers is due at every viewer, and the turn's audio is scored. It is the one place where the expected source depends on the product. An ignored turn yields no `speaker_switch` sample |
+| No roster is required after a departure | Kept | It is a test of the records' completeness, not a promise. The client had closed before the roster could arrive, and the store's log still checks its join |
+| Only admitted speakers are expected | Kept | A tile counts only while its source captures. The refused speaker still counts as refused |
+| Tests on real processes omit check 9 | Kept | Those tests have no pinning, egress limit or throttle, so the released check could not fail in them. The benchmark counts it in every run, and the simulator's tests assert it. No test asserts it on real processes |
+| Audio loss in bursts of exactly 3 | Reverted | "Bursts of 3" permits that reading, but the workload changed after a failure, and was weaker: only longer bursts defeat RED. The scenarios' bursts are geometric too |
+| A late admission counts as a smooth viewer | Reverted, except in deliberate overload | It counts as refused, a refused session is not smooth, and only a deliberate overload counts admitted ones. It raised the viewers per core of any run with late admissions |
+| A tile that the client dropped within 2 s of a scheduled change | Kept | It is the exclusion of a subscription change |
+| A token bucket delays a downshift's start; a trace's gaps are outages | Kept | Check 10 says so |
+
+Two explanations of check 9 are wider than "no link, fault or move", and remain. A fault of any control node explains a freeze at every viewer, and so does a stall of 100 ms in any generator loop. Both apply only on forwarders that are not loaded, where the released check counted nothing, and the freeze still counts against smoothness.
+
+Concealed samples on the downlink at 10% loss, with geometric bursts of mean 3. Each run lasted 60 s instead of 20, on 8 reserved cores of a shared machine. The limit is 5%, and all runs are listed:
+
+| Burst lengths | Chromium | Firefox |
+|---|---|---|
+| Independent | 2.4, 4.9, 4.6% | 3.4, 4.8, 2.3% |
+| The same distribution, from a low-discrepancy sequence (in use) | 4.0, 4.4, 3.3, 2.9, 4.0, 3.2% | 2.3, 2.2, 1.9, 1.8, 3.0, 2.2% |
+
+A seventh run, within the whole network suite, gave 4.0 and 2.5%. The product meets the limit on average, with little margin: bursts of exactly 3 had given at most 3.0%. With independent lengths, a single minute will sometimes exceed it.

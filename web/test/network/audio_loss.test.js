@@ -8,7 +8,8 @@ import { CONTROLLER_ADDRESS, createHomeNetwork, deploySite } from '../support/si
 
 const ROUND_TRIP_MS = Number(process.env.GALEMEET_TEST_ROUND_TRIP_MS ?? 40);
 const ADAPTATION_MS = 8000;
-const MEASUREMENT_MS = 20_000;
+// At 50 packets per second, the measurement holds about 100 bursts of mean length 3.
+const MEASUREMENT_MS = 60_000;
 
 // Each case is a meeting of one speaker and one listener, of which one is behind a lossy link. They run at once.
 test('audio survives 10% loss', { concurrency: true }, async (context) => {

@@ -3,16 +3,22 @@ import { once } from 'node:events';
 
 const QUEUE_LIMIT_MS = 200;
 const IP_AND_UDP_HEADER_BYTES = 28;
+const GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
-// Loses a share of the datagrams, in bursts of burstLength that start at random.
+// Loses a share of the datagrams, in bursts that start at random and have a geometric length with a mean of burstLength.
+// The lengths' quantiles are a low-discrepancy sequence, so that a short run has its due share of long bursts.
 class Loss {
   share = 0;
   burstLength = 1;
   #remainingCount = 0;
+  #quantile = Math.random();
 
   drawLoss() {
     const startProbability = this.share / (this.share + this.burstLength * (1 - this.share));
-    if (this.#remainingCount <= 0 && Math.random() < startProbability) this.#remainingCount = this.burstLength;
+    if (this.#remainingCount <= 0 && Math.random() < startProbability) {
+      this.#quantile = (this.#quantile + GOLDEN_RATIO) % 1;
+      this.#remainingCount = 1 + Math.floor(Math.log(1 - this.#quantile) / Math.log(1 - 1 / this.burstLength));
+    }
     return this.#remainingCount-- > 0;
   }
 }
