@@ -75,3 +75,138 @@ Both came while cameras were being switched, and a second run of 9102 had none. 
 | The last two together | 1 |
 
 My first two guesses assumed an overloaded link. The timelines showed a main tile that paused with only 166 ms of delay. `ShouldPause` read a flag that stayed set after a collapse, so every later downshift of that viewer paused at 120 instead of 550 ms of queue. Only that line was changed; the other variants were discarded without a commit. Seed 9104's main tile had also risen into the rate of a briefly absent thumbnail, which can still happen.
+
+## After the work on budgets, outages and links
+
+Real processes. Each run had an 8-vCPU AMD EPYC VM with 31 GiB to itself. In the runs of `5779084`, the host withheld 2% of the CPU time at the median and up to 17%. Of 119 runs, 62 pass, 31 fail and 26 are invalid.
+
+On `8c68472`, 10,000 further seeds of the fault simulation (from 700000) had no violation.
+
+Some scenarios were changed to fit 8 cores. Their pass criteria were not.
+
+| Scenario | Change |
+|---|---|
+| `forwarder-crash`, `hot-forwarder-multicore` | No pinning |
+| `camera-surge`, `cpu-overload`, `full-fleet-failover` | One core per forwarder instead of two, one control core, and the rest for the generator. `admitted_session_count` keeps its bound for two cores (1,100 in the first, 3,200 in the last), so those two scenarios fail it in every run |
+| "Pinned" | 3 cores for the forwarders, 2 for the control nodes and 3 for the generator |
+| Smaller `assembly` | The declared size and the egress limit shrink in proportion |
+
+`mobile-traces` replays recorded LTE downlinks, which are not in the repository. An invalid run shows the generator's delay at p99. Check 9 counts base-layer freezes and suspensions, and check 10 downshifts that take over 2 s.
+
+| Scenario | Commit | Seeds | Scale | Result | Failing checks and criteria |
+|---|---|---|---|---|---|
+| `assembly` | `8c68472` | 12101 | 1 | invalid (54.8 ms) | check 9 × 1, `smooth_session_share` 0.9107, `join_to_first_frame_p99_ms` 1,683, `migration_freeze_p99_ms` 667 |
+| `assembly`, 1,500 members | `5779084` | 12201 | 1 | fail | `migration_freeze_p99_ms` 533 |
+| `assembly`, 2,000 members | `8c68472` | 12101 | 1 | invalid (20.7 ms) | `smooth_session_share` 0.9805 |
+| `busy-households` | `8c68472` | 12101 | 1 | fail | check 10 × 4, `downswitch_share_within_2s` 0.9907 |
+| `busy-households` | `5779084` | 12201 | 1 | fail | check 10 × 1, `downswitch_share_within_2s` 0.9975 |
+| `busy-households` | `5779084` | 12202 | 1 | fail | check 10 × 1, `downswitch_share_within_2s` 0.9978 |
+| `busy-households` | `5779084` | 12203 | 1 | pass | |
+| `camera-surge` | `8c68472` | 12101 | 0.25 | invalid (10.9 ms) | check 9 × 11, `admitted_session_count` 522 |
+| `camera-surge` | `8c68472` | 12101 | 0.15 | fail | check 9 × 896, `admitted_session_count` 512, `thumbnail_freeze_share` 0.0071 |
+| `camera-surge` | `8c68472` | 12102 | 0.15 | fail | `admitted_session_count` 532 |
+| `camera-surge` | `8c68472` | 12103 | 0.15 | fail | `admitted_session_count` 519 |
+| `camera-surge` | `bef4475` | 12101 | 0.15 | fail | check 9 × 435, `admitted_session_count` 498 |
+| `camera-surge` | `bef4475` | 12102 | 0.15 | fail | `admitted_session_count` 532 |
+| `camera-surge` | `5779084` | 12201 | 0.15 | fail | `admitted_session_count` 510 |
+| `camera-surge` | `5779084` | 12202 | 0.15 | fail | `admitted_session_count` 505 |
+| `camera-surge` | `5779084` | 12203 | 0.15 | fail | `admitted_session_count` 475 |
+| `control-outage` | `8c68472` | 12101 | 1 | invalid (72.7 ms) | |
+| `control-outage` | `8c68472` | 12102 | 1 | invalid (1,179.6 ms) | `smooth_session_share` 0.0075, `main_freeze_share` 0.05 |
+| `control-outage` | `8c68472` | 12103 | 1 | invalid (145.4 ms) | `smooth_session_share` 0.7357, `main_freeze_share` 0.0066 |
+| `control-outage` | `8c68472` | 12104 | 1 | invalid (200.7 ms) | check 9 × 1, `smooth_session_share` 0.944, `main_freeze_share` 0.0024 |
+| `control-outage` | `8c68472` | 12101 | 0.6 | invalid (15.9 ms) | |
+| `control-outage` | `8c68472` | 12102 | 0.6 | invalid (1,278.0 ms) | `smooth_session_share` 0.0085, `main_freeze_share` 0.045 |
+| `control-outage` | `8c68472` | 12103 | 0.6 | invalid (10.2 ms) | |
+| `control-outage` | `8c68472` | 12104 | 0.6 | invalid (239.6 ms) | `smooth_session_share` 0.5156, `main_freeze_share` 0.0091 |
+| `control-outage` | `8c68472` | 12102 | 0.4 | invalid (16.1 ms) | |
+| `control-outage` | `5779084` | 12201 | 1 | invalid (227.3 ms) | `smooth_session_share` 0.818, `main_freeze_share` 0.0054 |
+| `control-outage` | `5779084` | 12202 | 1 | invalid (221.2 ms) | `smooth_session_share` 0.8803, `main_freeze_share` 0.0043 |
+| `control-outage` | `5779084` | 12203 | 1 | invalid (103.4 ms) | `smooth_session_share` 0.9562, `main_freeze_share` 0.0026 |
+| `control-outage`, pinned | `8c68472` | 12101, 12103, 12104 | 0.6 | pass | |
+| `control-outage`, pinned | `8c68472` | 12102 | 0.6 | invalid (21.8 ms) | |
+| `control-outage`, pinned | `5779084` | 12201, 12202, 12203 | 0.6 | pass | |
+| `cpu-overload` | `8c68472` | 12101 | 0.4 | pass | |
+| `cpu-overload` | `bef4475` | 12102 | 0.4 | pass | |
+| `cpu-overload` | `5779084` | 12201 | 0.4 | pass | |
+| `distant-links` | `8c68472` | 12101 | 1 | pass | |
+| `distant-links` | `5779084` | 12201, 12202, 12203 | 1 | pass | |
+| `forwarder-crash` | `8c68472` | 12101 | 0.8 | invalid (19.5 ms) | |
+| `forwarder-crash` | `8c68472` | 12101 | 0.6 | pass | |
+| `forwarder-crash` | `8c68472` | 12101 | 0.4 | pass | |
+| `full-fleet-failover` | `8c68472` | 12101 | 0.3 | fail | `admitted_session_count` 1,753 |
+| `full-fleet-failover` | `bef4475` | 12102 | 0.3 | invalid (307.2 ms) | check 9 × 992, `admitted_session_count` 1,696, `main_freeze_share` 0.01, `thumbnail_freeze_share` 0.0091 |
+| `full-fleet-failover` | `5779084` | 12201 | 0.3 | fail | `admitted_session_count` 1,673 |
+| `hot-forwarder-multicore` | `8c68472` | 12101 | 0.25 | pass | |
+| `link-steps` | `8c68472` | 12101 | 1 | pass | |
+| `link-steps` | `5779084` | 12201, 12202, 12203 | 1 | pass | |
+| `mobile-traces` | `8c68472` | 12101 | 1 | pass | |
+| `mobile-traces` | `5779084` | 12201 | 1 | pass | |
+| `mobile-traces` | `5779084` | 12202, 12203 | 1 | fail | check 9 × 4 |
+| `narrow-uplink` | `8c68472` | 12101 | 1 | fail | check 9 × 1 |
+| `narrow-uplink` | `8c68472` | 12102 | 1 | fail | check 9 × 6 |
+| `narrow-uplink` | `bef4475` | 12102 | 1 | fail | check 9 × 9 |
+| `narrow-uplink` | `5779084` | 12201, 12202 | 1 | fail | check 9 × 2 |
+| `narrow-uplink` | `5779084` | 12203 | 1 | fail | check 9 × 1 |
+| `node-faults` | `8c68472` | 12101 | 1 | pass | |
+| `node-faults` | `8c68472` | 12102 | 1 | invalid (12.5 ms) | check 9 × 131, `unaffected_smooth_session_share` 0.7914 |
+| `node-faults` | `8c68472` | 12103 | 1 | invalid (17.4 ms) | check 9 × 1,618, `unaffected_smooth_session_share` 0.7997 |
+| `node-faults` | `8c68472` | 12104 | 1 | invalid (22.5 ms) | check 9 × 455, `unaffected_smooth_session_share` 0.6795 |
+| `node-faults` | `8c68472` | 12101, 12103, 12104 | 0.6 | pass | |
+| `node-faults` | `8c68472` | 12102 | 0.6 | invalid (115.7 ms) | check 9 × 4, `unaffected_smooth_session_share` 0.6897 |
+| `node-faults` | `5779084` | 12201 | 1 | pass | |
+| `node-faults` | `5779084` | 12202 | 1 | fail | `fault_freeze_p50_ms` 4,875 |
+| `node-faults` | `5779084` | 12203 | 1 | fail | check 9 × 1 |
+| `node-faults` | `5779084` | 12201, 12202, 12203 | 0.6 | pass | |
+| `node-faults`, pinned | `8c68472` | 12103 | 0.6 | pass | |
+| `open-classroom` | `8c68472` | 12101 | 1 | pass | |
+| `overflow` | `8c68472` | 12101 | 1 | pass | |
+| `overflow` | `5779084` | 12201, 12203 | 1 | pass | |
+| `overflow` | `5779084` | 12202 | 1 | invalid (17.9 ms) | |
+| `overflow-400` | `8c68472` | 12101 | 1 | invalid (73.7 ms) | |
+| `overflow-400` | `8c68472` | 12102 | 1 | invalid (196.6 ms) | |
+| `overflow-400` | `8c68472` | 12101 | 0.7 | invalid (51.7 ms) | |
+| `overflow-400` | `8c68472` | 12101 | 0.4 | pass | |
+| `overflow-exhausted` | `8c68472` | 12101 | 1 | pass | |
+| `overflow-exhausted` | `bef4475` | 12102 | 1 | pass | |
+| `overflow-exhausted` | `5779084` | 12201, 12202, 12203 | 1 | pass | |
+| `overlapping-faults` | `8c68472` | 12101 | 1 | pass | |
+| `overload` | `8c68472` | 12101 | 1 | pass | |
+| `overload` | `5779084` | 12201, 12202, 12203 | 1 | pass | |
+| `period-change` | `8c68472` | 12101 | 1 | pass | |
+| `period-change` | `5779084` | 12201, 12202, 12203 | 1 | pass | |
+| `power-loss` | `8c68472` | 12101 | 1 | fail | `refused_session_share` 0.0029 |
+| `power-loss` | `8c68472` | 12102 | 1 | pass | |
+| `provider-ramp` | `8c68472` | 12101 | 1 | pass | |
+| `provider-ramp` | `5779084` | 12201 | 1 | pass | |
+| `provider-ramp` | `5779084` | 12202 | 1 | fail | check 10 × 160, `downswitch_share_within_2s` 0.9065 |
+| `provider-ramp` | `5779084` | 12203 | 1 | fail | check 10 × 209, `downswitch_share_within_2s` 0.8767 |
+| `random-links` | `8c68472` | 12101 | 1 | pass | |
+| `relay-faults` | `8c68472` | 12101 | 1 | pass | |
+| `small-meeting-burst` | `8c68472` | 12101 | 1 | pass | |
+| `small-meeting-burst` | `bef4475` | 12102 | 1 | pass | |
+| `small-meeting-burst` | `5779084` | 12201, 12202, 12203 | 1 | pass | |
+| `smoke` | `8c68472` | 12101 | 1 | pass | |
+| `unstable-links` | `8c68472` | 12101 | 1 | fail | check 9 × 6, check 10 × 3 |
+| `unstable-links` | `5779084` | 12201 | 1 | fail | check 9 × 7, check 10 × 2 |
+| `unstable-links` | `5779084` | 12202 | 1 | fail | check 9 × 6 |
+| `unstable-links` | `5779084` | 12203 | 1 | fail | check 9 × 3, check 10 × 2 |
+
+### What the failures show
+
+The histories were read for a few sessions per scenario, not for every violation.
+
+| Failure | What the histories show |
+|---|---|
+| `provider-ramp` 12202, 12203 | During the slow decline, the estimate stays at its maximum until the provider's 200 ms queue overflows. Downshifts take up to 4.1 s |
+| `narrow-uplink` | Viewers with 620 to 690 kbps stay on layer 1 (555 kbps), and freeze for 200 to 666 ms when two large keyframes come within a second. In 12102 on `bef4475`, the publisher itself sent only 26 of 30 pictures per second after a keyframe |
+| `unstable-links` | The freezes and late downshifts coincide with address changes and signaling reconnections. The worst, 6.6 s in 12201, had two address changes and a killed gateway; its new subscriptions waited for signaling |
+| `busy-households` | Downshifts of 2.0 to 3.9 s on links that share a download. The estimate first falls too far, and thumbnails of the reference are suspended |
+| `mobile-traces` 12202, 12203 | At 105.6 s of one trace, the estimate falls from over 15,000 to under 320 kbps for about 0.1 s. Tiles stop for 200 to 300 ms |
+| `camera-surge` 12101 | Thumbnails freeze for up to about 1 s at the end of the surge, from 48 to 50 s, when the rate has risen ninefold. Five other seeds had no violation |
+| `node-faults` 12202 | Fault freezes are bimodal: about 0.5 s in most faults, and 5 s when a zone dies. In this seed over half of the affected viewers were in the second group. After the kill, a new leader took 0.7 s, fenced the zone at 3.7 s, and the leases expired at 4.8 s |
+| `node-faults` 12203 | One thumbnail froze for 233 ms while the viewer's tiles changed |
+| `power-loss` 12101 | One session arrived during the outage of the control nodes and left as planned 5 s later, before its admission. It counts as refused |
+| `assembly`, 1,500 members | Not diagnosed |
+
+`control-outage` has no valid run at full size on 8 cores. Without pinning, the generator's delay peaks when 18 processes restart at once, also at smaller scales. No run evicted a session. The first freezes of the invalid `node-faults` runs follow the restart of a zone at 175 s.
