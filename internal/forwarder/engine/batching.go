@@ -36,16 +36,13 @@ type batchingPolicy struct {
 	periodicShare float64
 }
 
-func selectBatching(now time.Duration, governor *overload.Governor) (policy batchingPolicy) {
+func selectBatching(governor *overload.Governor) (policy batchingPolicy) {
 	interpolate := func(low, high float64) float64 { return min(max((governor.GetUtilization()-low)/(high-low), 0), 1) }
 	if governor.AllowsPadding() {
 		pressure := interpolate(lowPaddingUtilization, highPaddingUtilization)
 		policy.messageCostBytes = lowMessageCostBytes + int(pressure*(maxMessageCostBytes-lowMessageCostBytes))
 	}
-	// A starved loop is late already, which enlarges its bursts as well.
-	if !governor.IsStarved(now) {
-		policy.periodicShare = interpolate(lowPeriodicUtilization, highPeriodicUtilization)
-	}
+	policy.periodicShare = interpolate(lowPeriodicUtilization, highPeriodicUtilization)
 	return policy
 }
 
@@ -53,6 +50,10 @@ func selectBatching(now time.Duration, governor *overload.Governor) (policy batc
 func (s *session) computeMessageCost() int {
 	if !s.bandwidth.hasSpareCapacity {
 		return minMessageCostBytes
+	}
+	if s.loop.governor.IsShedding() && s.loop.config.MaxPaddingShare > 0 {
+		// Padding takes the egress of the withheld layers, and makes the base layers cheaper.
+		return max(s.loop.batching.messageCostBytes, minMessageCostBytes)
 	}
 	costBytes := min(s.paddingCredit/paddingCreditRatio, s.loop.batching.messageCostBytes)
 	return max(costBytes-costBytes%messageCostStepBytes, minMessageCostBytes)

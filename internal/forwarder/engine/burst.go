@@ -131,7 +131,9 @@ func (b *burstBuilder) sendBurst() {
 		message, order = b.appendDatagram(message, last, b.sizes[last].Bytes), order[run.PacketCount:]
 		ipBytes += loop.commitMessage(message, s.address, run.SegmentBytes, run.PacketCount)
 	}
-	s.paddingCredit = min(s.paddingCredit+int(float64(ipBytes)*loop.config.MaxPaddingShare)-plan.PaddingBytes, maxPaddingCredit)
+	if !loop.governor.IsShedding() {
+		s.paddingCredit = min(s.paddingCredit+int(float64(ipBytes)*loop.config.MaxPaddingShare)-plan.PaddingBytes, maxPaddingCredit)
+	}
 	s.hasNarrowLink = !s.bandwidth.controller.HasHeadroom(narrowLinkHeadroom)
 	s.meeting.clientBytes += uint64(ipBytes)
 	loop.mediaBytes += uint64(ipBytes - plan.PaddingBytes)

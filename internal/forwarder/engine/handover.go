@@ -193,7 +193,10 @@ func (s *slot) seekKeyframe(now time.Duration, log *packetlog.Log) {
 		return
 	}
 	bandwidth := &session.bandwidth
-	seekTime, budgetBytes := now, bandwidth.getReplayBudget(now)
+	seekTime, budgetBytes := now, 0
+	if session.loop.governor.AllowsReplays() {
+		budgetBytes = bandwidth.getReplayBudget(now)
+	}
 	// The keyframe of a move is a round trip old when the viewer connects, and the next one may take 500 ms.
 	if age := now - start.ArrivalTime; session.config.Key.TransportID > 1 && (isResuming || s.cursor.GetSentCount() == 0) {
 		if age <= maxResumptionAge && bandwidth.hasSpareCapacity {

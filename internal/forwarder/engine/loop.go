@@ -248,7 +248,7 @@ func (l *Loop) runMaintenance() {
 	l.rebindingBudget = maxRebindingTrialCount
 	l.updateGovernor()
 	l.updateBinding()
-	l.batching = selectBatching(l.now, &l.governor)
+	l.batching = selectBatching(&l.governor)
 	for _, meeting := range ordered.Entries(l.meetings) {
 		meeting.runMaintenance()
 	}

@@ -148,7 +148,7 @@ func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) 
 	isKeyframeInTransit := hasNewerKeyframe && loop.now-start.ArrivalTime < keyframeTransitTime
 	if index < 0 {
 		index, s.links = len(s.links), append(s.links, link{peer: peer})
-		canReplay := hasNewerKeyframe && loop.now-start.ArrivalTime < s.log.GetMaxReplayAge() && !loop.governor.IsStarved(loop.now)
+		canReplay := hasNewerKeyframe && loop.now-start.ArrivalTime < s.log.GetMaxReplayAge() && !loop.governor.IsStarved(loop.now) && loop.governor.AllowsReplays()
 		if isKeyframeInTransit || canReplay {
 			s.replayKeyframe(peer, start, subscription.LayerCount-1, isKeyframeInTransit)
 			isKeyframeInTransit = true

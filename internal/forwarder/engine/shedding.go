@@ -106,6 +106,11 @@ func (s *slot) isFirstTile() bool {
 	return len(tiles) == 0 || tiles[0] == s
 }
 
+// isStartDeferred reports whether a thumbnail without a picture must wait, so that its keyframe does not make running tiles late.
+func (s *slot) isStartDeferred() bool {
+	return s.cursor.GetLog() == nil && !s.session.loop.governor.AllowsNewThumbnails() && !s.isFirstTile()
+}
+
 // deferThumbnails removes all video slots but the main tile's from readySlots if the loop is starved, and returns them.
 func (s *session) deferThumbnails(lateness time.Duration) (deferredSlots uint64) {
 	if s.mainSlot != nil && lateness > mainTileLateness && s.loop.governor.IsStarved(s.loop.now) {

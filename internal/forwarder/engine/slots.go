@@ -176,7 +176,7 @@ func (s *slot) seekNewestStream(now time.Duration) {
 	for _, stream := range s.source.streams {
 		if s.source.audio {
 			s.seekAudio(now, stream.log)
-		} else if s.cursor.CanSeekKeyframe(stream.log) {
+		} else if s.cursor.CanSeekKeyframe(stream.log) && !s.isStartDeferred() {
 			s.seekKeyframe(now, stream.log)
 		}
 		if s.cursor.GetLog() == stream.log {
@@ -191,7 +191,7 @@ func (s *session) requestKeyframes() {
 		return
 	}
 	for _, slot := range s.viewing.tileSlots {
-		if stream := slot.source.findActiveStream(); stream != nil {
+		if stream := slot.source.findActiveStream(); stream != nil && !slot.isStartDeferred() {
 			stream.requestKeyframe(slot.cursor.GetKeyframePriority(stream.log, int(slot.source.rates.TopLayer)+1))
 		}
 	}

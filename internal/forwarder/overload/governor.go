@@ -27,6 +27,8 @@ const (
 	// above targetLateness it gives up as many as would remove the difference within drainDuration.
 	targetLateness = 60 * time.Millisecond
 	drainDuration  = 400 * time.Millisecond
+	// maxStartLateness exceeds targetLateness, at which a full loop may stay.
+	maxStartLateness = 80 * time.Millisecond
 	// baseCostRatio is the CPU time of a bit of audio or base layer over that of any other bit: their packets are smaller.
 	baseCostRatio = 2
 	// throughputWindow is the time over which a late loop measures what it delivers. It is one period of a CPU quota.
@@ -156,6 +158,12 @@ func (g *Governor) IsLate() bool { return g.lateness > targetLateness/2 }
 
 // IsStarved reports whether the loop has recently delivered less than its audio and base layers while it was late.
 func (g *Governor) IsStarved(now time.Duration) bool { return now < g.starvedUntil }
+
+// AllowsReplays reports whether the loop has the time to send a new tile the pictures since the last keyframe, which no budget reserves.
+func (g *Governor) AllowsReplays() bool { return !g.IsLate() && !g.IsShedding() }
+
+// AllowsNewThumbnails reports whether the loop is punctual enough to start further tiles.
+func (g *Governor) AllowsNewThumbnails() bool { return g.lateness <= maxStartLateness }
 
 // GetCoalescingDelay returns how long a packet may wait for a viewer's next service.
 func (g *Governor) GetCoalescingDelay() time.Duration { return g.coalescingDelay }
