@@ -66,5 +66,10 @@ func (g *group) isOverflowing() bool {
 
 // hasQueueGrown reports whether the members send more than gets through. A longer route raises the delay only once.
 func (g *group) hasQueueGrown(now time.Duration) bool {
-	return now >= g.foreignDelayEnd && g.initialDelay > 0 && g.congested.getQueueDelay() > g.initialDelay*5/4+congestedQueueDelay
+	return now >= g.foreignDelayEnd && g.initialDelay > 0 && g.congested.getQueueDelay() > getGrownDelay(g.initialDelay)
+}
+
+// getGrownDelay returns the queueing delay above which a queue of initialDelay has grown beyond noise.
+func getGrownDelay(initialDelay time.Duration) time.Duration {
+	return initialDelay*5/4 + congestedQueueDelay
 }

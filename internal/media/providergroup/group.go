@@ -57,6 +57,8 @@ type group struct {
 	measurement    measurement
 	usualLossShare float32
 
+	// cutEnd is when the keyframes of the latest decrease of the share no longer add to the queue.
+	cutEnd time.Duration
 	// overloadEnd is when the layer switches after a cut for overload have completed.
 	overloadEnd         time.Duration
 	isOverloaded        bool
@@ -148,7 +150,7 @@ func isWithin(value, reference, tolerance float32) bool {
 // setTarget lowers the share at once or raises it over duration, and extends the rest accordingly.
 func (g *group) setTarget(now time.Duration, targetKbps float32, duration time.Duration) {
 	if g.shareKbps == 0 || targetKbps < g.shareKbps {
-		g.shareKbps = targetKbps
+		g.shareKbps, g.cutEnd = targetKbps, now+restDuration
 	}
 	g.targetKbps = targetKbps
 	g.raiseStepKbps = (targetKbps - g.shareKbps) * float32(tickInterval) / float32(duration)
@@ -166,6 +168,8 @@ func (g *group) continueRest(now time.Duration, fleet Summary) {
 	switch {
 	case g.isCongested() && lossShare > 2*overloadLossShare && now >= g.overloadEnd:
 		g.startEpisode(now)
+	case now < g.phaseEnd && g.isMeasurementStale(now):
+		g.startEpisode(now)
 	case now < g.phaseEnd || now < g.overloadEnd:
 	case !g.isCongested():
 		g.maxDemandKbps = 0
@@ -180,6 +184,13 @@ func (g *group) continueRest(now time.Duration, fleet Summary) {
 		g.ineffectiveCutCount++
 		g.startEpisode(now)
 	}
+}
+
+// isMeasurementStale reports whether the queue has grown since the latest measurement and still grows,
+// although no cut is under way. The capacity is then below the share, and a rest would fill the queue.
+func (g *group) isMeasurementStale(now time.Duration) bool {
+	return now >= max(g.cutEnd, g.overloadEnd) && g.isCongested() && g.congested.isOneQueue() && g.congested.getGrowth() > 1 &&
+		g.congested.getQueueDelay() > max(getGrownDelay(g.measurement.getQueueDelay()), exceededQueueDelay)
 }
 
 // adoptFleetShare moves to the mean of the fleet's measurements. Every loop does so at about the same

@@ -69,7 +69,7 @@ func (g *group) measureCapacity(isFirst bool) (capacityKbps, lossShare float32) 
 // updateMeasuredShare sets measuredKbps, and reports whether the media alone exceeds the capacity.
 func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bool) (isExceeded bool) {
 	capacityKbps, lossShare := g.measureCapacity(isFirst)
-	isExceeded = lossShare > entryLossShare || capacityKbps < g.shareKbps && g.measurement.getQueueDelay() > 3*congestedQueueDelay
+	isExceeded = lossShare > entryLossShare || capacityKbps < g.shareKbps && g.measurement.getQueueDelay() > exceededQueueDelay
 	shareKbps := capacityKbps * targetLoad
 	switch isCut := isFirst || now < g.overloadEnd || g.ineffectiveCutCount > 0; {
 	case now < g.overloadEnd+restDuration && !isFirst && lossShare < overloadLossShare:

@@ -7,6 +7,9 @@ const (
 	// jitter that remains in the minimum of a report, and far below the size of a provider's queue.
 	congestedQueueDelay = 15 * time.Millisecond
 
+	// exceededQueueDelay is more than a ramp of padding causes, so the media alone exceeds the capacity.
+	exceededQueueDelay = 3 * congestedQueueDelay
+
 	// A group becomes limited when entryShare of its local members, and minCongestedCount members in
 	// the fleet, are congested, and they have entryLossShare more loss than usual or entryQueueDelay.
 	// Delay alone may be a longer route. That must last entryDuration. Downloads on separate lines
