@@ -123,7 +123,8 @@ func (c *connectivityChecker) getNextCheckTime() time.Duration {
 			interval = max(interval, c.roundTripTime*3/2)
 		}
 		return c.lastCheckTime + min(interval, maxCheckInterval)
-	case c.lastMediaTime >= c.lastArrivalTime:
+	case c.lastArrivalTime < c.lastMediaTime+mediaSilenceTimeout:
+		// The last datagram before a silence may be RTCP or a check's response instead of RTP.
 		return min(c.lastArrivalTime+mediaSilenceTimeout, c.lastCheckTime+keepaliveInterval)
 	default:
 		return c.lastCheckTime + keepaliveInterval

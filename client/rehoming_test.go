@@ -112,6 +112,16 @@ func TestReportSilenceOnceAndThenReplaceTransport(t *testing.T) {
 	require.NotNil(t, h.messages[1].CloseTransport)
 }
 
+func TestCheckPathAfterSilenceIfLastDatagramWasNotMedia(t *testing.T) {
+	h, forwarder := startConnected(t)
+	forwarder.sendPicture(1, 1, true)
+	h.advanceTime(10 * time.Millisecond)
+	forwarder.sendRTCP(&rtcp.ReceiverReport{})
+	forwarder.isSilent = true
+	h.advanceTime(mediaSilenceTimeout + silenceReportTimeout + testRoundTripTime)
+	require.NotNil(t, h.takeMessage().ReportSilence)
+}
+
 func TestSendOnlyKeepalivesWhileIdle(t *testing.T) {
 	h, forwarder := startConnected(t)
 	forwarder.sendPicture(1, 1, true)
