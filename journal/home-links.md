@@ -81,9 +81,40 @@ On a ramp the shared queue grew for 2 s before the group reacted to loss, and it
 | The first cut takes no base layer if all fit | `provider-ramp.yaml`: from 1,922 of 5,286 late to about 5% |
 | Entry by weighted evidence, faster the more members agree | `busy-households.yaml`: from 74% to 94% smooth, together with copies |
 | Scale a cut by the share of the members who follow it | 189 to 77 of 11,168 late. Most members are limited by their request or their base layers, so a cut of 11% removed 4% |
-| Treat fast growth of the queue as an overload | 1,610 to 13 late of about 18,400 on the tuning seeds, but 1,169 of 53,254 on 28 others, nearly all in 4 runs. Their cause is not traced |
+| Treat fast growth of the queue as an overload | 1,610 to 13 late of about 18,400 on the tuning seeds, but 1,169 of 53,254 on 28 others, nearly all in 4 runs. See the next section |
 | Except under a ramp of padding | On those 28 seeds, 1,693 to 38 freezes on unimpaired links, and about as many late downshifts |
 | Subtract jitter from the members' delay | Enhancement ratio of five flows in RFC 8867 from 0.49 to 0.88 |
 | Leave as soon as the delays differ | Discarded: they also differ while a real queue drains, and the group let go in a collapse |
 | Enter when packets arrive 1% slower than they left | Discarded: noise reaches that on a longer route. The delay must exceed the one first agreed on |
 | Apply cuts without the fleet's agreement | Discarded: reversals rose from 1.9 to 2.8 per minute |
+
+## A declining provider link
+
+Traces of `provider-ramp.yaml` seeds 103, 120, 121 and 123 showed one cause. A group rested for up to 1.5 s after a measurement, and only 20% loss ended the rest. When the capacity fell below the share in that time, the queue grew to its full 200 ms.
+
+| Change, on the tuning seeds 101 to 132 | Late of 60,780 | Runs with over 50 late | Unexplained freezes |
+|---|---|---|---|
+| None | 1,169 | 4 | 62 |
+| A: measure again when the queue grows during a rest. Chosen | 148 | 1 | 372 |
+| B: cut at once whenever the measured capacity is below the share | 627 | 3 | 780 |
+| A and B | 381 | 2 | 288 |
+| A and B, and measure again if the queue has not drained when the fleet agrees | 346 | 2 | 358 |
+
+On the unused seeds 133 to 196, A took the late downshifts from 4,131 to 1,090 of 122,162, such runs from 19 to 6, the freezes from 499 to 79, and the worst run from 89.4% to 99.9% smooth. The metrics of `busy-households.yaml` and `unstable-links.yaml` did not change (32 seeds each).
+
+With the Go client's fix below as well, those seeds have 1,451 late downshifts, 8 such runs and 92 freezes. Seed 150 is then only 60% smooth, with late downshifts at the collapse at 75 s. It is not traced.
+
+Most of the remaining late downshifts start at 43 s. In seed 131 the group had just raised its share from 1,476 to 1,797 kbps on the falling link, and needed two cuts to undo that.
+
+In seed 108 the freezes follow a deep cut: base layers then exceed the share, and the capacity, which is scaled from the share, is too low. Bounding the base layers' share by the delivered rate left 3 freezes on 56 seeds from 133, but 251 on 25 tuning seeds, and seed 130 was 64% smooth. Discarded.
+
+## Failures on unimpaired links
+
+`school-hour.yaml --scale 0.3` failed on 7 of the seeds 1 to 160, and `link-steps.yaml` on 1 of 201 to 232. Six were traced, and none involved the detection of downloads. The halved estimate of the real `link-steps.yaml` run did not recur with its seed, so that detection is unchanged.
+
+| Seeds of `school-hour.yaml` | Cause | Result |
+|---|---|---|
+| 68 | No media for 2.5 s after an address change. The Go client armed its silence timeout only if the last datagram was RTP | Fixed. Late downshifts went from 63 to 55 in `unstable-links.yaml` and from 50 to 47 in `busy-households.yaml` (32 seeds each) |
+| 8, 29, 115 | A freeze of 0.2 s that ends exactly at the viewer's address change. The pictures in flight are lost, and their capture times precede the exclusion | Open. The checker counts it, and no sender can avoid it |
+| 37 | The publisher's address changed during the viewer's downshift | Open |
+| 35 | One slow sample lowered the estimate from 484 to 415 kbps, because the next window still included it and so confirmed it | Open. Requiring the newest sample to confirm a fall alone was within the noise: 55 instead of 50 late downshifts in `busy-households.yaml` and 56 instead of 63 in `unstable-links.yaml` (32 seeds each). Discarded |
