@@ -80,7 +80,7 @@ My first two guesses assumed an overloaded link. The timelines showed a main til
 
 Real processes. Each run had an 8-vCPU AMD EPYC VM with 31 GiB to itself. In the runs of `5779084`, the host withheld 2% of the CPU time at the median and up to 17%. Of 119 runs, 62 pass, 31 fail and 26 are invalid.
 
-On `8c68472`, 10,000 further seeds of the fault simulation (from 700000) had no violation.
+On `8c68472`, 10,000 further seeds of the fault simulation (from 700000) had no violation. A [36-minute soak](soak.md#third-run) passed.
 
 Some scenarios were changed to fit 8 cores. Their pass criteria were not.
 
@@ -200,7 +200,7 @@ The histories were read for a few sessions per scenario, not for every violation
 |---|---|
 | `provider-ramp` 12202, 12203 | During the slow decline, the estimate stays at its maximum until the provider's 200 ms queue overflows. Downshifts take up to 4.1 s |
 | `narrow-uplink` | Viewers with 620 to 690 kbps stay on layer 1 (555 kbps), and freeze for 200 to 666 ms when two large keyframes come within a second. In 12102 on `bef4475`, the publisher itself sent only 26 of 30 pictures per second after a keyframe |
-| `unstable-links` | The freezes and late downshifts coincide with address changes and signaling reconnections. The worst, 6.6 s in 12201, had two address changes and a killed gateway; its new subscriptions waited for signaling |
+| `unstable-links` | Those that were read coincide with address changes or signaling reconnections. The worst, 6.6 s in 12201, had two address changes and a killed gateway; its new subscriptions waited for signaling |
 | `busy-households` | Downshifts of 2.0 to 3.9 s on links that share a download. The estimate first falls too far, and thumbnails of the reference are suspended |
 | `mobile-traces` 12202, 12203 | At 105.6 s of one trace, the estimate falls from over 15,000 to under 320 kbps for about 0.1 s. Tiles stop for 200 to 300 ms |
 | `camera-surge` 12101 | Thumbnails freeze for up to about 1 s at the end of the surge, from 48 to 50 s, when the rate has risen ninefold. Five other seeds had no violation |
@@ -209,4 +209,4 @@ The histories were read for a few sessions per scenario, not for every violation
 | `power-loss` 12101 | One session arrived during the outage of the control nodes and left as planned 5 s later, before its admission. It counts as refused |
 | `assembly`, 1,500 members | Not diagnosed |
 
-`control-outage` has no valid run at full size on 8 cores. Without pinning, the generator's delay peaks when 18 processes restart at once, also at smaller scales. No run evicted a session. The first freezes of the invalid `node-faults` runs follow the restart of a zone at 175 s.
+`control-outage` has no valid run at full size on 8 cores. Without pinning it was also invalid at smaller scales. In the three runs of 12102, the generator's delay peaked when 18 processes restarted at once. No run evicted a session. The first freezes of the invalid `node-faults` runs follow the restart of a zone at 175 s.

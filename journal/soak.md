@@ -31,3 +31,18 @@ Commit `3a81077`, seed 9045, on a 5-vCPU AMD EPYC VM of its own. It passed: 21,1
 | 3 global controllers | 383 / 411 / 420 | 171 / 152 / 176 | 710 / 687 / 668 | 209 / 201 / 194 |
 
 The databases took 50 / 52 / 56 MB. In the second half, the forwarders' resident memory grew by 1% instead of 10%. Their heap, which is read without a collection, still rose by 2 MB each. Gateways and global controllers now start with a resident minimum heap.
+
+## Third run
+
+Commit `8c68472`, seed 12145, on an 8-vCPU AMD EPYC VM of its own, shortened to 12 periods: 36 minutes and 36 faults. It passed: 16,498 sessions, no violation, no refusal, longest fault freeze 733 ms.
+
+| Role | Resident MB, period 1 / 8 / 12 | Heap in use, MB | Goroutines | File descriptors |
+|---|---|---|---|---|
+| 9 forwarders | 454 / 484 / 463 | 151 / 130 / 155 | 412 / 431 / 442 | 176 / 178 / 181 |
+| 6 gateways | 538 / 550 / 548 | 233 / 231 / 243 | 703 / 720 / 675 | 140 / 143 / 138 |
+| 9 zone controllers | 325 / 337 / 337 | 46 / 53 / 52 | 306 / 535 / 534 | 108 / 160 / 160 |
+| 3 global controllers | 387 / 416 / 421 | 184 / 187 / 166 | 741 / 733 / 734 | 218 / 208 / 209 |
+
+The databases took 50 / 52 / 57 MB. The zone controllers' goroutines and descriptors rose in three steps until period 7, and then stayed at about the level of the earlier runs. The global controller that was never restarted grew from about 130 to 145 MB resident; 36 minutes do not show whether that stops.
+
+14 sessions were not smooth, all for their first picture. The three that were read are `first_frame` clients whose speaker changed within a second of their arrival. They unsubscribed about 0.1 s later or sooner, and no first picture was scored for them.
