@@ -19,6 +19,8 @@ At 10% loss a listener concealed 9 to 11% of its samples. Nothing repaired audio
 
 The bursts above have a geometric length with a mean of 3. With RED the listener's buffer shrinks to about 70 ms, so a burst of more than 3 frames is concealed: 3.7% on Chromium's downlink, and 5.1% with every service delayed by 60 ms and its frames joined. A run has only about 33 bursts, so the test used bursts of exactly 3, as do the figures below. That was weaker, and the [audit](stricter-benchmark.md#audit-of-the-changes-to-the-checks) restored geometric lengths.
 
+A longer buffer for those bursts was tried and not adopted. The client set the audio receivers' `jitterBufferTarget` to 150 ms for 20 s after `packetsLost` grew by more than 3 in a second. With geometric bursts, Chromium's downlink concealed 2.4, 2.6, 3.9 and 4.0% in 60 s, against 3.3 and 3.5% in concurrent runs without it. Its mean buffer was 133, 112, 93 and 80 ms, so the trigger was often inactive, probably because repairs cancel `packetsLost`. A trigger on concealed samples is untried. With nine tests at once and a load average of up to 180 on 32 vCPUs, 2 of 8 runs without the change and 1 of 5 with it exceeded the limit of 5%, at 5.1 to 5.8%.
+
 At a round trip of 150 ms, Chromium's downlink conceals 0.3% and 3.0% with RED. Its uplink, which has only NACK and FEC, conceals 2.1% and 5.2%. Firefox conceals 5.5% on its uplink and 2.5% on its downlink at random loss. Chromium's own RED on the uplink is the next thing to try.
 
 ## The nonce
