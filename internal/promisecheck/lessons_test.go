@@ -94,13 +94,24 @@ func (m *meeting) checkLessons() {
 		if refusal, isRefused := errors.AsType[*signaling.Error](s.endCause); isRefused && (refusal.Code != signaling.CodeMeetingEnded || !mayHaveEnded(s.lessonID, s.endTime)) {
 			m.reportViolation("eviction", "%v ended at %v with %v", s, s.endTime, refusal)
 		}
-		if s.role == signaling.RoleTeacher && s.firstSettings != (signaling.Settings{}) {
-			m.reportViolation("inherited setting", "%v started lesson %d with %+v", s, s.lessonID, s.firstSettings)
+		if s.role == signaling.RoleTeacher && s.firstRoster.settings != (signaling.Settings{}) {
+			m.reportViolation("inherited setting", "%v started lesson %d with %+v", s, s.lessonID, s.firstRoster.settings)
 		}
-		if s.role != signaling.RoleTeacher && !slices.ContainsFunc(m.sessions, func(teacher *session) bool { return teacher.mayHaveStartedLesson(s) }) {
+		if s.role != signaling.RoleTeacher && !s.followsTeacher() {
 			m.reportViolation("lesson without a teacher", "%v joined lesson %d at version %d", s, s.lessonID, s.join.version)
 		}
 	}
+}
+
+// followsTeacher reports whether a teacher had joined the lesson of s when s did. A teacher
+// whose join was committed but not acknowledged appears only in the roster.
+func (s *session) followsTeacher() bool {
+	for _, member := range s.firstRoster.members {
+		if member.Role == signaling.RoleTeacher && s.firstRoster.version == s.join.version {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.meeting.sessions, func(teacher *session) bool { return teacher.mayHaveStartedLesson(s) })
 }
 
 // mayHaveStartedLesson reports whether s is a teacher that may have joined the lesson of student before it.

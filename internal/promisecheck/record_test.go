@@ -202,7 +202,7 @@ func (s *session) recordRoster(message *signaling.ServerMessage) {
 		m.reportViolation("rosters differ", "%v has %+v, another member had %+v", s, next, known)
 	}
 	if s.roster.version == 0 {
-		s.firstSettings = next.settings
+		s.firstRoster = *next
 	}
 	s.roster, m.highestVersion = next, max(m.highestVersion, next.version)
 }

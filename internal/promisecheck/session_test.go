@@ -46,8 +46,8 @@ type session struct {
 	roster      *roster
 	epoch       uint64
 	lessonID    int64
-	// firstSettings is that of the session's first roster.
-	firstSettings signaling.Settings
+	// firstRoster is the first that the session received.
+	firstRoster roster
 	// forwarder and ownerGateway are node names.
 	forwarder, ownerGateway string
 	forwarderNames          map[uint64]string
