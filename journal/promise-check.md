@@ -6,9 +6,9 @@ The check was made by a model that wrote none of the servers. Figures are from r
 
 `internal/promisecheck` imports nothing from `internal/loadtest` and reads no server state. It hosts the Go client's engine, records every signaling message and every packet before and after the client's filter, and rebuilds the rosters from the messages. Each frame names its meeting, its publisher and its capture time.
 
-Each meeting has a teacher who mutes, removes, bans and locks, and seven others who change state, leave, vanish and rejoin. All meetings use the same participant IDs. Clients are uncooperative: a viewer and a muted student publish the loudest audio, and a removed member keeps its transport for 8 s. Half of the clients send no source positions, as a browser does. A long run without `-relays` has a seventh meeting, with 220 more members who have no media and only leave and rejoin, so that it gets previews and deferred deltas.
+Each meeting has a teacher who mutes, removes, bans and locks, and seven others who change state, leave, vanish and rejoin. All meetings use the same participant IDs. Clients are uncooperative: a viewer and a muted student publish the loudest audio, and a removed member keeps its transport for 8 s. Half of the clients open a new connection for each move, and the others are adopted. A long run without `-relays` has a seventh meeting, with 220 more members who have no media and only leave and rejoin, so that it gets previews and deferred deltas.
 
-A fault is one of 12 actions on one of 12 targets, alone or in pairs: kill, kill with an empty or stale disk, pause, SIGTERM, and partitions in one or both directions from everything or from one role. A single fault of a redundant target must be survived while it lasts. The last step restores a backup that is 3 s old.
+A fault is one of 12 actions on one of 13 targets, alone or in pairs: kill, kill with an empty or stale disk, pause, SIGTERM, and partitions in one or both directions from everything or from one role. A single fault of a redundant target must be survived while it lasts. The last step restores a backup that is 3 s old.
 
 ```sh
 go test ./internal/promisecheck -v -timeout 30m -args -faults 40 -seed 2 -logs DIRECTORY
@@ -28,7 +28,7 @@ go test ./internal/promisecheck -v -args -script kill:owner+pause:leader,restore
 | Isolation | A packet comes from the same meeting, and from the member that its source ID names |
 | Restore | Members from before the backup stay, and versions and epochs still increase |
 
-`TestReportInjectedViolations` shows that 24 kinds of violation are reported. Promises 4 and 5 need emulated links and load, so they were checked with two new scenarios, `unstable-links.yaml` and `relay-faults.yaml`. A killed process keeps its page cache, so this check does not lose unsynced writes.
+`TestReportInjectedViolations` shows that violations are reported. Promises 4 and 5 need emulated links and load, so they were checked with two new scenarios, `unstable-links.yaml` and `relay-faults.yaml`. A killed process keeps its page cache, so only `-power-loss` loses unsynced writes.
 
 ## Findings
 
@@ -106,6 +106,73 @@ The restores took 5.9 to 6.3 s. The slowest recovery took 9.8 s, after all forwa
 The same model wrote both fixes, before these runs.
 
 These were only read, with no finding: a congested gateway's refusals and longer heartbeats, guaranteed admissions, starved loops, the repair of first packets, and the browser client. The runs have no overload, packet loss or browser, so they say nothing about promises 4 and 5 beyond explicit refusals. The barrier, relay bundles, handshake steps and shared log pages were read and also run. The placement policy, most of the bandwidth estimator and the AES assembly were not reviewed.
+
+## The repeat after adoption, witnesses and lessons
+
+A fourth model that wrote none of the code from cbde377 on read two safety arguments against the code, extended the recorder, and repeated the check. It also wrote the two product fixes below.
+
+### The two arguments
+
+| Claim | Read | Verdict |
+|---|---|---|
+| No nonce repeats with different bytes | Every caller of `SealRTP` and `SealRTCP`. Each input of an audio repair: the log entry, which is immutable once it has a payload, the mapping, joined frames, RED blocks, padding and the transport-wide number. RTX, copies and probes share one increasing counter. Both clients' `applyAdopt`, and a reloaded page | Holds. One burst cannot overwrite an audio record only because the audio log and the history both have 32 entries. The SRTCP index is not checked for a wrap, which takes months |
+| Keys reach no disk or log | Every use of `Association`, and the log calls of the forwarder and the forwarding coordinator | Holds |
+| No lease from witnesses outlasts the declared expiry | Permits of a deposed leader, committee changes, restarted witnesses, zone fences and the restore's hold | One defect, below. It still assumes that no two running witnesses have one name |
+| A failover rarely waits 60 s | The same | It waits only if over three quarters of a stored committee cannot poll. The docs named a mass loss, and now also name a scale-in, a replacement under new names and a partition from the leader |
+
+### What the recorder now checks too
+
+| Promise | Checked as |
+|---|---|
+| No nonce repeats | The encrypted SRTP and SRTCP datagrams of the downlink: equal SSRC and index mean equal bytes, across all adopting forwarders. An adopting forwarder never uses a handshake's SSRCs. Half of the sessions lose 2% of their packets, which causes repairs and RED. The frames are too large to be joined |
+| Media continues without controllers | `outage:zone-controllers` and `outage:control-plane` kill their target for 12 s. No steady tile freezes for 2 s |
+| Lessons | One more meeting ends a lesson every few seconds. Nobody joins or stays in an ended lesson, or precedes its teacher. No setting is inherited and no packet crosses lessons. In the other meetings the lesson never changes |
+| Hands | As for cameras, through the compact entries of a delta |
+| No store without a bootstrap | `erase-and-restore` first runs all members with empty disks |
+| Unsynchronized writes | `-power-loss` drops them at each kill |
+| Restore | The 60 s for the recovery start after `lease.outage_duration` |
+
+Chat, schedules, the lobby's settings, enforcement notices, API scopes and browsers are not checked. `TestReportInjectedViolations` now has 34 kinds.
+
+### Runs
+
+Real processes, mostly two runs on each 4-vCPU VM, which starved them at times. Random runs had 18 or 22 steps, both outages and a restore. Scripted runs repeated pauses, drains and partitions of forwarders, outages, or kills of all nodes.
+
+| Commit | Seeds | Runs | Faults | Requests | Packets | Adoptions | Ended lessons | Failed runs |
+|---|---|---|---|---|---|---|---|---|
+| 8a39fb3 | 88002, 88136 to 88141, 88236 to 88241 | 13 | 385 | 111,682 | 9.7 million | 709 | 646 | 2: findings 3 and 4 |
+| bef4475, before its rebase | 88136 and 88140 again, 88337 to 88339, 88341, 88436 to 88441 | 12 | 391 | 113,841 | 10.2 million | 574 | 761 | 1: finding 5 |
+| The same | 88536 to 88541, 88636 to 88641 | 12 | 78 | 29,003 | 4.2 million | 7 | 257 | 0 |
+| 5779084 | 88436 six times, 88736 to 88741 | 12 | 427 | 52,134 | 4.1 million | 140 | 670 | 0 |
+| 6a40aa9 | 88936 to 88941, 89036 to 89038, 89041 | 10 | 309 | 99,979 | 8.7 million | 674 | 536 | 1: finding 6 |
+| d1b2ac8, on the 32-vCPU VM | 88941 again, 89101, 89102, with 12 random steps | 3 | 82 | 29,652 | 2.6 million | 244 | 150 | 0 |
+
+No run showed a lost write, a stale forwarder's packet, a wrong order or a repeated nonce. Over 125,000 datagrams repeated an earlier one byte for byte.
+
+| # | Finding | Cause | Outcome |
+|---|---|---|---|
+| 1 | From reading: a forwarder could hold a lease from witnesses after its expiry was declared | Any newer registration of its name ended the wait, also from a replacement or a cloned machine | Fixed in 8a39fb3: it must come from the same address |
+| 2 | After two failovers in a row, the Go client ignored `adopt`, waited 1 s and made a handshake | It adopted only a transport that had connected | Fixed, with `TestAdoptAgainAfterSuccessorFailsBeforeItAnswers` |
+| 3 | "Nonce reuse" | The recorder's. It took the handshake of finding 2 for an adoption, so it compared datagrams of two keys | It now follows the answers |
+| 4 | A freeze during an outage, with an estimate of 50 kbps on loopback | The recorder's mutex spaced each burst. With a queue per session, that seed's large meeting had 1 suspension notice instead of 293 | Recorder fixed. Open: one such stall took an estimate from 7,655 to 68 kbps for 2.7 s, and a real receiver may stall too |
+| 5 | A thumbnail froze for over 2 s, from 2.4 s before an outage | The VM stalled for about 0.9 s, and a nearly idle forwarder then suspended thumbnails although the estimates were high | Open |
+| 6 | "Lesson without a teacher" | The recorder's. The teacher's unacknowledged join was in the students' first roster, and the teacher had then renewed the session | It now accepts a teacher in the roster of the student's own join |
+
+The model that changed the recorder for findings 3, 4 and 6 also wrote those checks, and no other has reviewed them.
+
+Most recoveries took under 11 s. With `-power-loss`, whose file system runs in the busy test process, the store needed up to 20 s to start in the runs whose logs were kept, and one recovery took 47 s. One `kill:all` took 27 s and did not in 54 repetitions; in a case of 14 s, a class on a full forwarder refused joins because it could not relay. Three mutes were acknowledged after a backup and lost with its restore.
+
+### Promises 4 and 5
+
+One run each of `galemeet bench` on commit 5779084, with seed 88901, on 8 cores of a busy 32-vCPU VM.
+
+| Scenario | Result |
+|---|---|
+| `overlapping-faults.yaml` | Passed. The longest fault freeze was 1.2 s |
+| `unstable-links.yaml` | **Failed.** One of 147 downshifts took 2,259 ms. On unimpaired links, one tile was suspended for 600 ms and one froze for 296 ms |
+| `node-faults.yaml` | **Invalid**, with a generator delay of 15 ms. One source froze for 200 ms at four viewers, and 91.5% of the unaffected sessions were smooth instead of 97% |
+
+None broke a check of promises 1 to 3. The causes of these misses were not examined.
 
 ## The checker's readings
 
