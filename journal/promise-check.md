@@ -146,6 +146,7 @@ Real processes, mostly two runs on each 4-vCPU VM, which starved them at times. 
 | 5779084 | 88436 six times, 88736 to 88741 | 12 | 427 | 52,134 | 4.1 million | 140 | 670 | 0 |
 | 6a40aa9 | 88936 to 88941, 89036 to 89038, 89041 | 10 | 309 | 99,979 | 8.7 million | 674 | 536 | 1: finding 6 |
 | d1b2ac8, on the 32-vCPU VM | 88941 again, 89101, 89102, with 12 random steps | 3 | 82 | 29,652 | 2.6 million | 244 | 150 | 0 |
+| 81daebd, on the same VM | 89201, 89202, with 8 random steps | 2 | 34 | 13,236 | 1.1 million | 31 | 74 | 0 |
 
 No run showed a lost write, a stale forwarder's packet, a wrong order or a repeated nonce. Over 125,000 datagrams repeated an earlier one byte for byte.
 
