@@ -210,3 +210,42 @@ The histories were read for a few sessions per scenario, not for every violation
 | `assembly`, 1,500 members | Not diagnosed |
 
 `control-outage` has no valid run at full size on 8 cores. Without pinning it was also invalid at smaller scales. In the three runs of 12102, the generator's delay peaked when 18 processes restarted at once. No run evicted a session. The first freezes of the invalid `node-faults` runs follow the restart of a zone at 175 s.
+
+## Runs on 32 idle vCPUs
+
+AMD EPYC without AVX-512, with the scenarios' pinning, one run per row. They are single runs on consecutive commits, not comparisons. Per-core figures before `d1b2ac8` also count late admissions. `forwarder-cpu.md` has six earlier ones.
+
+| Commit | Scenario, scale, seed | Result |
+|---|---|---|
+| `b27ed6b` | school-hour 3.6, 401 | Fails: one downshift of 2,267 ms. Fault freeze p99 608 ms |
+| `c081e2a` | school-hour 5.2, 402 | Fails: 2 of 5,593 refused. 584 per core, no violation |
+| `b27ed6b` | school-hour 6.5, 403 | 2,144 base-layer freezes, the first at 71.5 s. Cause unknown |
+| `c081e2a` | school-hour 9, 404 | 215 freezes, 214 refused re-homings |
+| `b27ed6b` | camera-surge, 405; full-fleet-failover, 407 | Both pass |
+| `c081e2a` | cpu-overload, 406 | Fails: one freeze of 233 ms |
+| `c081e2a` | hot-forwarder-multicore, 408 | Fails: migration freeze p99 333 ms |
+| `8a39fb3` | school-hour 6.5, 503; 5.6, 505 | 9 freezes; 1 suspension of 6.3 s, 1.9% refused, 631 per core |
+| `8c68472` | school-hour 7.5, 504 | 33 freezes |
+| `8c68472` | forwarder-crash-20k 0.7, 506 | All smooth, fault freeze p99 1,147 ms. Only the viewer count fails |
+| `8a39fb3`, `8c68472` | herding, 507; hot-forwarder, 508 | Both pass |
+| `d1b2ac8` | school-hour 4.8, 601 | Fails: 153 freezes, 13% refused, 444 per core. The vCPUs waited 271 s for the host |
+| `d1b2ac8` | school-hour 4.8, 602; 603 | Fail on 1.7% and 0.07% refused. No violation; 525 and 557 per core |
+| `d1b2ac8` | school-hour 3.6, 604 | Passes: 407 per core, fault freeze p99 838 ms |
+| `d1b2ac8` | school-hour 6.5, 605 | No safety violation, 4 late downshifts, 22% refused, 609 per core |
+| `d1b2ac8` | school-hour 9, 606 | 444 freezes, 635 refused re-homings, fault freeze p99 18 s, 528 per core |
+| `d1b2ac8` | control-outage, 607 and 608; cpu-overload, 609 | All pass |
+| `d1b2ac8` | forwarder-crash-20k, 610 | Fails: 23% refused, 19,968 freezes and suspensions, 1% smooth |
+
+A school hour at scale 7.5 on 24 cores of a busy VM was invalid, with the generator 4 s late. It also had evictions and unanswered joins, which were not examined.
+
+## State of the open issues
+
+| Issue | Holds | Missing |
+|---|---|---|
+| 12, overload | One budget, the ledger, the publisher limit, one deterministic simulator, check 9 in every run | 18 of 128 random overloads fail. Scale 9 refuses re-homing and freezes. `hot-forwarder-multicore` misses 300 ms. The six 32-core scenarios lack three seeds each. 2,700 lines with `budget`, against 2,439. `Loop`, `session` and `client.Engine` are not split. With two forwarders, check 8 and the base invariant disagree (random-overload seeds 1195 and 1450) |
+| 13, browsers | The audio rows, most video rows, scored audio, `power_loss`, `--browser-count` | Slides are up to 0.5 s late. A change of Chromium's local address takes 2.2 s. Browsers were within 200 ms of the synthetic fault freeze on one seed of three. The Go client still repeats NACKs that Chromium sends once |
+| 14, data and access | Every part is built and tested, and a store of `cbde377` opens whole | A failover loses the chat history, with a gap mark that one race omits. A teacher who stays past the next start continues the old lesson. A restore loses later revocations. "Applying" can clear 2 s early. The alert rules are not tested in CI |
+| 15, links | Timeouts from the round trip, repair copies; `link-steps` and `distant-links` pass | 101 of 98,399 simulated downshifts are late. `provider-ramp`, `busy-households`, `unstable-links`, `narrow-uplink` and the traces fail on some or all seeds. No FEC comparison. Check 9 also counts the pictures in flight at an address change |
+| 16, failover | Adoption in all three clients, witnesses, 10,000 seeds, the independent check | Three seeds of each 32-core run. `node-faults` passes 2 of 4 valid runs. Re-homing costs 0.3 of a handshake, not 0.2. No 20,000 in `first_frame` mode. One outage design was built, not two |
+| 17, capacity | Joined audio frames | Everything else: the veth path, the capacity search, peers, the control cores, small meetings, 20,000 viewers |
+| 8, full scale | A soak of 36 minutes, the promise check | The full-scale run, the scale curve, the slowest requests, the newcomer's read |

@@ -33,3 +33,5 @@ A forwarder cannot tell dead controllers from its own isolation. Whoever it asks
 | Simulation, crash to new assignment, 40 seeds | 319 to 423 ms, median 377; 321 to 429, median 372 without witnesses |
 | The same for a zone, with a zone lease of 5 instead of 10 s | 4.6 to 5.1 s; before, 9.1 to 10.1 s. A partition between zones now moves meetings from 3.2 s on, instead of 7 s |
 | `control-outage.yaml --scale 0.5`, its own seed, 8 cores of a busy VM | All 454 smooth, no violation; invalid, because the generator was 14 ms late |
+| 1,500 random seeds from 1000, and 10,000 from 700000 | No violation |
+| `control-outage.yaml`, seeds 607 and 608, 32 idle vCPUs | Both pass, with every session smooth |

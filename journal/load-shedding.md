@@ -105,3 +105,20 @@ Wrong guess: that a saturated loop would fall to about 10 services per second an
 Real processes, one run on a shared 32-vCPU VM, with the released admission: 2,023 class members on three forwarders of one core, one of them killed. No base-layer freeze; 0.003% of main-tile time frozen. Egress fell from 3.5 to 2.0 Gbit/s and rose to 2.6.
 
 A publisher that sends ten times its rate to half of a full loop's viewers changed no layer of the other meeting in the model, whose worst delay was 118 ms. A policer alone cannot do that: it must let a screen's keyframe pass, which takes over a second at 12 Mbit/s. The cap on each late service of its viewers covers that second.
+
+## Unreserved work after a failover
+
+`galemeet simulate random-overload` froze base layers after a kill or throttle, nearly always together with a surge of cameras. The base cost fitted in the steady state; the traces showed loops saturated for one to three seconds. I did not isolate the work that filled them, and compared five changes on the 112 of seeds 1000 to 1127 that every variant finished.
+
+| Variant | Failing seeds | Freezes in them |
+|---|---|---|
+| Before | 21 | 4,300 |
+| No replays on a late or shedding loop | 21 | 2,128 |
+| Never defer thumbnails | 18 | 2,258 |
+| Unlimited padding while shedding, and periodic service while starved | 18 | 1,609 |
+| The first and third, and no thumbnail starts above 80 ms of lateness | 14 | 1,113 |
+| All of these, and no long sending rounds while starved | 15 | 1,388 |
+
+The fifth row is in the product. The rule for thumbnail starts was not measured alone. Its first version charged the extra padding to each viewer's credit, so a loop that had just recovered could not pad at all, became late and shed again; the loop's unit test caught that.
+
+On 128 new seeds from 2000, failures fell from 28 to 18 and freezes from 3,920 to 2,650, and the mean smooth share rose from 0.839 to 0.860. **That is not the zero that the promise needs.** The next idea is to reserve the keyframes of a re-homing or a new camera in the budget, and to admit re-homing members over a second instead of at once.
