@@ -243,7 +243,7 @@ A school hour at scale 7.5 on 24 cores of a busy VM was invalid, with the genera
 | Issue | Holds | Missing |
 |---|---|---|
 | 12, overload | One budget, the ledger, the publisher limit, one deterministic simulator, check 9 in every run | 18 of 128 random overloads fail. Scale 9 refuses re-homing and freezes. `hot-forwarder-multicore` misses 300 ms. The six 32-core scenarios lack three seeds each. 2,700 lines with `budget`, against 2,439. `Loop`, `session` and `client.Engine` are not split. With two forwarders, check 8 and the base invariant disagree (random-overload seeds 1195 and 1450) |
-| 13, browsers | The audio rows, most video rows, scored audio, `power_loss`, `--browser-count` | Slides are up to 0.5 s late. A change of Chromium's local address takes 2.2 s. Browsers were within 200 ms of the synthetic fault freeze on one seed of three. The Go client still repeats NACKs that Chromium sends once |
+| 13, browsers | The audio rows, most video rows, scored audio, `power_loss`, `--browser-count` | Slides are up to 0.5 s late. A publisher's uplink recovers in 6.1 s at the median, not 5. A change of Chromium's local address takes 2.2 s. Browsers were within 200 ms of the synthetic fault freeze on one seed of three. The Go client still repeats NACKs that Chromium sends once |
 | 14, data and access | Every part is built and tested, and a store of `cbde377` opens whole | A failover loses the chat history, with a gap mark that one race omits. A teacher who stays past the next start continues the old lesson. A restore loses later revocations. "Applying" can clear 2 s early. The alert rules are not tested in CI |
 | 15, links | Timeouts from the round trip, repair copies; `link-steps` and `distant-links` pass | 101 of 98,399 simulated downshifts are late. `provider-ramp`, `busy-households`, `unstable-links`, `narrow-uplink` and the traces fail on some or all seeds. No FEC comparison. Check 9 also counts the pictures in flight at an address change |
 | 16, failover | Adoption in all three clients, witnesses, 10,000 seeds, the independent check | Three seeds of each 32-core run. `node-faults` passes 2 of 4 valid runs. Re-homing costs 0.3 of a handshake, not 0.2. No 20,000 in `first_frame` mode. One outage design was built, not two |
