@@ -8,10 +8,9 @@ import (
 )
 
 // applyAdopt opens the transport that continues the newest one on another forwarder.
-func (e *Engine) applyAdopt(now time.Duration, adopt *signaling.Adopt) {
-	m := &e.media
+func (m *mediaConnection) applyAdopt(now time.Duration, adopt *signaling.Adopt) {
 	previous := m.adoptable
-	if previous == nil || m.lastAdoptableID != m.lastTransportID || int(adopt.TransportID) != int(m.lastTransportID)+1 || !e.meeting.isAssigned(adopt.Forwarder) {
+	if previous == nil || m.lastAdoptableID != m.lastTransportID || int(adopt.TransportID) != int(m.lastTransportID)+1 || !m.meeting.isAssigned(adopt.Forwarder) {
 		return
 	}
 	description := remoteDescription{extensionIDs: previous.description.extensionIDs}
@@ -24,17 +23,17 @@ func (e *Engine) applyAdopt(now time.Duration, adopt *signaling.Adopt) {
 	if len(description.candidates) == 0 {
 		return
 	}
-	e.emitEvent(now, RehomeEvent{signaling.Rehome{TransportID: m.lastTransportID, Planned: adopt.Planned}})
+	m.emitEvent(now, RehomeEvent{signaling.Rehome{TransportID: m.lastTransportID, Planned: adopt.Planned}})
 	for _, older := range m.transports {
 		if older != previous || !adopt.Planned {
-			e.closeTransport(now, older, errReplaced)
+			m.closeTransport(now, older, errReplaced)
 		}
 	}
-	if e.isClosed {
+	if m.isClosed {
 		return
 	}
 	previous.isSuperseded, m.offerDeadline = true, never
-	e.addTransport()
+	m.addTransport()
 	t := m.getNewestTransport()
 	m.lastAdoptableID = t.id
 	t.predecessor, t.localCredentials, t.forwarder = previous, previous.localCredentials, adopt.Forwarder
@@ -44,7 +43,7 @@ func (e *Engine) applyAdopt(now time.Duration, adopt *signaling.Adopt) {
 // completeAdoption moves the keys, and every counter that is part of an uplink nonce, to t, whose forwarder has answered a check.
 func (t *transport) completeAdoption(now time.Duration) {
 	previous := t.predecessor
-	if t.engine.closeTransport(now, previous, errReplaced); t.state != TransportConnecting {
+	if t.media.closeTransport(now, previous, errReplaced); t.state != TransportConnecting {
 		return
 	}
 	t.outbound, t.nextRTCPIndex, t.closedSender, t.inboundKey = previous.outbound, previous.nextRTCPIndex, previous.closedSender, previous.inboundKey

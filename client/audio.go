@@ -51,7 +51,7 @@ func (t *transport) acceptAudio(now time.Duration, slot *audioSlot, packet *Pack
 	isOpen := !packet.Fenced && t.state == TransportConnected
 	followsLoss := slot.isStarted && int16(packet.Sequence-slot.endSequence) > 0
 	isRecovered := t.recoverFrames(now, slot, packet, blocks, isOpen && followsLoss)
-	t.engine.observer.ObserveArrival(now, packet)
+	t.media.observer.ObserveArrival(now, packet)
 	if isOpen {
 		t.reorderAudio(now, slot, packet, isRecovered)
 	}
@@ -66,7 +66,7 @@ func (t *transport) recoverFrames(now time.Duration, slot *audioSlot, packet *Pa
 	recovered := *packet
 	recovered.Position -= signaling.Position(opus.CountFrames(packet.Data) + len(blocks))
 	recovered.Retransmission = true
-	isRecovered = followsLoss && len(slot.entries) == 0 && recovered.Position <= t.engine.media.findSource(&slot.source, packet.SourceID).position
+	isRecovered = followsLoss && len(slot.entries) == 0 && recovered.Position <= t.media.findSource(&slot.source, packet.SourceID).position
 	for _, block := range blocks {
 		recovered.Position++
 		recovered.Data, recovered.Timestamp, recovered.DatagramBytes = nil, packet.Timestamp-block.Age, uint16(len(block.Payload))
@@ -74,9 +74,9 @@ func (t *transport) recoverFrames(now time.Duration, slot *audioSlot, packet *Pa
 		if followsLoss {
 			recovered.Data = block.Payload
 		}
-		t.engine.observer.ObserveArrival(now, &recovered)
+		t.media.observer.ObserveArrival(now, &recovered)
 		if isRecovered {
-			t.engine.deliverAudio(now, slot, &recovered)
+			t.media.deliverAudio(now, slot, &recovered)
 		}
 	}
 	return isRecovered
@@ -93,7 +93,7 @@ func (t *transport) reorderAudio(now time.Duration, slot *audioSlot, packet *Pac
 	if gapLength >= 0 {
 		slot.endSequence, slot.requested = packet.Sequence+1, (slot.requested<<gapLength|(1<<gapLength-1))<<1
 		if gapLength == 0 && len(slot.entries) == 0 {
-			t.engine.deliverAudio(now, slot, packet)
+			t.media.deliverAudio(now, slot, packet)
 			return
 		}
 		slot.entries = append(slot.entries, slices.Repeat([]reorderEntry{{missingSince: now}}, gapLength+1)...)
@@ -137,12 +137,12 @@ func (t *transport) releaseAudio(now time.Duration, slot *audioSlot, abandonTime
 		entry := slot.entries[0]
 		if deadline := entry.missingSince + audioRepairTimeout; entry.packet == nil && abandonTime < deadline {
 			t.receiver.repairDeadline = min(t.receiver.repairDeadline, deadline)
-			t.engine.scheduleTimer(deadline)
+			t.media.scheduleTimer(deadline)
 			return
 		}
 		slot.entries = slot.entries[1:]
 		if entry.packet != nil {
-			t.engine.deliverAudio(now, slot, &entry.packet.Packet)
+			t.media.deliverAudio(now, slot, &entry.packet.Packet)
 			storedPackets.Put(entry.packet)
 		}
 	}
@@ -166,6 +166,6 @@ func (s *sender) retransmitAudio(now time.Duration, sequence uint16) {
 	t, entry := s.transport, &s.audioHistory[sequence%audioHistoryLength]
 	if entry.datagram != nil && entry.sequence == sequence && now >= entry.nextRetransmissionTime {
 		entry.nextRetransmissionTime = now + t.checker.roundTripTime
-		t.engine.host.SendDatagram(t.remote, entry.datagram)
+		t.media.host.SendDatagram(t.remote, entry.datagram)
 	}
 }

@@ -39,7 +39,7 @@ func newCountingViewer(t testing.TB) *countingViewer {
 	viewer := &countingViewer{timer: never, forwarderKeys: srtp.NewContext(srtp.MasterKey{})}
 	engine, err := NewEngine(Config{GatewayURLs: []string{"https://gateway"}, Token: "token", SlotLayers: []uint32{2, 0, 0, 0, 0}}, viewer, viewer)
 	require.NoError(t, err)
-	engine.addTransport()
+	engine.media.addTransport()
 	transport := engine.media.transports[0]
 	transport.remote, transport.state, transport.checker = benchmarkAddress, TransportConnected, newConnectivityChecker(0, 0)
 	transport.outbound, transport.receiver = srtp.NewContext(srtp.MasterKey{}), newReceiver(srtp.MasterKey{}, 5, offeredExtensionIDs)

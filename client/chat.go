@@ -18,13 +18,13 @@ type chatState struct {
 	receivedIDs map[string]bool
 }
 
-func (e *Engine) applyChat(now time.Duration, message *signaling.ServerMessage) {
-	chat := &e.meeting.chat
+func (m *meetingReplica) applyChat(now time.Duration, message *signaling.ServerMessage) {
+	chat := &m.chat
 	if message.ChatPosition != nil {
 		chat.position = *message.ChatPosition
 	}
 	if message.ChatGap {
-		e.emitEvent(now, ChatGapEvent{})
+		m.emitEvent(now, ChatGapEvent{})
 	}
 	for _, received := range message.Chat {
 		if chat.receivedIDs == nil {
@@ -32,7 +32,7 @@ func (e *Engine) applyChat(now time.Duration, message *signaling.ServerMessage) 
 		}
 		if !chat.receivedIDs[received.ID] {
 			chat.receivedIDs[received.ID] = true
-			e.emitEvent(now, ChatEvent{received})
+			m.emitEvent(now, ChatEvent{received})
 		}
 	}
 }

@@ -41,7 +41,7 @@ func Join(ctx context.Context, config Config, httpClient *http.Client) (*Client,
 	case <-ctx.Done():
 		err = ctx.Err()
 		host.PostTask(func(time.Duration) {
-			if cause := engine.connection.lastError; cause != nil {
+			if cause := engine.membership.lastError; cause != nil {
 				err = fmt.Errorf("%w: last attempt: %w", err, cause)
 			}
 		})

@@ -65,13 +65,9 @@ func (c *connectivityChecker) recordArrival(now time.Duration) {
 	c.lastArrivalTime, c.unansweredSince = now, never
 }
 
-// HandleAddressChange announces a new local address to the forwarders at once,
-// and replaces the connection to the gateway, which TCP binds to the old address.
-func (e *Engine) HandleAddressChange(now time.Duration) {
-	if e.connection.isOpen {
-		e.replaceConnection(now, errAddressChanged, 0)
-	}
-	for _, transport := range e.media.transports {
+// checkConnectivity sends a check on every transport that has an answer.
+func (m *mediaConnection) checkConnectivity(now time.Duration) {
+	for _, transport := range m.transports {
 		if transport.isAnswered() {
 			transport.sendCheck(now)
 			transport.runCheckTimers(now)
@@ -84,12 +80,12 @@ func (t *transport) sendCheck(now time.Duration) {
 	c.lastCheckTime, c.unansweredSince = now, min(c.unansweredSince, now)
 	var id ice.TransactionID
 	binary.BigEndian.PutUint64(id[:], uint64(now)^c.transactionMask)
-	binary.BigEndian.PutUint32(id[8:], t.engine.random.Uint32())
+	binary.BigEndian.PutUint32(id[8:], t.media.random.Uint32())
 	codec, buffer := stunCodecs.Get().(*ice.Codec), datagramBuffers.Get().(*datagramBuffer)
 	request := codec.AppendRequest(buffer[:0], id, t.localCredentials.UsernameFragment, t.description.credentials)
 	for _, candidate := range t.description.candidates {
 		if candidate == t.remote || !t.remote.IsValid() {
-			t.engine.host.SendDatagram(candidate, request)
+			t.media.host.SendDatagram(candidate, request)
 		}
 	}
 	stunCodecs.Put(codec)
@@ -132,22 +128,22 @@ func (c *connectivityChecker) getNextCheckTime() time.Duration {
 }
 
 func (t *transport) runCheckTimers(now time.Duration) {
-	c, e := &t.checker, t.engine
-	if e.pollDeadline(now, c.getNextCheckTime()) {
+	c, m := &t.checker, t.media
+	if m.pollDeadline(now, c.getNextCheckTime()) {
 		t.sendCheck(now)
-		e.scheduleTimer(c.getNextCheckTime())
+		m.scheduleTimer(c.getNextCheckTime())
 	}
 	if c.unansweredSince == never {
 		return
 	}
-	if e.pollDeadline(now, c.unansweredSince+pathFailureTimeout) {
-		e.failTransport(now, t, errTransportSilent)
+	if m.pollDeadline(now, c.unansweredSince+pathFailureTimeout) {
+		m.failTransport(now, t, errTransportSilent)
 		return
 	}
 	isReported := c.silenceReportTime >= c.unansweredSince
-	if t.state == TransportConnected && !isReported && e.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
+	if t.state == TransportConnected && !isReported && m.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
 		c.silenceReportTime = now
 		reference := t.getReference()
-		e.sendMessage(&signaling.ClientMessage{ReportSilence: &reference})
+		m.gateway.sendMessage(&signaling.ClientMessage{ReportSilence: &reference})
 	}
 }

@@ -27,7 +27,7 @@ type sourceState struct {
 }
 
 // findSource returns the state of a source through a slot's cache.
-func (m *mediaState) findSource(cache **sourceState, id signaling.SourceID) *sourceState {
+func (m *mediaConnection) findSource(cache **sourceState, id signaling.SourceID) *sourceState {
 	if source := *cache; source != nil && source.id == id {
 		return source
 	}
@@ -44,32 +44,32 @@ func (m *mediaState) findSource(cache **sourceState, id signaling.SourceID) *sou
 }
 
 // deliverAudio takes the packets of a slot in their order.
-func (e *Engine) deliverAudio(now time.Duration, slot *audioSlot, packet *Packet) {
-	source := e.media.findSource(&slot.source, packet.SourceID)
+func (m *mediaConnection) deliverAudio(now time.Duration, slot *audioSlot, packet *Packet) {
+	source := m.findSource(&slot.source, packet.SourceID)
 	if packet.Position <= source.position {
 		return
 	}
 	packet.AfterGap = source.position != 0 && packet.Position > source.position+signaling.Position(opus.CountFrames(packet.Data))
 	source.position = packet.Position
-	e.observer.DeliverPacket(now, packet)
+	m.observer.DeliverPacket(now, packet)
 }
 
 // deliverVideo takes the packets of a slot in their order.
 func (t *transport) deliverVideo(now time.Duration, slot *videoSlot, packet *Packet) {
-	e := t.engine
+	m := t.media
 	if packet.SourceID == 0 {
 		return
 	}
-	source := e.media.findSource(&slot.source, packet.SourceID)
+	source := m.findSource(&slot.source, packet.SourceID)
 	if !t.selectStream(now, source, packet) || packet.Position <= source.position {
 		return
 	}
 	source.position, source.isAtPictureEnd = packet.Position, packet.EndOfPicture
 	source.needsKeyframe = (source.needsKeyframe || packet.AfterGap) && !packet.KeyframeStart
 	if source.needsKeyframe {
-		e.RequestKeyframe(now, source.id)
+		m.requestKeyframe(now, source.id)
 	}
-	e.observer.DeliverPacket(now, packet)
+	m.observer.DeliverPacket(now, packet)
 }
 
 // selectStream reports whether packet belongs to the stream from which its source is delivered. Two
@@ -77,14 +77,14 @@ func (t *transport) deliverVideo(now time.Duration, slot *videoSlot, packet *Pac
 // at a keyframe, or after a picture that both streams end with the same packet.
 func (t *transport) selectStream(now time.Duration, source *sourceState, packet *Packet) bool {
 	if source.transportID == t.id && source.slot == packet.Slot {
-		if packet.KeyframeStart && source.successorID > t.id && t.engine.media.findTransport(source.successorID) != nil {
+		if packet.KeyframeStart && source.successorID > t.id && t.media.findTransport(source.successorID) != nil {
 			// The successor is behind, so it can take over only if this keyframe is left to it.
 			source.transportID = 0
 			return false
 		}
 		return true
 	}
-	if t.id < source.transportID && t.engine.media.findTransport(source.transportID) != nil {
+	if t.id < source.transportID && t.media.findTransport(source.transportID) != nil {
 		return false
 	}
 	isNewKeyframe := packet.KeyframeStart && packet.Position > source.position
@@ -94,7 +94,7 @@ func (t *transport) selectStream(now time.Duration, source *sourceState, packet 
 		return true
 	}
 	source.successorID = max(source.successorID, t.id)
-	if slot, isSubscribed := t.engine.slots.findSlot(source.id); isSubscribed && slot == packet.Slot && packet.EndOfPicture && t.id == source.successorID {
+	if slot, isSubscribed := t.media.slots.findSlot(source.id); isSubscribed && slot == packet.Slot && packet.EndOfPicture && t.id == source.successorID {
 		t.requestKeyframe(now, slot)
 	}
 	return false
@@ -103,22 +103,26 @@ func (t *transport) selectStream(now time.Duration, source *sourceState, packet 
 // RequestKeyframe asks for a keyframe of a subscribed source, for a decoder that cannot
 // continue. The engine limits the rate, and asks on its own after a loss that was not repaired.
 func (e *Engine) RequestKeyframe(now time.Duration, source signaling.SourceID) {
-	slot, isSubscribed := e.slots.findSlot(source)
-	if transport := e.media.getConnectedTransport(); isSubscribed && transport != nil {
+	e.media.requestKeyframe(now, source)
+}
+
+func (m *mediaConnection) requestKeyframe(now time.Duration, source signaling.SourceID) {
+	slot, isSubscribed := m.slots.findSlot(source)
+	if transport := m.getConnectedTransport(); isSubscribed && transport != nil {
 		transport.requestKeyframe(now, slot)
 	}
 }
 
 // ForceKeyframeRequest is RequestKeyframe without the rate limit, to test a forwarder's own limit.
 func (e *Engine) ForceKeyframeRequest(source signaling.SourceID) {
-	slot, isSubscribed := e.slots.findSlot(source)
+	slot, isSubscribed := e.media.slots.findSlot(source)
 	if transport := e.media.getConnectedTransport(); isSubscribed && transport != nil {
 		transport.sendPLI(signaling.GetVideoSlotSSRC(int(slot)))
 	}
 }
 
 // getConnectedTransport returns the newest connected transport, or nil.
-func (m *mediaState) getConnectedTransport() *transport {
+func (m *mediaConnection) getConnectedTransport() *transport {
 	for index := len(m.transports) - 1; index >= 0; index-- {
 		if m.transports[index].state == TransportConnected {
 			return m.transports[index]

@@ -2,8 +2,6 @@ package client
 
 import (
 	"cmp"
-	cryptorand "crypto/rand"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -11,28 +9,13 @@ import (
 	"github.com/galewood-learning/galemeet/internal/system"
 )
 
-// never is the deadline of a timer that is not running.
-const never = time.Duration(math.MaxInt64)
-
 // Engine is one session without I/O. All its methods run on one event loop, and
 // take the time of a monotonic clock that does not start below zero.
 type Engine struct {
-	host     Host
-	observer Observer
-	// scheduledDeadline is the deadline of the host's timer, or never.
-	scheduledDeadline time.Duration
-	// isHandlingTimer defers Host.ScheduleTimer to the end of HandleTimer.
-	isHandlingTimer bool
-	isClosed        bool
-
-	media      mediaState
-	connection connectionState
-	requests   requestState
-	meeting    meetingState
-	slots      slotMap
-	sessionID  string
-	random     *rand.Rand
-	config     Config
+	environment environment
+	media       mediaConnection
+	membership  membership
+	meeting     meetingReplica
 }
 
 // NewEngine returns a session that does nothing until Start.
@@ -46,94 +29,128 @@ func NewEngine(config Config, host Host, observer Observer) (*Engine, error) {
 	if _, err := loadCertificate(); err != nil {
 		return nil, err
 	}
-	engine := &Engine{host: host, observer: observer, scheduledDeadline: never, sessionID: cryptorand.Text(), config: config}
-	engine.random = rand.New(cmp.Or[rand.Source](config.Random, system.Real{}))
-	engine.connection = connectionState{gatewayURLs: config.GatewayURLs, deadline: never, joinDeadline: never, renewalTime: never}
-	engine.media.offerDeadline = never
-	return engine, nil
+	e := new(Engine)
+	e.environment = environment{
+		host: host, observer: observer, scheduledDeadline: never, config: config,
+		random: rand.New(cmp.Or[rand.Source](config.Random, system.Real{})), closeSession: e.closeSession,
+	}
+	e.meeting = meetingReplica{environment: &e.environment, connection: &e.membership.connection}
+	e.media = mediaConnection{environment: &e.environment, gateway: &e.membership, meeting: &e.meeting, offerDeadline: never}
+	e.membership.initialize(&e.environment, &e.meeting, &e.media)
+	return e, nil
 }
 
 // Start begins to join. Call it once.
 func (e *Engine) Start(now time.Duration) {
-	if e.config.JoinTimeout > 0 {
-		e.connection.joinDeadline = now + e.config.JoinTimeout
-		e.scheduleTimer(e.connection.joinDeadline)
+	if !e.environment.config.DisableMedia {
+		e.media.addTransport()
 	}
-	if !e.config.DisableMedia {
-		e.addTransport()
-	}
-	e.openConnection(now)
+	e.membership.startJoin(now)
 }
 
 // Close ends the session at once and sends nothing. The gateway removes the member after a timeout.
 func (e *Engine) Close(now time.Duration) { e.closeSession(now, nil) }
 
 // IsClosed reports whether the session has ended.
-func (e *Engine) IsClosed() bool { return e.isClosed }
+func (e *Engine) IsClosed() bool { return e.environment.isClosed }
 
 // GetSessionID returns the random ID that the attempts of the session share. It changes
 // only before the first acknowledgement, if the outcome of the join stays unknown for 10 s.
-func (e *Engine) GetSessionID() string { return e.sessionID }
+func (e *Engine) GetSessionID() string { return e.membership.sessionID }
 
 // HandleTimer runs everything that is due.
 func (e *Engine) HandleTimer(now time.Duration) {
-	if e.isClosed {
+	if e.environment.isClosed {
 		return
 	}
-	e.scheduledDeadline, e.isHandlingTimer = never, true
-	e.runConnectionTimers(now)
-	e.runRequestTimers(now)
-	e.runMediaTimers(now)
-	e.isHandlingTimer = false
-	if !e.isClosed && e.scheduledDeadline != never {
-		e.host.ScheduleTimer(e.scheduledDeadline)
-	}
-}
-
-// scheduleTimer ensures that HandleTimer runs no later than deadline.
-func (e *Engine) scheduleTimer(deadline time.Duration) {
-	if deadline >= e.scheduledDeadline || e.isClosed {
-		return
-	}
-	e.scheduledDeadline = deadline
-	if !e.isHandlingTimer {
-		e.host.ScheduleTimer(deadline)
-	}
-}
-
-// pollDeadline reports whether deadline has passed, and otherwise schedules the timer for it.
-func (e *Engine) pollDeadline(now, deadline time.Duration) bool {
-	if now < deadline {
-		e.scheduleTimer(deadline)
-		return false
-	}
-	return !e.isClosed
-}
-
-// emitEvent calls the observer, which may close the session.
-func (e *Engine) emitEvent(now time.Duration, event Event) {
-	if !e.isClosed {
-		e.observer.ObserveEvent(now, event)
-	}
-}
-
-// sendMessage drops message while no connection has joined. A resume restores what it would have said.
-func (e *Engine) sendMessage(message *signaling.ClientMessage) {
-	if e.connection.isJoined {
-		e.host.SendMessage(e.connection.id, message)
+	e.environment.scheduledDeadline, e.environment.isHandlingTimer = never, true
+	e.membership.runTimers(now)
+	e.media.runTimers(now)
+	e.environment.isHandlingTimer = false
+	if !e.environment.isClosed && e.environment.scheduledDeadline != never {
+		e.environment.host.ScheduleTimer(e.environment.scheduledDeadline)
 	}
 }
 
 func (e *Engine) closeSession(now time.Duration, cause error) {
-	if e.isClosed {
+	if e.environment.isClosed {
 		return
 	}
-	e.isClosed = true
-	e.closeConnection()
-	for _, transport := range e.media.transports {
-		transport.releaseResources()
+	e.environment.isClosed = true
+	e.membership.connection.closeSocket()
+	e.media.releaseResources()
+	e.membership.requests.abandonAttempts(now)
+	e.environment.observer.ObserveEvent(now, ClosedEvent{Cause: cause})
+}
+
+// HandleMessage processes a message from the gateway. The engine may keep it, and never modifies it.
+func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, message *signaling.ServerMessage) {
+	if !e.membership.connection.isCurrent(connection) {
+		return
 	}
-	e.media = mediaState{offerDeadline: never}
-	e.abandonRequests(now)
-	e.observer.ObserveEvent(now, ClosedEvent{Cause: cause})
+	e.membership.followHandshakes()
+	e.membership.connection.recordMessage(now, message)
+	if message.Error != nil && message.RequestID == 0 {
+		e.membership.handleConnectionError(now, message.Error)
+		return
+	}
+	wasMember := e.meeting.memberIndex != 0
+	if message.Assignment != nil {
+		e.meeting.applyAssignment(now, message.Assignment)
+		e.media.fenceTransports(now)
+	}
+	isJoinAnswer := e.membership.handleAnswer(now, message)
+	e.meeting.applyRoster(now, message)
+	if isJoinAnswer {
+		e.environment.emitEvent(now, JoinedEvent{Joined: message.Joined, Resumed: wasMember})
+	}
+	e.applyNotifications(now, message)
+	e.membership.repeatOverdueJoin(now)
+	e.membership.sendWaitingRequests(now)
+}
+
+// applyNotifications handles the parts of a message that concern neither a request nor the roster.
+func (e *Engine) applyNotifications(now time.Duration, message *signaling.ServerMessage) {
+	if message.Speaker != nil {
+		e.meeting.speaker = *message.Speaker
+		e.environment.emitEvent(now, SpeakerEvent{*message.Speaker})
+	}
+	if status := message.ViewerStatus; status != nil {
+		e.media.viewerStatus = *status
+		e.environment.emitEvent(now, ViewerStatusEvent{status})
+	}
+	if demand := message.LayerDemand; demand != nil {
+		e.media.applyLayerDemand(*demand)
+		e.environment.emitEvent(now, LayerDemandEvent{*demand})
+	}
+	if message.Reservation != nil {
+		e.environment.emitEvent(now, ReservationEvent{*message.Reservation})
+	}
+	if message.Lobby != nil {
+		e.environment.emitEvent(now, LobbyEvent{message.Lobby})
+	}
+	e.meeting.applyChat(now, message)
+	if message.Rehome != nil {
+		e.environment.emitEvent(now, RehomeEvent{*message.Rehome})
+		e.media.applyRehome(now, *message.Rehome)
+	}
+	if message.Adopt != nil {
+		e.media.applyAdopt(now, message.Adopt)
+	}
+}
+
+// HandleConnectionClosed reports that a WebSocket failed to open, or has ended.
+func (e *Engine) HandleConnectionClosed(now time.Duration, connection ConnectionID, cause error) {
+	if e.membership.connection.isCurrent(connection) {
+		e.membership.handleConnectionClosed(now, cause)
+	}
+}
+
+// HandleAddressChange announces a new local address to the forwarders at once,
+// and replaces the connection to the gateway, which TCP binds to the old address.
+func (e *Engine) HandleAddressChange(now time.Duration) {
+	if e.membership.connection.isOpen {
+		e.membership.replaceConnection(now, errAddressChanged, 0)
+	}
+	e.media.checkConnectivity(now)
 }

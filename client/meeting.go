@@ -10,8 +10,10 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// meetingState is the session's replica of what the gateway announces.
-type meetingState struct {
+// meetingReplica is the session's replica of what the gateway announces.
+type meetingReplica struct {
+	*environment
+	connection *gatewayConnection
 	// members is sorted by Index. Like assignment's epoch, rosterVersion never decreases.
 	members []signaling.Member
 	// idHashes has the hash of each member's ID, in the same order. A search by ID scans it, because
@@ -44,8 +46,20 @@ func (e *Engine) GetMemberIndex() uint32 { return e.meeting.memberIndex }
 
 func compareMembers(left, right signaling.Member) int { return cmp.Compare(left.Index, right.Index) }
 
-func (e *Engine) applySnapshot(now time.Duration, snapshot *signaling.RosterSnapshot) {
-	m := &e.meeting
+func (m *meetingReplica) applyRoster(now time.Duration, message *signaling.ServerMessage) {
+	if message.Roster != nil {
+		m.applySnapshot(now, message.Roster)
+	}
+	if message.Delta != nil {
+		m.applyDelta(now, message.Delta)
+	}
+	if message.Acknowledgement != nil && message.Acknowledgement.RosterVersion > m.rosterVersion {
+		// The delta was lost with an earlier acknowledgement, and no later one may reveal the gap.
+		m.requestSnapshot()
+	}
+}
+
+func (m *meetingReplica) applySnapshot(now time.Duration, snapshot *signaling.RosterSnapshot) {
 	m.isResyncPending = false
 	if snapshot.Version < m.rosterVersion {
 		return
@@ -57,16 +71,15 @@ func (e *Engine) applySnapshot(now time.Duration, snapshot *signaling.RosterSnap
 	for index := range m.members {
 		m.idHashes = append(m.idHashes, hashMemberID(m.members[index].ID))
 	}
-	e.emitEvent(now, RosterEvent{Version: snapshot.Version})
+	m.emitEvent(now, RosterEvent{Version: snapshot.Version})
 }
 
-func (e *Engine) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
-	m := &e.meeting
+func (m *meetingReplica) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
 	if delta.Version <= m.rosterVersion {
 		return
 	}
 	if delta.FromVersion != m.rosterVersion {
-		e.requestSnapshot()
+		m.requestSnapshot()
 		return
 	}
 	delta = m.expandHands(delta)
@@ -85,11 +98,11 @@ func (e *Engine) applyDelta(now time.Duration, delta *signaling.RosterDelta) {
 		m.settings = *delta.Settings
 	}
 	m.rosterVersion = delta.Version
-	e.emitEvent(now, RosterEvent{Version: delta.Version, Delta: delta})
+	m.emitEvent(now, RosterEvent{Version: delta.Version, Delta: delta})
 }
 
 // expandHands returns a delta in which Updated also has the members of Hands.
-func (m *meetingState) expandHands(delta *signaling.RosterDelta) *signaling.RosterDelta {
+func (m *meetingReplica) expandHands(delta *signaling.RosterDelta) *signaling.RosterDelta {
 	if len(delta.Hands) == 0 {
 		return delta
 	}
@@ -105,10 +118,10 @@ func (m *meetingState) expandHands(delta *signaling.RosterDelta) *signaling.Rost
 	return &expanded
 }
 
-func (e *Engine) requestSnapshot() {
-	if !e.meeting.isResyncPending {
-		e.meeting.isResyncPending = true
-		e.sendMessage(&signaling.ClientMessage{Resync: &signaling.Empty{}})
+func (m *meetingReplica) requestSnapshot() {
+	if !m.isResyncPending {
+		m.isResyncPending = true
+		m.connection.sendMessage(&signaling.ClientMessage{Resync: &signaling.Empty{}})
 	}
 }
 
@@ -117,7 +130,7 @@ var memberIDSeed = maphash.MakeSeed()
 func hashMemberID(id string) uint32 { return uint32(maphash.String(memberIDSeed, id)) }
 
 // removeMembers scans the roster once, however many ids a delta has.
-func (m *meetingState) removeMembers(ids []string) {
+func (m *meetingReplica) removeMembers(ids []string) {
 	var isCandidate [1 << 14]bool
 	for _, id := range ids {
 		isCandidate[hashMemberID(id)%uint32(len(isCandidate))] = true
@@ -129,14 +142,14 @@ func (m *meetingState) removeMembers(ids []string) {
 	}
 }
 
-func (m *meetingState) findMember(member signaling.Member) (index int, isPresent bool) {
+func (m *meetingReplica) findMember(member signaling.Member) (index int, isPresent bool) {
 	if count := len(m.members); count == 0 || m.members[count-1].Index < member.Index {
 		return count, false
 	}
 	return slices.BinarySearchFunc(m.members, member, compareMembers)
 }
 
-func (m *meetingState) updateMember(member signaling.Member) {
+func (m *meetingReplica) updateMember(member signaling.Member) {
 	index, isPresent := m.findMember(member)
 	if isPresent {
 		m.members[index] = member
@@ -149,51 +162,15 @@ func (m *meetingState) updateMember(member signaling.Member) {
 	m.members, m.idHashes = slices.Insert(m.members, index, member), slices.Insert(m.idHashes, index, hashMemberID(member.ID))
 }
 
-// applyAssignment fences every transport whose forwarder the assignment omits.
-func (e *Engine) applyAssignment(now time.Duration, assignment *signaling.Assignment) {
-	if known := e.meeting.assignment; known == nil || assignment.Epoch >= known.Epoch {
-		e.meeting.assignment = assignment
+func (m *meetingReplica) applyAssignment(now time.Duration, assignment *signaling.Assignment) {
+	if known := m.assignment; known == nil || assignment.Epoch >= known.Epoch {
+		m.assignment = assignment
 	}
-	e.emitEvent(now, AssignmentEvent{assignment})
-	for _, transport := range e.media.transports {
-		if transport.isAnswered() && !e.meeting.isAssigned(transport.forwarder) {
-			e.closeTransport(now, transport, errFenced)
-		}
-	}
+	m.emitEvent(now, AssignmentEvent{assignment})
 }
 
-func (m *meetingState) isAssigned(incarnation uint64) bool {
+func (m *meetingReplica) isAssigned(incarnation uint64) bool {
 	return m.assignment != nil && slices.ContainsFunc(m.assignment.Forwarders, func(forwarder signaling.Forwarder) bool {
 		return forwarder.Incarnation == incarnation
 	})
-}
-
-// applyNotifications handles the parts of a message that concern neither a request nor the roster.
-func (e *Engine) applyNotifications(now time.Duration, message *signaling.ServerMessage) {
-	if message.Speaker != nil {
-		e.meeting.speaker = *message.Speaker
-		e.emitEvent(now, SpeakerEvent{*message.Speaker})
-	}
-	if status := message.ViewerStatus; status != nil {
-		e.media.viewerStatus = *status
-		e.emitEvent(now, ViewerStatusEvent{status})
-	}
-	if demand := message.LayerDemand; demand != nil {
-		e.applyLayerDemand(*demand)
-		e.emitEvent(now, LayerDemandEvent{*demand})
-	}
-	if message.Reservation != nil {
-		e.emitEvent(now, ReservationEvent{*message.Reservation})
-	}
-	if message.Lobby != nil {
-		e.emitEvent(now, LobbyEvent{message.Lobby})
-	}
-	e.applyChat(now, message)
-	if message.Rehome != nil {
-		e.emitEvent(now, RehomeEvent{*message.Rehome})
-		e.applyRehome(now, *message.Rehome)
-	}
-	if message.Adopt != nil {
-		e.applyAdopt(now, message.Adopt)
-	}
 }

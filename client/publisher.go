@@ -38,47 +38,47 @@ type publishedSource struct {
 
 func getVideoIndex(kind signaling.SourceKind) int { return int(kind - signaling.SourceCamera) }
 
-func (e *Engine) getPublisher() *publisherState {
-	if e.media.publisher == nil {
+func (m *mediaConnection) getPublisher() *publisherState {
+	if m.publisher == nil {
 		source := publishedSource{layerKbps: allocation.NominalRates.CumulativeKbps, demandedLayerCount: signaling.LayerCount}
-		e.media.publisher = &publisherState{sources: [videoSourceCount]publishedSource{source, source}, uplinkKbps: initialUplinkKbps}
+		m.publisher = &publisherState{sources: [videoSourceCount]publishedSource{source, source}, uplinkKbps: initialUplinkKbps}
 	}
-	return e.media.publisher
+	return m.publisher
 }
 
-func (e *Engine) checkVideoSender(kind signaling.SourceKind) error {
+func (m *mediaConnection) checkVideoSender(kind signaling.SourceKind) error {
 	if kind == signaling.SourceMicrophone {
 		return errors.New("client: the microphone is not a video source")
 	}
-	return e.config.checkSender(kind)
+	return m.config.checkSender(kind)
 }
 
-func (e *Engine) applyLayerDemand(demand signaling.LayerDemand) {
-	if kind := demand.SourceID.GetKind(); e.checkVideoSender(kind) == nil {
-		e.getPublisher().sources[getVideoIndex(kind)].demandedLayerCount = min(int(demand.LayerCount), signaling.LayerCount)
+func (m *mediaConnection) applyLayerDemand(demand signaling.LayerDemand) {
+	if kind := demand.SourceID.GetKind(); m.checkVideoSender(kind) == nil {
+		m.getPublisher().sources[getVideoIndex(kind)].demandedLayerCount = min(int(demand.LayerCount), signaling.LayerCount)
 	}
 }
 
 // SetLayerRates declares the cumulative IP rates of a video source's layers, from which
 // EncoderTarget.LayerCount follows. The default fits payload rates of 150, 500 and 1,200 kbps.
 func (e *Engine) SetLayerRates(kind signaling.SourceKind, cumulativeKbps [signaling.LayerCount]int32) error {
-	if err := e.checkVideoSender(kind); err != nil {
+	if err := e.media.checkVideoSender(kind); err != nil {
 		return err
 	}
 	if cumulativeKbps[0] <= 0 || !slices.IsSorted(cumulativeKbps[:]) {
 		return fmt.Errorf("client: cumulativeKbps is %v, expected positive and increasing rates", cumulativeKbps)
 	}
-	e.getPublisher().sources[getVideoIndex(kind)].layerKbps = cumulativeKbps
+	e.media.getPublisher().sources[getVideoIndex(kind)].layerKbps = cumulativeKbps
 	return nil
 }
 
 // GetEncoderTarget returns what the encoder of a video source should produce now. Call it before each picture.
 func (e *Engine) GetEncoderTarget(now time.Duration, kind signaling.SourceKind) EncoderTarget {
-	if e.checkVideoSender(kind) != nil {
+	if e.media.checkVideoSender(kind) != nil {
 		return EncoderTarget{}
 	}
 	index := getVideoIndex(kind)
-	target := EncoderTarget{DemandedLayerCount: e.getPublisher().sources[index].demandedLayerCount, LayerCount: 1}
+	target := EncoderTarget{DemandedLayerCount: e.media.getPublisher().sources[index].demandedLayerCount, LayerCount: 1}
 	transport := e.media.getConnectedTransport()
 	if transport == nil {
 		return target
@@ -103,14 +103,14 @@ func (e *Engine) GetEncoderTarget(now time.Duration, kind signaling.SourceKind) 
 
 // PublishPicture copies a picture of the camera or the screen into the pacer's queue.
 func (e *Engine) PublishPicture(now time.Duration, kind signaling.SourceKind, picture *Picture) error {
-	if err := e.checkVideoSender(kind); err != nil {
+	if err := e.media.checkVideoSender(kind); err != nil {
 		return err
 	}
 	if count := len(picture.Frames); count == 0 || count > signaling.LayerCount ||
 		slices.ContainsFunc(picture.Frames, func(frame []byte) bool { return len(frame) == 0 }) {
 		return fmt.Errorf("client: Picture.Frames must have 1 to %d frames, none of them empty", signaling.LayerCount)
 	}
-	if e.isClosed {
+	if e.environment.isClosed {
 		return ErrClosed
 	}
 	index := getVideoIndex(kind)
@@ -126,13 +126,13 @@ func (e *Engine) PublishPicture(now time.Duration, kind signaling.SourceKind, pi
 
 // PublishAudio sends an Opus frame at once, or discards it while no transport is connected.
 func (e *Engine) PublishAudio(now time.Duration, frame AudioFrame) error {
-	if err := e.config.checkSender(signaling.SourceMicrophone); err != nil {
+	if err := e.environment.config.checkSender(signaling.SourceMicrophone); err != nil {
 		return err
 	}
-	if len(frame.Data) == 0 || len(frame.Data) > e.config.MaxPayloadBytes {
-		return fmt.Errorf("client: AudioFrame.Data has %d bytes, expected 1 to %d", len(frame.Data), e.config.MaxPayloadBytes)
+	if len(frame.Data) == 0 || len(frame.Data) > e.environment.config.MaxPayloadBytes {
+		return fmt.Errorf("client: AudioFrame.Data has %d bytes, expected 1 to %d", len(frame.Data), e.environment.config.MaxPayloadBytes)
 	}
-	if e.isClosed {
+	if e.environment.isClosed {
 		return ErrClosed
 	}
 	if transport := e.media.getConnectedTransport(); transport != nil {
@@ -143,7 +143,7 @@ func (e *Engine) PublishAudio(now time.Duration, frame AudioFrame) error {
 
 // allocateLayers divides the uplink among the audio and the video sources that are being published.
 func (s *sender) allocateLayers(now time.Duration) {
-	publisher := s.transport.engine.media.publisher
+	publisher := s.transport.media.publisher
 	var tiles [videoSourceCount]allocation.Tile
 	for index, source := range publisher.sources {
 		tiles[index] = allocation.Tile{

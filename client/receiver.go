@@ -102,7 +102,7 @@ type AuthenticatedPacket struct {
 // does not change the session, and result.Data points into datagram. If it returns false, the
 // datagram is no authentic RTP packet of a started stream, and the host passes it to HandleDatagram.
 func (e *Engine) AuthenticateDatagram(remote netip.AddrPort, datagram []byte, result *AuthenticatedPacket) bool {
-	t := e.findTransportByAddress(remote)
+	t := e.media.findTransportByAddress(remote)
 	if t == nil || t.receiver == nil || len(datagram) > maxDatagramBytes || ice.ClassifyDatagram(datagram) != ice.ProtocolRTP {
 		return false
 	}
@@ -122,7 +122,7 @@ func (e *Engine) AuthenticateDatagram(remote netip.AddrPort, datagram []byte, re
 
 // HandleAuthenticatedPacket processes a result of AuthenticateDatagram that arrives at time now.
 func (e *Engine) HandleAuthenticatedPacket(now time.Duration, packet *AuthenticatedPacket) {
-	if t := packet.transport; e.findTransportByAddress(t.remote) == t && packet.window.AcceptIndex(packet.index) {
+	if t := packet.transport; e.media.findTransportByAddress(t.remote) == t && packet.window.AcceptIndex(packet.index) {
 		t.acceptPacket(now, packet)
 	}
 }
@@ -160,14 +160,14 @@ func (t *transport) describePacket(packet *AuthenticatedPacket, header *rtpheade
 
 // acceptPacket is the path of every media packet that is no replay. It does not allocate.
 func (t *transport) acceptPacket(now time.Duration, authenticated *AuthenticatedPacket) {
-	r, e := t.receiver, t.engine
+	r, m := t.receiver, t.media
 	if t.state == TransportConnected {
 		t.recordArrival(now, authenticated)
 	}
 	if !authenticated.isInSlot {
 		return
 	}
-	packet := &e.media.packet
+	packet := &m.packet
 	*packet = authenticated.Packet
 	packet.Fenced = t.state == TransportClosed || t.isSuperseded
 	if authenticated.isAudioSlot {
@@ -175,7 +175,7 @@ func (t *transport) acceptPacket(now time.Duration, authenticated *Authenticated
 		return
 	}
 	if packet.SourceID != 0 {
-		e.observer.ObserveArrival(now, packet)
+		m.observer.ObserveArrival(now, packet)
 	}
 	if !packet.Fenced && t.state == TransportConnected {
 		t.reorderVideo(now, &r.videoSlots[packet.Slot], packet)
@@ -200,7 +200,7 @@ func (t *transport) recordArrival(now time.Duration, packet *AuthenticatedPacket
 		t.sendTransportFeedback()
 	} else if r.feedbackDeadline == never {
 		r.feedbackDeadline = now + feedbackInterval/2
-		t.engine.scheduleTimer(r.feedbackDeadline)
+		t.media.scheduleTimer(r.feedbackDeadline)
 	}
 }
 
@@ -269,12 +269,12 @@ func (t *transport) serviceReorderBuffer(now time.Duration, slotIndex int) {
 		t.sendNACK(signaling.GetVideoSlotSSRC(slotIndex), missing)
 	}
 	r.repairDeadline = min(r.repairDeadline, deadline)
-	t.engine.scheduleTimer(deadline)
+	t.media.scheduleTimer(deadline)
 }
 
 func (t *transport) runReceiverTimers(now time.Duration) {
-	r, e := t.receiver, t.engine
-	if e.pollDeadline(now, r.feedbackDeadline) {
+	r, m := t.receiver, t.media
+	if m.pollDeadline(now, r.feedbackDeadline) {
 		deadline := never
 		if r.arrivals.HasPending() {
 			// Counting from the previous deadline keeps the rate when timers are late.
@@ -282,10 +282,10 @@ func (t *transport) runReceiverTimers(now time.Duration) {
 			t.sendTransportFeedback()
 		}
 		r.feedbackDeadline = deadline
-		e.scheduleTimer(deadline)
+		m.scheduleTimer(deadline)
 	}
 	t.runReportTimer(now)
-	if e.pollDeadline(now, r.repairDeadline) {
+	if m.pollDeadline(now, r.repairDeadline) {
 		r.repairDeadline = never
 		for index := range r.videoSlots {
 			t.serviceReorderBuffer(now, index)

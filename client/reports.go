@@ -21,8 +21,8 @@ const (
 // runReportTimer sends empty receiver reports at the rate of Chromium, which has one datagram for each
 // section. They keep NAT bindings and announce a new address, and a load test pays for them as for a browser.
 func (t *transport) runReportTimer(now time.Duration) {
-	r, e := t.receiver, t.engine
-	if !e.pollDeadline(now, r.reportDeadline) {
+	r, m := t.receiver, t.media
+	if !m.pollDeadline(now, r.reportDeadline) {
 		return
 	}
 	if now-t.checker.lastMediaTime > reportingTimeout {
@@ -43,7 +43,7 @@ func (t *transport) scheduleReport(now time.Duration) {
 		reportsPerSecond += 1 / videoReportInterval.Seconds()
 	}
 	t.receiver.reportDeadline = now + time.Duration(float64(time.Second)/reportsPerSecond)
-	t.engine.scheduleTimer(t.receiver.reportDeadline)
+	t.media.scheduleTimer(t.receiver.reportDeadline)
 }
 
 // getSenderReportInterval returns the time until the next reports of the video streams.

@@ -16,7 +16,7 @@ const rtcpHeaderBytes = 4
 // sendRTCP encrypts compound in place, so it should have spare capacity.
 func (t *transport) sendRTCP(compound []byte) {
 	t.nextRTCPIndex++
-	t.engine.host.SendDatagram(t.remote, t.outbound.SealRTCP(compound, t.nextRTCPIndex))
+	t.media.host.SendDatagram(t.remote, t.outbound.SealRTCP(compound, t.nextRTCPIndex))
 }
 
 func (t *transport) sendRTCPPacket(packet rtcp.Packet) {

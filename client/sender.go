@@ -38,8 +38,8 @@ type rtpStream struct {
 	lastTimestampTime time.Duration
 }
 
-func (e *Engine) newRTPStream(ssrc uint32, payloadType uint8) rtpStream {
-	return rtpStream{ssrc: ssrc, payloadType: payloadType, nextIndex: 1 + e.random.Uint64N(1<<14)}
+func (m *mediaConnection) newRTPStream(ssrc uint32, payloadType uint8) rtpStream {
+	return rtpStream{ssrc: ssrc, payloadType: payloadType, nextIndex: 1 + m.random.Uint64N(1<<14)}
 }
 
 func (r *rtpStream) isActive(now time.Duration) bool {
@@ -69,18 +69,18 @@ func (t *transport) getSender(now time.Duration) *sender {
 		return t.sender
 	}
 	s := &sender{transport: t, pacingDeadline: never, reportDeadline: never}
-	s.audio = t.engine.newRTPStream(getUplinkSSRC(signaling.SourceMicrophone), opusPayloadType)
+	s.audio = t.media.newRTPStream(getUplinkSSRC(signaling.SourceMicrophone), opusPayloadType)
 	for index := range s.video {
 		stream, ssrc := &s.video[index], getUplinkSSRC(signaling.SourceCamera+signaling.SourceKind(index))
-		stream.rtpStream, stream.rtx = t.engine.newRTPStream(ssrc, vp9PayloadType), t.engine.newRTPStream(ssrc+1, rtxPayloadType)
-		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(t.engine.random.Uint32())
+		stream.rtpStream, stream.rtx = t.media.newRTPStream(ssrc, vp9PayloadType), t.media.newRTPStream(ssrc+1, rtxPayloadType)
+		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(t.media.random.Uint32())
 	}
-	publisher := t.engine.getPublisher()
+	publisher := t.media.getPublisher()
 	if t.closedSender == nil {
 		// As in a browser, only an adopted transport keeps its estimate.
 		publisher.uplinkKbps = initialUplinkKbps
 	}
-	s.controller.Reset(now, congestion.Config{InitialKbps: publisher.uplinkKbps, RoundTripTime: t.checker.roundTripTime, IsUplink: true, Seed: t.engine.random.Uint64()})
+	s.controller.Reset(now, congestion.Config{InitialKbps: publisher.uplinkKbps, RoundTripTime: t.checker.roundTripTime, IsUplink: true, Seed: t.media.random.Uint64()})
 	s.continueStreams()
 	t.sender = s
 	return s
@@ -108,7 +108,7 @@ func (s *sender) publishPicture(now time.Duration, index int, picture *Picture) 
 	}
 	stream.expireHistory(now)
 	stream.lastTimestamp, stream.lastTimestampTime = picture.Timestamp, now
-	s.queuedBytes += stream.enqueuePicture(now, picture, s.transport.engine.config.MaxPayloadBytes)
+	s.queuedBytes += stream.enqueuePicture(now, picture, s.transport.media.config.MaxPayloadBytes)
 	s.sendQueuedPackets(now)
 	return nil
 }
@@ -143,7 +143,7 @@ func (s *sender) sendQueuedPackets(now time.Duration) {
 	s.pacingDeadline = never
 	if s.queuedBytes > 0 {
 		s.pacingDeadline = s.controller.GetNextSendTime(now)
-		s.transport.engine.scheduleTimer(s.pacingDeadline)
+		s.transport.media.scheduleTimer(s.pacingDeadline)
 	} else if stream != nil {
 		s.sendProbe(now, stream)
 	}
@@ -191,7 +191,7 @@ func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.
 	if stream == &s.audio {
 		s.audioHistory.storeDatagram(header.SequenceNumber, packet)
 	}
-	t.engine.host.SendDatagram(t.remote, packet)
+	t.media.host.SendDatagram(t.remote, packet)
 	datagramBuffers.Put(buffer)
 
 	stream.nextIndex++
@@ -199,27 +199,27 @@ func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.
 	stream.octetCount += uint32(len(payload))
 	stream.lastSendTime = now
 	if t.checker.lastMediaTime < t.checker.lastArrivalTime {
-		t.engine.scheduleTimer(now + mediaSilenceTimeout)
+		t.media.scheduleTimer(now + mediaSilenceTimeout)
 	}
 	t.checker.lastMediaTime = now
 	if s.reportDeadline == never {
 		s.reportDeadline = now + videoReportInterval/4
-		t.engine.scheduleTimer(s.reportDeadline)
+		t.media.scheduleTimer(s.reportDeadline)
 	}
 }
 
 func (s *sender) handleTransportFeedback(now time.Duration, packet []byte) {
 	if s.controller.HandleFeedback(now, packet) == nil {
-		s.transport.engine.media.publisher.uplinkKbps = s.controller.EstimateKbps()
+		s.transport.media.publisher.uplinkKbps = s.controller.EstimateKbps()
 	}
 }
 
 func (s *sender) runTimers(now time.Duration) {
-	e := s.transport.engine
-	if e.pollDeadline(now, s.pacingDeadline) {
+	m := s.transport.media
+	if m.pollDeadline(now, s.pacingDeadline) {
 		s.sendQueuedPackets(now)
 	}
-	if !e.pollDeadline(now, s.reportDeadline) {
+	if !m.pollDeadline(now, s.reportDeadline) {
 		return
 	}
 	if now >= s.nextAudioReportTime && s.sendSenderReport(now, &s.audio, audioClockRate) {
@@ -234,7 +234,7 @@ func (s *sender) runTimers(now time.Duration) {
 	s.reportDeadline = never
 	if isBusy {
 		s.reportDeadline = now + s.getSenderReportInterval(now)
-		e.scheduleTimer(s.reportDeadline)
+		m.scheduleTimer(s.reportDeadline)
 	}
 }
 

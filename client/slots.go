@@ -23,20 +23,20 @@ type slotMap struct {
 // Subscribe replaces the watched video sources, given with the highest priority first.
 // Packets of a removed source are delivered until the forwarder has stopped it.
 func (e *Engine) Subscribe(_ time.Duration, subscriptions []Subscription) error {
-	if e.isClosed {
+	if e.environment.isClosed {
 		return ErrClosed
 	}
-	if err := validateSubscriptions(subscriptions, len(e.config.SlotLayers)); err != nil {
+	if err := validateSubscriptions(subscriptions, len(e.environment.config.SlotLayers)); err != nil {
 		return err
 	}
-	previous := e.slots.tiles
-	e.slots.assignSlots(subscriptions)
-	e.resendChangedTiles(previous)
+	previous := e.media.slots.tiles
+	e.media.slots.assignSlots(subscriptions)
+	e.media.resendChangedTiles(previous)
 	return nil
 }
 
 // GetTiles returns the subscriptions with their slots. The caller must not modify them.
-func (e *Engine) GetTiles() []signaling.Tile { return e.slots.tiles }
+func (e *Engine) GetTiles() []signaling.Tile { return e.media.slots.tiles }
 
 func validateSubscriptions(subscriptions []Subscription, slotCount int) error {
 	if len(subscriptions) > slotCount {
@@ -86,8 +86,8 @@ func (m *slotMap) findSlot(source signaling.SourceID) (slot uint8, isPresent boo
 }
 
 // resendChangedTiles subscribes if the tiles differ from those that the gateway was last told.
-func (e *Engine) resendChangedTiles(announced []signaling.Tile) {
-	if !e.config.DisableMedia && !slices.Equal(announced, e.slots.tiles) {
-		e.sendMessage(&signaling.ClientMessage{Subscribe: &signaling.Subscribe{Tiles: e.slots.tiles}})
+func (m *mediaConnection) resendChangedTiles(announced []signaling.Tile) {
+	if !m.config.DisableMedia && !slices.Equal(announced, m.slots.tiles) {
+		m.gateway.sendMessage(&signaling.ClientMessage{Subscribe: &signaling.Subscribe{Tiles: m.slots.tiles}})
 	}
 }

@@ -21,7 +21,7 @@ func (h *monitoredHost) GetHandshakeProgress() HandshakeProgress { return h.prog
 
 func startMonitoredEngine(t *testing.T) *monitoredHost {
 	h := &monitoredHost{harness: startEngine(t, Config{DisableMedia: true})}
-	h.engine.host, h.isGatewaySilent = h, true
+	h.engine.environment.host, h.isGatewaySilent = h, true
 	return h
 }
 

@@ -33,7 +33,7 @@ var datagramBuffers = sync.Pool{New: func() any { return new(datagramBuffer) }}
 
 // transport is one ICE and DTLS-SRTP association with a forwarder.
 type transport struct {
-	engine *Engine
+	media *mediaConnection
 	// remote is the candidate that answered first. It is invalid until then.
 	remote netip.AddrPort
 	// receiver is set once the transport has connected, and remains after it has closed.
@@ -75,19 +75,23 @@ type handshakeHost interface {
 
 // HandleDatagram processes a UDP datagram, which it modifies. It drops what it cannot authenticate.
 func (e *Engine) HandleDatagram(now time.Duration, remote netip.AddrPort, datagram []byte) {
-	if transport := e.findTransportByAddress(remote); transport != nil && len(datagram) <= maxDatagramBytes {
+	e.media.handleDatagram(now, remote, datagram)
+}
+
+func (m *mediaConnection) handleDatagram(now time.Duration, remote netip.AddrPort, datagram []byte) {
+	if transport := m.findTransportByAddress(remote); transport != nil && len(datagram) <= maxDatagramBytes {
 		transport.handleDatagram(now, remote, datagram)
 	}
 }
 
 // findTransportByAddress returns the newest open transport to remote, else the newest fenced one, else nil.
-func (e *Engine) findTransportByAddress(remote netip.AddrPort) *transport {
-	for _, transport := range slices.Backward(e.media.transports) {
+func (m *mediaConnection) findTransportByAddress(remote netip.AddrPort) *transport {
+	for _, transport := range slices.Backward(m.transports) {
 		if transport.remote == remote || !transport.remote.IsValid() && slices.Contains(transport.description.candidates, remote) {
 			return transport
 		}
 	}
-	for _, transport := range slices.Backward(e.media.fenced) {
+	for _, transport := range slices.Backward(m.fenced) {
 		if transport.remote == remote {
 			return transport
 		}
@@ -105,10 +109,10 @@ func (t *transport) getReference() signaling.TransportReference {
 
 func (t *transport) startConnecting(now time.Duration, description remoteDescription) {
 	t.description, t.state, t.stateTime = description, TransportConnecting, now
-	t.checker = newConnectivityChecker(now, t.engine.random.Uint64())
+	t.checker = newConnectivityChecker(now, t.media.random.Uint64())
 	t.sendCheck(now)
 	t.runTimers(now)
-	t.engine.emitEvent(now, TransportEvent{TransportReference: t.getReference(), State: t.state, Remote: description.candidates[0]})
+	t.media.emitEvent(now, TransportEvent{TransportReference: t.getReference(), State: t.state, Remote: description.candidates[0]})
 }
 
 func (t *transport) handleDatagram(now time.Duration, remote netip.AddrPort, datagram []byte) {
@@ -132,7 +136,7 @@ func (t *transport) handleDatagram(now time.Duration, remote netip.AddrPort, dat
 func (t *transport) handleDTLS(remote netip.AddrPort, datagram []byte) {
 	if t.state == TransportConnected {
 		if datagram[0] != dtlsAlertContentType && t.finalFlight != nil {
-			t.engine.host.SendDatagram(t.remote, t.finalFlight)
+			t.media.host.SendDatagram(t.remote, t.finalFlight)
 		}
 		return
 	}
@@ -145,7 +149,7 @@ func (t *transport) handleDTLS(remote netip.AddrPort, datagram []byte) {
 }
 
 func (t *transport) startHandshake() {
-	host := t.engine.host
+	host := t.media.host
 	certificate, _ := loadCertificate() // NewEngine has checked the error.
 	start := dtls.Start
 	if simulated, isSimulated := host.(handshakeHost); isSimulated {
@@ -172,7 +176,7 @@ func (t *transport) completeHandshake(now time.Duration, result dtls.Result, err
 		return
 	}
 	if err != nil {
-		t.engine.releaseTransport(now, t, err)
+		t.media.releaseTransport(now, t, err)
 		return
 	}
 	t.handshake, t.finalFlight = nil, result.FinalFlight
@@ -183,21 +187,21 @@ func (t *transport) completeHandshake(now time.Duration, result dtls.Result, err
 // markConnected starts to receive the slots' streams, whose SSRCs count from ssrcBase.
 func (t *transport) markConnected(now time.Duration, ssrcBase uint32) {
 	earlyDatagrams := t.earlyDatagrams
-	t.earlyDatagrams, t.engine.media.adoptable, t.engine.media.lastAdoptableID = nil, t, t.id
-	t.receiver = newReceiver(t.inboundKey, len(t.engine.config.SlotLayers), t.description.extensionIDs)
+	t.earlyDatagrams, t.media.adoptable, t.media.lastAdoptableID = nil, t, t.id
+	t.receiver = newReceiver(t.inboundKey, len(t.media.config.SlotLayers), t.description.extensionIDs)
 	t.receiver.ssrcBase = ssrcBase
 	t.state, t.stateTime = TransportConnected, now
 	t.checker.recordArrival(now)
-	t.engine.scheduleTimer(now)
-	t.engine.emitEvent(now, TransportEvent{TransportReference: t.getReference(), State: t.state, Remote: t.remote})
+	t.media.scheduleTimer(now)
+	t.media.emitEvent(now, TransportEvent{TransportReference: t.getReference(), State: t.state, Remote: t.remote})
 	for _, datagram := range earlyDatagrams {
-		t.engine.HandleDatagram(now, t.remote, datagram)
+		t.media.handleDatagram(now, t.remote, datagram)
 	}
 }
 
 func (t *transport) runTimers(now time.Duration) {
-	if t.state == TransportConnecting && t.engine.pollDeadline(now, t.stateTime+handshakeTimeout) {
-		t.engine.failTransport(now, t, errHandshakeTimeout)
+	if t.state == TransportConnecting && t.media.pollDeadline(now, t.stateTime+handshakeTimeout) {
+		t.media.failTransport(now, t, errHandshakeTimeout)
 	}
 	if t.isAnswered() {
 		t.runCheckTimers(now)

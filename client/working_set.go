@@ -18,20 +18,22 @@ func (e *Engine) ListWorkingSet(set *WorkingSet) {
 	r := t.receiver
 	for _, list := range []*prefetch.List{&set.Authentication, &set.Delivery, &set.Timer} {
 		prefetch.AddSlice(list, e.media.transports)
-		prefetch.AddFields(list, &t.engine, &t.nextRTCPIndex)
+		prefetch.AddFields(list, &t.media, &t.nextRTCPIndex)
 		prefetch.AddFields(list, &r.inbound, &r.extensionIDs)
 	}
 	prefetch.AddValue(&set.Authentication, &e.media.transports)
 	prefetch.AddSlice(&set.Authentication, r.videoSlots)
 	r.inbound.ListRTPKey(&set.Authentication)
 
-	prefetch.AddFields(&set.Delivery, &e.observer, &e.media.packet)
+	prefetch.AddFields(&set.Delivery, &e.environment.observer, &e.environment.isClosed)
+	prefetch.AddFields(&set.Delivery, &e.media.environment, &e.media.packet)
 	prefetch.AddSlice(&set.Delivery, r.videoSlots)
 	for index := range min(len(r.videoSlots), 2) {
 		prefetch.AddValue(&set.Delivery, r.videoSlots[index].source)
 	}
 
-	prefetch.AddFields(&set.Timer, &e.host, &e.requests)
+	prefetch.AddFields(&set.Timer, &e.environment.host, &e.environment.isClosed)
+	prefetch.AddFields(&set.Timer, &e.media.environment, &e.membership.joinDeadline)
 	t.outbound.ListRTCPKey(&set.Timer)
 	if r.arrivals != nil {
 		r.arrivals.ListCounters(&set.Delivery)

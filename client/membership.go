@@ -1,0 +1,177 @@
+package client
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// unavailableGatewayTimeout is how long a gateway may fail to reach the meeting's owner or the store
+	// before the next one is tried. A member that stayed on a partitioned gateway would expire.
+	unavailableGatewayTimeout = 2 * time.Second
+	// overloadRetryInterval is the mean delay after a refused handshake. It doubles with each failed
+	// connection, because the refusals of all waiting clients take processor time from the joins.
+	overloadRetryInterval    = 1500 * time.Millisecond
+	maxOverloadRetryInterval = 6 * time.Second
+	// joinRepeatDelay is the age at which a join is repeated on a connection that delivers other
+	// messages. It doubles with each repetition, so that a slow store does not multiply the joins.
+	joinRepeatDelay = 500 * time.Millisecond
+)
+
+var errJoinUnanswered = errors.New("client: the gateway did not answer the join in time")
+
+// membership joins the meeting, resumes the session on each new connection, and interprets the answers to requests.
+type membership struct {
+	*environment
+	connection gatewayConnection
+	requests   requestTracker
+	// joinDeadline is never once a join was acknowledged.
+	joinDeadline time.Duration
+	// lastError is the outcome of the last failed join attempt or connection.
+	lastError error
+	sessionID string
+	meeting   *meetingReplica
+	media     *mediaConnection
+}
+
+func (m *membership) initialize(shared *environment, meeting *meetingReplica, media *mediaConnection) {
+	*m = membership{environment: shared, joinDeadline: never, sessionID: cryptorand.Text(), meeting: meeting, media: media}
+	m.connection = gatewayConnection{environment: shared, gatewayURLs: shared.config.GatewayURLs, deadline: never}
+	m.requests = requestTracker{environment: shared, connection: &m.connection, renewalTime: never}
+}
+
+func (m *membership) startJoin(now time.Duration) {
+	if m.config.JoinTimeout > 0 {
+		m.joinDeadline = now + m.config.JoinTimeout
+		m.scheduleTimer(m.joinDeadline)
+	}
+	m.openConnection(now)
+}
+
+func (m *membership) openConnection(now time.Duration) {
+	if now >= m.requests.renewalTime {
+		m.sessionID, m.requests.join, m.requests.renewalTime = signaling.RenewSessionID(m.sessionID), nil, never
+	}
+	m.connection.openSocket(now)
+	m.sendJoin(now)
+}
+
+// followHandshakes restarts the timeouts of an opening connection and its join at its latest handshake.
+func (m *membership) followHandshakes() {
+	if join := m.requests.join; m.connection.followHandshakes() && join != nil && join.isInFlight {
+		join.startTime, join.deadline = m.connection.progressTime, m.requests.getJoinDeadline(m.connection.progressTime)
+	}
+}
+
+// replaceConnection closes the connection and schedules one to the next gateway, after at least minDelay.
+func (m *membership) replaceConnection(now time.Duration, cause error, minDelay time.Duration) {
+	earliestTime := now + minDelay
+	if join := m.requests.join; join != nil && !join.isInFlight {
+		earliestTime = max(earliestTime, join.deadline)
+	} else {
+		m.lastError = cause
+	}
+	m.connection.scheduleReconnection(now, earliestTime)
+	m.requests.interruptAttempts(now)
+	m.emitEvent(now, DisconnectedEvent{Cause: cause})
+}
+
+func (m *membership) handleConnectionClosed(now time.Duration, cause error) {
+	if !errors.Is(cause, errGatewayOverloaded) || m.meeting.memberIndex != 0 {
+		// A member also gets here after a refused handshake. It must find a gateway before it expires.
+		m.replaceConnection(now, cause, 0)
+		return
+	}
+	mean := min(overloadRetryInterval<<min(m.connection.failureCount, 8), maxOverloadRetryInterval)
+	retryAfter := mean/2 + time.Duration(m.random.Int64N(int64(mean)))
+	m.handleConnectionError(now, &signaling.Error{Code: signaling.CodeOverloaded, Message: cause.Error(), RetryAfterMs: uint32(retryAfter.Milliseconds())})
+}
+
+func (m *membership) handleConnectionError(now time.Duration, refusal *signaling.Error) {
+	if refusal.Code == signaling.CodeOutcomeUnknown {
+		if c := &m.connection; refusal.SameGateway && c.isJoined {
+			// This cancels the step to the next gateway.
+			c.gatewayIndex += len(c.gatewayURLs) - 1
+		}
+		m.replaceConnection(now, refusal, 0)
+		return
+	}
+	if join := m.requests.join; join != nil && join.isInFlight {
+		m.handleRefusal(now, join, refusal)
+	}
+	if refusal.RetryAfterMs == 0 {
+		m.closeSession(now, refusal)
+	} else if !m.isClosed && m.connection.isOpen {
+		m.replaceConnection(now, refusal, getRetryDelay(refusal))
+	}
+}
+
+// isGatewayCutOff reports whether the refusal of a join suggests that another gateway may succeed.
+func (m *membership) isGatewayCutOff(now time.Duration, refusal *signaling.Error) bool {
+	c := &m.connection
+	isUnavailable := refusal.Code == signaling.CodeUnavailable || refusal.Code == signaling.CodeOutcomeUnknown
+	return isUnavailable && c.isOpen && len(c.gatewayURLs) > 1 && now >= c.progressTime+unavailableGatewayTimeout+c.roundTripTime
+}
+
+// sendJoin sends the join, or the resume of a member, on the open connection.
+func (m *membership) sendJoin(now time.Duration) {
+	if now >= m.requests.renewalTime {
+		// A gateway accepts one session ID per connection.
+		m.replaceConnection(now, errJoinUnanswered, 0)
+		return
+	}
+	if m.requests.join == nil {
+		m.requests.join = &request{id: m.requests.allocateRequestID()}
+	}
+	join := &signaling.Join{
+		Token:              m.config.Token,
+		SessionID:          m.sessionID,
+		ConnectionSequence: uint32(m.connection.id),
+		SlotLayers:         m.config.SlotLayers,
+		State:              m.config.State,
+		CompactHands:       true,
+		ChatPosition:       new(m.meeting.chat.position),
+	}
+	if m.meeting.memberIndex != 0 {
+		subscribe := signaling.Subscribe{Tiles: m.media.slots.tiles}
+		join.Resume, join.RosterVersion, join.Subscribe = true, m.meeting.rosterVersion, &subscribe
+		join.Transports = m.media.listAnsweredTransports()
+	} else if !m.config.DisableMedia {
+		join.Offer = m.media.buildOffer()
+	}
+	m.requests.startAttempt(now, m.requests.join, &signaling.ClientMessage{Join: join})
+}
+
+func getRetryDelay(refusal *signaling.Error) time.Duration {
+	return time.Duration(refusal.RetryAfterMs) * time.Millisecond
+}
+
+// completeJoin records an acknowledged join or resume.
+func (m *membership) completeJoin(request *signaling.Join, joined *signaling.Joined) {
+	m.joinDeadline, m.requests.renewalTime = never, never
+	m.meeting.memberIndex, m.meeting.isResyncPending = joined.MemberIndex, false
+	m.connection.markJoined(joined.GatewayURLs)
+	if request.Resume {
+		m.media.resendChangedTiles(request.Subscribe.Tiles)
+	}
+}
+
+func (m *membership) runTimers(now time.Duration) {
+	if m.pollDeadline(now, m.joinDeadline) {
+		m.closeSession(now, fmt.Errorf("%w after %v: %w", ErrJoinTimeout, m.config.JoinTimeout, cmp.Or(m.lastError, ErrNoAnswer)))
+	}
+	m.followHandshakes()
+	c := &m.connection
+	if c.isOpen && m.pollDeadline(now, c.deadline) {
+		m.replaceConnection(now, errGatewaySilent, 0)
+	}
+	if !c.isOpen && m.pollDeadline(now, c.deadline) {
+		m.openConnection(now)
+	}
+	m.runRequestTimers(now)
+}

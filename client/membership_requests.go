@@ -1,0 +1,161 @@
+package client
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// Change requests a change of the member's state and returns the request's ID.
+// An AttemptEndedEvent with Final reports the outcome.
+func (e *Engine) Change(now time.Duration, change signaling.Change) uint64 {
+	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Change: &change})
+}
+
+// Leave requests the member's removal and returns the request's ID. The session closes after the answer.
+func (e *Engine) Leave(now time.Duration) uint64 {
+	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Leave: &signaling.Empty{}})
+}
+
+// Moderate submits a teacher's request and returns its ID.
+func (e *Engine) Moderate(now time.Duration, moderate signaling.Moderate) uint64 {
+	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Moderate: &moderate})
+}
+
+// SendChat submits a chat message and returns the request's ID.
+func (e *Engine) SendChat(now time.Duration, text string) uint64 {
+	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Chat: &signaling.Chat{Text: text}})
+}
+
+func (m *membership) sendMessage(message *signaling.ClientMessage) { m.connection.sendMessage(message) }
+
+func (m *membership) startOffer(now time.Duration) {
+	m.requests.offer = &request{id: m.requests.allocateRequestID()}
+	m.sendWaitingRequests(now)
+}
+
+func (m *membership) cancelOffer(now time.Duration) {
+	if m.requests.offer != nil {
+		m.requests.finishRequest(now, m.requests.offer, 0, ErrNoAnswer)
+	}
+}
+
+func (m *membership) submitRosterRequest(now time.Duration, message *signaling.ClientMessage) uint64 {
+	message.RequestID = m.requests.allocateRequestID()
+	if !m.isClosed {
+		m.requests.roster = append(m.requests.roster, &request{id: message.RequestID, message: message})
+		m.sendWaitingRequests(now)
+	}
+	return message.RequestID
+}
+
+func (m *membership) sendWaitingRequests(now time.Duration) {
+	r := &m.requests
+	if m.connection.isOpen && m.requests.isReadyToSend(now, r.join) {
+		m.sendJoin(now)
+	}
+	if m.connection.isJoined && m.requests.isReadyToSend(now, r.offer) {
+		m.requests.startAttempt(now, r.offer, &signaling.ClientMessage{Offer: m.media.buildOffer()})
+	}
+	if m.connection.isJoined && len(r.roster) > 0 && m.requests.isReadyToSend(now, r.roster[0]) {
+		message := *r.roster[0].message
+		m.requests.startAttempt(now, r.roster[0], &message)
+	}
+}
+
+// repeatOverdueJoin follows each message. A lost acknowledgement then delays the first picture by
+// about one heartbeat instead of joinAnswerTimeout, which still ends the connection.
+func (m *membership) repeatOverdueJoin(now time.Duration) {
+	r := m.requests.join
+	if r == nil || !r.isInFlight || r.deadline == never || r.message.Join.Resume ||
+		now < r.startTime+m.connection.roundTripTime+joinRepeatDelay<<min(r.repeatCount, 8) {
+		return
+	}
+	deadline := r.deadline
+	r.repeatCount++
+	if m.requests.failAttempt(now, r, ErrNoAnswer, 0); m.connection.isOpen && !r.isInFlight {
+		if m.sendJoin(now); r.isInFlight {
+			r.deadline = deadline
+		}
+	}
+}
+
+// handleAnswer ends the attempt that message answers, if any. It reports whether that was a successful join.
+func (m *membership) handleAnswer(now time.Duration, message *signaling.ServerMessage) bool {
+	if message.RequestID == 0 {
+		return false
+	}
+	for _, r := range m.requests.listActiveRequests() {
+		switch {
+		case r == nil || r.id != message.RequestID || !r.isInFlight:
+		case message.Error != nil:
+			m.handleRefusal(now, r, message.Error)
+		default:
+			return m.handleSuccess(now, r, message)
+		}
+	}
+	return false
+}
+
+func (m *membership) handleSuccess(now time.Duration, r *request, message *signaling.ServerMessage) bool {
+	switch sent := r.message; {
+	case sent.Join != nil && message.Joined != nil:
+		m.completeJoin(sent.Join, message.Joined)
+		if sent.Join.Offer != nil {
+			m.media.applyAnswer(now, sent.Join.Offer, message.Answer)
+		}
+		if !m.isClosed {
+			m.requests.finishRequest(now, r, message.Joined.RosterVersion, nil)
+		}
+		return true
+	case sent.Join != nil && message.Waiting != nil:
+		r.deadline, m.joinDeadline, m.connection.failureCount = never, never, 0
+		m.emitEvent(now, WaitingEvent{})
+	case sent.Offer != nil && message.Answer != nil:
+		m.requests.finishRequest(now, r, 0, nil)
+		m.media.applyAnswer(now, sent.Offer, message.Answer)
+	case sent.Join == nil && sent.Offer == nil && message.Acknowledgement != nil:
+		m.requests.finishRequest(now, r, message.Acknowledgement.RosterVersion, nil)
+		if sent.Leave != nil {
+			m.closeSession(now, nil)
+		}
+	}
+	return false
+}
+
+func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signaling.Error) {
+	sent := r.message
+	if refusal.RetryAfterMs > 0 {
+		if sent.Join != nil {
+			m.lastError = refusal
+		}
+		m.requests.failAttempt(now, r, refusal, getRetryDelay(refusal))
+		if sent.Join != nil && m.isGatewayCutOff(now, refusal) {
+			m.replaceConnection(now, refusal, 0)
+		}
+		return
+	}
+	m.requests.finishRequest(now, r, 0, refusal)
+	isSessionOver := refusal.Code == signaling.CodeSessionEnded || refusal.Code == signaling.CodeSessionReplaced
+	isLeaving := sent.Leave != nil || len(m.requests.roster) > 0 && m.requests.roster[0].message.Leave != nil
+	switch {
+	case isLeaving && refusal.Code == signaling.CodeSessionEnded:
+		// The leave was applied and its acknowledgement was lost.
+		m.closeSession(now, nil)
+	case isSessionOver || sent.Join != nil || sent.Offer != nil || sent.Leave != nil:
+		m.closeSession(now, refusal)
+	}
+}
+
+func (m *membership) runRequestTimers(now time.Duration) {
+	for _, r := range m.requests.listActiveRequests() {
+		switch {
+		case r == nil || !r.isInFlight || !m.pollDeadline(now, r.deadline):
+		case r == m.requests.join:
+			m.replaceConnection(now, errJoinUnanswered, 0)
+		default:
+			m.requests.failAttempt(now, r, ErrNoAnswer, 0)
+		}
+	}
+	m.sendWaitingRequests(now)
+}
