@@ -1963,7 +1963,10 @@ type LayerDemand struct {
 	Transport *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
 	SourceId  uint32                 `protobuf:"varint,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	// Zero if nobody watches.
-	LayerCount    uint32 `protobuf:"varint,3,opt,name=layer_count,json=layerCount,proto3" json:"layer_count,omitempty"`
+	LayerCount uint32 `protobuf:"varint,3,opt,name=layer_count,json=layerCount,proto3" json:"layer_count,omitempty"`
+	// The source has just started on this transport, and not all of its viewers may have subscribed.
+	// A publisher that was asked for more layers on its previous transport keeps them.
+	IsMinimum     bool `protobuf:"varint,4,opt,name=is_minimum,json=isMinimum,proto3" json:"is_minimum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2017,6 +2020,13 @@ func (x *LayerDemand) GetLayerCount() uint32 {
 		return x.LayerCount
 	}
 	return 0
+}
+
+func (x *LayerDemand) GetIsMinimum() bool {
+	if x != nil {
+		return x.IsMinimum
+	}
+	return false
 }
 
 // Speaker reports a new dominant speaker. Every forwarder of a meeting reports the
@@ -2225,12 +2235,14 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\vLayoutState\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x02 \x01(\bR\tisRefused\"\x8c\x01\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xab\x01\n" +
 	"\vLayerDemand\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1f\n" +
 	"\vlayer_count\x18\x03 \x01(\rR\n" +
-	"layerCount\",\n" +
+	"layerCount\x12\x1d\n" +
+	"\n" +
+	"is_minimum\x18\x04 \x01(\bR\tisMinimum\",\n" +
 	"\aSpeaker\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex2^\n" +
 	"\tForwarder\x12Q\n" +

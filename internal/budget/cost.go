@@ -25,8 +25,8 @@ const (
 	// feedbackDatagramRate is a viewer's transport-wide feedback. Each tile adds one receiver report.
 	feedbackDatagramRate  = 17
 	thumbnailDatagramRate = 30
-	// speakerCount publishers of a meeting send every layer: the speaker, and the one whom the speaker watches.
-	speakerCount = 2
+	// SpeakerCount publishers of a meeting send every layer: the speaker, and the one whom the speaker watches.
+	SpeakerCount = 2
 )
 
 // layerDatagramRates holds the datagrams per second of a video source up to each layer.
@@ -107,7 +107,7 @@ type Publishers struct {
 // ComputeCost returns the cost of receiving and relaying the publishers. A relay cannot be shed, so all of it is base cost.
 func (p Publishers) ComputeCost() Cost {
 	sumPublishers := func(count int, enhancementRate int64) Resources {
-		datagramRate := int64(count*thumbnailDatagramRate+min(count, 1)*audioDatagramRate) + int64(min(count, speakerCount))*enhancementRate
+		datagramRate := int64(count*thumbnailDatagramRate+min(count, 1)*audioDatagramRate) + int64(min(count, SpeakerCount))*enhancementRate
 		return Resources{Work{ReceivedDatagrams: datagramRate, RelayBytes: p.RelayKbps * 1000 / 8}.ComputeCPUTime(), p.RelayKbps}
 	}
 	return Cost{Base: sumPublishers(p.Count, 0), Full: sumPublishers(p.ActiveCount, layerDatagramRates[allocation.LayerCount-1]-thumbnailDatagramRate)}

@@ -121,8 +121,8 @@ func (m *meeting) runMaintenance() {
 	for _, stream := range m.listStreams() {
 		stream.expireLinks()
 		if stream.uplink != nil && stream.uplink.session.isCommitted && !stream.isForwarded && !stream.source.isScreen {
-			// A camera that comes on would otherwise send every layer for seconds, which no budget reserves.
-			stream.uplink.reportDemand(1)
+			// A camera that comes on would otherwise start with every layer.
+			stream.uplink.reportDemand(1, false)
 		}
 	}
 	for id, source := range ordered.Entries(m.sources) {

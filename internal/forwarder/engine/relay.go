@@ -74,8 +74,8 @@ func (s *stream) handleUpstreamMessage(sender Peer, message *relay.Message) {
 
 // sendSubscription sends the source's demand and the pending keyframe request upstream.
 func (s *stream) sendSubscription() {
-	loop, state := s.getLoop(), &s.subscription
-	if s.source.layerCount == 0 || s.upstream == (Peer{LoopIndex: loop.index}) {
+	loop, state, layerCount := s.getLoop(), &s.subscription, s.computeDemand()
+	if layerCount == 0 || s.upstream == (Peer{LoopIndex: loop.index}) {
 		s.endSubscription()
 		return
 	}
@@ -88,7 +88,7 @@ func (s *stream) sendSubscription() {
 	} else if s.upstream.Incarnation != 0 && state.sendTime-state.answerTime > suspicionTimeout {
 		loop.config.Host.ReportSuspicion(s.upstream.Incarnation)
 	}
-	state.last = relay.Subscription{LayerCount: uint8(s.source.layerCount), KeyframePriority: s.keyframes.GetPendingPriority(loop.now)}
+	state.last = relay.Subscription{LayerCount: uint8(layerCount), KeyframePriority: s.keyframes.GetPendingPriority(loop.now)}
 	if start := s.log.FindKeyframe(); start != nil {
 		state.last.KeyframeEnd = start.Sequence + 1
 	}
@@ -154,8 +154,11 @@ func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) 
 			isKeyframeInTransit = true
 		}
 	}
+	isRaised := subscription.LayerCount > s.links[index].layerCount
 	s.links[index].layerCount, s.links[index].expiryTime = subscription.LayerCount, loop.now+linkLifetime
-	s.source.raiseDemand(int(subscription.LayerCount))
+	if isRaised {
+		s.propagateDemand()
+	}
 	if !isKeyframeInTransit {
 		s.requestKeyframe(subscription.KeyframePriority)
 	}

@@ -165,7 +165,7 @@ func (s *session) repeatEvents() {
 	}
 	s.viewing.status.isStale = true
 	for _, uplink := range s.getUplinks() {
-		uplink.reportedLayerCount = unreportedLayerCount
+		uplink.demand.isReported = false
 	}
 }
 

@@ -10,11 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 )
 
-const (
-	// demandHoldTime delays a decrease of a source's layer demand. Restoring a layer costs a keyframe.
-	demandHoldTime = 2 * time.Second
-	allLayers      = 1<<packetlog.LayerCount - 1
-)
+const allLayers = 1<<packetlog.LayerCount - 1
 
 // source is a microphone, camera or screen, across its publisher's transports.
 type source struct {
@@ -32,7 +28,7 @@ type source struct {
 	permittedLayer int8
 	isBursting     bool
 
-	// layerCount is the demand of the subscribers and relay links. It may fall from demandHoldEnd on.
+	// layerCount is the demand of this loop's subscribers. It may fall from demandHoldEnd on.
 	layerCount    int
 	demandHoldEnd time.Duration
 
@@ -67,8 +63,7 @@ func (s *source) addStream(added *stream) {
 	s.refreshRates()
 	s.markUpdated(allLayers)
 	if added.uplink != nil {
-		// The viewers of a new publisher subscribe a moment later; it starts with every layer.
-		s.raiseDemand(packetlog.LayerCount)
+		added.uplink.holdDemand()
 	}
 	s.recomputeDemand()
 }
@@ -112,50 +107,6 @@ func (s *source) refreshRates() {
 	if s.rates.TopLayer != previousTopLayer || s.permittedLayer != previousPermittedLayer || s.isBursting != wasBursting {
 		for _, slot := range s.subscribers {
 			slot.session.nextAllocationTime = 0
-		}
-	}
-}
-
-// raiseDemand applies a new requester's layerCount at once.
-func (s *source) raiseDemand(layerCount int) {
-	if layerCount >= s.layerCount {
-		s.demandHoldEnd = s.meeting.loop.now + demandHoldTime
-	}
-	if layerCount > s.layerCount {
-		s.layerCount = layerCount
-		s.propagateDemand()
-	}
-}
-
-// recomputeDemand lets the demand fall, and repeats it upstream.
-func (s *source) recomputeDemand() {
-	layerCount := 0
-	if s.audio && len(s.meeting.sessions) > 0 {
-		layerCount = 1
-	}
-	for _, stream := range s.streams {
-		for _, link := range stream.links {
-			layerCount = max(layerCount, int(link.layerCount))
-		}
-	}
-	for _, slot := range s.subscribers {
-		if layerCount == packetlog.LayerCount {
-			break
-		}
-		layerCount = max(layerCount, int(slot.maxLayer)+1, slot.cursor.GetLayer()+1)
-	}
-	if now := s.meeting.loop.now; layerCount >= s.layerCount || now >= s.demandHoldEnd {
-		s.layerCount, s.demandHoldEnd = layerCount, now+demandHoldTime
-	}
-	s.propagateDemand()
-}
-
-func (s *source) propagateDemand() {
-	for _, stream := range s.streams {
-		if stream.uplink != nil {
-			stream.uplink.reportDemand(s.layerCount)
-		} else {
-			stream.sendSubscription()
 		}
 	}
 }

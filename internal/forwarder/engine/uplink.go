@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	unreportedLayerCount = -1
 	// maxUplinkCount is one uplink of each kind.
 	maxUplinkCount = signaling.SourceScreen + 1
 	// defaultAudioLevel, in -dBov, stands for ordinary speech if a publisher sends no level.
@@ -54,9 +53,9 @@ type uplink struct {
 	ssrc, rtxSSRC          uint32
 	mediaWindow, rtxWindow srtp.ReplayWindow
 	// merger is nil without simulcast. With it, the uplink carries one layer.
-	merger             *simulcast.Merger
-	layer              int
-	reportedLayerCount int
+	merger *simulcast.Merger
+	layer  int
+	demand publisherDemand
 
 	// These go into the session's next RTCP packet.
 	lostSequences              []uint32
@@ -79,7 +78,7 @@ func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
 		stream := s.meeting.ensureStream(relay.StreamID{SourceID: uint32(sourceID), Generation: s.config.Key.TransportID})
 		stream.uplink = &s.publishing.uplinkStorage[index]
 		*stream.uplink = uplink{
-			session: s, stream: stream, ssrc: description.Ssrc, rtxSSRC: description.RtxSsrc, reportedLayerCount: unreportedLayerCount,
+			session: s, stream: stream, ssrc: description.Ssrc, rtxSSRC: description.RtxSsrc,
 		}
 		s.publishing.uplinks = append(s.publishing.uplinks, stream.uplink)
 		stream.updateForwarding()
@@ -254,17 +253,4 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 		u.lostSequences, u.needsKeyframe, u.needsReport = u.lostSequences[:0], false, false
 	}
 	return compound
-}
-
-// reportDemand tells the publisher of a video source how many layers are watched, if that has changed.
-func (u *uplink) reportDemand(layerCount int) {
-	if u.stream.source.audio || layerCount == u.reportedLayerCount {
-		return
-	}
-	u.reportedLayerCount = layerCount
-	u.session.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_LayerDemand{LayerDemand: &clusterpb.LayerDemand{
-		Transport:  u.session.config.Key.ConvertToProto(),
-		SourceId:   u.stream.id.SourceID,
-		LayerCount: uint32(layerCount),
-	}}})
 }

@@ -88,9 +88,14 @@ func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerSt
 // demand on the old one falls to zero although the source is still watched.
 func (c *Coordinator) relayLayerDemand(t *transport, report *clusterpb.LayerDemand) {
 	demand := signaling.LayerDemand{SourceID: signaling.SourceID(report.SourceId), LayerCount: uint8(report.LayerCount)}
+	lastLayerCount := &t.member.lastLayerCounts[min(demand.SourceID.GetKind(), signaling.SourceScreen)]
+	if report.IsMinimum {
+		demand.LayerCount = max(demand.LayerCount, *lastLayerCount)
+	}
 	others := slices.DeleteFunc(t.layerDemands, func(other signaling.LayerDemand) bool { return other.SourceID == demand.SourceID })
 	t.layerDemands = append(others, demand)
 	if t == t.member.findNewestTransport() {
+		*lastLayerCount = demand.LayerCount
 		c.notifyMember(t.member, &signaling.ServerMessage{LayerDemand: &demand})
 	}
 }

@@ -26,7 +26,9 @@ type member struct {
 	transports []*transport
 	// subscription is nil until the client has sent one to this owner.
 	subscription *signaling.Subscribe
-	adoption     adoptionState
+	// lastLayerCounts has the last layer demand that the client was sent for each kind of source, or zero.
+	lastLayerCounts [signaling.SourceScreen + 1]uint8
+	adoption        adoptionState
 }
 
 type transportState uint8
