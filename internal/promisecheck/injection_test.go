@@ -173,3 +173,35 @@ func TestReportInjectedViolations(t *testing.T) {
 		})
 	}
 }
+
+func TestTeacherInTheRosterStartsALessonOnlyBeforeItsAcknowledgement(t *testing.T) {
+	for _, hasUnacknowledgedJoin := range []bool{false, true} {
+		e := newExampleRecord()
+		e.endLesson()
+		var renewed *session
+		if hasUnacknowledgedJoin {
+			renewed = e.addSession(teacherID, signaling.RoleTeacher)
+			renewed.recordRequest(&signaling.ClientMessage{RequestID: 1, Join: &signaling.Join{}})
+		}
+		members := []signaling.Member{{ID: teacherID, Role: signaling.RoleTeacher}}
+		e.joinSession(guestID, signaling.RoleStudent, 5).recordMessage(&signaling.ServerMessage{Roster: &signaling.RosterSnapshot{Version: 5, Members: members}})
+		if hasUnacknowledgedJoin {
+			renewed.recordMessage(&signaling.ServerMessage{RequestID: 1, Joined: &signaling.Joined{RosterVersion: 6, MemberIndex: 9, LessonID: e.lessonID}})
+		}
+		e.checkLessons()
+		require.Equal(t, hasUnacknowledgedJoin, e.violations["lesson without a teacher"] == "")
+	}
+}
+
+func TestOnlyAnAnsweredTransportMayUseTheSSRCsOfAHandshake(t *testing.T) {
+	for _, isAnswered := range []bool{false, true} {
+		e, remote := newExampleRecord(), netip.AddrPortFrom(netip.IPv6Loopback(), 1)
+		e.teacher.recordMessage(&signaling.ServerMessage{Adopt: &signaling.Adopt{TransportID: 2}})
+		if isAnswered {
+			e.teacher.recordMessage(&signaling.ServerMessage{Answer: &signaling.Answer{TransportID: 2}})
+		}
+		e.teacher.recordTransport(2, remote)
+		e.teacher.recordDatagram(remote, []byte{0: 0x80, 39: 0})
+		require.Equal(t, isAnswered, e.violations["shared SSRC"] == "")
+	}
+}

@@ -103,15 +103,20 @@ func (m *meeting) checkLessons() {
 	}
 }
 
-// followsTeacher reports whether a teacher had joined the lesson of s when s did. A teacher
-// whose join was committed but not acknowledged appears only in the roster.
+// followsTeacher reports whether a teacher had joined the lesson of s when s did.
 func (s *session) followsTeacher() bool {
-	for _, member := range s.firstRoster.members {
-		if member.Role == signaling.RoleTeacher && s.firstRoster.version == s.join.version {
-			return true
-		}
-	}
-	return slices.ContainsFunc(s.meeting.sessions, func(teacher *session) bool { return teacher.mayHaveStartedLesson(s) })
+	return slices.ContainsFunc(s.meeting.sessions, func(teacher *session) bool {
+		return teacher.mayHaveStartedLesson(s) || teacher.isUnacknowledgedTeacherOf(s)
+	})
+}
+
+// isUnacknowledgedTeacherOf reports whether s is a teacher in the roster of student's join, and had no acknowledgement
+// by then. A teacher that remains from an earlier lesson had one.
+func (s *session) isUnacknowledgedTeacherOf(student *session) bool {
+	member, join := student.firstRoster.members[s.participantID], s.requests[1]
+	return s.role == signaling.RoleTeacher && member.Role == signaling.RoleTeacher && student.firstRoster.version == student.join.version &&
+		join != nil && join.startTime < student.join.endTime && s.endTime > student.join.startTime &&
+		(s.join == nil || s.join.version > student.join.version)
 }
 
 // mayHaveStartedLesson reports whether s is a teacher that may have joined the lesson of student before it.
