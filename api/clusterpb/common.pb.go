@@ -597,7 +597,10 @@ type AssignedForwarder struct {
 	Leaving bool `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// Load that placement reserved for the meeting here. The owner distributes
 	// members in proportion to it.
-	ReservedKbps  uint64 `protobuf:"varint,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	ReservedKbps uint64 `protobuf:"varint,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	// Implies leaving. The forwarder does not answer, so the owner moves its clients
+	// as after a failure. It may still send, and stays until it stops or its lease expires.
+	Abandoned     bool `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +654,13 @@ func (x *AssignedForwarder) GetReservedKbps() uint64 {
 		return x.ReservedKbps
 	}
 	return 0
+}
+
+func (x *AssignedForwarder) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
 }
 
 // Refusal is an explicit negative answer that reaches the client unchanged.
@@ -1063,11 +1073,12 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x17\n" +
-	"\ais_open\x18\x02 \x01(\bR\x06isOpen\"\x87\x01\n" +
+	"\ais_open\x18\x02 \x01(\bR\x06isOpen\"\xa5\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +
-	"\rreserved_kbps\x18\x03 \x01(\x04R\freservedKbpsJ\x04\b\x04\x10\x05\"]\n" +
+	"\rreserved_kbps\x18\x03 \x01(\x04R\freservedKbps\x12\x1c\n" +
+	"\tabandoned\x18\x05 \x01(\bR\tabandonedJ\x04\b\x04\x10\x05\"]\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

@@ -129,9 +129,12 @@ type ResolveMeetingRequest struct {
 	// If set, a new meeting is placed in this zone or refused.
 	PinnedZone string `protobuf:"bytes,5,opt,name=pinned_zone,json=pinnedZone,proto3" json:"pinned_zone,omitempty"`
 	// Fail with NOT_FOUND instead of creating an assignment.
-	LookupOnly    bool `protobuf:"varint,6,opt,name=lookup_only,json=lookupOnly,proto3" json:"lookup_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LookupOnly bool `protobuf:"varint,6,opt,name=lookup_only,json=lookupOnly,proto3" json:"lookup_only,omitempty"`
+	// A forwarder from which a member receives nothing. If the leader does not reach
+	// its zone either, it first moves the meeting out of that zone.
+	SilentForwarder uint64 `protobuf:"varint,7,opt,name=silent_forwarder,json=silentForwarder,proto3" json:"silent_forwarder,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ResolveMeetingRequest) Reset() {
@@ -204,6 +207,13 @@ func (x *ResolveMeetingRequest) GetLookupOnly() bool {
 		return x.LookupOnly
 	}
 	return false
+}
+
+func (x *ResolveMeetingRequest) GetSilentForwarder() uint64 {
+	if x != nil {
+		return x.SilentForwarder
+	}
+	return 0
 }
 
 type ExtendAssignmentRequest struct {
@@ -2008,7 +2018,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"8\n" +
 	"\x14RegisterNodeResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xef\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x9a\x02\n" +
 	"\x15ResolveMeetingRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12/\n" +
@@ -2019,7 +2029,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vpinned_zone\x18\x05 \x01(\tR\n" +
 	"pinnedZone\x12\x1f\n" +
 	"\vlookup_only\x18\x06 \x01(\bR\n" +
-	"lookupOnly\"\xb7\x02\n" +
+	"lookupOnly\x12)\n" +
+	"\x10silent_forwarder\x18\a \x01(\x04R\x0fsilentForwarder\"\xb7\x02\n" +
 	"\x17ExtendAssignmentRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +

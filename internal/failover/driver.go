@@ -36,6 +36,10 @@ type Registry interface {
 type Callbacks struct {
 	// OnUnavailable receives Effects.Unavailable.
 	OnUnavailable func(incarnations map[uint64]bool)
+	// OnSilent receives Effects.Silent.
+	OnSilent func(incarnations map[uint64]bool)
+	// OnAbandoned receives Effects.Abandoned.
+	OnAbandoned func(incarnations []uint64)
 	// OnExpired receives Effects.Expired.
 	OnExpired func(incarnations []uint64)
 	// OnLoad receives the load reports of active nodes, in order for each node.
@@ -148,6 +152,13 @@ func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
 	}
 	if effects.Unavailable != nil {
 		d.callbacks.OnUnavailable(effects.Unavailable)
+	}
+	if effects.Silent != nil {
+		d.callbacks.OnSilent(effects.Silent)
+	}
+	if len(effects.Abandoned) > 0 {
+		d.environment.Logger.Warn("fenced leases have not expired yet; moving their meetings", "incarnations", effects.Abandoned)
+		d.callbacks.OnAbandoned(effects.Abandoned)
 	}
 	if len(effects.Expired) > 0 {
 		d.environment.Logger.Info("fenced leases expired", "incarnations", effects.Expired)

@@ -34,8 +34,8 @@ type memberState struct {
 	// fencedSince is when it first saw the fence.
 	fencedSince time.Duration
 	// fence is nil while the member is active and after it has expired.
-	fence     *pendingFence
-	isExpired bool
+	fence                  *pendingFence
+	isAbandoned, isExpired bool
 }
 
 type controllerState struct {
@@ -68,6 +68,7 @@ type zoneState struct {
 type Machine struct {
 	zones             []*zoneState
 	zoneVoters        []*controllerState
+	nodeLeaseDuration time.Duration
 	zoneLeaseDuration time.Duration
 	// resumedAt is the start of the term or the end of the leader's last stall.
 	resumedAt, lastTickAt time.Duration
@@ -76,6 +77,7 @@ type Machine struct {
 	zoneFences  map[string]uint64
 	members     map[uint64]*memberState
 	unavailable map[uint64]bool
+	silent      map[uint64]bool
 	// quarantines is indexed by node name.
 	quarantines map[string]quarantine
 	round       uint64
@@ -97,7 +99,7 @@ type Machine struct {
 // NewMachine returns the state of a leader that has just been elected.
 func NewMachine(now time.Duration, config lease.Config) *Machine {
 	machine := &Machine{
-		zoneLeaseDuration: config.ZoneLeaseDuration, resumedAt: now, lastTickAt: now, nextReadAt: now,
+		nodeLeaseDuration: config.NodeLeaseDuration, zoneLeaseDuration: config.ZoneLeaseDuration, resumedAt: now, lastTickAt: now, nextReadAt: now,
 		members: map[uint64]*memberState{}, quarantines: map[string]quarantine{}, witnesses: newWitnessPool(now, config),
 	}
 	for _, name := range config.ListZones() {
@@ -233,13 +235,19 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 	m.lastTickAt = now
 	var effects Effects
 	var fence *Fence
-	unavailable := map[uint64]bool{}
+	unavailable, silent := map[uint64]bool{}, map[uint64]bool{}
 	for _, zone := range m.zones {
 		effects.Expired = append(effects.Expired, m.collectExpired(now, zone)...)
+		effects.Abandoned = append(effects.Abandoned, m.collectAbandoned(now, zone)...)
+		m.addSilentMembers(now, zone, silent)
 		if zoneDecision := m.assessZone(now, zone, unavailable); fence == nil {
 			fence = zoneDecision
 		}
 	}
+	if !maps.Equal(silent, m.silent) {
+		m.silent, effects.Silent = silent, silent
+	}
+	maps.Copy(unavailable, silent)
 	m.excludeQuarantined(now, unavailable)
 	if m.unavailable == nil || !maps.Equal(unavailable, m.unavailable) {
 		m.unavailable, effects.Unavailable = unavailable, unavailable

@@ -223,3 +223,32 @@ func TestRestartedVoterIsRecoveredOnlyByAReadThatBeganAfterItsReport(t *testing.
 	machine.CompleteStoreRequest(now, Snapshot{Version: 1})
 	require.EqualValues(t, 9, machine.AdvanceClock(now + urgentQueryInterval).Queries[0].RecoveredBootID)
 }
+
+func TestZoneIsSilentOnlyWhileOtherZonesAnswer(t *testing.T) {
+	config := lease.Config{NodeLeaseDuration: leaseDuration, ZoneLeaseDuration: 10 * time.Second, HomeZones: []string{"north", "south", "west"}}
+	machine, now := NewMachine(startTime, config), startTime
+	var silent map[uint64]bool
+	answerQueries := func(duration time.Duration, zones ...string) {
+		for end := now + duration; now < end; now += 10 * time.Millisecond {
+			effects := machine.AdvanceClock(now)
+			if effects.Silent != nil {
+				silent = effects.Silent
+			}
+			if effects.StoreRequest != nil {
+				machine.CompleteStoreRequest(now, Snapshot{Version: 2, Members: []Member{{Incarnation: 1, Zone: "north"}, {Incarnation: 2, Zone: "south"}}})
+			}
+			for _, query := range effects.Queries {
+				if slices.Contains(zones, query.Controller.Zone) {
+					machine.HandleReport(now, query.Controller, query.Round, lease.Report{BootID: 1, IsRecovered: true, CanGrant: true})
+				}
+			}
+		}
+	}
+	answerQueries(time.Second, "west")
+	require.Empty(t, silent, "the leader may be the one that is cut off")
+	answerQueries(ZoneSilenceTimeout, "north", "west")
+	require.Equal(t, map[uint64]bool{2: true}, silent)
+	require.Equal(t, map[uint64]bool{2: true}, machine.unavailable)
+	answerQueries(ZoneSilenceTimeout, "north", "south", "west")
+	require.Empty(t, silent)
+}

@@ -58,15 +58,19 @@ func (m *Machine) canRecover(controller *controllerState) bool {
 	return controller.report.BootID != 0 && !controller.report.IsRecovered && m.completedRead >= controller.recoveryRead
 }
 
-// hasFreshReport dates a report by its round, not by its arrival, because a
+// hasReport dates a report by its round, not by its arrival, because a
 // connection delivers old reports after a partition or a pause.
-func (c *controllerState) hasFreshReport(now time.Duration) bool {
-	return c.report.BootID != 0 && now-time.Duration(c.reportRound) < reportTimeout
+func (c *controllerState) hasReport(now, maxAge time.Duration) bool {
+	return c.report.BootID != 0 && now-time.Duration(c.reportRound) < maxAge
 }
 
-func countFreshReports(now time.Duration, controllers []*controllerState) (count int) {
+func (c *controllerState) hasFreshReport(now time.Duration) bool {
+	return c.hasReport(now, reportTimeout)
+}
+
+func countReports(now time.Duration, controllers []*controllerState, maxAge time.Duration) (count int) {
 	for _, controller := range controllers {
-		if controller.hasFreshReport(now) {
+		if controller.hasReport(now, maxAge) {
 			count++
 		}
 	}

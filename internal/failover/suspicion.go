@@ -70,7 +70,7 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 			unavailable[incarnation] = true
 		}
 	}
-	if countFreshReports(now, zone.controllers) >= lease.GetHoldQuorum(lease.ControllersPerZone) {
+	if countReports(now, zone.controllers, reportTimeout) >= lease.GetHoldQuorum(lease.ControllersPerZone) {
 		zone.suspicion.reachableAt = now
 	}
 	if m.needsZoneFence(now, zone) {
@@ -163,7 +163,7 @@ func (m *Machine) needsZoneFence(now time.Duration, zone *zoneState) bool {
 	}
 	quorum := lease.GetFenceQuorum(len(m.zoneVoters))
 	// A zone that keeps its lease but has lost the leader can neither admit anyone nor fail over.
-	isCutOff := now-max(zone.suspicion.reachableAt, m.resumedAt) > m.zoneLeaseDuration && countFreshReports(now, m.zoneVoters) >= quorum
+	isCutOff := now-max(zone.suspicion.reachableAt, m.resumedAt) > m.zoneLeaseDuration && countReports(now, m.zoneVoters, reportTimeout) >= quorum
 	if overdueCount < quorum && !isCutOff {
 		return false
 	}

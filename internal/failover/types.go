@@ -76,6 +76,12 @@ type Effects struct {
 	// Unavailable is nil if unchanged. Otherwise it is the complete set of
 	// incarnations that must get no new meetings. The caller must not modify it.
 	Unavailable map[uint64]bool
+	// Silent is nil if unchanged. Otherwise it is the part of Unavailable whose whole zone does
+	// not answer. Only clients can tell whether that zone is lost or cut off and still forwarding.
+	Silent map[uint64]bool
+	// Abandoned lists, once each, the fenced incarnations whose expiry takes longer than a node
+	// lease. Their meetings should move, and assignments must keep them until they have expired.
+	Abandoned []uint64
 	// Directory is nil if unchanged.
 	Directory *Directory
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -34,6 +35,8 @@ type relay struct {
 	// cancelJoin is not nil while a join looks for its meeting. heldPayloads arrive meanwhile.
 	cancelJoin   context.CancelFunc
 	heldPayloads [][]byte
+	// silentForwarder is that of the last held report_silence. The owner that would act on it may be lost too.
+	silentForwarder atomic.Uint64
 }
 
 // runRelay returns when the connection has ended.
@@ -72,6 +75,9 @@ func (r *relay) handlePayload(payload []byte) {
 		go r.routeJoin(ctx, payload)
 	case len(r.heldPayloads) < maxHeldMessageCount:
 		r.heldPayloads = append(r.heldPayloads, payload)
+		if message, _ := meeting.ParseMessage(payload); message.ReportSilence != nil {
+			r.silentForwarder.Store(message.ReportSilence.Forwarder)
+		}
 	default:
 		r.endpoint.closeSocket(r.client, errTooManyMessages)
 	}
@@ -82,6 +88,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	join, requestID, refusal := r.endpoint.router.parseJoin(payload)
 	if refusal == nil {
 		join.source = meeting.Source{GatewayName: r.endpoint.router.gatewayName, OpenTime: r.openTime}
+		join.silentForwarder = &r.silentForwarder
 		upstream, refusal = r.endpoint.router.attach(ctx, r.client, join)
 	}
 	r.mutex.Lock()
@@ -89,6 +96,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	heldPayloads := r.heldPayloads
 	r.cancelJoin()
 	r.cancelJoin, r.heldPayloads = nil, nil
+	r.silentForwarder.Store(0)
 	switch {
 	case refusal == nil && r.client.IsClosed():
 		upstream.Detach()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"time"
 
@@ -56,6 +57,9 @@ func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.Resolv
 	key := request.MeetingId
 	if request.LookupOnly {
 		key += "/lookup"
+	}
+	if request.SilentForwarder != 0 {
+		key += "/silent/" + strconv.FormatUint(request.SilentForwarder, 10)
 	}
 	select {
 	case result := <-r.calls.DoChan(key, func() (any, error) { return r.callLeader(request) }):

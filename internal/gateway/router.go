@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -46,6 +47,8 @@ type joinRequest struct {
 	source  meeting.Source
 	// isExpired allows only a session that is in the roster, which the owner decides.
 	isExpired bool
+	// silentForwarder is the one that the client has reported while its join waits, or zero.
+	silentForwarder *atomic.Uint64
 }
 
 // parseJoin returns the request's ID also with an error.
@@ -105,6 +108,7 @@ func (r *router) attemptAttach(ctx context.Context, connection meeting.Connectio
 			SlotLayers:         join.message.Join.SlotLayers,
 			PinnedZone:         join.claims.PinnedZone,
 			LookupOnly:         join.message.Join.Resume || join.isExpired,
+			SilentForwarder:    join.silentForwarder.Load(),
 		})
 		if err == nil {
 			owned, owner = r.registry.applyAssignment(assignment), assignment.Owner

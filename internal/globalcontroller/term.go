@@ -111,8 +111,12 @@ func (t *term) start() error {
 		OnUnavailable: func(incarnations map[uint64]bool) {
 			t.update(func(time.Duration) { t.leader.SetUnavailable(incarnations) })
 		},
-		OnExpired: t.expireNodes,
-		OnLoad:    t.applyLoads,
+		OnSilent: func(incarnations map[uint64]bool) {
+			t.update(func(time.Duration) { t.leader.SetSilent(incarnations) })
+		},
+		OnAbandoned: t.abandonNodes,
+		OnExpired:   t.expireNodes,
+		OnLoad:      t.applyLoads,
 	})
 	if err := t.replica.mirror.subscribe(t.ctx, t.epoch, t.restoreLeader); err != nil {
 		return err
@@ -203,6 +207,15 @@ func (t *term) completeWrite(write core.Write, result store.Result, err error) {
 			t.events.add(&clusterpb.ClusterEvent{Kind: eventZoneState, Subject: change.Zone, State: string(change.State)})
 		}
 		t.leader.CompleteWrite(now, write, result.Version)
+	})
+}
+
+// abandonNodes does nothing during a restore hold, whose end expires the nodes.
+func (t *term) abandonNodes(incarnations []uint64) {
+	t.update(func(now time.Duration) {
+		if t.restoreHold.Load() == nil {
+			t.leader.AbandonNodes(now, incarnations)
+		}
 	})
 }
 

@@ -78,8 +78,20 @@ func (k *checker) recordExpired(incarnations []uint64) {
 func (k *checker) recordAssignment(previous, assignment *clusterpb.Assignment) {
 	k.assignments[assignment.Epoch] = assignment
 	for _, entry := range previous.GetForwarders() {
-		if forwarder := k.cluster.findNode(entry.Node); !forwarder.isRunning && findForwarder(assignment, entry.Node.Incarnation) == nil {
-			k.cluster.result.FailoverTimes = append(k.cluster.result.FailoverTimes, k.cluster.GetTime()-forwarder.crashedAt)
+		forwarder, next, result := k.cluster.findNode(entry.Node), findForwarder(assignment, entry.Node.Incarnation), &k.cluster.result
+		isAbandoned := next.GetAbandoned() && !entry.Abandoned
+		if isAbandoned {
+			result.AbandonmentCount++
+		}
+		if forwarder.isRunning {
+			continue
+		}
+		elapsed := k.cluster.GetTime() - forwarder.crashedAt
+		if next == nil {
+			result.FailoverTimes = append(result.FailoverTimes, elapsed)
+		}
+		if isAbandoned || next == nil && !entry.Abandoned {
+			result.ReplacementTimes = append(result.ReplacementTimes, elapsed)
 		}
 	}
 	k.checkAllNodes()

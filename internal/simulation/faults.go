@@ -29,6 +29,10 @@ const (
 	FaultsShortPartitions
 	// FaultsControlOutage kills two controllers of a zone for 12 s, and later every controller and gateway for 12 s.
 	FaultsControlOutage
+	// FaultsLongControlOutage kills every controller and gateway for longer than the permits last.
+	FaultsLongControlOutage
+	// FaultsWitnessLoss kills, for the whole fault period, all forwarders but one.
+	FaultsWitnessLoss
 )
 
 // fault starts when it is called, and returns the function that ends it.
@@ -56,6 +60,16 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 			return crashProcesses(c.controllers[voters[0]].process, c.controllers[voters[1]].process)
 		})
 		c.scheduleFault(start+16*time.Second, 12*time.Second, func(time.Duration) func() { return crashProcesses(c.listControlProcesses()...) })
+	case FaultsLongControlOutage:
+		c.scheduleFault(start, 2*c.leaseConfig.OutageDuration, func(time.Duration) func() { return crashProcesses(c.listControlProcesses()...) })
+	case FaultsWitnessLoss:
+		var targets []*process
+		for index, member := range c.nodes {
+			if !member.isGateway() && index != 0 {
+				targets = append(targets, member.process)
+			}
+		}
+		c.scheduleFault(start, startupPeriod+faultPeriod-start, func(time.Duration) func() { return crashProcesses(targets...) })
 	case FaultsShortPartitions:
 		var nodes []*process
 		for _, member := range c.nodes[:forwardersPerZone+gatewaysPerZone] {
@@ -71,7 +85,14 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 
 func (c *cluster) scheduleFault(start, duration time.Duration, inject fault) {
 	c.result.FaultCount++
-	c.Schedule(start, func() { c.Schedule(duration, inject(duration)) })
+	c.Schedule(start, func() {
+		end := inject(duration)
+		c.faultEndedAt = 0
+		c.Schedule(duration, func() {
+			end()
+			c.faultEndedAt = c.GetTime()
+		})
+	})
 }
 
 // scheduleRandomFaults draws a subset of the kinds for each seed, so that rare

@@ -171,6 +171,10 @@ func (n *node) resolveOwner(meetingID string, respond func(owner *node)) {
 		return
 	}
 	request := &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, GatewayIncarnation: n.session.incarnation, SlotLayers: []uint32{2}}
+	// Half of the reconnecting clients report silence, whether or not their forwarder works.
+	if forwarders := n.cluster.store.assignments[meetingID].GetForwarders(); len(forwarders) > 0 && n.cluster.random.IntN(2) == 0 {
+		request.SilentForwarder = chooseOne(n.cluster.random, forwarders).Node.Incarnation
+	}
 	n.cluster.callLeader(n.process, func(current *term, reply replyFunc) {
 		current.leader.ResolveMeeting(current.replica.readClock(), request, func(response *clusterpb.AssignmentResponse, _ error) {
 			if assignment := response.GetAssignment(); assignment != nil {

@@ -150,6 +150,10 @@ func (t *term) applyFailoverEffects(now time.Duration, effects failover.Effects)
 	if effects.Unavailable != nil {
 		t.leader.SetUnavailable(effects.Unavailable)
 	}
+	if effects.Silent != nil {
+		t.leader.SetSilent(effects.Silent)
+	}
+	t.leader.AbandonNodes(now, effects.Abandoned)
 	if len(effects.Expired) > 0 {
 		c.checker.recordExpired(effects.Expired)
 		t.leader.ExpireNodes(now, effects.Expired)

@@ -53,16 +53,23 @@ type Result struct {
 	EventCount     int
 	FaultCount     int
 	NodeFenceCount int
-	ZoneFenceCount int
-	CommitteeCount int
+	// ForwarderFenceCount is a part of NodeFenceCount.
+	ForwarderFenceCount int
+	ZoneFenceCount      int
+	CommitteeCount      int
 	// LeaseLapseCount counts the renewals at which a running forwarder had lost its lease.
-	LeaseLapseCount          int
+	LeaseLapseCount int
+	// LastLapseDelay is the latest of those renewals, counted from the end of the latest fault before it.
+	LastLapseDelay           time.Duration
+	AbandonmentCount         int
 	LeaderTermCount          int
 	AcknowledgedRequestCount int
 	PlannedMoveCount         int
 	// FailoverTimes has, for each assignment that dropped a crashed forwarder,
 	// the time from the crash to the commit.
 	FailoverTimes []time.Duration
+	// ReplacementTimes has the same for the first assignment that dropped or abandoned it.
+	ReplacementTimes []time.Duration
 }
 
 // cluster is the state of one run.
@@ -80,6 +87,8 @@ type cluster struct {
 	clients     []*client
 	checker     *checker
 	result      Result
+	// faultEndedAt is the end of the latest fault, or zero while one lasts.
+	faultEndedAt time.Duration
 }
 
 // Run simulates one seed. The error names the first violated promise, or what
@@ -94,9 +103,12 @@ func Run(options Options) (Result, error) {
 	for index := range options.HomeZoneCount {
 		c.config.Zones = append(c.config.Zones, config.Zone{Name: fmt.Sprintf("zone-%d", index), Role: config.ZoneRoleHome})
 	}
-	if options.Faults == FaultsRandom {
-		// Permits must also expire within a run.
+	// Permits must also expire within a run.
+	switch options.Faults {
+	case FaultsRandom:
 		c.config.Lease.OutageDuration = c.chooseDuration(8*time.Second, 18*time.Second)
+	case FaultsLongControlOutage:
+		c.config.Lease.OutageDuration = faultPeriod * 2 / 5
 	}
 	c.leaseConfig = c.config.GetLeaseConfig()
 	c.startProcesses()

@@ -21,7 +21,7 @@ var (
 	seedCount = flag.Uint64("seed-count", 0, "number of seeds of each test (default: a few)")
 )
 
-// runSeeds expects no violation, and returns the sum of the results with sorted FailoverTimes.
+// runSeeds expects no violation, and returns the sum of the results with sorted times.
 func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
 	if *seedCount > 0 {
 		defaultSeedCount = *seedCount
@@ -42,29 +42,39 @@ func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
 			total.EventCount += result.EventCount
 			total.FaultCount += result.FaultCount
 			total.NodeFenceCount += result.NodeFenceCount
+			total.ForwarderFenceCount += result.ForwarderFenceCount
 			total.ZoneFenceCount += result.ZoneFenceCount
 			total.CommitteeCount += result.CommitteeCount
 			total.LeaseLapseCount += result.LeaseLapseCount
 			total.LeaderTermCount += result.LeaderTermCount
 			total.AcknowledgedRequestCount += result.AcknowledgedRequestCount
 			total.PlannedMoveCount += result.PlannedMoveCount
+			total.AbandonmentCount += result.AbandonmentCount
+			total.LastLapseDelay = max(total.LastLapseDelay, result.LastLapseDelay)
 			total.FailoverTimes = append(total.FailoverTimes, result.FailoverTimes...)
+			total.ReplacementTimes = append(total.ReplacementTimes, result.ReplacementTimes...)
 			return nil
 		})
 	}
 	require.NoError(t, runs.Wait())
-	counts, times := total, total.FailoverTimes
-	counts.FailoverTimes = nil
+	counts := total
+	counts.FailoverTimes, counts.ReplacementTimes = nil, nil
 	t.Logf("%d seeds: %+v", defaultSeedCount, counts)
-	if slices.Sort(times); len(times) > 0 {
-		t.Logf("%d failovers: min %v, p50 %v, p99 %v, max %v", len(times), times[0], times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
-	}
+	logDistribution(t, "failovers", total.FailoverTimes)
+	logDistribution(t, "replacements", total.ReplacementTimes)
 	return total
+}
+
+func logDistribution(t *testing.T, name string, times []time.Duration) {
+	if slices.Sort(times); len(times) > 0 {
+		t.Logf("%d %s: min %v, p50 %v, p99 %v, max %v", len(times), name, times[0], times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+	}
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	total := runSeeds(t, 8, Options{Faults: FaultsRandom})
 	require.Positive(t, total.NodeFenceCount)
+	require.Positive(t, total.AbandonmentCount)
 	require.Positive(t, total.AcknowledgedRequestCount)
 }
 
@@ -90,6 +100,19 @@ func TestCrashedZoneIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
 
 func TestControlOutageInterruptsNoForwarder(t *testing.T) {
 	require.Zero(t, runSeeds(t, 3, Options{Faults: FaultsControlOutage}).LeaseLapseCount)
+}
+
+func TestForwardersResumeInPlaceWithinOneSecondOfTheirVotersReturn(t *testing.T) {
+	total := runSeeds(t, 2, Options{Faults: FaultsLongControlOutage, HomeZoneCount: 3})
+	require.Positive(t, total.LeaseLapseCount)
+	require.Zero(t, total.ForwarderFenceCount)
+	require.Less(t, total.LastLapseDelay, time.Second)
+}
+
+func TestMeetingsMoveAlthoughTooFewWitnessesConfirm(t *testing.T) {
+	total := runSeeds(t, 2, Options{Faults: FaultsWitnessLoss, HomeZoneCount: 3})
+	require.Positive(t, total.AbandonmentCount)
+	require.Less(t, slices.Max(total.ReplacementTimes), 5500*time.Millisecond)
 }
 
 func TestZoneThatCanOnlySendIsFenced(t *testing.T) {

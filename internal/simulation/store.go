@@ -106,6 +106,9 @@ func (s *store) commitFence(fence failover.Fence) {
 		if record.fencedVersion == 0 && slices.Contains(fence.Incarnations, record.registration.Incarnation) {
 			record.fencedVersion = version
 			s.cluster.result.NodeFenceCount++
+			if record.registration.Role == clusterpb.NodeRole_NODE_ROLE_FORWARDER {
+				s.cluster.result.ForwarderFenceCount++
+			}
 		}
 	}
 	s.committees = slices.DeleteFunc(slices.Clone(s.committees), func(stored failover.Committee) bool { return slices.Contains(fence.RetiredCommitteeIDs, stored.ID) })

@@ -69,6 +69,9 @@ func (n *node) requestWitnessGrants(now time.Duration) {
 	c, holder := n.cluster, n.session.holder
 	if !n.isGateway() && holder.GetExpiry() != 0 && !holder.HoldsLease(now) {
 		c.result.LeaseLapseCount++
+		if c.faultEndedAt != 0 {
+			c.result.LastLapseDelay = max(c.result.LastLapseDelay, c.GetTime()-c.faultEndedAt)
+		}
 	}
 	for _, request := range holder.BuildWitnessRequests(now) {
 		index := slices.IndexFunc(c.nodes, func(member *node) bool { return member.description.RelayAddress == request.Address })

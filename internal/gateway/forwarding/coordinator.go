@@ -55,6 +55,8 @@ type Effects struct {
 	Suspects []uint64
 	// Silent has forwarders from which most of the meeting's clients receive nothing.
 	Silent []uint64
+	// Unreachable has forwarders from which clients receive nothing, for ResolveMeetingRequest.SilentForwarder.
+	Unreachable []uint64
 	// WakeTime, if not zero, is when Flush has more to do.
 	WakeTime time.Duration
 }
@@ -112,6 +114,7 @@ func (c *Coordinator) Flush(now time.Duration) Effects {
 		c.advanceHandOvers(now)
 		c.syncPublishers()
 		c.sendEnforcementRequests()
+		c.reportUnreachable(now)
 	}
 	c.closeForwarders(now)
 	effects := c.effects

@@ -39,10 +39,12 @@ type forwarder struct {
 	// hasReported is set once this owner knows the forwarder's transports.
 	hasReported bool
 	// isSuspect is set while the forwarder does not answer. Admissions then avoid it.
-	isSuspect        bool
-	lastSilenceTime  time.Duration
-	unavailableUntil time.Duration
-	fullUntil        [classCount]time.Duration
+	isSuspect       bool
+	lastSilenceTime time.Duration
+	// nextSilenceCheckTime paces the calls of the global leader about silence.
+	nextSilenceCheckTime time.Duration
+	unavailableUntil     time.Duration
+	fullUntil            [classCount]time.Duration
 
 	// After isCloseSent, any other command would create the meeting again.
 	isCloseSent, isClosed bool
@@ -87,7 +89,7 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 	}
 	c.assignment, c.forwarders = assignment, forwarders
 	for _, f := range previous {
-		if !slices.Contains(forwarders, f) {
+		if index := slices.Index(forwarders, f); index < 0 || assignment.Forwarders[index].Abandoned {
 			c.dropTransports(now, f, func(*transport) bool { return true })
 		}
 	}
@@ -100,6 +102,10 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 			c.sendRosterSync(now, f)
 		} else if !f.isCloseSent {
 			c.sendCommand(f, c.buildSync(nil))
+		}
+		if assigned.Abandoned && !f.isCloseSent {
+			f.hasReported = true
+			c.sendClose(now, f)
 		}
 		f.reservedKbps = int64(assigned.ReservedKbps)
 		c.setLeaving(f, assigned.Leaving)

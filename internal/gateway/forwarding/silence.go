@@ -2,8 +2,12 @@ package forwarding
 
 import "time"
 
-// silenceWindow is how long a client's report of silence counts.
-const silenceWindow = 2 * time.Second
+const (
+	// silenceWindow is how long a client's report of silence counts.
+	silenceWindow = 2 * time.Second
+	// silenceCheckInterval repeats a report to a global leader that is being elected, or still reaches the forwarder's zone.
+	silenceCheckInterval = 100 * time.Millisecond
+)
 
 // ReportSilence records that a client receives nothing on a transport. If that holds for
 // most of the meeting's transports on one forwarder, it appears in Effects.Silent.
@@ -14,8 +18,28 @@ func (c *Coordinator) ReportSilence(now time.Duration, index uint32, transportID
 	}
 }
 
+// reportUnreachable names each forwarder that is silent for most of its clients, or for one client and this gateway.
+func (c *Coordinator) reportUnreachable(now time.Duration) {
+	for _, f := range c.forwarders {
+		if f.isCloseSent || !f.hasSilenceReport(now) {
+			continue
+		}
+		if now >= f.nextSilenceCheckTime {
+			f.nextSilenceCheckTime = now + silenceCheckInterval
+			if f.isSuspect || f.isSilent(now) {
+				c.effects.Unreachable = append(c.effects.Unreachable, f.incarnation)
+			}
+		}
+		c.wakeAt(f.nextSilenceCheckTime)
+	}
+}
+
+func (f *forwarder) hasSilenceReport(now time.Duration) bool {
+	return f.lastSilenceTime != 0 && now-f.lastSilenceTime <= silenceWindow
+}
+
 func (f *forwarder) isSilent(now time.Duration) bool {
-	if f.lastSilenceTime == 0 || now-f.lastSilenceTime > silenceWindow {
+	if !f.hasSilenceReport(now) {
 		return false
 	}
 	silentCount := 0

@@ -146,6 +146,9 @@ func (m *Meeting) performEffects(effects *forwarding.Effects) {
 			m.services.Cluster.ReportSuspicion(incarnation)
 		}
 	}
+	for _, incarnation := range effects.Unreachable {
+		m.services.System.StartTask(func() { m.reportSilentForwarder(incarnation) })
+	}
 	if effects.WakeTime != 0 {
 		m.requestWake(effects.WakeTime)
 	}
@@ -161,6 +164,16 @@ func (m *Meeting) extendAssignment(request *clusterpb.ExtendAssignmentRequest) {
 		}
 		m.media.HandleExtension(m.now, err == nil, response.GetRefusal())
 	})
+}
+
+// reportSilentForwarder ignores a failure, because the coordinator repeats the report.
+func (m *Meeting) reportSilentForwarder(incarnation uint64) {
+	ctx, cancel := context.WithTimeout(m.ctx, leaderCallTimeout)
+	defer cancel()
+	response, _ := m.services.Leader.ResolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{MeetingId: m.id, LookupOnly: true, SilentForwarder: incarnation})
+	if assignment := response.GetAssignment(); assignment != nil {
+		m.SetAssignment(assignment)
+	}
 }
 
 // confirmStopped ignores a failure, because the coordinator repeats the confirmation

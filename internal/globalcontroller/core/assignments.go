@@ -17,6 +17,8 @@ type meeting struct {
 	declaredSize uint32
 	placement    *placement.Meeting
 	owner        *node
+	// abandoned has the incarnations of the leaving shares whose forwarders do not answer.
+	abandoned []uint64
 
 	// committed is nil until the first write commits. It is never modified.
 	committed *clusterpb.Assignment
@@ -45,6 +47,11 @@ func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance pla
 	restored := &meeting{
 		id: assignment.MeetingId, originZone: assignment.OriginZone, declaredSize: assignment.DeclaredSize,
 		placement: l.fleet.RestoreMeeting(stored), committed: assignment,
+	}
+	for _, forwarder := range assignment.Forwarders {
+		if forwarder.Abandoned {
+			restored.abandoned = append(restored.abandoned, forwarder.Node.GetIncarnation())
+		}
 	}
 	l.meetings[restored.id] = restored
 	owner := l.nodes[assignment.Owner.GetIncarnation()]
@@ -106,10 +113,11 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		Reserve:         &clusterpb.Reserve{BaseShare: reserve.BaseShare, IsOpen: reserve.IsOpen},
 		ScheduledLesson: l.buildScheduledLesson(target.id),
 	}
+	target.forgetEndedAbandonments()
 	for _, share := range target.placement.Shares {
 		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{
 			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving,
-			ReservedKbps: uint64(share.AllottedKbps),
+			ReservedKbps: uint64(share.AllottedKbps), Abandoned: slices.Contains(target.abandoned, share.Forwarder.Incarnation),
 		})
 	}
 	return assignment

@@ -64,6 +64,7 @@ type Leader struct {
 	drains           map[DrainTarget]bool
 	schedules        scheduleBook
 	unavailable      map[uint64]bool
+	silent           map[uint64]bool
 	// suspects holds the forwarders with an unconfirmed suspicion.
 	suspects map[*node]bool
 

@@ -53,6 +53,8 @@ type connection struct {
 	// isRouting means that a join looks for its meeting. heldPayloads arrive meanwhile.
 	isRouting    bool
 	heldPayloads [][]byte
+	// silentForwarder is that of the last held report_silence.
+	silentForwarder uint64
 	// A nil payload in outbox closes the client's end.
 	outbox   [][]byte
 	sendTime time.Duration
@@ -87,6 +89,9 @@ func (c *connection) HandlePayload(payload []byte) {
 			c.postToOwner(func() { c.upstream.Deliver(payload) })
 		case c.isRouting:
 			c.heldPayloads = append(c.heldPayloads, payload)
+			if message, _ := meeting.ParseMessage(payload); message.ReportSilence != nil {
+				c.silentForwarder = message.ReportSilence.Forwarder
+			}
 		default:
 			if join, _ := meeting.ParseMessage(payload); join.Join != nil {
 				c.isRouting = true
@@ -117,7 +122,7 @@ func (c *connection) routeJoin(join *meeting.Message, deadline time.Duration) {
 	}
 	c.entry.resolveMeeting(&clusterpb.ResolveMeetingRequest{
 		MeetingId: claims.MeetingID, GatewayIncarnation: c.entry.registration.Incarnation, DeclaredSize: claims.DeclaredSize,
-		SlotLayers: join.Join.SlotLayers, PinnedZone: claims.PinnedZone, LookupOnly: join.Join.Resume,
+		SlotLayers: join.Join.SlotLayers, PinnedZone: claims.PinnedZone, LookupOnly: join.Join.Resume, SilentForwarder: c.silentForwarder,
 	}, func(response *clusterpb.AssignmentResponse, err error) {
 		switch owner := c.nodes[response.GetAssignment().GetOwner().GetIncarnation()]; {
 		case c.isClosed || owner != nil && c.attach(owner.gateway.applyAssignment(response.GetAssignment()), claims, join):
@@ -151,7 +156,7 @@ func (c *connection) attach(owned *ownedMeeting, claims auth.Claims, join *meeti
 }
 
 func (c *connection) refuseJoin(join *meeting.Message, refusal *signaling.Error) {
-	c.isRouting, c.heldPayloads = false, nil
+	c.isRouting, c.heldPayloads, c.silentForwarder = false, nil, 0
 	c.Send(meeting.Encode(&signaling.ServerMessage{RequestID: join.RequestID, Error: refusal}))
 }
 

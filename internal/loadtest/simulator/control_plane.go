@@ -29,9 +29,9 @@ type controlPlane struct {
 	// leader is nil during an election. electionTime is the end of the last one.
 	leader       *core.Leader
 	electionTime time.Duration
-	// fenced and expired are the failure detector's findings, which a new leader learns again.
-	fenced  map[uint64]bool
-	expired []uint64
+	// fenced, silent and expired are the failure detector's findings, which a new leader learns again. fenced includes silent.
+	fenced, silent map[uint64]bool
+	expired        []uint64
 	// openCalls fail if the term ends before their reply.
 	openCalls  map[uint64]core.Reply
 	lastCallID uint64
@@ -53,7 +53,7 @@ func (t *leaderTiming) addCall(now, elapsed time.Duration) {
 }
 
 func newControlPlane(c *cluster) *controlPlane {
-	p := &controlPlane{cluster: c, fenced: map[uint64]bool{}, openCalls: map[uint64]core.Reply{}}
+	p := &controlPlane{cluster: c, fenced: map[uint64]bool{}, silent: map[uint64]bool{}, openCalls: map[uint64]core.Reply{}}
 	c.Repeat(core.TickInterval, func() { p.updateLeader(func(now time.Duration, leader *core.Leader) { leader.AdvanceClock(now) }) })
 	return p
 }
@@ -68,6 +68,7 @@ func (p *controlPlane) electLeader() {
 	p.timing.longestTakeover = max(p.timing.longestTakeover, time.Since(startTime))
 	p.updateLeader(func(now time.Duration, leader *core.Leader) {
 		leader.SetUnavailable(maps.Clone(p.fenced))
+		leader.SetSilent(maps.Clone(p.silent))
 		leader.ExpireNodes(now, p.expired)
 	})
 	// These are the first messages of the new streams.
@@ -163,7 +164,17 @@ func (p *controlPlane) fenceNodes(incarnations []uint64, remainingLease time.Dur
 	})
 }
 
+// fenceZone is fenceNodes for all nodes of a zone, which are silent until they expire.
+func (p *controlPlane) fenceZone(incarnations []uint64, remainingLease time.Duration) {
+	p.fenceNodes(incarnations, remainingLease)
+	for _, incarnation := range incarnations {
+		p.silent[incarnation] = true
+	}
+	p.updateLeader(func(_ time.Duration, leader *core.Leader) { leader.SetSilent(maps.Clone(p.silent)) })
+}
+
 func (p *controlPlane) forgetNode(incarnation uint64) {
+	delete(p.silent, incarnation)
 	delete(p.fenced, incarnation)
 	p.expired = slices.DeleteFunc(slices.Clone(p.expired), func(expired uint64) bool { return expired == incarnation })
 }
@@ -200,6 +211,12 @@ func (c leaderClient) callLeader(call func(time.Duration, *core.Leader, core.Rep
 	})
 	task.Suspend()
 	return response, err
+}
+
+func (c leaderClient) ResolveMeeting(_ context.Context, request *clusterpb.ResolveMeetingRequest, _ ...grpc.CallOption) (*clusterpb.AssignmentResponse, error) {
+	return c.callLeader(func(now time.Duration, leader *core.Leader, reply core.Reply) {
+		leader.ResolveMeeting(now, request, reply)
+	})
 }
 
 func (c leaderClient) ExtendAssignment(_ context.Context, request *clusterpb.ExtendAssignmentRequest, _ ...grpc.CallOption) (*clusterpb.AssignmentResponse, error) {

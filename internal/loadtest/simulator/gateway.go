@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -100,10 +101,7 @@ func (g *gateway) applyAssignment(assignment *clusterpb.Assignment) *ownedMeetin
 
 // resolveMeeting asks the leader, once for concurrent requests about one meeting.
 func (g *gateway) resolveMeeting(request *clusterpb.ResolveMeetingRequest, handleReply core.Reply) {
-	key := request.MeetingId
-	if request.LookupOnly {
-		key += "/lookup"
-	}
+	key := fmt.Sprint(request.MeetingId, request.LookupOnly, request.SilentForwarder)
 	if g.resolutions[key] = append(g.resolutions[key], handleReply); len(g.resolutions[key]) > 1 {
 		return
 	}

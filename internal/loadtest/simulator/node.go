@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/failover"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/virtual"
@@ -93,7 +94,7 @@ func (z *zone) findNode(name string) *node {
 	return nil
 }
 
-// kill ends all nodes. Their meetings move only when the zone's lease has expired.
+// kill ends all nodes. The assignments keep them until the zone's lease has expired.
 func (z *zone) kill() (killed []*node) {
 	killed = slices.Clone(z.nodes)
 	var incarnations []uint64
@@ -101,8 +102,8 @@ func (z *zone) kill() (killed []*node) {
 		n.endProcess()
 		incarnations = append(incarnations, n.registration.Incarnation)
 	}
-	leases := z.cluster.config.GetLeaseConfig()
-	z.cluster.Schedule(leases.NodeLeaseDuration, func() { z.cluster.control.fenceNodes(incarnations, leases.ZoneLeaseDuration-leases.NodeLeaseDuration) })
+	remainingLease := z.cluster.config.Lease.ZoneDuration - failover.ZoneSilenceTimeout
+	z.cluster.Schedule(failover.ZoneSilenceTimeout, func() { z.cluster.control.fenceZone(incarnations, remainingLease) })
 	return killed
 }
 

@@ -1,0 +1,38 @@
+package failover
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+// ZoneSilenceTimeout is the age of a controller's newest report at which it has left a query unanswered for a whole interval.
+const ZoneSilenceTimeout = 2 * idleQueryInterval
+
+// addSilentMembers adds the members of zone to silent if none of its controllers answers although a hold quorum
+// of all zones' controllers does. A forwarder that holds a lease from witnesses has lost only its controllers.
+func (m *Machine) addSilentMembers(now time.Duration, zone *zoneState, silent map[uint64]bool) {
+	if countReports(now, zone.controllers, ZoneSilenceTimeout) > 0 ||
+		countReports(now, m.zoneVoters, ZoneSilenceTimeout) < lease.GetHoldQuorum(len(m.zoneVoters)) {
+		return
+	}
+	for _, incarnation := range zone.active {
+		if !m.witnesses.isHolder(incarnation) {
+			silent[incarnation] = true
+		}
+	}
+	for _, member := range zone.pending {
+		silent[member.Incarnation] = true
+	}
+}
+
+// collectAbandoned returns the fenced members that wait for the zone lease or for witnesses. An
+// ordinary fence expires sooner, and one assignment is then enough for each of the member's meetings.
+func (m *Machine) collectAbandoned(now time.Duration, zone *zoneState) (abandoned []uint64) {
+	for _, member := range zone.pending {
+		if !member.isAbandoned && now-member.fencedSince >= m.nodeLeaseDuration {
+			member.isAbandoned, abandoned = true, append(abandoned, member.Incarnation)
+		}
+	}
+	return abandoned
+}

@@ -1,0 +1,16 @@
+package meeting
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+// ResolveMeeting answers a report of silence as a leader that reaches the forwarder's zone.
+func (c *fakeCluster) ResolveMeeting(context.Context, *clusterpb.ResolveMeetingRequest, ...grpc.CallOption) (*clusterpb.AssignmentResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &clusterpb.AssignmentResponse{Result: &clusterpb.AssignmentResponse_Assignment{Assignment: c.assignment}}, nil
+}

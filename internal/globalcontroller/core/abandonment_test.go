@@ -1,0 +1,69 @@
+package core_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+// zoneLossFixture has a meeting whose owner and forwarder are in zone north, and one idle node of each role in south.
+type zoneLossFixture struct {
+	*testLeader
+	oldForwarder, newForwarder, newOwner uint64
+	north                                map[uint64]bool
+}
+
+func newZoneLossFixture(t *testing.T) *zoneLossFixture {
+	f := &zoneLossFixture{testLeader: newTestLeader(t, 1)}
+	f.oldForwarder = f.createMeeting("math", 20).Forwarders[0].Node.Incarnation
+	f.newOwner, f.newForwarder = f.register(gatewayRole, "south-gateway", "south"), f.register(forwarderRole, "south-forwarder", "south")
+	f.north = map[uint64]bool{f.gateway: true, f.oldForwarder: true}
+	f.SetUnavailable(f.north)
+	return f
+}
+
+func (f *zoneLossFixture) reportSilence(incarnation uint64) (transactionCount int) {
+	f.ResolveMeeting(f.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: incarnation}, new(answer).receive)
+	return f.commitAll()
+}
+
+func (f *zoneLossFixture) requireAbandoned() {
+	f.t.Helper()
+	assignment := f.assignments["math"]
+	require.Equal(f.t, f.newOwner, assignment.Owner.Incarnation)
+	require.Equal(f.t, []uint64{f.oldForwarder, f.newForwarder}, listIncarnations(assignment), "the old forwarder may still hold its lease")
+	require.True(f.t, assignment.Forwarders[0].Leaving && assignment.Forwarders[0].Abandoned)
+	require.False(f.t, assignment.Forwarders[1].Leaving || assignment.Forwarders[1].Abandoned)
+}
+
+func TestMeetingLeavesZoneOnlyIfTheLeaderAndAMemberHaveLostIt(t *testing.T) {
+	f := newZoneLossFixture(t)
+	require.Zero(t, f.reportSilence(f.oldForwarder), "the zone answers the leader")
+	f.SetSilent(f.north)
+	require.Zero(t, f.reportSilence(0), "no member has lost its media")
+	require.Zero(t, f.reportSilence(f.gateway), "the incarnation is not a forwarder of the meeting")
+	require.Equal(t, 1, f.reportSilence(f.oldForwarder))
+	f.requireAbandoned()
+	require.Zero(t, f.reportSilence(f.oldForwarder))
+
+	f.ExpireNodes(f.now, []uint64{f.gateway, f.oldForwarder})
+	f.commitAll()
+	require.Equal(t, []uint64{f.newForwarder}, listIncarnations(f.assignments["math"]))
+}
+
+func TestAbandonedForwarderStaysThroughAnElectionUntilItStops(t *testing.T) {
+	f := newZoneLossFixture(t)
+	f.AbandonNodes(f.now, []uint64{f.gateway, f.oldForwarder})
+	require.Equal(t, 1, f.commitAll())
+	f.requireAbandoned()
+
+	f.startTerm()
+	f.SetUnavailable(f.north)
+	f.AbandonNodes(f.now, []uint64{f.gateway, f.oldForwarder})
+	require.Zero(t, f.commitAll())
+
+	f.confirmStopped(f.assignments["math"], f.oldForwarder)
+	require.Equal(t, []uint64{f.newForwarder}, listIncarnations(f.assignments["math"]))
+}
