@@ -2,6 +2,7 @@ package clusternet
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -10,6 +11,7 @@ import (
 // DatagramSocket is a UDP socket for control traffic. The caller authenticates the content.
 type DatagramSocket struct {
 	connection *net.UDPConn
+	writer     datagramWriter
 	emulation  *Emulation
 }
 
@@ -22,9 +24,13 @@ func (n *Network) ListenDatagrams(port uint16) (*DatagramSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The kernel's default buffer also works, with less tolerance for stalls.
-	_ = connection.SetReadBuffer(datagramBufferBytes)
-	return &DatagramSocket{connection: connection, emulation: n.Emulation}, nil
+	// The kernel's default buffers also work, with less tolerance for stalls and bursts.
+	_, _ = connection.SetReadBuffer(datagramBufferBytes), connection.SetWriteBuffer(datagramBufferBytes)
+	writer, err := newConcurrentWriter(connection)
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return &DatagramSocket{connection: connection, writer: writer, emulation: n.Emulation}, nil
 }
 
 // GetAddress returns the local address.
@@ -44,8 +50,9 @@ func (s *DatagramSocket) Receive(buffer []byte) (byteCount int, source netip.Add
 }
 
 // Send transmits one datagram. A failure is equivalent to packet loss, so it is not reported.
+// Concurrent calls do not wait for each other.
 func (s *DatagramSocket) Send(content []byte, destination netip.AddrPort) {
-	sendDatagram(s.connection, s.emulation, content, destination)
+	sendDatagram(s.writer, s.emulation, content, destination)
 }
 
 type datagramWriter interface {

@@ -11,6 +11,8 @@ import (
 // polledConnection approximates a non-blocking read with a short deadline.
 type polledConnection struct{ *net.UDPConn }
 
+func newConcurrentWriter(connection *net.UDPConn) (datagramWriter, error) { return connection, nil }
+
 func detachFromPoller(connection *net.UDPConn) (*polledConnection, error) {
 	return &polledConnection{connection}, nil
 }

@@ -15,7 +15,16 @@ import (
 // polledConnection is a UDP socket outside Go's network poller.
 type polledConnection struct {
 	*os.File
-	raw syscall.RawConn
+	concurrentWriter
+}
+
+// concurrentWriter sends without blocking, and without the write lock of a net.UDPConn. That lock is held
+// during the system call, so all event loops of a forwarder could relay only as much as one core.
+type concurrentWriter struct{ raw syscall.RawConn }
+
+func newConcurrentWriter(connection *net.UDPConn) (datagramWriter, error) {
+	raw, err := connection.SyscallConn()
+	return concurrentWriter{raw}, err
 }
 
 // detachFromPoller closes connection and returns a duplicate of its socket.
@@ -39,12 +48,12 @@ func detachFromPoller(connection *net.UDPConn) (*polledConnection, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &polledConnection{File: file, raw: raw}, nil
+	return &polledConnection{file, concurrentWriter{raw}}, nil
 }
 
-func (c *polledConnection) WriteToUDPAddrPort(content []byte, destination netip.AddrPort) (byteCount int, err error) {
+func (c concurrentWriter) WriteToUDPAddrPort(content []byte, destination netip.AddrPort) (byteCount int, err error) {
 	var address unix.Sockaddr = &unix.SockaddrInet6{Addr: destination.Addr().As16(), Port: int(destination.Port())}
-	if destination.Addr().Is4() {
+	if destination.Addr().Unmap().Is4() {
 		address = &unix.SockaddrInet4{Addr: destination.Addr().As4(), Port: int(destination.Port())}
 	}
 	controlError := c.raw.Control(func(descriptor uintptr) { err = unix.Sendto(int(descriptor), content, unix.MSG_DONTWAIT, address) })
