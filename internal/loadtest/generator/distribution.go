@@ -18,6 +18,8 @@ const (
 	publisherCost = 600
 	mainTileCost  = 300
 	thumbnailCost = 30
+	// firstFrameCost is for the second in which all such sessions re-home.
+	firstFrameCost = 60
 	// membersPerCost accounts for the roster deltas of a large meeting.
 	membersPerCost = 20
 	// dedicatedSocketFactor is the cost of a socket per client, relative to shared sockets.
@@ -80,6 +82,8 @@ func estimateCost(participants []*scenario.Participant) int {
 			if len(participant.Camera) > 0 {
 				cost += publisherCost
 			}
+		} else if meeting.Group.MediaMode == scenario.MediaFirstFrame {
+			cost += firstFrameCost
 		}
 	}
 	return cost

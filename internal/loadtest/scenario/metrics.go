@@ -12,7 +12,7 @@ var Percentiles = []int{50, 90, 95, 99}
 // durationDistributions each yield NAME_ms, the maximum, and NAME_pNN_ms.
 var durationDistributions = []string{
 	"join_acknowledgement", "join_to_first_frame", "explicit_refusal", "picture_delay", "speaker_switch",
-	"downswitch", "upswitch", "fault_freeze", "migration_freeze", "roster_convergence",
+	"downswitch", "upswitch", "fault_freeze", "fault_to_first_frame", "migration_freeze", "roster_convergence",
 	"screen_age", "browser_join_to_first_frame", "browser_fault_freeze", "browser_audio_offset",
 }
 
@@ -32,7 +32,7 @@ var scalarMetrics = []string{
 	"server_cpu_cores", "forwarder_cpu_cores", "control_cpu_cores", "server_memory_bytes", "forwarder_memory_bytes", "control_memory_bytes",
 	"downswitch_count", "downswitch_share_within_2s", "downswitch_share_within_5s",
 	"upswitch_count", "upswitch_share_within_2s", "upswitch_share_within_5s",
-	"publisher_keyframes_per_10s", "faulted_viewer_count", "recovery_uplink_drop_share",
+	"publisher_keyframes_per_10s", "faulted_viewer_count", "fault_cpu_ms_per_viewer", "recovery_uplink_drop_share",
 	"forwarder_peak_to_mean_load", "overloaded_forwarder_count", "overload_base_layer_freeze_count", "unaffected_base_layer_freeze_count",
 	"shared_link_utilization", "shared_link_drop_share", "shared_link_throughput_variation", "recovery_to_reference_s",
 	"moved_meeting_count", "moves_per_meeting", "split_small_meeting_share", "origin_zone_share",

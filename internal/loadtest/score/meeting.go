@@ -83,6 +83,9 @@ func (t *Tally) addSession(v *viewer) {
 		session.FirstFrame = duration
 		t.addDuration("join_to_first_frame", duration)
 	}
+	if mode != scenario.MediaNone {
+		t.addFirstFramesAfterFaults(v)
+	}
 	if mode == scenario.MediaFull {
 		t.addDisruptions(v, &session)
 		t.addRepair(v)

@@ -66,6 +66,7 @@ func (s *Scorer) Summarize(tallies ...*Tally) *Summary {
 		}
 	}
 	t.summarizeSessions()
+	t.summarizeFaultCost()
 	t.summarizeShifts()
 	t.summarizeBrowsers()
 	t.summarizeForwarders(summary.Forwarders)
