@@ -58,7 +58,7 @@ type Limits struct {
 	// share never suspends the first tile.
 	FairShareKbps int
 	Dither        float32
-	// BaseShareKbps is a total up to which base layers are granted whatever the share and the dither.
+	// BaseShareKbps replaces a lower FairShareKbps for base layers.
 	BaseShareKbps int
 }
 
@@ -82,6 +82,8 @@ type Result struct {
 	BaseKbps int
 	// DemandKbps is the rate if every tile had the highest requested layer that its source sends.
 	DemandKbps int
+	// BaseDemandKbps is the part of DemandKbps that is audio and base layers.
+	BaseDemandKbps int
 	// NextKbps is the total after the first step that did not fit, or 0 if every step fits.
 	NextKbps int
 	// IsChanged reports whether the Layer of any tile changed.
@@ -108,7 +110,7 @@ func Allocate(tiles []Tile, audioKbps int, limits Limits) Result {
 			}
 		}
 		if layer == 0 {
-			result.BaseKbps = result.AllocatedKbps
+			result.BaseKbps, result.BaseDemandKbps = result.AllocatedKbps, result.DemandKbps
 			limits.KeepKbps = min(limits.KeepKbps, limits.EnhancementKeepKbps)
 			limits.RaiseKbps = min(limits.RaiseKbps, limits.EnhancementRaiseKbps)
 		}
@@ -141,8 +143,7 @@ func (r *Result) allocateStep(tile *Tile, layer int8, limits *Limits, isFirst, i
 		r.DemandKbps += stepKbps
 		switch {
 		case r.NextKbps != 0:
-		case limits.fitsLink(r.AllocatedKbps+stepKbps, isHeld) &&
-			(isFirst || layer == 0 && r.AllocatedKbps+stepKbps <= limits.BaseShareKbps || limits.fitsFairShare(r.AllocatedKbps, stepKbps, isHeld)):
+		case limits.fitsLink(r.AllocatedKbps+stepKbps, isHeld) && (isFirst || limits.fitsFairShare(r.AllocatedKbps, stepKbps, layer, isHeld)):
 			r.AllocatedKbps += stepKbps
 			isGranted = true
 		default:
@@ -160,8 +161,11 @@ func (l *Limits) fitsLink(totalKbps int, isHeld bool) bool {
 	return totalKbps <= l.KeepKbps && (isHeld || totalKbps <= l.RaiseKbps)
 }
 
-func (l *Limits) fitsFairShare(allocatedKbps, stepKbps int, isHeld bool) bool {
+func (l *Limits) fitsFairShare(allocatedKbps, stepKbps int, layer int8, isHeld bool) bool {
 	shareKbps := float32(l.FairShareKbps)
+	if layer == 0 {
+		shareKbps = max(shareKbps, float32(l.BaseShareKbps))
+	}
 	if isHeld {
 		shareKbps *= fairShareHysteresis
 	}

@@ -17,8 +17,9 @@ type Observation struct {
 	SendSpan, ArrivalSpan time.Duration
 	// LastSendTime is the end of SendSpan.
 	LastSendTime time.Duration
-	// QueueDelay is the least delay of the latest report above the path's base delay and its jitter.
-	QueueDelay time.Duration
+	// MaxQueueDelay is the least delay of the latest report above the path's base delay, and QueueDelay
+	// the part of it that jitter does not explain.
+	MaxQueueDelay, QueueDelay time.Duration
 
 	ReceivedBytes, LostBytes int32
 	// HasSpareCapacity means that the transport's own link cannot be the cause of QueueDelay.
@@ -77,6 +78,6 @@ func (c *Controller) observeReport(r report) {
 	o.ArrivalSpan += r.arrivalSpan
 	o.ReceivedBytes += r.receivedBytes
 	o.LostBytes += r.lostBytes
-	o.QueueDelay = max(c.delay.queueDelay-c.delay.jitter, 0)
+	o.MaxQueueDelay, o.QueueDelay = c.delay.queueDelay, max(c.delay.queueDelay-c.delay.jitter, 0)
 	o.HasSpareCapacity = c.capacity.latest > (c.allocatedRate+rateFromKbps(c.shared.PaddingKbps))*spareCapacityRatio
 }
