@@ -37,7 +37,7 @@ func TestBaseLayersComeBeforeEnhancementInPriorityOrder(t *testing.T) {
 
 func TestResultSumsTheRates(t *testing.T) {
 	tiles := newTiles(2, 0)
-	expected := Result{AllocatedKbps: 780, BaseKbps: 400, DemandKbps: 1530, NextKbps: 1530, IsChanged: true}
+	expected := Result{AllocatedKbps: 780, BaseKbps: 400, DemandKbps: 1530, BaseDemandKbps: 400, NextKbps: 1530, IsChanged: true}
 	require.Equal(t, expected, Allocate(tiles, testAudioKbps, NewLimits(1000, 1000)))
 	require.False(t, Allocate(tiles, testAudioKbps, NewLimits(1000, 1000)).IsChanged)
 }
