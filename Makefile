@@ -1,4 +1,4 @@
-.PHONY: build test test-go test-simulator test-browser test-network test-tools lint lint-web typecheck generate
+.PHONY: build test test-go test-simulator test-alerts test-browser test-network test-tools lint lint-web typecheck generate
 
 PACKAGES ?= ./...
 BINARY := $(CURDIR)/bin/galemeet
@@ -6,7 +6,7 @@ BINARY := $(CURDIR)/bin/galemeet
 build:
 	CGO_ENABLED=0 go build -o $(BINARY) ./cmd/galemeet
 
-test: test-go test-simulator test-browser
+test: test-alerts test-go test-simulator test-browser
 
 test-go: build test-tools
 	GALEMEET_TEST_BINARY=$(BINARY) go test -race -count=1 -timeout 20m $(PACKAGES)
@@ -15,6 +15,10 @@ test-go: build test-tools
 # The long simulations, which a build with the race detector excludes.
 test-simulator:
 	go test -count=1 -timeout 20m ./internal/loadtest/simulator
+
+test-alerts: test-tools
+	PATH="$$PATH:$(CURDIR)/bin" promtool check config deploy/prometheus/prometheus.yml
+	PATH="$$PATH:$(CURDIR)/bin" promtool test rules deploy/prometheus/alerts_test.yml
 
 test-browser: build test-tools web/node_modules
 	cd web && npm test
