@@ -13,15 +13,10 @@ import (
 )
 
 const (
-	// deliveryInterval is the pause after the backlog was found empty. Each failure doubles it, up to maxRetryInterval.
+	// deliveryInterval is the pause after the backlog was found empty.
 	deliveryInterval = 500 * time.Millisecond
-	maxRetryInterval = 30 * time.Second
 	// requestTimeout leaves a part of stepTimeout for the confirmation in the store.
 	requestTimeout = 10 * time.Second
-	// maxBatchBytes is below the default body limit of common web frameworks, 100 KB.
-	maxBatchBytes = 64 << 10
-	// minBatchBytes is less than two events.
-	minBatchBytes = 256
 )
 
 type deliveryMetrics struct {
@@ -49,10 +44,7 @@ type delivery struct {
 	webhook *webhook
 	logger  *slog.Logger
 	metrics deliveryMetrics
-	// batchBytes bounds the next body. Any failure halves it, because receivers refuse a large body in
-	// many ways: with 413, 400 or 500, by a reset or by a timeout. Each success raises it by a sixteenth.
-	batchBytes    int
-	retryInterval time.Duration
+	pacer   pacer
 }
 
 func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
@@ -66,7 +58,7 @@ func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
 	}
 	d.metrics.backlogCount.Set(float64(page.BacklogCount))
 	d.metrics.backlogSeconds.Set(time.Since(time.UnixMilli(page.Events[0].UnixMs)).Seconds())
-	body, eventCount, err := encodeBatch(DescribeEvents(page.Events), d.batchBytes)
+	body, eventCount, err := encodeBatch(DescribeEvents(page.Events), d.pacer.batchBytes)
 	if err != nil {
 		return maxRetryInterval, err
 	}
@@ -75,11 +67,11 @@ func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
 	if err := d.webhook.postBody(requestContext, body); err != nil {
 		d.metrics.failureCount.Inc()
 		d.logger.Warn("webhook delivery failed", "error", err, "body_bytes", len(body), "backlog_event_count", page.BacklogCount)
-		d.batchBytes, d.retryInterval = max(len(body)/2, minBatchBytes), min(max(2*d.retryInterval, deliveryInterval), maxRetryInterval)
-		return d.retryInterval, nil
+		d.pacer.recordFailure(len(body))
+		return d.pacer.retryInterval, nil
 	}
 	d.metrics.deliveredCount.Add(float64(eventCount))
-	d.batchBytes, d.retryInterval = min(d.batchBytes+d.batchBytes/16, maxBatchBytes), 0
+	d.pacer.recordSuccess()
 	return 0, d.events.ConfirmDelivery(ctx, page.SequenceNumber, eventCount)
 }
 

@@ -63,7 +63,7 @@ func NewWorker(environment *node.Environment, events *eventstore.Store) (*Worker
 		return w, nil
 	}
 	receiver, err := newWebhook(settings.WebhookURL, environment.Config.ResolvePath(settings.WebhookSecretFile))
-	w.delivery = &delivery{events: events, webhook: receiver, logger: w.logger, metrics: metrics, batchBytes: maxBatchBytes}
+	w.delivery = &delivery{events: events, webhook: receiver, logger: w.logger, metrics: metrics, pacer: pacer{batchBytes: maxBatchBytes}}
 	return w, err
 }
 

@@ -34,12 +34,14 @@ const testTimeout = time.Minute
 // limitedReceiver refuses a body of over maxBodyBytes, and counts the distinct events.
 type limitedReceiver struct {
 	maxBodyBytes, largestBodyBytes atomic.Int64
+	delay                          time.Duration
 	deliveredIDs                   sync.Map
 	eventCount                     atomic.Int64
 }
 
 func (r *limitedReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
+	time.Sleep(r.delay)
 	r.largestBodyBytes.Store(max(r.largestBodyBytes.Load(), int64(len(body))))
 	var batch struct{ Events []Event }
 	if int64(len(body)) > r.maxBodyBytes.Load() || json.Unmarshal(body, &batch) != nil {
@@ -53,8 +55,7 @@ func (r *limitedReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	}
 }
 
-// startWorker returns a worker whose outbox has one commit of eventCount events of the given age.
-func startWorker(t *testing.T, receiver *limitedReceiver, eventCount int, age time.Duration) (*Worker, *prometheus.Registry) {
+func newTestWorker(t testing.TB, receiver *limitedReceiver) (*Worker, *store.Client, *prometheus.Registry) {
 	server := httptest.NewServer(receiver)
 	t.Cleanup(server.Close)
 	environment := &node.Environment{Config: config.NewCluster(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
@@ -62,7 +63,16 @@ func startWorker(t *testing.T, receiver *limitedReceiver, eventCount int, age ti
 	settings.WebhookURL, settings.WebhookSecretFile = server.URL, filepath.Join(t.TempDir(), "secret")
 	require.NoError(t, os.WriteFile(settings.WebhookSecretFile, []byte(strings.Repeat("s", minSecretBytes)), 0o600))
 
-	client, events := storetest.Connect(t, storetest.StartMember(t)), make([]roster.Event, eventCount)
+	client := storetest.Connect(t, storetest.StartMember(t))
+	worker, err := NewWorker(environment, eventstore.New(client))
+	require.NoError(t, err)
+	return worker, client, environment.Metrics
+}
+
+// startWorker returns a worker whose outbox has one commit of eventCount events of the given age.
+func startWorker(t *testing.T, receiver *limitedReceiver, eventCount int, age time.Duration) (*Worker, *prometheus.Registry) {
+	worker, client, metrics := newTestWorker(t, receiver)
+	events := make([]roster.Event, eventCount)
 	for index := range events {
 		events[index] = roster.Event{Kind: roster.EventLeft, UnixMs: time.Now().Add(-age).UnixMilli(), ParticipantID: fmt.Sprint("student-", index)}
 	}
@@ -74,11 +84,9 @@ func startWorker(t *testing.T, receiver *limitedReceiver, eventCount int, age ti
 			return err
 		}))
 	})
-	worker, err := NewWorker(environment, eventstore.New(client))
+	_, err := worker.queueOutbox(t.Context())
 	require.NoError(t, err)
-	_, err = worker.queueOutbox(t.Context())
-	require.NoError(t, err)
-	return worker, environment.Metrics
+	return worker, metrics
 }
 
 func readMetric(t *testing.T, registry *prometheus.Registry, name string) float64 {
