@@ -12,7 +12,7 @@ import (
 func TestResumeChatAfterLastPositionWithoutDuplicates(t *testing.T) {
 	h := startMember(t)
 	first, second := signaling.ChatMessage{ID: "2.5", Text: "first"}, signaling.ChatMessage{ID: "2.6", Text: "second"}
-	position := &signaling.ChatPosition{Epoch: 7, Sequence: 1}
+	position := &signaling.ChatPosition{Version: 7}
 	h.receive(&signaling.ServerMessage{Chat: []signaling.ChatMessage{first}, ChatPosition: position})
 	h.receive(&signaling.ServerMessage{Error: &signaling.Error{Code: signaling.CodeOutcomeUnknown, RetryAfterMs: 100}})
 	h.advanceTime(time.Second)

@@ -376,11 +376,13 @@ func (x *Assignment) GetScheduledLesson() *ScheduledLesson {
 }
 
 type ScheduledLesson struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartUnixMs   int64                  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	Policy        *LessonPolicy          `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StartUnixMs int64                  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	Policy      *LessonPolicy          `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The start of the meeting's preceding stored schedule, or zero. It tells a further lesson from a moved one.
+	PreviousStartUnixMs int64 `protobuf:"varint,3,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScheduledLesson) Reset() {
@@ -425,6 +427,13 @@ func (x *ScheduledLesson) GetPolicy() *LessonPolicy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *ScheduledLesson) GetPreviousStartUnixMs() int64 {
+	if x != nil {
+		return x.PreviousStartUnixMs
+	}
+	return 0
 }
 
 // LessonPolicy is signaling.LessonPolicy.
@@ -1055,10 +1064,11 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
 	"isCreation\x126\n" +
 	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12O\n" +
-	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"p\n" +
+	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"\xa5\x01\n" +
 	"\x0fScheduledLesson\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x129\n" +
-	"\x06policy\x18\x02 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xcc\x02\n" +
+	"\x06policy\x18\x02 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x123\n" +
+	"\x16previous_start_unix_ms\x18\x03 \x01(\x03R\x13previousStartUnixMs\"\xcc\x02\n" +
 	"\fLessonPolicy\x12\x19\n" +
 	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +

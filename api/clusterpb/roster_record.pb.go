@@ -39,9 +39,10 @@ type RosterHeadRecord struct {
 	ClosedLessonId      int64                  `protobuf:"varint,14,opt,name=closed_lesson_id,json=closedLessonId,proto3" json:"closed_lesson_id,omitempty"`
 	ScheduleStartUnixMs int64                  `protobuf:"varint,15,opt,name=schedule_start_unix_ms,json=scheduleStartUnixMs,proto3" json:"schedule_start_unix_ms,omitempty"`
 	ScheduleDigest      uint64                 `protobuf:"varint,16,opt,name=schedule_digest,json=scheduleDigest,proto3" json:"schedule_digest,omitempty"`
-	HasChat             bool                   `protobuf:"varint,17,opt,name=has_chat,json=hasChat,proto3" json:"has_chat,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The cluster generation that wrote the record. The first version, which stored no chat, wrote none.
+	Generation    uint64 `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -186,9 +187,70 @@ func (x *RosterHeadRecord) GetScheduleDigest() uint64 {
 	return 0
 }
 
-func (x *RosterHeadRecord) GetHasChat() bool {
+func (x *RosterHeadRecord) GetGeneration() uint64 {
 	if x != nil {
-		return x.HasChat
+		return x.Generation
+	}
+	return 0
+}
+
+// The batch's ID is part of the key.
+type ChatRecord struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Messages        []*ChatRecord_Message  `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	PreviousVersion uint64                 `protobuf:"varint,2,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
+	FollowsGap      bool                   `protobuf:"varint,3,opt,name=follows_gap,json=followsGap,proto3" json:"follows_gap,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ChatRecord) Reset() {
+	*x = ChatRecord{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChatRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChatRecord) ProtoMessage() {}
+
+func (x *ChatRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChatRecord.ProtoReflect.Descriptor instead.
+func (*ChatRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChatRecord) GetMessages() []*ChatRecord_Message {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
+func (x *ChatRecord) GetPreviousVersion() uint64 {
+	if x != nil {
+		return x.PreviousVersion
+	}
+	return 0
+}
+
+func (x *ChatRecord) GetFollowsGap() bool {
+	if x != nil {
+		return x.FollowsGap
 	}
 	return false
 }
@@ -215,7 +277,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +289,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +302,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ParticipantRecord) GetIndex() uint32 {
@@ -334,6 +396,82 @@ func (x *ParticipantRecord) GetLessonNumber() uint32 {
 	return 0
 }
 
+type ChatRecord_Message struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ParticipantId string                 `protobuf:"bytes,2,opt,name=participant_id,json=participantId,proto3" json:"participant_id,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Text          string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChatRecord_Message) Reset() {
+	*x = ChatRecord_Message{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChatRecord_Message) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChatRecord_Message) ProtoMessage() {}
+
+func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChatRecord_Message.ProtoReflect.Descriptor instead.
+func (*ChatRecord_Message) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *ChatRecord_Message) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ChatRecord_Message) GetParticipantId() string {
+	if x != nil {
+		return x.ParticipantId
+	}
+	return ""
+}
+
+func (x *ChatRecord_Message) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChatRecord_Message) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *ChatRecord_Message) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 type ParticipantRecord_Session struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Id                 string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -351,7 +489,7 @@ type ParticipantRecord_Session struct {
 
 func (x *ParticipantRecord_Session) Reset() {
 	*x = ParticipantRecord_Session{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +501,7 @@ func (x *ParticipantRecord_Session) String() string {
 func (*ParticipantRecord_Session) ProtoMessage() {}
 
 func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +514,7 @@ func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Session.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Session) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *ParticipantRecord_Session) GetId() string {
@@ -446,7 +584,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xea\x04\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xf5\x04\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -465,8 +603,22 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\tlesson_id\x18\r \x01(\x03R\blessonId\x12(\n" +
 	"\x10closed_lesson_id\x18\x0e \x01(\x03R\x0eclosedLessonId\x123\n" +
 	"\x16schedule_start_unix_ms\x18\x0f \x01(\x03R\x13scheduleStartUnixMs\x12'\n" +
-	"\x0fschedule_digest\x18\x10 \x01(\x04R\x0escheduleDigest\x12\x19\n" +
-	"\bhas_chat\x18\x11 \x01(\bR\ahasChat\"\xa3\x06\n" +
+	"\x0fschedule_digest\x18\x10 \x01(\x04R\x0escheduleDigest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x12 \x01(\x04R\n" +
+	"generationJ\x04\b\x11\x10\x12\"\xa1\x02\n" +
+	"\n" +
+	"ChatRecord\x12C\n" +
+	"\bmessages\x18\x01 \x03(\v2'.galemeet.cluster.v1.ChatRecord.MessageR\bmessages\x12)\n" +
+	"\x10previous_version\x18\x02 \x01(\x04R\x0fpreviousVersion\x12\x1f\n" +
+	"\vfollows_gap\x18\x03 \x01(\bR\n" +
+	"followsGap\x1a\x81\x01\n" +
+	"\aMessage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
+	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xa3\x06\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -513,20 +665,23 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),          // 0: galemeet.cluster.v1.RosterHeadRecord
-	(*ParticipantRecord)(nil),         // 1: galemeet.cluster.v1.ParticipantRecord
-	(*ParticipantRecord_Session)(nil), // 2: galemeet.cluster.v1.ParticipantRecord.Session
+	(*ChatRecord)(nil),                // 1: galemeet.cluster.v1.ChatRecord
+	(*ParticipantRecord)(nil),         // 2: galemeet.cluster.v1.ParticipantRecord
+	(*ChatRecord_Message)(nil),        // 3: galemeet.cluster.v1.ChatRecord.Message
+	(*ParticipantRecord_Session)(nil), // 4: galemeet.cluster.v1.ParticipantRecord.Session
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
-	2, // 0: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	2, // 1: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
+	4, // 1: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	4, // 2: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -540,7 +695,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

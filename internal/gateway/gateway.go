@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -136,6 +137,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		Observer:             g.metrics,
 		Logger:               environment.Logger,
 		PromptMessages:       meeting.NewPromptMessageLimiter(),
+		ChatCommitCount:      &atomic.Int32{},
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
 		ReadClock:            clock.ReadBootTime,
 	})

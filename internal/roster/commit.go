@@ -28,11 +28,14 @@ type Commit struct {
 	DeletedIDs   []string
 	Events       []Event
 	MemberCount  int
+	// Chat is nil without new messages. The batches with an ID below FirstChatID are deleted.
+	Chat        *ChatBatch
+	FirstChatID uint64
 }
 
 // IsReadOnly reports whether the commit only checks its guards. Its refusals depend on
 // the roster's content, which the writer knows only while it is the owner.
-func (c *Commit) IsReadOnly() bool { return c.Head == nil && len(c.Participants) == 0 }
+func (c *Commit) IsReadOnly() bool { return c.Head == nil && len(c.Participants) == 0 && c.Chat == nil }
 
 // CommitStatus is the result of one attempt of a Commit.
 type CommitStatus int
@@ -71,7 +74,8 @@ type pendingCommit struct {
 // do. After StatusUnknown it returns the same write again: once that has applied or its
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
-	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.hasLessonChange(wallTime.UnixMilli())) {
+	r.lessonInput.unixMs = wallTime.UnixMilli()
+	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.chat.isGapUnwritten || r.hasLessonChange()) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -106,8 +110,9 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	if len(d.edited) > 0 {
 		pending.commit.DeletedIDs = d.pruneRecords()
 	}
+	d.addChatWrites(&pending.commit)
 	// A request without a record, such as an operator's, still needs a version of its own.
-	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || (len(d.edited) > 0 && r.isHeadUnwritten) {
+	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || (len(d.edited) > 0 && r.isHeadUnwritten) || r.chat.isGapUnwritten {
 		pending.commit.Head = &d.head
 	}
 	return pending
@@ -150,7 +155,7 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	}
 	previousLessonNumber := r.head.LessonNumber
 	if commit.Head != nil {
-		r.head, r.isHeadUnwritten = *commit.Head, false
+		r.head, r.isHeadUnwritten, r.chat.isGapUnwritten = *commit.Head, false, false
 		r.head.Version = version
 	}
 	for _, written := range commit.Participants {
@@ -159,6 +164,7 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 		participant.SetVersion(version)
 		update.Changes = append(update.Changes, RecordChange{r.putRecord(now, participant), participant})
 	}
+	r.chat.batches = commit.ApplyChat(r.chat.batches, version)
 	for _, participantID := range commit.DeletedIDs {
 		r.deleteRecord(participantID)
 	}

@@ -19,6 +19,7 @@ type draft struct {
 	edited                    []*Participant
 	editedByID                map[string]*Participant
 	events                    []Event
+	chat                      ChatBatch
 	memberCount, teacherCount int
 }
 
@@ -43,16 +44,15 @@ func (d *draft) findRecord(participantID string) *Participant {
 
 // editRecord returns the record of participantID for writing, and creates it if necessary.
 func (d *draft) editRecord(participantID string) *Participant {
-	if participant := d.editedByID[participantID]; participant != nil {
-		return participant
+	participant := d.editedByID[participantID]
+	if participant == nil {
+		participant = &Participant{Member: signaling.Member{ID: participantID}}
+		if committed := d.roster.FindParticipant(participantID); committed != nil {
+			participant = cloneRecord(committed)
+		}
+		d.edited, d.editedByID[participantID] = append(d.edited, participant), participant
 	}
-	participant := &Participant{Member: signaling.Member{ID: participantID}}
-	if committed := d.roster.FindParticipant(participantID); committed != nil {
-		participant = cloneRecord(committed)
-	}
-	participant.LessonNumber = d.head.LessonNumber
-	d.edited = append(d.edited, participant)
-	d.editedByID[participantID] = participant
+	participant.moveToLesson(d.head.LessonNumber)
 	return participant
 }
 
@@ -104,6 +104,8 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	switch {
 	case request.ConnectionSequence < d.getConnectionSequence(participant):
 		return 0, errOlderConnection
+	case request.Chat != nil:
+		return 0, d.applyChat(participant, request)
 	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil):
 		return session.JoinVersion, nil
 	case request.ID == session.LastRequestID:
@@ -174,7 +176,7 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 		return nil
 	case d.head.Settings.Locked || policy.Locked:
 		return errLocked
-	case d.head.Settings.Lobby || policy.Lobby:
+	case d.head.Settings.Lobby || policy.Lobby || d.isNextLessonImminent():
 		return ErrWaiting
 	case d.teacherCount == 0 && (join.NeedsTeacher || d.roster.lessonInput.schedule.needsTeacher()):
 		return ErrWaiting
@@ -253,7 +255,7 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	if !participant.IsMember() {
 		return
 	}
-	d.logSessionEvent(EventLeft, participant, reason)
+	d.logSessionEvent(EventLeft, participant, reason.getLoggedReason())
 	d.memberCount--
 	if participant.isTeacher() {
 		d.teacherCount--

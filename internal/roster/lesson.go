@@ -15,16 +15,14 @@ type Lesson struct {
 	// ScheduleStartUnixMs stays until the next lesson starts.
 	ScheduleStartUnixMs int64
 	ScheduleDigest      uint64
-	// HasChat tells a later owner that it lacks chat messages.
-	HasChat bool
 }
 
 // lessonInput is what the caller has reported for the next commits.
 type lessonInput struct {
 	// schedule is nil if the meeting has none.
 	schedule *schedule
-	// chatLessonID is the last lesson in which the caller received a chat message.
-	chatLessonID int64
+	// unixMs is the wall time of the last BeginCommit.
+	unixMs int64
 	// isEndRequested holds for one commit.
 	isEndRequested bool
 }
@@ -34,7 +32,7 @@ func (r *Roster) GetLesson() Lesson { return r.head.Lesson }
 
 // HasLessonState reports whether a member could tell this roster from that of a new meeting.
 func (r *Roster) HasLessonState() bool {
-	if r.head.IsEnded || r.head.Settings != (signaling.Settings{}) || r.head.Lesson.HasChat || r.banCount > 0 {
+	if r.head.IsEnded || r.head.Settings != (signaling.Settings{}) || len(r.chat.batches) > 0 || r.banCount > 0 {
 		return true
 	}
 	for _, element := range r.records {
@@ -45,37 +43,56 @@ func (r *Roster) HasLessonState() bool {
 	return false
 }
 
-// RecordChat makes a later commit set Lesson.HasChat.
-func (r *Roster) RecordChat() { r.lessonInput.chatLessonID = r.head.Lesson.ID }
-
 // EndEmptyLesson makes the next commit end the lesson if it has no member. The caller repeats
 // the call while the lesson continues.
 func (r *Roster) EndEmptyLesson() { r.lessonInput.isEndRequested = true }
 
-func (r *Roster) hasLessonChange(unixMs int64) bool {
+func (r *Roster) hasLessonChange() bool {
 	input, lesson := &r.lessonInput, &r.head.Lesson
-	return input.isEndRequested || lesson.ID != 0 && (input.chatLessonID == lesson.ID && !lesson.HasChat || input.schedule.isDue(lesson, r.memberCount, unixMs))
+	return input.isEndRequested || lesson.ID != 0 && input.schedule.isDue(lesson, r.memberCount-r.teacherCount, input.unixMs)
 }
 
 func (d *draft) applyLessonInput() {
 	input, lesson := &d.roster.lessonInput, &d.head.Lesson
 	isEndRequested := input.isEndRequested
 	input.isEndRequested = false
-	if lesson.ID == 0 {
-		return
-	}
-	lesson.HasChat = lesson.HasChat || input.chatLessonID == lesson.ID
 	switch {
+	case lesson.ID == 0:
 	case isEndRequested && d.memberCount == 0:
 		// The end of the lobby must not admit those who wait in it.
 		d.head.IsEnded = d.head.Settings.Lobby
 		d.endLesson()
-	case !input.schedule.isDue(lesson, d.memberCount, d.unixMs):
+	case !input.schedule.isDue(lesson, d.memberCount-d.teacherCount, d.unixMs):
 	case d.teacherCount == 0 && input.schedule.startUnixMs != lesson.ScheduleStartUnixMs:
 		d.closeLesson()
+	case input.schedule.isAfter(lesson):
+		d.startNextLesson()
 	default:
 		d.applyPolicy(input.schedule)
 	}
+}
+
+// startNextLesson replaces the running lesson. The teachers keep their sessions, and get a new row
+// of attendance. Everybody else needs a valid token and the new lesson's admission.
+func (d *draft) startNextLesson() {
+	var teacherIDs []string
+	for _, member := range d.listMembers() {
+		if member.isTeacher() {
+			d.logSessionEvent(EventLeft, member, ReasonMeetingEnded)
+			teacherIDs = append(teacherIDs, member.ID)
+		} else {
+			d.endSession(d.editRecord(member.ID), ReasonNextLesson)
+		}
+	}
+	d.endLesson()
+	d.head.Lesson = Lesson{ID: max(d.unixMs, d.roster.head.Lesson.ID+1)}
+	for _, teacherID := range teacherIDs {
+		teacher := d.editRecord(teacherID)
+		// Attendance tells the rows of one participant apart by their start.
+		teacher.IsAdmitted, teacher.Session.JoinUnixMs = true, max(d.unixMs, teacher.Session.JoinUnixMs+1)
+		d.logSessionEvent(EventJoined, teacher, "")
+	}
+	d.applyPolicy(d.roster.lessonInput.schedule)
 }
 
 func (d *draft) startLesson() {
@@ -105,7 +122,7 @@ func (r *Roster) clearVoidDecisions() {
 	for _, element := range r.records {
 		if participant := element.Value.(*Participant); participant.LessonNumber < r.head.LessonNumber {
 			cleared := *participant
-			cleared.IsAdmitted, cleared.IsBanned, cleared.Permission, cleared.LessonNumber = false, false, "", r.head.LessonNumber
+			cleared.moveToLesson(r.head.LessonNumber)
 			r.countRecord(participant, -1)
 			r.countRecord(&cleared, 1)
 			element.Value = &cleared

@@ -168,6 +168,63 @@ func TestLaterScheduleEndsLessonWithoutTeacher(t *testing.T) {
 	}
 }
 
+// startNextSchedule announces a lesson that starts after delay, and commits at that time.
+func (w *writer) startNextSchedule(delay time.Duration, previousStartUnixMs int64, policy signaling.LessonPolicy) {
+	startTime := time.Unix(1000, 0).Add(delay)
+	w.SetSchedule(&clusterpb.ScheduledLesson{StartUnixMs: startTime.UnixMilli(), PreviousStartUnixMs: previousStartUnixMs, Policy: roster.ConvertPolicy(policy)})
+	status, version := w.store.Apply(w.ownerEpoch, w.BeginCommit(startTime))
+	w.FinishCommit(w.now, status, version)
+}
+
+func TestTeacherWhoStaysEntersNextLessonWithoutEarlierDecisions(t *testing.T) {
+	w := startClass(t)
+	w.moderate(signaling.ActionMute, "a")
+	w.moderate(signaling.ActionBan, "b")
+	w.moderate(signaling.ActionDisableChat, "")
+	firstLessonID, eventCount := w.GetLesson().ID, len(w.store.ListEvents())
+	policy := signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true}, BannedIDs: []string{"a"}}
+	w.startNextSchedule(time.Hour, 0, policy)
+	w.takeOver()
+	require.Equal(t, policy.Settings, w.GetSettings())
+	require.Equal(t, []signaling.LobbyParticipant{{ID: "a"}}, w.ListBans().Participants)
+	require.Empty(t, w.FindParticipant("a").Permission)
+	require.Equal(t, 1, w.GetMemberCount())
+
+	var teacherEvents []roster.Event
+	for _, event := range w.store.ListEvents()[eventCount:] {
+		if event.ParticipantID == "teacher" {
+			teacherEvents = append(teacherEvents, event)
+		}
+		if event.Kind == roster.EventLeft {
+			require.Equal(t, firstLessonID, event.LessonID)
+			require.EqualValues(t, roster.ReasonMeetingEnded, event.Detail)
+		}
+	}
+	startUnixMs := firstLessonID + time.Hour.Milliseconds()
+	require.Len(t, teacherEvents, 2)
+	require.Equal(t, roster.Event{Kind: roster.EventJoined, UnixMs: startUnixMs, JoinUnixMs: startUnixMs, LessonID: startUnixMs, ParticipantID: "teacher", Role: signaling.RoleTeacher}, teacherEvents[1])
+
+	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("b", "second")).Err)
+	w.moderate(signaling.ActionUnban, "a")
+	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("a", "second")).Err)
+}
+
+func TestMovedScheduleKeepsLessonAndFurtherOneReplacesIt(t *testing.T) {
+	for _, isFirstStored := range []bool{false, true} {
+		w := newWriter(t, roster.Options{})
+		w.setSchedule(0, signaling.LessonPolicy{})
+		w.addMembers(signaling.RoleTeacher, "teacher")
+		w.addMembers(signaling.RoleStudent, "a")
+		lesson, previousStartUnixMs := w.GetLesson(), int64(0)
+		if isFirstStored {
+			previousStartUnixMs = lesson.ScheduleStartUnixMs
+		}
+		w.startNextSchedule(10*time.Minute, previousStartUnixMs, signaling.LessonPolicy{})
+		require.Equal(t, isFirstStored, w.GetLesson().ID != lesson.ID)
+		require.Equal(t, isFirstStored, !w.FindParticipant("a").IsMember())
+	}
+}
+
 func TestRosterStoredWithoutLessonKeepsItsDecisions(t *testing.T) {
 	w := newWriter(t, roster.Options{})
 	muted := &roster.Participant{

@@ -100,6 +100,9 @@ func (d *draft) banParticipant(participant *Participant) {
 	participant.Name, participant.IsBanned = name, true
 }
 
+// HasBans reports whether the lesson has a banned participant.
+func (r *Roster) HasBans() bool { return r.banCount > 0 }
+
 // ListBans returns the lesson's banned participants, by ascending record version.
 func (r *Roster) ListBans() *signaling.Bans {
 	bans := &signaling.Bans{}

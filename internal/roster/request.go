@@ -11,7 +11,7 @@ type Origin struct {
 	ConnectionSequence uint32
 }
 
-// Request is one roster operation. At most one of Join, Leave, Change and Moderate is
+// Request is one roster operation. At most one of Join, Leave, Change, Moderate and Chat is
 // set. A request with none changes nothing, and succeeds if the session is in the roster.
 type Request struct {
 	Origin
@@ -21,6 +21,7 @@ type Request struct {
 	Leave    bool
 	Change   *signaling.Change
 	Moderate *signaling.Moderate
+	Chat     *signaling.Chat
 	// LobbyIDs has the participants that signaling.ActionAdmitAll admits.
 	LobbyIDs []string
 	// OperatorID, if set, names a caller of the HTTP API, who needs no session.

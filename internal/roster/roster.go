@@ -46,6 +46,7 @@ type Roster struct {
 	// isHeadUnwritten is set while head differs from the stored one, which predates lessons.
 	isHeadUnwritten bool
 	lessonInput     lessonInput
+	chat            chatLog
 
 	presence presence
 	queue    []queuedRequest
@@ -73,6 +74,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 		presence:  newPresence(),
 	}
 	r.migrateHead(state.Participants)
+	r.chat = chatLog{batches: state.Chat, isGapUnwritten: state.MayLackChat && r.head.Lesson.ID != 0}
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {
 		r.putRecord(now, participant)
@@ -128,7 +130,7 @@ func (r *Roster) ReserveIndex() uint32 {
 // CheckJoin returns the error that a join of a new session would get from the committed
 // state, so that the caller can skip the admission. The commit checks again.
 func (r *Roster) CheckJoin(origin Origin, join *Join) *signaling.Error {
-	view := draft{roster: r, head: r.head, memberCount: r.memberCount, teacherCount: r.teacherCount}
+	view := draft{roster: r, unixMs: r.lessonInput.unixMs, head: r.head, memberCount: r.memberCount, teacherCount: r.teacherCount}
 	return view.checkJoin(origin, join)
 }
 

@@ -13,14 +13,16 @@ import (
 const (
 	// scheduleActorID is the Event.ActorID of the actions of a schedule's policy.
 	scheduleActorID = "policy/schedule"
-	// emptyLessonLeadTime is how long before its start a schedule ends an earlier lesson without members.
-	emptyLessonLeadTime = 15 * time.Minute
+	// earlyArrivalMs is how long before a schedule's start a participant counts as arriving for its lesson.
+	earlyArrivalMs = int64(15 * time.Minute / time.Millisecond)
 )
 
 // schedule is a portal's announcement of a lesson.
 type schedule struct {
 	startUnixMs int64
-	policy      signaling.LessonPolicy
+	// previousStartUnixMs is the start of the preceding stored schedule, or zero.
+	previousStartUnixMs int64
+	policy              signaling.LessonPolicy
 	// digest changes with the start and with the policy.
 	digest uint64
 }
@@ -69,25 +71,38 @@ func (r *Roster) SetSchedule(scheduled *clusterpb.ScheduledLesson) bool {
 		r.lessonInput.schedule = nil
 		return previous != nil
 	}
-	current := &schedule{startUnixMs: scheduled.StartUnixMs, policy: RestorePolicy(scheduled.Policy)}
+	current := &schedule{startUnixMs: scheduled.StartUnixMs, previousStartUnixMs: scheduled.PreviousStartUnixMs, policy: RestorePolicy(scheduled.Policy)}
 	hash := fnv.New64a()
 	// A hash's Write never fails.
 	_, _ = fmt.Fprint(hash, current.startUnixMs, current.policy.OpenWithoutTeacher, listPolicyActions(&current.policy))
 	current.digest, r.lessonInput.schedule = hash.Sum64(), current
-	return previous == nil || previous.digest != current.digest
+	return previous == nil || previous.digest != current.digest || previous.previousStartUnixMs != current.previousStartUnixMs
 }
 
 // needsTeacher reports whether newcomers wait while no teacher is present. s may be nil.
 func (s *schedule) needsTeacher() bool { return s != nil && !s.policy.OpenWithoutTeacher }
 
 // isDue reports whether s must change the running lesson: s is an edit of that lesson's
-// schedule, or the time of a later lesson has come. s may be nil.
-func (s *schedule) isDue(lesson *Lesson, memberCount int, unixMs int64) bool {
+// schedule, or the time of a later lesson has come. studentCount includes the viewers. s may be nil.
+func (s *schedule) isDue(lesson *Lesson, studentCount int, unixMs int64) bool {
 	if s == nil || s.digest == lesson.ScheduleDigest || s.startUnixMs < lesson.ScheduleStartUnixMs {
 		return false
 	}
 	return s.startUnixMs == lesson.ScheduleStartUnixMs || unixMs >= s.startUnixMs ||
-		memberCount == 0 && unixMs >= s.startUnixMs-emptyLessonLeadTime.Milliseconds()
+		studentCount == 0 && unixMs >= s.startUnixMs-earlyArrivalMs
+}
+
+// isAfter reports whether s announces a later lesson than the running one. Otherwise it is that
+// lesson's own schedule, which may have been added or moved since the lesson started.
+func (s *schedule) isAfter(lesson *Lesson) bool {
+	isOwnScheduleStored := lesson.ScheduleStartUnixMs != 0 && s.previousStartUnixMs >= lesson.ScheduleStartUnixMs
+	return s.startUnixMs > lesson.ScheduleStartUnixMs && (isOwnScheduleStored || lesson.ID < s.startUnixMs-earlyArrivalMs)
+}
+
+// isNextLessonImminent reports whether a newcomer must wait, because it may have come for the lesson after the running one.
+func (d *draft) isNextLessonImminent() bool {
+	s := d.roster.lessonInput.schedule
+	return d.head.Lesson.ID != 0 && s.needsTeacher() && s.isAfter(&d.head.Lesson) && d.unixMs >= s.startUnixMs-earlyArrivalMs
 }
 
 // getStartPolicy returns the policy that the next join would apply by starting a lesson.

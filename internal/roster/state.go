@@ -22,6 +22,10 @@ type State struct {
 	Version      uint64
 	Head         Head
 	Participants []*Participant
+	// Chat has the running lesson's batches, in the order of their commits.
+	Chat []*ChatBatch
+	// MayLackChat is set if the head was written before a restore of the store, or by a version that stored no chat.
+	MayLackChat bool
 }
 
 // Head is the state that belongs to no participant.
@@ -90,7 +94,17 @@ const (
 	ReasonRemoved      EndReason = "removed"
 	ReasonBanned       EndReason = "banned"
 	ReasonMeetingEnded EndReason = "meeting_ended"
+	// ReasonNextLesson makes the client join again, under the rules of the lesson that has replaced its own.
+	ReasonNextLesson EndReason = "next_lesson"
 )
+
+// getLoggedReason returns the reason that attendance and the webhook show.
+func (r EndReason) getLoggedReason() EndReason {
+	if r == ReasonNextLesson {
+		return ReasonMeetingEnded
+	}
+	return r
+}
 
 // ToError returns what the client of an ended session is told.
 func (r EndReason) ToError() *signaling.Error {
@@ -152,6 +166,13 @@ func (s *Session) setVersion(version uint64) {
 	}
 	if s.LastRequestVersion == 0 {
 		s.LastRequestVersion = version
+	}
+}
+
+// moveToLesson clears the decisions of an earlier lesson than lessonNumber.
+func (p *Participant) moveToLesson(lessonNumber uint32) {
+	if p.LessonNumber < lessonNumber {
+		p.IsAdmitted, p.IsBanned, p.Permission, p.LessonNumber = false, false, "", lessonNumber
 	}
 }
 

@@ -27,7 +27,7 @@
 /** @typedef {{id: string, name?: string}} LobbyParticipant */
 /** @typedef {{count: number, participants?: LobbyParticipant[]}} Lobby */
 /** @typedef {{id: string, participant_id: string, name?: string, text: string, unix_ms: number}} ChatMessage */
-/** @typedef {{epoch?: number, sequence?: number}} ChatPosition */
+/** @typedef {{version?: number}} ChatPosition */
 
 /** @typedef {{version: number, members: Member[] | null, settings?: Settings}} RosterSnapshot */
 /** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], hands?: [number, number][], settings?: Settings}} RosterDelta */

@@ -80,10 +80,19 @@ test('chat, hands and devices outlast reloads and interruptions', async (context
     assert.deepEqual(sessions.map((row) => [row.participant_id, row.left_at]).sort(), [['student', undefined], ['teacher', undefined]]);
   });
 
-  await context.test('the loss of the history with its gateway is marked', async () => {
+  await context.test('the chat outlasts its owner gateway, also in a new page', async () => {
     const { owner_gateway: ownerName } = JSON.parse(cluster.runCommand('meeting', 'show', 'biology', '--json'));
-    process.kill(cluster.processes.find(({ name }) => name === ownerName).pid, 'SIGKILL');
-    expectedChat.push('Some messages may be missing here.');
+    await setCut(student, true);
+    expectedChat.push('before the failover', 'during the failover');
+    await teacher.evaluate((text) => session.sendChat(text), expectedChat.at(-2));
+    const owner = cluster.processes.find(({ name }) => name === ownerName);
+    process.kill(owner.pid, 'SIGKILL');
+    await teacher.evaluate((text) => session.sendChat(text), expectedChat.at(-1));
+    await setCut(student, false);
     await waitForChat(student);
+    await waitForChat(teacher);
+    // The page's own gateway may be the one that was killed.
+    const gatewayURL = cluster.gateway_urls.find((url) => new URL(url).hostname !== owner.address);
+    await waitForChat(await joinMeeting(browser, `${gatewayURL}/#token=${cluster.createToken({ id: 'student' })}`));
   });
 });

@@ -28,8 +28,15 @@ const (
 	stripeCount     = 32
 )
 
-// broadcastState has what every member is still to be told.
-type broadcastState struct {
+// broadcaster sends the roster's changes, the chat and the speaker to the joined clients.
+type broadcaster struct {
+	*executor
+	services *Services
+	roster   *roster.Roster
+	// clients is the meeting's map, which the broadcaster only reads.
+	clients map[*Client]struct{}
+	chat    *chatRelay
+
 	// isPending means that some member may lack the roster's version or chat.
 	isPending bool
 	// pendingStripeCount stripes, from nextStripe on, may lack changes that can wait until deferredTime.
@@ -43,7 +50,7 @@ type broadcastState struct {
 	receivers []*Client
 }
 
-func (b *broadcastState) getSpeaker() *signaling.Speaker {
+func (b *broadcaster) getSpeaker() *signaling.Speaker {
 	if b.speaker == (signaling.Speaker{}) {
 		return nil
 	}
@@ -52,7 +59,7 @@ func (b *broadcastState) getSpeaker() *signaling.Speaker {
 }
 
 // forgetSpeaker keeps a member that left out of later messages. Clients see it leave in the roster.
-func (b *broadcastState) forgetSpeaker(index uint32) {
+func (b *broadcaster) forgetSpeaker(index uint32) {
 	if b.speaker.Previous == index {
 		b.speaker.Previous = 0
 	}
@@ -61,14 +68,14 @@ func (b *broadcastState) forgetSpeaker(index uint32) {
 	}
 }
 
-func (m *Meeting) announceSpeaker(index uint32) {
-	if speaker := &m.broadcast.speaker; speaker.Current != index {
+func (b *broadcaster) announceSpeaker(index uint32) {
+	if speaker := &b.speaker; speaker.Current != index {
 		*speaker = signaling.Speaker{Current: index, Previous: speaker.Current}
 	}
-	if m.broadcast.announcedSpeaker != index {
-		m.broadcast.announcedSpeaker = index
+	if b.announcedSpeaker != index {
+		b.announcedSpeaker = index
 		// The roster goes with it, so that clients know the speaker's entry.
-		m.sendToMembers(&signaling.ServerMessage{Speaker: m.broadcast.getSpeaker()})
+		b.sendToMembers(&signaling.ServerMessage{Speaker: b.getSpeaker()})
 	}
 }
 
@@ -77,10 +84,10 @@ func NewPromptMessageLimiter() *rate.Limiter {
 	return rate.NewLimiter(promptMessagesPerSecond, 4*promptMessagesPerSecond)
 }
 
-// addChanges schedules the broadcast of a commit.
-func (b *broadcastState) addChanges(changes []roster.RecordChange, areSettingsChanged bool) {
+// addChanges schedules the broadcast of a commit. isUrgent is set if it has changed the settings or the chat.
+func (b *broadcaster) addChanges(changes []roster.RecordChange, isUrgent bool) {
 	b.pendingStripeCount = stripeCount
-	if areSettingsChanged || slices.ContainsFunc(changes, isUrgentChange) {
+	if isUrgent || slices.ContainsFunc(changes, isUrgentChange) {
 		b.isPending = true
 	}
 }
@@ -91,61 +98,66 @@ func isUrgentChange(change roster.RecordChange) bool {
 	return wasMember && (isMember || isProminent(&change.Previous.Member)) || isMember && isProminent(&change.Current.Member)
 }
 
-func (m *Meeting) flushBroadcast() {
-	b := &m.broadcast
-	memberCount := m.roster.GetMemberCount()
+func (b *broadcaster) flush() {
+	memberCount := b.roster.GetMemberCount()
 	switch {
 	case !b.isPending && b.pendingStripeCount == 0:
-	case !b.isPending && m.now >= b.deferredTime:
-		m.sendToStripes(m.countStripesPerStep(), nil)
-	case m.now < b.nextTime:
-		m.requestWake(b.nextTime)
-	case b.isPending || m.services.PromptMessages.AllowN(m.services.System.ReadWallClock(), memberCount):
-		b.isPending, b.nextTime = false, m.now+time.Duration(memberCount)*intervalPerMember
-		m.sendToMembers(m.chat.takePending(m.ownerEpoch))
-		m.acknowledgeChat()
+	case !b.isPending && b.now >= b.deferredTime:
+		b.sendToStripes(b.countStripesPerStep(), nil)
+	case b.now < b.nextTime:
+		b.requestWake(b.nextTime)
+	case b.isPending || b.services.PromptMessages.AllowN(b.services.System.ReadWallClock(), memberCount):
+		b.isPending, b.nextTime = false, b.now+time.Duration(memberCount)*intervalPerMember
+		messages := b.chat.takeUnsent()
+		if len(messages) == 0 {
+			b.sendToMembers(nil)
+		}
+		for _, message := range messages {
+			b.sendToMembers(message)
+		}
+		b.chat.sendAcknowledgements()
 	}
 	if b.pendingStripeCount > 0 && !b.isPending {
-		m.requestWake(b.deferredTime)
+		b.requestWake(b.deferredTime)
 	}
 }
 
-func (m *Meeting) countStripesPerStep() int {
-	return min(max(stripeCount*stepMemberCount/max(m.roster.GetMemberCount(), 1), 1), stripeCount)
+func (b *broadcaster) countStripesPerStep() int {
+	return min(max(stripeCount*stepMemberCount/max(b.roster.GetMemberCount(), 1), 1), stripeCount)
 }
 
 // sendToMembers sends message, which may be nil, and the missing roster changes to every joined client.
-func (m *Meeting) sendToMembers(message *signaling.ServerMessage) {
-	m.sendToStripes(stripeCount, message)
+func (b *broadcaster) sendToMembers(message *signaling.ServerMessage) {
+	b.sendToStripes(stripeCount, message)
 }
 
 // sendToStripes is sendToMembers for the next count stripes.
-func (m *Meeting) sendToStripes(count int, message *signaling.ServerMessage) {
-	b, firstStripe := &m.broadcast, m.broadcast.nextStripe
+func (b *broadcaster) sendToStripes(count int, message *signaling.ServerMessage) {
+	firstStripe := b.nextStripe
 	b.nextStripe, b.pendingStripeCount = (firstStripe+count)%stripeCount, max(b.pendingStripeCount-count, 0)
 	// The interval does not depend on count, so that all steps fit one heartbeat interval after a full broadcast too.
-	stepCount := (stripeCount-1)/m.countStripesPerStep() + 1
-	stepInterval := (m.services.GetHeartbeatInterval() - deferralMargin) / time.Duration(stepCount)
-	b.deferredTime = (m.now + stepInterval).Round(deferralResolution)
-	for client := range m.clients {
+	stepCount := (stripeCount-1)/b.countStripesPerStep() + 1
+	stepInterval := (b.services.GetHeartbeatInterval() - deferralMargin) / time.Duration(stepCount)
+	b.deferredTime = (b.now + stepInterval).Round(deferralResolution)
+	for client := range b.clients {
 		// A client that has only a preview does not wait for its stripe.
 		if client.isJoined && (client.sentVersion == 0 || (int(client.session.index)+stripeCount-firstStripe)%stripeCount < count) {
 			b.receivers = append(b.receivers, client)
 		}
 	}
-	m.sendToReceivers(message)
+	b.sendToReceivers(message)
 }
 
 // sendToReceivers sends message, which may be nil, and the missing roster changes to the joined clients in
-// broadcastState.receivers, and empties that list. Clients with the same update get one payload
+// broadcaster.receivers, and empties that list. Clients with the same update get one payload
 // consecutively, so that it crosses each proxy stream once.
-func (m *Meeting) sendToReceivers(message *signaling.ServerMessage) {
-	b, version := &m.broadcast, m.roster.GetVersion()
+func (b *broadcaster) sendToReceivers(message *signaling.ServerMessage) {
+	version := b.roster.GetVersion()
 	for len(b.receivers) > 0 {
 		key, payload := b.receivers[0].getUpdateKey(), []byte(nil)
 		if message != nil || key.fromVersion != version {
 			combined := *cmp.Or(message, &signaling.ServerMessage{})
-			payload = Encode(m.addUpdateFrom(key, &combined))
+			payload = Encode(b.addUpdateFrom(key, &combined))
 		}
 		b.receivers = slices.DeleteFunc(b.receivers, func(client *Client) bool {
 			if client.getUpdateKey() != key {
@@ -160,18 +172,27 @@ func (m *Meeting) sendToReceivers(message *signaling.ServerMessage) {
 }
 
 // addRosterUpdate adds what brings a joined client's roster up to date to message, which the caller must send.
-func (m *Meeting) addRosterUpdate(client *Client, message *signaling.ServerMessage) *signaling.ServerMessage {
+func (b *broadcaster) addRosterUpdate(client *Client, message *signaling.ServerMessage) *signaling.ServerMessage {
 	key := client.getUpdateKey()
-	client.sentVersion = m.roster.GetVersion()
-	return m.addUpdateFrom(key, message)
+	client.sentVersion = b.roster.GetVersion()
+	return b.addUpdateFrom(key, message)
 }
 
-func (m *Meeting) addUpdateFrom(key updateKey, message *signaling.ServerMessage) *signaling.ServerMessage {
-	if key.fromVersion == m.roster.GetVersion() && message.Joined == nil {
+func (b *broadcaster) addUpdateFrom(key updateKey, message *signaling.ServerMessage) *signaling.ServerMessage {
+	if key.fromVersion == b.roster.GetVersion() && message.Joined == nil {
 		return message
 	}
-	if message.Delta = m.roster.GetDelta(key.fromVersion, key.hasCompactHands); message.Delta == nil {
-		message.Roster = m.roster.GetSnapshot()
+	if message.Delta = b.roster.GetDelta(key.fromVersion, key.hasCompactHands); message.Delta == nil {
+		message.Roster = b.roster.GetSnapshot()
 	}
 	return message
+}
+
+func (b *broadcaster) sendToTeachers(message *signaling.ServerMessage) {
+	payload := Encode(message)
+	for client := range b.clients {
+		if client.isJoined && client.claims.Role == signaling.RoleTeacher {
+			client.connection.Send(payload)
+		}
+	}
 }

@@ -1,127 +1,122 @@
 package meeting
 
 import (
-	"fmt"
-	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 const (
-	// maxPendingChatCount bounds one broadcast of chat messages.
+	// maxPendingChatCount bounds one commit and one broadcast of students' messages.
 	maxPendingChatCount = 100
-	// maxChatHistoryBytes bounds a meeting's memory and one replay. It is about 1,500 one-line messages.
-	maxChatHistoryBytes = 256 << 10
-	// chatOverheadBytes is about the encoded size of a message without its participant ID, name and text.
-	chatOverheadBytes = 80
+	// maxChatCommitCount bounds a gateway's meetings whose chat waits for the store. It is far below
+	// the limit of joins, so a saturated store slows the chat and not the joins.
+	maxChatCommitCount = 64
 )
 
-var (
-	errChatDisabled = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher has turned the chat off"}
-	errChatBusy     = &signaling.Error{Code: signaling.CodeRateLimited, Message: "the meeting has too many chat messages"}
-)
+var errChatBusy = &signaling.Error{Code: signaling.CodeRateLimited, Message: "too many chat messages wait for the store"}
 
-// chatLog has the messages of the running lesson that this owner has received.
-type chatLog struct {
-	// history has the broadcast messages. The last one has the sequence number lastSequence.
-	history      []signaling.ChatMessage
-	historyBytes int
-	lastSequence uint64
-	// trimmedSequence is the lesson's last message that did not fit in history, or zero.
-	trimmedSequence uint64
-	// hasLostHistory is set if an earlier owner received messages of the lesson.
-	hasLostHistory bool
-	// fullReplay is the encoded replay for a client without a position, or nil.
-	fullReplay []byte
-
-	// pending waits for the next broadcast, and requests for its acknowledgement after that.
-	pending  []signaling.ChatMessage
-	requests []chatRequest
+// chatRelay passes chat messages to the roster, and the committed ones to the clients.
+type chatRelay struct {
+	services *Services
+	roster   *roster.Roster
+	// sentVersion is the roster version up to which the chat was broadcast.
+	sentVersion uint64
+	// commitCount is the number of requests that wait for the store.
+	commitCount int
+	// committed waits for its acknowledgement, which follows the broadcast so that the sender has its own message.
+	committed []chatRequest
+	// replayPayloads, unless it is nil, is the last replay, which started after replayVersion.
+	replayPayloads [][]byte
+	replayVersion  uint64
 }
 
+// chatRequest is also the tag of the roster request.
 type chatRequest struct {
 	client    *Client
 	requestID uint64
 }
 
-// handleChat recognizes a retry by its own ID, because a refused message may be retried after a later one.
-func (m *Meeting) handleChat(client *Client, request *Message) {
-	log, isTeacher := &m.chat, client.claims.Role == signaling.RoleTeacher
-	messageID := fmt.Sprintf("%d.%d", client.session.index, request.RequestID)
-	hasID := func(message signaling.ChatMessage) bool { return message.ID == messageID }
-	switch {
-	case slices.ContainsFunc(log.pending, hasID) || slices.ContainsFunc(log.history, hasID):
-	case m.roster.GetSettings().ChatDisabled && !isTeacher:
-		m.sendError(client, request.RequestID, errChatDisabled)
-		return
-	case len(log.pending) >= maxPendingChatCount && !isTeacher:
-		m.sendError(client, request.RequestID, errChatBusy)
-		return
-	default:
-		m.roster.RecordChat()
-		log.pending = append(log.pending, signaling.ChatMessage{
-			ID: messageID, ParticipantID: client.origin.ParticipantID, Name: client.claims.Name, Text: request.Chat.Text, UnixMs: m.services.System.ReadWallClock().UnixMilli(),
-		})
+// submit returns an error, or else the request gets an outcome for finishRequest.
+func (c *chatRelay) submit(now time.Duration, client *Client, message *Message) *signaling.Error {
+	isStoreBusy := c.commitCount == 0 && c.services.ChatCommitCount.Load() >= maxChatCommitCount
+	if client.claims.Role != signaling.RoleTeacher && (isStoreBusy || c.commitCount+len(c.committed) >= maxPendingChatCount) {
+		return errChatBusy
 	}
-	log.requests, m.broadcast.isPending = append(log.requests, chatRequest{client, request.RequestID}), true
+	err := c.roster.Submit(now, &roster.Request{Origin: client.origin, ID: message.RequestID, Chat: message.Chat, Tag: chatRequest{client, message.RequestID}})
+	if err == nil {
+		c.setCommitCount(c.commitCount + 1)
+	}
+	return err
 }
 
-// takePending moves the pending messages to the history. It returns their broadcast, or nil if there are none.
-func (l *chatLog) takePending(ownerEpoch uint64) *signaling.ServerMessage {
-	messages := l.pending
-	if len(messages) == 0 {
-		return nil
+func (c *chatRelay) finishRequest(request chatRequest, isCommitted bool) {
+	c.setCommitCount(c.commitCount - 1)
+	if isCommitted {
+		c.committed = append(c.committed, request)
 	}
-	l.pending, l.fullReplay = nil, nil
-	l.history, l.lastSequence = append(l.history, messages...), l.lastSequence+uint64(len(messages))
-	for index := range messages {
-		l.historyBytes += measureChatMessage(&messages[index])
-	}
-	for l.historyBytes > maxChatHistoryBytes {
-		l.historyBytes -= measureChatMessage(&l.history[0])
-		l.history = l.history[1:]
-		l.trimmedSequence = l.lastSequence - uint64(len(l.history))
-	}
-	return &signaling.ServerMessage{Chat: messages, ChatPosition: &signaling.ChatPosition{Epoch: ownerEpoch, Sequence: l.lastSequence}}
 }
 
-func measureChatMessage(message *signaling.ChatMessage) int {
-	return chatOverheadBytes + len(message.ParticipantID) + len(message.Name) + len(message.Text)
+func (c *chatRelay) setCommitCount(count int) {
+	c.services.ChatCommitCount.Add(int32(min(count, 1) - min(c.commitCount, 1)))
+	c.commitCount = count
 }
 
-// acknowledgeChat follows a broadcast, so that no acknowledged message exists only in this process.
-func (m *Meeting) acknowledgeChat() {
-	for _, request := range m.chat.requests {
+func (c *chatRelay) hasUnsent() bool {
+	batches, _ := c.roster.ListChat(c.sentVersion)
+	return len(batches) > 0
+}
+
+// takeUnsent returns what the caller must broadcast before it calls sendAcknowledgements.
+func (c *chatRelay) takeUnsent() []*signaling.ServerMessage {
+	messages := c.buildMessages(c.sentVersion, c.roster.GetVersion())
+	if c.sentVersion = c.roster.GetVersion(); len(messages) > 0 {
+		c.clearReplay()
+	}
+	return messages
+}
+
+func (c *chatRelay) sendAcknowledgements() {
+	for _, request := range c.committed {
 		request.client.send(&signaling.ServerMessage{RequestID: request.requestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: request.client.sentVersion}})
 	}
-	m.chat.requests = nil
+	c.committed = nil
 }
 
-// clearHistory starts the log of another lesson. The sequence numbers continue.
-func (l *chatLog) clearHistory() { *l = chatLog{lastSequence: l.lastSequence} }
+func (c *chatRelay) clearReplay() { c.replayPayloads = nil }
 
-// replayChat sends a joined client the messages after position, unless that is nil.
-func (m *Meeting) replayChat(client *Client, position *signaling.ChatPosition) {
-	log := &m.chat
-	switch {
-	case position == nil:
-	case position.Epoch == m.ownerEpoch:
-		if position.Sequence < log.lastSequence {
-			missingCount := int(min(log.lastSequence-position.Sequence, uint64(len(log.history))))
-			client.send(m.buildReplay(missingCount, position.Sequence < log.trimmedSequence))
+// replay sends a joined client the broadcast messages after position, unless that is nil.
+func (c *chatRelay) replay(client *Client, position *signaling.ChatPosition) {
+	if position == nil {
+		return
+	}
+	if c.replayPayloads == nil || c.replayVersion != position.Version {
+		c.replayPayloads, c.replayVersion = nil, position.Version
+		for _, message := range c.buildMessages(position.Version, c.sentVersion) {
+			c.replayPayloads = append(c.replayPayloads, Encode(message))
 		}
-	case len(log.history) > 0 || log.hasLostHistory:
-		if log.fullReplay == nil {
-			log.fullReplay = Encode(m.buildReplay(len(log.history), log.hasLostHistory || log.trimmedSequence > 0))
-		}
-		client.connection.Send(log.fullReplay)
+	}
+	for _, payload := range c.replayPayloads {
+		client.connection.Send(payload)
 	}
 }
 
-func (m *Meeting) buildReplay(messageCount int, hasGap bool) *signaling.ServerMessage {
-	return &signaling.ServerMessage{
-		ChatGap:      hasGap,
-		Chat:         m.chat.history[len(m.chat.history)-messageCount:],
-		ChatPosition: &signaling.ChatPosition{Epoch: m.ownerEpoch, Sequence: m.chat.lastSequence},
+// buildMessages returns the chat after afterVersion up to lastVersion. Each gap starts a message.
+func (c *chatRelay) buildMessages(afterVersion, lastVersion uint64) (messages []*signaling.ServerMessage) {
+	batches, isTrimmed := c.roster.ListChat(afterVersion)
+	if isTrimmed {
+		messages = append(messages, &signaling.ServerMessage{ChatGap: true, ChatPosition: &signaling.ChatPosition{Version: batches[0].PreviousVersion}})
 	}
+	for _, batch := range batches {
+		if batch.Version > lastVersion {
+			break
+		}
+		if len(messages) == 0 || batch.FollowsGap {
+			messages = append(messages, &signaling.ServerMessage{ChatGap: batch.FollowsGap})
+		}
+		last := messages[len(messages)-1]
+		last.Chat, last.ChatPosition = append(last.Chat, batch.Messages...), &signaling.ChatPosition{Version: batch.Version}
+	}
+	return messages
 }

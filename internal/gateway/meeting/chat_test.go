@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 const gapMarker = "(gap)"
@@ -43,7 +44,7 @@ func TestRefusedChatIsRelayedWhenRetriedAfterLaterOnes(t *testing.T) {
 	})
 }
 
-func TestChatIsReplayedFromPositionAndGapsAreMarked(t *testing.T) {
+func TestChatIsReplayedFromPositionAcrossFailover(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student := c.addTeacher(), c.addStudent("a")
 		student.join.ChatPosition = &signaling.ChatPosition{}
@@ -65,7 +66,10 @@ func TestChatIsReplayedFromPositionAndGapsAreMarked(t *testing.T) {
 		teacher.resume()
 		teacher.sendChat("three")
 		student.resume()
-		require.Equal(t, []string{gapMarker, "three"}, student.listChat())
+		require.Equal(t, []string{"three"}, student.listChat())
+		student.join.ChatPosition = &signaling.ChatPosition{}
+		student.resume()
+		require.Equal(t, []string{"one", "two", "three"}, student.listChat())
 		student.resume()
 		require.Empty(t, student.listChat())
 		require.Equal(t, []string{"three"}, teacher.listChat(), "a client without a position gets no replay")
@@ -75,11 +79,13 @@ func TestChatIsReplayedFromPositionAndGapsAreMarked(t *testing.T) {
 func TestChatHistoryIsBoundedAndEndsWithLesson(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student := c.addTeacher(), c.newParticipant("a", signaling.RoleStudent)
-		const sentCount = maxChatHistoryBytes / signaling.MaxChatBytes
+		const sentCount = roster.MaxChatHistoryBytes / signaling.MaxChatBytes
 		for range sentCount {
 			teacher.sendChat(strings.Repeat("x", signaling.MaxChatBytes))
 			c.advance(time.Second)
 		}
+		c.replaceOwner()
+		teacher.rejoin()
 		student.join.ChatPosition = &signaling.ChatPosition{}
 		student.sendJoin()
 		texts := student.listChat()
@@ -91,5 +97,74 @@ func TestChatHistoryIsBoundedAndEndsWithLesson(t *testing.T) {
 		student.join.ChatPosition = &signaling.ChatPosition{}
 		require.NotNil(t, student.rejoin().Joined)
 		require.Empty(t, student.listChat())
+		state, _ := c.store.ReadState()
+		require.Empty(t, state.Chat)
+	})
+}
+
+func TestChatArrivesOnceWheneverItsOwnerFails(t *testing.T) {
+	for failureDelay := time.Duration(0); failureDelay <= 2*commitLatency; failureDelay += commitLatency / 4 {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			teacher, student := c.addTeacher(), c.addStudent("a")
+			teacher.join.ChatPosition = &signaling.ChatPosition{}
+			request := signaling.ClientMessage{RequestID: 50, Chat: &signaling.Chat{Text: "first"}}
+			student.notify(request)
+			c.advance(failureDelay)
+			c.replaceOwner()
+			texts := teacher.listChat()
+			teacher.resume()
+			student.resume()
+			student.lastRequestID = request.RequestID - 1
+			student.sendChat("first")
+			require.Equal(t, []string{"first"}, append(texts, teacher.listChat()...), failureDelay)
+		})
+	}
+}
+
+func TestChatIsNeitherShownNorAcknowledgedBeforeItIsStored(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("a")
+		c.update(func() { c.isStoreDown = true })
+		student.request(signaling.ClientMessage{Chat: &signaling.Chat{Text: "question"}})
+		c.advance(2 * roster.DefaultRequestTimeout)
+		require.Equal(t, signaling.CodeOutcomeUnknown, student.findErrorCode())
+		require.Empty(t, teacher.listChat())
+		c.update(func() { c.isStoreDown = false })
+		c.advance(stepDuration)
+		require.Equal(t, []string{"question"}, teacher.listChat())
+		student.lastRequestID--
+		student.sendChat("question")
+		require.Equal(t, []string{"question"}, teacher.listChat())
+		require.Zero(t, c.owner.services.ChatCommitCount.Load())
+	})
+}
+
+func TestChatThatRestoreMayHaveLostIsMarkedOnce(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("a")
+		teacher.sendChat("before")
+		student.listChat()
+		c.update(func() { c.isRestored = true })
+		c.replaceOwner()
+		student.resume()
+		require.Equal(t, []string{gapMarker}, student.listChat())
+		c.update(func() { c.isRestored = false })
+		teacher.resume()
+		teacher.sendChat("after")
+		c.replaceOwner()
+		student.join.ChatPosition = &signaling.ChatPosition{}
+		student.resume()
+		require.Equal(t, []string{"before", gapMarker, "after"}, student.listChat())
+	})
+}
+
+func TestChatOfStudentsWaitsWhileManyMeetingsWaitForStore(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("a")
+		c.owner.services.ChatCommitCount.Store(maxChatCommitCount)
+		require.Equal(t, signaling.CodeRateLimited, student.request(signaling.ClientMessage{Chat: &signaling.Chat{Text: "question"}}).Error.Code)
+		teacher.sendChat("answer")
+		c.owner.services.ChatCommitCount.Add(-1)
+		student.sendChat("question")
 	})
 }

@@ -152,7 +152,9 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 	case message.Offer != nil:
 		m.handleOffer(client, message)
 	case message.Chat != nil:
-		m.handleChat(client, message)
+		if err := m.chat.submit(m.now, client, message); err != nil {
+			m.sendError(client, message.RequestID, err)
+		}
 	case message.Subscribe != nil:
 		m.media.Subscribe(client.session.index, message.Subscribe)
 	case message.CloseTransport != nil:
@@ -161,7 +163,7 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 		m.media.ReportSilence(m.now, client.session.index, message.ReportSilence.TransportID)
 	case message.Resync != nil:
 		client.sentVersion = 0
-		client.send(m.addRosterUpdate(client, &signaling.ServerMessage{}))
+		client.send(m.broadcast.addRosterUpdate(client, &signaling.ServerMessage{}))
 	}
 }
 

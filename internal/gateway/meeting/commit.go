@@ -57,10 +57,11 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 		return
 	}
 	previousCount, previousSettings := m.roster.GetMemberCount(), m.roster.GetSettings()
-	previousLessonID := m.roster.GetLesson().ID
+	previousLessonID, hadBans := m.roster.GetLesson().ID, m.roster.HasBans()
 	update := m.roster.FinishCommit(m.now, status, version)
-	if m.roster.GetLesson().ID != previousLessonID {
-		m.chat.clearHistory()
+	isLessonChanged := m.roster.GetLesson().ID != previousLessonID
+	if isLessonChanged {
+		m.chat.clearReplay()
 	}
 	m.services.Observer.AddMembers(m.roster.GetMemberCount() - previousCount)
 
@@ -83,8 +84,8 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 		m.advanceJoin(s)
 	}
 	if status == roster.StatusApplied {
-		m.broadcast.addChanges(update.Changes, m.roster.GetSettings() != previousSettings)
-		m.announceBans(update.Changes)
+		m.broadcast.addChanges(update.Changes, m.roster.GetSettings() != previousSettings || m.chat.hasUnsent())
+		m.announceBans(update.Changes, isLessonChanged && hadBans)
 		m.reviewLobby()
 	}
 }
@@ -110,7 +111,7 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 			m.broadcast.receivers = append(m.broadcast.receivers, tag.client)
 		}
 	}
-	m.sendToReceivers(nil)
+	m.broadcast.sendToReceivers(nil)
 	for _, outcome := range outcomes {
 		request := outcome.Request
 		if outcome.Err == nil && request.Moderate != nil {
@@ -126,6 +127,12 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 				m.sendError(tag.client, request.ID, outcome.Err)
 			} else {
 				tag.client.send(&signaling.ServerMessage{RequestID: request.ID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}})
+			}
+		case chatRequest:
+			if m.chat.finishRequest(tag, outcome.Err == nil); outcome.Err != nil {
+				m.sendError(tag.client, request.ID, outcome.Err)
+			} else {
+				m.broadcast.isPending = true
 			}
 		case operatorRequest:
 			tag.replies <- m.buildReply(tag.call, outcome)

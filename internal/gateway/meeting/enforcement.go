@@ -12,6 +12,6 @@ func (m *Meeting) beginEnforcement() {
 func (m *Meeting) announceEnforcement() {
 	if isEnforcing := m.media.IsEnforcing(); isEnforcing != m.isEnforcing {
 		m.isEnforcing = isEnforcing
-		m.sendToTeachers(&signaling.ServerMessage{Enforcement: &signaling.Enforcement{Pending: isEnforcing}})
+		m.broadcast.sendToTeachers(&signaling.ServerMessage{Enforcement: &signaling.Enforcement{Pending: isEnforcing}})
 	}
 }

@@ -48,6 +48,7 @@ type fakeCluster struct {
 	assignment      *clusterpb.Assignment
 	forwarders      map[uint64]*fakeForwarder
 	isStoreDown     bool
+	isRestored      bool
 	isLeaderDeposed bool
 	availableSince  time.Duration
 	// spareForwarder is what ExtendAssignment adds. If it is zero, the call is refused.
@@ -136,7 +137,7 @@ func (c *fakeCluster) replaceOwner() {
 func (c *fakeCluster) startOwner() (previous *Meeting) {
 	services := &Services{
 		System: system.Real{}, GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
-		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages,
+		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ChatCommitCount: &atomic.Int32{},
 		GetHeartbeatInterval: func() time.Duration { return c.heartbeatInterval },
 		ReadClock:            func() time.Duration { return time.Since(c.startTime) },
 	}
@@ -156,6 +157,7 @@ func (c *fakeCluster) Load(_ string, ownerEpoch uint64, handleResult func(roster
 		case storedEpoch != ownerEpoch:
 			handleResult(roster.State{}, rosterstore.ErrOwnerChanged)
 		default:
+			state.MayLackChat = c.isRestored
 			handleResult(state, nil)
 		}
 	})

@@ -213,8 +213,8 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	}
 	client.join, client.isJoined, client.hasJoined = nil, true, true
 	delete(m.unjoined, client)
-	client.send(m.addFirstRoster(client, reply))
-	m.replayChat(client, join.ChatPosition)
+	client.send(m.broadcast.addFirstRoster(client, reply))
+	m.chat.replay(client, join.ChatPosition)
 	m.media.Connect(s.index)
 	m.services.Observer.ObserveJoin(m.now-client.joinTime, join.Resume)
 }

@@ -21,6 +21,15 @@ func (p *participant) rejoin() *signaling.ServerMessage {
 	return p.sendJoin()
 }
 
+func (c *fakeCluster) setSchedule(scheduled *clusterpb.ScheduledLesson) {
+	c.update(func() {
+		assignment := c.commitAssignment(false, c.assignment.Forwarders)
+		assignment.ScheduledLesson = scheduled
+		c.owner.SetAssignment(assignment)
+	})
+	c.advance(stepDuration)
+}
+
 func TestMuteOutlastsEmptyRoomUntilLessonEnds(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student := c.addTeacher(), c.addMember("a", signaling.RoleStudent, signaling.MemberState{Microphone: true})
@@ -62,19 +71,11 @@ func TestEndRefusesThoseWhoWait(t *testing.T) {
 
 func TestScheduleInAssignmentHoldsStudentsUntilItIsRemoved(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
-		setSchedule := func(scheduled *clusterpb.ScheduledLesson) {
-			c.update(func() {
-				assignment := c.commitAssignment(false, c.assignment.Forwarders)
-				assignment.ScheduledLesson = scheduled
-				c.owner.SetAssignment(assignment)
-			})
-			c.advance(stepDuration)
-		}
-		setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(time.Hour).UnixMilli()})
+		c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(time.Hour).UnixMilli()})
 		c.replaceOwner()
 		student := c.newParticipant("a", signaling.RoleStudent)
 		require.NotNil(t, student.sendJoin().Waiting)
-		setSchedule(nil)
+		c.setSchedule(nil)
 		require.NotNil(t, student.findAnswer().Joined)
 	})
 }
@@ -93,5 +94,28 @@ func TestEveryTeacherGetsBans(t *testing.T) {
 		require.Equal(t, expected, teacher.rejoin().Bans)
 		teacher.moderate(signaling.ActionUnban, "a")
 		require.Empty(t, teacher.findLast(hasBans).Bans.Participants)
+	})
+}
+
+func TestNextLessonStartsUnderTeacherWhoStays(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, previous, early := c.addTeacher(), c.addStudent("previous"), c.newParticipant("early", signaling.RoleStudent)
+		previousLessonID := previous.findAnswer().Joined.LessonID
+		teacher.moderate(signaling.ActionBan, "banned")
+		teacher.sendChat("homework")
+		c.advance(40 * time.Minute)
+		c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(10 * time.Minute).UnixMilli()})
+		early.claims.ExpiresAt, early.join.ChatPosition = time.Now().Add(time.Hour), &signaling.ChatPosition{}
+		require.NotNil(t, early.sendJoin().Waiting)
+
+		c.advance(10*time.Minute + time.Second)
+		require.Greater(t, early.findAnswer().Joined.LessonID, previousLessonID)
+		require.Empty(t, early.listChat())
+		require.Equal(t, signaling.CodeSessionEnded, previous.findErrorCode())
+		require.NotContains(t, c.forwarders[1].transports, previous.getTransportKey())
+		require.Contains(t, c.forwarders[1].transports, teacher.getTransportKey())
+		require.Empty(t, teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Bans != nil }).Bans.Participants)
+		previous.join.LessonID = previousLessonID
+		require.NotNil(t, previous.rejoin().Joined)
 	})
 }

@@ -102,22 +102,14 @@ func (m *Meeting) flushLobby() {
 		return
 	}
 	l.isChanged, l.nextTime = false, m.now+lobbyInterval
-	m.sendToTeachers(&signaling.ServerMessage{Lobby: l.describe()})
+	m.broadcast.sendToTeachers(&signaling.ServerMessage{Lobby: l.describe()})
 }
 
-func (m *Meeting) announceBans(changes []roster.RecordChange) {
-	if slices.ContainsFunc(changes, func(change roster.RecordChange) bool {
+// announceBans sends the list if changes, or the end of a lesson with bans, has altered it.
+func (m *Meeting) announceBans(changes []roster.RecordChange, areBansVoid bool) {
+	if areBansVoid || slices.ContainsFunc(changes, func(change roster.RecordChange) bool {
 		return change.Current.IsBanned != (change.Previous != nil && change.Previous.IsBanned)
 	}) {
-		m.sendToTeachers(&signaling.ServerMessage{Bans: m.roster.ListBans()})
-	}
-}
-
-func (m *Meeting) sendToTeachers(message *signaling.ServerMessage) {
-	payload := Encode(message)
-	for client := range m.clients {
-		if client.isJoined && client.claims.Role == signaling.RoleTeacher {
-			client.connection.Send(payload)
-		}
+		m.broadcast.sendToTeachers(&signaling.ServerMessage{Bans: m.roster.ListBans()})
 	}
 }

@@ -222,7 +222,7 @@ func TestStreamResetRepairsLostCommands(t *testing.T) {
 			forwarder.isSilent = false
 			delete(forwarder.transports, lost.getTransportKey())
 		})
-		c.owner.HandleStreamReset(1)
+		c.owner.forwarders.HandleStreamReset(1)
 		c.advance(stepDuration)
 
 		require.Equal(t, map[transportKey]bool{teacher.getTransportKey(): true, viewer.getTransportKey(): true}, forwarder.transports)
@@ -237,7 +237,7 @@ func TestPreviousSpeakerIsAnnouncedAgainAfterSpeakerLeft(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student := c.addTeacher(), c.addStudent("a")
 		reportSpeaker := func(index uint32) {
-			c.owner.HandleForwarderEvent(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: index}}})
+			c.owner.forwarders.HandleForwarderEvent(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: index}}})
 			c.advance(stepDuration)
 		}
 		reportSpeaker(teacher.index)
@@ -259,7 +259,7 @@ func TestForwarderReportsReachClientsAlsoAfterResume(t *testing.T) {
 			{Kind: &clusterpb.Event_LayerDemand{LayerDemand: &clusterpb.LayerDemand{Transport: key, SourceId: 5, LayerCount: 2}}},
 			{Kind: &clusterpb.Event_ViewerStatus{ViewerStatus: &clusterpb.ViewerStatus{Transport: key, SuspendedSourceIds: []uint32{9}}}},
 		} {
-			c.owner.HandleForwarderEvent(1, event)
+			c.owner.forwarders.HandleForwarderEvent(1, event)
 		}
 		c.advance(stepDuration)
 		expectedSpeaker := &signaling.Speaker{Current: teacher.index, Previous: student.index}

@@ -11,15 +11,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
-	"github.com/galewood-learning/galemeet/internal/gateway/serial"
-	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 )
@@ -29,38 +25,33 @@ const (
 	tickInterval = 500 * time.Millisecond
 	// storeRetryInterval separates attempts while the store has no leader.
 	storeRetryInterval = 50 * time.Millisecond
-	// maxQueuedTaskCount holds the failover of the largest meeting several times. Beyond it, input from clients
-	// and forwarders is refused. Every other task answers something that a task has started.
-	maxQueuedTaskCount = 65536
 )
 
-// Meeting is one meeting during one owner epoch. Its exported methods are safe for
-// concurrent use and do not block.
+// Meeting is one meeting during one owner epoch. It matches the clients' sessions with the roster, and
+// leaves the other jobs to its parts. Its exported methods are safe for concurrent use and do not block.
 type Meeting struct {
+	*executor
 	services   *Services
 	id         string
 	ownerEpoch uint64
 	logger     *slog.Logger
-	tasks      *serial.Queue[func()]
 	// ctx ends the calls to the global leader when the meeting stops.
 	ctx    context.Context
 	cancel context.CancelFunc
 	onStop func(*Meeting)
 	// isRejecting is set once the meeting ends or stops.
 	isRejecting atomic.Bool
-	// resettingStreams has the forwarder incarnations whose events are dropped until a queued task synchronizes them.
-	resettingStreams sync.Map
 
 	// The remaining fields belong to the tasks.
-	now        time.Duration
-	isStopped  bool
 	assignment *clusterpb.Assignment
 	// scheduledLesson is nil if the meeting has no schedule.
 	scheduledLesson *clusterpb.ScheduledLesson
-	// roster and media are nil until the roster is loaded.
-	roster   *roster.Roster
-	media    *forwarding.Coordinator
-	channels map[uint64]forwarderlink.Channel
+	// These parts are nil until the roster is loaded.
+	roster     *roster.Roster
+	media      *forwarding.Coordinator
+	forwarders *forwarderDriver
+	broadcast  *broadcaster
+	chat       *chatRelay
 
 	// clients has every attached client, and unjoined those that are not joined.
 	clients, unjoined map[*Client]struct{}
@@ -69,15 +60,11 @@ type Meeting struct {
 	// newestClients has each participant's most recently opened connection.
 	newestClients map[string]*Client
 	sessions      sessionTable
-	broadcast     broadcastState
-	chat          chatLog
 	lobby         lobbyState
 	ending        endingState
 	limiter       identityLimiter
 	// isEnforcing is what the teachers were last told.
 	isEnforcing bool
-	// wakeTime is that of the earliest timer that requestWake started, or zero.
-	wakeTime time.Duration
 }
 
 // Start loads the roster of a meeting that assignment gives to this gateway. With isNew, the
@@ -90,7 +77,6 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 		ownerEpoch: assignment.OwnerEpoch,
 		logger:     services.Logger.With("owner_epoch", assignment.OwnerEpoch),
 		onStop:     onStop,
-		channels:   map[uint64]forwarderlink.Channel{},
 		clients:    map[*Client]struct{}{},
 		unjoined:   map[*Client]struct{}{},
 		sessions:   newSessionTable(),
@@ -99,8 +85,7 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 	}
 	m.setAssignment(assignment)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.tasks = serial.NewQueue(m.runTasks)
-	m.tasks.StartTask = services.System.StartTask
+	m.executor = newExecutor(services, m.flush)
 	if isNew {
 		m.queueTask(func() { m.restoreState(roster.State{}) })
 	} else {
@@ -132,48 +117,14 @@ func (m *Meeting) VerifyOwnership() {
 	})
 }
 
-func (m *Meeting) isQueueFull() bool { return m.tasks.GetLength() >= maxQueuedTaskCount }
-
-// queueTask queues a task that does not run after the meeting has stopped.
-func (m *Meeting) queueTask(task func()) {
-	m.tasks.Push(func() {
-		if !m.isStopped {
-			task()
-		}
-	})
-}
-
-func (m *Meeting) postAfter(delay time.Duration, task func()) {
-	m.services.System.ScheduleTask(delay, func() { m.queueTask(task) })
-}
-
-// requestWake makes flush run at wakeTime or earlier.
-func (m *Meeting) requestWake(wakeTime time.Duration) {
-	if m.wakeTime <= m.now || wakeTime < m.wakeTime {
-		m.wakeTime = wakeTime
-		m.postAfter(wakeTime-m.now, func() {
-			if m.wakeTime == wakeTime {
-				m.wakeTime = 0
-			}
-		})
-	}
-}
-
-func (m *Meeting) runTasks(tasks []func()) {
-	m.now = m.services.ReadClock()
-	for _, task := range tasks {
-		task()
-	}
-	if !m.isStopped && m.roster != nil {
-		m.flush()
-	}
-}
-
 // flush starts the I/O that the tasks have made necessary.
 func (m *Meeting) flush() {
-	m.flushMedia()
+	if m.roster == nil {
+		return
+	}
+	m.forwarders.flush()
 	m.beginCommit()
-	m.flushBroadcast()
+	m.broadcast.flush()
 	m.flushLobby()
 	m.announceEnforcement()
 	m.requestEnd()
@@ -201,10 +152,16 @@ func (m *Meeting) restoreState(state roster.State) {
 		members = append(members, describeMember(participant))
 	}
 	m.services.Observer.AddMembers(len(members))
-	m.updateChannels()
 	m.media = forwarding.New(m.now, m.assignment, members)
+	m.forwarders = &forwarderDriver{executor: m.executor, ctx: m.ctx, services: m.services, media: m.media, listener: m}
+	m.forwarders.updateChannels(m.assignment)
+	m.chat = &chatRelay{services: m.services, roster: m.roster, sentVersion: m.roster.GetVersion()}
+	m.broadcast = &broadcaster{executor: m.executor, services: m.services, roster: m.roster, clients: m.clients, chat: m.chat}
+	if len(members) > 0 {
+		// The previous owner may have committed a moderation that no forwarder has confirmed.
+		m.beginEnforcement()
+	}
 	m.ending.lastUseTime, m.ending.lastMemberTime = m.now, m.now
-	m.chat.hasLostHistory = m.roster.GetLesson().HasChat
 	m.roster.SetSchedule(m.scheduledLesson)
 	for client := range sortClients(m.unjoined) {
 		if client.join != nil {
@@ -230,10 +187,9 @@ func (m *Meeting) stop() {
 	m.closeClients()
 	m.isStopped = true
 	m.cancel()
-	for _, channel := range ordered.Entries(m.channels) {
-		channel.Close()
-	}
 	if m.roster != nil {
+		m.forwarders.closeChannels()
+		m.chat.setCommitCount(0)
 		m.services.Observer.AddMembers(-m.roster.GetMemberCount())
 	}
 	m.onStop(m)

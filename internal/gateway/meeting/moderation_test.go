@@ -168,7 +168,7 @@ func TestActionIsPendingUntilForwarderConfirmsOrIsReplaced(t *testing.T) {
 		require.True(t, isPending())
 		require.True(t, teacher.resume().Enforcement.Pending)
 		c.update(func() { c.forwarders[1].isSilent = false })
-		c.owner.HandleStreamReset(1)
+		c.owner.forwarders.HandleStreamReset(1)
 		c.advance(stepDuration)
 		require.False(t, isPending())
 		require.Len(t, c.forwarders[1].publishers, 1)
@@ -180,4 +180,29 @@ func TestActionIsPendingUntilForwarderConfirmsOrIsReplaced(t *testing.T) {
 		c.advance(stepDuration)
 		require.False(t, isPending())
 	})
+}
+
+func TestActionStaysPendingAcrossFailoverOfOwner(t *testing.T) {
+	for _, action := range []signaling.Action{signaling.ActionMute, signaling.ActionRemove} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			teacher := c.addTeacher()
+			c.addMember("a", signaling.RoleStudent, signaling.MemberState{Microphone: true})
+			findEnforcement := func() *signaling.Enforcement {
+				return teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Enforcement != nil }).Enforcement
+			}
+			c.update(func() { c.forwarders[1].isSilent = true })
+			teacher.moderate(action, "a")
+			c.replaceOwner()
+			teacher.resume()
+			c.advance(5 * time.Second)
+			require.Len(t, c.forwarders[1].publishers, 2)
+			require.Equal(t, &signaling.Enforcement{Pending: true}, findEnforcement())
+
+			c.update(func() { c.forwarders[1].isSilent = false })
+			c.owner.forwarders.HandleStreamReset(1)
+			c.advance(stepDuration)
+			require.Len(t, c.forwarders[1].publishers, 1)
+			require.Equal(t, &signaling.Enforcement{}, findEnforcement())
+		})
+	}
 }

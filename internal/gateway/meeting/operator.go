@@ -64,6 +64,9 @@ type TileDescription struct {
 // RunCall blocks until the store has committed call, or has confirmed that this gateway's
 // view is current. It returns nil, and has no effect, if the meeting is not loaded yet or has ended.
 func (m *Meeting) RunCall(call *Call) *Reply {
+	if m.isQueueFull() {
+		return &Reply{Error: AddRetryInterval(&signaling.Error{Code: signaling.CodeOverloaded, Message: "the meeting has too many queued messages"})}
+	}
 	replies := make(chan *Reply, 1)
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() || m.roster == nil {

@@ -17,18 +17,18 @@ const (
 
 // addFirstRoster is addRosterUpdate for the answer to a join. A new member of a large meeting
 // gets a preview, and then a snapshot with the next broadcast, which new members share.
-func (m *Meeting) addFirstRoster(client *Client, answer *signaling.ServerMessage) *signaling.ServerMessage {
-	if client.sentVersion != 0 || m.roster.GetMemberCount() <= maxInlineMemberCount {
-		return m.addRosterUpdate(client, answer)
+func (b *broadcaster) addFirstRoster(client *Client, answer *signaling.ServerMessage) *signaling.ServerMessage {
+	if client.sentVersion != 0 || b.roster.GetMemberCount() <= maxInlineMemberCount {
+		return b.addRosterUpdate(client, answer)
 	}
-	answer.Roster, m.broadcast.pendingStripeCount = m.buildPreview(client.session.index), stripeCount
+	answer.Roster, b.pendingStripeCount = b.buildPreview(client.session.index), stripeCount
 	return answer
 }
 
-func (m *Meeting) buildPreview(receiverIndex uint32) *signaling.RosterSnapshot {
-	preview, speaker := &signaling.RosterSnapshot{Settings: m.roster.GetSettings()}, m.broadcast.speaker
+func (b *broadcaster) buildPreview(receiverIndex uint32) *signaling.RosterSnapshot {
+	preview, speaker := &signaling.RosterSnapshot{Settings: b.roster.GetSettings()}, b.speaker
 	var candidates []*signaling.Member
-	for participant := range m.roster.ListMembers() {
+	for participant := range b.roster.ListMembers() {
 		if index := participant.Index; index == receiverIndex || index == speaker.Current || index == speaker.Previous {
 			preview.Members = append(preview.Members, participant.Member)
 		} else if isProminent(&participant.Member) {

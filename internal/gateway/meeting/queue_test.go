@@ -16,11 +16,15 @@ func TestFullQueueRefusesInputAndRecovers(t *testing.T) {
 		c.owner.queueTask(func() { <-resumed })
 		synctest.Wait()
 		for range 2 * maxQueuedTaskCount {
-			c.owner.HandleForwarderEvent(1, &clusterpb.Event{})
+			c.owner.forwarders.HandleForwarderEvent(1, &clusterpb.Event{})
 		}
 		for range 100 {
 			student.upstream.Deliver([]byte("{}"))
 		}
+		require.Equal(t, signaling.CodeOverloaded, c.owner.RunCall(&Call{CallerID: "portal"}).Error.Code)
+		newcomer := c.newParticipant("newcomer", signaling.RoleStudent)
+		newcomer.connect(c.owner)
+		require.Nil(t, newcomer.upstream)
 		require.Equal(t, maxQueuedTaskCount+2, c.owner.tasks.GetLength(), "one task resets the stream and one closes the client")
 
 		// The synchronization finds what the dropped events could have said.

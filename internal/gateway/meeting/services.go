@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -31,6 +32,8 @@ type Services struct {
 	GetHeartbeatInterval func() time.Duration
 	// ReadClock returns monotonic time that includes pauses of the process.
 	ReadClock func() time.Duration
+	// ChatCommitCount is the number of meetings whose chat waits for the store.
+	ChatCommitCount *atomic.Int32
 }
 
 // RosterStore is implemented by rosterstore.Store.

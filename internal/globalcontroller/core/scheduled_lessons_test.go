@@ -31,6 +31,9 @@ func TestAssignmentFollowsNearestSchedule(t *testing.T) {
 	getLessonAt(monday.Add(20 * time.Minute))
 	require.Equal(t, created.Epoch, leader.assignments["math"].Epoch)
 	require.Equal(t, second.StartUnixMs, getLessonAt(monday.Add(40*time.Minute)).StartUnixMs)
+	require.Equal(t, first.StartUnixMs, leader.assignments["math"].ScheduledLesson.PreviousStartUnixMs)
+	sendRequest(&clusterpb.SetScheduleRequest{Schedule: first, Remove: true})
+	require.Zero(t, leader.assignments["math"].ScheduledLesson.PreviousStartUnixMs)
 
 	edited := newSchedule(monday.Add(time.Hour))
 	edited.Policy = &clusterpb.LessonPolicy{Lobby: true}

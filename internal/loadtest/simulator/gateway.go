@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -50,7 +51,7 @@ func startGateway(n *node) {
 		heartbeatInterval = flowHeartbeatInterval
 	}
 	g.services = meeting.Services{
-		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, Rosters: c.store,
+		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, Rosters: c.store, ChatCommitCount: &atomic.Int32{},
 		Leader: leaderClient{caller: n}, Cluster: g, Observer: g, Logger: slog.New(slog.DiscardHandler),
 		PromptMessages: meeting.NewPromptMessageLimiter(), GetHeartbeatInterval: func() time.Duration { return heartbeatInterval },
 	}

@@ -1,13 +1,16 @@
 package rosterstore
 
 import (
+	"errors"
+	"strconv"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-func convertHead(head *roster.Head) *clusterpb.RosterHeadRecord {
+func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadRecord {
 	return &clusterpb.RosterHeadRecord{
 		IndexLimit:     head.IndexLimit,
 		LastHandOrder:  head.LastHandOrder,
@@ -26,11 +29,12 @@ func convertHead(head *roster.Head) *clusterpb.RosterHeadRecord {
 		LessonId:            head.Lesson.ID,
 		ScheduleStartUnixMs: head.Lesson.ScheduleStartUnixMs,
 		ScheduleDigest:      head.Lesson.ScheduleDigest,
-		HasChat:             head.Lesson.HasChat,
+		Generation:          generation,
 	}
 }
 
-func decodeHead(value []byte, version uint64) (roster.Head, error) {
+// decodeHead also returns the cluster generation that wrote the record.
+func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 	record := &clusterpb.RosterHeadRecord{}
 	err := store.DecodeRecord(value, record)
 	return roster.Head{
@@ -41,7 +45,7 @@ func decodeHead(value []byte, version uint64) (roster.Head, error) {
 		Version:        version,
 		LessonNumber:   record.LessonNumber,
 		ClosedLessonID: record.ClosedLessonId,
-		Lesson:         roster.Lesson{ID: record.LessonId, ScheduleStartUnixMs: record.ScheduleStartUnixMs, ScheduleDigest: record.ScheduleDigest, HasChat: record.HasChat},
+		Lesson:         roster.Lesson{ID: record.LessonId, ScheduleStartUnixMs: record.ScheduleStartUnixMs, ScheduleDigest: record.ScheduleDigest},
 		Settings: signaling.Settings{
 			MuteAll:         record.MuteAll,
 			Locked:          record.Locked,
@@ -51,7 +55,32 @@ func decodeHead(value []byte, version uint64) (roster.Head, error) {
 			ScreensDisabled: record.ScreensDisabled,
 			TeacherAbsence:  signaling.AbsencePolicy(record.TeacherAbsence),
 		},
-	}, err
+	}, record.Generation, err
+}
+
+func convertChat(batch *roster.ChatBatch) *clusterpb.ChatRecord {
+	record := &clusterpb.ChatRecord{PreviousVersion: batch.PreviousVersion, FollowsGap: batch.FollowsGap}
+	for _, message := range batch.Messages {
+		record.Messages = append(record.Messages, &clusterpb.ChatRecord_Message{
+			Id: message.ID, ParticipantId: message.ParticipantID, Name: message.Name, Text: message.Text, UnixMs: message.UnixMs,
+		})
+	}
+	return record
+}
+
+func decodeChat(encodedID string, value []byte, version uint64) (*roster.ChatBatch, error) {
+	record := &clusterpb.ChatRecord{}
+	batchID, err := strconv.ParseUint(encodedID, 16, 64)
+	if err = errors.Join(err, store.DecodeRecord(value, record)); err != nil {
+		return nil, err
+	}
+	batch := &roster.ChatBatch{ID: batchID, Version: version, PreviousVersion: record.PreviousVersion, FollowsGap: record.FollowsGap}
+	for _, message := range record.Messages {
+		batch.Messages = append(batch.Messages, signaling.ChatMessage{
+			ID: message.Id, ParticipantID: message.ParticipantId, Name: message.Name, Text: message.Text, UnixMs: message.UnixMs,
+		})
+	}
+	return batch, nil
 }
 
 func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantRecord {

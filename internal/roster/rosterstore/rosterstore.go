@@ -1,7 +1,7 @@
 // Package rosterstore keeps rosters in the store, and writes their events (package eventstore) with them.
 //
-// A roster is one record per participant and a head record. Every commit also writes
-// the meeting's member count key, whose store version is therefore the roster version.
+// A roster is a head record, one record per participant and one per commit with chat. Every commit
+// also writes the meeting's member count key, whose store version is therefore the roster version.
 //
 // A commit is guarded by the owner epoch and the roster version. The store omits both
 // comparisons while no write has raised its barrier. Three kinds of write can falsify them:
@@ -34,6 +34,7 @@ import (
 const (
 	headSuffix        = "head"
 	participantPrefix = "p/"
+	chatPrefix        = "c/"
 )
 
 // ErrOwnerChanged means that the caller's owner epoch is no longer the meeting's.
@@ -88,8 +89,14 @@ func decodeState(result store.Result) (roster.State, error) {
 			var participant *roster.Participant
 			participant, err = decodeParticipant(participantID, pair.Value, version)
 			state.Participants = append(state.Participants, participant)
+		} else if encodedID, isChat := strings.CutPrefix(suffix, chatPrefix); isChat {
+			var batch *roster.ChatBatch
+			batch, err = decodeChat(encodedID, pair.Value, version)
+			state.Chat = append(state.Chat, batch)
 		} else if suffix == headSuffix {
-			state.Head, err = decodeHead(pair.Value, version)
+			var headGeneration uint64
+			state.Head, headGeneration, err = decodeHead(pair.Value, version)
+			state.MayLackChat = headGeneration != generation
 		}
 		if err != nil {
 			return roster.State{}, fmt.Errorf("roster record of version %d: %w", version, err)
@@ -189,7 +196,13 @@ func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *ros
 	prefix := store.GetRosterPrefix(meetingID)
 	batch := putBatch{operations: []clientv3.Op{store.NewMemberCountPut(meetingID, commit.MemberCount)}}
 	if commit.Head != nil {
-		batch.addRecord(prefix+headSuffix, convertHead(commit.Head))
+		batch.addRecord(prefix+headSuffix, convertHead(commit.Head, store.GetGeneration(ownerEpoch)))
+	}
+	if commit.Chat != nil {
+		batch.addRecord(prefix+formatChatSuffix(commit.Chat.ID), convertChat(commit.Chat))
+	}
+	if commit.FirstChatID != 0 {
+		batch.operations = append(batch.operations, clientv3.OpDelete(prefix+chatPrefix, clientv3.WithRange(prefix+formatChatSuffix(commit.FirstChatID))))
 	}
 	for _, participant := range commit.Participants {
 		batch.addRecord(prefix+participantPrefix+participant.ID, convertParticipant(participant))
@@ -201,6 +214,9 @@ func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *ros
 	s.options.AddRecords(meetingID, cmp.Or(commit.ExpectedVersion, ownerEpoch), commit.Events, batch.addRecord)
 	return batch.operations, batch.err
 }
+
+// formatChatSuffix keeps the keys in the order of their batches.
+func formatChatSuffix(batchID uint64) string { return fmt.Sprintf("%s%016x", chatPrefix, batchID) }
 
 // putBatch collects operations and the errors of their encoding.
 type putBatch struct {

@@ -1,10 +1,13 @@
 package rosterstore
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -140,4 +143,43 @@ func TestCommitWritesItsEvents(t *testing.T) {
 	backlog, err := events.ReadBacklog(t.Context(), 1)
 	require.NoError(t, err)
 	require.Equal(t, logged, backlog.Events, "they follow the join")
+}
+
+func TestChatIsLoadedTrimmedMarkedAfterRestoreAndDeleted(t *testing.T) {
+	s := startStore(t, eventstore.Options{})
+	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
+	r := roster.New(roster.State{}, roster.Options{}, 0)
+	join := makeJoin(r, "a", "1", signaling.RoleStudent)
+	commitEach(t, s, r, ownerEpoch, time.Now(), join)
+	for requestID := range uint64(5) {
+		chat := &signaling.Chat{Text: strings.Repeat("x", roster.MaxChatHistoryBytes/4)}
+		commitEach(t, s, r, ownerEpoch, time.Now(), &roster.Request{Origin: join.Origin, ID: 2 + requestID, Chat: chat})
+	}
+	state, err := loadState(s, ownerEpoch)
+	require.NoError(t, err)
+	expected, hasGap := r.ListChat(0)
+	require.Len(t, expected, 3)
+	require.True(t, hasGap)
+	require.Equal(t, expected, state.Chat)
+	require.False(t, state.MayLackChat)
+
+	require.NoError(t, s.client.Retry(t.Context(), func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Put(ctx, store.GenerationKey, store.FormatGeneration(store.FirstGeneration+1))
+		return err
+	}))
+	ownerEpoch = storetest.SetOwner(t, s.client, meetingID, "restored")
+	state, err = loadState(s, ownerEpoch)
+	require.NoError(t, err)
+	r = roster.New(state, roster.Options{}, 0)
+	status, version := attemptCommit(s, ownerEpoch, r.BeginCommit(time.Now()))
+	r.FinishCommit(0, status, version)
+	state, err = loadState(s, ownerEpoch)
+	require.NoError(t, err)
+	require.True(t, state.Chat[3].FollowsGap)
+	require.False(t, state.MayLackChat)
+
+	commitEach(t, s, r, ownerEpoch, time.Now(), makeModeration(signaling.ActionEnd, ""))
+	state, err = loadState(s, ownerEpoch)
+	require.NoError(t, err)
+	require.Empty(t, state.Chat)
 }

@@ -17,6 +17,7 @@ type Store struct {
 	version      uint64
 	head         roster.Head
 	participants map[string]*roster.Participant
+	chat         []*roster.ChatBatch
 	events       []roster.Event
 }
 
@@ -47,7 +48,7 @@ func (s *Store) SetVersion(version uint64) {
 func (s *Store) ReadState() (roster.State, uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := roster.State{Version: s.version, Head: s.head}
+	state := roster.State{Version: s.version, Head: s.head, Chat: slices.Clone(s.chat)}
 	for _, participant := range ordered.Entries(s.participants) {
 		state.Participants = append(state.Participants, participant)
 	}
@@ -86,6 +87,7 @@ func (s *Store) Apply(ownerEpoch uint64, commit *roster.Commit) (roster.CommitSt
 	for _, participantID := range commit.DeletedIDs {
 		delete(s.participants, participantID)
 	}
+	s.chat = commit.ApplyChat(s.chat, s.version)
 	s.events = append(s.events, commit.Events...)
 	return roster.StatusApplied, s.version
 }

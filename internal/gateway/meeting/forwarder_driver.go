@@ -1,0 +1,172 @@
+package meeting
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/ordered"
+)
+
+// leaderCallTimeout lets a call pass over one replica that does not answer.
+const leaderCallTimeout = 2 * time.Second
+
+// forwarderDriver does the forwarding coordinator's I/O with the forwarders and the global leader.
+type forwarderDriver struct {
+	*executor
+	ctx      context.Context
+	services *Services
+	media    *forwarding.Coordinator
+	listener mediaListener
+	// resettingStreams has the forwarder incarnations whose events are dropped until a queued task synchronizes them.
+	resettingStreams sync.Map
+
+	assignment *clusterpb.Assignment
+	channels   map[uint64]forwarderlink.Channel
+}
+
+// mediaListener gets the effects that concern the clients. All its methods but SetAssignment are called in a task.
+type mediaListener interface {
+	SetAssignment(*clusterpb.Assignment)
+	applyAssignment(*clusterpb.Assignment)
+	finishAdmission(forwarding.AdmissionResult)
+	notifyMember(forwarding.MemberMessage)
+	announceSpeaker(index uint32)
+}
+
+// HandleForwarderEvent implements forwarderlink.Handler.
+func (d *forwarderDriver) HandleForwarderEvent(incarnation uint64, event *clusterpb.Event) {
+	if d.isQueueFull() {
+		d.HandleStreamReset(incarnation)
+		return
+	}
+	d.queueTask(func() { d.media.HandleEvent(d.now, incarnation, event) })
+}
+
+// HandleStreamReset implements forwarderlink.Handler.
+func (d *forwarderDriver) HandleStreamReset(incarnation uint64) {
+	if _, isQueued := d.resettingStreams.LoadOrStore(incarnation, struct{}{}); isQueued {
+		return
+	}
+	d.queueTask(func() {
+		d.resettingStreams.Delete(incarnation)
+		// The commands up to here belong to the old stream.
+		d.flush()
+		if channel := d.channels[incarnation]; channel != nil {
+			channel.Resume()
+			d.media.HandleStreamReset(d.now, incarnation)
+		}
+	})
+}
+
+// updateChannels keeps one channel per forwarder of the assignment.
+func (d *forwarderDriver) updateChannels(assignment *clusterpb.Assignment) {
+	if d.assignment = assignment; d.channels == nil {
+		d.channels = map[uint64]forwarderlink.Channel{}
+	}
+	for incarnation, channel := range d.channels {
+		if !slices.ContainsFunc(d.assignment.Forwarders, func(assigned *clusterpb.AssignedForwarder) bool { return assigned.Node.Incarnation == incarnation }) {
+			channel.Close()
+			delete(d.channels, incarnation)
+		}
+	}
+	for _, assigned := range d.assignment.Forwarders {
+		if d.channels[assigned.Node.Incarnation] == nil {
+			d.channels[assigned.Node.Incarnation] = d.services.Forwarders.OpenChannel(assigned.Node, assignment.MeetingId, d)
+		}
+	}
+}
+
+func (d *forwarderDriver) closeChannels() {
+	for _, channel := range ordered.Entries(d.channels) {
+		channel.Close()
+	}
+}
+
+// flush performs the coordinator's effects, including those that its admissions cause.
+func (d *forwarderDriver) flush() {
+	for {
+		effects := d.media.Flush(d.now)
+		d.performEffects(&effects)
+		if len(effects.Admissions) == 0 {
+			return
+		}
+		for _, result := range effects.Admissions {
+			d.listener.finishAdmission(result)
+		}
+	}
+}
+
+func (d *forwarderDriver) performEffects(effects *forwarding.Effects) {
+	for _, command := range effects.Commands {
+		if channel := d.channels[command.ForwarderIncarnation]; channel != nil {
+			channel.Send(command)
+		}
+	}
+	for _, notification := range effects.Messages {
+		d.listener.notifyMember(notification)
+	}
+	for _, index := range effects.Speakers {
+		d.listener.announceSpeaker(index)
+	}
+	if effects.Extension != nil {
+		request := effects.Extension
+		d.services.System.StartTask(func() { d.extendAssignment(request) })
+	}
+	for _, incarnation := range effects.Stopped {
+		current := d.assignment
+		d.services.System.StartTask(func() { d.confirmStopped(incarnation, current) })
+	}
+	for _, incarnation := range effects.Suspects {
+		d.services.Cluster.ReportSuspicion(incarnation)
+	}
+	for _, incarnation := range effects.Silent {
+		if channel := d.channels[incarnation]; channel != nil && channel.ReportSilence() {
+			d.services.Cluster.ReportSuspicion(incarnation)
+		}
+	}
+	for _, incarnation := range effects.Unreachable {
+		meetingID := d.assignment.MeetingId
+		d.services.System.StartTask(func() { d.reportSilentForwarder(meetingID, incarnation) })
+	}
+	if effects.WakeTime != 0 {
+		d.requestWake(effects.WakeTime)
+	}
+}
+
+func (d *forwarderDriver) extendAssignment(request *clusterpb.ExtendAssignmentRequest) {
+	ctx, cancel := context.WithTimeout(d.ctx, leaderCallTimeout)
+	defer cancel()
+	response, err := d.services.Leader.ExtendAssignment(ctx, request)
+	d.queueTask(func() {
+		if assignment := response.GetAssignment(); assignment != nil {
+			d.listener.applyAssignment(assignment)
+		}
+		d.media.HandleExtension(d.now, err == nil, response.GetRefusal())
+	})
+}
+
+// reportSilentForwarder ignores a failure, because the coordinator repeats the report.
+func (d *forwarderDriver) reportSilentForwarder(meetingID string, incarnation uint64) {
+	ctx, cancel := context.WithTimeout(d.ctx, leaderCallTimeout)
+	defer cancel()
+	response, _ := d.services.Leader.ResolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, LookupOnly: true, SilentForwarder: incarnation})
+	if assignment := response.GetAssignment(); assignment != nil {
+		d.listener.SetAssignment(assignment)
+	}
+}
+
+// confirmStopped ignores a failure, because the coordinator repeats the confirmation
+// while the assignment has the forwarder.
+func (d *forwarderDriver) confirmStopped(incarnation uint64, current *clusterpb.Assignment) {
+	ctx, cancel := context.WithTimeout(d.ctx, leaderCallTimeout)
+	defer cancel()
+	response, _ := d.services.Leader.ConfirmStopped(ctx, &clusterpb.ConfirmStoppedRequest{MeetingId: current.MeetingId, Epoch: current.Epoch, OwnerEpoch: current.OwnerEpoch, ForwarderIncarnation: incarnation})
+	if assignment := response.GetAssignment(); assignment != nil {
+		d.listener.SetAssignment(assignment)
+	}
+}

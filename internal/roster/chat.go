@@ -1,0 +1,106 @@
+package roster
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// MaxChatHistoryBytes bounds a lesson's chat in memory, in the store and in one replay. It is about 1,500 one-line messages.
+	MaxChatHistoryBytes = 256 << 10
+	// chatOverheadBytes is about the encoded size of a message without its participant ID, name and text.
+	chatOverheadBytes = 80
+)
+
+var errChatDisabled = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher has turned the chat off"}
+
+// ChatBatch is the chat messages of one commit. A committed batch is immutable.
+type ChatBatch struct {
+	// ID is the commit's ExpectedVersion. Unlike Version, it is known before the commit, and a restore keeps it.
+	ID uint64
+	// Version is the commit's version, and PreviousVersion that of the lesson's previous batch, or zero.
+	Version, PreviousVersion uint64
+	// FollowsGap means that acknowledged messages before these may not be in the store.
+	FollowsGap bool
+	Messages   []signaling.ChatMessage
+}
+
+// chatLog is the committed chat of the running lesson.
+type chatLog struct {
+	// batches is in the order of their commits.
+	batches []*ChatBatch
+	// isGapUnwritten makes the next commit write a batch with FollowsGap.
+	isGapUnwritten bool
+}
+
+// ListChat returns the lesson's batches after afterVersion. hasGap is set if older ones after it were trimmed.
+// The caller does not modify them.
+func (r *Roster) ListChat(afterVersion uint64) (batches []*ChatBatch, hasGap bool) {
+	all := r.chat.batches
+	batches = all[sort.Search(len(all), func(index int) bool { return all[index].Version > afterVersion }):]
+	return batches, len(batches) == len(all) && len(all) > 0 && all[0].PreviousVersion > afterVersion
+}
+
+// applyChat recognizes a retry by its own ID, because a refused message may be retried after a later one.
+func (d *draft) applyChat(sender *Participant, request *Request) *signaling.Error {
+	messageID := fmt.Sprintf("%d.%d", sender.Index, request.ID)
+	hasMessage := func(batch *ChatBatch) bool {
+		return slices.ContainsFunc(batch.Messages, func(message signaling.ChatMessage) bool { return message.ID == messageID })
+	}
+	switch {
+	case hasMessage(&d.chat) || slices.ContainsFunc(d.roster.chat.batches, hasMessage):
+	case d.head.Settings.ChatDisabled && !sender.isTeacher():
+		return errChatDisabled
+	default:
+		d.chat.Messages = append(d.chat.Messages, signaling.ChatMessage{ID: messageID, ParticipantID: sender.ID, Name: sender.Name, Text: request.Chat.Text, UnixMs: d.unixMs})
+	}
+	return nil
+}
+
+// addChatWrites sets Commit.Chat and Commit.FirstChatID.
+func (d *draft) addChatWrites(commit *Commit) {
+	log, batch := &d.roster.chat, d.chat
+	if d.head.LessonNumber != d.roster.head.LessonNumber {
+		if len(log.batches) > 0 {
+			commit.FirstChatID = commit.ExpectedVersion
+		}
+		return
+	}
+	if batch.FollowsGap = log.isGapUnwritten; !batch.FollowsGap && len(batch.Messages) == 0 {
+		return
+	}
+	batch.ID, commit.Chat = commit.ExpectedVersion, &batch
+	firstKeptID, byteCount := batch.ID, batch.countBytes()
+	for _, older := range slices.Backward(log.batches) {
+		batch.PreviousVersion = max(batch.PreviousVersion, older.Version)
+		if byteCount += older.countBytes(); byteCount > MaxChatHistoryBytes {
+			commit.FirstChatID = firstKeptID
+			return
+		}
+		firstKeptID = older.ID
+	}
+}
+
+func (b *ChatBatch) countBytes() (byteCount int) {
+	for index := range b.Messages {
+		message := &b.Messages[index]
+		byteCount += chatOverheadBytes + len(message.ParticipantID) + len(message.Name) + len(message.Text)
+	}
+	return byteCount
+}
+
+// ApplyChat returns a lesson's batches after the commit has applied with version. It may modify the slice.
+func (c *Commit) ApplyChat(batches []*ChatBatch, version uint64) []*ChatBatch {
+	if c.FirstChatID != 0 {
+		batches = slices.DeleteFunc(batches, func(batch *ChatBatch) bool { return batch.ID < c.FirstChatID })
+	}
+	if c.Chat == nil {
+		return batches
+	}
+	committed := *c.Chat
+	committed.Version = version
+	return append(batches, &committed)
+}
