@@ -18,7 +18,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save the store to a file",
 		Long: "Save the running store to FILE, with every write acknowledged before the command started.\n" +
-			"The file holds rosters and attendance, so protect it as personal data.",
+			"The file holds rosters, attendance and the chat of running lessons, so protect it as personal data.",
 		Args: cobra.ExactArgs(1),
 	}
 	configPath := addConfigFlag(command)
@@ -44,7 +44,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Replace the store with a backup",
 		Long: "Replace the store with the backup in FILE. Every write after the backup is lost.\n" +
 			"Stop all global controllers, run this on one of them as its user, and start them all. The others copy the restored store.\n" +
-			"Forwarders and gateways are fenced and register again.",
+			"Forwarders and gateways are fenced and register again.\n" +
+			"All earlier API tokens are revoked, because the backup lacks the later revocations. Issue new ones with galemeet token --api.",
 		Args: cobra.ExactArgs(1),
 	}
 	configPath := addConfigFlag(command)
@@ -53,6 +54,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "data directory of that global controller")
 	flags.Uint64Var(&options.MinGeneration, "min-generation", 0,
 		"lowest generation to use; needed only if an earlier restore is recorded neither on this disk nor by a running zone controller")
+	flags.BoolVar(&options.KeepsAPITokens, "keep-api-tokens", false, "keep the API tokens valid, including those that were revoked after the backup")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -63,9 +65,14 @@ func newRestoreCommand() *cobra.Command {
 		defer environment.Close()
 		options.BackupPath = arguments[0]
 		generation, err := gate.Restore(command.Context(), environment, options)
-		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "restored as generation %d; start all global controllers\n", generation)
+		if err != nil {
+			return err
 		}
+		tokenStep := "all earlier API tokens are revoked; give the portal and the dashboards new ones from galemeet token --api"
+		if options.KeepsAPITokens {
+			tokenStep = "API tokens that were revoked after the backup are valid again; repeat galemeet token revoke for each"
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "restored as generation %d; start all global controllers\n%s\n", generation, tokenStep)
 		return err
 	}
 	return command

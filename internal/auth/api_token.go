@@ -39,8 +39,9 @@ type Caller struct {
 	Scopes []Scope
 	// MeetingIDPrefix, if set, restricts the caller to the meetings whose ID starts with it.
 	MeetingIDPrefix string
-	// TokenID is set by VerifyAPIToken.
-	TokenID string
+	// TokenID and IssuedAt are set by VerifyAPIToken. IssuedAt is zero for a token of the first version.
+	TokenID  string
+	IssuedAt time.Time
 }
 
 // HasScope reports whether the token has scope.
@@ -73,6 +74,7 @@ func (k *Keyring) IssueAPIToken(caller Caller, expiresAt time.Time) (string, err
 	content := &payload{Scopes: caller.Scopes, MeetingIDPrefix: caller.MeetingIDPrefix}
 	// Without it, two tokens of the same second would be equal, and could only be revoked together.
 	content.ID = rand.Text()[:12]
+	content.IssuedAt = jwt.NewNumericDate(time.Now())
 	return k.signPayload(apiAudience, caller.ID, expiresAt, content)
 }
 
@@ -86,6 +88,9 @@ func (k *Keyring) VerifyAPIToken(token string, now time.Time) (Caller, error) {
 		return Caller{}, ErrExpired
 	}
 	caller := Caller{ID: content.Subject, Scopes: content.Scopes, MeetingIDPrefix: content.MeetingIDPrefix, TokenID: GetTokenID(token)}
+	if content.IssuedAt != nil {
+		caller.IssuedAt = content.IssuedAt.Time
+	}
 	return caller, caller.validate()
 }
 

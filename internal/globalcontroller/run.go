@@ -101,7 +101,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 		if err != nil {
 			return err
 		}
-		registerStoreMetrics(r.environment.Metrics, member, options.DataDirectory)
+		registerStoreMetrics(r.environment.Metrics, member)
 		return r.serveWithMember(ctx, member)
 	})
 	return tasks.Wait()

@@ -9,8 +9,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// registerStoreMetrics exports the size of member, whose files are in dataDirectory.
-func registerStoreMetrics(registry *prometheus.Registry, member *store.Member, dataDirectory string) {
+// registerStoreMetrics exports the size of member.
+func registerStoreMetrics(registry *prometheus.Registry, member *store.Member) {
 	addGauge := func(name, help string, readValue func() float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "galemeet_store_" + name, Help: help}, readValue)
 	}
@@ -23,8 +23,8 @@ func registerStoreMetrics(registry *prometheus.Registry, member *store.Member, d
 		return float64(usedBytes)
 	})
 	addGauge("quota_bytes", "Size that the data should stay below. Writes continue beyond it.", func() float64 { return store.QuotaBytes })
-	addGauge("disk_free_bytes", "Available space of the file system of the data directory.", func() float64 {
-		freeBytes, err := readFreeDiskBytes(dataDirectory)
+	addGauge("disk_free_bytes", "Available space of the file system of the data directory, including the reserve for a restart.", func() float64 {
+		freeBytes, err := member.GetFreeDiskBytes()
 		if err != nil {
 			return math.NaN()
 		}

@@ -42,9 +42,11 @@ const (
 	// owner gateway writes it with the roster. Placement follows it to account for
 	// joins that no load report includes yet.
 	MemberCountPrefix = "m/"
-	// RevocationPrefix holds one empty key per revoked API token, named by the token's ID.
+	// RevocationPrefix holds one empty key per revoked API token, named by the token's ID, and TokenCutoffKey.
 	RevocationPrefix = "k/"
 
+	// TokenCutoffKey holds a Unix second as a decimal number. API tokens that were issued before it are revoked.
+	TokenCutoffKey = RevocationPrefix + "issued-before"
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
 	// GenerationKey holds the cluster generation as a decimal number.

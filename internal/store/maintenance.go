@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -24,17 +25,19 @@ const (
 
 func (m *Member) runMaintenance(ctx context.Context) {
 	for clock.Sleep(ctx, maintenanceInterval+rand.N(maintenanceInterval)) {
-		if err := m.ReclaimSpace(ctx, minReclaimedBytes); err != nil && ctx.Err() == nil {
+		if err := errors.Join(m.ReclaimSpace(ctx, minReclaimedBytes), m.HoldDiskReserve()); err != nil && ctx.Err() == nil {
 			m.logger.Error("store maintenance failed", "error", err)
 		}
 	}
 }
 
 // ReclaimSpace clears the quota alarms, and defragments a mostly empty database with over minFreeBytes
-// of free pages unless this member leads. The member calls it periodically.
+// of free pages unless this member leads or its disk lacks room for the copy. The member calls it periodically.
 func (m *Member) ReclaimSpace(ctx context.Context, minFreeBytes int64) error {
 	totalBytes, usedBytes := m.GetSize()
-	if totalBytes-usedBytes > max(minFreeBytes, usedBytes) && !m.IsLeader() {
+	diskBytes, diskErr := readFreeDiskBytes(m.dataDirectory)
+	hasRoom := diskErr != nil || diskBytes > usedBytes+logSpaceBytes
+	if totalBytes-usedBytes > max(minFreeBytes, usedBytes) && !m.IsLeader() && hasRoom {
 		if err := m.etcd.Server.Defragment(); err != nil {
 			return fmt.Errorf("defragment %d bytes with %d in use: %w", totalBytes, usedBytes, err)
 		}

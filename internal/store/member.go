@@ -25,11 +25,12 @@ const leadershipPollInterval = 50 * time.Millisecond
 
 // Member is a running store member.
 type Member struct {
-	etcd   *embed.Etcd
-	client *Client
-	logger *slog.Logger
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
+	etcd          *embed.Etcd
+	client        *Client
+	dataDirectory string
+	logger        *slog.Logger
+	cancel        context.CancelFunc
+	tasks         sync.WaitGroup
 }
 
 // HasData reports whether dataDirectory holds a member's write-ahead log.
@@ -72,7 +73,7 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 	}
 	guard.server.Store(etcd.Server)
 	ctx, cancel := context.WithCancel(context.Background())
-	member := &Member{etcd: etcd, logger: options.Logger, cancel: cancel}
+	member := &Member{etcd: etcd, dataDirectory: options.DataDirectory, logger: options.Logger, cancel: cancel}
 	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, options.RequestTimeout)
 	member.tasks.Go(func() { member.runMaintenance(ctx) })
 	return member, nil

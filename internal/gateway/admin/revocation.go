@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -30,35 +32,46 @@ func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, tokenOrID
 	})
 }
 
-// Revocations is a gateway's copy of the IDs of the revoked API tokens. It is safe for concurrent use.
+// Revocations is a gateway's copy of the revocations of API tokens. It is safe for concurrent use.
 type Revocations struct {
-	// tokenIDs is nil until the store has been read.
-	tokenIDs atomic.Pointer[map[string]bool]
+	// current is nil until the store has been read.
+	current atomic.Pointer[revocationSet]
+}
+
+type revocationSet struct {
+	tokenIDs map[string]bool
+	// cutoffUnixSeconds is the value of store.TokenCutoffKey, or zero.
+	cutoffUnixSeconds int64
 }
 
 // Follow keeps the copy current until ctx ends. While the store is unavailable, the last copy applies.
 func (r *Revocations) Follow(ctx context.Context, client *store.Client) error {
-	return client.Follow(ctx, store.RevocationPrefix, func(update store.Update) error {
-		// The store of a restored backup lacks the later revocations, so a snapshot removes none.
-		tokenIDs := map[string]bool{}
-		if known := r.tokenIDs.Load(); known != nil {
-			tokenIDs = maps.Clone(*known)
+	return client.Follow(ctx, store.RevocationPrefix, func(update store.Update) (err error) {
+		next := &revocationSet{tokenIDs: map[string]bool{}}
+		if known := r.current.Load(); !update.IsSnapshot {
+			next.tokenIDs, next.cutoffUnixSeconds = maps.Clone(known.tokenIDs), known.cutoffUnixSeconds
 		}
 		for _, entry := range update.Entries {
-			tokenIDs[strings.TrimPrefix(entry.Key, store.RevocationPrefix)] = true
+			if entry.Key != store.TokenCutoffKey {
+				next.tokenIDs[strings.TrimPrefix(entry.Key, store.RevocationPrefix)] = true
+			} else if next.cutoffUnixSeconds, err = strconv.ParseInt(string(entry.Value), 10, 64); err != nil {
+				return fmt.Errorf("store key %q: %w", entry.Key, err)
+			}
 		}
-		r.tokenIDs.Store(&tokenIDs)
+		r.current.Store(next)
 		return nil
 	})
 }
 
-// CheckToken returns an error if the token with tokenID is revoked, or if that is not known yet.
-func (r *Revocations) CheckToken(tokenID string) error {
-	switch tokenIDs := r.tokenIDs.Load(); {
-	case tokenIDs == nil:
+// CheckToken returns an error if the token of caller is revoked, or if that is not known yet.
+func (r *Revocations) CheckToken(caller *auth.Caller) error {
+	switch current := r.current.Load(); {
+	case current == nil:
 		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway has not read the revoked tokens from the store yet"}
-	case (*tokenIDs)[tokenID]:
+	case current.tokenIDs[caller.TokenID]:
 		return &signaling.Error{Code: signaling.CodeInvalidToken, Message: "the token was revoked"}
+	case current.cutoffUnixSeconds != 0 && caller.IssuedAt.Unix() < current.cutoffUnixSeconds:
+		return &signaling.Error{Code: signaling.CodeInvalidToken, Message: "a restore of the store has revoked all earlier API tokens; issue a new one with galemeet token --api"}
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ func (h *handler) authenticate(request *http.Request) (*auth.Caller, error) {
 	case err != nil:
 		return nil, &signaling.Error{Code: signaling.CodeInvalidToken, Message: err.Error()}
 	}
-	return &caller, h.CheckRevocation(caller.TokenID)
+	return &caller, h.CheckRevocation(&caller)
 }
 
 // authorize checks that the caller may run an operation of scope. An operation checks the meeting IDs in its body itself.

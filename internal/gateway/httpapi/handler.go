@@ -51,7 +51,7 @@ type Services struct {
 	Cluster *config.Cluster
 	Keyring *auth.Keyring
 	// CheckRevocation is admin.Revocations.CheckToken.
-	CheckRevocation func(tokenID string) error
+	CheckRevocation func(*auth.Caller) error
 	// PublicURL starts every meeting link.
 	PublicURL string
 	Admin     *admin.Client

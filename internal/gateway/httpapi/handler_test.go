@@ -41,11 +41,11 @@ func startTestServer(t testing.TB) testServer {
 	keyring, err := auth.LoadKeyring(path)
 	require.NoError(t, err)
 	client, revocations, log := storetest.StartMember(t).GetClient(), &admin.Revocations{}, &strings.Builder{}
-	require.Error(t, revocations.CheckToken("any"), "no token is accepted before the revocations are known")
+	require.Error(t, revocations.CheckToken(&auth.Caller{}), "no token is accepted before the revocations are known")
 	var follower sync.WaitGroup
 	t.Cleanup(follower.Wait)
 	follower.Go(func() { _ = revocations.Follow(t.Context(), client) })
-	require.Eventually(t, func() bool { return revocations.CheckToken("any") == nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return revocations.CheckToken(&auth.Caller{}) == nil }, time.Minute, time.Millisecond)
 	return testServer{NewHandler(Services{
 		Cluster: config.NewCluster(), Keyring: keyring, CheckRevocation: revocations.CheckToken, PublicURL: "https://meet.example",
 		Admin: admin.NewClient(&node.Environment{}, client), Logger: slog.New(slog.NewTextHandler(log, nil)),

@@ -13,7 +13,7 @@ import (
 const firstReleaseCommit = "cbde377"
 
 // BuildFirstRelease returns the path of the first release's executable, built from the repository's history.
-// It skips the test in a shallow clone.
+// It skips the test in a shallow clone or a source archive.
 func BuildFirstRelease(t testing.TB) string {
 	t.Helper()
 	runCommand := func(directory string, arguments ...string) string {
@@ -23,8 +23,8 @@ func BuildFirstRelease(t testing.TB) string {
 		require.NoError(t, err, "%q: %s", arguments, output)
 		return strings.TrimSpace(string(output))
 	}
-	if runCommand(".", "git", "rev-parse", "--is-shallow-repository") == "true" {
-		t.Skip("a shallow clone lacks the first release; run git fetch --unshallow")
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", firstReleaseCommit).Run() != nil {
+		t.Skip("the git history lacks the first release; use a full clone")
 	}
 	directory := t.TempDir()
 	runCommand(runCommand(".", "git", "rev-parse", "--show-toplevel"), "git", "archive", "--output", filepath.Join(directory, "source.tar"), firstReleaseCommit)

@@ -182,10 +182,13 @@ func (d dataDirectory) renameMemberToReplaced() error {
 }
 
 // completeInterruptedInstall restores the replaced directory if there is no
-// member directory, and deletes what an install has left.
+// member directory, and deletes the disk reserve and what an install has left.
 func (d dataDirectory) completeInterruptedInstall() error {
 	if err := os.MkdirAll(string(d), directoryMode); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
+	}
+	if err := store.ReleaseDiskReserve(string(d)); err != nil {
+		return err
 	}
 	if !fileutil.Exist(d.getPath(memberDirectory)) && fileutil.Exist(d.getPath(replacedDirectory)) {
 		if err := os.Rename(d.getPath(replacedDirectory), d.getPath(memberDirectory)); err != nil {

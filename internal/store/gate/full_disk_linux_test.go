@@ -1,10 +1,18 @@
 package gate
 
 import (
+	"context"
+	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 )
 
@@ -36,4 +44,54 @@ func TestFullDiskOfLeaderLosesNoWriteAndMemberRejoinsWhenSpaceReturns(t *testing
 	require.NoError(t, err, "a failed copy must keep the previous data")
 	freeSpace()
 	s.requireKeysOn(leader)
+}
+
+// rerunInMountNamespace runs the test in a process that may mount file systems, with smallDiskVariable set.
+func rerunInMountNamespace(t *testing.T) {
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	command.Env = append(os.Environ(), smallDiskVariable+"=1")
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "the test needs user namespaces: %s", output)
+}
+
+func (s *testStore) mountSmallDisks() {
+	for _, member := range s.listMembers() {
+		require.NoError(s.t, os.Mkdir(s.getDirectory(member), directoryMode))
+		require.NoError(s.t, unix.Mount("tmpfs", s.getDirectory(member), "tmpfs", 0, "size=480m,mode=700"))
+		s.t.Cleanup(func() { require.NoError(s.t, unix.Unmount(s.getDirectory(member), 0)) })
+	}
+}
+
+func TestMembersRestartWhileAllDisksStayFull(t *testing.T) {
+	if os.Getenv(smallDiskVariable) == "" {
+		rerunInMountNamespace(t)
+		return
+	}
+	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
+	for _, member := range s.listMembers() {
+		require.Eventually(t, func() bool {
+			information, err := os.Stat(filepath.Join(s.getDirectory(member), "reserve"))
+			return err == nil && information.Size() > 0
+		}, testTimeout, pollInterval)
+		require.ErrorIs(t, os.WriteFile(filepath.Join(s.getDirectory(member), "other-data"), make([]byte, 256<<20), fileMode), unix.ENOSPC)
+	}
+	writeLargeValue := func(ctx context.Context, etcd *clientv3.Client) error {
+		_, err := etcd.Put(ctx, fmt.Sprint("large/", time.Now().UnixNano()), strings.Repeat("x", 1<<20))
+		return err
+	}
+	for s.client.Attempt(s.ctx, writeLargeValue) == nil {
+	}
+	for _, process := range s.processes {
+		require.Error(t, process.Wait(), "etcd ends the process")
+	}
+	s.startMembers(startGated, s.listMembers()...)
+	require.NoError(t, s.client.Retry(s.ctx, writeLargeValue))
+	s.writeKeys(20)
+	s.requireKeysOn(s.listMembers()...)
 }

@@ -30,7 +30,9 @@ const (
 	testTimeout = 2 * time.Minute
 	// memberVariable makes the test binary run one member: "START_MODE NAME DIRECTORY".
 	memberVariable = "GALEMEET_TEST_STORE_MEMBER"
-	keyPrefix      = "test/"
+	// smallDiskVariable gives each member a file system of its own, and its reserve without the maintenance interval.
+	smallDiskVariable = "GALEMEET_TEST_SMALL_DISKS"
+	keyPrefix         = "test/"
 )
 
 // The start modes of a test member.
@@ -82,8 +84,8 @@ func runMemberProcess(startMode, name, directory string) error {
 	go func() { failures <- server.Serve(listener) }()
 	if startMode == startUngated {
 		_, err = gate.launchMember(store.StartModeRestart)
-	} else {
-		_, err = gate.StartMember(context.Background())
+	} else if _, err = gate.StartMember(context.Background()); err == nil && os.Getenv(smallDiskVariable) != "" {
+		err = gate.member.HoldDiskReserve()
 	}
 	if err != nil {
 		return err
@@ -105,12 +107,15 @@ type testStore struct {
 	acknowledgedCount int
 }
 
-func startTestStore(t *testing.T, memberCount int) *testStore {
+func startTestStore(t *testing.T, memberCount int, preparations ...func(*testStore)) *testStore {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	s := &testStore{t: t, ctx: ctx, cluster: nodetest.NewCluster(t, memberCount, "north"), processes: make([]*exec.Cmd, memberCount)}
 	s.operator = nodetest.NewEnvironment(t, s.cluster, pki.RoleOperator, "")
+	for _, prepare := range preparations {
+		prepare(s)
+	}
 	t.Cleanup(func() { s.killMembers(s.listMembers()...) })
 	var addresses []string
 	for _, controller := range s.cluster.GlobalControllers {

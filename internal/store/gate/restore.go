@@ -38,6 +38,9 @@ type RestoreOptions struct {
 	// MinGeneration is needed if the cluster reached a generation that neither the
 	// backup, the data directory nor a running zone controller records.
 	MinGeneration uint64
+	// KeepsAPITokens leaves the API tokens valid that the backup does not list as revoked. By default all
+	// earlier ones are revoked, because nothing records which of them were revoked after the backup.
+	KeepsAPITokens bool
 }
 
 // Restore replaces one stopped member's data with a backup under a new cluster
@@ -70,7 +73,7 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 	// An unreadable directory is the usual reason for a restore.
 	previous, _, _ := directory.readState()
 	minGeneration := max(options.MinGeneration, previous.currentTerm>>generationTermShift+1, findVoterGeneration(ctx, environment)+1)
-	base, generation, err := rewriteDatabase(ctx, directory.getDatabasePath(stagingDirectory), identity, minGeneration)
+	base, generation, err := rewriteDatabase(ctx, directory.getDatabasePath(stagingDirectory), identity, minGeneration, options.KeepsAPITokens)
 	if err != nil {
 		return 0, fmt.Errorf("restore backup %s: %w", options.BackupPath, err)
 	}
@@ -136,10 +139,10 @@ func stageBackup(directory dataDirectory, path string) error {
 
 // rewriteDatabase gives the database at path a new generation and the members of
 // identity, and returns its new Raft position.
-func rewriteDatabase(ctx context.Context, path string, identity clusterIdentity, minGeneration uint64) (base position, generation uint64, err error) {
+func rewriteDatabase(ctx context.Context, path string, identity clusterIdentity, minGeneration uint64, keepsAPITokens bool) (base position, generation uint64, err error) {
 	database := backend.NewDefaultBackend(zap.NewNop(), path)
 	defer func() { err = errors.Join(err, database.Close()) }()
-	if generation, err = raiseGeneration(ctx, database, minGeneration); err != nil {
+	if generation, err = raiseGeneration(ctx, database, minGeneration, keepsAPITokens); err != nil {
 		return position{}, 0, err
 	}
 	members := schema.NewMembershipBackend(zap.NewNop(), database)
@@ -161,7 +164,7 @@ func rewriteDatabase(ctx context.Context, path string, identity clusterIdentity,
 	return base, generation, nil
 }
 
-func raiseGeneration(ctx context.Context, database backend.Backend, minGeneration uint64) (uint64, error) {
+func raiseGeneration(ctx context.Context, database backend.Backend, minGeneration uint64, keepsAPITokens bool) (uint64, error) {
 	keys := mvcc.NewStore(zap.NewNop(), database, &etcdlease.FakeLessor{}, mvcc.StoreConfig{})
 	defer keys.Close()
 	result, err := keys.Range(ctx, []byte(store.GenerationKey), nil, mvcc.RangeOptions{})
@@ -175,6 +178,9 @@ func raiseGeneration(ctx context.Context, database backend.Backend, minGeneratio
 	}
 	write := keys.Write(traceutil.TODO())
 	write.Put([]byte(store.GenerationKey), []byte(store.FormatGeneration(generation)), etcdlease.NoLease)
+	if !keepsAPITokens {
+		write.Put([]byte(store.TokenCutoffKey), strconv.AppendInt(nil, time.Now().Unix(), 10), etcdlease.NoLease)
+	}
 	write.End()
 	keys.Commit()
 	return generation, nil

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+)
+
+const (
+	// reserveFileName is the file in the data directory that occupies the space for the member's next start.
+	// etcd ends the process when the disk is full, and every start copies the database.
+	reserveFileName = "reserve"
+	// logSpaceBytes has two segments of a new write-ahead log, and two steps of the database's growth.
+	logSpaceBytes = 160 << 20
+)
+
+// ReleaseDiskReserve frees the space that the last member in dataDirectory has held for a start.
+func ReleaseDiskReserve(dataDirectory string) error {
+	if err := os.Remove(filepath.Join(dataDirectory, reserveFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// GetFreeDiskBytes returns the available space of the data directory's file system, including the reserve.
+func (m *Member) GetFreeDiskBytes() (int64, error) {
+	freeBytes, err := readFreeDiskBytes(m.dataDirectory)
+	return freeBytes + m.getReserveBytes(), err
+}
+
+func (m *Member) getReserveBytes() int64 {
+	information, err := os.Stat(filepath.Join(m.dataDirectory, reserveFileName))
+	if err != nil {
+		return 0
+	}
+	return information.Size()
+}
+
+// HoldDiskReserve makes the reserve follow the size of the database. It creates none on a disk with less than twice
+// that space, so a member that has started on its reserve runs on the freed space. The member calls it periodically.
+func (m *Member) HoldDiskReserve() error {
+	totalBytes, _ := m.GetSize()
+	neededBytes, heldBytes := totalBytes+logSpaceBytes, m.getReserveBytes()
+	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < 2*neededBytes {
+		return nil //nolint:nilerr // Only systems that are not for production lack the figure.
+	}
+	file, err := os.OpenFile(filepath.Join(m.dataDirectory, reserveFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if neededBytes < heldBytes {
+		err = file.Truncate(neededBytes)
+	} else {
+		err = fileutil.Preallocate(file, neededBytes, true)
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("reserve %d bytes of disk space for the next start: %w", neededBytes, err)
+	}
+	return nil
+}
