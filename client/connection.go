@@ -84,6 +84,9 @@ func (c *gatewayConnection) scheduleReconnection(now, earliestTime time.Duration
 	c.scheduleTimer(c.deadline)
 }
 
+// keepGateway cancels the step to the next gateway of the following scheduleReconnection.
+func (c *gatewayConnection) keepGateway() { c.gatewayIndex += len(c.gatewayURLs) - 1 }
+
 // markJoined records an acknowledged join or resume.
 func (c *gatewayConnection) markJoined(announcedURLs []string) {
 	c.isJoined, c.failureCount = true, 0

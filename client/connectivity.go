@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/binary"
-	"errors"
 	"net/netip"
 	"sync"
 	"time"
@@ -14,6 +13,8 @@ import (
 const (
 	// keepaliveInterval is Chromium's interval between checks on a working path.
 	keepaliveInterval = 2500 * time.Millisecond
+	// handshakeCheckInterval is its interval on a new path. It finds a new address during the handshake.
+	handshakeCheckInterval = 900 * time.Millisecond
 	// minCheckInterval is Chromium's interval between checks on a path that does not work yet.
 	// The interval grows with the time without a response, up to maxCheckInterval.
 	minCheckInterval = 50 * time.Millisecond
@@ -28,8 +29,6 @@ const (
 	// initialRoundTripTime applies until the first response.
 	initialRoundTripTime = 100 * time.Millisecond
 )
-
-var errAddressChanged = errors.New("client: the local address has changed")
 
 var stunCodecs = sync.Pool{New: func() any { return new(ice.Codec) }}
 
@@ -111,7 +110,7 @@ func (t *transport) handleCheckResponse(now time.Duration, remote netip.AddrPort
 }
 
 // getNextCheckTime returns when the next connectivity check is due.
-func (c *connectivityChecker) getNextCheckTime() time.Duration {
+func (c *connectivityChecker) getNextCheckTime(state TransportState) time.Duration {
 	switch {
 	case c.unansweredSince != never:
 		interval := max(minCheckInterval, (c.lastCheckTime-c.unansweredSince)/4)
@@ -119,6 +118,8 @@ func (c *connectivityChecker) getNextCheckTime() time.Duration {
 			interval = max(interval, c.roundTripTime*3/2)
 		}
 		return c.lastCheckTime + min(interval, maxCheckInterval)
+	case state == TransportConnecting:
+		return c.lastCheckTime + handshakeCheckInterval
 	case c.lastArrivalTime < c.lastMediaTime+mediaSilenceTimeout:
 		// The last datagram before a silence may be RTCP or a check's response instead of RTP.
 		return min(c.lastArrivalTime+mediaSilenceTimeout, c.lastCheckTime+keepaliveInterval)
@@ -129,9 +130,9 @@ func (c *connectivityChecker) getNextCheckTime() time.Duration {
 
 func (t *transport) runCheckTimers(now time.Duration) {
 	c, m := &t.checker, t.media
-	if m.pollDeadline(now, c.getNextCheckTime()) {
+	if m.pollDeadline(now, c.getNextCheckTime(t.state)) {
 		t.sendCheck(now)
-		m.scheduleTimer(c.getNextCheckTime())
+		m.scheduleTimer(c.getNextCheckTime(t.state))
 	}
 	if c.unansweredSince == never {
 		return

@@ -35,7 +35,7 @@ func NewEngine(config Config, host Host, observer Observer) (*Engine, error) {
 		random: rand.New(cmp.Or[rand.Source](config.Random, system.Real{})), closeSession: e.closeSession,
 	}
 	e.meeting = meetingReplica{environment: &e.environment, connection: &e.membership.connection}
-	e.media = mediaConnection{environment: &e.environment, gateway: &e.membership, meeting: &e.meeting, offerDeadline: never}
+	e.media = mediaConnection{environment: &e.environment, gateway: &e.membership, meeting: &e.meeting, offerDeadline: never, addressChangeDeadline: never}
 	e.membership.initialize(&e.environment, &e.meeting, &e.media)
 	return e, nil
 }
@@ -99,6 +99,10 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 		e.meeting.applyAssignment(now, message.Assignment)
 		e.media.fenceTransports(now)
 	}
+	if message.Speaker != nil {
+		// An observer that selects its tiles at the RosterEvent needs the speaker of the same message.
+		e.meeting.speaker = *message.Speaker
+	}
 	isJoinAnswer := e.membership.handleAnswer(now, message)
 	e.meeting.applyRoster(now, message)
 	if isJoinAnswer {
@@ -112,7 +116,6 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 // applyNotifications handles the parts of a message that concern neither a request nor the roster.
 func (e *Engine) applyNotifications(now time.Duration, message *signaling.ServerMessage) {
 	if message.Speaker != nil {
-		e.meeting.speaker = *message.Speaker
 		e.environment.emitEvent(now, SpeakerEvent{*message.Speaker})
 	}
 	if status := message.ViewerStatus; status != nil {
@@ -144,13 +147,4 @@ func (e *Engine) HandleConnectionClosed(now time.Duration, connection Connection
 	if e.membership.connection.isCurrent(connection) {
 		e.membership.handleConnectionClosed(now, cause)
 	}
-}
-
-// HandleAddressChange announces a new local address to the forwarders at once,
-// and replaces the connection to the gateway, which TCP binds to the old address.
-func (e *Engine) HandleAddressChange(now time.Duration) {
-	if e.membership.connection.isOpen {
-		e.membership.replaceConnection(now, errAddressChanged, 0)
-	}
-	e.media.checkConnectivity(now)
 }

@@ -37,6 +37,7 @@ type mediaSignaling interface {
 	// startOffer sends the result of buildOffer until it is answered, or until cancelOffer.
 	startOffer(now time.Duration)
 	cancelOffer(now time.Duration)
+	handleAddressChange(now time.Duration)
 }
 
 // mediaConnection opens and replaces the session's transports, and holds what outlives one.
@@ -56,6 +57,8 @@ type mediaConnection struct {
 	publisher *publisherState
 	// offerDeadline is when the session replaces a lost transport unasked, or never.
 	offerDeadline time.Duration
+	// addressChangeDeadline is when the gateway connection is replaced after a forwarder has reported a new address, or never.
+	addressChangeDeadline time.Duration
 	// viewerStatus is the last one that was received.
 	viewerStatus    signaling.ViewerStatus
 	lastTransportID uint16
@@ -187,7 +190,7 @@ func (m *mediaConnection) releaseResources() {
 	for _, transport := range m.transports {
 		transport.releaseResources()
 	}
-	*m = mediaConnection{environment: m.environment, slots: m.slots, gateway: m.gateway, meeting: m.meeting, offerDeadline: never}
+	*m = mediaConnection{environment: m.environment, slots: m.slots, gateway: m.gateway, meeting: m.meeting, offerDeadline: never, addressChangeDeadline: never}
 }
 
 // releaseTransport closes a transport that its forwarder may still hold.
@@ -234,6 +237,10 @@ func (m *mediaConnection) closeTransport(now time.Duration, closed *transport, c
 func (m *mediaConnection) runTimers(now time.Duration) {
 	for _, transport := range m.transports {
 		transport.runTimers(now)
+	}
+	if m.pollDeadline(now, m.addressChangeDeadline) {
+		m.addressChangeDeadline = never
+		m.gateway.handleAddressChange(now)
 	}
 	if m.pollDeadline(now, m.offerDeadline) {
 		m.offerTransport(now)

@@ -94,9 +94,8 @@ func (m *membership) handleConnectionClosed(now time.Duration, cause error) {
 
 func (m *membership) handleConnectionError(now time.Duration, refusal *signaling.Error) {
 	if refusal.Code == signaling.CodeOutcomeUnknown {
-		if c := &m.connection; refusal.SameGateway && c.isJoined {
-			// This cancels the step to the next gateway.
-			c.gatewayIndex += len(c.gatewayURLs) - 1
+		if refusal.SameGateway && m.connection.isJoined {
+			m.connection.keepGateway()
 		}
 		m.replaceConnection(now, refusal, 0)
 		return

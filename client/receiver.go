@@ -48,6 +48,8 @@ type videoSlot struct {
 	buffer reorderBuffer
 	// nextKeyframeRequestTime limits the rate of PLIs.
 	nextKeyframeRequestTime time.Duration
+	// octetCount is that of the last sender report.
+	octetCount uint32
 }
 
 func newReceiver(key srtp.MasterKey, videoSlotCount int, extensionIDs rtpheader.ExtensionIDs) *receiver {

@@ -48,12 +48,15 @@ func (t *transport) handleRTCP(now time.Duration, datagram []byte) {
 		return
 	}
 	t.checker.recordArrival(now)
-	for t.sender != nil && len(compound) >= rtcpHeaderBytes {
+	for len(compound) >= rtcpHeaderBytes {
 		packetBytes := rtcpHeaderBytes + 4*int(binary.BigEndian.Uint16(compound[2:]))
 		if packetBytes > len(compound) {
 			return
 		}
-		t.sender.handleRTCPPacket(now, compound[:packetBytes])
+		t.observeSenderReport(now, compound[:packetBytes])
+		if t.sender != nil {
+			t.sender.handleRTCPPacket(now, compound[:packetBytes])
+		}
 		compound = compound[packetBytes:]
 	}
 }

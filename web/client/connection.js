@@ -98,14 +98,14 @@ export class GatewayConnection {
 
   open() {
     this.#livenessTimer = setInterval(() => this.#checkLiveness(), LIVENESS_INTERVAL_MS);
-    globalThis.addEventListener?.('online', this.#handleNetworkChange);
+    globalThis.addEventListener?.('online', this.handleAddressChange);
     this.#connect();
   }
 
   /** @param {Error} error Rejects the unanswered requests. */
   close(error) {
     clearInterval(this.#livenessTimer);
-    globalThis.removeEventListener?.('online', this.#handleNetworkChange);
+    globalThis.removeEventListener?.('online', this.handleAddressChange);
     clearTimeout(this.#reconnectTimer);
     this.#closeSocket();
     for (const request of this.#pendingRequests.values()) request.reject(error);
@@ -211,9 +211,9 @@ export class GatewayConnection {
     }
   }
 
-  /** TCP binds the WebSocket to the previous network's address. */
-  #handleNetworkChange = () => {
-    if (this.#socket) this.#reconnect(null);
+  /** Reconnects to the same gateway, because TCP binds the WebSocket to the previous address. */
+  handleAddressChange = () => {
+    if (this.#socket) this.#reconnect(null, true);
   };
 
   #checkLiveness() {
@@ -227,9 +227,12 @@ export class GatewayConnection {
     }
   }
 
-  /** @param {SignalingError | null} error */
-  #reconnect(error) {
-    if (!error?.sameGateway || !this.#isJoined) this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#gatewayURLs.length;
+  /**
+   * @param {SignalingError | null} error
+   * @param {boolean} [keepsGateway]
+   */
+  #reconnect(error, keepsGateway = error?.sameGateway && this.#isJoined) {
+    if (!keepsGateway) this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#gatewayURLs.length;
     this.#closeSocket();
     const backoffMs = Math.min(50 * 2 ** this.#failureCount++, MAX_RECONNECT_DELAY_MS) * Math.random();
     this.#reconnectTimer = setTimeout(() => this.#connect(), error?.retryAfterMs ?? backoffMs);

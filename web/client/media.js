@@ -22,6 +22,7 @@ const ADOPTION_TIMEOUT_MS = 1000;
  * @property {(body: object) => void} send
  * @property {(offer: Offer) => Promise<unknown>} sendOffer
  * @property {() => void} onChange
+ * @property {() => void} onAddressChange
  * @property {(error: Error) => void} onFailed
  */
 
@@ -262,7 +263,9 @@ export class MediaConnection {
     if (!transport?.isConnected()) return;
     const report = await transport.peerConnection.getStats().catch(() => null);
     if (!report || transport !== this.transport || transport.isFenced) return;
-    const action = monitor.observe(/** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values());
+    const statistics = [.../** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values()];
+    if (monitor.observeAddressChange(statistics)) this.#listener.onAddressChange();
+    const action = monitor.observe(statistics);
     const isIdleAndLost = transport.peerConnection.connectionState === 'disconnected' && monitor.isSilent();
     if (action === 'replace' || isIdleAndLost) this.#replaceTransport(false);
     else if (action === 'report') this.#listener.send({ report_silence: transport.getReference() });

@@ -15,6 +15,25 @@ export class PathMonitor {
   #flowPollCount = 0;
   /** @type {Map<string, {bytesReceived?: number, responsesReceived?: number}>} */
   #previousPairs = new Map();
+  /** @type {Map<string, {reported: number, minimum: number}>} Each stream's last octet count, and the least next one on the same path. */
+  #octetCounts = new Map();
+
+  /**
+   * A forwarder restarts its octet counts when it follows the client to another IP address, which a NAT hides from the page.
+   * @param {any[]} statistics The entries of an RTCStatsReport.
+   * @returns {boolean} True once for each such change.
+   */
+  observeAddressChange(statistics) {
+    const reports = statistics.filter((entry) => entry.type === 'remote-outbound-rtp');
+    const hasChanged = reports.some(({ id, bytesSent }) => bytesSent < (this.#octetCounts.get(id)?.minimum ?? 0));
+    for (const { id, bytesSent } of reports) {
+      // An idle slot keeps its last report, and would show the same restart when it is used again.
+      const previous = this.#octetCounts.get(id);
+      const isNewReport = bytesSent !== previous?.reported;
+      this.#octetCounts.set(id, { reported: bytesSent, minimum: isNewReport ? bytesSent : hasChanged ? 0 : (previous?.minimum ?? 0) });
+    }
+    return hasChanged;
+  }
 
   /** Starts again, for a new path. */
   reset() {

@@ -264,6 +264,7 @@ export class MeetingSession extends EventTarget {
       send: (body) => this.#connection.send(body),
       sendOffer: (offer) => this.#connection.sendRequest({ offer }),
       onChange: () => this.#dispatchChange(),
+      onAddressChange: () => this.#connection.handleAddressChange(),
       onFailed: (error) => this.#handleFailure(error),
     });
   }

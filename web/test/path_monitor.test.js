@@ -25,3 +25,11 @@ test('a forwarder that answers checks is not reported, although its media has en
 test('sparse traffic is no interruption', () => {
   assert.deepEqual(listActions('m...m...r........m....'), []);
 });
+
+test('a restart of the octet counts is one change of address', () => {
+  const monitor = new PathMonitor();
+  const observeCounts = (counts) => monitor.observeAddressChange(counts.map((bytesSent, id) => ({ id, type: 'remote-outbound-rtp', bytesSent })));
+  // The second stream is idle during the change.
+  const polls = [[500, 300], [900, 300], [10, 300], [10, 300], [400, 20], [400, 5]];
+  assert.deepEqual(polls.map(observeCounts), [false, false, true, false, false, true]);
+});

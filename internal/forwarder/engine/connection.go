@@ -17,8 +17,6 @@ const (
 	maxAddressCount = 4
 	// addressHoldTime is how long a delayed STUN request cannot move a session back to its previous address.
 	addressHoldTime = 2 * time.Second
-	// maxRebindingTrialCount bounds the sessions compared with datagrams from unknown addresses per maintenance interval.
-	maxRebindingTrialCount = 20000
 	maxSTUNResponseBytes   = 128
 )
 
@@ -112,26 +110,6 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	return true
 }
 
-// handleRebinding finds the session whose NAT has changed its port, without
-// waiting for the client's next STUN request: it tries the keys of the sessions
-// at the same IP address that have stopped sending.
-func (l *Loop) handleRebinding(datagram []byte, origin netip.AddrPort) bool {
-	const minSilence = 150 * time.Millisecond
-	if l.rebindingBudget <= 0 {
-		return false
-	}
-	l.rebindingBudget -= max(len(l.sessionsByFragment), maxRebindingTrialCount/100)
-	for _, s := range l.sessionsByFragment {
-		if s.address.Addr() == origin.Addr() && s.receiveContext != nil && l.now-s.lastReceiveTime > minSilence {
-			l.rebindingBudget -= 10
-			if s.handleRTCP(bytes.Clone(datagram), origin) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func (s *session) registerAddress(address netip.AddrPort) {
 	s.loop.sessionsByAddress[address] = s
 	addresses := &s.connection.addresses
@@ -162,6 +140,9 @@ func (s *session) selectAddress(address netip.AddrPort) {
 		return
 	}
 	s.registerAddress(address)
+	if address.Addr() != s.address.Addr() && address != s.connection.previousAddress {
+		s.restartSenderReports()
+	}
 	s.connection.previousAddress, s.connection.addressChangeTime = s.address, s.loop.now
 	s.address = address
 	s.noteAddressChange()

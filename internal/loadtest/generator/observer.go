@@ -48,7 +48,6 @@ func (s *session) ObserveEvent(now time.Duration, observed client.Event) {
 	case client.ReservationEvent:
 		s.observeReservation(now, observed.Forwarder)
 	case client.SpeakerEvent:
-		s.announcedSpeaker = observed.Current
 		s.updateTiles(now)
 	case client.ViewerStatusEvent:
 		s.observeViewerStatus(now, observed.ViewerStatus)

@@ -23,9 +23,7 @@ type viewer struct {
 	watchedScreenID signaling.SourceID
 	// canPause is set in first_frame mode. isPaused means that such a viewer has its picture.
 	canPause, isPaused bool
-	// announcedSpeaker is the member index of the dominant speaker, or 0.
-	announcedSpeaker uint32
-	streams          map[signaling.SourceID]*history.StreamRecorder
+	streams            map[signaling.SourceID]*history.StreamRecorder
 	// slotStreams caches the entry of streams for the latest source of each slot.
 	slotStreams   []slotStream
 	transports    []transportView
@@ -85,7 +83,7 @@ func (s *session) updateTiles(now time.Duration) {
 	var tiles []scenario.Tile
 	if !s.isPaused {
 		var speaker *scenario.Participant
-		if source := s.sourceSessions[s.announcedSpeaker]; source != nil {
+		if source := s.sourceSessions[s.engine.GetSpeaker().Current]; source != nil {
 			speaker = source.Participant
 		} else if host := s.plan.Participant.Meeting.Members[0]; host.HasOpenMicrophone {
 			// The meeting page shows the teacher. Only a meeting without audio follows the schedule.

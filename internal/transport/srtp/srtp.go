@@ -141,12 +141,20 @@ func (c *Context) SealRTCP(packet []byte, index uint32) []byte {
 	return packet
 }
 
+// ParseRTCPIndex returns the sender and the index of an SRTCP packet, which are not authenticated yet.
+func ParseRTCPIndex(packet []byte) (ssrc, index uint32, isValid bool) {
+	if len(packet) < rtcpHeaderBytes+RTCPOverheadBytes || packet[len(packet)-4]&0x80 == 0 {
+		return 0, 0, false
+	}
+	return binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[len(packet)-4:]) &^ encryptedFlag, true
+}
+
 // OpenRTCP decrypts packet in place and returns the compound packet and its index.
 func (c *Context) OpenRTCP(packet []byte) (compound []byte, index uint32, err error) {
-	if len(packet) < rtcpHeaderBytes+RTCPOverheadBytes || packet[len(packet)-4]&0x80 == 0 {
+	_, index, isValid := ParseRTCPIndex(packet)
+	if !isValid {
 		return nil, 0, ErrMalformed
 	}
-	index = binary.BigEndian.Uint32(packet[len(packet)-4:]) &^ encryptedFlag
 	nonce := c.rtcp.computeNonce(packet[4:], uint64(index))
 	if !c.rtcp.cipher.Open(nonce, packet[rtcpHeaderBytes:len(packet)-4], c.collectAssociatedData(packet)) {
 		return nil, 0, ErrAuthentication

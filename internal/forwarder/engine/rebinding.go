@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+const (
+	// maxRebindingTrialCount bounds the sessions compared with datagrams from unknown addresses per maintenance interval.
+	maxRebindingTrialCount = 20000
+	// decryptionTrialCost is the cost of one trial decryption, in comparisons.
+	decryptionTrialCost = 10
+	// maxRebindingIndexStep exceeds the RTCP packets that a client sends before its own connectivity check finds the session.
+	maxRebindingIndexStep = 64
+)
+
+// handleRebinding finds the session whose NAT has given it another address or port. The client's next feedback
+// comes ten times sooner than its next STUN request, so the packets that went to the old address can still be repaired.
+// It tries the keys of the sessions whose SRTCP index the datagram continues.
+func (l *Loop) handleRebinding(datagram []byte, origin netip.AddrPort) (isAccepted bool) {
+	ssrc, index, isValid := srtp.ParseRTCPIndex(datagram)
+	if !isValid || l.rebindingBudget <= 0 {
+		return false
+	}
+	l.rebindingBudget -= max(len(l.sessionsByFragment), maxRebindingTrialCount/100)
+	// At most one session has the key, and every candidate is charged, so the order has no effect.
+	for _, s := range l.sessionsByFragment {
+		if s.rtcp.isContinuedBy(ssrc, index) {
+			l.rebindingBudget -= decryptionTrialCost
+			if silence := l.now - s.lastReceiveTime; s.handleRTCP(bytes.Clone(datagram), origin) {
+				isAccepted = true
+				s.retransmitPacketsInFlight(silence)
+			}
+		}
+	}
+	return isAccepted
+}
+
+// retransmitPacketsInFlight repeats the video that went to the previous address after the client had left it: from
+// a round trip before the silence on. Waiting for the client's NACKs would take another round trip.
+func (s *session) retransmitPacketsInFlight(silence time.Duration) {
+	if s.rtxPayloadType == 0 {
+		return
+	}
+	maxAge := silence + s.bandwidth.controller.GetRoundTripTime() + s.loop.governor.GetCoalescingDelay() + s.burstInterval
+	for _, slot := range s.viewing.tileSlots {
+		for distance := slot.cursor.CountRecentPackets(s.loop.now, maxAge); distance > 0; distance-- {
+			s.queueRetransmission(retransmission{slot, uint16(slot.cursor.GetSentCount()) - uint16(distance)})
+		}
+	}
+}
+
+// isContinuedBy reports whether index closely follows the newest one from ssrc.
+func (r *rtcpState) isContinuedBy(ssrc, index uint32) bool {
+	for _, sender := range r.senders {
+		if sender.ssrc == ssrc {
+			return sender.window.IsNewest(uint64(index)) && (index < maxRebindingIndexStep || !sender.window.IsNewest(uint64(index-maxRebindingIndexStep)))
+		}
+	}
+	return false
+}
+
+// restartSenderReports tells the client that its IP address has changed, and so that its WebSocket is dead.
+// A lower octet count is a signal on the media path that a page can read.
+func (s *session) restartSenderReports() {
+	for index := range s.slots {
+		s.slots[index].octetCount = 0
+	}
+	s.nextReportTime = 0
+}
