@@ -79,6 +79,8 @@ type Budget struct {
 	reserveEpoch uint64
 	reserveAge   time.Duration
 	processor
+	// handshakeEndTime is when the handshakes of all admissions will have had their CPU time.
+	handshakeEndTime time.Duration
 }
 
 // New returns the budget of an idle forwarder.

@@ -42,7 +42,13 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 	cost, senders := budget.ComputeViewerCost(admit.SlotLayers), m.senders
 	senders.Count += added.countPublishers()
 	publisherCost := senders.ComputeCost().Subtract(m.senders.ComputeCost())
-	if err := r.budget.Admit(convertAdmissionClass(admit.AdmissionClass), cost.Add(publisherCost)); err != nil {
+	var err error
+	if kind := convertAdmissionClass(admit.AdmissionClass); added.parameters == nil || added.isAdopted {
+		err = r.budget.Admit(kind, cost.Add(publisherCost))
+	} else {
+		err = r.budget.AdmitHandshake(r.system.ReadClock(), kind, cost.Add(publisherCost))
+	}
+	if err != nil {
 		r.refusalCount++
 		return err
 	}

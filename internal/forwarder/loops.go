@@ -20,23 +20,27 @@ const (
 	imbalanceShare     = 0.1
 	busyImbalanceShare = 0.0125
 	busyLoopShare      = 0.375
+	// From busyBaseShare on, base costs are balanced first. A loop of galleries has no layer to shed.
+	busyBaseShare = 0.55
 )
 
 // loopBalancer divides the admitted viewers among the event loops.
 type loopBalancer struct {
 	// getCapacityKbps returns the load that saturates one loop. Loads are CPU time, in the unit of budget.ConvertCPUToKbps.
 	getCapacityKbps func() int64
-	loopKbps        []int64
+	// loopKbps holds each loop's full cost, and baseKbps its base cost.
+	loopKbps, baseKbps []int64
 	// meetingCounts holds the number of meetings that started on each loop.
 	meetingCounts []int64
 }
 
 func newLoopBalancer(loopCount int, getCapacityKbps func() int64) *loopBalancer {
-	return &loopBalancer{getCapacityKbps: getCapacityKbps, loopKbps: make([]int64, loopCount), meetingCounts: make([]int64, loopCount)}
+	return &loopBalancer{getCapacityKbps, make([]int64, loopCount), make([]int64, loopCount), make([]int64, loopCount)}
 }
 
 func (b *loopBalancer) replaceCost(loopIndex int, previous, next budget.Cost) {
 	b.loopKbps[loopIndex] += budget.ConvertCPUToKbps(next.Full.CPUTime) - budget.ConvertCPUToKbps(previous.Full.CPUTime)
+	b.baseKbps[loopIndex] += budget.ConvertCPUToKbps(next.Base.CPUTime) - budget.ConvertCPUToKbps(previous.Base.CPUTime)
 }
 
 func (b *loopBalancer) convertToKbps(share float64) int64 {
@@ -66,12 +70,20 @@ func (b *loopBalancer) removeMeeting(loopIndex int) { b.meetingCounts[loopIndex]
 
 // selectLoop returns the loop for the next viewer of a meeting that already runs on meetingLoops.
 func (b *loopBalancer) selectLoop(meetingLoops []int) int {
-	leastKbps := slices.Min(b.loopKbps)
-	selected := slices.Index(b.loopKbps, leastKbps)
+	selected := b.selectLoopByLoad(b.loopKbps, meetingLoops)
+	if b.baseKbps[selected] > b.convertToKbps(busyBaseShare) {
+		return b.selectLoopByLoad(b.baseKbps, meetingLoops)
+	}
+	return selected
+}
+
+func (b *loopBalancer) selectLoopByLoad(loadKbps []int64, meetingLoops []int) int {
+	leastKbps := slices.Min(loadKbps)
+	selected := slices.Index(loadKbps, leastKbps)
 	limitKbps := max(min(leastKbps+b.convertToKbps(imbalanceShare), b.convertToKbps(busyLoopShare)), leastKbps+b.convertToKbps(busyImbalanceShare))
 	for _, index := range meetingLoops {
-		if b.loopKbps[index] <= limitKbps {
-			selected, limitKbps = index, b.loopKbps[index]
+		if loadKbps[index] <= limitKbps {
+			selected, limitKbps = index, loadKbps[index]
 		}
 	}
 	return selected

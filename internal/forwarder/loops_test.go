@@ -18,7 +18,7 @@ func getTestCapacityKbps() int64 { return testCapacityKbps }
 
 func TestMeetingStaysOnItsLoopUntilTheLoopsAreUnbalanced(t *testing.T) {
 	selectLoop := func(firstKbps, secondKbps int64, meetingLoops ...int) int {
-		return (&loopBalancer{getCapacityKbps: getTestCapacityKbps, loopKbps: []int64{firstKbps, secondKbps}}).selectLoop(meetingLoops)
+		return (&loopBalancer{getCapacityKbps: getTestCapacityKbps, loopKbps: []int64{firstKbps, secondKbps}, baseKbps: []int64{0, 0}}).selectLoop(meetingLoops)
 	}
 	require.Equal(t, 0, selectLoop(imbalanceKbps, 0, 0))
 	require.Equal(t, 1, selectLoop(imbalanceKbps+1, 0, 0))
@@ -36,4 +36,13 @@ func TestFirstMeetingsShareALoopAndLaterOnesSpread(t *testing.T) {
 	require.Equal(t, []int{0, 0, 0, 0, 1, 1, 1, 1, 0, 1, 0, 1}, loopIndexes)
 	balancer.removeMeeting(1)
 	require.Equal(t, 1, balancer.addMeeting())
+}
+
+func TestLoopWithHighBaseCostTakesNoViewerAlthoughItsFullCostIsLowest(t *testing.T) {
+	balancer := &loopBalancer{
+		getCapacityKbps: getTestCapacityKbps,
+		loopKbps:        []int64{0.7 * testCapacityKbps, testCapacityKbps},
+		baseKbps:        []int64{0.7 * testCapacityKbps, 0.5 * testCapacityKbps},
+	}
+	require.Equal(t, 1, balancer.selectLoop([]int{0}))
 }

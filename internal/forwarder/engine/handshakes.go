@@ -15,8 +15,6 @@ const (
 	// handshakeBurstCount. It leaves about half of the core to media during a join storm.
 	handshakeInterval   = 1250 * time.Microsecond
 	handshakeBurstCount = 16
-	// lateHandshakeFactor slows handshakes while the admitted viewers are served late.
-	lateHandshakeFactor = 4
 	// These bound a loop's runnable handshake goroutines. Go's scheduler has no
 	// priorities, so the loop and the lease renewal would wait for every one of them.
 	minStepLimit, maxStepLimit = 3, 16
@@ -74,6 +72,9 @@ func popSession(queue *[]*session) *session {
 }
 
 func (l *Loop) advanceHandshakes() {
+	if !l.governor.AllowsStarts() {
+		return
+	}
 	// The handshakes' share of the CPU grows with their share of the sessions. After a failover, the
 	// first viewers of an empty loop would otherwise take the CPU from all those that have no media yet.
 	waitingCount := len(l.handshakes.unstarted) + len(l.handshakes.withInput)
@@ -91,7 +92,7 @@ func (l *Loop) advanceHandshakes() {
 
 // beginHandshakeStep prefers a started handshake to a new one. It returns nil if none is ready.
 func (l *Loop) beginHandshakeStep() *session {
-	queue, interval := &l.handshakes, handshakeInterval
+	queue := &l.handshakes
 	for len(queue.withInput) > 0 {
 		if s := popSession(&queue.withInput); s.connection.handshake != nil {
 			for _, datagram := range s.connection.handshakeInput {
@@ -101,13 +102,10 @@ func (l *Loop) beginHandshakeStep() *session {
 			return s
 		}
 	}
-	if l.governor.IsLate() {
-		interval *= lateHandshakeFactor
-	}
 	queue.nextStartTime = max(queue.nextStartTime, l.now-handshakeBurstCount*handshakeInterval)
 	for len(queue.unstarted) > 0 && queue.nextStartTime <= l.now {
 		if s := popSession(&queue.unstarted); !s.isClosed {
-			queue.nextStartTime += interval
+			queue.nextStartTime += handshakeInterval
 			s.startHandshake()
 			return s
 		}

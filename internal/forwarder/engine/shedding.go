@@ -35,8 +35,21 @@ func (l *Loop) SetExpectedKbps(kbps int64) { l.expectedKbps.Store(kbps) }
 func (l *Loop) updateGovernor() {
 	egress := l.config.Egress
 	l.governor.Update(l.now, l.mediaBytes, overload.Supply{
-		IdleLoopKbps: float64(cmp.Or(l.expectedKbps.Load(), idleLoopKbps)), EgressKbps: egress.GetPacedKbps(), EgressUtilization: egress.GetUtilization(l.now),
+		IdleLoopKbps: float64(cmp.Or(l.expectedKbps.Load(), idleLoopKbps)),
+		EgressKbps:   l.computeEgressKbps(), EgressUtilization: egress.GetUtilization(l.now),
 	})
+}
+
+// computeEgressKbps returns the loop's share of the paced egress. The loops grant the spare part of it independently of each other.
+func (l *Loop) computeEgressKbps() float64 {
+	pacedKbps, sessionCount := l.config.Egress.GetPacedKbps(), 1
+	if pacedKbps == 0 {
+		return 0
+	}
+	for _, sibling := range l.siblings {
+		sessionCount += sibling.GetStatistics().SessionCount
+	}
+	return pacedKbps * max(float64(l.GetStatistics().SessionCount+1)/float64(sessionCount), 1/float64(len(l.siblings)))
 }
 
 // observeLateness ends a round of sending. It asks for the keyframes of downshifts now, not at each viewer's late service.
@@ -108,7 +121,7 @@ func (s *slot) isFirstTile() bool {
 
 // isStartDeferred reports whether a thumbnail without a picture must wait, so that its keyframe does not make running tiles late.
 func (s *slot) isStartDeferred() bool {
-	return s.cursor.GetLog() == nil && !s.session.loop.governor.AllowsNewThumbnails() && !s.isFirstTile()
+	return s.cursor.GetLog() == nil && !s.session.loop.governor.AllowsStarts() && !s.isFirstTile()
 }
 
 // deferThumbnails removes all video slots but the main tile's from readySlots if the loop is starved, and returns them.

@@ -71,7 +71,7 @@ func (w window) measureKbps(now time.Duration, mediaBytes uint64) float64 {
 type Supply struct {
 	// IdleLoopKbps is the rate that the loop is expected to carry. The loop's own measurement replaces it as the loop fills.
 	IdleLoopKbps float64
-	// EgressKbps is the paced egress of all loops, or zero for no limit. EgressUtilization is the share in use.
+	// EgressKbps is the loop's share of the paced egress, or zero for no limit. EgressUtilization covers all loops.
 	EgressKbps, EgressUtilization float64
 }
 
@@ -162,8 +162,9 @@ func (g *Governor) IsStarved(now time.Duration) bool { return now < g.starvedUnt
 // AllowsReplays reports whether the loop has the time to send a new tile the pictures since the last keyframe, which no budget reserves.
 func (g *Governor) AllowsReplays() bool { return !g.IsLate() && !g.IsShedding() }
 
-// AllowsNewThumbnails reports whether the loop is punctual enough to start further tiles.
-func (g *Governor) AllowsNewThumbnails() bool { return g.lateness <= maxStartLateness }
+// AllowsStarts reports whether the loop is punctual enough for handshakes and further thumbnails. They
+// rank between base and enhancement layers: they may make the loop so late that it sheds, and no later.
+func (g *Governor) AllowsStarts() bool { return g.lateness <= maxStartLateness }
 
 // GetCoalescingDelay returns how long a packet may wait for a viewer's next service.
 func (g *Governor) GetCoalescingDelay() time.Duration { return g.coalescingDelay }
