@@ -16,8 +16,8 @@ const (
 	// maxAddressCount bounds the addresses from which one session is accepted.
 	maxAddressCount = 4
 	// addressHoldTime is how long a delayed STUN request cannot move a session back to its previous address.
-	addressHoldTime = 2 * time.Second
-	maxSTUNResponseBytes   = 128
+	addressHoldTime      = 2 * time.Second
+	maxSTUNResponseBytes = 128
 )
 
 // connection is the ICE and DTLS state of a session.
