@@ -108,11 +108,10 @@ func (v *viewer) findGapStart(freeze Freeze) time.Duration {
 
 // isExplainedBySubscription reports whether the client itself dropped the tile while it followed a
 // scheduled change. That happens if it learns of a new camera before it learns of the new speaker.
-// Pictures are still captured and forwarded while the subscription travels to the servers.
+// The freeze can start after that subscription, which takes time to reach the forwarder.
 func (v *viewer) isExplainedBySubscription(freeze Freeze) bool {
-	period := makeInterval(freeze.Start-time.Duration(v.link.oneWayDelay.getValue(freeze.Start)), freeze.End)
 	return slices.ContainsFunc(v.Subscriptions, func(subscription history.Subscription) bool {
-		return period.Contains(subscription.At) && !slices.ContainsFunc(subscription.Tiles, func(tile history.Tile) bool { return tile.Source == freeze.Source }) &&
+		return subscription.At < freeze.End && !slices.ContainsFunc(subscription.Tiles, func(tile history.Tile) bool { return tile.Source == freeze.Source }) &&
 			slices.ContainsFunc(v.meeting.changeTimes, func(at time.Duration) bool { return at <= subscription.At && freeze.End-changeExclusion <= at })
 	})
 }
