@@ -52,12 +52,14 @@ type layerMeter struct {
 }
 
 // AddPacket counts a first transmission of layer with the IP size that it has on a viewer's link.
+// arrivalTime is when it came from the publisher, so that a relay's replay does not count as a higher rate.
 // It ignores a layer outside [0, LayerCount).
-func (m *Meter) AddPacket(now time.Duration, layer, ipBytes int) {
+func (m *Meter) AddPacket(arrivalTime time.Duration, layer, ipBytes int) {
 	if layer < 0 || layer >= LayerCount {
 		return
 	}
-	gap := max(now-m.lastPacket, 0)
+	now := max(arrivalTime, m.lastPacket)
+	gap := now - m.lastPacket
 	if !m.isStarted || gap > maxSampledGap {
 		m.isStarted, gap = true, 0
 		m.startInterval(now)
