@@ -358,6 +358,21 @@ func TestMissingAnswerIsReported(t *testing.T) {
 			f.Run.EgressSamples = append(f.Run.EgressSamples, history.EgressSample{Second: 20, Forwarder: forwarder.Name, OfferedBytes: 6_300_000})
 		}
 	}
+	const killAt19s = "faults: [{at_s: 19, type: kill, target: forwarder_with_most_viewers}]"
+	refuseWithLayouts := func(f *fixture, thumbnailCount int) {
+		refuseRehoming(f)
+		f.InjectFault(0, historytest.SecondForwarder.Name)
+		for _, session := range f.Meetings[0].Sessions {
+			session.Participant.Layout.ThumbnailCount = thumbnailCount
+		}
+	}
+	refuseAtQuarterCore := func(f *fixture, thumbnailCount int) {
+		refuseWithLayouts(f, thumbnailCount)
+		f.Manifest.ForwarderCoreCount, f.Plan.Scenario.Cluster.CoresPerForwarder = 2, 1
+		name := historytest.FirstForwarder.Name
+		f.Run.NodeSamples = append(f.Run.NodeSamples, history.NodeSample{Interval: makePeriod(20, 21), Name: name, CPUTime: time.Second / 4})
+		f.Run.EgressSamples = append(f.Run.EgressSamples, history.EgressSample{Second: 20, Forwarder: name, OfferedBytes: 1_000_000})
+	}
 	runInjections(t, []injection{
 		{name: "join times out", check: CheckExplicitAnswer, message: "neither an acceptance nor an error code", edit: timeOut},
 		{name: "join times out at a paused gateway", sections: "faults: [{at_s: 0, type: pause, target: gateway_with_most_meetings, duration_s: 4}]", edit: func(f *fixture) {
@@ -374,10 +389,14 @@ func TestMissingAnswerIsReported(t *testing.T) {
 		{name: "fourth redirect", check: CheckExplicitAnswer, message: "redirected 4 times", edit: func(f *fixture) { f.GetSession(viewer).Attempts[0].RedirectCount = 4 }},
 		{name: "re-homing is refused with reserve", check: CheckExplicitAnswer, message: "had reserve", edit: refuseRehoming},
 		{name: "re-homing is refused while both forwarders are half full", check: CheckExplicitAnswer, message: "had reserve", edit: refuseAtHalfLoad},
-		{name: "re-homing is refused while the only survivor is half full", sections: "faults: [{at_s: 19, type: kill, target: forwarder_with_most_viewers}]", edit: func(f *fixture) {
+		{name: "re-homing is refused while enhancement layers fill half of the only survivor", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve", edit: func(f *fixture) {
 			refuseAtHalfLoad(f)
 			f.InjectFault(0, historytest.SecondForwarder.Name)
 		}},
+		{name: "re-homing is refused while cameras that are off hold the only survivor's egress", sections: killAt19s, edit: func(f *fixture) { refuseWithLayouts(f, 60) }},
+		{name: "re-homing is refused while cameras that are off hold the only survivor's CPU", sections: killAt19s, edit: func(f *fixture) { refuseAtQuarterCore(f, 24) }},
+		{name: "re-homing is refused while the only survivor has CPU for every camera", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve",
+			edit: func(f *fixture) { refuseAtQuarterCore(f, 8) }},
 		{name: "re-homing is refused at half load after a forwarder has recovered", sections: "faults: [{at_s: 1, type: pause, target: forwarder_with_most_viewers, duration_s: 1}]",
 			check: CheckExplicitAnswer, message: "had reserve", edit: func(f *fixture) {
 				refuseAtHalfLoad(f)

@@ -3,6 +3,7 @@ package score
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 const (
 	// loadedShare is the share of its egress limit or of its cores at which a forwarder counts as loaded.
 	loadedShare = 0.9
-	// busyShare is the share from which its base costs can have filled it, since idle layouts reserve capacity too.
+	// busyShare is the share from which its base layers, with every camera on and with slack, can have filled it.
 	busyShare = 0.5
 	// balanceSecondCount is the end of the run over which forwarders' loads are compared.
 	balanceSecondCount = 10
@@ -34,7 +35,7 @@ func (l *ForwarderLoad) IsLoaded(period scenario.Interval) bool {
 	return containsSecond(l.isLoaded, period)
 }
 
-// IsBusy reports whether the forwarder used half of a limit at any time of period.
+// IsBusy reports whether the forwarder was loaded at any time of period, or would have used half of a limit with every camera on.
 func (l *ForwarderLoad) IsBusy(period scenario.Interval) bool {
 	return containsSecond(l.isBusy, period) || l.IsLoaded(period)
 }
@@ -79,7 +80,9 @@ func (t *Tally) addLoad(v *viewer) {
 	}
 	for _, transport := range v.transports {
 		name := v.meeting.forwarders[transport.Forwarder].Name
-		if layout := v.Participant.Layout; v.Participant.Meeting.Group.MediaMode != scenario.MediaFull {
+		layout := v.Participant.Layout
+		ensureSeries(t.baseKbps, name, s.GetSecondCount()).addInterval(transport.Interval, time.Second, s.audioKbps+float64(1+layout.ThumbnailCount)*s.videoKbps[0])
+		if v.Participant.Meeting.Group.MediaMode != scenario.MediaFull {
 			reservedKbps := s.audioKbps + s.videoKbps[layout.MainMaxLayer] + float64(layout.ThumbnailCount)*s.videoKbps[0]
 			ensureSeries(t.nominalKbps, name, s.GetSecondCount()).addInterval(transport.Interval, time.Second, reservedKbps)
 			continue
@@ -148,13 +151,16 @@ func (t *Tally) markLoadedSeconds(loads []*ForwarderLoad) {
 	}
 	for _, load := range loads {
 		referenceKbps := ensureSeries(t.referenceKbps, load.Name, len(allCores))
-		for second := range load.isLoaded {
-			reachesShare := func(share float64) bool {
-				// The reference reveals a forwarder that stays far below its limit by withholding media.
-				return limitKbps > 0 && max(load.EgressKbps[second], referenceKbps[second]) >= share*limitKbps ||
-					allCoreCount > 0 && (allCores[second] >= share*allCoreCount || ownCoreCount > 0 && load.CPUCores[second] >= share*ownCoreCount)
+		baseKbps := ensureSeries(t.baseKbps, load.Name, len(allCores))
+		for second, egressKbps := range load.EgressKbps {
+			reachesShare := func(share, kbps, cpuFactor float64) bool {
+				return limitKbps > 0 && kbps >= share*limitKbps || allCoreCount > 0 &&
+					(allCores[second] >= share*allCoreCount || ownCoreCount > 0 && cpuFactor*load.CPUCores[second] >= share*ownCoreCount)
 			}
-			load.isBusy[second], load.isLoaded[second] = reachesShare(busyShare), load.isLoaded[second] || reachesShare(loadedShare)
+			// The reference reveals a forwarder that stays far below its limit by withholding media.
+			load.isLoaded[second] = load.isLoaded[second] || reachesShare(loadedShare, max(egressKbps, referenceKbps[second]), 1)
+			// The tiles whose cameras are off would cost at least as much CPU time per bit as those that are sent.
+			load.isBusy[second] = reachesShare(busyShare, baseKbps[second], max(baseKbps[second]/cmp.Or(egressKbps, math.Inf(1)), 1))
 		}
 		for _, fault := range s.Faults {
 			if fault.Type == scenario.FaultCPUThrottle && slices.Contains(fault.Nodes, load.Name) {

@@ -66,10 +66,11 @@ func (m *meeting) listSpokenTurns() (turns []scenario.SpeakerChange) {
 }
 
 // wasSelected reports whether some client subscribed to source as its main tile within changeExclusion from start.
-// The client of previousSpeaker is no evidence: it shows another publisher without any speaker change.
+// The client of previousSpeaker is no evidence: it shows another publisher without any speaker change. Nor is a
+// client's first subscription, which shows the host until the client knows the speaker.
 func (m *meeting) wasSelected(source history.SessionID, start time.Duration, previousSpeaker *scenario.Participant) bool {
 	return slices.ContainsFunc(m.viewers, func(v *viewer) bool {
-		return v.Participant != previousSpeaker && slices.ContainsFunc(v.Subscriptions, func(subscription history.Subscription) bool {
+		return v.Participant != previousSpeaker && len(v.Subscriptions) > 0 && slices.ContainsFunc(v.Subscriptions[1:], func(subscription history.Subscription) bool {
 			return makeInterval(start, start+changeExclusion).Contains(subscription.At) && len(subscription.Tiles) > 0 && subscription.Tiles[0].Source == source
 		})
 	})

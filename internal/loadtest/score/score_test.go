@@ -218,8 +218,8 @@ func TestHostIsExpectedUntilAnotherSpeakerIsDetected(t *testing.T) {
 	for _, session := range f.Meetings[0].Sessions {
 		session.Subscriptions = nil
 	}
-	subscriptions := []history.Subscription{{At: 10 * time.Second, Tiles: []history.Tile{{Source: 1}}}}
-	f.GetSession(0).Subscriptions = subscriptions
+	subscriptions := []history.Subscription{{}, {At: 10 * time.Second, Tiles: []history.Tile{{Source: 1}}}}
+	f.GetSession(0).Subscriptions, f.GetSession(viewerID).Subscriptions = subscriptions, subscriptions[1:]
 	require.False(t, m.wasSelected(1, 10*time.Second, host))
 	f.GetSession(viewerID).Subscriptions = subscriptions
 	require.True(t, m.wasSelected(1, 10*time.Second, host))

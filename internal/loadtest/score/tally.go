@@ -38,6 +38,8 @@ type Tally struct {
 	// nominalKbps is each forwarder's reservations of sessions without continuous media, and
 	// referenceKbps the reference allocations of its other sessions.
 	nominalKbps, referenceKbps map[string]Series
+	// baseKbps is the audio and base layers of each forwarder's viewers, with a camera on in every tile of their layouts.
+	baseKbps map[string]Series
 	// sharedUsages is keyed by the provider's index.
 	sharedUsages map[int]*sharedUsage
 }
@@ -48,7 +50,8 @@ type ratio struct{ numerator, denominator float64 }
 func (s *Scorer) NewTally() *Tally {
 	return &Tally{
 		scorer: s, samples: map[string][]float64{}, ratios: map[string]ratio{}, sums: map[string]float64{}, maxima: map[string]float64{},
-		series: map[SeriesName]Series{}, nominalKbps: map[string]Series{}, referenceKbps: map[string]Series{}, sharedUsages: map[int]*sharedUsage{},
+		series: map[SeriesName]Series{}, nominalKbps: map[string]Series{}, referenceKbps: map[string]Series{},
+		baseKbps: map[string]Series{}, sharedUsages: map[int]*sharedUsage{},
 	}
 }
 
@@ -110,6 +113,7 @@ func (t *Tally) merge(other *Tally) {
 	}
 	mergeSeries(t.series, other.series)
 	mergeSeries(t.nominalKbps, other.nominalKbps)
+	mergeSeries(t.baseKbps, other.baseKbps)
 	mergeSeries(t.referenceKbps, other.referenceKbps)
 	for provider, usage := range other.sharedUsages {
 		t.ensureSharedUsage(provider).merge(usage)
