@@ -549,7 +549,7 @@ func (x *LessonPolicy) GetOpenWithoutTeacher() bool {
 type Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BaseShare     float64                `protobuf:"fixed64,1,opt,name=base_share,json=baseShare,proto3" json:"base_share,omitempty"`
-	IsOpen        bool                   `protobuf:"varint,2,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	LostShare     float64                `protobuf:"fixed64,3,opt,name=lost_share,json=lostShare,proto3" json:"lost_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,11 +591,11 @@ func (x *Reserve) GetBaseShare() float64 {
 	return 0
 }
 
-func (x *Reserve) GetIsOpen() bool {
+func (x *Reserve) GetLostShare() float64 {
 	if x != nil {
-		return x.IsOpen
+		return x.LostShare
 	}
-	return false
+	return 0
 }
 
 type AssignedForwarder struct {
@@ -1079,11 +1079,12 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x0fteacher_absence\x18\a \x01(\tR\x0eteacherAbsence\x12\x1d\n" +
 	"\n" +
 	"banned_ids\x18\b \x03(\tR\tbannedIds\x120\n" +
-	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"A\n" +
+	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"G\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
-	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x17\n" +
-	"\ais_open\x18\x02 \x01(\bR\x06isOpen\"\xa5\x01\n" +
+	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x1d\n" +
+	"\n" +
+	"lost_share\x18\x03 \x01(\x01R\tlostShare\"\xa5\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +

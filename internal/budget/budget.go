@@ -25,8 +25,6 @@ const (
 	referenceCoreKbps = 2_000_000
 	// minProtectedForwarderCount is the smallest fleet that keeps capacity for the loss of its largest forwarder.
 	minProtectedForwarderCount = 3
-	// OpenReserveTime is how long after a failover the members of running meetings may use the reserve.
-	OpenReserveTime = time.Minute
 )
 
 // Kind selects the invariants of an admission.
@@ -35,7 +33,8 @@ type Kind int
 const (
 	// KindNewMeeting is the first member of a meeting.
 	KindNewMeeting Kind = iota
-	// KindRunningMeeting is a further member, or a member's larger layout. It may use an open Reserve.
+	// KindRunningMeeting is a further member, or a member's larger layout. It may use half of
+	// Options.FailoverReserve for enhancement layers, so that it rarely needs a relay, and Reserve.LostShare.
 	KindRunningMeeting
 	// KindRehoming is a member that changes its forwarder, after a failure or in a planned move.
 	// It needs only its base cost, and may use the Reserve.
@@ -46,8 +45,8 @@ const (
 type Reserve struct {
 	// BaseShare is the share of the limit of base costs that stays free.
 	BaseShare float64
-	// IsOpen lets running meetings use the reserve, because the failure has happened.
-	IsOpen bool
+	// LostShare is the share of the fleet that has just failed. Running meetings may then grow as if it still ran.
+	LostShare float64
 }
 
 // ComputeBaseReserve returns the Reserve.BaseShare with which the base cost of any one of forwarderCount forwarders fits on the others.
@@ -67,7 +66,7 @@ type Options struct {
 	CostFactor float64
 	// EgressKbps is the egress limit, or zero for none.
 	EgressKbps int64
-	// FailoverReserve is a share of both limits that stays free besides the Reserve, and opens with it.
+	// FailoverReserve is a share of both limits that stays free besides the Reserve.
 	FailoverReserve float64
 }
 
@@ -77,7 +76,6 @@ type Budget struct {
 	committed    Cost
 	reserve      Reserve
 	reserveEpoch uint64
-	reserveAge   time.Duration
 	processor
 	// handshakeEndTime is when the handshakes of all admissions will have had their CPU time.
 	handshakeEndTime time.Duration
@@ -91,15 +89,8 @@ func New(options Options) *Budget {
 // SetReserve applies the reserve of an assignment, unless one with the same or a later epoch has set it.
 func (b *Budget) SetReserve(epoch uint64, reserve Reserve) {
 	if epoch > b.reserveEpoch {
-		b.reserve, b.reserveEpoch, b.reserveAge = reserve, epoch, 0
+		b.reserve, b.reserveEpoch = reserve, epoch
 	}
-}
-
-// Calibrate ends a measurement interval. It also closes an open reserve that no assignment has renewed.
-func (b *Budget) Calibrate(sample Sample) {
-	b.calibrateProcessor(sample)
-	b.reserveAge += sample.Duration
-	b.reserve.IsOpen = b.reserve.IsOpen && b.reserveAge < OpenReserveTime
 }
 
 // Admit adds cost if the invariants of kind hold with it. Otherwise the error names the exceeded limit.
@@ -135,10 +126,13 @@ func (b *Budget) ReplaceCost(previous, next Cost) {
 func (b *Budget) GetCommitted() Cost { return b.committed }
 
 func (b *Budget) computeLimit(kind Kind) Cost {
-	baseShare, fullShare := 1.0, 1.0
-	if kind == KindNewMeeting || kind == KindRunningMeeting && !b.reserve.IsOpen {
-		fullShare -= b.options.FailoverReserve
-		baseShare = fullShare * (1 - max(b.reserve.BaseShare, minBaseReserve))
+	usableShare := 1 - b.options.FailoverReserve
+	baseShare, fullShare := usableShare*(1-max(b.reserve.BaseShare, minBaseReserve)), usableShare
+	switch remainingShare := 1 - b.reserve.LostShare; kind {
+	case KindRunningMeeting:
+		baseShare, fullShare = min(baseShare/remainingShare, usableShare), (usableShare+b.options.FailoverReserve/2)/remainingShare
+	case KindRehoming:
+		baseShare = 1
 	}
 	return Cost{b.scaleSupply(b.base, baseShare*baseCPUShare, baseShare*baseEgressShare), b.scaleSupply(b.full, fullShare*cpuShare, fullShare)}
 }

@@ -53,16 +53,22 @@ func TestCamerasCountBeforeTheyAreOn(t *testing.T) {
 	require.Less(t, LoopSample{WorkCores: workCores / 2}.ComputeUsedCores(1), 0.8)
 }
 
-func TestOnlyRunningMeetingsUseAnOpenReserve(t *testing.T) {
+func TestOnlyRunningMeetingsGrowIntoTheReserve(t *testing.T) {
 	b := newTestBudget(8, 100*stripCost.Full.Kbps)
-	require.Equal(t, 90, fillBudget(b, KindRunningMeeting, stripCost))
-	b.SetReserve(7, Reserve{IsOpen: true})
+	require.Equal(t, 90, fillBudget(b, KindNewMeeting, stripCost))
+	require.Equal(t, 5, fillBudget(b, KindRunningMeeting, stripCost))
+	b.SetReserve(7, Reserve{LostShare: 0.2})
 	b.SetReserve(6, Reserve{})
 	require.ErrorContains(t, b.Admit(KindNewMeeting, stripCost), "full-quality egress")
-	require.Equal(t, 10, fillBudget(b, KindRunningMeeting, stripCost))
+	require.Equal(t, 95*5/4-95, fillBudget(b, KindRunningMeeting, stripCost))
 	require.NoError(t, b.Admit(KindRunningMeeting, Cost{}.Subtract(stripCost)), "a smaller layout always fits")
-	runLoops(b, OpenReserveTime, 0.01, 1, false)
-	require.Error(t, b.Admit(KindRunningMeeting, stripCost))
+}
+
+func TestJoinsAfterAFailureLeaveSlackForRehoming(t *testing.T) {
+	b := newTestBudget(8, 0)
+	b.SetReserve(1, Reserve{LostShare: 0.5})
+	joinCount := fillBudget(b, KindRunningMeeting, galleryCost)
+	require.InDelta(t, joinCount/9, fillBudget(b, KindRehoming, galleryCost), 1)
 }
 
 func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
@@ -82,7 +88,7 @@ func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
 		for _, b := range budgets {
 			b.SetReserve(1, Reserve{BaseShare: ComputeBaseReserve(len(budgets), largestKbps, totalKbps)})
 			count := fillBudget(b, KindRunningMeeting, cost)
-			require.LessOrEqual(t, b.ConvertToKbps(b.GetCommitted()), b.GetCapacityKbps()*9/10+1)
+			require.LessOrEqual(t, b.ConvertToKbps(b.GetCommitted()), b.GetCapacityKbps()*95/100+1)
 			if b == failed {
 				displacedCount += count
 			} else {

@@ -76,8 +76,8 @@ func (p *processor) computeReferenceCores(calibrated calibration) float64 {
 	return p.coreCount * (1 - p.deniedShare) * (1 - pollingShare) / calibrated.costFactor
 }
 
-// calibrateProcessor corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in it.
-func (p *processor) calibrateProcessor(sample Sample) {
+// Calibrate corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in it.
+func (p *processor) Calibrate(sample Sample) {
 	var workCores, expectedCores, busyCores float64
 	var isShedding, isSaturated bool
 	for _, loop := range sample.Loops {

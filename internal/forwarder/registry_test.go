@@ -63,7 +63,7 @@ func TestFailoverReserveIsLeftToRehoming(t *testing.T) {
 	}
 	require.NotNil(t, f.reserve(9, runningClass).GetAdmitted(), "a repeated admission costs nothing")
 	refused := f.reserve(10, runningClass)
-	requireRefusal(t, refused, signaling.CodeOverloaded, "of 12600 kbps")
+	requireRefusal(t, refused, signaling.CodeOverloaded, "of 13300 kbps")
 	require.Positive(t, refused.GetRefusal().RetryAfterMs)
 	for memberIndex := range uint32(42) {
 		require.NotNil(t, f.reserve(10+memberIndex, rehomingClass).GetAdmitted())

@@ -1,10 +1,6 @@
 package placement
 
-import (
-	"time"
-
-	"github.com/galewood-learning/galemeet/internal/budget"
-)
+import "time"
 
 // ListMeetings returns the meetings that have a share on the forwarder.
 func (w *Forwarder) ListMeetings() []*Meeting {
@@ -18,7 +14,7 @@ func (w *Forwarder) ListMeetings() []*Meeting {
 // AbandonShares allots the load of a meeting's shares elsewhere, as after the loss of their
 // forwarders, which must be unavailable. The shares stay, as leaving ones.
 func (f *Fleet) AbandonShares(now time.Duration, meeting *Meeting, shares []*Share) {
-	f.now = now
+	f.now, f.failedAt = now, now
 	for _, share := range shares {
 		if !share.IsLeaving {
 			meeting.unservedKbps += max(share.load.Imminent, 1)
@@ -26,5 +22,4 @@ func (f *Fleet) AbandonShares(now time.Duration, meeting *Meeting, shares []*Sha
 		}
 	}
 	f.replaceLostShares(meeting)
-	f.reserveOpensAt, f.reserveClosesAt = f.now+sustainedTime, f.now+budget.OpenReserveTime
 }

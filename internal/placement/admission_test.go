@@ -71,11 +71,11 @@ func newFullFleet(t *testing.T) *Fleet {
 
 func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	fleet := newFullFleet(t)
-	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.GetReserve())
+	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.UpdateReserve())
 	require.Len(t, fleet.RemoveForwarders([]uint64{1}), 5)
-	require.Equal(t, budget.Reserve{}, fleet.GetReserve())
+	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.UpdateReserve(), "the members of the failed forwarder come first")
 	fleet.AdvanceClock(fleet.now + sustainedTime)
-	require.Equal(t, budget.Reserve{IsOpen: true}, fleet.GetReserve())
+	require.InDelta(t, 1.0/3, fleet.UpdateReserve().LostShare, 1e-9)
 
 	tryMeeting := func() bool {
 		meeting, err := fleet.PlaceMeeting(fleet.now, newRequest(fleet, 100))
@@ -88,8 +88,52 @@ func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	fleet.AddForwarder(4, fleet.zones[0], forwarderKbps)
 	tryMeeting()
 	require.False(t, tryMeeting())
-	require.GreaterOrEqual(t, runMoves(fleet, budget.OpenReserveTime), 3)
-	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.GetReserve())
+	fleet.AdvanceClock(fleet.now)
+	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.UpdateReserve())
+	require.GreaterOrEqual(t, runMoves(fleet, time.Minute), 3)
+}
+
+func TestReserveOpensOnlyInAFullFleetAndForALimitedTime(t *testing.T) {
+	fleet := newFullFleet(t)
+	fleet.RemoveForwarders([]uint64{1})
+	runMoves(fleet, openReserveTime)
+	require.Zero(t, fleet.UpdateReserve())
+
+	fleet = newTestFleet(3)
+	placeMeeting(t, fleet, 0, 20)
+	runMoves(fleet, time.Minute)
+	require.Len(t, fleet.RemoveForwarders([]uint64{1}), 1)
+	runMoves(fleet, 2*sustainedTime)
+	require.Zero(t, fleet.UpdateReserve().LostShare)
+}
+
+func TestFailoverSplitsNoClass(t *testing.T) {
+	fleet := newFullFleet(t)
+	for _, meeting := range fleet.RemoveForwarders([]uint64{1}) {
+		require.Len(t, meeting.Shares, 1)
+	}
+	require.InDelta(t, fleet.forwarders[2].load.Present, fleet.forwarders[3].load.Present, 34*memberKbps)
+}
+
+func TestClassMovesWholeOnceItsForwarderHasNoCapacityForRelays(t *testing.T) {
+	fleet := newTestFleet(1)
+	var meetings []*Meeting
+	for range 9 {
+		meetings = append(meetings, placeMeeting(t, fleet, 19, 19))
+		runMoves(fleet, time.Minute)
+	}
+	extendMeeting := func(index int) error { return fleet.ExtendMeeting(fleet.now, meetings[index], 1, memberKbps, false) }
+	require.ErrorIs(t, extendMeeting(0), ErrNoCapacity)
+	fleet.AddForwarder(2, fleet.zones[0], forwarderKbps)
+	for index, isMoved := range []bool{false, true, true} {
+		require.NoError(t, extendMeeting(index))
+		require.NotNil(t, meetings[index].FindShare(2))
+		require.Equal(t, isMoved, meetings[index].IsMoving())
+	}
+	require.ErrorIs(t, extendMeeting(3), ErrNoCapacity, "two classes are still arriving")
+	fleet.CompleteMove(fleet.now, meetings[1].FindShare(1))
+	require.NoError(t, extendMeeting(3))
+	requireConsistentLoads(t, fleet)
 }
 
 func TestReserveTakesWhatAStarvedForwarderCannotCarry(t *testing.T) {

@@ -1,7 +1,7 @@
 package placement
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -23,7 +23,7 @@ const (
 )
 
 func (f *Fleet) getBalanceCeiling(zone *Zone) float64 {
-	summary := zone.Summarize()
+	summary := SummarizeZones(zone)
 	meanUtilization := float64(summary.Load.Imminent) / float64(max(summary.CapacityKbps, 1))
 	return min(f.getUsableShare(), max(minUnbalancedUtilization, imbalanceFactor*meanUtilization))
 }
@@ -40,35 +40,19 @@ func (m *Meeting) canMoveOptionally(now time.Duration) bool {
 	}) && slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.reportedMemberCount > 0 })
 }
 
-// consolidateMeetings reunites the small meetings that span forwarders.
-func (f *Fleet) consolidateMeetings(ceilings map[*Zone]float64) []*Meeting {
-	var moved []*Meeting
-	f.splitMeetings = slices.DeleteFunc(f.splitMeetings, func(meeting *Meeting) bool {
-		meeting.isListedAsSplit = len(meeting.Shares) > 1
-		isCandidate := meeting.isListedAsSplit && meeting.growth.MemberCount <= largeMeetingMemberCount
-		if isCandidate && len(moved) < maxOptionalMovesPerPass && meeting.canMoveOptionally(f.now) && f.consolidateMeeting(meeting, ceilings) {
-			moved = append(moved, meeting)
-		}
-		return !meeting.isListedAsSplit
-	})
-	return moved
-}
-
-// consolidateMeeting merges one share into another of the same meeting, so that the
-// members of the second stay where they are. It moves the smallest share that leaves
-// its target balanced, else the one that leaves its target emptiest.
-func (f *Fleet) consolidateMeeting(meeting *Meeting, ceilings map[*Zone]float64) bool {
+// consolidateMeeting merges one share of a split class into another, so that the members of the second
+// stay where they are. It selects the pair that leaves its target emptiest, and reports whether one fits.
+func (f *Fleet) consolidateMeeting(meeting *Meeting) bool {
+	if len(meeting.Shares) < 2 || meeting.growth.MemberCount > largeMeetingMemberCount || !meeting.canMoveOptionally(f.now) {
+		return false
+	}
 	var bestSource, bestTarget *Share
-	var bestExcess float64
+	bestRank := math.Inf(1)
 	for _, source := range meeting.Shares {
 		for _, target := range meeting.Shares {
-			query := search{kbps: source.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare(), meeting: meeting, includesCurrent: true}
-			if source == target || !f.isEligible(target.Forwarder, &query) {
-				continue
-			}
-			excess := max(0, f.getRank(target.Forwarder, &query)-ceilings[target.Forwarder.zone])
-			if bestSource == nil || cmp.Or(cmp.Compare(excess, bestExcess), cmp.Compare(source.load.Imminent, bestSource.load.Imminent)) < 0 {
-				bestSource, bestTarget, bestExcess = source, target, excess
+			query := search{kbps: source.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: 1, meeting: meeting, includesCurrent: true}
+			if rank := f.getRank(target.Forwarder, &query); source != target && rank < bestRank && f.isEligible(target.Forwarder, &query) {
+				bestSource, bestTarget, bestRank = source, target, rank
 			}
 		}
 	}

@@ -5,60 +5,74 @@ import (
 	"time"
 )
 
-// Extension describes members that every forwarder of a meeting has refused.
-type Extension struct {
-	WaitingMemberCount int
-	RequiredKbps       int64
-	// IsRehoming allows the use of the failover reserve.
-	IsRehoming bool
-}
+const (
+	// relayMemberCount members cost as much as the relay of a class to one other forwarder, with every camera on.
+	relayMemberCount = 6
+	// maxArrivingShare of a forwarder's capacity may be moving to it when a join moves another class there.
+	maxArrivingShare = 0.1
+)
 
-// ExtendMeeting adds a forwarder to a meeting. Members of a running meeting take
-// precedence over all reservations, so only present load can refuse them.
-func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, extension Extension) error {
+// ExtendMeeting adds a forwarder for memberCount members with a total of requiredKbps, whom every forwarder of the meeting
+// has refused. Only present load can refuse them. A class whose forwarder has no capacity for a relay moves as a whole.
+func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount int, requiredKbps int64, isRehoming bool) error {
 	f.now = now
-	requiredKbps := max(extension.RequiredKbps, 1)
-	growthKbps := max(meeting.load.Reserved-meeting.load.Present, meeting.load.Present/extensionGrowthDivisor)
-	if extension.IsRehoming {
-		growthKbps = 0
+	var growthKbps, wholeKbps int64
+	if !isRehoming {
+		growthKbps = max(meeting.load.Reserved-meeting.load.Present, meeting.load.Present/extensionGrowthDivisor)
+		if !meeting.isLarge() && slices.ContainsFunc(meeting.Shares, f.lacksRelayCapacity) {
+			wholeKbps = meeting.load.Present
+		}
 	}
-	preference := f.getZonePreference(meeting.getZone())
-	query := search{kbps: requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare(), meeting: meeting}
+	query := search{kbps: wholeKbps + requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare() / (1 - f.reserve.LostShare), meeting: meeting}
 	if meeting.growth.MemberCount > largeMeetingMemberCount {
 		// A large meeting stays in its zone for as long as a useful part fits there.
 		query.kbps = requiredKbps + growthKbps/minShareDivisor
 	}
-	forwarder := f.findForwarder(preference, query)
+	forwarder := f.findForwarder(f.getZonePreference(meeting.getZone()), query)
 	if forwarder == nil {
-		query.kbps = requiredKbps / int64(max(extension.WaitingMemberCount, 1))
-		query.fitHorizon, query.rankHorizon, query.includesAvoided = getPresentKbps, getPresentKbps, true
-		if extension.IsRehoming || f.reserve.IsOpen {
-			query.maxUtilization = 1
+		query.kbps, query.fitHorizon, query.rankHorizon, query.includesAvoided = wholeKbps+requiredKbps/int64(max(memberCount, 1)), getPresentKbps, getPresentKbps, true
+		if isRehoming {
+			query.maxUtilization = unboundedUtilization
 		}
-		// Each forwarder of a class must relay to the new one. The last free capacity is worth half of their reserve.
-		lacksRelay := func(s *Share) bool {
-			return s.Forwarder.load.Present > scaleKbps(s.Forwarder.capacityKbps, query.maxUtilization+f.options.FailoverReserve/2)
-		}
-		if extension.IsRehoming || meeting.isLarge() || !slices.ContainsFunc(meeting.Shares, lacksRelay) {
-			forwarder = f.findInZones(f.zones, &query)
-		}
+		forwarder = f.findInZones(f.zones, &query)
 	}
-	if forwarder == nil && extension.IsRehoming {
-		// Only the base cost must fit, which the forwarders decide on their own counters.
-		query.maxUtilization = unboundedUtilization
-		if forwarder = f.findInZones(f.zones, &query); forwarder == nil && f.cancelMove(meeting) {
-			return nil
-		}
+	if forwarder == nil && isRehoming && f.cancelMove(meeting) {
+		return nil
 	}
-	if forwarder == nil {
+	if forwarder == nil || wholeKbps > 0 && forwarder.sumArrivingKbps() > scaleKbps(forwarder.capacityKbps, maxArrivingShare) {
 		return ErrNoCapacity
 	}
-	allottedKbps := max(query.kbps, min(requiredKbps+growthKbps, f.getFreeKbps(forwarder, &query)))
-	meeting.closeAllotments()
-	f.attachShare(meeting, forwarder, allottedKbps)
+	meeting.resetAllotments(getPresentKbps)
+	f.attachShare(meeting, forwarder, max(query.kbps, min(requiredKbps+growthKbps, f.getFreeKbps(forwarder, &query)), 1))
 	meeting.unservedKbps = 0
-	f.updateLoad(meeting)
+	if f.updateLoad(meeting); wholeKbps > 0 && f.isRebalancing() && meeting.canMove(now, urgentMoveCooldown) {
+		for _, share := range meeting.Shares[:len(meeting.Shares)-1] {
+			f.startMove(share, MoveReasonHot)
+		}
+	}
 	return nil
+}
+
+// lacksRelayCapacity reports whether the share's forwarder can split no further class. A forwarder cannot refuse a
+// relay, and learns its cost only later, so half of the failover reserve bounds them all. A class that nearly fills a forwarder may always span.
+func (f *Fleet) lacksRelayCapacity(share *Share) bool {
+	relayCount := 1
+	for _, other := range share.Forwarder.shares {
+		if !other.meeting.isLarge() && !other.meeting.IsMoving() {
+			relayCount += len(other.meeting.Shares) - 1
+		}
+	}
+	relayKbps, capacityKbps := float64(relayCount*relayMemberCount)*f.estimateMemberKbps(share.meeting), float64(share.Forwarder.capacityKbps)
+	return relayKbps > capacityKbps*f.options.FailoverReserve/2 && float64(share.meeting.load.Present) < capacityKbps*maxSpreadUtilization
+}
+
+func (w *Forwarder) sumArrivingKbps() (kbps int64) {
+	for _, share := range w.shares {
+		if share.meeting.IsMoving() {
+			kbps += share.load.Present
+		}
+	}
+	return kbps
 }
 
 // cancelMove returns a meeting's leaving shares on active forwarders to service, and
@@ -113,11 +127,11 @@ func (f *Fleet) allotGrowth(meeting *Meeting) bool {
 	return false
 }
 
-// closeAllotments limits each share to its present load, so that further members go to a new share.
-func (m *Meeting) closeAllotments() {
+// resetAllotments limits each share to its load, so that further members go where the next allotment goes.
+func (m *Meeting) resetAllotments(selected horizon) {
 	for _, share := range m.Shares {
 		if !share.IsLeaving {
-			share.AllottedKbps = share.load.Present
+			share.AllottedKbps = selected(share.load)
 		}
 	}
 }

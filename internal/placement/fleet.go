@@ -8,6 +8,7 @@
 package placement
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -122,23 +123,20 @@ type Fleet struct {
 	meetings   map[string]*Meeting
 	// growingMeetings queues every meeting whose load changes with time alone.
 	growingMeetings []*Meeting
-	// splitMeetings holds every meeting that has more than one share.
-	splitMeetings []*Meeting
 	// unservedMeetings holds every meeting that lost a share and found no replacement.
 	unservedMeetings []*Meeting
 	memberCost       costEstimator
 	history          growthHistory
 	reserve          budget.Reserve
-	// The reserve opens to joins only once the members of the failed forwarder have taken their part.
-	now, reserveOpensAt, reserveClosesAt time.Duration
+	// The fleet last had completeCount active forwarders at completeAt. failedAt is the latest failover.
+	completeCount             int
+	now, completeAt, failedAt time.Duration
 }
 
 // NewFleet returns a fleet with no zones.
 func NewFleet(now time.Duration, options Options) *Fleet {
-	if options.Policy == "" {
-		options.Policy = PolicyReservations
-	}
-	return &Fleet{options: options, forwarders: map[uint64]*Forwarder{}, meetings: map[string]*Meeting{}, now: now}
+	options.Policy = cmp.Or(options.Policy, PolicyReservations)
+	return &Fleet{options: options, forwarders: map[uint64]*Forwarder{}, meetings: map[string]*Meeting{}, now: now, failedAt: now - 1}
 }
 
 // AddZone adds an empty zone.
@@ -170,33 +168,27 @@ func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64)
 // over the others, and returns the meetings whose shares changed.
 func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 	var affected []*Meeting
-	isAffected := map[*Meeting]bool{}
 	for _, incarnation := range incarnations {
-		forwarder := f.forwarders[incarnation]
-		if forwarder == nil {
-			continue
-		}
-		for _, share := range slices.Clone(forwarder.shares) {
-			meeting := share.meeting
-			if !share.IsLeaving {
-				meeting.unservedKbps += max(share.load.Imminent, 1)
+		if forwarder := f.forwarders[incarnation]; forwarder != nil {
+			for _, share := range slices.Clone(forwarder.shares) {
+				if !share.IsLeaving {
+					share.meeting.unservedKbps += max(share.load.Imminent, 1)
+				}
+				f.detachShare(share)
+				affected, f.failedAt = append(affected, share.meeting), f.now
 			}
-			f.detachShare(share)
-			if !isAffected[meeting] {
-				isAffected[meeting] = true
-				affected = append(affected, meeting)
-			}
+			delete(f.forwarders, incarnation)
+			forwarder.zone.forwarders = removeElement(forwarder.zone.forwarders, forwarder)
 		}
-		delete(f.forwarders, incarnation)
-		forwarder.zone.forwarders = removeElement(forwarder.zone.forwarders, forwarder)
 	}
 	// The largest meetings choose first, while the largest gaps remain.
-	slices.SortStableFunc(affected, func(a, b *Meeting) int { return int(b.unservedKbps - a.unservedKbps) })
+	slices.SortFunc(affected, func(a, b *Meeting) int {
+		return cmp.Or(cmp.Compare(b.unservedKbps, a.unservedKbps), cmp.Compare(a.ID, b.ID))
+	})
+	affected = slices.Compact(affected)
 	for _, meeting := range affected {
 		f.replaceLostShares(meeting)
-		f.reserveOpensAt, f.reserveClosesAt = f.now+sustainedTime, f.now+budget.OpenReserveTime
 	}
-	f.updateReserve()
 	return affected
 }
 
@@ -217,7 +209,6 @@ func (f *Fleet) AdvanceClock(now time.Duration) {
 	for _, zone := range f.zones {
 		zone.recordDemand(now)
 	}
-	f.updateReserve()
 }
 
 // GetLoad returns the forwarder's estimated load, without the meetings that are leaving it.
@@ -235,21 +226,22 @@ func (w *Forwarder) GetShares() []*Share { return w.shares }
 // IsActive reports whether the forwarder takes new load.
 func (w *Forwarder) IsActive() bool { return !w.IsUnavailable && !w.IsDraining && !w.zone.IsExcluded }
 
-// ZoneSummary adds up the active forwarders of a zone.
-type ZoneSummary struct {
-	ForwarderCount int
-	CapacityKbps   int64
-	Load           Load
+// Summary adds up active forwarders.
+type Summary struct {
+	ForwarderCount                    int
+	CapacityKbps, LargestCapacityKbps int64
+	Load                              Load
 }
 
-// Summarize adds up the zone's active forwarders.
-func (z *Zone) Summarize() ZoneSummary {
-	var summary ZoneSummary
-	for _, forwarder := range z.forwarders {
-		if forwarder.IsActive() {
-			summary.ForwarderCount++
-			summary.CapacityKbps += forwarder.capacityKbps
-			summary.Load.add(forwarder.load, 1)
+// SummarizeZones adds up the active forwarders of zones.
+func SummarizeZones(zones ...*Zone) (summary Summary) {
+	for _, zone := range zones {
+		for _, forwarder := range zone.forwarders {
+			if forwarder.IsActive() {
+				summary.ForwarderCount++
+				summary.CapacityKbps, summary.LargestCapacityKbps = summary.CapacityKbps+forwarder.capacityKbps, max(summary.LargestCapacityKbps, forwarder.capacityKbps)
+				summary.Load.add(forwarder.load, 1)
+			}
 		}
 	}
 	return summary

@@ -58,6 +58,7 @@ func reportLoad(fleet *Fleet, forwarder *Forwarder, isShedding bool) {
 func runMoves(fleet *Fleet, duration time.Duration) (moveCount int) {
 	for end := fleet.now + duration; fleet.now < end; {
 		fleet.AdvanceClock(fleet.now + time.Second)
+		fleet.UpdateReserve()
 		for _, zone := range fleet.zones {
 			for _, forwarder := range zone.forwarders {
 				reportLoad(fleet, forwarder, false)
@@ -210,12 +211,11 @@ func TestRefusedRehomingTriesEveryForwarderAndThenCancelsTheMove(t *testing.T) {
 	require.Len(t, fleet.PlanMoves(fleet.now), 1)
 	fleet.ApplyReport(fleet.now, fleet.forwarders[3], Report{MeasuredAt: fleet.now, CapacityKbps: memberKbps / 2})
 
-	rehoming := Extension{WaitingMemberCount: 1, RequiredKbps: memberKbps, IsRehoming: true}
-	require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, rehoming))
-	require.True(t, meeting.isMoving() && meeting.FindShare(3) != nil)
-	require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, rehoming))
-	require.False(t, meeting.isMoving())
-	require.ErrorIs(t, fleet.ExtendMeeting(fleet.now, meeting, rehoming), ErrNoCapacity)
+	require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, 1, memberKbps, true))
+	require.True(t, meeting.IsMoving() && meeting.FindShare(3) != nil)
+	require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, 1, memberKbps, true))
+	require.False(t, meeting.IsMoving())
+	require.ErrorIs(t, fleet.ExtendMeeting(fleet.now, meeting, 1, memberKbps, true), ErrNoCapacity)
 	requireConsistentLoads(t, fleet)
 }
 
@@ -255,7 +255,7 @@ func TestLoadSumsStayConsistent(t *testing.T) {
 				fleet.SetMemberCount(fleet.now, drawMeeting(t), rapid.IntRange(0, 300).Draw(t, "members"))
 			},
 			"extend": func(t *rapid.T) {
-				_ = fleet.ExtendMeeting(fleet.now, drawMeeting(t), Extension{1, memberKbps, rapid.Bool().Draw(t, "rehoming")})
+				_ = fleet.ExtendMeeting(fleet.now, drawMeeting(t), 1, memberKbps, rapid.Bool().Draw(t, "rehoming"))
 			},
 			"end": func(t *rapid.T) {
 				meeting := drawMeeting(t)

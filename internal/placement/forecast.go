@@ -83,5 +83,5 @@ func (f *Fleet) ForecastOverflow(now, lookahead time.Duration) Forecast {
 
 // GetUsableKbps returns the capacity of the zone's active forwarders that joins may fill.
 func (f *Fleet) GetUsableKbps(zone *Zone) int64 {
-	return scaleKbps(zone.Summarize().CapacityKbps, f.getUsableShare())
+	return scaleKbps(SummarizeZones(zone).CapacityKbps, f.getUsableShare())
 }

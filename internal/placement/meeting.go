@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
 // Meeting is the placement of one meeting.
@@ -23,7 +25,7 @@ type Meeting struct {
 	moveCount    int
 	movedAt      time.Duration
 
-	isListedAsGrowing, isListedAsSplit, isListedAsUnserved, isRemoved bool
+	isListedAsGrowing, isListedAsUnserved, isRemoved bool
 }
 
 // Share is the part of a meeting that one forwarder carries.
@@ -72,38 +74,23 @@ func (m *Meeting) isLarge() bool {
 	return max(m.growth.declaredSize, m.growth.MemberCount) > largeMeetingMemberCount
 }
 
-func (m *Meeting) isMoving() bool {
+// IsMoving reports whether a planned move is in progress.
+func (m *Meeting) IsMoving() bool {
 	return slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.IsLeaving })
 }
 
 // GetReportedMemberCount returns the members on the share's forwarder at its latest report.
 func (s *Share) GetReportedMemberCount() int { return s.reportedMemberCount }
 
-// StoredMeeting is a meeting that an earlier leader placed.
-type StoredMeeting struct {
-	ID           string
-	OriginZone   *Zone
-	DeclaredSize int
-	Attendance   Attendance
-	Shares       []StoredShare
-}
-
-// StoredShare is one forwarder of a StoredMeeting.
-type StoredShare struct {
-	Incarnation  uint64
-	AllottedKbps int64
-	IsLeaving    bool
-}
-
 // RestoreMeeting adds a meeting that an earlier leader placed. Shares on unknown
 // forwarders count as lost, and ServeUnservedMeetings replaces them.
-func (f *Fleet) RestoreMeeting(stored StoredMeeting) *Meeting {
-	meeting := f.addMeeting(stored.ID, stored.OriginZone, growthModel{Attendance: stored.Attendance, declaredSize: stored.DeclaredSize})
-	for _, storedShare := range stored.Shares {
-		if forwarder := f.forwarders[storedShare.Incarnation]; forwarder != nil {
-			f.attachShare(meeting, forwarder, storedShare.AllottedKbps).IsLeaving = storedShare.IsLeaving
-		} else if !storedShare.IsLeaving {
-			meeting.unservedKbps += max(storedShare.AllottedKbps, 1)
+func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zone, attendance Attendance) *Meeting {
+	meeting := f.addMeeting(assignment.MeetingId, originZone, growthModel{Attendance: attendance, declaredSize: int(assignment.DeclaredSize)})
+	for _, assigned := range assignment.Forwarders {
+		if forwarder := f.forwarders[assigned.Node.GetIncarnation()]; forwarder != nil {
+			f.attachShare(meeting, forwarder, int64(assigned.ReservedKbps)).IsLeaving = assigned.Leaving
+		} else if !assigned.Leaving {
+			meeting.unservedKbps += max(int64(assigned.ReservedKbps), 1)
 		}
 	}
 	f.updateLoad(meeting)
@@ -169,10 +156,6 @@ func (f *Fleet) attachShare(meeting *Meeting, forwarder *Forwarder, allottedKbps
 	share := &Share{Forwarder: forwarder, AllottedKbps: allottedKbps, meeting: meeting}
 	meeting.Shares = append(meeting.Shares, share)
 	forwarder.shares = append(forwarder.shares, share)
-	if len(meeting.Shares) > 1 && !meeting.isListedAsSplit {
-		meeting.isListedAsSplit = true
-		f.splitMeetings = append(f.splitMeetings, meeting)
-	}
 	return share
 }
 

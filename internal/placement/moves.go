@@ -44,25 +44,28 @@ func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 	if !f.isRebalancing() {
 		return moved
 	}
-	ceilings := make(map[*Zone]float64, len(f.zones))
 	for _, zone := range f.zones {
-		ceilings[zone] = f.getBalanceCeiling(zone)
 		for _, forwarder := range zone.forwarders {
 			moved = append(moved, f.PlanRelief(now, forwarder)...)
 		}
 	}
-	optional := f.consolidateMeetings(ceilings)
+	maxMoveCount := len(moved) + maxOptionalMovesPerPass
 	for _, zone := range f.zones {
+		ceiling := f.getBalanceCeiling(zone)
 		for _, forwarder := range zone.forwarders {
-			isUnbalanced := forwarder.unbalanced.update(now, forwarder.getUtilization() > ceilings[zone])
-			if isUnbalanced && len(optional) < maxOptionalMovesPerPass {
+			for _, share := range forwarder.shares {
+				if len(moved) < maxMoveCount && f.consolidateMeeting(share.meeting) {
+					moved = append(moved, share.meeting)
+				}
+			}
+			if forwarder.unbalanced.update(now, forwarder.getUtilization() > ceiling) && len(moved) < maxMoveCount {
 				if meeting := f.balanceForwarder(forwarder); meeting != nil {
-					optional = append(optional, meeting)
+					moved = append(moved, meeting)
 				}
 			}
 		}
 	}
-	return append(moved, optional...)
+	return moved
 }
 
 func (f *Fleet) isRebalancing() bool {
@@ -127,5 +130,5 @@ func (f *Fleet) startMove(share *Share, reason MoveReason) {
 }
 
 func (m *Meeting) canMove(now, cooldown time.Duration) bool {
-	return (m.moveCount == 0 || now-m.movedAt >= cooldown) && !m.isMoving()
+	return (m.moveCount == 0 || now-m.movedAt >= cooldown) && !m.IsMoving()
 }

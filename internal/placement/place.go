@@ -69,67 +69,56 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	return meeting, nil
 }
 
-// placeWithMargin allots kbps where it leaves a margin. It prefers one of the
-// meeting's forwarders, then one forwarder of the preferred zone. Load that is large for one forwarder
-// spans several of that zone before it goes to another zone.
+// placeWithMargin allots kbps where it leaves a margin.
 func (f *Fleet) placeWithMargin(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
-	query := search{
-		kbps: kbps, fitHorizon: selected, rankHorizon: getExpectedKbps, meeting: meeting, includesCurrent: true,
-		maxUtilization: f.getComfortableUtilization(),
-	}
+	query := search{kbps: kbps, fitHorizon: selected, rankHorizon: getExpectedKbps, meeting: meeting, includesCurrent: true, maxUtilization: f.getComfortableUtilization()}
 	if meeting.isLarge() {
 		query.spreadUtilization = maxSpreadUtilization
 	}
-	for _, share := range meeting.Shares {
+	return f.allotLoad(preference, query)
+}
+
+// allotLoad prefers one of the meeting's forwarders, then one forwarder of the preferred zones. A large meeting
+// spans several of those before it goes to another zone. A class stays whole: a relay costs as much as several members.
+func (f *Fleet) allotLoad(preference zonePreference, query search) bool {
+	for _, share := range query.meeting.Shares {
 		if f.isEligible(share.Forwarder, &query) {
-			share.AllottedKbps += kbps
+			share.AllottedKbps += query.kbps
 			return true
 		}
 	}
 	for index, zones := range preference {
 		if forwarder := f.findInZones(zones, &query); forwarder != nil {
-			f.attachShare(meeting, forwarder, kbps)
+			f.attachShare(query.meeting, forwarder, query.kbps)
 			return true
 		}
-		if meeting.isLarge() && f.spanForwarders(preference[:index+1], query) {
+		if query.meeting.isLarge() && f.spanForwarders(preference[:index+1], query) {
 			return true
 		}
 	}
 	return false
 }
 
-// spanForwarders divides the search's load among the forwarders with the most free capacity,
-// if all of it fits.
+// spanForwarders divides the search's load among the forwarders with the most free capacity, if all of it fits.
 func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
-	type candidate struct {
-		forwarder *Forwarder
-		freeKbps  int64
-	}
 	requiredKbps := query.kbps
 	query.kbps = min(requiredKbps/minShareDivisor, int64(largeMeetingMemberCount*f.estimateMemberKbps(query.meeting))) + 1
-	var selected []candidate
+	var selected []*Forwarder
 	var totalFreeKbps int64
 	for _, zones := range preference {
-		var candidates []candidate
-		for _, zone := range zones {
-			for _, forwarder := range zone.forwarders {
-				if f.isEligible(forwarder, &query) {
-					candidates = append(candidates, candidate{forwarder, f.getFreeKbps(forwarder, &query)})
-				}
-			}
-		}
-		slices.SortStableFunc(candidates, func(a, b candidate) int { return int(b.freeKbps - a.freeKbps) })
-		for _, next := range candidates {
+		eligible := f.listEligible(zones, &query)
+		slices.SortStableFunc(eligible, func(a, b *Forwarder) int { return int(f.getFreeKbps(b, &query) - f.getFreeKbps(a, &query)) })
+		for _, forwarder := range eligible {
 			if totalFreeKbps < requiredKbps {
-				selected, totalFreeKbps = append(selected, next), totalFreeKbps+next.freeKbps
+				selected, totalFreeKbps = append(selected, forwarder), totalFreeKbps+f.getFreeKbps(forwarder, &query)
 			}
 		}
 	}
 	if totalFreeKbps < requiredKbps {
 		return false
 	}
-	for _, next := range selected {
-		f.attachShare(query.meeting, next.forwarder, scaleKbps(next.freeKbps, float64(requiredKbps)/float64(totalFreeKbps)))
+	for _, forwarder := range selected {
+		f.attachShare(query.meeting, forwarder, scaleKbps(f.getFreeKbps(forwarder, &query), float64(requiredKbps)/float64(totalFreeKbps)))
 	}
 	return true
 }
@@ -156,20 +145,18 @@ func (f *Fleet) estimateClassKbps() float64 {
 // sumFreeKbps returns the usable capacity that running meetings, their imminent growth and the schedules of
 // other meetings leave to request. Load beyond a forwarder's usable capacity counts against the others, to which it will move.
 func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
-	classKbps := f.estimateClassKbps()
-	freeKbps, loadKbps, growthKbps := 0.0, 0.0, classKbps
+	summary := SummarizeZones(zones...)
+	freeKbps := f.getUsableShare() * float64(summary.CapacityKbps)
 	for _, zone := range zones {
-		summary := zone.Summarize()
-		freeKbps, loadKbps = freeKbps+f.getUsableShare()*float64(summary.CapacityKbps), loadKbps+float64(summary.Load.Imminent)
-		growthKbps += float64(summary.Load.Imminent - summary.Load.Present)
 		if !request.IsScheduled {
 			freeKbps -= float64(zone.ScheduledMemberCount) * f.memberCost.estimateMemberKbps(0, 0)
 		}
 	}
 	if request.IsPinned && request.OriginZone.IsOverflow {
 		// Waiting clients claim all of a new zone within a moment, and no other zone can take this meeting.
-		return int64(freeKbps) - request.OriginZone.Summarize().Load.Present
+		return int64(freeKbps) - summary.Load.Present
 	}
 	// The margin protects running meetings, so an idle fleet of any size takes its first one.
-	return int64(freeKbps - loadKbps - min(growthDeviationCount*math.Sqrt(growthKbps*classKbps), loadKbps))
+	classKbps, loadKbps := f.estimateClassKbps(), float64(summary.Load.Imminent)
+	return int64(freeKbps - loadKbps - min(growthDeviationCount*math.Sqrt((classKbps+loadKbps-float64(summary.Load.Present))*classKbps), loadKbps))
 }

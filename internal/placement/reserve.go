@@ -1,21 +1,28 @@
 package placement
 
-import "github.com/galewood-learning/galemeet/internal/budget"
+import (
+	"time"
 
-// GetReserve returns what the forwarders must keep free, as of the last AdvanceClock or failover.
-func (f *Fleet) GetReserve() budget.Reserve { return f.reserve }
+	"github.com/galewood-learning/galemeet/internal/budget"
+)
 
-func (f *Fleet) updateReserve() {
-	var count int
-	var largestKbps, totalKbps int64
-	for _, zone := range f.zones {
-		for _, forwarder := range zone.forwarders {
-			if forwarder.IsActive() {
-				count, largestKbps, totalKbps = count+1, max(largestKbps, forwarder.capacityKbps), totalKbps+forwarder.capacityKbps
-			}
-		}
+// openReserveTime is how long running meetings may grow as if a failed forwarder still ran.
+const openReserveTime = time.Minute
+
+// UpdateReserve returns what the forwarders must now keep free.
+func (f *Fleet) UpdateReserve() budget.Reserve {
+	summary := SummarizeZones(f.zones...)
+	baseShare := budget.ComputeBaseReserve(summary.ForwarderCount, summary.LargestCapacityKbps, summary.CapacityKbps)
+	if summary.ForwarderCount >= f.completeCount || f.now >= f.completeAt+openReserveTime {
+		f.completeCount, f.completeAt, f.reserve.BaseShare = summary.ForwarderCount, f.now, 0
 	}
-	f.reserve = budget.Reserve{BaseShare: budget.ComputeBaseReserve(count, largestKbps, totalKbps), IsOpen: f.reserveOpensAt <= f.now && f.now < f.reserveClosesAt}
+	// When one of three forwarders fails, joins must not take the reserve that is now needed.
+	f.reserve = budget.Reserve{BaseShare: max(baseShare, f.reserve.BaseShare)}
+	// The members of the failed forwarder take their part first. A fleet with free capacity needs no reserve for joins.
+	if f.failedAt >= f.completeAt && f.now >= f.failedAt+sustainedTime && summary.Load.Present > scaleKbps(summary.CapacityKbps, f.getComfortableUtilization()) {
+		f.reserve.LostShare = 1 - float64(summary.ForwarderCount)/float64(f.completeCount)
+	}
+	return f.reserve
 }
 
 // isOverfull reports whether the forwarder's members use a part of the reserve.

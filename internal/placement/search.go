@@ -70,7 +70,9 @@ func (f *Fleet) getRank(forwarder *Forwarder, query *search) float64 {
 // findInZones returns the best forwarder of zones, or nil if none fits.
 func (f *Fleet) findInZones(zones []*Zone, query *search) *Forwarder {
 	if f.options.Policy == PolicyTwoChoices {
-		return f.findByTwoChoices(zones, query)
+		if eligible := f.listEligible(zones, query); len(eligible) > 0 {
+			zones = []*Zone{{forwarders: []*Forwarder{eligible[f.options.Random.IntN(len(eligible))], eligible[f.options.Random.IntN(len(eligible))]}}}
+		}
 	}
 	var best *Forwarder
 	bestRank := math.Inf(1)
@@ -84,23 +86,15 @@ func (f *Fleet) findInZones(zones []*Zone, query *search) *Forwarder {
 	return best
 }
 
-func (f *Fleet) findByTwoChoices(zones []*Zone, query *search) *Forwarder {
-	var candidates []*Forwarder
+func (f *Fleet) listEligible(zones []*Zone, query *search) (eligible []*Forwarder) {
 	for _, zone := range zones {
 		for _, forwarder := range zone.forwarders {
 			if f.isEligible(forwarder, query) {
-				candidates = append(candidates, forwarder)
+				eligible = append(eligible, forwarder)
 			}
 		}
 	}
-	if len(candidates) == 0 {
-		return nil
-	}
-	first, second := candidates[f.options.Random.IntN(len(candidates))], candidates[f.options.Random.IntN(len(candidates))]
-	if f.getRank(second, query) < f.getRank(first, query) {
-		return second
-	}
-	return first
+	return eligible
 }
 
 // zonePreference lists groups of zones. A later group is used only if no forwarder

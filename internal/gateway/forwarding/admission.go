@@ -18,7 +18,7 @@ const (
 	refusalInterval = 200 * time.Millisecond
 	// unavailableInterval separates attempts on a forwarder or leader that is not serving.
 	unavailableInterval = 100 * time.Millisecond
-	// maxExtensionCount ends an admission whose new forwarders keep refusing it.
+	// maxExtensionCount ends a join whose new forwarders keep refusing it. A re-homing tries every forwarder.
 	maxExtensionCount = 4
 	// smallMeetingSize is the most members that are kept on one forwarder in preference to even load.
 	smallMeetingSize = 40
@@ -188,7 +188,7 @@ func (c *Coordinator) placeWaiting(now time.Duration) {
 			c.sendAdmit(t, f)
 		case areAllFull && isExtensionPaused && c.extension.refusals[t.class] != nil:
 			c.failAdmission(t, c.extension.refusals[t.class])
-		case areAllFull && t.extensionCount >= maxExtensionCount && !c.extension.isInFlight:
+		case areAllFull && t.extensionCount >= maxExtensionCount && !c.extension.isInFlight && t.class != clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING:
 			c.failAdmission(t, errNoCapacity)
 		case now >= t.deadline:
 			c.failAdmission(t, errNoForwarder)

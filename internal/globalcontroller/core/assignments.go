@@ -35,18 +35,9 @@ type meeting struct {
 }
 
 func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance placement.Attendance) {
-	stored := placement.StoredMeeting{
-		ID: assignment.MeetingId, OriginZone: l.findZoneOrPlaceholder(assignment.OriginZone),
-		DeclaredSize: int(assignment.DeclaredSize), Attendance: attendance,
-	}
-	for _, forwarder := range assignment.Forwarders {
-		stored.Shares = append(stored.Shares, placement.StoredShare{
-			Incarnation: forwarder.Node.GetIncarnation(), AllottedKbps: int64(forwarder.ReservedKbps), IsLeaving: forwarder.Leaving,
-		})
-	}
 	restored := &meeting{
 		id: assignment.MeetingId, originZone: assignment.OriginZone, declaredSize: assignment.DeclaredSize,
-		placement: l.fleet.RestoreMeeting(stored), committed: assignment,
+		placement: l.fleet.RestoreMeeting(assignment, l.findZoneOrPlaceholder(assignment.OriginZone), attendance), committed: assignment,
 	}
 	for _, forwarder := range assignment.Forwarders {
 		if forwarder.Abandoned {
@@ -106,11 +97,10 @@ func (l *Leader) writeAssignment(target *meeting) {
 }
 
 func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
-	reserve := l.fleet.GetReserve()
 	assignment := &clusterpb.Assignment{
 		MeetingId: target.id, Zone: target.placement.GetZoneName(), Owner: target.owner.registration,
 		OriginZone: target.originZone, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
-		Reserve:         &clusterpb.Reserve{BaseShare: reserve.BaseShare, IsOpen: reserve.IsOpen},
+		Reserve:         l.reserve,
 		ScheduledLesson: l.buildScheduledLesson(target.id),
 	}
 	target.forgetEndedAbandonments()

@@ -68,6 +68,9 @@ type Leader struct {
 	// suspects holds the forwarders with an unconfirmed suspicion.
 	suspects map[*node]bool
 
+	// reserve is what assignments carry, and what every forwarder with a meeting has been sent. It is never modified.
+	reserve *clusterpb.Reserve
+
 	effects           Effects
 	pendingWriteCount int
 	joinCount         uint64
@@ -106,6 +109,9 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 	for _, registration := range state.Nodes {
 		leader.AddNode(registration)
 	}
+	if len(state.Assignments) > 0 {
+		leader.reserve = slices.MaxFunc(state.Assignments, func(a, b *clusterpb.Assignment) int { return cmp.Compare(a.Epoch, b.Epoch) }).Reserve
+	}
 	slices.SortFunc(state.Assignments, func(a, b *clusterpb.Assignment) int { return cmp.Compare(a.MeetingId, b.MeetingId) })
 	for _, assignment := range state.Assignments {
 		leader.restoreMeeting(assignment, state.Attendance[assignment.MeetingId])
@@ -116,6 +122,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 // AdvanceClock runs the periodic work: reservations, moves, drains and overflow.
 func (l *Leader) AdvanceClock(now time.Duration) {
 	l.fleet.AdvanceClock(now)
+	l.announceReserve()
 	l.commitPlacements(l.fleet.ServeUnservedMeetings())
 	l.commitPlacements(l.fleet.ExtendGrowingMeetings())
 	l.assignOrphanedMeetings()
@@ -135,13 +142,17 @@ func (l *Leader) commitPlacements(placements []*placement.Meeting) {
 
 func (l *Leader) commitMoves(placements []*placement.Meeting) {
 	for _, moved := range placements {
-		move := Move{MeetingID: moved.ID, Reason: moved.MoveReason}
-		for _, share := range moved.Shares {
-			if share.IsLeaving {
-				move.LeavingNames = append(move.LeavingNames, l.nodes[share.Forwarder.Incarnation].registration.Name)
-			}
-		}
-		l.effects.Moves = append(l.effects.Moves, move)
+		l.logMove(moved)
 	}
 	l.commitPlacements(placements)
+}
+
+func (l *Leader) logMove(moved *placement.Meeting) {
+	move := Move{MeetingID: moved.ID, Reason: moved.MoveReason}
+	for _, share := range moved.Shares {
+		if share.IsLeaving {
+			move.LeavingNames = append(move.LeavingNames, l.nodes[share.Forwarder.Incarnation].registration.Name)
+		}
+	}
+	l.effects.Moves = append(l.effects.Moves, move)
 }

@@ -86,6 +86,7 @@ func (l *Leader) AddNode(registration *clusterpb.Node) {
 		l.updateNodeState(older)
 	}
 	l.updateNodeState(added)
+	l.announceReserve()
 }
 
 // findZoneOrPlaceholder returns an excluded zone for a stored name that the cluster file no longer has.

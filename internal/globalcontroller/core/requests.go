@@ -163,15 +163,12 @@ func (l *Leader) ExtendAssignment(now time.Duration, request *clusterpb.ExtendAs
 		target.replyWhenCommitted(reply)
 		return
 	}
-	if l.fleet.GetReserve().IsOpen && !target.committed.Reserve.GetIsOpen() {
-		// The meeting's own forwarders have capacity for it once they learn that.
-		l.commitMeeting(target, reply)
-		return
-	}
 	isRehoming := request.AdmissionClass == clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING
-	err = l.fleet.ExtendMeeting(now, target.placement, placement.Extension{
-		WaitingMemberCount: int(request.WaitingMemberCount), RequiredKbps: int64(request.RequiredKbps), IsRehoming: isRehoming,
-	})
+	wasMoving := target.placement.IsMoving()
+	err = l.fleet.ExtendMeeting(now, target.placement, int(request.WaitingMemberCount), int64(request.RequiredKbps), isRehoming)
+	if !wasMoving && target.placement.IsMoving() {
+		l.logMove(target.placement)
+	}
 	switch {
 	case err == nil:
 		l.commitMeeting(target, reply)

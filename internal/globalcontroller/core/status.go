@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
 // The values of NodeStatus.State.
@@ -63,7 +64,7 @@ func (l *Leader) listZoneStatuses() []*clusterpb.ZoneStatus {
 	statuses := make([]*clusterpb.ZoneStatus, len(l.cluster.Zones))
 	for index := range l.cluster.Zones {
 		zone := &l.cluster.Zones[index]
-		summary := l.fleet.FindZone(zone.Name).Summarize()
+		summary := placement.SummarizeZones(l.fleet.FindZone(zone.Name))
 		statuses[index] = &clusterpb.ZoneStatus{
 			Name: zone.Name, Overflow: zone.Role == config.ZoneRoleOverflow, State: string(l.getZoneState(zone)),
 			ForwarderCount: uint32(summary.ForwarderCount), CapacityKbps: uint64(summary.CapacityKbps),

@@ -42,7 +42,7 @@ func TestOverflowZoneStartsInTimeWithoutOvercommitment(t *testing.T) {
 	for _, seed := range []uint64{451, 7301, 7302} {
 		result := runFlows(t, simulator.Options{Scenario: loaded, Seed: seed})
 		requirePassed(t, result)
-		require.LessOrEqual(t, result.Metrics["peak_forwarder_utilization"], 0.9)
+		require.LessOrEqual(t, result.Metrics["peak_forwarder_utilization"], 0.95, "the limit of running meetings")
 	}
 }
 
