@@ -121,4 +121,32 @@ A publisher that sends ten times its rate to half of a full loop's viewers chang
 
 The fifth row is in the product. The rule for thumbnail starts was not measured alone. Its first version charged the extra padding to each viewer's credit, so a loop that had just recovered could not pad at all, became late and shed again; the loop's unit test caught that.
 
-On 128 new seeds from 2000, failures fell from 28 to 18 and freezes from 3,920 to 2,650, and the mean smooth share rose from 0.839 to 0.860. **That is not the zero that the promise needs.** The next idea is to reserve the keyframes of a re-homing or a new camera in the budget, and to admit re-homing members over a second instead of at once.
+On 128 new seeds from 2000, failures fell from 28 to 18 and freezes from 3,920 to 2,650, and the mean smooth share rose from 0.839 to 0.860. **That is not the zero that the promise needs.**
+
+## What filled the loops
+
+The guess above was keyframes. It was wrong. A trace of each loop's counters every 250 ms, on eight failing seeds, showed five other kinds of work that no budget reserved.
+
+| Work | What the trace showed | Change |
+|---|---|---|
+| Relays in a move | 63 Mbit/s from one loop whose viewers took 30. Demand was kept per source, and in a move a source has two streams. Each forwarder's link on one stream raised its subscription to the other, so both relayed every camera with every layer until the move ended | Demand is kept per stream |
+| New publishers | 16,000 received datagrams/s against 4,000. Every camera that came on or re-homed was asked for all layers for 2 s | Only screens and a meeting's first two cameras are. A re-homed publisher keeps its previous demand, which the gateway remembers |
+| Handshakes of joins | 50 joins per loop within a second, at 32 ms each. The last had no picture 2 s after their admission | The budget refuses a join whose handshake would wait over 1 s |
+| Handshakes on a full loop | Members that had waited for capacity came with new connections, which took a third of a loop whose base layers took 76% | No handshake step begins above 80 ms of lateness. The earlier rule only spaced starts by 5 ms, which is less than one handshake on a slow core |
+| Spare egress | Six loops each granted all of it, became 150 to 210 ms late together, shed and granted again | Each loop takes its share by sessions |
+
+Two more came from reading. The speakers' upper layers are received however much is shed, so they are base cost. And loops were balanced by their full cost alone, so a loop of galleries could be filled with base cost.
+
+| Variant | Seeds from 2000 | Failing | Of those, with over 10 counted freezes |
+|---|---|---|---|
+| Before | 128 | 18 | not counted |
+| The two changes of demand | 128 | 13 | 4 |
+| All seven, not measured apart | 188 | 11 | 0 |
+
+Of the last 11, five fail check 8 after two faults. The rest have one to four freezes:
+
+- A relay's replay counted as a rate of 230 to 270 kbps instead of 170, for several seconds. Galleries on links near their reference lost their last thumbnails. The meter now takes packets by their arrival from the publisher.
+- A viewer at 70 to 88% of its link takes a full keyframe on top of a backlog.
+- A client learns of a new camera before it learns that this member speaks, and drops a thumbnail for 250 ms. The checker excused that only if the subscription lay inside the freeze, but the forwarder gets it up to 250 ms later. It now asks only that the subscription follows the scheduled change and that the freeze ends within 2 s of that change.
+
+`excessive-publisher.yaml` runs the 12 Mbit/s host on the whole product. The classes on its core have an enhancement ratio of 0.9918 with and without the excess in the simulator (two seeds), and 0.9917 on real processes (seed 1, 8 vCPUs of a shared VM).

@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -36,6 +37,12 @@ func (s *session) startPublisher() {
 	if (participant.HasOpenMicrophone || participant.Camera.Overlaps(s.plan.Interval)) && s.getMediaMode() != scenario.MediaNone {
 		config := NewEncoderConfig(media)
 		config.PauseWhenUnwatched = s.getMediaMode() == scenario.MediaFirstFrame
+		if factor := participant.Meeting.Group.HostRateFactor; factor > 0 && participant.IsHost() {
+			config.CumulativeLayerKbps = slices.Clone(config.CumulativeLayerKbps)
+			for layer := range config.CumulativeLayerKbps {
+				config.CumulativeLayerKbps[layer] *= factor
+			}
+		}
 		s.encoder = synthetic.NewEncoder(config, s.seed)
 		s.captureTask = s.capturePicture
 	}

@@ -194,6 +194,8 @@ type MeetingGroup struct {
 	// those send audible noise all the time, and the others silence.
 	OpenMicrophoneShare  float64 `key:"open_microphone_share,share"`
 	NoisyMicrophoneShare float64 `key:"noisy_microphone_share,share"`
+	// HostRateFactor multiplies the rates of the host's camera. It is 0 if the scenario omits it.
+	HostRateFactor float64 `key:"host_rate_factor,positive"`
 }
 
 // Churn holds the rates of the Poisson processes that run during a meeting. A zero disables one.

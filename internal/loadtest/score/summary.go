@@ -76,7 +76,7 @@ func (s *Scorer) Summarize(tallies ...*Tally) *Summary {
 }
 
 func (t *Tally) summarizeSessions() {
-	var quality Quality
+	var quality, nominalQuality Quality
 	count := func(name string, isIncluded bool) {
 		if t.sums[name] += 0; isIncluded {
 			t.sums[name]++
@@ -97,8 +97,11 @@ func (t *Tally) summarizeSessions() {
 		if !session.IsFaulted {
 			t.addOutcome("unaffected_smooth_session_share", session.IsSmooth())
 		}
-		quality.add(session.Quality)
+		if quality.add(session.Quality); session.Participant.Meeting.Group.HostRateFactor == 0 {
+			nominalQuality.add(session.Quality)
+		}
 	}
+	t.addRatio("enhancement_ratio_at_nominal_rates", nominalQuality.EnhancedSeconds, nominalQuality.EnhancementSeconds)
 	t.addRatio("aggregate_enhancement_ratio", quality.EnhancedSeconds, quality.EnhancementSeconds)
 	t.addRatio("rendered_picture_share", quality.GetRenderedShare()*quality.ExpectedPictureCount, quality.ExpectedPictureCount)
 	t.addRatio("timely_audio_share", float64(quality.TimelyAudioCount), float64(quality.ExpectedAudioCount))
