@@ -71,9 +71,9 @@ func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength in
 	options.PublicURL = strings.TrimSuffix(cmp.Or(options.PublicURL, scheme+"://"+listener.Addr().String()), "/")
 	gate := socket.NewGate(listener, gateOptions)
 	if options.PlainHTTP {
-		return &publicListener{gate, gate}, nil
+		return &publicListener{socket.WrapListener(gate), gate}, nil
 	}
-	return &publicListener{tls.NewListener(gate, newPublicTLSConfig(certificate, gate.IsCongested)), gate}, nil
+	return &publicListener{tls.NewListener(socket.WrapListener(gate), newPublicTLSConfig(certificate, gate.IsCongested)), gate}, nil
 }
 
 // newPublicTLSConfig omits the post-quantum key exchange while isCongested, which saves a quarter of a handshake.

@@ -18,6 +18,8 @@ type adoptionState struct {
 	transportID  uint16
 	association  *clusterpb.Association
 	estimateKbps uint32
+	// isDemandKnown is set for each kind of source whose member.lastLayerCounts the client's peer connection has.
+	isDemandKnown [signaling.SourceScreen + 1]bool
 }
 
 // recordAssociation follows each report of t's state. It keeps association, which may be nil, if t is its member's newest transport.
@@ -41,7 +43,15 @@ func (m *member) isAdoptable() bool {
 }
 
 // discardAssociation makes m's next move a new connection.
-func (m *member) discardAssociation() { m.adoption.association = nil }
+func (m *member) discardAssociation() {
+	m.adoption.association = nil
+	clear(m.adoption.isDemandKnown[:])
+}
+
+// IsAwaitingAdoption reports whether the member with index is about to get an adopt, or a rehome if that fails.
+func (c *Coordinator) IsAwaitingAdoption(index uint32) bool {
+	return c.members[index].findTransport(func(t *transport) bool { return t.isAdopted && !t.isAnnounced }) != nil
+}
 
 // startAdoption admits the transport that continues m's newest one. The client is told when a forwarder has accepted it.
 func (c *Coordinator) startAdoption(now time.Duration, m *member) {

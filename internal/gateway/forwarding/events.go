@@ -88,14 +88,17 @@ func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerSt
 // demand on the old one falls to zero although the source is still watched.
 func (c *Coordinator) relayLayerDemand(t *transport, report *clusterpb.LayerDemand) {
 	demand := signaling.LayerDemand{SourceID: signaling.SourceID(report.SourceId), LayerCount: uint8(report.LayerCount)}
-	lastLayerCount := &t.member.lastLayerCounts[min(demand.SourceID.GetKind(), signaling.SourceScreen)]
+	kind := min(demand.SourceID.GetKind(), signaling.SourceScreen)
+	lastLayerCount, isKnown := &t.member.lastLayerCounts[kind], &t.member.adoption.isDemandKnown[kind]
 	if report.IsMinimum {
 		demand.LayerCount = max(demand.LayerCount, *lastLayerCount)
 	}
 	others := slices.DeleteFunc(t.layerDemands, func(other signaling.LayerDemand) bool { return other.SourceID == demand.SourceID })
 	t.layerDemands = append(others, demand)
-	if t == t.member.findNewestTransport() {
-		*lastLayerCount = demand.LayerCount
+	// A successor reports the demand of every camera, also of one that is off.
+	isRepeated := t.isAdopted && *isKnown && demand.LayerCount == *lastLayerCount
+	if t == t.member.findNewestTransport() && !isRepeated {
+		*lastLayerCount, *isKnown = demand.LayerCount, true
 		c.notifyMember(t.member, &signaling.ServerMessage{LayerDemand: &demand})
 	}
 }

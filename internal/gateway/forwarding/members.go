@@ -138,6 +138,7 @@ func (c *Coordinator) RemoveMember(index uint32) {
 func (c *Coordinator) Connect(index uint32) {
 	m := c.members[index]
 	m.isConnected = true
+	clear(m.adoption.isDemandKnown[:])
 	if t := m.findNewestTransport(); t != nil {
 		if t.viewerStatus != nil {
 			c.relayViewerStatus(t, t.viewerStatus)

@@ -59,6 +59,8 @@ type Client struct {
 	sentVersion     uint64
 	hasCompactHands bool
 	status          statusHold
+	// unsentAssignment is the meeting's assignment while the client lacks it, else nil.
+	unsentAssignment *signaling.Assignment
 }
 
 func sortClients[V any](clients map[*Client]V) iter.Seq2[*Client, V] {
@@ -132,6 +134,10 @@ type updateKey struct {
 func (c *Client) getUpdateKey() updateKey { return updateKey{c.sentVersion, c.hasCompactHands} }
 
 func (c *Client) send(message *signaling.ServerMessage) {
+	if c.unsentAssignment != nil {
+		combined := *message
+		message, combined.Assignment, c.unsentAssignment = &combined, cmp.Or(message.Assignment, c.unsentAssignment), nil
+	}
 	if !c.isClosed {
 		c.connection.Send(Encode(message))
 	}

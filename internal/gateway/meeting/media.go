@@ -24,7 +24,7 @@ func (m *Meeting) applyAssignment(assignment *clusterpb.Assignment) {
 	}
 	m.setAssignment(assignment)
 	if m.media != nil {
-		m.broadcast.sendToMembers(&signaling.ServerMessage{Assignment: describeAssignment(assignment)})
+		m.announceAssignment()
 		m.forwarders.updateChannels(m.assignment)
 		m.media.SetAssignment(m.now, m.assignment)
 		if m.roster.SetSchedule(m.scheduledLesson) {

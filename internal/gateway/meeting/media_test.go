@@ -269,3 +269,48 @@ func TestForwarderReportsReachClientsAlsoAfterResume(t *testing.T) {
 		require.Equal(t, &signaling.LayerDemand{SourceID: 5, LayerCount: 2}, teacher.messages[2].LayerDemand)
 	})
 }
+
+func TestAdoptedClientGetsOneMessageAndOthersGetAssignmentAtOnce(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		adopted, stalled, other := c.addStudent("adopted"), c.addStudent("stalled"), c.addMemberWithoutMedia("other")
+		sendEvent := func(incarnation uint64, event *clusterpb.Event) {
+			c.owner.forwarders.HandleForwarderEvent(incarnation, event)
+			c.advance(stepDuration)
+		}
+		reportDemand := func(incarnation uint64, layerCount uint32) {
+			key := &clusterpb.TransportKey{MemberIndex: adopted.index, TransportId: uint32(incarnation)}
+			sourceID := uint32(signaling.MakeSourceID(adopted.index, signaling.SourceCamera))
+			sendEvent(incarnation, &clusterpb.Event{Kind: &clusterpb.Event_LayerDemand{LayerDemand: &clusterpb.LayerDemand{Transport: key, SourceId: sourceID, LayerCount: layerCount}}})
+		}
+		reportKeys := func(p *participant, transportID uint32) {
+			sendEvent(uint64(transportID), &clusterpb.Event{Kind: &clusterpb.Event_TransportState{TransportState: &clusterpb.TransportState{
+				Transport: &clusterpb.TransportKey{MemberIndex: p.index, TransportId: transportID}, Connected: true,
+				Association: &clusterpb.Association{Parameters: &clusterpb.TransportParameters{}},
+			}}})
+		}
+		reportKeys(adopted, 1)
+		reportKeys(stalled, 1)
+		reportDemand(1, 1)
+		adopted.receive().messages = nil
+
+		c.setForwarders(assignForwarder(2))
+		c.advance(stepDuration)
+		reportDemand(2, 1)
+		require.Len(t, adopted.receive().messages, 1)
+		require.Equal(t, uint64(2), adopted.messages[0].Adopt.Forwarder)
+		require.Equal(t, uint64(2), adopted.messages[0].Assignment.Forwarders[0].Incarnation)
+		reportDemand(2, 3)
+		require.EqualValues(t, 3, adopted.receive().messages[1].LayerDemand.LayerCount)
+
+		findForwarder := func(p *participant) uint64 {
+			return p.findLast(func(m *signaling.ServerMessage) bool { return m.Assignment != nil }).Assignment.Forwarders[0].Incarnation
+		}
+		reportKeys(stalled, 2)
+		c.update(func() { c.forwarders[3] = &fakeForwarder{cluster: c, isSilent: true} })
+		c.setForwarders(assignForwarder(3))
+		c.advance(stepDuration)
+		require.Equal(t, []uint64{3, 2}, []uint64{findForwarder(other), findForwarder(stalled)})
+		c.advance(3 * time.Second)
+		require.Equal(t, uint64(3), findForwarder(stalled), "a successor that does not answer delays the assignment only until the admission's timeout")
+	})
+}

@@ -55,6 +55,8 @@ type Meeting struct {
 
 	// clients has every attached client, and unjoined those that are not joined.
 	clients, unjoined map[*Client]struct{}
+	// outdatedClients has at least the joined clients with an unsentAssignment.
+	outdatedClients []*Client
 	// attachCount numbers the clients.
 	attachCount uint64
 	// newestClients has each participant's most recently opened connection.
@@ -123,6 +125,7 @@ func (m *Meeting) flush() {
 		return
 	}
 	m.forwarders.flush()
+	m.flushAssignment()
 	m.beginCommit()
 	m.broadcast.flush()
 	m.flushLobby()

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -25,12 +26,17 @@ type smallBufferWriter struct {
 
 func (w smallBufferWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	connection, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
-	if err != nil || buffers.Reader.Buffered() > 0 {
-		return connection, buffers, err
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := errors.Join(buffers.Flush(), disableBlocking(connection)); err != nil {
+		return nil, nil, errors.Join(err, connection.Close())
+	}
+	if buffers.Reader.Buffered() == 0 {
+		buffers.Reader = bufio.NewReaderSize(connection, readBufferBytes)
 	}
 	w.output.connection = connection
-	small := bufio.NewReadWriter(bufio.NewReaderSize(connection, readBufferBytes), bufio.NewWriterSize(w.output, writeBufferBytes))
-	return connection, small, buffers.Flush()
+	return connection, bufio.NewReadWriter(buffers.Reader, bufio.NewWriterSize(w.output, writeBufferBytes)), nil
 }
 
 var batchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxBatchBytes) }}

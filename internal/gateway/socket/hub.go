@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,9 @@ type Hub struct {
 	isCongested func() bool
 	// recoveryTime is the sweepTime from which the normal heartbeat interval applies.
 	recoveryTime atomic.Int64
+	// writers has one queue per processor for the sockets with output. A goroutine
+	// for each write would cost half as much again as the write itself.
+	writers []*serial.Queue[func()]
 
 	mutex   sync.Mutex
 	sockets []*Socket
@@ -46,7 +50,17 @@ type Hub struct {
 
 // NewHub returns a hub with no sockets. Run starts its heartbeats.
 func NewHub(isCongested func() bool) *Hub {
-	return &Hub{startTime: time.Now(), isCongested: isCongested}
+	h := &Hub{startTime: time.Now(), isCongested: isCongested}
+	for range runtime.GOMAXPROCS(0) {
+		h.writers = append(h.writers, serial.NewQueue(runWrites))
+	}
+	return h
+}
+
+func runWrites(writes []func()) {
+	for _, write := range writes {
+		write()
+	}
 }
 
 // GetHeartbeatInterval returns the interval that the gateway's load currently permits.
@@ -57,7 +71,7 @@ func (h *Hub) GetHeartbeatInterval() time.Duration {
 	return signaling.HeartbeatInterval
 }
 
-// Accept completes the WebSocket handshake. On an error it has answered the request.
+// Accept completes the WebSocket handshake on a connection of WrapListener. On an error it has answered the request.
 // The caller reads from the socket until that fails, and then closes it.
 func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket, error) {
 	output := &batchWriter{}
@@ -80,6 +94,8 @@ func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	s.index, s.nextPingTime = len(h.sockets), time.Duration(now)+pingInterval
+	queue := h.writers[s.index%len(h.writers)]
+	s.outbox.StartTask = func(write func()) { queue.Push(write) }
 	h.sockets = append(h.sockets, s)
 	return s, nil
 }

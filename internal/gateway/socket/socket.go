@@ -81,7 +81,7 @@ func (s *Socket) Close(lastPayload []byte) {
 // IsClosed reports whether Send discards its messages.
 func (s *Socket) IsClosed() bool { return s.isClosed.Load() }
 
-// abort closes the connection at once, which also ends a blocked write.
+// abort closes the connection at once, and discards its backlog.
 func (s *Socket) abort() {
 	s.isClosed.Store(true)
 	// Closing TLS may wait for the peer. The error says only that it was closed before.
@@ -91,7 +91,7 @@ func (s *Socket) abort() {
 	}()
 }
 
-// write has no timeout of its own: the hub's ping fails while a write is blocked.
+// write does not block, because it shares its goroutine with other sockets.
 func (s *Socket) write(items []outboundItem) {
 	var err error
 	isLast := false
@@ -109,8 +109,10 @@ func (s *Socket) write(items []outboundItem) {
 		s.abort()
 	} else if isLast {
 		// The closing handshake keeps a reset from discarding the last message.
-		_ = s.connection.Close(websocket.StatusNormalClosure, "")
-		s.hub.remove(s)
+		go func() {
+			_ = s.connection.Close(websocket.StatusNormalClosure, "")
+			s.hub.remove(s)
+		}()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -25,10 +26,12 @@ func newIdleHub() *Hub { return NewHub(func() bool { return false }) }
 // connectClient returns both ends of a connection. The test drives the hub's sweeps.
 func connectClient(t *testing.T, hub *Hub) (*Socket, *websocket.Conn) {
 	accepted := make(chan *Socket, 1)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		s, _ := hub.Accept(writer, request)
 		accepted <- s
 	}))
+	server.Listener = WrapListener(server.Listener)
+	server.Start()
 	t.Cleanup(server.Close)
 	client, _, err := websocket.Dial(t.Context(), server.URL, &websocket.DialOptions{Subprotocols: []string{signaling.Subprotocol}}) //nolint:bodyclose // Dial closes the body.
 	require.NoError(t, err)
@@ -100,11 +103,35 @@ func TestClientThatDoesNotReadIsDisconnectedAlone(t *testing.T) {
 	payload := bytes.Repeat([]byte("a"), maxQueuedBytes/4)
 	for range 256 {
 		stalled.Send(payload)
+		// The pause lets the backlog of the connection reach its limit before the outbox does.
+		time.Sleep(time.Millisecond)
 	}
 	require.True(t, stalled.IsClosed())
 	require.Eventually(t, func() bool { return hub.GetCount() == 1 }, testTimeout, time.Millisecond)
 	healthy.Send([]byte("message"))
 	require.Equal(t, "message", readText(t, healthyClient))
+}
+
+func TestBlockedClientDelaysNoOtherAndLosesNothing(t *testing.T) {
+	hub := newIdleHub()
+	hub.writers = hub.writers[:1]
+	blocked, blockedClient := connectClient(t, hub)
+	healthy, healthyClient := connectClient(t, hub)
+	blockedClient.SetReadLimit(-1)
+	connection, _ := blocked.output.connection.(*clientConnection)
+	require.NoError(t, connection.Conn.(*net.TCPConn).SetWriteBuffer(64<<10))
+	payloads := []string{strings.Repeat("a", maxQueuedBytes/2), "b", strings.Repeat("c", maxQueuedBytes/4)}
+	for _, payload := range payloads {
+		blocked.Send([]byte(payload))
+	}
+	healthy.Send([]byte("message"))
+	require.Equal(t, "message", readText(t, healthyClient))
+	connection.mutex.Lock()
+	require.Positive(t, connection.backlogBytes)
+	connection.mutex.Unlock()
+	for _, expected := range payloads {
+		require.Equal(t, expected, readText(t, blockedClient))
+	}
 }
 
 func TestReadEnforcesSizeAndRateLimits(t *testing.T) {
