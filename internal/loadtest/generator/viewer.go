@@ -226,8 +226,8 @@ func (s *session) DeliverPacket(now time.Duration, packet *client.Packet) {
 	if onPicture := s.loop.generator.options.OnPicture; onPicture != nil {
 		onPicture()
 	}
-	// A replayed picture can be too old to render.
-	if now-picture.CaptureTime <= renderDeadline && !s.isPaused {
+	// A replayed picture can be too old to render, and one in flight can be of the previous tile.
+	if s.canPause && len(s.tiles) > 0 && now-picture.CaptureTime <= renderDeadline && picture.SourceID == s.getCameraSourceID(s.tiles[0].Source) {
 		s.setPaused(now, true)
 	}
 }
