@@ -80,6 +80,7 @@ func (s *stream) propagateDemand() {
 }
 
 // holdDemand runs when the uplink's stream starts. Screens and a meeting's first cameras will be main tiles, and start with every layer.
+// The gateway knows better what the viewers of an adopted publisher watch.
 func (u *uplink) holdDemand() {
 	source, cameraCount := u.stream.source, 0
 	for _, other := range source.meeting.sources {
@@ -88,7 +89,7 @@ func (u *uplink) holdDemand() {
 		}
 	}
 	u.demand.holdEndTime, u.demand.heldLayerCount = source.meeting.loop.now+demandHoldTime, 1
-	if source.isScreen || cameraCount <= budget.SpeakerCount {
+	if u.session.config.Adopted == nil && (source.isScreen || cameraCount <= budget.SpeakerCount) {
 		u.demand.heldLayerCount = packetlog.LayerCount
 	}
 }
