@@ -3,7 +3,7 @@ description: >
   The members of forwarder-crash-20k in first_frame mode, so that only re-homing is measured. Their layouts
   reserve the base layer, which is all that this mode delivers and all that a successor must admit.
 seed: 5
-duration_s: 62
+duration_s: 61
 fault_exclusion_ms: 5000
 cluster:
   zones:
@@ -19,5 +19,5 @@ layouts:
 meeting_groups:
 - {name: classes, meeting_count: 500, size: [10, 35, 75], publisher_share: 0.05, media_mode: first_frame, layout_shares: {speaker_only: 0.6, phone: 0.4}, arrival_cdf: [[0, 0], [25, 1]]}
 faults:
-- {at_s: 50, type: kill, target: forwarder_with_most_viewers}
+- {at_s: 40, type: kill, target: forwarder_with_most_viewers}
 pass_criteria: {max_safety_violation_count: 0, max_refused_session_share: 0, min_faulted_viewer_count: 19000, max_fault_to_first_frame_p99_ms: 1500, max_fault_to_first_frame_ms: 5000}

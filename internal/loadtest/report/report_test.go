@@ -72,6 +72,7 @@ func synthesizeEventfulRun(t *testing.T) *historytest.Fixture {
 	t.Helper()
 	f := historytest.Synthesize(t, strings.NewReplacer("meeting_count: 1", "meeting_count: 6", "name: class\n", "name: a <b>class</b>\n").Replace(historytest.Class)+`
 events: [{at_s: 15, type: promote_viewer_to_speaker}, {at_s: 12, type: share_screen, duration_s: 2.5}]
+fault_exclusion_ms: 900
 faults: [{at_s: 36, type: kill, target: forwarder_with_most_viewers}]
 link_changes:
 - {type: shared_capacity_curve, target: 'provider:only', kbps_per_active_member: [[20, 3000], [20, 800], [30, 800], [30, 3000]]}

@@ -29,22 +29,23 @@ func (t *Tally) addFirstFramesAfterFaults(v *viewer) {
 	}
 }
 
-// summarizeFaultCost divides the CPU time that the only fault of a run has added among its viewers. That is the time of
-// all server processes in twice the fault's exclusion, less their time in the equally long period before the fault.
+// summarizeFaultCost divides the CPU time that the only fault of a run has added among the faulted viewers. That is the time of
+// all server processes in twice the fault's exclusion, less their time in the equally long period after it.
+// The period before the fault is no baseline, because other processes carried the load then.
 func (t *Tally) summarizeFaultCost() {
 	if len(t.scorer.Faults) != 1 {
 		return
 	}
 	// The processes are sampled at whole seconds.
 	start, length := t.scorer.Faults[0].At.Truncate(time.Second), 2*t.scorer.Plan.Scenario.FaultExclusion
-	if start < length || start+length >= t.scorer.Plan.Scenario.Duration {
+	if start+2*length >= t.scorer.Plan.Scenario.Duration {
 		return
 	}
 	var addedMs float64
 	for _, sample := range t.scorer.Run.NodeSamples {
-		after, before := sample.Intersect(makeInterval(start, start+length)), sample.Intersect(makeInterval(start-length, start))
+		recovery, baseline := sample.Intersect(makeInterval(start, start+length)), sample.Intersect(makeInterval(start+length, start+2*length))
 		if sample.GetDuration() > 0 {
-			addedMs += ConvertToMilliseconds(sample.CPUTime) * float64(after.GetDuration()-before.GetDuration()) / float64(sample.GetDuration())
+			addedMs += ConvertToMilliseconds(sample.CPUTime) * float64(recovery.GetDuration()-baseline.GetDuration()) / float64(sample.GetDuration())
 		}
 	}
 	t.addRatio("fault_cpu_ms_per_viewer", addedMs, t.sums["faulted_viewer_count"])

@@ -25,14 +25,14 @@ func TestFirstFrameAfterFaultIsMeasuredInFirstFrameMode(t *testing.T) {
 	require.Equal(t, math.Inf(1), summarize(f).Metrics["fault_to_first_frame_ms"])
 }
 
-func TestFaultCostCountsAllServersLessTheirEarlierLoad(t *testing.T) {
+func TestFaultCostCountsAllServersLessTheirLaterLoad(t *testing.T) {
 	f := historytest.Synthesize(t, historytest.Class+forwarderKill)
 	f.InjectFault(0, historytest.FirstForwarder.Name)
 	for index := range f.Run.NodeSamples {
-		// Each of 3 processes adds 20 ms in the last second of the period, and in the first one after it.
-		if sample := &f.Run.NodeSamples[index]; makePeriod(25, 27).Contains(sample.Start) {
+		// Each of 3 processes adds 20 ms in the last 3 seconds of the period, and in the first one of the baseline.
+		if sample := &f.Run.NodeSamples[index]; makePeriod(23, 27).Contains(sample.Start) {
 			sample.CPUTime += 20 * time.Millisecond
 		}
 	}
-	require.InDelta(t, 3*20.0/6, summarize(f).Metrics["fault_cpu_ms_per_viewer"], 1e-6)
+	require.InDelta(t, 3*2*20.0/6, summarize(f).Metrics["fault_cpu_ms_per_viewer"], 1e-6)
 }
