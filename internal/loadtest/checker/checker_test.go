@@ -458,6 +458,17 @@ func TestRosterIsRequiredUnlessAdmissionFollowsDeparture(t *testing.T) {
 func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 	const kill = "faults: [{at_s: 16, type: kill, target: forwarder_with_most_viewers}]"
 	freeze := func(f *fixture) { f.DropPictures(viewer, 1, makePeriod(20, 21)) }
+	const narrowLink = "link_changes: [{type: step, at_s: 0, downlink_kbps: 3000}]"
+	freezeAtKeyframe := func(transferMilliseconds uint32) func(*fixture) {
+		return func(f *fixture) {
+			freeze(f)
+			for index := range f.GetSession(1).SentPictures {
+				if sent := &f.GetSession(1).SentPictures[index]; sent.CapturedAt == 20*time.Second {
+					sent.BaseBytes = 3000 * transferMilliseconds / 8
+				}
+			}
+		}
+	}
 	runInjections(t, []injection{
 		{name: "egress is at its limit", check: CheckBaseLayer, message: "was loaded", edit: func(f *fixture) {
 			freeze(f)
@@ -490,6 +501,10 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 			dropInQueue(f, 1, makePeriod(10, 15))
 			f.DropPictures(viewer, 1, makePeriod(15, 21))
 		}},
+		{name: "capacity falls while the pictures are in flight", sections: "link_changes: [{type: step, at_s: 20.3, downlink_kbps: 3000}]", edit: freeze},
+		{name: "capacity falls after the pictures' deadline", sections: "link_changes: [{type: step, at_s: 20.6, downlink_kbps: 3000}]", check: CheckBaseLayer, message: "no fault or move", edit: freeze},
+		{name: "link cannot carry the base layer of a keyframe", sections: narrowLink, edit: freezeAtKeyframe(410)},
+		{name: "link can carry the base layer of a keyframe", sections: narrowLink, check: CheckBaseLayer, message: "no fault or move", edit: freezeAtKeyframe(380)},
 		{name: "generator stalls", edit: func(f *fixture) {
 			freeze(f)
 			stall := history.GeneratorSample{At: 21 * time.Second}

@@ -24,8 +24,8 @@ type UnexplainedFreeze struct {
 	Session history.SessionID
 	// Forwarders names those of the viewer and of the source.
 	Forwarders []string
-	// HasIndirectCause means that a fault, the feedback's links, an earlier impairment of the media's
-	// links or a late generator can have caused the freeze.
+	// HasIndirectCause means that a fault, the feedback's links, an earlier or later impairment of the media's
+	// links, a keyframe that they cannot carry or a late generator can have caused the freeze.
 	// It then breaks the overload promise only if one of its forwarders was loaded.
 	HasIndirectCause bool
 	// IsSuspended means that the forwarder announced the tile's suspension.
@@ -60,6 +60,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			}),
 			HasIndirectCause: v.isExplainedByLinks(source, v, source, freeze.Interval) || v.isExplainedByFault(freeze.Start) ||
 				v.isExplainedByLinks(v, source, source, makeInterval(v.findGapStart(freeze), freeze.End)) ||
+				v.isDisturbedInFlight(source, freeze.Start) || v.hasOversizedKeyframe(source, freeze.Interval) ||
 				v.meeting.generatorStalls.Overlaps(makeInterval(freeze.Start, freeze.Start+renderDeadline)),
 		})
 	}
@@ -87,6 +88,22 @@ func (v *viewer) isExplainedByLinks(receiver, sender, source *viewer, freeze int
 		}
 	}
 	return freeze.GetDuration() <= maxLossFreeze && hasSample(onset, func(counters history.LinkCounters) bool { return counters.LostPacketCount > 0 })
+}
+
+// isDisturbedInFlight reports whether a capacity reduction or an address change precedes the deadline of the
+// first picture that a freeze from start lacks. The exclusion of such a change covers only later captures.
+func (v *viewer) isDisturbedInFlight(source *viewer, start time.Duration) bool {
+	deadline := start + v.meeting.Plan.Scenario.Media.GetFrameInterval() + renderDeadline + v.getPropagation(source, start)
+	return slices.ContainsFunc(v.listDisturbances(source), func(disturbance interval) bool { return makeInterval(start, deadline).Contains(disturbance.Start) })
+}
+
+// hasOversizedKeyframe reports whether the base layer of a keyframe within freeze needs more than renderDeadline
+// on the source's uplink or the viewer's downlink. A sender's pacer keeps that wait out of the link's queue.
+func (v *viewer) hasOversizedKeyframe(source *viewer, freeze interval) bool {
+	linkKbps := min(source.link.uplinkKbps.getValue(freeze.Start), v.link.physicalKbps.getValue(freeze.Start)-v.meeting.getPriorityKbps(v.Participant, freeze.Start))
+	return slices.ContainsFunc(source.SentPictures, func(sent history.SentPicture) bool {
+		return sent.IsKeyframe && freeze.Contains(sent.CapturedAt) && float64(sent.BaseBytes)*8/1000 > linkKbps*renderDeadline.Seconds()
+	})
 }
 
 // findGapStart returns the capture time of the tile's last rendered picture before the freeze, which is
