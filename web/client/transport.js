@@ -3,14 +3,14 @@
 
 import { allowMixedExtensions, listPendingCandidates, replaceForwarder, replaceSSRCs } from './adoption.js';
 import { CameraEncoder, createCameraEncodings } from './camera.js';
+import { startScreenRepetition } from './screen.js';
 import { SOURCE_KINDS } from './sources.js';
 import { startLipSync } from './synchronization.js';
+import { limitSendRate, UPLINK_POLL_INTERVAL_MS, UplinkProber } from './uplink.js';
 
 /** Firefox has its own ICE agent. It accepts a successor's credentials only in answer to an ICE restart. */
 const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
 const AUDIO_SLOT_COUNT = 3;
-/** While the uplink's estimate is below the camera's needs, it is probed at this interval. */
-const UPLINK_PROBE_INTERVAL_MS = 2000;
 
 /**
  * Firefox has no SVC. Other browsers name the streams of simulcast only by RID, which a forwarder does not read.
@@ -40,8 +40,10 @@ export class Transport {
   #audioReceivers;
   #videoReceivers;
   #stopLipSync;
+  #stopScreenRepetition;
   #hasConnected = false;
   #camera;
+  #uplinkProber = new UplinkProber();
   #uplinkProbeTimer;
   /** The answer that the peer connection has, or gets when #negotiation ends. */
   #answerSDP = '';
@@ -56,10 +58,11 @@ export class Transport {
     }
     this.#camera = new CameraEncoder(/** @type {RTCRtpSender} */ (this.#senders.get('camera')));
     // A probe that fails leaves the browser's own, slower recovery.
-    this.#uplinkProbeTimer = setInterval(() => this.#probeUplink().catch(() => {}), UPLINK_PROBE_INTERVAL_MS);
+    this.#uplinkProbeTimer = setInterval(() => this.#probeUplink().catch(() => {}), UPLINK_POLL_INTERVAL_MS);
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
+    if (!IS_FIREFOX) this.#stopScreenRepetition = startScreenRepetition(/** @type {RTCRtpSender} */ (this.#senders.get('screen')));
     this.offerSDP = this.#createOffer();
   }
 
@@ -178,20 +181,16 @@ export class Transport {
     this.#camera.setDemand(layerCount);
   }
 
-  /**
-   * Chromium raises a low estimate by 8% per second, and probes only when its maximum rate is raised.
-   * That maximum is the answer's, and is above anything that the client sends.
-   */
   async #probeUplink() {
     if (IS_FIREFOX || !this.isConnected() || this.isFenced) return;
     const requiredBitrate = this.#camera.getRequiredBitrate();
-    if (requiredBitrate === 0) return;
-    const report = await this.#senders.get('camera')?.getStats();
-    let isLimited = false;
-    report?.forEach((entry) => (isLimited ||= entry.availableOutgoingBitrate < requiredBitrate));
-    if (!isLimited) return;
-    const raiseMaximum = (/** @type {string} */ _, /** @type {string} */ lines, kbps = '10000') => `${lines}b=AS:${Number(kbps) + 1}\r\n`;
-    await this.#renegotiate(this.#answerSDP.replace(/(^m=video .*\r\nc=.*\r\n)(?:b=AS:(\d+)\r\n)?/m, raiseMaximum));
+    const report = requiredBitrate > 0 ? await this.#senders.get('camera')?.getStats() : undefined;
+    let estimateBitrate = Infinity;
+    report?.forEach((entry) => (estimateBitrate = entry.availableOutgoingBitrate ?? estimateBitrate));
+    const prober = this.#uplinkProber;
+    const previousKbps = prober.limitKbps;
+    prober.updateLimit(estimateBitrate / 1000, requiredBitrate / 1000);
+    if (prober.limitKbps !== previousKbps) await this.#renegotiate(limitSendRate(this.#answerSDP, prober.limitKbps));
   }
 
   getAudioTracks() {
@@ -211,6 +210,7 @@ export class Transport {
 
   close() {
     this.#stopLipSync();
+    this.#stopScreenRepetition?.();
     clearInterval(this.#uplinkProbeTimer);
     this.peerConnection.close();
   }

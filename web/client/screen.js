@@ -1,0 +1,30 @@
+const POLL_INTERVAL_MS = 100;
+
+/**
+ * Chromium's encoder may drop the picture with a new slide, and the track of an unchanged screen has its next
+ * picture only after 1 s. This makes the track repeat a picture that was captured but not encoded.
+ * @param {RTCRtpSender} sender
+ * @returns {() => void} Stops the repetition.
+ */
+export function startScreenRepetition(sender) {
+  let previous = { capturedCount: 0, encodedCount: 0 };
+  let isPending = false;
+  const pollSender = async () => {
+    const { track } = sender;
+    if (!track) return;
+    const current = { capturedCount: 0, encodedCount: 0 };
+    (await sender.getStats()).forEach((entry) => {
+      if (entry.type === 'media-source') current.capturedCount = entry.frames;
+      if (entry.type === 'outbound-rtp') current.encodedCount = entry.framesEncoded;
+    });
+    const [hasCaptured, hasEncoded] = [current.capturedCount !== previous.capturedCount, current.encodedCount !== previous.encodedCount];
+    const isDropped = isPending && !hasCaptured && !hasEncoded;
+    [previous, isPending] = [current, hasCaptured && !hasEncoded];
+    // A new consumer of a track makes its source deliver the current picture.
+    // @ts-expect-error TypeScript's DOM types lack grabFrame.
+    if (isDropped) (await new ImageCapture(track).grabFrame()).close();
+  };
+  // A poll fails if the track or the connection has ended.
+  const timer = setInterval(() => pollSender().catch(() => {}), POLL_INTERVAL_MS);
+  return () => clearInterval(timer);
+}
