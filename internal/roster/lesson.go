@@ -63,7 +63,7 @@ func (d *draft) applyLessonInput() {
 		d.head.IsEnded = d.head.Settings.Lobby
 		d.endLesson()
 	case !input.schedule.isDue(lesson, d.memberCount-d.teacherCount, d.unixMs):
-	case d.teacherCount == 0 && input.schedule.startUnixMs != lesson.ScheduleStartUnixMs:
+	case d.teacherCount == 0 && (input.schedule.startUnixMs != lesson.ScheduleStartUnixMs || input.schedule.isAfter(lesson)):
 		d.closeLesson()
 	case input.schedule.isAfter(lesson):
 		d.startNextLesson()

@@ -172,8 +172,11 @@ func TestLaterScheduleEndsLessonWithoutTeacher(t *testing.T) {
 func (w *writer) startNextSchedule(delay time.Duration, previousStartUnixMs int64, policy signaling.LessonPolicy) {
 	startTime := time.Unix(1000, 0).Add(delay)
 	w.SetSchedule(&clusterpb.ScheduledLesson{StartUnixMs: startTime.UnixMilli(), PreviousStartUnixMs: previousStartUnixMs, Policy: roster.ConvertPolicy(policy)})
-	status, version := w.store.Apply(w.ownerEpoch, w.BeginCommit(startTime))
-	w.FinishCommit(w.now, status, version)
+	if commit := w.BeginCommit(startTime); commit != nil {
+		status, version := w.store.Apply(w.ownerEpoch, commit)
+		w.FinishCommit(w.now, status, version)
+	}
+	require.Nil(w.t, w.BeginCommit(startTime))
 }
 
 func TestTeacherWhoStaysEntersNextLessonWithoutEarlierDecisions(t *testing.T) {
@@ -209,19 +212,33 @@ func TestTeacherWhoStaysEntersNextLessonWithoutEarlierDecisions(t *testing.T) {
 	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("a", "second")).Err)
 }
 
-func TestMovedScheduleKeepsLessonAndFurtherOneReplacesIt(t *testing.T) {
-	for _, isFirstStored := range []bool{false, true} {
+func TestScheduleReplacesRunningLessonUnlessItIsItsOwn(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, testCase := range map[string]struct {
+		// The lesson starts at offset 0, when the nearest schedule has firstOffset.
+		firstOffset, secondOffset time.Duration
+		isFirstPrevious, isNext   bool
+	}{
+		"moved":                       {0, 10 * time.Minute, false, false},
+		"next short slot":             {0, 10 * time.Minute, true, true},
+		"first schedule has expired":  {0, day, false, true},
+		"opened early":                {40 * time.Minute, 40 * time.Minute, false, false},
+		"left open since yesterday":   {day, day, false, true},
+		"next one is stored later":    {day, 40 * time.Minute, false, true},
+		"its own one is stored later": {day, 5 * time.Minute, false, false},
+	} {
 		w := newWriter(t, roster.Options{})
-		w.setSchedule(0, signaling.LessonPolicy{})
+		w.setSchedule(testCase.firstOffset, signaling.LessonPolicy{})
 		w.addMembers(signaling.RoleTeacher, "teacher")
 		w.addMembers(signaling.RoleStudent, "a")
 		lesson, previousStartUnixMs := w.GetLesson(), int64(0)
-		if isFirstStored {
+		if testCase.isFirstPrevious {
 			previousStartUnixMs = lesson.ScheduleStartUnixMs
 		}
-		w.startNextSchedule(10*time.Minute, previousStartUnixMs, signaling.LessonPolicy{})
-		require.Equal(t, isFirstStored, w.GetLesson().ID != lesson.ID)
-		require.Equal(t, isFirstStored, !w.FindParticipant("a").IsMember())
+		w.startNextSchedule(testCase.secondOffset, previousStartUnixMs, signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true}})
+		require.Equal(t, testCase.isNext, w.GetLesson().ID != lesson.ID, name)
+		require.Equal(t, testCase.isNext, !w.FindParticipant("a").IsMember(), name)
+		require.True(t, w.GetSettings().Lobby, name)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	scheduleActorID = "policy/schedule"
 	// earlyArrivalMs is how long before a schedule's start a participant counts as arriving for its lesson.
 	earlyArrivalMs = int64(15 * time.Minute / time.Millisecond)
+	// preparationMs is how long before its schedule's start a teacher can open a lesson.
+	preparationMs = int64(time.Hour / time.Millisecond)
 )
 
 // schedule is a portal's announcement of a lesson.
@@ -83,20 +85,27 @@ func (r *Roster) SetSchedule(scheduled *clusterpb.ScheduledLesson) bool {
 func (s *schedule) needsTeacher() bool { return s != nil && !s.policy.OpenWithoutTeacher }
 
 // isDue reports whether s must change the running lesson: s is an edit of that lesson's
-// schedule, or the time of a later lesson has come. studentCount includes the viewers. s may be nil.
+// schedule, or its time has come. studentCount includes the viewers. s may be nil.
 func (s *schedule) isDue(lesson *Lesson, studentCount int, unixMs int64) bool {
-	if s == nil || s.digest == lesson.ScheduleDigest || s.startUnixMs < lesson.ScheduleStartUnixMs {
+	if s == nil {
 		return false
 	}
-	return s.startUnixMs == lesson.ScheduleStartUnixMs || unixMs >= s.startUnixMs ||
-		studentCount == 0 && unixMs >= s.startUnixMs-earlyArrivalMs
+	hasTimeCome := unixMs >= s.startUnixMs || studentCount == 0 && unixMs >= s.startUnixMs-earlyArrivalMs
+	if s.isAfter(lesson) {
+		return hasTimeCome
+	}
+	isOfEarlierLesson := s.startUnixMs < min(lesson.ScheduleStartUnixMs, lesson.ID-earlyArrivalMs)
+	return s.digest != lesson.ScheduleDigest && !isOfEarlierLesson && (hasTimeCome || s.startUnixMs == lesson.ScheduleStartUnixMs)
 }
 
-// isAfter reports whether s announces a later lesson than the running one. Otherwise it is that
-// lesson's own schedule, which may have been added or moved since the lesson started.
+// isAfter reports whether s announces a later lesson than the running one. The running lesson's
+// own schedule may have been added or moved since its start.
 func (s *schedule) isAfter(lesson *Lesson) bool {
+	if s.startUnixMs == lesson.ScheduleStartUnixMs {
+		return lesson.ID < s.startUnixMs-preparationMs
+	}
 	isOwnScheduleStored := lesson.ScheduleStartUnixMs != 0 && s.previousStartUnixMs >= lesson.ScheduleStartUnixMs
-	return s.startUnixMs > lesson.ScheduleStartUnixMs && (isOwnScheduleStored || lesson.ID < s.startUnixMs-earlyArrivalMs)
+	return isOwnScheduleStored || lesson.ID < s.startUnixMs-earlyArrivalMs
 }
 
 // isNextLessonImminent reports whether a newcomer must wait, because it may have come for the lesson after the running one.
