@@ -150,7 +150,7 @@ type Change struct {
 	Hand *bool `json:"hand,omitempty"`
 }
 
-// Acknowledgement says that a Leave, Change or Moderate is durable, or that a Chat was relayed.
+// Acknowledgement says that a Leave, Change, Moderate or Chat is durable.
 type Acknowledgement struct {
 	RosterVersion uint64 `json:"roster_version"`
 }

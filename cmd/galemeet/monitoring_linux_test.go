@@ -42,7 +42,7 @@ func TestMonitorRealCluster(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	student := runLessonWithFailures(ctx, t, cluster)
-	metrics := scrapeMetrics(ctx, t, cluster)
+	metrics := scrapeMetrics(ctx, t, cluster.Processes)
 
 	t.Run("AlertsAndDocumentationNameExportedMetrics", func(t *testing.T) {
 		for _, path := range []string{"../../deploy/prometheus/alerts.yml", "../../docs/monitoring.md"} {
@@ -63,13 +63,21 @@ func TestMonitorRealCluster(t *testing.T) {
 		require.Equal(t, 4, strings.Count(output, " "+version+"\n"), output)
 	})
 
-	t.Run("LogsAndMetricsHoldNoPersonalData", func(t *testing.T) {
+	t.Run("LossOfAllGatewaysAndForwardersMeetsTheirAlerts", func(t *testing.T) {
 		// The failovers make the remaining nodes log errors about this member's connections.
 		for _, forwarder := range cluster.SelectRole(pki.RoleForwarder) {
 			forwarder.Kill()
 		}
 		cluster.SelectRole(pki.RoleGateway)[0].Kill()
 		require.NoError(t, student.Leave(ctx))
+		cluster.SelectRole(pki.RoleGateway)[1].Kill()
+		expected := regexp.MustCompile(`(?ms)^galemeet_global_gateways 0$.*^galemeet_global_zone_forwarders\{zone="north"\} 0$.*^galemeet_global_zone_running\{zone="north"\} 1$`)
+		for !expected.MatchString(scrapeMetrics(ctx, t, cluster.SelectRole(pki.RoleGlobalController))) {
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+
+	t.Run("LogsAndMetricsHoldNoPersonalData", func(t *testing.T) {
 		cluster.Stop()
 		outputs := map[string]string{"metrics": metrics}
 		for _, process := range cluster.Processes {
@@ -126,12 +134,12 @@ func runLessonWithFailures(ctx context.Context, t *testing.T, cluster *localclus
 	return student
 }
 
-// scrapeMetrics returns the concatenated metrics of all nodes, and checks their health endpoints.
-func scrapeMetrics(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) string {
+// scrapeMetrics returns the concatenated metrics of processes, and checks their health endpoints.
+func scrapeMetrics(ctx context.Context, t *testing.T, processes []*localcluster.Process) string {
 	t.Helper()
 	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	var metrics strings.Builder
-	for _, process := range cluster.Processes {
+	for _, process := range processes {
 		for _, path := range []string{"/healthz", "/metrics"} {
 			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+process.MetricsAddress+path, nil)
 			require.NoError(t, err)

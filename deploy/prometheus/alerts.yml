@@ -55,7 +55,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The disk of {{ $labels.instance }} has no room for the copy of the store that a restart needs. On a full disk the controller stops.
+          summary: The disk of {{ $labels.instance }} has under 1 GiB beyond the copy of the store that a restart needs. The controller restarts once on a full disk, and stops if it fills again.
           action: Free or add disk space. galemeet prune stops the growth of the store.
 
       - alert: GalemeetWebhookEventsDropped

@@ -59,7 +59,7 @@ tests:
       - {series: 'galemeet_global_gateways', values: 0x40}
       - {series: 'galemeet_global_zone_forwarders{zone="north"}', values: 0x40}
       - {series: 'galemeet_global_zone_running{zone="north"}', values: 1x40}
-      - {series: 'galemeet_global_forwarder_unreachable{forwarder="f1"}', values: 1x40}
+      - {series: 'galemeet_global_forwarder_unreachable{forwarder="f1", forwarder_zone="north"}', values: 1x40}
       - {series: 'galemeet_store_used_bytes', values: 8e9x40}
       - {series: 'galemeet_store_file_bytes', values: 8e9x40}
       - {series: 'galemeet_store_quota_bytes', values: 8.6e9x40}
@@ -72,3 +72,17 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 35m
         exp_samples: [{labels: '{}', value: 25}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"GalemeetNoGateway|GalemeetZoneWithoutForwarder|GalemeetStoreDiskNearlyFull"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="GalemeetNoGateway"}', value: 1}
+          - {labels: '{alertname="GalemeetZoneWithoutForwarder"}', value: 1}
+          - {labels: '{alertname="GalemeetStoreDiskNearlyFull"}', value: 1}
+    alert_rule_test:
+      - alertname: GalemeetForwarderUnreachable
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, forwarder: f1, forwarder_zone: north}
+            exp_annotations:
+              summary: Clients cannot reach forwarder f1 in zone north.
+              action: Correct its --public-address or the firewall, and restart it.

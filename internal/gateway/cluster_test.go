@@ -197,6 +197,12 @@ func (c *testCluster) testModerateAndExportAttendance(t *testing.T) {
 	attendance := c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/art/attendance.csv", "")
 	require.Regexp(t, `^participant_id,.*\nteacher,,teacher,[^,]+,,,,\d+\r\nstudent,'=1\+1,student,[^,]+,[^,]+,\d+,banned,\d+\r\n$`, attendance)
 	require.Equal(t, attendance, c.runCommand(t, "meeting", "attendance", "art"))
+	operatorFile, operator := *c.Config, exec.CommandContext(t.Context(), c.binary, "meeting", "attendance", "art", "--config", c.ConfigPath+".operator")
+	operatorFile.Gateway.EventRetention = 0
+	require.NoError(t, operatorFile.Write(c.ConfigPath+".operator"))
+	output, err := operator.Output()
+	require.NoError(t, err)
+	require.Equal(t, attendance, string(output), "the retention in the operator's own file has no effect")
 	require.Regexp(t, `api/portal +issue_teacher_token +teacher +\w{16}\n.*api/portal +ban +student +-\n.*api/operator +lock`, c.runCommand(t, "meeting", "audit", "art"))
 
 	expectedEvents := []string{"joined teacher", "joined student", "moderated student ban", "left student banned", "moderated lock"}

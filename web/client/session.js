@@ -200,7 +200,7 @@ export class MeetingSession extends EventTarget {
 
   /**
    * @param {string} text At most MAX_CHAT_BYTES in UTF-8.
-   * @returns {Promise<void>} Resolved once the members have been sent the message. Messages keep their order.
+   * @returns {Promise<void>} Resolved once the message is stored and the members have been sent it. Messages keep their order.
    */
   async sendChat(text) {
     await this.#queueRequest('chat', { chat: { text } });

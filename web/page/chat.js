@@ -10,7 +10,7 @@ const MAX_SHOWN_MESSAGE_COUNT = 2000;
 /** A reader who is further than this from the end is not scrolled to a new message. */
 const FOLLOW_DISTANCE_PIXELS = 40;
 
-/** The chat panel. A message stays in its outbox until the gateway has relayed it. */
+/** The chat panel. A message stays in its outbox until the gateway has stored it. */
 export class ChatPanel {
   #panel = findElement('#chat-panel', HTMLElement);
   #log = findElement('#chat-log', HTMLElement);

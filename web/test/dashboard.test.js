@@ -76,6 +76,18 @@ test('the dashboard shows a browser in an assembly of synthetic viewers', async 
     await waitForText(dashboard, '#inspector-message', new RegExp(`media connected to (?!${forwarderName})`));
   });
 
+  await context.test('an ended meeting is not counted, and a forwarder shows its version', async () => {
+    const teacher = await joinMeeting(browser, cluster.createLink({ id: 'teacher', role: 'teacher' }));
+    await waitForText(dashboard, '#members', /in 2 meetings/);
+    cluster.runCommand('meeting', 'moderate', 'biology', 'end');
+    await waitForText(dashboard, '#members', /in 1 meeting/);
+    await teacher.close();
+    await dashboard.locator('.zone svg').hover();
+    const { x, y, height } = await (await dashboard.$('.zone svg')).boundingBox();
+    await dashboard.mouse.move(x + 2, y + height / 2);
+    await waitForText(dashboard, '.zone .detail', /version (?!undefined)\S/);
+  });
+
   await context.test('a meeting token is refused, and an API token can be entered', async () => {
     const page = await openPage(browser, `${cluster.gateway_urls[0]}/dashboard.html#token=${cluster.createToken({ id: 'student' })}`);
     await waitForText(page, '#connection', /Token refused/);

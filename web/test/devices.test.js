@@ -76,6 +76,17 @@ test('the meeting page handles slow, denied, missing and unplugged devices, and 
     await waitForSentPackets(page, 'audio');
   });
 
+  await context.test("an error of the browser is not shown in the browser's words", async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'failing');
+    await page.evaluate(() => {
+      RTCPeerConnection.prototype.addTransceiver = () => {
+        throw new DOMException('Invalid RtpTransceiverInit');
+      };
+    });
+    await page.click('#join');
+    await waitForText(page, '#ended-reason', 'could not continue in this browser');
+  });
+
   await context.test('a wrong link is explained before any device starts', async (subtest) => {
     const expiringToken = cluster.createToken({ id: 'late', extraFlags: ['--lifetime', '1s'] });
     await waitUntil('the token has expired', () => Date.now() / 1000 > JSON.parse(Buffer.from(expiringToken.split('.')[1], 'base64url')).exp);
@@ -85,6 +96,7 @@ test('the meeting page handles slow, denied, missing and unplugged devices, and 
       [cluster.runCommand('token', '--api', 'portal'), 'complete meeting link'],
       [cluster.createToken({ id: 'cut' }).slice(0, -5), 'not valid'],
       [expiringToken, 'has expired'],
+      [cluster.createToken({ id: 'early', extraFlags: ['--not-before', new Date(Date.now() + 86_400_000).toISOString()] }), 'link works from'],
     ]) {
       const page = await openLink(subtest, `${cluster.gateway_urls[0]}/#token=${token}`, { isSlow: true });
       await waitForText(page, '#ended-reason', expectedText);

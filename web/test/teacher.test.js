@@ -39,11 +39,15 @@ test("a teacher's controls act once, on the right student, and say when they are
     }
   });
 
-  await context.test('a sharing student is told so, until the teacher forbids screens and cameras', async () => {
+  await context.test("a sharing student is told so and does not outrank the teacher's screen, until the teacher forbids screens and cameras", async () => {
     await student.click('#screen');
     await student.waitForSelector('#sharing', { visible: true });
     await teacher.click('#screen');
     await teacher.waitForSelector('#sharing', { visible: true });
+    await teacher.evaluate(() => session.moderate('admit', { participantID: 'viewer' }));
+    const viewer = await joinMeeting(browser, cluster.createLink({ id: 'viewer', role: 'viewer' }));
+    await viewer.waitForSelector('.tile.main[data-member-id="teacher"][data-kind="screen"]');
+    await viewer.close();
     await teacher.click('#stop-sharing');
     await teacher.waitForFunction(() => !session.self.screen);
     await teacher.click('#setting-screens_disabled');
