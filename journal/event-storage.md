@@ -50,3 +50,31 @@ At its quota, etcd refuses every transaction with a put, including a leader's ta
 | Turn etcd's quota off, alert on 8 GiB and on the disk, and offer `prune` | Built. Retention bounds the data, and a larger database is slower to copy but works |
 
 A member also clears a stored quota alarm when it starts, so a store that the first release filled recovers with the upgrade.
+
+## A full disk
+
+etcd ends its process on `ENOSPC`, and the startup gate copies the database, so a controller with a full disk could not start again. The members' disks grow together, so all can fill at once.
+
+| Option | Outcome |
+|---|---|
+| Start without a copy, or delete the own copy first | Rejected. The gate's safety rests on keeping the old directory until the new one is complete |
+| Release reserved space while the free space runs low | Rejected. Whatever fills the disk takes that space too |
+| Hold the space of one start in a file, and free it only at a start | Built. With three full tmpfs mounts, all members exit, restart and take writes |
+
+It buys one restart. A disk that fills again needs an operator, who has had a critical alert since 1 GiB before the first time. A defragmentation is now skipped if its copy would fill the disk.
+
+## Revocations and restores
+
+Running gateways kept revocations in memory across a restore, but a restarted one did not, and the disaster that needs a restore usually restarts them too. Writing them back from gateways or from the damaged disk would work only sometimes, and silently. A restore now revokes every earlier API token by its `iat` claim. The cost is that the portal needs a new token before it can issue links again.
+
+## Webhook throughput
+
+The documented 4,000 events per second for a receiver of 50 ms was arithmetic. `BenchmarkWebhookInJoinStorm` measured 2,506, because a batch ends with its queue record and each one costs store round trips. That is 45 times a day's average, so requests stay sequential.
+
+The real fault was the batch size: each failure halved it, and a success raised it by a sixteenth. The table has modelled minutes for 360,000 events; the new rule's are the slowest of 20 seeds, and the old rule's are from one.
+
+| Receiver, answering in 50 ms | Halve at each failure | Halve from the second in a row, grow by an eighth, retry after 0.1 s |
+|---|---|---|
+| Fails 10% of requests | 90 | 2.4 |
+| Fails 25% | 1,780 | 6.1 |
+| Refuses bodies over 10 KB | 27 | 33 |

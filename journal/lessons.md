@@ -24,13 +24,37 @@ A new meeting skips the roster's load, so a policy in its own key would add a st
 
 The policy is applied as ordinary moderation actions in the commit of the first join, which gives it audit events. Until then joins are checked against it without a write, so that a change of the nearest schedule has nothing to undo.
 
-Starting a new lesson under a teacher who stays was rejected: a moved start time would reset that teacher's lobby and bans in the middle of a class.
+## A teacher who stays
+
+A new lesson under a teacher who stays was first rejected, because a moved start time would reset that teacher's lobby and bans in the middle of a class. That left one class's admissions valid for the next.
+
+| Option | Result |
+|---|---|
+| End the lesson for all | The teacher and those who came early for the next lesson read that the meeting has ended |
+| Keep every member whom the new policy admits | A session outlives its token, so a link for 8:00 would admit to 9:00 |
+| **Keep the teachers, and end the other sessions with `session_ended`** | The page already joins again after that code, with its token. A double lesson is interrupted once |
+
+The leader now also sends the start of the preceding stored schedule, which tells a further lesson from a moved one even for slots of 10 minutes. The first version of the rule compared only the two schedules. It missed a lesson that had taken tomorrow's schedule as its nearest, so the lesson's own beginning is compared too.
 
 ## Chat
 
 The gateway recognized a retry by the highest request ID. A rate-limited message that was retried after a later one was therefore acknowledged and dropped. Messages now have their own IDs, and the browser sends them one at a time.
 
-Chat in the roster's commits would survive a failover, but would stop with the store, put children's messages on disks and in backups, and add an estimated 1,700 commits per second at one message per member in 5 minutes. It stays in the owner's memory. One durable bit per lesson says whether there was any chat, so that a failover marks a gap only then. That bit is written after the first message is relayed, so a crash within that one commit leaves a gap unmarked.
+Chat first stayed in the owner's memory, with one durable bit per lesson that marked a gap after a failover. That lost acknowledged messages, and a crash before the bit's commit left the gap unmarked.
+
+| Option | Result |
+|---|---|
+| Clients return their history to a new owner | A student could forge messages unless each is signed, and nobody has them after a reload |
+| A copy on a second gateway | A second replication protocol, with its own failover, which a power loss still defeats |
+| **A record in the roster's commit** | The guards, retries and deletion exist already, and a retry is recognized across owners. A position is a roster version |
+
+The costs are real: chat waits while the store is down, it is on disks and in backups until its lesson ends, and one message per member in 5 minutes is an estimated 1,700 commits per second. That load was not measured. A fixed rate limit would be wrong for either a small or a large fleet, so a gateway bounds the meetings whose chat is in flight instead, to 64 beside 4,096 joins.
+
+The head records the generation that wrote it. A different one means a restore or the first release, and the new owner then commits a batch that marks the gap. During a rolling upgrade, a meeting that moves to a gateway of the first release and back can still lack that gateway's messages without a mark.
+
+## Enforcement across a failover
+
+A new owner began with no pending enforcement, so the teacher's resume cleared "Applying" before any forwarder had the mute. It now requests a confirmation at every takeover. Without that line, both the Go test and the browser test fail.
 
 ## Reload
 
@@ -55,3 +79,47 @@ A slot's newest CSRC was taken as proof of its source. After the subscriptions A
 The wrong guess was that a shared payload is enough. A proxy stream merges only consecutive messages with one payload, so alternating deltas and acknowledgements sent the delta once per client and overflowed the stream's 256 MB queue. Broadcasts to clients at different versions had the same flaw, and now share the grouping.
 
 Sending the acknowledgement before the delta would have hidden the bytes from the measurement, but a client that is behind its acknowledgement asks for a snapshot, and 300 KB still occupy a 1 Mbit/s link for 2.4 s.
+
+After the split of `Meeting`, one run of three rounds on the same 8 cores gave 0.41 s at the median and 0.45 s at most, with no refusal.
+
+## Cases and their tests
+
+Files that end in `.test.js` are in `web/test`, and all but `logic.test.js` drive Chromium against real processes. "Cluster" is `TestServeMeetingsOnRealCluster`.
+
+| Case | Tests |
+|---|---|
+| A1. A former student and the next lesson's lock and lobby; no inherited mute, setting, ban or chat | `next_lesson.test.js`, `TestNextLessonInheritsNoDecision` |
+| A1. A teacher stays; attendance per lesson | `next_lesson.test.js`, `TestTeacherWhoStaysEntersNextLessonWithoutEarlierDecisions`, `TestScheduleReplacesRunningLessonUnlessItIsItsOwn` |
+| A1. An early student waits | `next_lesson.test.js`, `lesson.test.js`, `TestNextLessonStartsUnderTeacherWhoStays` |
+| A1. A mute outlasts an empty room | `TestMuteOutlastsEmptyRoomUntilLessonEnds` |
+| A2. Scopes and prefix | `TestScopesPermitOnlyTheirOperations`, `TestRefuseMeetingOutsidePrefixInPathAndBody` |
+| A2. Revocation, also across a restore; the caller in audit records | `TestAuditAndRevokeOneToken`, `TestRestoreBackupOfFirstRelease`, Cluster `ScheduleAndDrain` |
+| A3. A policy before the class; students wait by default | Cluster `StartLessonWithScheduledPolicy`, `TestScheduledLessonStartsWithItsPolicy`, `next_lesson.test.js` |
+| A3. Tomorrow's link | `devices.test.js`, Cluster `ScheduleInBulkAndReadPages` |
+| A4. Double click; cameras and screens forbidden; the teacher's share ranks first; bans after a reload | `teacher.test.js` |
+| A4. Pending until enforced, also across a failover | `teacher.test.js`, `next_lesson.test.js`, `TestActionIsPendingUntilForwarderConfirmsOrIsReplaced`, `TestActionStaysPendingAcrossFailoverOfOwner` |
+| B1. 20 quick messages, a disconnection, a reload, a long paste, a killed owner | `continuity.test.js`, `TestChatArrivesOnceWheneverItsOwnerFails`, `TestChatIsNeitherShownNorAcknowledgedBeforeItIsStored` |
+| B1. Remaining gaps are marked | `next_lesson.test.js`, `TestChatThatRestoreMayHaveLostIsMarkedOnce`, `TestChatIsLoadedTrimmedMarkedAfterRestoreAndDeleted` |
+| B2. A reload keeps the hand, muted devices and the class | `continuity.test.js` |
+| B3. Slow, missing and unplugged devices | `devices.test.js`. It wraps `getUserMedia` around Chromium's fake devices; no hardware is unplugged |
+| B3. Fast paging | `paging.test.js` |
+| B4. 404; the operator's own retention | Cluster `ModerateAndExportAttendance` |
+| B4. `duration_s` | `TestAttendanceCSVNeutralizesFormulas` |
+| B4. 14 days in half of the quota | `TestArchiveKeepsEveryEventUntilItExpires`, `TestDefaultRetentionFitsHalfOfQuota` |
+| B5. Bounded and shrinking batches; throughput | `TestDeliverOldBacklogToReceiverWithBodyLimit`, `TestDeliverPeriodChangeBeforeNextOne`, `BenchmarkWebhookInJoinStorm` |
+| B5. Export, replay, no silent drop | Cluster `ExportAndReplayEvents`, `TestCountEventsThatExpireUndelivered` |
+| B5. An `id` survives a restore | `TestEventKeepsItsIdentityInLogQueueAndRestore`, `TestRestoreBackupOfFirstRelease` |
+| B6. Several schedules per ID; reservation; bulk and pages | `TestMeetingKeepsOneSchedulePerStart`, `TestScheduleStartsOverflowZoneAheadAndDeclaresSize`, Cluster `ScheduleInBulkAndReadPages` |
+| B6. `50.000`, `050000`, `30d`, `bearer` | `TestParseNamesCauseOfError`, `TestParseReadsDecimalNumbersAndDays`, `TestAcceptAnyCaseOfBearer` |
+| B6. The dashboard omits ended meetings | `dashboard.test.js` |
+| C1. Ranges are not counted; commit p99 | `TestReadPageDoesNotCountItsRange`; the time is in `BenchmarkCommitLatency` |
+| C2. A store beyond its quota; full disks; `/readyz`; alerts | `TestStoreWithQuotaAlarmTakesWritesAfterRestart`, `TestMembersRestartWhileAllDisksStayFull`, `TestFullDiskOfLeaderLosesNoWriteAndMemberRejoinsWhenSpaceReturns`, `ControllerWithoutQuorumIsNotReady`, `make test-alerts` |
+| C3. A wrong `--public-address`; one firewall; the alert names it | `TestMoveClassOffForwarderWithWrongPublicAddress` (it logs the time, 4.3 s in one run), `TestClassBehindFirewallCannotDrainFleet`, `make test-alerts` |
+| C4. No gateway, no forwarder; versions | `TestMonitorRealCluster`, `make test-alerts`, `dashboard.test.js` |
+| C4. SIGHUP; `--bootstrap`; `start_command`, `init` and the example | `DrainOnSIGHUP`, `TestOnlyBootstrapCommandCreatesStore`, `TestExampleOverflowCommandRunsWhatInitWrites` |
+| C5. 3,000 hands | `TestAcknowledgementsOfOneCommitShareTheirDelta`; the time is in `BenchmarkRaisedHands` |
+| D. A speaker off the stage, pinning, focus at 360x640, caching | `page.test.js`, `TestPageRefersToCompressedImmutableFiles` |
+| D. A bad link, denied permission, the device picker, wording of errors | `devices.test.js` |
+| D. "You are sharing", full names in the lobby | `teacher.test.js` |
+| A full network cut, a sleep | `network/outage.test.js` |
+| The first release's store | `TestOpenStoreOfFirstRelease` upgrades in place, and needs the git history. `TestRestoreBackupOfFirstRelease` needs none: it restores a backup of 5 KB that the release wrote, with its times moved to the last hour |
