@@ -59,6 +59,7 @@ const (
 	inputPeerState
 	inputStartRound
 	inputConfirmation
+	inputPermit
 	inputObserve
 )
 

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
-// The explored committee has five witnesses, of which a holder needs four and a fence two.
 const (
 	witnessCount    = 5
 	witnessTimeStep = lease.WitnessGrantDuration * 499 / 1000
@@ -18,6 +18,37 @@ const (
 )
 
 func getWitnessName(index uint8) string { return fmt.Sprint("witness-", index) }
+
+// witnessProtocol selects what is explored.
+type witnessProtocol struct {
+	// committees has the witness indexes of each stored committee. The holder starts with
+	// the permit of the first, and may get that of the second at any time.
+	committees [][]uint8
+	drift      float64
+	// ignoresEarlierCommittee is a deliberate defect: the leader waits only for the newest one.
+	ignoresEarlierCommittee bool
+}
+
+func (p witnessProtocol) buildPermit(committeeIndex int) lease.Permit {
+	permit := lease.Permit{Duration: 1000 * time.Hour}
+	for _, index := range p.committees[committeeIndex] {
+		permit.Witnesses = append(permit.Witnesses, lease.Peer{Name: getWitnessName(index)})
+	}
+	return permit
+}
+
+func (p witnessProtocol) listStoredCommittees() (stored []Committee) {
+	for id, indexes := range p.committees {
+		stored = append(stored, Committee{ID: uint64(id)})
+		for _, index := range indexes {
+			stored[id].Names = append(stored[id].Names, getWitnessName(index))
+		}
+	}
+	if p.ignoresEarlierCommittee {
+		return stored[1:]
+	}
+	return stored
+}
 
 // witnessModel is a real lease.Witness with its own clock.
 type witnessModel struct {
@@ -44,18 +75,27 @@ func (w *witnessModel) apply(step input) reply {
 
 // witnessedHolderModel is a real lease.WitnessedHolder whose permit never ends.
 type witnessedHolderModel struct {
-	now           time.Duration
-	holder        *lease.WitnessedHolder
-	grantExpiries [witnessCount]time.Duration
+	witnessProtocol
+	committeeIndex int
+	now            time.Duration
+	holder         *lease.WitnessedHolder
+	grantExpiries  [witnessCount]time.Duration
 }
 
 func (h *witnessedHolderModel) apply(step input) bool {
 	switch step.kind {
 	case inputAdvanceTime:
 		h.now += witnessTimeStep
+	case inputPermit:
+		if last := len(h.committees) - 1; h.committeeIndex < last {
+			h.committeeIndex, h.grantExpiries = last, [witnessCount]time.Duration{}
+			h.holder.ApplyPermit(h.now, h.now, h.buildPermit(last))
+		}
 	case inputGrant:
-		h.holder.HandleResponse(lease.Message{Type: lease.WitnessGrant, Session: activeVersion, SentAt: h.now, SenderIndex: int(step.sender), Duration: step.duration})
-		h.grantExpiries[step.sender] = max(h.grantExpiries[step.sender], h.now+step.duration)
+		if seat := slices.Index(h.committees[h.committeeIndex], step.sender); seat >= 0 {
+			h.holder.HandleResponse(lease.Message{Type: lease.WitnessGrant, Session: activeVersion, SentAt: h.now, SenderIndex: seat, Duration: step.duration})
+			h.grantExpiries[step.sender] = max(h.grantExpiries[step.sender], h.now+step.duration)
+		}
 	}
 	return h.holder.HoldsLease(h.now)
 }
@@ -94,14 +134,10 @@ type witnessWorld struct {
 	hasRestarted   bool
 }
 
-// exploreWitnesses visits every interleaving of time steps, renewals, confirmations and one restart. A witness that
+// exploreWitnesses visits every interleaving of time steps, renewals, confirmations, a new permit and one restart. A witness that
 // restarts gets the fenced view if it had one, because its view is no older than its new incarnation.
-func exploreWitnesses(drift float64) (result explorationResult, hasViolation bool) {
-	var names []string
-	var peers []lease.Peer
-	for index := range uint8(witnessCount) {
-		names, peers = append(names, getWitnessName(index)), append(peers, lease.Peer{Name: getWitnessName(index)})
-	}
+func exploreWitnesses(p witnessProtocol) (result explorationResult, hasViolation bool) {
+	drift, usedCount := p.drift, slices.Max(slices.Concat(p.committees...))+1
 	witness := &automaton[*witnessModel, reply]{
 		create: func() *witnessModel {
 			model := &witnessModel{drift: drift, now: startTime, witness: lease.NewWitness(0, getWitnessName(0))}
@@ -115,12 +151,13 @@ func exploreWitnesses(drift float64) (result explorationResult, hasViolation boo
 	}
 	holder := &automaton[*witnessedHolderModel, bool]{
 		create: func() *witnessedHolderModel {
-			model := &witnessedHolderModel{now: startTime, holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder(votingZone, activeVersion, leaseDuration)}}
-			model.holder.ApplyPermit(startTime, startTime, lease.Permit{Witnesses: peers, Duration: 1000 * time.Hour})
+			model := &witnessedHolderModel{witnessProtocol: p, now: startTime, holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder(votingZone, activeVersion, leaseDuration)}}
+			model.holder.ApplyPermit(startTime, startTime-1, p.buildPermit(0))
 			return model
 		},
 		apply: (*witnessedHolderModel).apply,
-		describe: func(h *witnessedHolderModel) (description string) {
+		describe: func(h *witnessedHolderModel) string {
+			description := fmt.Sprint(h.committeeIndex)
 			for _, expiry := range append(h.grantExpiries[:], h.holder.GetExpiry()) {
 				description += fmt.Sprint(" ", max(0, expiry-h.now))
 			}
@@ -130,7 +167,7 @@ func exploreWitnesses(drift float64) (result explorationResult, hasViolation boo
 	leader := &automaton[*poolModel, bool]{
 		create: func() *poolModel {
 			model := &poolModel{drift: drift, now: startTime, pool: newWitnessPool(0, lease.Config{OutageDuration: time.Hour})}
-			model.pool.replaceCommittees(0, []Committee{{Names: names}})
+			model.pool.replaceCommittees(startTime, p.listStoredCommittees())
 			return model
 		},
 		apply: (*poolModel).apply, describe: (*poolModel).describe,
@@ -161,7 +198,8 @@ func exploreWitnesses(drift float64) (result explorationResult, hasViolation boo
 			holder.applyStep(&next.holder, input{kind: inputAdvanceTime})
 			leader.applyStep(&next.leader, input{kind: inputAdvanceTime})
 		})
-		for index := range uint8(witnessCount) {
+		visit(func(next *witnessWorld) { holder.applyStep(&next.holder, input{kind: inputPermit}) })
+		for index := range usedCount {
 			visit(func(next *witnessWorld) {
 				holder.applyStep(&next.holder, input{kind: inputGrant, sender: index, reply: witness.applyStep(&next.witnesses[index], input{kind: inputRequest})})
 			})
@@ -169,28 +207,46 @@ func exploreWitnesses(drift float64) (result explorationResult, hasViolation boo
 				report := witness.applyStep(&next.witnesses[index], input{kind: inputQuery, reply: reply{hasFence: true}})
 				leader.applyStep(&next.leader, input{kind: inputConfirmation, sender: index, reply: report})
 			})
-		}
-		// The witnesses are symmetric until the restart.
-		visit(func(next *witnessWorld) {
-			if !next.hasRestarted {
-				next.hasRestarted = true
-				previous := witness.applyStep(&next.witnesses[0], input{kind: inputObserve})
-				witness.applyStep(&next.witnesses[0], input{kind: inputRestart})
-				witness.applyStep(&next.witnesses[0], input{kind: inputQuery, reply: reply{hasFence: previous.hasFence}})
+			// Until the restart, a witness is symmetric to its predecessor if both are in the same committees.
+			isSymmetric := index > 0 && !slices.ContainsFunc(p.committees, func(indexes []uint8) bool {
+				return slices.Contains(indexes, index) != slices.Contains(indexes, index-1)
+			})
+			if !isSymmetric && !state.hasRestarted {
+				visit(func(next *witnessWorld) {
+					next.hasRestarted = true
+					previous := witness.applyStep(&next.witnesses[index], input{kind: inputObserve})
+					witness.applyStep(&next.witnesses[index], input{kind: inputRestart})
+					witness.applyStep(&next.witnesses[index], input{kind: inputQuery, reply: reply{hasFence: previous.hasFence}})
+				})
 			}
-		})
+		}
 	}
 	return result, false
 }
 
+var (
+	// A holder needs four of oneCommittee, and a fence two.
+	oneCommittee       = [][]uint8{{0, 1, 2, 3, 4}}
+	changingCommittees = [][]uint8{{0, 1, 2}, {1, 2, 3}}
+)
+
 func TestNoInterleavingReassignsWhileWitnessesGrant(t *testing.T) {
 	t.Parallel()
-	result, hasViolation := exploreWitnesses(lease.MaxClockDrift)
-	require.False(t, hasViolation)
-	require.Positive(t, result.holdingCount)
-	require.Positive(t, result.reassignedCount)
-	t.Logf("%d states", result.stateCount)
+	for name, committees := range map[string][][]uint8{"one committee": oneCommittee, "a seat changes": changingCommittees} {
+		result, hasViolation := exploreWitnesses(witnessProtocol{committees: committees, drift: lease.MaxClockDrift})
+		require.False(t, hasViolation, name)
+		require.Positive(t, result.holdingCount)
+		require.Positive(t, result.reassignedCount)
+		t.Logf("%s: %d states", name, result.stateCount)
+	}
+}
 
-	_, hasViolation = exploreWitnesses(3 * lease.MaxClockDrift)
-	require.True(t, hasViolation, "drift beyond the bound")
+func TestExplorationFindsViolationOfDefectiveWitnessProtocols(t *testing.T) {
+	for name, defective := range map[string]witnessProtocol{
+		"drift beyond the bound":        {committees: oneCommittee, drift: 3 * lease.MaxClockDrift},
+		"the earlier committee ignored": {committees: changingCommittees, ignoresEarlierCommittee: true},
+	} {
+		_, hasViolation := exploreWitnesses(defective)
+		require.True(t, hasViolation, name)
+	}
 }
