@@ -22,8 +22,11 @@ var errAddressChanged = errors.New("client: the local address has changed")
 // HandleAddressChange announces a new local address to the forwarders at once,
 // and replaces the connection to the gateway, which TCP binds to the old address.
 func (e *Engine) HandleAddressChange(now time.Duration) {
-	e.membership.handleAddressChange(now)
-	e.media.checkConnectivity(now)
+	wasJoined := e.membership.connection.isJoined
+	// The end of a joined connection sends the checks itself.
+	if e.membership.handleAddressChange(now); !wasJoined {
+		e.media.checkConnectivity(now)
+	}
 }
 
 // handleAddressChange reconnects to the same gateway, which is not at fault.

@@ -126,6 +126,7 @@ type testMember struct {
 
 	mutex          sync.Mutex
 	forwarderNames map[uint64]string
+	assigned       []signaling.Forwarder
 	servers        serverNames
 	chat           []signaling.ChatMessage
 	// pictureCount and audioCount restart when the test waits for media, and pictureCount when layerCount changes.
@@ -161,6 +162,7 @@ func (m *testMember) readEvents() {
 		case client.JoinedEvent:
 			m.servers.ownerGateway = event.OwnerGateway
 		case client.AssignmentEvent:
+			m.assigned = event.Forwarders
 			for _, forwarder := range event.Forwarders {
 				m.forwarderNames[forwarder.Incarnation] = forwarder.Name
 			}

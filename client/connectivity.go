@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
 
@@ -40,7 +39,7 @@ type connectivityChecker struct {
 	lastMediaTime time.Duration
 	// unansweredSince is the time of the first check after lastArrivalTime, or never.
 	unansweredSince time.Duration
-	// silenceReportTime is when silence was last reported. Each silence is reported once.
+	// silenceReportTime is when silence was last reported. Each silence is reported once, and again after renewSilenceReports.
 	silenceReportTime time.Duration
 	lastCheckTime     time.Duration
 	roundTripTime     time.Duration
@@ -70,6 +69,16 @@ func (m *mediaConnection) checkConnectivity(now time.Duration) {
 		if transport.isAnswered() {
 			transport.sendCheck(now)
 			transport.runCheckTimers(now)
+		}
+	}
+}
+
+// renewSilenceReports repeats the report of a lasting silence, for a gateway that has not received it.
+func (m *mediaConnection) renewSilenceReports(now time.Duration) {
+	for _, transport := range m.transports {
+		if transport.isAnswered() && transport.checker.unansweredSince != never {
+			transport.checker.silenceReportTime = -1
+			m.scheduleTimer(now)
 		}
 	}
 }
@@ -144,7 +153,6 @@ func (t *transport) runCheckTimers(now time.Duration) {
 	isReported := c.silenceReportTime >= c.unansweredSince
 	if t.state == TransportConnected && !isReported && m.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
 		c.silenceReportTime = now
-		reference := t.getReference()
-		m.gateway.sendMessage(&signaling.ClientMessage{ReportSilence: &reference})
+		m.gateway.reportSilence(t.getReference())
 	}
 }

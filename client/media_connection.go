@@ -34,6 +34,8 @@ var (
 type mediaSignaling interface {
 	// sendMessage drops message while no connection has joined.
 	sendMessage(message *signaling.ClientMessage)
+	// reportSilence also reaches a gateway that holds the resume because it cannot reach the owner.
+	reportSilence(transport signaling.TransportReference)
 	// startOffer sends the result of buildOffer until it is answered, or until cancelOffer.
 	startOffer(now time.Duration)
 	cancelOffer(now time.Duration)

@@ -76,9 +76,14 @@ func (m *membership) replaceConnection(now time.Duration, cause error, minDelay 
 	} else {
 		m.lastError = cause
 	}
+	wasJoined := m.connection.isJoined
 	m.connection.scheduleReconnection(now, earliestTime)
 	m.requests.interruptAttempts(now)
 	m.emitEvent(now, DisconnectedEvent{Cause: cause})
+	if wasJoined {
+		// The forwarder may be lost with the gateway.
+		m.media.checkConnectivity(now)
+	}
 }
 
 func (m *membership) handleConnectionClosed(now time.Duration, cause error) {
@@ -144,6 +149,13 @@ func (m *membership) sendJoin(now time.Duration) {
 		join.Offer = m.media.buildOffer()
 	}
 	m.requests.startAttempt(now, m.requests.join, &signaling.ClientMessage{Join: join})
+	m.media.renewSilenceReports(now)
+}
+
+func (m *membership) reportSilence(transport signaling.TransportReference) {
+	if c, join := &m.connection, m.requests.join; c.isJoined || c.isOpen && join != nil && join.isInFlight {
+		m.host.SendMessage(c.id, &signaling.ClientMessage{ReportSilence: &transport})
+	}
 }
 
 func getRetryDelay(refusal *signaling.Error) time.Duration {
@@ -151,12 +163,13 @@ func getRetryDelay(refusal *signaling.Error) time.Duration {
 }
 
 // completeJoin records an acknowledged join or resume.
-func (m *membership) completeJoin(request *signaling.Join, joined *signaling.Joined) {
+func (m *membership) completeJoin(now time.Duration, request *signaling.Join, joined *signaling.Joined) {
 	m.joinDeadline, m.requests.renewalTime = never, never
 	m.meeting.memberIndex, m.meeting.isResyncPending = joined.MemberIndex, false
 	m.connection.markJoined(joined.GatewayURLs)
 	if request.Resume {
 		m.media.resendChangedTiles(request.Subscribe.Tiles)
+		m.media.renewSilenceReports(now)
 	}
 }
 

@@ -100,7 +100,7 @@ func (m *membership) handleAnswer(now time.Duration, message *signaling.ServerMe
 func (m *membership) handleSuccess(now time.Duration, r *request, message *signaling.ServerMessage) bool {
 	switch sent := r.message; {
 	case sent.Join != nil && message.Joined != nil:
-		m.completeJoin(sent.Join, message.Joined)
+		m.completeJoin(now, sent.Join, message.Joined)
 		if sent.Join.Offer != nil {
 			m.media.applyAnswer(now, sent.Join.Offer, message.Answer)
 		}

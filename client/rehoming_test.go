@@ -143,3 +143,30 @@ func TestRepeatFinalFlightWhenForwarderRepeatsItsFlight(t *testing.T) {
 	forwarder.sendDatagram([]byte{dtlsAlertContentType, 0xfe, 0xfd})
 	require.Equal(t, 1, forwarder.dtlsCount)
 }
+
+func TestReportSilenceToEachGatewayThatHoldsTheResume(t *testing.T) {
+	h, forwarder := startConnected(t)
+	forwarder.isSilent = true
+	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
+	h.advanceTime(time.Millisecond)
+	require.True(t, h.takeMessage().Join.Resume)
+	h.advanceTime(silenceReportTimeout + testRoundTripTime)
+	require.Equal(t, &signaling.TransportReference{TransportID: 1, Forwarder: 1}, h.takeMessage().ReportSilence)
+
+	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
+	h.advanceTime(2 * minReconnectionDelay)
+	require.Len(t, h.messages, 2)
+	resume := h.messages[0]
+	require.NotNil(t, h.messages[1].ReportSilence)
+	h.messages = nil
+	h.receive(buildJoined(resume))
+	h.advanceTime(time.Millisecond)
+	require.NotNil(t, h.takeMessage().ReportSilence, "an owner ignores a report before its answer")
+}
+
+func TestReportNoSilenceIfOnlyTheGatewayIsLost(t *testing.T) {
+	h, _ := startConnected(t)
+	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
+	h.advanceTime(2 * silenceReportTimeout)
+	require.Len(t, h.messages, 1)
+}

@@ -35,6 +35,8 @@ type relay struct {
 	// cancelJoin is not nil while a join looks for its meeting. heldPayloads arrive meanwhile.
 	cancelJoin   context.CancelFunc
 	heldPayloads [][]byte
+	// isRefused means that a join has been refused.
+	isRefused bool
 	// silentForwarder is that of the last held report_silence. The owner that would act on it may be lost too.
 	silentForwarder atomic.Uint64
 }
@@ -68,6 +70,8 @@ func (r *relay) handlePayload(payload []byte) {
 	switch {
 	case r.upstream != nil:
 		r.upstream.Deliver(payload)
+	case r.cancelJoin == nil && r.isRefused && findSilentForwarder(payload) != 0:
+		// The report has crossed the refusal of its join.
 	case r.cancelJoin == nil:
 		r.idleTimer.Stop()
 		ctx, cancel := context.WithTimeout(context.Background(), routeTimeout)
@@ -75,12 +79,20 @@ func (r *relay) handlePayload(payload []byte) {
 		go r.routeJoin(ctx, payload)
 	case len(r.heldPayloads) < maxHeldMessageCount:
 		r.heldPayloads = append(r.heldPayloads, payload)
-		if message, _ := meeting.ParseMessage(payload); message.ReportSilence != nil {
-			r.silentForwarder.Store(message.ReportSilence.Forwarder)
+		if forwarder := findSilentForwarder(payload); forwarder != 0 {
+			r.silentForwarder.Store(forwarder)
 		}
 	default:
 		r.endpoint.closeSocket(r.client, errTooManyMessages)
 	}
+}
+
+// findSilentForwarder returns the forwarder of a report_silence, and zero for any other payload.
+func findSilentForwarder(payload []byte) uint64 {
+	if message, _ := meeting.ParseMessage(payload); message.ReportSilence != nil {
+		return message.ReportSilence.Forwarder
+	}
+	return 0
 }
 
 func (r *relay) routeJoin(ctx context.Context, payload []byte) {
@@ -95,7 +107,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	defer r.mutex.Unlock()
 	heldPayloads := r.heldPayloads
 	r.cancelJoin()
-	r.cancelJoin, r.heldPayloads = nil, nil
+	r.cancelJoin, r.heldPayloads, r.isRefused = nil, nil, refusal != nil
 	r.silentForwarder.Store(0)
 	switch {
 	case refusal == nil && r.client.IsClosed():

@@ -60,6 +60,8 @@ export class GatewayConnection {
   #socket = null;
   #isJoined = false;
   #hasJoined = false;
+  /** True from a resume until its answer or sendWhileResuming. */
+  #isResuming = false;
   #connectionSequence = 0;
   #failureCount = 0;
   /** Counts down with the liveness timer, not with the clock, so that a stalled page does not time out. */
@@ -121,6 +123,16 @@ export class GatewayConnection {
   }
 
   /**
+   * Sends a message to a gateway that holds the resume because it cannot reach the meeting's owner, once per WebSocket.
+   * @param {object} body
+   */
+  sendWhileResuming(body) {
+    if (!this.#isResuming) return;
+    this.#isResuming = false;
+    this.#socket?.send(JSON.stringify(body));
+  }
+
+  /**
    * @param {object} body
    * @returns {Promise<ServerMessage>} Rejected with a SignalingError that a retry cannot fix.
    */
@@ -154,6 +166,7 @@ export class GatewayConnection {
       this.#joinRequestID ||= ++this.#lastRequestID;
       const join = this.#listener.createJoin(++this.#connectionSequence);
       socket.send(JSON.stringify({ request_id: this.#joinRequestID, join }));
+      this.#isResuming = this.#hasJoined;
     };
     socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
     socket.onclose = () => this.#handleUnopenedSocket();
@@ -185,6 +198,7 @@ export class GatewayConnection {
     }
     if (message.joined) {
       this.#isJoined = this.#hasJoined = true;
+      this.#isResuming = false;
       this.#joinRequestID = 0;
       this.#failureCount = 0;
       this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...(message.joined.gateway_urls ?? [])])];
@@ -245,6 +259,6 @@ export class GatewayConnection {
       this.#socket.close();
     }
     this.#socket = null;
-    this.#isJoined = false;
+    this.#isJoined = this.#isResuming = false;
   }
 }

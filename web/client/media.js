@@ -20,6 +20,7 @@ const ADOPTION_TIMEOUT_MS = 1000;
 /**
  * @typedef {object} MediaListener
  * @property {(body: object) => void} send
+ * @property {(body: object) => void} sendWhileResuming
  * @property {(offer: Offer) => Promise<unknown>} sendOffer
  * @property {() => void} onChange
  * @property {() => void} onAddressChange
@@ -266,6 +267,7 @@ export class MediaConnection {
     const statistics = [.../** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values()];
     if (monitor.observeAddressChange(statistics)) this.#listener.onAddressChange();
     const action = monitor.observe(statistics);
+    if (monitor.isInterrupted()) this.#listener.sendWhileResuming({ report_silence: transport.getReference() });
     const isIdleAndLost = transport.peerConnection.connectionState === 'disconnected' && monitor.isSilent();
     if (action === 'replace' || isIdleAndLost) this.#replaceTransport(false);
     else if (action === 'report') this.#listener.send({ report_silence: transport.getReference() });

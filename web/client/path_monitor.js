@@ -40,6 +40,11 @@ export class PathMonitor {
     this.#silentPollCount = this.#flowPollCount = 0;
   }
 
+  /** @returns {boolean} True if media has flowed, and has then stopped. */
+  isInterrupted() {
+    return this.#flowPollCount >= FLOW_POLL_COUNT && this.#silentPollCount >= FLOW_POLL_COUNT;
+  }
+
   /** @returns {boolean} True if nothing has arrived for as long as a path with media is given. */
   isSilent() {
     return this.#silentPollCount >= FAILURE_POLL_COUNT;

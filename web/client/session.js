@@ -262,6 +262,7 @@ export class MeetingSession extends EventTarget {
   #createMedia() {
     return new MediaConnection(this.#options.slotLayers.length, {
       send: (body) => this.#connection.send(body),
+      sendWhileResuming: (body) => this.#connection.sendWhileResuming(body),
       sendOffer: (offer) => this.#connection.sendRequest({ offer }),
       onChange: () => this.#dispatchChange(),
       onAddressChange: () => this.#connection.handleAddressChange(),

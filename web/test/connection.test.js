@@ -80,3 +80,21 @@ test('the timeouts follow a long round trip', (context) => {
   assert.equal(errors.length, 2);
   connection.close(new Error('closed'));
 });
+
+test('an unanswered resume is followed by at most one report', (context) => {
+  const { connection, sockets } = openConnection(context);
+  const send = context.mock.method(globalThis.WebSocket.prototype, 'send');
+  const countReports = () => {
+    connection.sendWhileResuming({ report_silence: {} });
+    return send.mock.calls.filter((call) => JSON.parse(call.arguments[0]).report_silence).length;
+  };
+  sockets[0].onopen();
+  assert.equal(countReports(), 0);
+  sockets[0].onmessage({ data: '{"joined": {}}' });
+  sockets[0].onclose();
+  context.mock.timers.tick(100);
+  assert.equal(countReports(), 0);
+  sockets[1].onopen();
+  assert.deepEqual([countReports(), countReports()], [1, 1]);
+  connection.close(new Error('closed'));
+});

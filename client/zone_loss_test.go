@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
+)
+
+// The zone lease outlasts the test, so only the members' reports of silence can move the class.
+func TestClassLeavesLostZoneBeforeItsLeaseExpires(t *testing.T) {
+	options := localcluster.Options{
+		PlainHTTP: true,
+		Configure: func(c *config.Cluster) { c.Lease.NodeDuration, c.Lease.ZoneDuration = 2*time.Second, time.Hour },
+	}
+	for _, name := range []string{"north", "south", "west"} {
+		options.Zones = append(options.Zones, localcluster.Zone{Name: name, ForwarderCount: 1, GatewayCount: 1})
+	}
+	cluster := testCluster{Cluster: clustertest.Start(t, options)}
+	var err error
+	cluster.keyring, err = auth.LoadClusterKeyring(cluster.SecretsDirectory)
+	require.NoError(t, err)
+	sources := signaling.MemberState{Camera: true, Microphone: true}
+	teacher := cluster.joinMeeting(t, "class", signaling.RoleTeacher, client.Config{Senders: sources, State: sources})
+	student := cluster.joinMeeting(t, "class", signaling.RoleStudent, client.Config{SlotLayers: []uint32{0}, AudioSlotCount: 1})
+	teacher.startPublishing(t)
+	require.NoError(t, student.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
+	student.waitForMedia(t, 1)
+
+	lost := student.getServers().forwarder
+	localcluster.KillAll(cluster.SelectZone(cluster.Find(lost).Zone))
+	student.waitUntil(t, "another forwarder serves the student", func() bool { return student.servers.forwarder != lost })
+	student.waitForMedia(t, 1)
+	student.waitUntil(t, "the assignment still has the lost forwarder", func() bool {
+		return slices.ContainsFunc(student.assigned, func(forwarder signaling.Forwarder) bool { return forwarder.Name == lost })
+	})
+}
