@@ -9,10 +9,10 @@ import (
 // ZoneSilenceTimeout is the age of a controller's newest report at which it has left a query unanswered for a whole interval.
 const ZoneSilenceTimeout = 2 * idleQueryInterval
 
-// addSilentMembers adds the members of zone to silent if none of its controllers answers although a hold quorum
-// of all zones' controllers does. A forwarder that holds a lease from witnesses has lost only its controllers.
+// addSilentMembers adds the members of zone to silent if too few of its controllers answer for a lease, although a hold
+// quorum of all zones' controllers does. A forwarder that holds a lease from witnesses has lost only its controllers.
 func (m *Machine) addSilentMembers(now time.Duration, zone *zoneState, silent map[uint64]bool) {
-	if countReports(now, zone.controllers, ZoneSilenceTimeout) > 0 ||
+	if countReports(now, zone.controllers, ZoneSilenceTimeout) >= lease.GetHoldQuorum(lease.ControllersPerZone) ||
 		countReports(now, m.zoneVoters, ZoneSilenceTimeout) < lease.GetHoldQuorum(len(m.zoneVoters)) {
 		return
 	}
@@ -30,7 +30,7 @@ func (m *Machine) addSilentMembers(now time.Duration, zone *zoneState, silent ma
 // ordinary fence expires sooner, and one assignment is then enough for each of the member's meetings.
 func (m *Machine) collectAbandoned(now time.Duration, zone *zoneState) (abandoned []uint64) {
 	for _, member := range zone.pending {
-		if !member.isAbandoned && now-member.fencedSince >= m.nodeLeaseDuration {
+		if !member.isAbandoned && (now-member.fencedSince >= m.nodeLeaseDuration || !m.witnesses.canConfirm(now, member.Member)) {
 			member.isAbandoned, abandoned = true, append(abandoned, member.Incarnation)
 		}
 	}

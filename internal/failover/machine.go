@@ -31,6 +31,8 @@ type memberState struct {
 	Member
 	// knownSince is when this leader first saw the record.
 	knownSince time.Duration
+	// isInherited means that the record was in this leader's first snapshot.
+	isInherited bool
 	// fencedSince is when it first saw the fence.
 	fencedSince time.Duration
 	// fence is nil while the member is active and after it has expired.
@@ -54,6 +56,8 @@ type zoneState struct {
 	controllers []*controllerState
 	// active is sorted and replaced, never modified: views alias it.
 	active []uint64
+	// restarted holds the active members whose name has registered again from the same machine, in ascending order.
+	restarted []*memberState
 	// pending holds the fenced members that have not expired, in ascending order.
 	pending []*memberState
 	// fence is the zone fence while a member of pending depends on it, else nil.
@@ -140,13 +144,14 @@ func (m *Machine) CompleteStoreRequest(now time.Duration, snapshot Snapshot) {
 		return
 	}
 	m.witnesses.replaceCommittees(now, snapshot.Committees)
+	isFirst := m.version == 0
 	m.version, m.zoneFences = snapshot.Version, snapshot.ZoneFences
 	members := make(map[uint64]*memberState, len(snapshot.Members))
 	membersByZone := map[string][]*memberState{}
 	for _, record := range snapshot.Members {
 		member := m.members[record.Incarnation]
 		if member == nil {
-			member = &memberState{Member: record, knownSince: now}
+			member = &memberState{Member: record, knownSince: now, isInherited: isFirst}
 		} else if member.FencedVersion == 0 {
 			member.FencedVersion = record.FencedVersion
 		}
@@ -163,7 +168,7 @@ func (m *Machine) CompleteStoreRequest(now time.Duration, snapshot Snapshot) {
 
 func (z *zoneState) replaceMembers(now time.Duration, members []*memberState) {
 	slices.SortFunc(members, compareIncarnations)
-	z.active, z.pending = make([]uint64, 0, len(members)), nil
+	z.active, z.restarted, z.pending = make([]uint64, 0, len(members)), listRestarted(members), nil
 	for _, member := range members {
 		switch {
 		case member.FencedVersion == 0:

@@ -252,3 +252,22 @@ func TestZoneIsSilentOnlyWhileOtherZonesAnswer(t *testing.T) {
 	answerQueries(ZoneSilenceTimeout, "north", "south", "west")
 	require.Empty(t, silent)
 }
+
+func TestTwoRunningProcessesWithOneNameDoNotFenceEachOtherInTurn(t *testing.T) {
+	c := newScriptedCluster()
+	register := func(address string) {
+		c.snapshot.Version++
+		c.snapshot.Members = append(c.snapshot.Members, Member{Incarnation: c.snapshot.Version, Zone: votingZone, Name: "duplicate", RelayAddress: address})
+		c.machine.NotifyRegistryChange()
+		c.advanceClock(time.Second)
+	}
+	register("10.0.0.1:1")
+	first := c.snapshot.Version - 1
+	c.electLeader()
+	register("10.0.0.2:1")
+	require.Empty(t, c.listFenced(), "another machine proves nothing")
+	register("10.0.0.1:2")
+	require.Equal(t, []uint64{first}, c.listFenced())
+	register("10.0.0.1:1")
+	require.Equal(t, []uint64{first}, c.listFenced())
+}

@@ -80,6 +80,9 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 			return &Fence{Incarnations: lost, Zone: zone.name}
 		}
 	}
+	if ended := zone.listEnded(overdue); len(ended) > 0 {
+		return &Fence{Incarnations: ended}
+	}
 	if zone.suspicion.delaysFences(now, len(late), len(zone.active)) {
 		return nil
 	}

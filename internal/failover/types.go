@@ -18,8 +18,8 @@ type Member struct {
 	// Name is the same for all incarnations of a node.
 	Name      string
 	IsGateway bool
-	// RelayAddress is where a forwarder answers as a witness.
-	RelayAddress string
+	// RelayAddress is where a forwarder answers as a witness. A gateway has only a ControlAddress.
+	RelayAddress, ControlAddress string
 	// FencedVersion is zero while the member is active. Otherwise it is at least
 	// the version of the fence's commit and at most the snapshot's version.
 	FencedVersion uint64
@@ -76,7 +76,7 @@ type Effects struct {
 	// Unavailable is nil if unchanged. Otherwise it is the complete set of
 	// incarnations that must get no new meetings. The caller must not modify it.
 	Unavailable map[uint64]bool
-	// Silent is nil if unchanged. Otherwise it is the part of Unavailable whose whole zone does
+	// Silent is nil if unchanged. Otherwise it is the part of Unavailable whose zone's controllers do
 	// not answer. Only clients can tell whether that zone is lost or cut off and still forwarding.
 	Silent map[uint64]bool
 	// Abandoned lists, once each, the fenced incarnations whose expiry takes longer than a node

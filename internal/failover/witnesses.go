@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -128,7 +129,7 @@ func (p *witnessPool) hasAbsentMember() bool {
 }
 
 func getHost(member Member) netip.Addr {
-	address, _ := netip.ParseAddrPort(member.RelayAddress)
+	address, _ := netip.ParseAddrPort(cmp.Or(member.RelayAddress, member.ControlAddress))
 	return address.Addr()
 }
 
@@ -187,20 +188,32 @@ func (p *witnessPool) isExpired(now time.Duration, member Member, fencedAt time.
 	if member.IsGateway || isReplaced || now-fencedAt >= lease.AddDriftMargin(p.permitDuration) {
 		return true
 	}
+	return p.hasFenceQuorums(now, member, func(witness witnessState) bool {
+		report := witness.poll.Report
+		return report.ViewVersion >= member.FencedVersion && now-witness.receivedAt >= lease.AddDriftMargin(report.GetRemainingGrant(member.Incarnation))
+	})
+}
+
+// canConfirm reports whether enough witnesses poll to confirm the fence of member.
+func (p *witnessPool) canConfirm(now time.Duration, member Member) bool {
+	return member.IsGateway || p.hasFenceQuorums(now, member, func(witness witnessState) bool {
+		return witness.receivedAt != 0 && now-witness.receivedAt < reportTimeout
+	})
+}
+
+// hasFenceQuorums reports whether a fence quorum matches in each committee from which member may hold a lease.
+func (p *witnessPool) hasFenceQuorums(now time.Duration, member Member, matches func(witnessState) bool) bool {
 	for _, committee := range p.committees {
-		witnessCount, confirmedCount := 0, 0
+		witnessCount, matchCount := 0, 0
 		for _, name := range committee.Names {
 			if name == member.Name {
 				continue
 			}
-			witnessCount++
-			witness := p.witnesses[name]
-			report := witness.poll.Report
-			if report.ViewVersion >= member.FencedVersion && now-witness.receivedAt >= lease.AddDriftMargin(report.GetRemainingGrant(member.Incarnation)) {
-				confirmedCount++
+			if witnessCount++; matches(p.witnesses[name]) {
+				matchCount++
 			}
 		}
-		if confirmedCount < committee.getFenceQuorum(member, witnessCount) && !p.isRetired(now, committee) {
+		if matchCount < committee.getFenceQuorum(member, witnessCount) && !p.isRetired(now, committee) {
 			return false
 		}
 	}

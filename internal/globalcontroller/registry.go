@@ -165,6 +165,7 @@ func decodeSnapshot(version uint64, pairs []*mvccpb.KeyValue) (failover.Snapshot
 			snapshot.Members = append(snapshot.Members, failover.Member{
 				Incarnation: registration.Incarnation, Zone: registration.Zone, Name: registration.Name,
 				IsGateway: registration.Role == clusterpb.NodeRole_NODE_ROLE_GATEWAY, RelayAddress: registration.RelayAddress,
+				ControlAddress: registration.ControlAddress,
 			})
 		}
 	}

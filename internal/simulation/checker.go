@@ -83,7 +83,7 @@ func (k *checker) recordAssignment(previous, assignment *clusterpb.Assignment) {
 		if isAbandoned {
 			result.AbandonmentCount++
 		}
-		if forwarder.isRunning {
+		if !forwarder.hasCrashed(entry.Node.Incarnation) {
 			continue
 		}
 		elapsed := k.cluster.GetTime() - forwarder.crashedAt

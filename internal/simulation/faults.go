@@ -34,6 +34,8 @@ const (
 	FaultsLongControlOutage
 	// FaultsWitnessLoss kills, for the whole fault period, all forwarders but one.
 	FaultsWitnessLoss
+	// FaultsPowerLoss kills every process for 2 s.
+	FaultsPowerLoss
 	// FaultsControllersInTurn kills two controllers of a busy zone, 1 s apart, for 12 s.
 	FaultsControllersInTurn
 	// FaultsControllersAtOnce kills them together.
@@ -73,6 +75,9 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 		c.Schedule(start, func() { c.scheduleControllerLoss(plan) })
 	case FaultsControlPlane:
 		c.scheduleFault(start, 6*time.Second, func(time.Duration) func() { return crashProcesses(c.listControlProcesses()...) })
+	case FaultsPowerLoss:
+		targets := slices.DeleteFunc(slices.Clone(c.processes), func(candidate *process) bool { return candidate.zone == "" })
+		c.scheduleFault(start, 2*time.Second, func(time.Duration) func() { return crashProcesses(targets...) })
 	case FaultsLongControlOutage:
 		c.scheduleFault(start, 2*c.leaseConfig.OutageDuration, func(time.Duration) func() { return crashProcesses(c.listControlProcesses()...) })
 	case FaultsWitnessLoss:

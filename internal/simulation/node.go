@@ -20,6 +20,8 @@ type node struct {
 	session *session
 	// witness belongs to one boot of a forwarder.
 	witness *lease.Witness
+	// bootVersion is the store's version at the start of this boot.
+	bootVersion uint64
 }
 
 // session is the state of one incarnation.
@@ -37,7 +39,7 @@ func newNode(c *cluster, description *clusterpb.Node) *node {
 	n := &node{cluster: c, description: description}
 	n.process = c.newProcess(description.Zone, func() {
 		n.endSession()
-		n.witness = lease.NewWitness(n.readClock(), description.Name)
+		n.witness, n.bootVersion = lease.NewWitness(n.readClock(), description.Name), c.store.version
 		n.runPeriodically(registrationInterval, n.registerIfNeeded)
 		n.runPeriodically(c.leaseConfig.GetNodeRenewalInterval(), n.renewLease)
 		if n.isGateway() {
@@ -61,6 +63,11 @@ func (n *node) endSession() { n.session, n.requestID = nil, n.cluster.random.Uin
 // holdsLease is true also for a paused node, which may resume at any moment.
 func (n *node) holdsLease() bool {
 	return n.isRunning && n.session != nil && n.session.holder.HoldsLease(n.readClock())
+}
+
+// hasCrashed reports whether the process is down, or has restarted since it registered incarnation.
+func (n *node) hasCrashed(incarnation uint64) bool {
+	return !n.isRunning || incarnation <= n.bootVersion
 }
 
 func (n *node) registerIfNeeded() {

@@ -116,6 +116,13 @@ func TestMeetingsMoveAlthoughTooFewWitnessesConfirm(t *testing.T) {
 	require.Less(t, slices.Max(total.ReplacementTimes), 5500*time.Millisecond)
 }
 
+func TestRestartedFleetIsNotTakenForAMassSuspicion(t *testing.T) {
+	const downtime = 2 * time.Second
+	total := runSeeds(t, 2, Options{Faults: FaultsPowerLoss, HomeZoneCount: 3})
+	require.NotEmpty(t, total.FailoverTimes)
+	require.Less(t, slices.Max(total.FailoverTimes), downtime+2500*time.Millisecond)
+}
+
 func TestZoneThatCanOnlySendIsFenced(t *testing.T) {
 	require.Positive(t, runSeeds(t, 1, Options{Faults: FaultsZoneInboundLoss, HomeZoneCount: 3}).ZoneFenceCount)
 }
