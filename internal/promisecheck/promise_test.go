@@ -248,12 +248,12 @@ func (r *run) injectFaults(step string) {
 // waitUntil fails the test unless findMissing returns nothing for every meeting within recoveryTimeout.
 func (r *run) waitUntil(description string, findMissing func(*workload, time.Duration) string) {
 	since := readClock()
-	if r.waitForMeetings(r.workloads, description, findMissing) {
-		r.t.Logf("%v: %s took %v", since.Round(time.Millisecond), description, (readClock() - since).Round(time.Millisecond))
+	if lastMissing, isComplete := r.waitForMeetings(r.workloads, description, findMissing); isComplete {
+		r.t.Logf("%v: %s took %v (until then: %s)", since.Round(time.Millisecond), description, (readClock() - since).Round(time.Millisecond), lastMissing)
 	}
 }
 
-func (r *run) waitForMeetings(workloads []*workload, description string, findMissing func(*workload, time.Duration) string) (isComplete bool) {
+func (r *run) waitForMeetings(workloads []*workload, description string, findMissing func(*workload, time.Duration) string) (lastMissing string, isComplete bool) {
 	since := readClock()
 	for _, w := range workloads {
 		for {
@@ -263,12 +263,13 @@ func (r *run) waitForMeetings(workloads []*workload, description string, findMis
 			}
 			if readClock() > since+recoveryTimeout {
 				r.t.Errorf("no %s between %v and %v: %s", description, since, readClock(), missing)
-				return false
+				return missing, false
 			}
+			lastMissing = missing
 			time.Sleep(pictureInterval)
 		}
 	}
-	return true
+	return lastMissing, true
 }
 
 func (r *run) getFaultFreeDuration(start, end time.Duration) time.Duration {
