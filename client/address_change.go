@@ -22,11 +22,8 @@ var errAddressChanged = errors.New("client: the local address has changed")
 // HandleAddressChange announces a new local address to the forwarders at once,
 // and replaces the connection to the gateway, which TCP binds to the old address.
 func (e *Engine) HandleAddressChange(now time.Duration) {
-	wasJoined := e.membership.connection.isJoined
-	// The end of a joined connection sends the checks itself.
-	if e.membership.handleAddressChange(now); !wasJoined {
-		e.media.checkConnectivity(now)
-	}
+	e.media.checkConnectivity(now)
+	e.membership.handleAddressChange(now)
 }
 
 // handleAddressChange reconnects to the same gateway, which is not at fault.

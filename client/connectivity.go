@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,6 +72,10 @@ func (m *mediaConnection) checkConnectivity(now time.Duration) {
 			transport.runCheckTimers(now)
 		}
 	}
+}
+
+func (m *mediaConnection) hasUnansweredCheck() bool {
+	return slices.ContainsFunc(m.transports, func(t *transport) bool { return t.isAnswered() && t.checker.unansweredSince != never })
 }
 
 // renewSilenceReports repeats the report of a lasting silence, for a gateway that has not received it.

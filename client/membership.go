@@ -80,7 +80,7 @@ func (m *membership) replaceConnection(now time.Duration, cause error, minDelay 
 	m.connection.scheduleReconnection(now, earliestTime)
 	m.requests.interruptAttempts(now)
 	m.emitEvent(now, DisconnectedEvent{Cause: cause})
-	if wasJoined {
+	if wasJoined && !m.media.hasUnansweredCheck() {
 		// The forwarder may be lost with the gateway.
 		m.media.checkConnectivity(now)
 	}
