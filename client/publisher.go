@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
 
 const (
@@ -96,6 +97,7 @@ func (e *Engine) GetEncoderTarget(now time.Duration, kind signaling.SourceKind) 
 	target.KeyframeRequired, target.KeyframeRequested = stream.layerCount == 0, stream.isKeyframeRequested
 	target.LayerCount = max(int(sender.tiles[index].Layer), 0) + 1
 	target.UplinkKbps = sender.controller.EstimateKbps()
+	target.MaxKeyframeBytes = sender.computeMaxKeyframeBytes(now)
 	target.QueueDelay = time.Duration(sender.queuedBytes*8) * time.Millisecond / time.Duration(target.UplinkKbps)
 	target.QueueDelay = max(target.QueueDelay, stream.measureQueueAge(now))
 	return target
@@ -139,6 +141,15 @@ func (e *Engine) PublishAudio(now time.Duration, frame AudioFrame) error {
 		transport.getSender(now).publishAudio(now, frame)
 	}
 	return nil
+}
+
+// computeMaxKeyframeBytes returns the payload that the uplink carries in keyframe.MaxTransferTime beside the audio.
+func (s *sender) computeMaxKeyframeBytes(now time.Duration) int {
+	videoKbps, payloadBytes := s.controller.EstimateKbps(), s.transport.media.config.MaxPayloadBytes
+	if s.audio.isActive(now) {
+		videoKbps -= s.audioKbps
+	}
+	return max(videoKbps, 1) * int(keyframe.MaxTransferTime.Milliseconds()) / 8 * payloadBytes / (payloadBytes + uplinkOverheadBytes)
 }
 
 // allocateLayers divides the uplink among the audio and the video sources that are being published.

@@ -91,14 +91,14 @@ func TestRetransmitRequestedPacketOncePerRoundTrip(t *testing.T) {
 func TestPassKeyframeRequestAndLayerDemandToEncoder(t *testing.T) {
 	h, forwarder := startConnected(t)
 	h.raiseUplinkEstimate()
-	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequired: true, DemandedLayerCount: 3, LayerCount: 3, UplinkKbps: measuredUplinkKbps}, h.getCameraTarget())
+	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequired: true, DemandedLayerCount: 3, LayerCount: 3, UplinkKbps: measuredUplinkKbps, MaxKeyframeBytes: 85_056}, h.getCameraTarget())
 	require.ErrorIs(t, h.publishPicture(buildTestPicture(false, 100)), ErrPictureDiscarded)
 	require.NoError(t, h.publishPicture(buildTestPicture(true, 100)))
 
 	forwarder.sendRTCP(&rtcp.ReceiverReport{}, &rtcp.PictureLossIndication{MediaSSRC: getUplinkSSRC(signaling.SourceCamera)})
 	h.receive(&signaling.ServerMessage{LayerDemand: &signaling.LayerDemand{SourceID: signaling.MakeSourceID(ownMemberIndex, signaling.SourceCamera), LayerCount: 2}})
 	require.NoError(t, h.publishPicture(buildTestPicture(false, 100)))
-	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequested: true, DemandedLayerCount: 2, LayerCount: 2, UplinkKbps: measuredUplinkKbps}, h.getCameraTarget())
+	require.Equal(t, EncoderTarget{Connected: true, KeyframeRequested: true, DemandedLayerCount: 2, LayerCount: 2, UplinkKbps: measuredUplinkKbps, MaxKeyframeBytes: 85_056}, h.getCameraTarget())
 	require.NoError(t, h.publishPicture(buildTestPicture(true, 100)))
 	require.False(t, h.getCameraTarget().KeyframeRequested)
 }

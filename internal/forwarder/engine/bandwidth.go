@@ -122,6 +122,9 @@ func (s *session) allocateLayers() {
 	s.mainSlot = nil
 	for index, slot := range s.viewing.tileSlots {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
+		if layer := tiles[index].Layer; layer > 0 {
+			slot.cursor.SetLinkKbps(max(controller.EstimateKbps()-result.AllocatedKbps, 0) + int(tiles[index].Rates.CumulativeKbps[layer]))
+		}
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
 		backlog := slot.cursor.MeasureBacklog(now)

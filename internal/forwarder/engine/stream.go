@@ -24,13 +24,14 @@ const (
 // stream is one loop's copy of a source on one transport of its publisher.
 // It is fed either by uplink or by a relay subscription to upstream.
 type stream struct {
-	source       *source
-	id           relay.StreamID
-	log          *packetlog.Log
-	meter        allocation.Meter
-	policer      overload.Policer
-	keyframes    keyframe.Coalescer
-	clockMapping rtcppacket.ClockMapping
+	source        *source
+	id            relay.StreamID
+	log           *packetlog.Log
+	meter         allocation.Meter
+	policer       overload.Policer
+	keyframes     keyframe.Coalescer
+	keyframeSizes keyframe.Sizes
+	clockMapping  rtcppacket.ClockMapping
 
 	// uplink is nil unless the publisher's transport is on this loop.
 	uplink       *uplink
@@ -123,7 +124,7 @@ func (s *stream) ingestPacket(packet *packetlog.Packet) bool {
 
 func (s *stream) observeVideo(entry *packetlog.Packet) {
 	now, ipBytes := s.getLoop().now, len(entry.Payload)+rtpOverheadBytes+ipOverheadBytes
-	s.meter.AddPacket(now, int(entry.Layer), ipBytes)
+	s.meter.AddPacket(entry.ArrivalTime, int(entry.Layer), ipBytes)
 	if s.policer.AddPacket(now, int(entry.Layer), ipBytes) {
 		s.source.refreshRates()
 	}
@@ -131,6 +132,7 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 		s.keyframes.ObserveKeyframe(now)
 		s.source.refreshRates()
 		s.isReceivingKeyframe = true
+		s.keyframeSizes.StartKeyframe()
 	} else if entry.ActiveLayerCount > 0 {
 		if start := s.log.FindKeyframe(); start != nil && entry.ActiveLayerCount > start.ActiveLayerCount {
 			s.keyframes.ObserveAddedLayers(now - start.ArrivalTime)
@@ -140,18 +142,26 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 		}
 	}
 	if s.isReceivingKeyframe {
-		s.measureKeyframe(now, entry)
+		s.measureKeyframe(now, entry, ipBytes)
 	}
 }
 
-// measureKeyframe budgets keyframes by the time that the newest one took on the publisher's uplink.
-func (s *stream) measureKeyframe(now time.Duration, entry *packetlog.Packet) {
+// measureKeyframe budgets keyframes by the time that the newest one took on the publisher's uplink, and
+// layers by their size. A screen has its own rules for large pictures.
+func (s *stream) measureKeyframe(now time.Duration, entry *packetlog.Packet, ipBytes int) {
 	start := s.log.FindKeyframe()
 	if start == nil {
 		s.isReceivingKeyframe = false
-	} else if entry.Sequence >= start.Sequence && (entry.Marker || entry.Timestamp != start.Timestamp) {
+		return
+	}
+	if entry.Timestamp == start.Timestamp && !s.source.isScreen {
+		s.keyframeSizes.AddPacket(int(entry.Layer), ipBytes)
+	}
+	if entry.Sequence >= start.Sequence && (entry.Marker || entry.Timestamp != start.Timestamp) {
 		s.isReceivingKeyframe = false
 		s.log.SetKeyframeSpacing(s.keyframes.ObserveTransfer(now, entry.ArrivalTime-start.ArrivalTime))
+		s.keyframeSizes.FinishKeyframe(s.log.IsIndependent())
+		s.log.SetKeyframeKbps(s.keyframeSizes.GetKbps())
 	}
 }
 
@@ -170,6 +180,7 @@ func computeCompletedLayers(entry *packetlog.Packet, isInOrder bool) uint8 {
 func (s *stream) measureRates() allocation.Rates {
 	now := s.getLoop().now
 	rates := s.meter.GetRates(now)
+	rates.KeyframeKbps = s.keyframeSizes.GetKbps()
 	if kbps := &rates.CumulativeKbps; s.log.IsIndependent() {
 		// A viewer gets only one of the layers.
 		middleKbps := max(kbps[1]-kbps[0], kbps[0])

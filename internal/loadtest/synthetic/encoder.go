@@ -1,6 +1,7 @@
 package synthetic
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -119,13 +120,12 @@ func (e *Encoder) PublishPicture(now time.Duration, session Session) (PictureInf
 	if !target.Connected || target.QueueDelay > maxQueueDelay || e.config.PauseWhenUnwatched && target.DemandedLayerCount == 0 {
 		return PictureInfo{}, false
 	}
+	target.MaxKeyframeBytes = cmp.Or(target.MaxKeyframeBytes, math.MaxInt)
 	info := PictureInfo{CaptureTime: now, Number: e.previous.Number + 1, LayerCount: e.previous.LayerCount}
-	if layerCount := min(target.LayerCount, len(e.config.CumulativeLayerKbps)); e.isKeyframeDue(now, target, layerCount) {
+	if layerCount := e.selectLayerCount(target); e.isKeyframeDue(now, target, layerCount) {
 		info.Keyframe, info.LayerCount = true, layerCount
 	}
-	for layer := range info.LayerCount {
-		info.LayerBytes[layer] = e.drawFrameBytes(layer, info.Keyframe)
-	}
+	e.drawPicture(&info, target.MaxKeyframeBytes-int(target.QueueDelay.Milliseconds())*target.UplinkKbps/8)
 	scratch := scratchPictures.Get().(*scratchPicture)
 	defer scratchPictures.Put(scratch)
 	if session.PublishPicture(now, kind, e.encodePicture(scratch, &info, session.GetMemberIndex())) != nil {
@@ -136,6 +136,32 @@ func (e *Encoder) PublishPicture(now time.Duration, session Session) (PictureInf
 		e.lastKeyframeTime = now
 	}
 	return info, true
+}
+
+// selectLayerCount returns the number of layers for the next keyframe. It adds none whose mean keyframe is too large.
+func (e *Encoder) selectLayerCount(target client.EncoderTarget) int {
+	layerCount := min(target.LayerCount, len(e.config.CumulativeLayerKbps))
+	for ; layerCount > max(e.previous.LayerCount, 1); layerCount-- {
+		if e.config.CumulativeLayerKbps[layerCount-1]*1000/8/e.config.FrameRate*e.config.KeyframeSizeRatio <= float64(target.MaxKeyframeBytes) {
+			break
+		}
+	}
+	return layerCount
+}
+
+// drawPicture sets the size of each layer. A keyframe loses the upper layers that exceed maxKeyframeBytes. A
+// browser's encoder would quantize it more coarsely, but the scenario fixes the sizes.
+func (e *Encoder) drawPicture(info *PictureInfo, maxKeyframeBytes int) {
+	pictureBytes := 0
+	for layer := range info.LayerCount {
+		frameBytes, meanBytes := e.drawFrameBytes(layer, info.Keyframe), e.meanBytes[layer]
+		if pictureBytes += frameBytes; info.Keyframe && layer > 0 && pictureBytes > maxKeyframeBytes {
+			info.LayerCount = layer
+			return
+		}
+		// An encoder's buffer is finite: it forgets an excess of more than one second.
+		info.LayerBytes[layer], e.excessBytes[layer] = frameBytes, min(e.excessBytes[layer]+float64(frameBytes)-meanBytes, meanBytes*e.config.FrameRate)
+	}
 }
 
 // isKeyframeDue also decides when the number of layers becomes layerCount, which only a keyframe may change.
@@ -163,10 +189,7 @@ func (e *Encoder) drawFrameBytes(layer int, isKeyframe bool) int {
 		expectedBytes = max(meanBytes-repaymentBytes, meanBytes*minDeltaShare)
 	}
 	variance := math.Log1p(e.config.FrameSizeVariation * e.config.FrameSizeVariation)
-	frameBytes := max(int(expectedBytes*math.Exp(e.random.NormFloat64()*math.Sqrt(variance)-variance/2)+0.5), StampBytes)
-	// An encoder's buffer is finite: it forgets an excess of more than one second.
-	e.excessBytes[layer] = min(e.excessBytes[layer]+float64(frameBytes)-meanBytes, meanBytes*e.config.FrameRate)
-	return frameBytes
+	return max(int(expectedBytes*math.Exp(e.random.NormFloat64()*math.Sqrt(variance)-variance/2)+0.5), StampBytes)
 }
 
 // scratchPicture is shared among encoders, because the engine copies what it publishes.

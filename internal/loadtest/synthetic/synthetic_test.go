@@ -216,3 +216,19 @@ func FuzzParseStamp(f *testing.F) {
 		}
 	})
 }
+
+func TestKeyframeOmitsTheLayersAboveMaxKeyframeBytes(t *testing.T) {
+	config := testConfig
+	config.PeriodicKeyframeInterval = time.Second
+	// The mean keyframe of three layers has 30,000 bytes.
+	for maxKeyframeBytes, expectedLayerCounts := range map[int][]int{31_000: {2, 3}, 25_000: {2}} {
+		session, layerCounts := newTestSession(config), []int{}
+		session.target.MaxKeyframeBytes = maxKeyframeBytes
+		for _, info := range session.capturePictures(900) {
+			require.LessOrEqual(t, info.LayerBytes[0]+info.LayerBytes[1]+info.LayerBytes[2], maxKeyframeBytes)
+			layerCounts = append(layerCounts, info.LayerCount)
+		}
+		slices.Sort(layerCounts)
+		require.Equal(t, expectedLayerCounts, slices.Compact(layerCounts))
+	}
+}

@@ -25,6 +25,8 @@ type Rates struct {
 	// CumulativeKbps is the rate of layers 0 to i together. For a layer above TopLayer it is the
 	// expected rate when that layer resumes.
 	CumulativeKbps [LayerCount]int32
+	// KeyframeKbps is the rate that delivers a large keyframe of layers 0 to i in time, or 0 if that is unknown.
+	KeyframeKbps [LayerCount]uint16
 	// TopLayer is the highest layer that the source currently sends, or Suspended if it is silent.
 	TopLayer int8
 }
@@ -141,8 +143,12 @@ func (r *Result) allocateStep(tile *Tile, layer int8, limits *Limits, isFirst, i
 	if layer <= min(tile.MaxLayer, tile.Rates.TopLayer) {
 		stepKbps := tile.Rates.getStepKbps(layer)
 		r.DemandKbps += stepKbps
-		switch {
+		switch keyframeKbps := r.AllocatedKbps + tile.Rates.getKeyframeStepKbps(layer); {
 		case r.NextKbps != 0:
+		case layer > tile.Layer && keyframeKbps > max(limits.KeepKbps, r.AllocatedKbps+stepKbps):
+			// The demand includes the keyframe, so that the controller probes for it.
+			r.DemandKbps += keyframeKbps - r.AllocatedKbps - stepKbps
+			r.NextKbps = keyframeKbps
 		case limits.fitsLink(r.AllocatedKbps+stepKbps, isHeld) && (isFirst || limits.fitsFairShare(r.AllocatedKbps, stepKbps, layer, isHeld)):
 			r.AllocatedKbps += stepKbps
 			isGranted = true
@@ -170,6 +176,14 @@ func (l *Limits) fitsFairShare(allocatedKbps, stepKbps int, layer int8, isHeld b
 		shareKbps *= fairShareHysteresis
 	}
 	return l.FairShareKbps <= 0 || float32(allocatedKbps)+l.Dither*float32(stepKbps) <= shareKbps
+}
+
+// getKeyframeStepKbps returns the rate that a keyframe of an enhancement layer adds to the layers below it.
+func (r *Rates) getKeyframeStepKbps(layer int8) int {
+	if layer == 0 {
+		return 0
+	}
+	return int(r.KeyframeKbps[layer]) - int(r.CumulativeKbps[layer-1])
 }
 
 // getStepKbps returns the rate that layer adds to the layers below it.

@@ -135,3 +135,13 @@ func BenchmarkAllocate(b *testing.B) {
 		Allocate(tiles, testAudioKbps, NewLimits(5000, 4000))
 	}
 }
+
+func TestLayerIsAddedOnlyIfItsKeyframesFit(t *testing.T) {
+	tiles := newTiles(1)
+	tiles[0].Rates.KeyframeKbps = [LayerCount]uint16{5000, 800, 2000}
+	result := Allocate(tiles, testAudioKbps, NewLimits(859, 800))
+	require.EqualValues(t, 0, tiles[0].Layer, "the base layer is exempt")
+	require.Equal(t, 860, result.DemandKbps)
+	require.Equal(t, []int8{1}, allocateLayers(tiles, NewLimits(860, 800)))
+	require.Equal(t, []int8{1}, allocateLayers(tiles, NewLimits(700, 650)), "the cursor drops a held layer, at a keyframe that is sent anyway")
+}

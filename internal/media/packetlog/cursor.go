@@ -43,6 +43,8 @@ type Cursor struct {
 	insidePicture bool
 	// viewerPriority is that of the viewer's own request, until a keyframe is sent.
 	viewerPriority keyframe.Priority
+	// linkKbps is the argument of SetLinkKbps.
+	linkKbps int32
 	// keyframeIndex is the Output.Index of the first packet of the latest keyframe, sent at keyframeTime.
 	keyframeIndex uint64
 	keyframeTime  time.Duration
@@ -81,7 +83,10 @@ func (c *Cursor) GetLog() *Log { return c.log }
 // SetTargetLayer selects the layer for the next keyframe. NoLayer pauses at the next picture boundary.
 func (c *Cursor) SetTargetLayer(layer int) { c.target = int8(layer) }
 
-// GetTargetLayer returns the value of SetTargetLayer.
+// SetLinkKbps sets the rate that the viewer's other slots leave to this one. Zero is unlimited.
+func (c *Cursor) SetLinkKbps(linkKbps int) { c.linkKbps = int32(linkKbps) }
+
+// GetTargetLayer returns the value of SetTargetLayer, or the lower layer that a keyframe has required since.
 func (c *Cursor) GetTargetLayer() int { return int(c.target) }
 
 // GetLayer returns the layer that is being forwarded, or NoLayer.
@@ -273,8 +278,19 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 		if c.hasSentInMapping() {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)
 		}
+		c.dropLateLayers(keyframe.MaxTransferTime - c.measureQueueDelay(now, packet))
 	}
 	return c.measureQueueDelay(now, packet) <= maxQueueDelay || c.IsQueueing()
+}
+
+// dropLateLayers leaves out the enhancement layers of a keyframe that the link cannot deliver within remainingTime.
+// It also lowers the target, so that the allocator decides whether they are worth another keyframe.
+func (c *Cursor) dropLateLayers(remainingTime time.Duration) {
+	maxKbps := time.Duration(c.linkKbps) * max(remainingTime, 0) / keyframe.MaxTransferTime
+	for c.linkKbps > 0 && c.layer > 0 && time.Duration(c.log.keyframeKbps[c.layer]) > maxKbps {
+		c.layer--
+		c.target = int8(c.layer)
+	}
 }
 
 // computeMarker decides whether packet is the last forwarded one of its picture.

@@ -289,3 +289,24 @@ func TestTimestampsFollowRealTimeAfterReplay(t *testing.T) {
 	require.IsIncreasing(t, timestamps)
 	require.Equal(t, first.log.ConvertToTicks(30*pictureInterval), timestamps[60]-timestamps[0])
 }
+
+func TestKeyframeLosesTheLayersThatWouldBeLate(t *testing.T) {
+	for _, test := range []struct {
+		linkKbps, expectedLayer int
+		backlog                 time.Duration
+	}{{2000, 2, 0}, {1999, 1, 0}, {2000, 1, 100 * time.Millisecond}, {2000, 0, 280 * time.Millisecond}, {100, 0, 0}} {
+		sender, cursor := newTestSender(1), &Cursor{}
+		cursor.SetTargetLayer(2)
+		sender.sendPicture(true)
+		sender.readLayers(cursor)
+		sender.log.SetKeyframeKbps([LayerCount]uint16{250, 800, 2000})
+		cursor.SetLinkKbps(test.linkKbps)
+		sender.sendPicture(false)
+		require.Equal(t, "011222.", sender.readLayers(cursor), "a delta picture changes no layer")
+
+		sender.sendPicture(true)
+		sender.now += test.backlog
+		require.Equal(t, []string{"0.", "011.", "011222."}[test.expectedLayer], sender.readLayers(cursor), "%+v", test)
+		require.Equal(t, keyframe.PriorityNone, cursor.GetKeyframePriority(sender.log, LayerCount))
+	}
+}

@@ -36,6 +36,9 @@ type Log struct {
 	// replayExtension lengthens minReplayAge and retentionTime while keyframes are expensive.
 	replayExtension time.Duration
 
+	// keyframeKbps is the rate that each layer's keyframes need, as in keyframe.Sizes.
+	keyframeKbps [LayerCount]uint16
+
 	sourceID   uint32
 	generation uint16
 	audio      bool
@@ -78,6 +81,9 @@ func (l *Log) FindKeyframe() *Packet { return l.findEntry(l.keyframe) }
 func (l *Log) SetKeyframeSpacing(spacing time.Duration) {
 	l.replayExtension = max(spacing-minReplayAge, 0)
 }
+
+// SetKeyframeKbps makes the cursors take only the layers of a keyframe that their links deliver in time.
+func (l *Log) SetKeyframeKbps(keyframeKbps [LayerCount]uint16) { l.keyframeKbps = keyframeKbps }
 
 // GetMaxReplayAge returns the age of the oldest keyframe that a cursor starts from.
 func (l *Log) GetMaxReplayAge() time.Duration {
