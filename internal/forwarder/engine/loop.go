@@ -74,6 +74,7 @@ type Loop struct {
 	counters     Counters
 	// mediaBytes is the IP size of all bursts, less their padding.
 	mediaBytes     uint64
+	idleDetector   idleDetector
 	providerGroups providerGroups
 	// egressResumeTime is when the egress limit and the lease allow the next service.
 	egressResumeTime time.Duration
@@ -182,6 +183,7 @@ func (l *Loop) drainInbox() (messageCount int) {
 		return 0
 	}
 	l.inbox.swapContent(&l.received)
+	l.idleDetector.noteActivity()
 	for _, task := range l.received.tasks {
 		task()
 	}
@@ -231,7 +233,10 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 	wakeTime = l.handshakes.findNextTime(wakeTime)
 	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
 	startTime := l.readClock()
-	if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
+	if !l.isBound && receivedCount > 0 && l.idleDetector.isIdle {
+		wakeTime = startTime + idlePollInterval
+		l.config.System.Sleep(idlePollInterval)
+	} else if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
 		wakeTime = startTime + pollInterval
 		l.sleepForPollInterval()
 	} else if wakeTime > startTime {
@@ -248,6 +253,7 @@ func (l *Loop) runMaintenance() {
 	l.rebindingBudget = maxRebindingTrialCount
 	l.updateGovernor()
 	l.updateBinding()
+	l.idleDetector.endInterval(l.counters.ReceivedDatagrams)
 	l.batching = selectBatching(&l.governor)
 	for _, meeting := range ordered.Entries(l.meetings) {
 		meeting.runMaintenance()

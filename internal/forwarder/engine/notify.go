@@ -15,6 +15,9 @@ func (l *Loop) notifySubscribers() {
 	prefetchSubscribers(l.updatedSources)
 	coalescedTime := l.now + l.governor.GetCoalescingDelay()
 	for _, source := range l.updatedSources {
+		if len(source.subscribers) > 0 {
+			l.idleDetector.noteActivity()
+		}
 		periodicTime := source.meeting.findPeriodicServiceTime()
 		for _, slot := range source.subscribers {
 			session, serviceTime := slot.session, max(coalescedTime, l.now+slot.session.burstInterval)
