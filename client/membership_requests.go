@@ -87,7 +87,12 @@ func (m *membership) handleAnswer(now time.Duration, message *signaling.ServerMe
 	}
 	for _, r := range m.requests.listActiveRequests() {
 		switch {
-		case r == nil || r.id != message.RequestID || !r.isInFlight:
+		case r == nil || r.id != message.RequestID:
+		case !r.isInFlight:
+			if message.Joined != nil {
+				// The gateway refused a join and accepted its repetition. The member is in the roster, so the retry must not wait.
+				r.deadline = now
+			}
 		case message.Error != nil:
 			m.handleRefusal(now, r, message.Error)
 		default:

@@ -37,6 +37,15 @@ func TestRepeatRefusedJoinAfterRetryInterval(t *testing.T) {
 	require.Equal(t, first, h.takeMessage())
 }
 
+func TestCompleteJoinWhoseRepetitionSucceedsAfterARefusal(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	join := h.takeMessage()
+	h.receive(&signaling.ServerMessage{RequestID: join.RequestID, Error: &signaling.Error{Code: signaling.CodeOverloaded, RetryAfterMs: 14_000}})
+	h.receive(buildJoined(join))
+	h.receive(buildJoined(h.takeMessage()))
+	require.Len(t, filterEvents[JoinedEvent](h.events), 1)
+}
+
 func TestKeepRetryIntervalWhenRefusalEndsConnection(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true})
 	first, refusal := h.takeMessage(), &signaling.Error{Code: signaling.CodeOverloaded, RetryAfterMs: 500}
