@@ -549,7 +549,7 @@ func (x *LessonPolicy) GetOpenWithoutTeacher() bool {
 type Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BaseShare     float64                `protobuf:"fixed64,1,opt,name=base_share,json=baseShare,proto3" json:"base_share,omitempty"`
-	LostShare     float64                `protobuf:"fixed64,3,opt,name=lost_share,json=lostShare,proto3" json:"lost_share,omitempty"`
+	ExtraShare    float64                `protobuf:"fixed64,3,opt,name=extra_share,json=extraShare,proto3" json:"extra_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,9 +591,9 @@ func (x *Reserve) GetBaseShare() float64 {
 	return 0
 }
 
-func (x *Reserve) GetLostShare() float64 {
+func (x *Reserve) GetExtraShare() float64 {
 	if x != nil {
-		return x.LostShare
+		return x.ExtraShare
 	}
 	return 0
 }
@@ -740,7 +740,7 @@ type ForwarderLoad struct {
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The lower of the configured egress limit and the measured CPU capacity.
 	CapacityKbps uint64 `protobuf:"varint,2,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
-	// The sum of the meetings' committed_kbps.
+	// All reserved costs. The meetings' sum is higher if their scarcest resources differ.
 	CommittedKbps uint64 `protobuf:"varint,3,opt,name=committed_kbps,json=committedKbps,proto3" json:"committed_kbps,omitempty"`
 	MeasuredKbps  uint64 `protobuf:"varint,4,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
 	// The host denies the process the CPU time that it needs. All its meetings should move.
@@ -1079,12 +1079,12 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x0fteacher_absence\x18\a \x01(\tR\x0eteacherAbsence\x12\x1d\n" +
 	"\n" +
 	"banned_ids\x18\b \x03(\tR\tbannedIds\x120\n" +
-	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"G\n" +
+	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"I\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
-	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x1d\n" +
-	"\n" +
-	"lost_share\x18\x03 \x01(\x01R\tlostShare\"\xa5\x01\n" +
+	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x1f\n" +
+	"\vextra_share\x18\x03 \x01(\x01R\n" +
+	"extraShare\"\xa5\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +

@@ -34,7 +34,7 @@ const (
 	// KindNewMeeting is the first member of a meeting.
 	KindNewMeeting Kind = iota
 	// KindRunningMeeting is a further member, or a member's larger layout. It may use half of
-	// Options.FailoverReserve for enhancement layers, so that it rarely needs a relay, and Reserve.LostShare.
+	// Options.FailoverReserve for enhancement layers, so that it rarely needs a relay, and Reserve.ExtraShare.
 	KindRunningMeeting
 	// KindRehoming is a member that changes its forwarder, after a failure or in a planned move.
 	// It needs only its base cost, and may use the Reserve.
@@ -45,8 +45,9 @@ const (
 type Reserve struct {
 	// BaseShare is the share of the limit of base costs that stays free.
 	BaseShare float64
-	// LostShare is the share of the fleet that has just failed. Running meetings may then grow as if it still ran.
-	LostShare float64
+	// ExtraShare changes the limits of running meetings. It is positive after a failure, so that they may grow
+	// as if the failed forwarder still ran. It is negative while other forwarders hold more than their capacity.
+	ExtraShare float64
 }
 
 // ComputeBaseReserve returns the Reserve.BaseShare with which the base cost of any one of forwarderCount forwarders fits on the others.
@@ -128,9 +129,9 @@ func (b *Budget) GetCommitted() Cost { return b.committed }
 func (b *Budget) computeLimit(kind Kind) Cost {
 	usableShare := 1 - b.options.FailoverReserve
 	baseShare, fullShare := usableShare*(1-max(b.reserve.BaseShare, minBaseReserve)), usableShare
-	switch remainingShare := 1 - b.reserve.LostShare; kind {
+	switch factor := 1 + b.reserve.ExtraShare; kind {
 	case KindRunningMeeting:
-		baseShare, fullShare = min(baseShare/remainingShare, usableShare), (usableShare+b.options.FailoverReserve/2)/remainingShare
+		baseShare, fullShare = min(factor*baseShare, usableShare), factor*(usableShare+b.options.FailoverReserve/2)
 	case KindRehoming:
 		baseShare = 1
 	}

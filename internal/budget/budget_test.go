@@ -57,7 +57,7 @@ func TestOnlyRunningMeetingsGrowIntoTheReserve(t *testing.T) {
 	b := newTestBudget(8, 100*stripCost.Full.Kbps)
 	require.Equal(t, 90, fillBudget(b, KindNewMeeting, stripCost))
 	require.Equal(t, 5, fillBudget(b, KindRunningMeeting, stripCost))
-	b.SetReserve(7, Reserve{LostShare: 0.2})
+	b.SetReserve(7, Reserve{ExtraShare: 0.25})
 	b.SetReserve(6, Reserve{})
 	require.ErrorContains(t, b.Admit(KindNewMeeting, stripCost), "full-quality egress")
 	require.Equal(t, 95*5/4-95, fillBudget(b, KindRunningMeeting, stripCost))
@@ -66,7 +66,7 @@ func TestOnlyRunningMeetingsGrowIntoTheReserve(t *testing.T) {
 
 func TestJoinsAfterAFailureLeaveSlackForRehoming(t *testing.T) {
 	b := newTestBudget(8, 0)
-	b.SetReserve(1, Reserve{LostShare: 0.5})
+	b.SetReserve(1, Reserve{ExtraShare: 1})
 	joinCount := fillBudget(b, KindRunningMeeting, galleryCost)
 	require.InDelta(t, joinCount/9, fillBudget(b, KindRehoming, galleryCost), 1)
 }

@@ -69,10 +69,10 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 	}
 	for _, m := range ordered.Entries(r.meetings) {
 		load := r.collectMeetingLoad(m, now, max(interval, minMeasurementInterval))
-		report.CommittedKbps += load.CommittedKbps
 		report.MeasuredKbps += load.MeasuredKbps
 		report.Meetings = append(report.Meetings, load)
 	}
+	report.CommittedKbps = uint64(r.budget.ConvertToKbps(r.budget.GetCommitted()))
 	maps.DeleteFunc(r.closedMeetings, func(_ string, m closedMeeting) bool { return now.Sub(m.closeTime) > closedMeetingLifetime })
 	for _, loop := range r.loops {
 		loop.SetExpectedKbps(r.budget.GetLoopKbps())

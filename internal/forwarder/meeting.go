@@ -61,7 +61,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	m := r.ensureMeeting(meetingID, sender)
 	m.events.Store(queue)
 	reserve := sync.GetAssignment().GetReserve()
-	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), LostShare: reserve.GetLostShare()})
+	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare()})
 	m.otherForwarders = nil
 	for _, node := range others {
 		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())

@@ -73,9 +73,9 @@ func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	fleet := newFullFleet(t)
 	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.UpdateReserve())
 	require.Len(t, fleet.RemoveForwarders([]uint64{1}), 5)
-	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.UpdateReserve(), "the members of the failed forwarder come first")
+	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3, ExtraShare: -1}, fleet.UpdateReserve(), "the members of the failed forwarder come first")
 	fleet.AdvanceClock(fleet.now + sustainedTime)
-	require.InDelta(t, 1.0/3, fleet.UpdateReserve().LostShare, 1e-9)
+	require.InDelta(t, 0.5, fleet.UpdateReserve().ExtraShare, 1e-9)
 
 	tryMeeting := func() bool {
 		meeting, err := fleet.PlaceMeeting(fleet.now, newRequest(fleet, 100))
@@ -88,23 +88,43 @@ func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	fleet.AddForwarder(4, fleet.zones[0], forwarderKbps)
 	tryMeeting()
 	require.False(t, tryMeeting())
-	fleet.AdvanceClock(fleet.now)
-	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.UpdateReserve())
+	require.InDelta(t, 2-510.0/200, fleet.UpdateReserve().ExtraShare, 0.011, "joins leave capacity for the excess of the survivors")
 	require.GreaterOrEqual(t, runMoves(fleet, time.Minute), 3)
+	require.InDelta(t, 0, fleet.UpdateReserve().ExtraShare, 0.03)
+}
+
+func TestRestartedForwarderFillsEvenlyAndAtALimitedPace(t *testing.T) {
+	fleet := newTestFleet(7)
+	for range 7 * 16 {
+		placeMeeting(t, fleet, 10, 10)
+		runMoves(fleet, time.Second)
+	}
+	fleet.RemoveForwarders([]uint64{1})
+	runMoves(fleet, time.Minute)
+	restarted := fleet.AddForwarder(8, fleet.zones[0], forwarderKbps)
+	for _, forwarder := range fleet.zones[0].forwarders[:6] {
+		fleet.ApplyReport(fleet.now, forwarder, fleet.now, buildReport(forwarder, true))
+		fleet.PlanMoves(fleet.now)
+	}
+	require.InDelta(t, maxArrivingShare, restarted.getUtilization(), 0.051)
+	runMoves(fleet, time.Minute)
+	for _, forwarder := range fleet.forwarders {
+		require.False(t, fleet.isOverfull(forwarder))
+	}
 }
 
 func TestReserveOpensOnlyInAFullFleetAndForALimitedTime(t *testing.T) {
 	fleet := newFullFleet(t)
 	fleet.RemoveForwarders([]uint64{1})
 	runMoves(fleet, openReserveTime)
-	require.Zero(t, fleet.UpdateReserve())
+	require.Equal(t, budget.Reserve{ExtraShare: -1}, fleet.UpdateReserve())
 
 	fleet = newTestFleet(3)
 	placeMeeting(t, fleet, 0, 20)
 	runMoves(fleet, time.Minute)
 	require.Len(t, fleet.RemoveForwarders([]uint64{1}), 1)
 	runMoves(fleet, 2*sustainedTime)
-	require.Zero(t, fleet.UpdateReserve().LostShare)
+	require.Zero(t, fleet.UpdateReserve().ExtraShare)
 }
 
 func TestFailoverSplitsNoClass(t *testing.T) {
@@ -125,23 +145,23 @@ func TestClassMovesWholeOnceItsForwarderHasNoCapacityForRelays(t *testing.T) {
 	extendMeeting := func(index int) error { return fleet.ExtendMeeting(fleet.now, meetings[index], 1, memberKbps, false) }
 	require.ErrorIs(t, extendMeeting(0), ErrNoCapacity)
 	fleet.AddForwarder(2, fleet.zones[0], forwarderKbps)
-	for index, isMoved := range []bool{false, true, true} {
+	for index, isMoved := range []bool{false, true, true, true} {
 		require.NoError(t, extendMeeting(index))
 		require.NotNil(t, meetings[index].FindShare(2))
 		require.Equal(t, isMoved, meetings[index].IsMoving())
 	}
-	require.ErrorIs(t, extendMeeting(3), ErrNoCapacity, "two classes are still arriving")
+	require.ErrorIs(t, extendMeeting(4), ErrNoCapacity, "three classes are still arriving")
 	fleet.CompleteMove(fleet.now, meetings[1].FindShare(1))
-	require.NoError(t, extendMeeting(3))
+	require.NoError(t, extendMeeting(4))
 	requireConsistentLoads(t, fleet)
 }
 
 func TestReserveTakesWhatAStarvedForwarderCannotCarry(t *testing.T) {
 	fleet := newFullFleet(t)
 	starved := fleet.forwarders[1]
-	report := buildReport(fleet, starved, true)
-	report.IsStarved, report.CapacityKbps = true, forwarderKbps/4
-	fleet.ApplyReport(fleet.now, starved, report)
+	report := buildReport(starved, true)
+	report.Starved, report.CapacityKbps = true, forwarderKbps/4
+	fleet.ApplyReport(fleet.now, starved, fleet.now, report)
 	require.Len(t, fleet.PlanRelief(fleet.now, starved), 4)
 }
 

@@ -14,8 +14,6 @@ const (
 	// minBalanceGain is the utilization by which a move must lower the fuller of two
 	// forwarders. It rules out a move that a later one would reverse.
 	minBalanceGain = 0.03
-	// minCrossZoneGain replaces it for a move to another zone.
-	minCrossZoneGain = 0.07
 	// settlingTime is how long after its last growth a meeting may make an optional move.
 	settlingTime = 4 * time.Second
 	// endingShareOfPeak is the size below which a meeting is about to free its load anyway.
@@ -28,22 +26,21 @@ func (f *Fleet) getBalanceCeiling(zone *Zone) float64 {
 	return min(f.getUsableShare(), max(minUnbalancedUtilization, imbalanceFactor*meanUtilization))
 }
 
-// canMoveOptionally requires a settled meeting whose forwarders are healthy and have
-// reported it.
+// canMoveOptionally requires a settled class whose forwarders are healthy and have reported it.
 func (m *Meeting) canMoveOptionally(now time.Duration) bool {
 	isEnding := float64(m.growth.MemberCount) <= endingShareOfPeak*float64(m.growth.PeakMemberCount)
-	if isEnding || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
+	if isEnding || m.growth.MemberCount > largeMeetingMemberCount || now-m.growth.GrownAt < settlingTime || !m.canMove(now, optionalMoveCooldown) {
 		return false
 	}
 	return !slices.ContainsFunc(m.Shares, func(share *Share) bool {
-		return !share.Forwarder.IsActive() || share.Forwarder.report.MeasuredAt <= m.growth.CreatedAt
+		return !share.Forwarder.IsActive() || share.Forwarder.measuredAt <= m.growth.CreatedAt
 	}) && slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.reportedMemberCount > 0 })
 }
 
 // consolidateMeeting merges one share of a split class into another, so that the members of the second
 // stay where they are. It selects the pair that leaves its target emptiest, and reports whether one fits.
 func (f *Fleet) consolidateMeeting(meeting *Meeting) bool {
-	if len(meeting.Shares) < 2 || meeting.growth.MemberCount > largeMeetingMemberCount || !meeting.canMoveOptionally(f.now) {
+	if len(meeting.Shares) < 2 || !meeting.canMoveOptionally(f.now) {
 		return false
 	}
 	var bestSource, bestTarget *Share
@@ -64,29 +61,34 @@ func (f *Fleet) consolidateMeeting(meeting *Meeting) bool {
 
 // moveShareTo starts the move of one share's members to forwarder.
 func (f *Fleet) moveShareTo(share *Share, reason MoveReason, forwarder *Forwarder) {
-	target := f.attachShare(share.meeting, forwarder, 0)
+	target := f.attachShare(share.Meeting, forwarder, 0)
 	target.AllottedKbps = target.load.Imminent + share.load.Imminent
 	f.startMove(share, reason)
 }
 
 // balanceForwarder moves one small meeting within the zone or, off a forwarder beyond its usable capacity, to any zone.
 func (f *Fleet) balanceForwarder(source *Forwarder) *Meeting {
-	if !source.IsActive() || source.leavingKbps > 0 {
+	if !source.IsActive() || source.leavingKbps > 0 && !f.isOverfull(source) {
 		return nil
 	}
-	moved := f.moveToEmptiest(source, []*Zone{source.zone}, minBalanceGain)
+	moved := f.moveToEmptiest(source, []*Zone{source.zone})
 	if moved == nil && f.isOverfull(source) {
-		moved = f.moveToEmptiest(source, f.zones, minCrossZoneGain)
+		moved = f.moveToEmptiest(source, f.zones)
 	}
 	return moved
 }
 
+// canBalance reports whether the share is a whole class that may move.
+func (f *Fleet) canBalance(share *Share) bool {
+	return len(share.Meeting.Shares) == 1 && share.Meeting.canMoveOptionally(f.now)
+}
+
 // moveToEmptiest moves the meeting that leaves source and the emptiest forwarder of zones
-// most even. That forwarder must stay minGain below the present utilization of source.
-func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone, minGain float64) *Meeting {
-	query := search{fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minGain), meeting: &Meeting{}}
+// most even. That forwarder must stay minBalanceGain below the present utilization of source.
+func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone) *Meeting {
+	query := search{fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}}
 	target := f.findInZones(zones, &query)
-	if target == nil {
+	if target == nil || target.isBusyWithMoves() {
 		return nil
 	}
 	// On a large forwarder, no class amounts to minBalanceGain.
@@ -94,12 +96,11 @@ func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone, minGain float64
 	var best *Meeting
 	bestUtilization := source.getUtilization()
 	for _, share := range source.shares {
-		meeting := share.meeting
+		meeting := share.Meeting
 		query.kbps = share.load.Imminent
 		sourceUtilization := float64(source.load.Imminent-query.kbps) / float64(source.capacityKbps)
 		utilization := max(sourceUtilization, f.getRank(target, &query))
-		isCandidate := len(meeting.Shares) == 1 && meeting.growth.MemberCount <= largeMeetingMemberCount && query.kbps >= minKbps
-		if utilization < bestUtilization && isCandidate && f.isEligible(target, &query) && meeting.canMoveOptionally(f.now) {
+		if utilization < bestUtilization && query.kbps >= minKbps && f.isEligible(target, &query) && f.canBalance(share) {
 			best, bestUtilization = meeting, utilization
 		}
 	}

@@ -1,20 +1,43 @@
 package placement
 
-import "slices"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/ordered"
+)
 
 // unboundedUtilization admits any load that base costs permit. The forwarders decide that on their own counters.
 const unboundedUtilization = 1000
 
-// replaceLostShares allots a meeting's unserved load, using the reserves if it must. It reports whether it changed the meeting's shares.
-func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
+// AbandonShares allots the load of a meeting's shares elsewhere, as after the loss of their
+// forwarders, which must be unavailable. The shares stay, as leaving ones.
+func (f *Fleet) AbandonShares(now time.Duration, meeting *Meeting, shares []*Share) {
+	f.now = now
+	for _, share := range shares {
+		f.loseShare(share)
+	}
+	f.replaceExtraShares(meeting)
+}
+
+func (f *Fleet) loseShare(share *Share) {
+	if f.failedAt = f.now; !share.IsLeaving {
+		share.Meeting.unservedKbps += max(share.load.Imminent, 1)
+		share.markLeaving()
+	}
+}
+
+// replaceExtraShares allots a meeting's unserved load, using the reserves if it must. It reports whether it changed the meeting's shares.
+func (f *Fleet) replaceExtraShares(meeting *Meeting) bool {
 	isReplaced := meeting.unservedKbps > 0 &&
 		(f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1) || f.allotDisplacedLoad(meeting, meeting.unservedKbps, unboundedUtilization))
 	if isReplaced {
 		// A failover counts as a move, so that the rebalancing after it selects other meetings.
 		meeting.unservedKbps, meeting.moveCount, meeting.movedAt = 0, meeting.moveCount+1, f.now
 	}
+	if f.unservedMeetings[meeting.ID] = meeting; meeting.unservedKbps == 0 {
+		delete(f.unservedMeetings, meeting.ID)
+	}
 	f.updateLoad(meeting)
-	f.listIfUnserved(meeting)
 	return isReplaced
 }
 
@@ -40,14 +63,11 @@ func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization 
 
 // ServeUnservedMeetings retries the meetings that lost a forwarder while no other
 // was active, and returns those whose shares changed.
-func (f *Fleet) ServeUnservedMeetings() []*Meeting {
-	var served []*Meeting
-	f.unservedMeetings = slices.DeleteFunc(f.unservedMeetings, func(meeting *Meeting) bool {
-		if !meeting.isRemoved && f.replaceLostShares(meeting) {
+func (f *Fleet) ServeUnservedMeetings() (served []*Meeting) {
+	for _, meeting := range ordered.Entries(f.unservedMeetings) {
+		if f.replaceExtraShares(meeting) {
 			served = append(served, meeting)
 		}
-		meeting.isListedAsUnserved = !meeting.isRemoved && meeting.unservedKbps > 0
-		return !meeting.isListedAsUnserved
-	})
+	}
 	return served
 }

@@ -8,8 +8,8 @@ import (
 const (
 	// relayMemberCount members cost as much as the relay of a class to one other forwarder, with every camera on.
 	relayMemberCount = 6
-	// maxArrivingShare of a forwarder's capacity may be moving to it when a join moves another class there.
-	maxArrivingShare = 0.1
+	// maxArrivingShare of a forwarder's capacity may be moving to it when a join or balancing moves another class there.
+	maxArrivingShare = 0.2
 )
 
 // ExtendMeeting adds a forwarder for memberCount members with a total of requiredKbps, whom every forwarder of the meeting
@@ -23,7 +23,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 			wholeKbps = meeting.load.Present
 		}
 	}
-	query := search{kbps: wholeKbps + requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare() / (1 - f.reserve.LostShare), meeting: meeting}
+	query := search{kbps: wholeKbps + requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare() * (1 + f.reserve.ExtraShare), meeting: meeting}
 	if meeting.growth.MemberCount > largeMeetingMemberCount {
 		// A large meeting stays in its zone for as long as a useful part fits there.
 		query.kbps = requiredKbps + growthKbps/minShareDivisor
@@ -39,7 +39,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 	if forwarder == nil && isRehoming && f.cancelMove(meeting) {
 		return nil
 	}
-	if forwarder == nil || wholeKbps > 0 && forwarder.sumArrivingKbps() > scaleKbps(forwarder.capacityKbps, maxArrivingShare) {
+	if forwarder == nil || wholeKbps > 0 && forwarder.isBusyWithMoves() {
 		return ErrNoCapacity
 	}
 	meeting.resetAllotments(getPresentKbps)
@@ -58,21 +58,22 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 func (f *Fleet) lacksRelayCapacity(share *Share) bool {
 	relayCount := 1
 	for _, other := range share.Forwarder.shares {
-		if !other.meeting.isLarge() && !other.meeting.IsMoving() {
-			relayCount += len(other.meeting.Shares) - 1
+		if !other.Meeting.isLarge() && !other.Meeting.IsMoving() {
+			relayCount += len(other.Meeting.Shares) - 1
 		}
 	}
-	relayKbps, capacityKbps := float64(relayCount*relayMemberCount)*f.estimateMemberKbps(share.meeting), float64(share.Forwarder.capacityKbps)
-	return relayKbps > capacityKbps*f.options.FailoverReserve/2 && float64(share.meeting.load.Present) < capacityKbps*maxSpreadUtilization
+	relayKbps, capacityKbps := float64(relayCount*relayMemberCount)*f.estimateMemberKbps(share.Meeting), float64(share.Forwarder.capacityKbps)
+	return relayKbps > capacityKbps*f.options.FailoverReserve/2 && float64(share.Meeting.load.Present) < capacityKbps*maxSpreadUtilization
 }
 
-func (w *Forwarder) sumArrivingKbps() (kbps int64) {
+func (w *Forwarder) isBusyWithMoves() bool {
+	var kbps int64
 	for _, share := range w.shares {
-		if share.meeting.IsMoving() {
+		if share.Meeting.IsMoving() {
 			kbps += share.load.Present
 		}
 	}
-	return kbps
+	return kbps > scaleKbps(w.capacityKbps, maxArrivingShare)
 }
 
 // cancelMove returns a meeting's leaving shares on active forwarders to service, and

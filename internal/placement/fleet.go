@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
@@ -96,15 +97,14 @@ type Forwarder struct {
 
 	zone         *Zone
 	capacityKbps int64
-	// report is the latest one, without its Meetings.
-	report Report
-	shares []*Share
-	// load is the sum over the shares that are not leaving, plus unattributedKbps.
+	// report is the latest one, as of measuredAt.
+	report     *clusterpb.ForwarderLoad
+	measuredAt time.Duration
+	shares     []*Share
+	// load is the sum over the shares that are not leaving.
 	load Load
 	// leavingKbps is the reported load of the leaving shares.
 	leavingKbps int64
-	// unattributedKbps is reported load of meetings that no report has listed yet.
-	unattributedKbps int64
 	// avoidedUntil keeps new load off a forwarder that was recently starved.
 	avoidedUntil time.Duration
 	// settledAt is when the latest move or failover has had its effect here. Earlier reports overstate the load.
@@ -124,7 +124,7 @@ type Fleet struct {
 	// growingMeetings queues every meeting whose load changes with time alone.
 	growingMeetings []*Meeting
 	// unservedMeetings holds every meeting that lost a share and found no replacement.
-	unservedMeetings []*Meeting
+	unservedMeetings map[string]*Meeting
 	memberCost       costEstimator
 	history          growthHistory
 	reserve          budget.Reserve
@@ -136,7 +136,7 @@ type Fleet struct {
 // NewFleet returns a fleet with no zones.
 func NewFleet(now time.Duration, options Options) *Fleet {
 	options.Policy = cmp.Or(options.Policy, PolicyReservations)
-	return &Fleet{options: options, forwarders: map[uint64]*Forwarder{}, meetings: map[string]*Meeting{}, now: now, failedAt: now - 1}
+	return &Fleet{options: options, forwarders: map[uint64]*Forwarder{}, meetings: map[string]*Meeting{}, unservedMeetings: map[string]*Meeting{}, now: now, failedAt: now - 1}
 }
 
 // AddZone adds an empty zone.
@@ -158,7 +158,7 @@ func (f *Fleet) FindZone(name string) *Zone {
 
 // AddForwarder adds an idle forwarder to zone.
 func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64) *Forwarder {
-	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1)}
+	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1), report: &clusterpb.ForwarderLoad{}}
 	f.forwarders[incarnation] = forwarder
 	zone.forwarders = append(zone.forwarders, forwarder)
 	return forwarder
@@ -171,11 +171,9 @@ func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 	for _, incarnation := range incarnations {
 		if forwarder := f.forwarders[incarnation]; forwarder != nil {
 			for _, share := range slices.Clone(forwarder.shares) {
-				if !share.IsLeaving {
-					share.meeting.unservedKbps += max(share.load.Imminent, 1)
-				}
+				f.loseShare(share)
 				f.detachShare(share)
-				affected, f.failedAt = append(affected, share.meeting), f.now
+				affected = append(affected, share.Meeting)
 			}
 			delete(f.forwarders, incarnation)
 			forwarder.zone.forwarders = removeElement(forwarder.zone.forwarders, forwarder)
@@ -187,7 +185,7 @@ func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 	})
 	affected = slices.Compact(affected)
 	for _, meeting := range affected {
-		f.replaceLostShares(meeting)
+		f.replaceExtraShares(meeting)
 	}
 	return affected
 }
@@ -218,7 +216,7 @@ func (w *Forwarder) GetLoad() Load { return w.load }
 func (w *Forwarder) GetCapacityKbps() int64 { return w.capacityKbps }
 
 // GetMeasuredKbps returns the forwarder's latest reported egress.
-func (w *Forwarder) GetMeasuredKbps() int64 { return w.report.MeasuredKbps }
+func (w *Forwarder) GetMeasuredKbps() int64 { return int64(w.report.MeasuredKbps) }
 
 // GetShares returns the forwarder's shares. The caller must not modify the slice.
 func (w *Forwarder) GetShares() []*Share { return w.shares }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
 const (
@@ -39,19 +41,19 @@ func placeMeeting(t testing.TB, fleet *Fleet, declaredSize, memberCount int) *Me
 }
 
 // buildReport lists every meeting as being wholly on its last forwarder.
-func buildReport(fleet *Fleet, forwarder *Forwarder, isShedding bool) Report {
-	report := Report{MeasuredAt: fleet.now, CapacityKbps: forwarderKbps, IsShedding: isShedding}
+func buildReport(forwarder *Forwarder, isShedding bool) *clusterpb.ForwarderLoad {
+	report := &clusterpb.ForwarderLoad{CapacityKbps: forwarderKbps, Shedding: isShedding}
 	for _, share := range forwarder.shares {
-		if meeting := share.meeting; share == meeting.Shares[len(meeting.Shares)-1] {
-			kbps := int64(meeting.GetMemberCount()) * memberKbps
-			report.Meetings, report.CommittedKbps = append(report.Meetings, MeetingReport{meeting.ID, meeting.GetMemberCount(), kbps}), report.CommittedKbps+kbps
+		if meeting := share.Meeting; share == meeting.Shares[len(meeting.Shares)-1] {
+			entry := &clusterpb.MeetingLoad{MeetingId: meeting.ID, MemberCount: uint32(meeting.GetMemberCount()), CommittedKbps: uint64(meeting.GetMemberCount()) * memberKbps}
+			report.Meetings, report.CommittedKbps = append(report.Meetings, entry), report.CommittedKbps+entry.CommittedKbps
 		}
 	}
 	return report
 }
 
 func reportLoad(fleet *Fleet, forwarder *Forwarder, isShedding bool) {
-	fleet.ApplyReport(fleet.now, forwarder, buildReport(fleet, forwarder, isShedding))
+	fleet.ApplyReport(fleet.now, forwarder, fleet.now, buildReport(forwarder, isShedding))
 }
 
 // runMoves completes every move at once for duration, and returns their number.
@@ -170,11 +172,9 @@ func TestReliefMatchesTheCauseOfShedding(t *testing.T) {
 			runMoves(fleet, time.Minute)
 			shedding, moveCount := fleet.forwarders[1], 0
 			for end := fleet.now + testCase.duration; fleet.now <= end; fleet.now += time.Second {
-				report := Report{MeasuredAt: fleet.now, IsStarved: testCase.isStarved, IsShedding: true}
-				for _, share := range shedding.shares {
-					report.Meetings = append(report.Meetings, MeetingReport{share.meeting.ID, 20, 20 * memberKbps})
-				}
-				fleet.ApplyReport(fleet.now, shedding, report)
+				report := buildReport(shedding, true)
+				report.Starved = testCase.isStarved
+				fleet.ApplyReport(fleet.now, shedding, fleet.now, report)
 				moveCount += len(fleet.PlanMoves(fleet.now))
 			}
 			require.Equal(t, testCase.expectedMoveCount, moveCount)
@@ -196,7 +196,7 @@ func TestWidespreadSheddingRelievesOnlyTheFirstForwarder(t *testing.T) {
 	for range 10 {
 		fleet.AdvanceClock(fleet.now + time.Second)
 		for _, forwarder := range fleet.zones[0].forwarders[:6] {
-			fleet.ApplyReport(fleet.now, forwarder, Report{MeasuredAt: fleet.now, IsStarved: true, IsShedding: true})
+			fleet.ApplyReport(fleet.now, forwarder, fleet.now, &clusterpb.ForwarderLoad{Starved: true, Shedding: true})
 			moveCount += len(fleet.PlanRelief(fleet.now, forwarder))
 		}
 	}
@@ -207,9 +207,9 @@ func TestRefusedRehomingTriesEveryForwarderAndThenCancelsTheMove(t *testing.T) {
 	fleet := newTestFleet(3)
 	meeting := placeMeeting(t, fleet, 0, 20)
 	runMoves(fleet, time.Minute)
-	fleet.ApplyReport(fleet.now, fleet.forwarders[1], Report{MeasuredAt: fleet.now, IsStarved: true, IsShedding: true})
+	fleet.ApplyReport(fleet.now, fleet.forwarders[1], fleet.now, &clusterpb.ForwarderLoad{Starved: true, Shedding: true})
 	require.Len(t, fleet.PlanMoves(fleet.now), 1)
-	fleet.ApplyReport(fleet.now, fleet.forwarders[3], Report{MeasuredAt: fleet.now, CapacityKbps: memberKbps / 2})
+	fleet.ApplyReport(fleet.now, fleet.forwarders[3], fleet.now, &clusterpb.ForwarderLoad{CapacityKbps: memberKbps / 2})
 
 	require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, 1, memberKbps, true))
 	require.True(t, meeting.IsMoving() && meeting.FindShare(3) != nil)
@@ -281,9 +281,9 @@ func TestLoadSumsStayConsistent(t *testing.T) {
 
 func requireConsistentLoads(t require.TestingT, fleet *Fleet) {
 	for _, forwarder := range fleet.forwarders {
-		load, leavingKbps := addKbps(Load{}, forwarder.unattributedKbps), int64(0)
+		load, leavingKbps := Load{}, int64(0)
 		for _, share := range forwarder.shares {
-			require.Same(t, share, share.meeting.FindShare(forwarder.Incarnation))
+			require.Same(t, share, share.Meeting.FindShare(forwarder.Incarnation))
 			load.add(share.load, 1)
 			if share.IsLeaving {
 				leavingKbps += share.reportedKbps
@@ -297,7 +297,7 @@ func requireConsistentLoads(t require.TestingT, fleet *Fleet) {
 	for _, meeting := range fleet.meetings {
 		demandKbps += meeting.load.Imminent
 		isServed := slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return !share.IsLeaving })
-		require.True(t, isServed || slices.Contains(fleet.unservedMeetings, meeting))
+		require.True(t, isServed || fleet.unservedMeetings[meeting.ID] != nil)
 	}
 	require.Equal(t, demandKbps, fleet.zones[0].demandKbps)
 }

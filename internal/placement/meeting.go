@@ -25,18 +25,18 @@ type Meeting struct {
 	moveCount    int
 	movedAt      time.Duration
 
-	isListedAsGrowing, isListedAsUnserved, isRemoved bool
+	isListedAsGrowing, isRemoved bool
 }
 
 // Share is the part of a meeting that one forwarder carries.
 type Share struct {
+	Meeting   *Meeting
 	Forwarder *Forwarder
 	// AllottedKbps is the load that the owner gateway should direct here.
 	AllottedKbps int64
 	// IsLeaving is set from the start of a planned move until the forwarder has stopped.
 	IsLeaving bool
 
-	meeting             *Meeting
 	reportedKbps        int64
 	reportedMemberCount int
 	// load is zero while IsLeaving.
@@ -97,7 +97,9 @@ func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zon
 	if !slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return !share.IsLeaving }) {
 		meeting.unservedKbps = max(meeting.load.Imminent, 1)
 	}
-	f.listIfUnserved(meeting)
+	if meeting.unservedKbps > 0 {
+		f.unservedMeetings[meeting.ID] = meeting
+	}
 	return meeting
 }
 
@@ -116,6 +118,7 @@ func (f *Fleet) RemoveMeeting(meeting *Meeting) {
 	meeting.originZone.demandKbps -= meeting.load.Imminent
 	meeting.isRemoved = true
 	delete(f.meetings, meeting.ID)
+	delete(f.unservedMeetings, meeting.ID)
 }
 
 // SetMemberCount records the size of a meeting's roster.
@@ -140,20 +143,13 @@ func (f *Fleet) listAsGrowing(meeting *Meeting) {
 	}
 }
 
-func (f *Fleet) listIfUnserved(meeting *Meeting) {
-	if !meeting.isListedAsUnserved && meeting.unservedKbps > 0 {
-		meeting.isListedAsUnserved = true
-		f.unservedMeetings = append(f.unservedMeetings, meeting)
-	}
-}
-
 // attachShare raises the meeting's allotment on forwarder. The caller then calls updateLoad.
 func (f *Fleet) attachShare(meeting *Meeting, forwarder *Forwarder, allottedKbps int64) *Share {
 	if share := meeting.FindShare(forwarder.Incarnation); share != nil {
 		share.AllottedKbps += allottedKbps
 		return share
 	}
-	share := &Share{Forwarder: forwarder, AllottedKbps: allottedKbps, meeting: meeting}
+	share := &Share{Forwarder: forwarder, AllottedKbps: allottedKbps, Meeting: meeting}
 	meeting.Shares = append(meeting.Shares, share)
 	forwarder.shares = append(forwarder.shares, share)
 	return share
@@ -162,7 +158,7 @@ func (f *Fleet) attachShare(meeting *Meeting, forwarder *Forwarder, allottedKbps
 func (f *Fleet) detachShare(share *Share) {
 	f.setShareReport(share, 0, 0)
 	share.setLoad(Load{})
-	share.meeting.Shares = removeElement(share.meeting.Shares, share)
+	share.Meeting.Shares = removeElement(share.Meeting.Shares, share)
 	share.Forwarder.shares = removeElement(share.Forwarder.shares, share)
 }
 

@@ -50,19 +50,24 @@ func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 		}
 	}
 	maxMoveCount := len(moved) + maxOptionalMovesPerPass
+	var sources []*Forwarder
 	for _, zone := range f.zones {
 		ceiling := f.getBalanceCeiling(zone)
 		for _, forwarder := range zone.forwarders {
 			for _, share := range forwarder.shares {
-				if len(moved) < maxMoveCount && f.consolidateMeeting(share.meeting) {
-					moved = append(moved, share.meeting)
+				if len(moved) < maxMoveCount && f.consolidateMeeting(share.Meeting) {
+					moved = append(moved, share.Meeting)
 				}
 			}
-			if forwarder.unbalanced.update(now, forwarder.getUtilization() > ceiling) && len(moved) < maxMoveCount {
-				if meeting := f.balanceForwarder(forwarder); meeting != nil {
-					moved = append(moved, meeting)
-				}
+			if forwarder.unbalanced.update(now, forwarder.getUtilization() > ceiling) {
+				sources = append(sources, forwarder)
 			}
+		}
+	}
+	// The sources take turns, so that they share a scarce target evenly.
+	for ; len(sources) > 0 && len(moved) < maxMoveCount; sources = sources[1:] {
+		if meeting := f.balanceForwarder(sources[0]); meeting != nil {
+			moved, sources = append(moved, meeting), append(sources, sources[0])
 		}
 	}
 	return moved
@@ -97,7 +102,7 @@ func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
 			}
 			for _, share := range slices.Clone(forwarder.shares) {
 				if !share.IsLeaving && forwarder.leavingKbps < maxLeavingKbps && f.moveShare(share, MoveReasonDrain, 1) {
-					moved = append(moved, share.meeting)
+					moved = append(moved, share.Meeting)
 				}
 			}
 		}
@@ -111,7 +116,7 @@ func (w *Forwarder) getUtilization() float64 {
 
 // moveShare starts the move of one share, if its load fits elsewhere.
 func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float64) bool {
-	meeting, kbps := share.meeting, max(share.load.Imminent, 1)
+	meeting, kbps := share.Meeting, max(share.load.Imminent, 1)
 	share.IsLeaving = true // Excludes its forwarder from the search.
 	isAllotted := f.allotDisplacedLoad(meeting, kbps, maxUtilization)
 	share.IsLeaving = false
@@ -124,7 +129,7 @@ func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float6
 func (f *Fleet) startMove(share *Share, reason MoveReason) {
 	share.markLeaving()
 	share.Forwarder.settledAt = f.now + reportTime
-	meeting := share.meeting
+	meeting := share.Meeting
 	meeting.moveCount, meeting.movedAt, meeting.MoveReason = meeting.moveCount+1, f.now, reason
 	f.updateLoad(meeting)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// sheddingReliefShare is the least load that leaves a forwarder that sheds layers.
+	// sheddingReliefShare is the load that leaves a forwarder that sheds layers.
 	sheddingReliefShare = 0.25
 	// No forwarder is relieved while more than a quarter of the others shed, or while
 	// more than a twentieth of them have started moves that their reports do not show yet.
@@ -17,22 +17,18 @@ const (
 
 // getExcessKbps returns how much load must leave a hot forwarder, or zero.
 func (f *Fleet) getExcessKbps(forwarder *Forwarder) int64 {
-	report := &forwarder.report
-	isCurrent := forwarder.leavingKbps == 0 && report.MeasuredAt >= forwarder.settledAt
-	// A forwarder sheds after any stall, and recovers by itself.
-	isHot := forwarder.hot.update(report.MeasuredAt, isCurrent && (report.IsShedding || forwarder.load.Present > forwarder.capacityKbps))
-	excessKbps := forwarder.load.Present - scaleKbps(forwarder.capacityKbps, f.getComfortableUtilization())
+	report := forwarder.report
+	isCurrent := forwarder.leavingKbps == 0 && forwarder.measuredAt >= forwarder.settledAt
+	// A forwarder sheds after any stall, and recovers by itself. Balancing relieves an overfull one, at the pace of the targets.
+	isHot := forwarder.hot.update(forwarder.measuredAt, isCurrent && report.Shedding && (!f.isOverfull(forwarder) || !slices.ContainsFunc(forwarder.shares, f.canBalance)))
 	switch {
-	case !isHot && (!isCurrent || !report.IsStarved) || !f.canRelieve(forwarder):
+	case !isHot && (!isCurrent || !report.Starved) || !f.canRelieve(forwarder):
 		return 0
-	case report.IsStarved:
+	case report.Starved:
 		// Its viewers freeze until they have moved, and a second round of moves would take seconds.
 		return forwarder.load.Present
-	case report.IsShedding:
-		return max(excessKbps, scaleKbps(forwarder.load.Present, sheddingReliefShare))
-	default:
-		return excessKbps
 	}
+	return scaleKbps(forwarder.load.Present, sheddingReliefShare)
 }
 
 // PlanRelief is the part of PlanMoves that relieves one forwarder if it is hot. It starts
@@ -46,10 +42,10 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 	}
 	shares := slices.Clone(forwarder.shares)
 	slices.SortStableFunc(shares, func(a, b *Share) int {
-		return cmp.Or(cmp.Compare(a.meeting.moveCount, b.meeting.moveCount), cmp.Compare(a.meeting.getSizeClass(), b.meeting.getSizeClass()),
+		return cmp.Or(cmp.Compare(a.Meeting.moveCount, b.Meeting.moveCount), cmp.Compare(a.Meeting.getSizeClass(), b.Meeting.getSizeClass()),
 			cmp.Compare(b.load.Present, a.load.Present))
 	})
-	isEmptied, cooldown := forwarder.report.IsStarved, urgentMoveCooldown
+	isEmptied, cooldown := forwarder.report.Starved, urgentMoveCooldown
 	if isEmptied {
 		cooldown = 0
 	}
@@ -63,10 +59,10 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 			// For what it can no longer carry, the others give up enhancement layers, as after a failure.
 			maxUtilization = 1 / (1 - f.reserve.BaseShare)
 		}
-		if kbps > 0 && share.meeting.canMove(f.now, cooldown) && f.moveShare(share, MoveReasonHot, maxUtilization) {
+		if kbps > 0 && share.Meeting.canMove(f.now, cooldown) && f.moveShare(share, MoveReasonHot, maxUtilization) {
 			excessKbps -= kbps
 			forwarder.reliefEndsAt = now + sustainedTime
-			moved = append(moved, share.meeting)
+			moved = append(moved, share.Meeting)
 		}
 	}
 	return moved
@@ -78,7 +74,7 @@ func (f *Fleet) canRelieve(forwarder *Forwarder) bool {
 	var sheddingCount, relievedCount int
 	for _, zone := range f.zones {
 		for _, other := range zone.forwarders {
-			if other != forwarder && other.report.IsShedding && (other.report.IsStarved || !f.isOverfull(other)) {
+			if other != forwarder && other.report.Shedding && (other.report.Starved || !f.isOverfull(other)) {
 				sheddingCount++
 			}
 			if other != forwarder && f.now < other.reliefEndsAt {

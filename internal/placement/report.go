@@ -4,62 +4,29 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
-// Report is a forwarder's load report.
-type Report struct {
-	MeasuredAt            time.Duration
-	CapacityKbps          int64
-	CommittedKbps         int64
-	MeasuredKbps          int64
-	IsShedding, IsStarved bool
-	// Meetings may list only some of the forwarder's meetings.
-	Meetings []MeetingReport
-}
-
-// MeetingReport is the load of one meeting on one forwarder.
-type MeetingReport struct {
-	MeetingID   string
-	MemberCount int
-	Kbps        int64
-}
-
-// ApplyReport records a load report. It ignores one that is older than the last.
-func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, report Report) {
-	f.now = now
-	if report.MeasuredAt < forwarder.report.MeasuredAt {
+// ApplyReport records a load report of measuredAt. It ignores one that is older than the last.
+func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt time.Duration, report *clusterpb.ForwarderLoad) {
+	if f.now = now; measuredAt < forwarder.measuredAt {
 		return
 	}
-	forwarder.report, forwarder.capacityKbps = report, cmp.Or(report.CapacityKbps, forwarder.capacityKbps)
-	forwarder.report.Meetings = nil
-	if report.IsStarved {
+	forwarder.report, forwarder.measuredAt, forwarder.capacityKbps = report, measuredAt, cmp.Or(int64(report.CapacityKbps), forwarder.capacityKbps)
+	if report.Starved {
 		forwarder.avoidedUntil = now + budget.RecoveryTime
 	}
-	unattributedKbps := report.CommittedKbps
 	for _, entry := range report.Meetings {
-		var share *Share
-		if meeting := f.meetings[entry.MeetingID]; meeting != nil {
-			share = meeting.FindShare(forwarder.Incarnation)
-		}
-		switch {
-		case share == nil:
-			unattributedKbps -= entry.Kbps // The meeting has ended or moved since the report.
-		case entry.Kbps != share.reportedKbps || entry.MemberCount != share.reportedMemberCount:
-			f.setShareReport(share, entry.Kbps, entry.MemberCount)
-			f.updateLoad(share.meeting)
+		// The meeting may have ended or moved since the report.
+		if meeting := f.meetings[entry.MeetingId]; meeting != nil {
+			share, kbps, memberCount := meeting.FindShare(forwarder.Incarnation), int64(entry.CommittedKbps), int(entry.MemberCount)
+			if share != nil && (kbps != share.reportedKbps || memberCount != share.reportedMemberCount) {
+				f.setShareReport(share, kbps, memberCount)
+				f.updateLoad(meeting)
+			}
 		}
 	}
-	for _, share := range forwarder.shares {
-		unattributedKbps -= max(share.reportedKbps, share.load.Present)
-	}
-	forwarder.setUnattributedKbps(max(0, unattributedKbps))
-}
-
-func (w *Forwarder) setUnattributedKbps(kbps int64) {
-	change := kbps - w.unattributedKbps
-	w.load.add(Load{change, change, change}, 1)
-	w.unattributedKbps = kbps
 }
 
 func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
@@ -90,7 +57,9 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 	if reportedMemberCount > meeting.growth.MemberCount {
 		retainedShare = float64(meeting.growth.MemberCount) / float64(reportedMemberCount)
 	}
-	unreported := f.estimateUnreportedLoad(meeting, max(0, meeting.growth.MemberCount-reportedMemberCount))
+	memberKbps, unreportedCount := f.estimateMemberKbps(meeting), float64(max(0, meeting.growth.MemberCount-reportedMemberCount))
+	imminentCount, reservedCount := meeting.growth.predictJoins(f.now, &f.history)
+	unreported := addKbps(Load{Imminent: int64(imminentCount * memberKbps), Reserved: int64(reservedCount * memberKbps)}, int64(unreportedCount*memberKbps))
 	meeting.setLoad(addKbps(unreported, scaleKbps(reportedKbps, retainedShare)))
 
 	for _, share := range meeting.Shares {
@@ -106,17 +75,6 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 		}
 		portion := Load{divide(unreported.Present), divide(unreported.Imminent), divide(unreported.Reserved)}
 		share.setLoad(addKbps(portion, scaleKbps(share.reportedKbps, retainedShare)))
-	}
-}
-
-func (f *Fleet) estimateUnreportedLoad(meeting *Meeting, unreportedMemberCount int) Load {
-	memberKbps := f.estimateMemberKbps(meeting)
-	imminentJoinCount, reservedJoinCount := meeting.growth.predictJoins(f.now, &f.history)
-	presentKbps := int64(float64(unreportedMemberCount) * memberKbps)
-	return Load{
-		Present:  presentKbps,
-		Imminent: presentKbps + int64(imminentJoinCount*memberKbps),
-		Reserved: presentKbps + int64(reservedJoinCount*memberKbps),
 	}
 }
 

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"sort"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/budget"
@@ -16,12 +17,23 @@ func (f *Fleet) UpdateReserve() budget.Reserve {
 	if summary.ForwarderCount >= f.completeCount || f.now >= f.completeAt+openReserveTime {
 		f.completeCount, f.completeAt, f.reserve.BaseShare = summary.ForwarderCount, f.now, 0
 	}
-	// When one of three forwarders fails, joins must not take the reserve that is now needed.
-	f.reserve = budget.Reserve{BaseShare: max(baseShare, f.reserve.BaseShare)}
-	// The members of the failed forwarder take their part first. A fleet with free capacity needs no reserve for joins.
+	permittedKbps := summary.CapacityKbps
+	// The members of a failed forwarder take their part first. A fleet with free capacity needs no reserve for joins.
 	if f.failedAt >= f.completeAt && f.now >= f.failedAt+sustainedTime && summary.Load.Present > scaleKbps(summary.CapacityKbps, f.getComfortableUtilization()) {
-		f.reserve.LostShare = 1 - float64(summary.ForwarderCount)/float64(f.completeCount)
+		permittedKbps = permittedKbps * int64(f.completeCount) / int64(summary.ForwarderCount)
 	}
+	// Moves can fill a forwarder beyond its capacity. Joins may then fill the others only to the level at which the total fits.
+	extraPercent := sort.Search(100*f.completeCount/max(summary.ForwarderCount, 1), func(percent int) bool {
+		var kbps int64
+		for _, forwarder := range f.forwarders {
+			if forwarder.IsActive() {
+				kbps += max(forwarder.load.Present, forwarder.capacityKbps*int64(percent+1)/100)
+			}
+		}
+		return kbps > permittedKbps
+	}) - 100
+	// When one of three forwarders fails, joins must not take the base reserve that is now needed.
+	f.reserve = budget.Reserve{BaseShare: max(baseShare, f.reserve.BaseShare), ExtraShare: float64(extraPercent) / 100}
 	return f.reserve
 }
 

@@ -33,7 +33,7 @@ type search struct {
 // getLoadKbps returns the forwarder's load as the policy knows it.
 func (f *Fleet) getLoadKbps(forwarder *Forwarder, selected horizon) int64 {
 	if f.options.Policy != PolicyReservations {
-		return forwarder.report.CommittedKbps
+		return int64(forwarder.report.CommittedKbps)
 	}
 	return selected(forwarder.load) + forwarder.leavingKbps
 }

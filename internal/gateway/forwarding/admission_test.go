@@ -21,7 +21,7 @@ func TestChangedReserveRetriesTheForwarderThatRefused(t *testing.T) {
 	_, areAllFull := c.selectForwarder(0, waiting)
 	require.True(t, areAllFull)
 
-	c.SetAssignment(0, newAssignment(&clusterpb.Reserve{LostShare: 0.2}))
+	c.SetAssignment(0, newAssignment(&clusterpb.Reserve{ExtraShare: 0.2}))
 	selected, _ := c.selectForwarder(0, waiting)
 	require.Same(t, c.forwarders[0], selected)
 }

@@ -36,8 +36,8 @@ func (l *Leader) AbandonNodes(now time.Duration, incarnations []uint64) {
 			affected[owned] = true
 		}
 		if abandoned.forwarder != nil {
-			for _, carried := range abandoned.forwarder.ListMeetings() {
-				affected[l.meetings[carried.ID]] = true
+			for _, carried := range abandoned.forwarder.GetShares() {
+				affected[l.meetings[carried.Meeting.ID]] = true
 			}
 		}
 	}

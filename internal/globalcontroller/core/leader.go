@@ -69,7 +69,8 @@ type Leader struct {
 	suspects map[*node]bool
 
 	// reserve is what assignments carry, and what every forwarder with a meeting has been sent. It is never modified.
-	reserve *clusterpb.Reserve
+	reserve         *clusterpb.Reserve
+	nextReserveTime time.Duration
 
 	effects           Effects
 	pendingWriteCount int
@@ -122,7 +123,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 // AdvanceClock runs the periodic work: reservations, moves, drains and overflow.
 func (l *Leader) AdvanceClock(now time.Duration) {
 	l.fleet.AdvanceClock(now)
-	l.announceReserve()
+	l.announceReserve(now)
 	l.commitPlacements(l.fleet.ServeUnservedMeetings())
 	l.commitPlacements(l.fleet.ExtendGrowingMeetings())
 	l.assignOrphanedMeetings()

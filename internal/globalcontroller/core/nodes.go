@@ -86,7 +86,6 @@ func (l *Leader) AddNode(registration *clusterpb.Node) {
 		l.updateNodeState(older)
 	}
 	l.updateNodeState(added)
-	l.announceReserve()
 }
 
 // findZoneOrPlaceholder returns an excluded zone for a stored name that the cluster file no longer has.
@@ -170,7 +169,7 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 		return
 	}
 	if load := report.GetForwarder(); load != nil && reporter.forwarder != nil {
-		l.fleet.ApplyReport(now, reporter.forwarder, convertReport(now-age, load))
+		l.fleet.ApplyReport(now, reporter.forwarder, now-age, load)
 		l.applyReachability(now, reporter, load)
 	}
 	if load := report.GetGateway(); load != nil {
@@ -184,23 +183,9 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 // RelieveForwarder records the current report of a shedding forwarder and starts its moves at once.
 func (l *Leader) RelieveForwarder(now time.Duration, load *clusterpb.ForwarderLoad) {
 	if reporter := l.nodes[load.GetIncarnation()]; reporter != nil && reporter.forwarder != nil {
-		l.fleet.ApplyReport(now, reporter.forwarder, convertReport(now, load))
+		l.fleet.ApplyReport(now, reporter.forwarder, now, load)
 		l.commitMoves(l.fleet.PlanRelief(now, reporter.forwarder))
 	}
-}
-
-func convertReport(measuredAt time.Duration, load *clusterpb.ForwarderLoad) placement.Report {
-	report := placement.Report{
-		MeasuredAt: measuredAt, CapacityKbps: int64(load.CapacityKbps), CommittedKbps: int64(load.CommittedKbps),
-		MeasuredKbps: int64(load.MeasuredKbps), IsShedding: load.Shedding, IsStarved: load.Starved,
-		Meetings: make([]placement.MeetingReport, len(load.Meetings)),
-	}
-	for index, entry := range load.Meetings {
-		report.Meetings[index] = placement.MeetingReport{
-			MeetingID: entry.MeetingId, MemberCount: int(entry.MemberCount), Kbps: int64(entry.CommittedKbps),
-		}
-	}
-	return report
 }
 
 // DrainIncarnation moves all meetings off a terminating process.

@@ -104,6 +104,10 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	if err != nil {
 		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for a new meeting"}
 	}
+	if len(l.meetings) == 0 {
+		// The forwarders may have registered since the last AdvanceClock.
+		l.reserve = l.buildReserve()
+	}
 	created := &meeting{id: request.MeetingId, originZone: originZone, declaredSize: declaredSize, placement: placed}
 	l.meetings[created.id] = created
 	created.setOwner(owner)

@@ -2,31 +2,43 @@ package core
 
 import (
 	"math"
-	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/ordered"
-	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
-// minReserveChange is the least change of a share of the reserve that is worth a write per forwarder.
-// It exceeds the effect of calibration, and that of one forwarder on a large fleet.
-const minReserveChange = 0.02
+const (
+	// minReserveChange is the least change of a share of the reserve that is worth a write per forwarder.
+	// It exceeds the effect of calibration, and that of one forwarder on a large fleet.
+	minReserveChange = 0.02
+	// reserveWriteInterval limits the mean rate of those writes.
+	reserveWriteInterval = time.Millisecond
+)
+
+func (l *Leader) buildReserve() *clusterpb.Reserve {
+	reserve := l.fleet.UpdateReserve()
+	return &clusterpb.Reserve{BaseShare: reserve.BaseShare, ExtraShare: reserve.ExtraShare}
+}
 
 // announceReserve sends a changed reserve to every forwarder, in the assignment of one of its meetings.
 // A forwarder without a meeting gets it with its first.
-func (l *Leader) announceReserve() {
-	reserve := l.fleet.UpdateReserve()
-	if max(math.Abs(reserve.BaseShare-l.reserve.GetBaseShare()), math.Abs(reserve.LostShare-l.reserve.GetLostShare())) < minReserveChange {
+func (l *Leader) announceReserve(now time.Duration) {
+	reserve := l.buildReserve()
+	if now < l.nextReserveTime || max(math.Abs(reserve.BaseShare-l.reserve.GetBaseShare()), math.Abs(reserve.ExtraShare-l.reserve.GetExtraShare())) < minReserveChange {
 		return
 	}
-	l.reserve = &clusterpb.Reserve{BaseShare: reserve.BaseShare, LostShare: reserve.LostShare}
+	l.reserve, l.nextReserveTime = reserve, now
 	for _, target := range ordered.Entries(l.nodes) {
 		if target.forwarder == nil {
 			continue
 		}
-		if index := slices.IndexFunc(target.forwarder.GetShares(), func(share *placement.Share) bool { return !share.IsLeaving }); index >= 0 {
-			l.commitMeeting(l.meetings[target.forwarder.ListMeetings()[index].ID], nil)
+		for _, share := range target.forwarder.GetShares() {
+			if !share.IsLeaving {
+				l.commitMeeting(l.meetings[share.Meeting.ID], nil)
+				l.nextReserveTime += reserveWriteInterval
+				break
+			}
 		}
 	}
 }

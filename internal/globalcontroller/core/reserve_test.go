@@ -11,7 +11,7 @@ import (
 )
 
 // requireReserve checks the reserve of the newest assignment that names each of forwarderCount forwarders.
-func (l *testLeader) requireReserve(forwarderCount int, baseShare, lostShare float64) {
+func (l *testLeader) requireReserve(forwarderCount int, baseShare, extraShare float64) {
 	l.t.Helper()
 	newest := map[uint64]*clusterpb.Assignment{}
 	for _, assignment := range l.assignments {
@@ -24,7 +24,7 @@ func (l *testLeader) requireReserve(forwarderCount int, baseShare, lostShare flo
 	require.Len(l.t, newest, forwarderCount)
 	for _, assignment := range newest {
 		require.InDelta(l.t, baseShare, assignment.Reserve.GetBaseShare(), 1e-9)
-		require.InDelta(l.t, lostShare, assignment.Reserve.GetLostShare(), 1e-9)
+		require.InDelta(l.t, extraShare, assignment.Reserve.GetExtraShare(), 1e-9)
 	}
 }
 
@@ -37,7 +37,7 @@ func TestEveryForwarderLearnsAChangedReserve(t *testing.T) {
 	leader.requireReserve(4, 0.25, 0)
 	leader.ExpireNodes(leader.now, listIncarnations(leader.assignments["class-0"]))
 	leader.advance(5 * time.Second)
-	leader.requireReserve(3, 1.0/3, 0.25)
+	leader.requireReserve(3, 1.0/3, 0.33)
 
 	leader.startTerm()
 	leader.advance(time.Second)
