@@ -58,7 +58,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			IsSourceFaulted: slices.ContainsFunc(v.meeting.Faults, func(fault Fault) bool {
 				return fault.Type != scenario.FaultDelayLoadReports && fault.At <= freeze.Start && source.isServedByTarget(fault, makeInterval(fault.At, freeze.End))
 			}),
-			HasIndirectCause: v.isExplainedByLinks(source, v, source, freeze.Interval) || v.isExplainedByFault(freeze.Start) ||
+			HasIndirectCause: v.isExplainedByLinks(source, v, source, freeze.Interval) || v.isExplainedByFault(source, freeze.Start) ||
 				v.isExplainedByLinks(v, source, source, makeInterval(v.findGapStart(freeze), freeze.End)) ||
 				v.isDisturbedInFlight(source, freeze.Start) || v.hasOversizedKeyframe(source, freeze.Interval) ||
 				v.meeting.generatorStalls.Overlaps(makeInterval(freeze.Start, freeze.Start+renderDeadline)),
@@ -135,11 +135,11 @@ func (v *viewer) isExplainedBySubscription(freeze Freeze) bool {
 
 // isExplainedByFault reports whether a freeze that starts at a time can be the result of a fault on
 // the viewer's media path or in the control plane. A throttle is server load, and explains nothing.
-func (v *viewer) isExplainedByFault(start time.Duration) bool {
+func (v *viewer) isExplainedByFault(source *viewer, start time.Duration) bool {
 	return slices.ContainsFunc(v.meeting.Faults, func(fault Fault) bool {
 		isLoad := fault.Type == scenario.FaultCPUThrottle && !fault.HasControlTarget || fault.Type == scenario.FaultDelayLoadReports
 		return !isLoad && (fault.HasControlTarget || v.hasOnMediaPath(fault)) &&
-			makeInterval(fault.At-renderDeadline, fault.Active.End+changeExclusion).Contains(start)
+			makeInterval(fault.At-renderDeadline-v.getPropagation(source, start), fault.Active.End+changeExclusion).Contains(start)
 	})
 }
 
