@@ -31,9 +31,10 @@ type testCluster struct {
 
 func startTestCluster(t *testing.T, forwarderCount int) testCluster {
 	cluster := clustertest.Start(t, localcluster.Options{
-		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 2}},
-		PlainHTTP: true,
-		Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
+		Zones:          []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 2}},
+		PlainHTTP:      true,
+		ExtraArguments: func(*localcluster.Process) []string { return []string{"--log-level", "debug"} },
+		Configure:      func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
 	})
 	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)
@@ -102,6 +103,7 @@ func (c testCluster) testDeliverMediaAcrossFaults(t *testing.T) {
 	ctx := createStepContext(t)
 	require.NoError(t, student.Change(ctx, signaling.Change{Hand: new(true)}))
 	student.waitForMedia(t, 2)
+	c.requireNoFileHasKey(t, student.GetDownlinkKey())
 	require.NoError(t, teacher.Leave(ctx))
 	student.waitUntil(t, "the teacher has left", func() bool { return len(student.GetRoster().Members) == 1 })
 }
