@@ -16,6 +16,9 @@ const (
 	activityTimeout = 300 * time.Millisecond
 	// alignmentTimeout is how long one encoding's keyframe waits for those of the others.
 	alignmentTimeout = 200 * time.Millisecond
+	// encodingStartTimeout, times its index, is how long the first keyframe waits for an encoding that has sent nothing
+	// yet. The encodings of one picture follow each other within a picture interval, smallest first.
+	encodingStartTimeout = 30 * time.Millisecond
 )
 
 // numbering holds the fields that must continue when a viewer changes from one encoding to another.
@@ -116,11 +119,17 @@ func (m *Merger) holdPacket(now time.Duration, e *encoding, packet packetlog.Pac
 
 func (m *Merger) hasAllKeyframes(now time.Duration) bool {
 	for index := range m.encodings {
-		if e := &m.encodings[index]; len(e.held) == 0 && (index == 0 || e.isActive(now)) {
+		if e := &m.encodings[index]; len(e.held) == 0 && (index == 0 || e.isActive(now) || m.mayBeStarting(now, index)) {
 			return false
 		}
 	}
 	return true
+}
+
+// mayBeStarting reports whether the keyframe of the encoding at index may follow the first one of the encoding below.
+// An adopted sender continues all its encodings, and a keyframe can be the first packet that its new forwarder gets.
+func (m *Merger) mayBeStarting(now time.Duration, index int) bool {
+	return m.nextSequence == 0 && len(m.encodings[index-1].held) > 0 && now-m.holdTime < time.Duration(index)*encodingStartTimeout
 }
 
 // releaseKeyframes emits the held packets. Without the base encoding's keyframe, the others are ordinary pictures.

@@ -89,6 +89,11 @@ func TestViewerGetsOneEncodingAndSwitchesAtKeyframes(t *testing.T) {
 	require.Equal(t, "2 2 K1 1", c.sendPictures("ddd Kdd dKK ddd"), "a keyframe waits for those of the other encodings")
 }
 
+func TestFirstKeyframeWaitsForEncodingsThatHaveSentNothing(t *testing.T) {
+	require.Equal(t, "K2 2", newCamera(t, 2).sendPictures("KKK ddd"))
+	require.Equal(t, "K1 1 1", newCamera(t, 2).sendPictures("KK dd dd"))
+}
+
 func TestViewerLeavesEncodingThatHasStopped(t *testing.T) {
 	c := newCamera(t, 2)
 	c.sendPictures("ddd KKK")
