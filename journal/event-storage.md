@@ -69,7 +69,7 @@ Running gateways kept revocations in memory across a restore, but a restarted on
 
 ## Webhook throughput
 
-The documented 4,000 events per second for a receiver of 50 ms was arithmetic. `BenchmarkWebhookInJoinStorm` measured 2,506, because a batch ends with its queue record and each one costs store round trips. That is 45 times a day's average, so requests stay sequential.
+The documented 4,000 events per second for a receiver of 50 ms was arithmetic. `BenchmarkWebhookInJoinStorm` measured 2,506, because a batch ends with its queue record and each one costs store round trips. With a receiver of 500 ms it measured 313, and the storm's last event came 1,060 s late. A day averages 56, so requests stay sequential.
 
 The real fault was the batch size: each failure halved it, and a success raised it by a sixteenth. The table has modelled minutes for 360,000 events; the new rule's are the slowest of 20 seeds, and the old rule's are from one.
 
