@@ -61,6 +61,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			HasIndirectCause: v.isExplainedByLinks(source, v, source, freeze.Interval) || v.isExplainedByFault(source, freeze.Start) ||
 				v.isExplainedByLinks(v, source, source, makeInterval(v.findGapStart(freeze), freeze.End)) ||
 				v.isDisturbedInFlight(source, freeze.Start) || v.hasOversizedKeyframe(source, freeze.Interval) ||
+				v.isDisplacedByRecoveredTile(freeze) || v.isDisplacedByUnheardSpeaker(freeze) ||
 				v.meeting.generatorStalls.Overlaps(makeInterval(freeze.Start, freeze.Start+renderDeadline)),
 		})
 	}
