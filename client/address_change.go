@@ -13,6 +13,8 @@ import (
 const (
 	// statisticsDelay is the mean time in which the browser client, which polls its statistics, sees a sender report.
 	statisticsDelay = 125 * time.Millisecond
+	// initialRetransmissionTimeout is the time after which TCP first repeats a handshake (RFC 6298).
+	initialRetransmissionTimeout = time.Second
 	// A sender report has its octet count at octetCountOffset, and at least senderReportBytes.
 	octetCountOffset, senderReportBytes = 24, 28
 )
@@ -31,6 +33,14 @@ func (m *membership) handleAddressChange(now time.Duration) {
 	if m.connection.isOpen {
 		m.connection.keepGateway()
 		m.replaceConnection(now, errAddressChanged, 0)
+	}
+}
+
+// handlePathRecovery replaces a connection that was opened during an outage of the link. TCP would repeat its handshake seconds later.
+func (m *membership) handlePathRecovery(now time.Duration) {
+	if c := &m.connection; c.isOpening && now-c.openTime >= initialRetransmissionTimeout {
+		c.failureCount = 0
+		m.replaceConnection(now, errGatewaySilent, 0)
 	}
 }
 

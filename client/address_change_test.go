@@ -24,3 +24,22 @@ func TestReconnectOnceWhenOctetCountsRestart(t *testing.T) {
 	require.Equal(t, gatewayIndex, h.engine.membership.connection.gatewayIndex)
 	require.Len(t, sendReport(1, 100), 1, "a slot that was idle reports the same restart")
 }
+
+func TestKeepTransportThroughOutageAndReconnectWhenItEnds(t *testing.T) {
+	h, forwarder := startConnected(t)
+	forwarder.sendPicture(1, 1, true)
+	forwarder.isSilent, h.isGatewaySilent = true, true
+	h.advanceTime(2 * pathFailureTimeout)
+	for openedCount := len(h.openedURLs); openedCount == len(h.openedURLs); {
+		h.advanceTime(minReconnectionDelay)
+	}
+	h.advanceTime(initialRetransmissionTimeout)
+	staleConnection := h.connection
+
+	forwarder.isSilent = false
+	h.advanceTime(maxCheckInterval + testRoundTripTime + statisticsDelay)
+	require.Equal(t, staleConnection+1, h.connection)
+	require.Len(t, h.messages[len(h.messages)-1].Join.Transports, 1)
+	forwarder.sendPicture(2, 1, true)
+	require.Equal(t, []uint32{10, 20}, h.takeSequences())
+}

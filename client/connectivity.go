@@ -26,6 +26,8 @@ const (
 	silenceReportTimeout = 500 * time.Millisecond
 	// pathFailureTimeout is how long checks go unanswered before the transport is replaced.
 	pathFailureTimeout = 5 * time.Second
+	// resumedPathTimeout extends it after a resume, which shows that the client's own link has only just returned.
+	resumedPathTimeout = time.Second
 	// initialRoundTripTime applies until the first response.
 	initialRoundTripTime = 100 * time.Millisecond
 )
@@ -45,6 +47,8 @@ type connectivityChecker struct {
 	lastCheckTime     time.Duration
 	roundTripTime     time.Duration
 	hasRoundTripTime  bool
+	// wasInterrupted is set by a reported silence, until the path has recovered.
+	wasInterrupted bool
 	// transactionMask hides the send time that each transaction ID carries.
 	transactionMask uint64
 }
@@ -115,7 +119,9 @@ func (t *transport) handleCheckResponse(now time.Duration, remote netip.AddrPort
 		return
 	}
 	t.remote = remote
-	c.recordArrival(now)
+	if c.recordArrival(now); c.wasInterrupted {
+		t.media.scheduleTimer(now)
+	}
 	if c.hasRoundTripTime {
 		// A sample from a moment of congestion must not delay repairs for long, so decreases apply at once.
 		sample = min(sample, (3*c.roundTripTime+sample)/4)
@@ -149,15 +155,21 @@ func (t *transport) runCheckTimers(now time.Duration) {
 		m.scheduleTimer(c.getNextCheckTime(t.state))
 	}
 	if c.unansweredSince == never {
+		if c.wasInterrupted {
+			c.wasInterrupted = false
+			m.recoveryDeadline = now + statisticsDelay
+			m.scheduleTimer(m.recoveryDeadline)
+		}
 		return
 	}
-	if m.pollDeadline(now, c.unansweredSince+pathFailureTimeout) {
+	// Without a gateway there is no replacement, and the transport works again as soon as the link does.
+	if joinTime, isJoined := m.gateway.getJoinTime(); isJoined && m.pollDeadline(now, max(c.unansweredSince+pathFailureTimeout, joinTime+resumedPathTimeout)) {
 		m.failTransport(now, t, errTransportSilent)
 		return
 	}
 	isReported := c.silenceReportTime >= c.unansweredSince
 	if t.state == TransportConnected && !isReported && m.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
-		c.silenceReportTime = now
+		c.silenceReportTime, c.wasInterrupted = now, true
 		m.gateway.reportSilence(t.getReference())
 	}
 }

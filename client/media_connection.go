@@ -40,6 +40,8 @@ type mediaSignaling interface {
 	startOffer(now time.Duration)
 	cancelOffer(now time.Duration)
 	handleAddressChange(now time.Duration)
+	handlePathRecovery(now time.Duration)
+	getJoinTime() (joinTime time.Duration, isJoined bool)
 }
 
 // mediaConnection opens and replaces the session's transports, and holds what outlives one.
@@ -61,6 +63,8 @@ type mediaConnection struct {
 	offerDeadline time.Duration
 	// addressChangeDeadline is when the gateway connection is replaced after a forwarder has reported a new address, or never.
 	addressChangeDeadline time.Duration
+	// recoveryDeadline is when it is told that an interrupted path works again, or never.
+	recoveryDeadline time.Duration
 	// viewerStatus is the last one that was received.
 	viewerStatus    signaling.ViewerStatus
 	lastTransportID uint16
@@ -192,7 +196,7 @@ func (m *mediaConnection) releaseResources() {
 	for _, transport := range m.transports {
 		transport.releaseResources()
 	}
-	*m = mediaConnection{environment: m.environment, slots: m.slots, gateway: m.gateway, meeting: m.meeting, offerDeadline: never, addressChangeDeadline: never}
+	*m = mediaConnection{environment: m.environment, slots: m.slots, gateway: m.gateway, meeting: m.meeting, offerDeadline: never, addressChangeDeadline: never, recoveryDeadline: never}
 }
 
 // releaseTransport closes a transport that its forwarder may still hold.
@@ -243,6 +247,10 @@ func (m *mediaConnection) runTimers(now time.Duration) {
 	if m.pollDeadline(now, m.addressChangeDeadline) {
 		m.addressChangeDeadline = never
 		m.gateway.handleAddressChange(now)
+	}
+	if m.pollDeadline(now, m.recoveryDeadline) {
+		m.recoveryDeadline = never
+		m.gateway.handlePathRecovery(now)
 	}
 	if m.pollDeadline(now, m.offerDeadline) {
 		m.offerTransport(now)

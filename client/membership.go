@@ -32,6 +32,8 @@ type membership struct {
 	requests   requestTracker
 	// joinDeadline is never once a join was acknowledged.
 	joinDeadline time.Duration
+	// joinTime is when the last join or resume was acknowledged.
+	joinTime time.Duration
 	// lastError is the outcome of the last failed join attempt or connection.
 	lastError error
 	sessionID string
@@ -164,13 +166,17 @@ func getRetryDelay(refusal *signaling.Error) time.Duration {
 
 // completeJoin records an acknowledged join or resume.
 func (m *membership) completeJoin(now time.Duration, request *signaling.Join, joined *signaling.Joined) {
-	m.joinDeadline, m.requests.renewalTime = never, never
+	m.joinTime, m.joinDeadline, m.requests.renewalTime = now, never, never
 	m.meeting.memberIndex, m.meeting.isResyncPending = joined.MemberIndex, false
 	m.connection.markJoined(joined.GatewayURLs)
 	if request.Resume {
 		m.media.resendChangedTiles(request.Subscribe.Tiles)
 		m.media.renewSilenceReports(now)
 	}
+}
+
+func (m *membership) getJoinTime() (joinTime time.Duration, isJoined bool) {
+	return m.joinTime, m.connection.isJoined
 }
 
 func (m *membership) runTimers(now time.Duration) {

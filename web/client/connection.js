@@ -15,6 +15,8 @@ const MAX_ROUND_TRIP_MS = 1000;
  */
 const CONNECT_TIMEOUT_MS = 5500;
 const MAX_CONNECT_TIMEOUT_MS = 3 * CONNECT_TIMEOUT_MS;
+/** TCP first repeats a handshake after this time (RFC 6298). */
+const INITIAL_RETRANSMISSION_TIMEOUT_MS = 1000;
 const LIVENESS_INTERVAL_MS = 100;
 const MAX_RECONNECT_DELAY_MS = 3000;
 /** The mean delay after a new session's WebSocket fails to open. It doubles with each failure. */
@@ -69,6 +71,8 @@ export class GatewayConnection {
   #heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
   #connectTimeoutMs = CONNECT_TIMEOUT_MS;
   #roundTripMs = 0;
+  #openTimeMs = 0;
+  #joinTimeMs = 0;
   #livenessTimer = 0;
   #reconnectTimer = 0;
   #lastRequestID = 0;
@@ -157,9 +161,9 @@ export class GatewayConnection {
     this.#socket = socket;
     this.#remainingSilenceMs = this.#connectTimeoutMs;
     this.#heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
-    const startMs = performance.now();
+    this.#openTimeMs = performance.now();
     socket.onopen = () => {
-      this.#roundTripMs = Math.min((performance.now() - startMs) / HANDSHAKE_ROUND_TRIP_COUNT, MAX_ROUND_TRIP_MS);
+      this.#roundTripMs = Math.min((performance.now() - this.#openTimeMs) / HANDSHAKE_ROUND_TRIP_COUNT, MAX_ROUND_TRIP_MS);
       this.#connectTimeoutMs = CONNECT_TIMEOUT_MS;
       this.#remainingSilenceMs = Math.max(this.#remainingSilenceMs, this.#getSilenceTimeoutMs());
       socket.onclose = () => this.#reconnect(null);
@@ -198,6 +202,7 @@ export class GatewayConnection {
     }
     if (message.joined) {
       this.#isJoined = this.#hasJoined = true;
+      this.#joinTimeMs = performance.now();
       this.#isResuming = false;
       this.#joinRequestID = 0;
       this.#failureCount = 0;
@@ -229,6 +234,19 @@ export class GatewayConnection {
   handleAddressChange = () => {
     if (this.#socket) this.#reconnect(null, true);
   };
+
+  /** Ends the backoff that an outage of the link has caused, the client's own or that of TCP's handshake. */
+  handlePathRecovery() {
+    const isStalled = this.#socket?.readyState === WebSocket.CONNECTING && performance.now() - this.#openTimeMs >= INITIAL_RETRANSMISSION_TIMEOUT_MS;
+    if (this.#socket && !isStalled) return;
+    clearTimeout(this.#reconnectTimer);
+    this.#failureCount = 0;
+    this.#reconnect(null);
+  }
+
+  getJoinedDurationMs() {
+    return this.#isJoined ? performance.now() - this.#joinTimeMs : 0;
+  }
 
   #checkLiveness() {
     this.#remainingSilenceMs -= LIVENESS_INTERVAL_MS;

@@ -1,10 +1,11 @@
 /** @import { Adopt, Answer, Assignment, Offer, ServerMessage, Tile } from './messages.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
+import { NetworkFrame } from './network_frame.js';
 import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
 import { SlotHistory } from './slot_history.js';
 import { assignSlots, getSourceKind } from './sources.js';
-import { Transport } from './transport.js';
+import { IS_FIREFOX, Transport } from './transport.js';
 
 /** A slot's change of source has no event, so it is polled. */
 const POLL_INTERVAL_MS = 30;
@@ -12,8 +13,12 @@ const POLL_INTERVAL_MS = 30;
 const MOVE_TIMEOUT_MS = 2500;
 /** The next transport is prepared after the current one has started. */
 const SPARE_DELAY_MS = 2000;
+/** By then the page knows a new local address too. Its own transport has less audio delay, and its echo canceller. */
+const FRAME_LIFETIME_MS = 4000;
 /** Leaves time for UDP to fail and for TCP to connect. */
 const CONNECT_TIMEOUT_MS = 10_000;
+/** A silent transport is kept for this long after a resume, which shows that the client's own link has only just returned. */
+const RESUMED_PATH_TIMEOUT_MS = 1000;
 /** How long a fenced transport waits for a successor to adopt it. */
 const ADOPTION_TIMEOUT_MS = 1000;
 
@@ -24,6 +29,8 @@ const ADOPTION_TIMEOUT_MS = 1000;
  * @property {(offer: Offer) => Promise<unknown>} sendOffer
  * @property {() => void} onChange
  * @property {() => void} onAddressChange
+ * @property {() => void} onPathRecovered
+ * @property {() => number} getJoinedDurationMs Zero while no gateway has acknowledged the session.
  * @property {(error: Error) => void} onFailed
  */
 
@@ -265,13 +272,35 @@ export class MediaConnection {
     const report = await transport.peerConnection.getStats().catch(() => null);
     if (!report || transport !== this.transport || transport.isFenced) return;
     const statistics = [.../** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values()];
-    if (monitor.observeAddressChange(statistics)) this.#listener.onAddressChange();
-    const action = monitor.observe(statistics);
+    if (monitor.observeAddressChange(statistics)) this.#handleAddressChange();
+    const canReplace = this.#listener.getJoinedDurationMs() > RESUMED_PATH_TIMEOUT_MS;
+    const action = monitor.observe(statistics, canReplace);
     if (monitor.isInterrupted()) this.#listener.sendWhileResuming({ report_silence: transport.getReference() });
-    const isIdleAndLost = transport.peerConnection.connectionState === 'disconnected' && monitor.isSilent();
+    const isIdleAndLost = transport.peerConnection.connectionState === 'disconnected' && monitor.isSilent() && canReplace;
     if (action === 'replace' || isIdleAndLost) this.#replaceTransport(false);
+    else if (action === 'recovered') this.#listener.onPathRecovered();
     else if (action === 'report') this.#listener.send({ report_silence: transport.getReference() });
-    else if (action === 'restart') transport.restartICE().catch(() => this.#abandonTransport(transport));
+    else if (action === 'restart') this.#findPath(transport).catch(() => this.#abandonTransport(transport));
+  }
+
+  /** @param {Transport} transport Has stopped delivering. */
+  async #findPath(transport) {
+    const [frame] = await Promise.all([IS_FIREFOX ? null : NetworkFrame.openForNewAddress(transport.localAddresses), transport.restartICE()]);
+    if (!frame) return;
+    if (transport !== this.transport || !this.#pathMonitor.isInterrupted()) {
+      frame.close();
+      return;
+    }
+    this.#handleAddressChange();
+    this.#spareTransport = new Transport(this.#slotCount, frame);
+    this.#replaceTransport(false);
+  }
+
+  #handleAddressChange() {
+    // Its sockets may have the previous address.
+    this.#spareTransport?.close();
+    this.#spareTransport = null;
+    this.#listener.onAddressChange();
   }
 
   #pollTransports() {
@@ -288,6 +317,8 @@ export class MediaConnection {
         this.#statusTransportID === transport.id && this.suspendedSourceIDs.has(tile.source_id);
       const hasAllTiles = this.tiles.every((tile) => transport.getVideoTrack(tile.slot, tile.source_id) || isSuspended(tile));
       if (hasAllTiles || ageMs > MOVE_TIMEOUT_MS) this.#finishMove();
+    } else if (transport.frame) {
+      if (ageMs > FRAME_LIFETIME_MS) this.#replaceTransport(true);
     } else if (ageMs > SPARE_DELAY_MS) {
       this.#spareTransport ??= new Transport(this.#slotCount);
     }

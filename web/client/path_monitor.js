@@ -52,22 +52,24 @@ export class PathMonitor {
 
   /**
    * @param {Iterable<any>} statistics The entries of an RTCStatsReport.
-   * @returns {'restart' | 'report' | 'replace' | null} Whether to restart ICE, tell the gateway, or open a new connection.
+   * @param {boolean} [canReplace] False while no gateway could answer an offer.
+   * @returns {'restart' | 'report' | 'replace' | 'recovered' | null} Whether to restart ICE, tell the gateway, or open a new connection, or whether a reported silence has ended.
    */
-  observe(statistics) {
+  observe(statistics, canReplace = true) {
     const pairs = [...statistics].filter((entry) => entry.type === 'candidate-pair');
     const hasGrown = (/** @type {'bytesReceived' | 'responsesReceived'} */ name) =>
       pairs.some((pair) => pair[name] > (this.#previousPairs.get(pair.id)?.[name] ?? 0));
     const [hasMedia, hasResponse] = [hasGrown('bytesReceived'), hasGrown('responsesReceived')];
     this.#previousPairs = new Map(pairs.map((pair) => [pair.id, pair]));
     if (hasMedia || hasResponse) {
+      const wasReported = this.isInterrupted() && this.#silentPollCount >= REPORT_POLL_COUNT;
       this.#flowPollCount = hasMedia ? (this.#silentPollCount === 0 ? this.#flowPollCount : 0) + 1 : 0;
       this.#silentPollCount = 0;
-      return null;
+      return wasReported ? 'recovered' : null;
     }
     this.#silentPollCount++;
     if (this.#flowPollCount < FLOW_POLL_COUNT) return null;
-    if (this.isSilent()) return 'replace';
+    if (this.isSilent() && canReplace) return 'replace';
     if (this.#silentPollCount === REPORT_POLL_COUNT) return 'report';
     return this.#silentPollCount % RESTART_INTERVAL_POLL_COUNT === FLOW_POLL_COUNT ? 'restart' : null;
   }

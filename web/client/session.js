@@ -265,6 +265,8 @@ export class MeetingSession extends EventTarget {
       sendWhileResuming: (body) => this.#connection.sendWhileResuming(body),
       sendOffer: (offer) => this.#connection.sendRequest({ offer }),
       onChange: () => this.#dispatchChange(),
+      onPathRecovered: () => this.#connection.handlePathRecovery(),
+      getJoinedDurationMs: () => this.#connection.getJoinedDurationMs(),
       onAddressChange: () => this.#connection.handleAddressChange(),
       onFailed: (error) => this.#handleFailure(error),
     });

@@ -1,4 +1,5 @@
 /** @import { Adopt, Answer, TransportReference } from './messages.js' */
+/** @import { NetworkFrame } from './network_frame.js' */
 /** @import { SourceKind } from './sources.js' */
 
 import { allowMixedExtensions, listPendingCandidates, replaceForwarder, replaceSSRCs } from './adoption.js';
@@ -9,7 +10,9 @@ import { startLipSync } from './synchronization.js';
 import { limitSendRate, UPLINK_POLL_INTERVAL_MS, UplinkProber } from './uplink.js';
 
 /** Firefox has its own ICE agent. It accepts a successor's credentials only in answer to an ICE restart. */
-const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
+export const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
+/** @type {RTCConfiguration} */
+const CONFIGURATION = { bundlePolicy: 'max-bundle' };
 const AUDIO_SLOT_COUNT = 3;
 
 /**
@@ -34,7 +37,12 @@ export class Transport {
   forwarder = 0;
   /** The assignment omits the forwarder, and no successor has adopted the transport yet. */
   isFenced = false;
-  peerConnection = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  peerConnection;
+  /** The owner of peerConnection, unless that is the page. */
+  frame;
+  /** @type {Set<string>} */
+  localAddresses = new Set();
+  #audioTracks;
   /** @type {Map<SourceKind, RTCRtpSender>} */
   #senders = new Map();
   #audioReceivers;
@@ -50,8 +58,14 @@ export class Transport {
   #appliedAnswerSDP = '';
   #negotiation = Promise.resolve();
 
-  /** @param {number} videoSlotCount */
-  constructor(videoSlotCount) {
+  /**
+   * @param {number} videoSlotCount
+   * @param {NetworkFrame} [frame]
+   */
+  constructor(videoSlotCount, frame) {
+    this.frame = frame;
+    this.peerConnection = frame?.createPeerConnection(CONFIGURATION) ?? new RTCPeerConnection(CONFIGURATION);
+    this.peerConnection.onicecandidate = ({ candidate }) => candidate?.address && this.localAddresses.add(candidate.address);
     for (const kind of SOURCE_KINDS) {
       const mediaKind = kind === 'microphone' ? 'audio' : 'video';
       this.#senders.set(kind, this.#addTransceiver(mediaKind, { direction: 'sendonly', sendEncodings: ENCODINGS[kind] }).sender);
@@ -60,6 +74,7 @@ export class Transport {
     // A probe that fails leaves the browser's own, slower recovery.
     this.#uplinkProbeTimer = setInterval(() => this.#probeUplink().catch(() => {}), UPLINK_POLL_INTERVAL_MS);
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
+    this.#audioTracks = this.#audioReceivers.map(({ track }) => frame?.exportAudioTrack(track) ?? track);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
     if (!IS_FIREFOX) this.#stopScreenRepetition = startScreenRepetition(/** @type {RTCRtpSender} */ (this.#senders.get('screen')));
@@ -194,7 +209,7 @@ export class Transport {
   }
 
   getAudioTracks() {
-    return this.#audioReceivers.map((receiver) => receiver.track);
+    return this.#audioTracks;
   }
 
   /**
@@ -213,5 +228,6 @@ export class Transport {
     this.#stopScreenRepetition?.();
     clearInterval(this.#uplinkProbeTimer);
     this.peerConnection.close();
+    this.frame?.close();
   }
 }

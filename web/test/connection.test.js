@@ -48,6 +48,20 @@ test('a network change replaces the WebSocket before the heartbeat timeout', (co
   connection.close(new Error('closed'));
 });
 
+test('a recovered media path ends the backoff, but not an open WebSocket', (context) => {
+  const { connection, sockets } = openConnection(context);
+  sockets[0].onclose();
+  const socketCount = sockets.length;
+  connection.handlePathRecovery();
+  context.mock.timers.tick(50);
+  assert.equal(sockets.length, socketCount + 1);
+  sockets.at(-1).onopen();
+  connection.handlePathRecovery();
+  context.mock.timers.tick(50);
+  assert.equal(sockets.length, socketCount + 1);
+  connection.close(new Error('closed'));
+});
+
 test('an announced heartbeat interval extends the timeout', (context) => {
   const { connection, sockets, errors } = openConnection(context);
   sockets[0].onopen();

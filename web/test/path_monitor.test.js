@@ -3,13 +3,13 @@ import { test } from 'node:test';
 import { PathMonitor } from '../client/path_monitor.js';
 
 // Each character is one poll: m has media, r has only a response to a check, and a dot has nothing.
-function listActions(polls) {
+function listActions(polls, canReplace = true) {
   const monitor = new PathMonitor();
   const pair = { id: 'pair', type: 'candidate-pair', bytesReceived: 0, responsesReceived: 0 };
   return [...polls].map((poll) => {
     pair.bytesReceived += poll === 'm' ? 1000 : 0;
     pair.responsesReceived += poll === 'r' ? 1 : 0;
-    return monitor.observe([{ ...pair }]);
+    return monitor.observe([{ ...pair }], canReplace);
   }).filter(Boolean);
 }
 
@@ -20,6 +20,11 @@ test('interrupted media restarts ICE, is reported once, and ends in a new connec
 
 test('a forwarder that answers checks is not reported, although its media has ended', () => {
   assert.deepEqual(listActions(`mm..r${'.'.repeat(30)}`), ['restart']);
+});
+
+test('without a gateway the transport is kept, and the end of its silence is reported', () => {
+  const actions = listActions(`mm${'.'.repeat(26)}r`, false);
+  assert.deepEqual(actions, ['restart', 'report', ...Array(6).fill('restart'), 'recovered']);
 });
 
 test('sparse traffic is no interruption', () => {

@@ -1,5 +1,9 @@
+import { spawn } from 'node:child_process';
+import { once } from 'node:events';
 import { existsSync } from 'node:fs';
+import { createServer } from 'node:net';
 import { delimiter, join } from 'node:path';
+import { pipeline } from 'node:stream';
 import { setTimeout as sleep } from 'node:timers/promises';
 import puppeteer from 'puppeteer-core';
 
@@ -34,10 +38,28 @@ export async function launchChromiumWithCapture(context, commandPrefix, captureA
   return launchBrowser(context, { executablePath, args, ignoreDefaultArgs: true, pipe: true });
 }
 
-export function launchFirefox(context) {
+// Firefox listens on the loopback address of its own network namespace. This makes a port of the test's namespace lead there.
+async function forwardDebuggingPort(context, [program, ...programArguments]) {
+  const server = createServer((socket) => {
+    const script = `const socket = net.connect(${port}, '127.0.0.1'); process.stdin.pipe(socket).on('error', () => {}).pipe(process.stdout)`;
+    const relay = spawn(program, [...programArguments, process.execPath, '--eval', script]);
+    pipeline(relay.stdout, socket, relay.stdin, () => relay.kill());
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  const { port } = server.address();
+  context.after(() => server.close());
+  return port;
+}
+
+export async function launchFirefox(context, commandPrefix = []) {
+  const firefoxPath = findExecutable('FIREFOX', ['firefox-esr', 'firefox']);
+  const [executablePath, ...args] = [...commandPrefix, firefoxPath, '--headless'];
   return launchBrowser(context, {
     browser: 'firefox',
-    executablePath: findExecutable('FIREFOX', ['firefox-esr', 'firefox']),
+    executablePath,
+    args,
+    ignoreDefaultArgs: true,
+    debuggingPort: commandPrefix.length > 0 ? await forwardDebuggingPort(context, commandPrefix) : 0,
     extraPrefsFirefox: {
       'media.navigator.streams.fake': true,
       'media.navigator.permission.disabled': true,

@@ -31,6 +31,7 @@ export class LimitedLink {
   forwarderAddress = '';
   #idleTime = 0;
   #sockets = [];
+  #paths = [];
   #address;
   #oneWayMs;
 
@@ -62,9 +63,14 @@ export class LimitedLink {
     for (const socket of this.#sockets.splice(0)) socket.close();
   }
 
-  async #openSocket() {
+  // Gives each path another address towards the forwarder, as a NAT does. The page notices nothing.
+  async changeAddress(address) {
+    for (const path of this.#paths) await path.moveTo(address);
+  }
+
+  async #openSocket(address = this.#address) {
     // A page can renegotiate after the test has closed the sockets. The new ones must not keep the process alive.
-    const socket = createSocket('udp4').bind(0, this.#address).unref();
+    const socket = createSocket('udp4').bind(0, address).unref();
     this.#sockets.push(socket);
     await once(socket, 'listening');
     return socket;
@@ -72,14 +78,20 @@ export class LimitedLink {
 
   async #openRelay(address, port) {
     this.forwarderAddress = address;
-    const [pageSide, forwarderSide] = [await this.#openSocket(), await this.#openSocket()];
-    let page;
+    const pageSide = await this.#openSocket();
+    let page, forwarderSide;
+    const moveTo = async (localAddress) => {
+      const socket = await this.#openSocket(localAddress);
+      forwarderSide?.removeAllListeners('message');
+      forwarderSide = socket.on('message', (datagram) => this.#enqueue(pageSide, datagram, page));
+    };
+    await moveTo(this.#address);
+    this.#paths.push({ moveTo });
     pageSide.on('message', (datagram, source) => {
       // The browser tries each of its interfaces. The relay is a path for the first only.
       page ??= source;
       if (source.port === page.port && !this.uplinkLoss.drawLoss()) this.#sendDatagram(this.#oneWayMs, forwarderSide, datagram, { port, address });
     });
-    forwarderSide.on('message', (datagram) => this.#enqueue(pageSide, datagram, page));
     return pageSide.address().port;
   }
 
