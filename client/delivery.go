@@ -7,7 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/opus"
 )
 
-// keyframeRequestInterval spaces the PLIs of one slot. Chromium repeats them every 200 ms while it cannot decode.
+// keyframeRequestInterval spaces the PLIs of a slot without a picture. After its first one, browsers repeat them every repairTimeout.
 const keyframeRequestInterval = 200 * time.Millisecond
 
 // sourceState is the delivery state of one remote source. It outlives transports and subscriptions.
@@ -133,7 +133,10 @@ func (m *mediaConnection) getConnectedTransport() *transport {
 
 func (t *transport) requestKeyframe(now time.Duration, slotIndex uint8) {
 	if slot := &t.receiver.videoSlots[slotIndex]; now >= slot.nextKeyframeRequestTime && !slot.buffer.hasKeyframe() {
-		slot.nextKeyframeRequestTime = now + keyframeRequestInterval + t.checker.roundTripTime
+		slot.nextKeyframeRequestTime = now + repairTimeout
+		if slot.source == nil || slot.source.transportID != t.id {
+			slot.nextKeyframeRequestTime = now + keyframeRequestInterval + t.checker.roundTripTime
+		}
 		t.sendPLI(signaling.GetVideoSlotSSRC(int(slotIndex)))
 	}
 }

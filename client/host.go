@@ -81,6 +81,8 @@ type Packet struct {
 	Sequence uint16
 	// TransportSequence is the transport-wide sequence number, which gives the order of sending.
 	TransportSequence uint16
+	// PictureID is the slot's VP9 picture ID.
+	PictureID uint16
 	// Slot is an index among the audio slots or among the video slots.
 	Slot uint8
 	// Layer is the spatial layer of a video packet.

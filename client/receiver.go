@@ -236,7 +236,7 @@ func (t *transport) decodePacket(packet *Packet, header *rtpheader.Header, paylo
 		packet.SourceID, packet.Data = 0, nil
 		return true
 	}
-	packet.Data, packet.Layer = payload[descriptorBytes:], descriptor.SpatialLayer
+	packet.Data, packet.Layer, packet.PictureID = payload[descriptorBytes:], descriptor.SpatialLayer, descriptor.PictureID
 	packet.StartOfFrame, packet.EndOfFrame = descriptor.StartOfFrame, descriptor.EndOfFrame
 	packet.EndOfPicture, packet.KeyframeStart = header.Marker, descriptor.IsKeyframeStart()
 	return true
@@ -257,16 +257,19 @@ func (t *transport) reorderVideo(now time.Duration, slot *videoSlot, packet *Pac
 // serviceReorderBuffer delivers what a slot's buffer can release and requests what it lacks.
 func (t *transport) serviceReorderBuffer(now time.Duration, slotIndex int) {
 	r, slot := t.receiver, &t.receiver.videoSlots[slotIndex]
-	roundTripTime := t.checker.roundTripTime
 	for t.state == TransportConnected {
-		stored := slot.buffer.releasePacket(now, roundTripTime)
+		stored := slot.buffer.releasePacket(now)
 		if stored == nil {
 			break
 		}
 		t.deliverVideo(now, slot, &stored.Packet)
 		storedPackets.Put(stored)
 	}
-	missing, deadline := slot.buffer.collectRequests(now, roundTripTime)
+	requestInterval := defaultRequestInterval
+	if t.sender != nil {
+		requestInterval = t.checker.roundTripTime + repairMargin
+	}
+	missing, deadline := slot.buffer.collectRequests(now, requestInterval)
 	if len(missing) > 0 {
 		t.sendNACK(signaling.GetVideoSlotSSRC(slotIndex), missing)
 	}

@@ -23,7 +23,7 @@ func TestRepairLossWithNACKAndDeliverInOrder(t *testing.T) {
 	require.Len(t, nacks, 1)
 	require.Equal(t, []uint16{uint16(packets[1].index)}, nacks[0].Nacks[0].PacketList())
 
-	h.advanceTime(testRoundTripTime + repairMargin)
+	h.advanceTime(defaultRequestInterval)
 	require.Len(t, takeRTCP[*rtcp.TransportLayerNack](forwarder), 1, "an unanswered request is repeated")
 	forwarder.retransmitPacket(packets[1])
 	forwarder.retransmitPacket(packets[1])
@@ -32,6 +32,34 @@ func TestRepairLossWithNACKAndDeliverInOrder(t *testing.T) {
 	require.Len(t, h.arrivals, 4)
 	h.advanceTime(time.Second)
 	require.Empty(t, takeRTCP[*rtcp.TransportLayerNack](forwarder))
+}
+
+func TestStopRequestingPacketsBeforeDecodableBaseFrame(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// lostIndexes are among the six packets of two pictures, which a third follows.
+		lostIndexes []int
+		isRepeated  bool
+	}{
+		{"top layer", []int{2}, false},
+		{"upper layers of both pictures", []int{1, 2, 5}, false},
+		{"base layer", []int{0}, true},
+		{"top layer and the whole next picture", []int{2, 3, 4, 5}, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h, forwarder := startConnected(t)
+			forwarder.sendPicture(1, 3, true)
+			for index, packet := range append(forwarder.buildPicture(2, 3, false), forwarder.buildPicture(3, 3, false)...) {
+				if !slices.Contains(test.lostIndexes, index) {
+					forwarder.sendPackets(packet)
+				}
+			}
+			forwarder.sendPicture(4, 3, false)
+			require.NotEmpty(t, takeRTCP[*rtcp.TransportLayerNack](forwarder))
+			h.advanceTime(time.Second)
+			require.Equal(t, test.isRepeated, len(takeRTCP[*rtcp.TransportLayerNack](forwarder)) > 0)
+		})
+	}
 }
 
 func TestReportGapAndRequestKeyframeAfterRepairTimeout(t *testing.T) {
@@ -46,10 +74,10 @@ func TestReportGapAndRequestKeyframeAfterRepairTimeout(t *testing.T) {
 	forwarder.retransmitPacket(lost[0])
 	forwarder.sendPicture(4, 1, false)
 	require.Empty(t, takeRTCP[*rtcp.PictureLossIndication](forwarder), "requests are rate-limited")
-	h.advanceTime(time.Second)
+	h.advanceTime(repairTimeout)
 	forwarder.sendPicture(5, 1, false)
 	require.Len(t, takeRTCP[*rtcp.PictureLossIndication](forwarder), 1)
-	h.advanceTime(time.Second)
+	h.advanceTime(repairTimeout)
 	forwarder.sendPicture(6, 1, true)
 	forwarder.sendPicture(7, 1, false)
 	require.Empty(t, takeRTCP[*rtcp.PictureLossIndication](forwarder))
@@ -61,7 +89,6 @@ func TestSkipLossBeforeStoredKeyframe(t *testing.T) {
 	forwarder.sendPicture(1, 1, true)
 	forwarder.buildPicture(2, 3, false)
 	forwarder.sendPicture(3, 1, true)
-	h.advanceTime(testRoundTripTime + repairMargin)
 	require.Equal(t, []uint32{10, 30}, h.takeSequences())
 	require.Empty(t, takeRTCP[*rtcp.PictureLossIndication](forwarder))
 }

@@ -4,17 +4,19 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/vp9"
 )
 
 const (
-	// repairTimeout is how long a missing packet blocks its slot. A late repair still keeps the
-	// reference chain intact, which is faster than a keyframe until about this long.
-	// On a long path the timeout covers two requests instead.
-	repairTimeout = 700 * time.Millisecond
+	// repairTimeout is how long a missing packet blocks its slot. Browsers request a keyframe after this time without a picture.
+	repairTimeout = 3 * time.Second
 	// repairMargin is added to the round-trip time between two requests for one packet.
 	repairMargin = 20 * time.Millisecond
-	// maxReorderLength is the largest distance between a missing packet and the newest one: 2.5 s at 1,200 kbps.
-	maxReorderLength = 512
+	// defaultRequestInterval separates the requests for one packet in a browser that sends no media, and so has no round-trip time.
+	defaultRequestInterval = 100 * time.Millisecond
+	// maxReorderLength is the largest distance between a missing packet and the newest one: 5 s at 1,200 kbps.
+	maxReorderLength = 1024
 	// maxLeadingLossCount bounds the packets that are awaited from before the first that arrives.
 	maxLeadingLossCount = 32
 )
@@ -35,12 +37,48 @@ type reorderBuffer struct {
 	isStarted    bool
 	// hasGap means that a packet was abandoned since the last released one.
 	hasGap bool
+	// chain describes the released packets.
+	chain baseChain
+}
+
+// baseChain follows the base layer of a slot through its packets, as libwebrtc's frame buffer does.
+type baseChain struct {
+	// pictureID names the latest base frame whose references are complete.
+	pictureID uint16
+	// isInsideFrame means that each packet of that frame so far has arrived, and that more follow.
+	isInsideFrame bool
+	// isComplete means that all have arrived.
+	isComplete bool
+}
+
+// addPacket takes the slot's next packet, or nil for a missing one. It reports whether that completes a decodable base frame.
+func (c *baseChain) addPacket(packet *Packet) bool {
+	switch {
+	case packet == nil:
+		c.isInsideFrame = false
+		return false
+	case packet.SourceID == 0 || packet.Layer > 0:
+		return false
+	case packet.KeyframeStart, packet.StartOfFrame && c.isComplete && packet.PictureID == (c.pictureID+1)&vp9.PictureIDMask:
+		c.pictureID = packet.PictureID
+	case !c.isInsideFrame:
+		return false
+	}
+	c.isInsideFrame, c.isComplete = !packet.EndOfFrame, packet.EndOfFrame
+	return c.isComplete
 }
 
 type reorderEntry struct {
 	// packet is nil while it is missing.
 	packet                        *storedPacket
 	missingSince, nextRequestTime time.Duration
+}
+
+func (e *reorderEntry) getPacket() *Packet {
+	if e.packet == nil {
+		return nil
+	}
+	return &e.packet.Packet
 }
 
 // acceptInOrder reports whether packet can be delivered without being stored.
@@ -53,6 +91,7 @@ func (b *reorderBuffer) acceptInOrder(packet *Packet) bool {
 		return false
 	}
 	b.isStarted, b.nextSequence = true, packet.Sequence+1
+	b.chain.addPacket(packet)
 	return true
 }
 
@@ -63,7 +102,7 @@ func (b *reorderBuffer) storePacket(now time.Duration, packet *Packet) bool {
 		return false
 	}
 	if offset >= maxReorderLength {
-		b.entries, b.nextSequence, b.hasGap, offset = nil, packet.Sequence, true, 0
+		b.entries, b.nextSequence, b.hasGap, b.chain, offset = nil, packet.Sequence, true, baseChain{}, 0
 	}
 	requestTime := now
 	if !b.isStarted {
@@ -87,13 +126,14 @@ func (b *reorderBuffer) lacksFirstPackets() bool {
 
 // releasePacket returns the next packet, or nil if it is missing and can still be repaired.
 // The caller returns the packet to storedPackets.
-func (b *reorderBuffer) releasePacket(now, roundTripTime time.Duration) *storedPacket {
+func (b *reorderBuffer) releasePacket(now time.Duration) *storedPacket {
 	for len(b.entries) > 0 {
 		stored := b.entries[0].packet
-		if stored == nil && now < b.getAbandonTime(roundTripTime) {
+		if stored == nil && now < b.getAbandonTime() {
 			return nil
 		}
 		b.nextSequence++
+		b.chain.addPacket(b.entries[0].getPacket())
 		if b.entries = b.entries[1:]; len(b.entries) == 0 {
 			b.entries = nil
 		}
@@ -106,36 +146,51 @@ func (b *reorderBuffer) releasePacket(now, roundTripTime time.Duration) *storedP
 	return nil
 }
 
-// getAbandonTime returns when the first entry, which is missing, is skipped. It gets only
-// one request if a stored keyframe makes it unnecessary.
-func (b *reorderBuffer) getAbandonTime(roundTripTime time.Duration) time.Duration {
-	timeout := max(repairTimeout, 2*(roundTripTime+repairMargin)+repairMargin)
-	if b.hasKeyframe() {
-		timeout = roundTripTime + repairMargin
+// getAbandonTime returns when the first entry, which is missing, is skipped. A complete keyframe does not wait for it.
+func (b *reorderBuffer) getAbandonTime() time.Duration {
+	isInsideKeyframe := false
+	for _, entry := range b.entries {
+		isInsideKeyframe = entry.packet != nil && (isInsideKeyframe || entry.packet.KeyframeStart)
+		if isInsideKeyframe && entry.packet.EndOfPicture {
+			return 0
+		}
 	}
-	return b.entries[0].missingSince + timeout
+	return b.entries[0].missingSince + repairTimeout
 }
 
 func (b *reorderBuffer) hasKeyframe() bool {
 	return slices.ContainsFunc(b.entries, func(entry reorderEntry) bool { return entry.packet != nil && entry.packet.KeyframeStart })
 }
 
+// countForgottenEntries returns the number of entries up to the last decodable base frame. Browsers stop
+// requesting those, although the picture stays frozen while a packet of an upper layer is missing among them.
+func (b *reorderBuffer) countForgottenEntries() (count int) {
+	chain := b.chain
+	for offset := range b.entries {
+		if chain.addPacket(b.entries[offset].getPacket()) {
+			count = offset + 1
+		}
+	}
+	return count
+}
+
 // collectRequests returns the sequence numbers to request now, and the buffer's next deadline.
 // It follows a call of releasePacket that returned nil.
-func (b *reorderBuffer) collectRequests(now, roundTripTime time.Duration) (missing []uint16, deadline time.Duration) {
+func (b *reorderBuffer) collectRequests(now, requestInterval time.Duration) (missing []uint16, deadline time.Duration) {
 	if len(b.entries) == 0 {
 		return nil, never
 	}
-	deadline = b.getAbandonTime(roundTripTime)
+	deadline = b.getAbandonTime()
+	forgottenCount := b.countForgottenEntries()
 	for offset := range b.entries {
 		entry := &b.entries[offset]
-		if entry.packet != nil {
+		// The first request precedes the handling of the packet that shows the gap.
+		if entry.packet != nil || offset < forgottenCount && entry.nextRequestTime > entry.missingSince {
 			continue
 		}
 		if now >= entry.nextRequestTime {
 			missing = append(missing, b.nextSequence+uint16(offset))
-			// The interval grows with the packet's age, because a queue may be delaying the repairs.
-			entry.nextRequestTime = now + max(roundTripTime+repairMargin, (now-entry.missingSince)/3)
+			entry.nextRequestTime = now + requestInterval
 		}
 		deadline = min(deadline, entry.nextRequestTime)
 	}

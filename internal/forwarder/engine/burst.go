@@ -94,6 +94,9 @@ func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 func (b *burstBuilder) addRetransmission(request retransmission) (ipBytes int) {
 	packet := b.reservePacket()
 	if !request.slot.cursor.ReadRetransmission(request.sequence, &packet.output) {
+		if request.slot.cursor.IsBeyondRepair(request.sequence) {
+			request.slot.abandonRepair(b.now)
+		}
 		return 0
 	}
 	datagramBytes := rtpOverheadBytes + rtxHeaderBytes + len(packet.output.Packet.Payload)
@@ -179,11 +182,8 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 		header.PlaysImmediately = signaling.SourceID(output.SourceID).GetKind() == signaling.SourceScreen
 	}
 	b.sealRTP(datagram, &header, packetIndex, slot, size.Short)
-	if s.enhancementHistory != nil && output.Packet.Layer > 0 {
-		s.enhancementHistory.recordPacket(enhancementRecord{
-			transportSequence: header.TransportSequence, sequence: uint16(output.Index), slotIndex: slot.index,
-			isPending: true, isRetransmission: size.Lane == retransmissionLane,
-		})
+	if !size.Short {
+		slot.cursor.RecordTransportSequence(output.Index, header.TransportSequence)
 	}
 	return message
 }

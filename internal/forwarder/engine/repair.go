@@ -15,22 +15,24 @@ func (s *slot) allowRetransmission(now time.Duration, output *packetlog.Output, 
 		// The tile has paused, switched down or skipped ahead. The repair would only delay its keyframe.
 		return false
 	}
+	// A browser repeats its request every 100 ms, whatever the round trip.
+	minInterval := controller.GetRoundTripTime() * 7 / 8
 	if s.cursor.IsQueueing() {
 		// The repair is paced like the rest of the queue, and any alternative is larger.
 		s.cursor.NoteRepair(now)
-		return s.cursor.RecordRetransmission(now, controller.GetRetransmissionInterval(), output)
+		return s.cursor.RecordRetransmission(now, minInterval, output)
 	}
 	if s.session.loop.governor.AllowsCopies() {
 		// On a full loop the age says nothing about the link.
 		controller.ObserveRepair(now, s.cursor.MeasureAge(now, output))
 	}
-	if !s.cursor.RecordRetransmission(now, controller.GetRetransmissionInterval(), output) {
+	if !s.cursor.RecordRetransmission(now, minInterval, output) {
 		return false
 	}
 	isAllowed := controller.AllowRetransmission(now, ipBytes)
-	if !isAllowed && isRecovering {
-		// The viewer would ask for a keyframe only after its own timeout.
-		s.cursor.ExpediteViewerRequest()
+	// The viewer repeats its request only for the base layer.
+	if !isAllowed && (isRecovering || output.Packet.Layer > 0 && !s.cursor.PrecedesKeyframe(output)) {
+		s.abandonRepair(now)
 	}
 	return isAllowed
 }
@@ -42,11 +44,7 @@ func (s *slot) handleKeyframeRequest(now time.Duration) {
 		return
 	}
 	s.retransmitFirstPackets()
-	if s.cursor.IsSendingSlowly(now) {
-		return
-	}
-	s.cursor.NoteViewerRequest(now)
-	if controller.IsRecovering(now) {
-		s.cursor.ExpediteViewerRequest()
+	if !s.cursor.IsSendingSlowly(now) {
+		s.abandonRepair(now)
 	}
 }

@@ -29,6 +29,9 @@ type rtcpState struct {
 	senders []rtcpSender
 	// nextIndex is the SRTCP index of the next sent packet, shared by all SSRCs.
 	nextIndex uint32
+	// nextReportedSequence follows the last packet that transport-wide feedback has covered, if hasFeedback.
+	nextReportedSequence uint16
+	hasFeedback          bool
 }
 
 type rtcpSender struct {
@@ -92,8 +95,8 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		if hasLoss && !s.config.Parameters.SendsAudioNack {
 			s.repairReportedAudio(packet.Bytes)
 		}
-		if isValid && (hasLoss || s.enhancementHistory != nil) {
-			s.repairReportedVideo(packet.Bytes)
+		if isValid {
+			s.repairReportedVideo(packet.Bytes, hasLoss)
 		}
 		return isValid
 	case rtcppacket.KindNACK:
@@ -118,7 +121,6 @@ func (s *session) queueRetransmissions(packet rtcppacket.Packet) {
 	if slot == nil || s.rtxPayloadType == 0 {
 		return
 	}
-	s.startEnhancementHistory()
 	for sequence := range packet.IterateLostSequences {
 		if !s.queueRetransmission(retransmission{slot, sequence}) {
 			break

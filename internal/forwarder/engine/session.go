@@ -40,8 +40,6 @@ type session struct {
 	slots           []slot
 	videoSlotCount  int
 	retransmissions []retransmission
-	// enhancementHistory is nil until the first loss.
-	enhancementHistory *enhancementHistory
 	// sendContext is nil until the handshake completes.
 	sendContext *srtp.Context
 	address     netip.AddrPort

@@ -22,6 +22,8 @@ const (
 	maxRetransmissionCount = 8
 
 	markerFlag                 = 0x80
+	lostFlag                   = 0x40
+	countMask                  = 0x3f
 	retransmissionTickDuration = 8 * time.Millisecond
 )
 
@@ -52,7 +54,9 @@ type mapping struct {
 // sentPacket locates the log entry behind an index.
 type sentPacket struct {
 	sequence uint16
-	// flags has markerFlag, and below it the number of retransmissions.
+	// transportSequence is that of the latest transmission.
+	transportSequence uint16
+	// flags has markerFlag, lostFlag if feedback has not confirmed that transmission, and the number of retransmissions.
 	flags uint8
 	// retransmissionTick is the wrapping time of the latest one, in units of retransmissionTickDuration.
 	retransmissionTick uint8
@@ -207,7 +211,7 @@ func (r *rewriter) ReadRetransmission(sequence uint16, output *Output) bool {
 		return false
 	}
 	sent := &r.history[index%historyLength]
-	if sent.flags&^markerFlag == maxRetransmissionCount {
+	if sent.flags&countMask == maxRetransmissionCount {
 		return false
 	}
 	packet := source.log.FindPacket(source.log.ExtendSequence(sent.sequence))
@@ -220,13 +224,13 @@ func (r *rewriter) ReadRetransmission(sequence uint16, output *Output) bool {
 }
 
 // RecordRetransmission follows ReadRetransmission. It returns false, and does not count the attempt,
-// if the packet was retransmitted less than minInterval before now.
+// if the packet was retransmitted less than minInterval before now, and feedback has not reported that copy as lost.
 func (r *rewriter) RecordRetransmission(now, minInterval time.Duration, output *Output) bool {
 	sent, tick := &r.history[output.Index%historyLength], uint8(now/retransmissionTickDuration)
-	if sent.flags&^markerFlag > 1 && time.Duration(tick-sent.retransmissionTick)*retransmissionTickDuration < minInterval {
+	if sent.flags&countMask > 1 && sent.flags&lostFlag == 0 && time.Duration(tick-sent.retransmissionTick)*retransmissionTickDuration < minInterval {
 		sent.flags--
 		return false
 	}
-	sent.retransmissionTick = tick
+	sent.retransmissionTick, sent.flags = tick, sent.flags&^lostFlag
 	return true
 }

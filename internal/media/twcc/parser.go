@@ -62,6 +62,11 @@ func (p *Parser) Reset(packet []byte) error {
 	return nil
 }
 
+// ReadRange returns the first sequence number and the number of statuses of feedback that Parser.Reset accepts.
+func ReadRange(packet []byte) (first, count uint16) {
+	return binary.BigEndian.Uint16(packet[12:]), binary.BigEndian.Uint16(packet[14:])
+}
+
 // GetNextSequence returns the sequence number of the status that Next returns next.
 func (p *Parser) GetNextSequence() uint16 { return p.sequence }
 

@@ -1,0 +1,34 @@
+package packetlog
+
+// RecordTransportSequence notes the transport-wide sequence number of the latest transmission of a video packet.
+func (r *rewriter) RecordTransportSequence(index uint64, transportSequence uint16) {
+	r.history[index%historyLength].transportSequence = transportSequence
+}
+
+// MarkEnhancementLost calls repair with the RTP sequence number of each packet above the base layer, since the latest
+// keyframe, whose latest transmission has one of count transport-wide sequence numbers from first on.
+func (c *Cursor) MarkEnhancementLost(first, count uint16, repair func(sequence uint16)) {
+	if c.GetLayer() <= 0 {
+		return
+	}
+	for index := max(c.keyframeIndex, c.current.firstIndex, c.nextIndex-min(c.nextIndex, historyLength)); index < c.nextIndex; index++ {
+		sent := &c.history[index%historyLength]
+		if sent.transportSequence-first >= count {
+			continue
+		}
+		if packet := c.log.FindPacket(c.log.ExtendSequence(sent.sequence)); packet == nil || packet.Layer > 0 {
+			sent.flags |= lostFlag
+			repair(uint16(index))
+		}
+	}
+}
+
+// IsBeyondRepair follows a ReadRetransmission that has failed. It reports whether the viewer cannot decode
+// without a keyframe: the packet follows the latest one, and no transmission of it is still on its way.
+func (c *Cursor) IsBeyondRepair(sequence uint16) bool {
+	age := uint64(uint16(c.nextIndex) - sequence)
+	if age == 0 || age > c.nextIndex-c.keyframeIndex {
+		return false
+	}
+	return age > historyLength || c.history[(c.nextIndex-age)%historyLength].flags&(lostFlag|countMask) != maxRetransmissionCount
+}
