@@ -21,7 +21,7 @@ import (
 func listEncodings(key []byte) []string {
 	_, escaped, _ := strings.Cut(prototext.MarshalOptions{}.Format(&clusterpb.Association{Keys: key}), `"`)
 	escaped = strings.TrimSuffix(escaped, `"`)
-	encodings := []string{string(key), hex.EncodeToString(key), strings.Trim(fmt.Sprint(key), "[]"), escaped, strings.ReplaceAll(escaped, `\`, `\\`)}
+	encodings := []string{string(key), hex.EncodeToString(key), strings.Trim(fmt.Sprintf("%d", key), "[]"), escaped, strings.ReplaceAll(escaped, `\`, `\\`)}
 	for offset := range 3 {
 		encodings = append(encodings, base64.StdEncoding.EncodeToString(key[offset:][:12]))
 	}
