@@ -86,11 +86,12 @@ func (f *Fleet) canBalance(share *Share) bool {
 // moveToEmptiest moves the meeting that leaves source and the emptiest forwarder of zones
 // most even. That forwarder must stay minBalanceGain below the present utilization of source.
 func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone) *Meeting {
-	query := search{fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}}
+	query := search{fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}, isPaced: true}
 	target := f.findInZones(zones, &query)
-	if target == nil || target.isBusyWithMoves() {
+	if target == nil {
 		return nil
 	}
+	query.isPaced = false
 	// On a large forwarder, no class amounts to minBalanceGain.
 	minKbps := min(scaleKbps(source.capacityKbps, minBalanceGain), int64(f.estimateClassKbps()/2))
 	var best *Meeting

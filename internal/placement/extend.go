@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// relayMemberCount members cost as much as the relay of a class to one other forwarder, with every camera on.
-	relayMemberCount = 6
-	// maxArrivingShare of a forwarder's capacity may be moving to it when a join or balancing moves another class there.
-	maxArrivingShare = 0.2
-)
+// relayMemberCount members cost as much as the relay of a class to one other forwarder, with every camera on.
+const relayMemberCount = 6
 
 // ExtendMeeting adds a forwarder for memberCount members with a total of requiredKbps, whom every forwarder of the meeting
 // has refused. Only present load can refuse them. A class whose forwarder has no capacity for a relay moves as a whole.
@@ -23,27 +19,19 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 			wholeKbps = meeting.load.Present
 		}
 	}
-	query := search{kbps: wholeKbps + requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare() * (1 + f.reserve.ExtraShare), meeting: meeting}
-	if meeting.growth.MemberCount > largeMeetingMemberCount {
-		// A large meeting stays in its zone for as long as a useful part fits there.
-		query.kbps = requiredKbps + growthKbps/minShareDivisor
+	query := search{
+		kbps: wholeKbps + requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps,
+		maxUtilization: f.getUsableShare() * (1 + f.reserve.ExtraShare), meeting: meeting, isPaced: wholeKbps > 0,
 	}
-	forwarder := f.findForwarder(f.getZonePreference(meeting.getZone()), query)
-	if forwarder == nil {
-		query.kbps, query.fitHorizon, query.rankHorizon, query.includesAvoided = wholeKbps+requiredKbps/int64(max(memberCount, 1)), getPresentKbps, getPresentKbps, true
-		if isRehoming {
-			query.maxUtilization = unboundedUtilization
-		}
-		forwarder = f.findInZones(f.zones, &query)
-	}
-	if forwarder == nil && isRehoming && f.cancelMove(meeting) {
-		return nil
-	}
-	if forwarder == nil || wholeKbps > 0 && forwarder.isBusyWithMoves() {
-		return ErrNoCapacity
+	fallback := query
+	fallback.kbps, fallback.fitHorizon, fallback.rankHorizon, fallback.includesAvoided = wholeKbps+requiredKbps/int64(max(memberCount, 1)), getPresentKbps, getPresentKbps, true
+	if isRehoming {
+		fallback.maxUtilization = unboundedUtilization
 	}
 	meeting.resetAllotments(getPresentKbps)
-	f.attachShare(meeting, forwarder, max(query.kbps, min(requiredKbps+growthKbps, f.getFreeKbps(forwarder, &query)), 1))
+	if !f.allotLoad(f.getZonePreference(meeting.getZone()), query) && !f.allotLoad(zonePreference{f.zones}, fallback) && (!isRehoming || !f.cancelMove(meeting)) {
+		return ErrNoCapacity
+	}
 	meeting.unservedKbps = 0
 	if f.updateLoad(meeting); wholeKbps > 0 && f.isRebalancing() && meeting.canMove(now, urgentMoveCooldown) {
 		for _, share := range meeting.Shares[:len(meeting.Shares)-1] {
@@ -66,16 +54,6 @@ func (f *Fleet) lacksRelayCapacity(share *Share) bool {
 	return relayKbps > capacityKbps*f.options.FailoverReserve/2 && float64(share.Meeting.load.Present) < capacityKbps*maxSpreadUtilization
 }
 
-func (w *Forwarder) isBusyWithMoves() bool {
-	var kbps int64
-	for _, share := range w.shares {
-		if share.Meeting.IsMoving() {
-			kbps += share.load.Present
-		}
-	}
-	return kbps > scaleKbps(w.capacityKbps, maxArrivingShare)
-}
-
 // cancelMove returns a meeting's leaving shares on active forwarders to service, and
 // reports whether there was one.
 func (f *Fleet) cancelMove(meeting *Meeting) (isCanceled bool) {
@@ -86,7 +64,6 @@ func (f *Fleet) cancelMove(meeting *Meeting) (isCanceled bool) {
 			meeting.movedAt = f.now
 		}
 	}
-	f.updateLoad(meeting)
 	return isCanceled
 }
 

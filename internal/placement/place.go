@@ -59,8 +59,10 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	}
 	f.updateLoad(meeting)
 	zones := slices.Concat(preference...)
+	// Many reservations are never used, so they select a forwarder but refuse nothing.
+	fallback := search{kbps: request.FirstMemberKbps, fitHorizon: getPresentKbps, rankHorizon: getExpectedKbps, maxUtilization: f.getUsableShare(), meeting: meeting, includesAvoided: true}
 	if f.sumFreeKbps(zones, request) < request.FirstMemberKbps ||
-		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, getReservedKbps) && !f.placeWithoutMargin(meeting, zones, request.FirstMemberKbps) {
+		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, getReservedKbps) && !f.allotLoad(zonePreference{zones}, fallback) {
 		f.RemoveMeeting(meeting)
 		return nil, ErrNoCapacity
 	}
@@ -101,8 +103,8 @@ func (f *Fleet) allotLoad(preference zonePreference, query search) bool {
 
 // spanForwarders divides the search's load among the forwarders with the most free capacity, if all of it fits.
 func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
-	requiredKbps := query.kbps
-	query.kbps = min(requiredKbps/minShareDivisor, int64(largeMeetingMemberCount*f.estimateMemberKbps(query.meeting))) + 1
+	requiredKbps, memberKbps := query.kbps, int64(f.estimateMemberKbps(query.meeting))
+	query.kbps = max(min(requiredKbps/minShareDivisor, largeMeetingMemberCount*memberKbps), memberKbps, 1)
 	var selected []*Forwarder
 	var totalFreeKbps int64
 	for _, zones := range preference {
@@ -121,20 +123,6 @@ func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 		f.attachShare(query.meeting, forwarder, scaleKbps(f.getFreeKbps(forwarder, &query), float64(requiredKbps)/float64(totalFreeKbps)))
 	}
 	return true
-}
-
-// placeWithoutMargin places a new meeting on a fleet whose reservations leave no margin. Many of them are never used.
-func (f *Fleet) placeWithoutMargin(meeting *Meeting, zones []*Zone, firstMemberKbps int64) bool {
-	query := search{kbps: meeting.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getExpectedKbps, maxUtilization: f.getUsableShare(), meeting: meeting}
-	forwarder := f.findInZones(zones, &query)
-	if forwarder == nil {
-		query.kbps, query.fitHorizon, query.rankHorizon, query.includesAvoided = firstMemberKbps, getPresentKbps, getImminentKbps, true
-		forwarder = f.findInZones(zones, &query)
-	}
-	if forwarder != nil {
-		f.attachShare(meeting, forwarder, meeting.load.Reserved)
-	}
-	return forwarder != nil
 }
 
 // estimateClassKbps returns the load of a recent undeclared meeting of mean size.

@@ -2,6 +2,9 @@ package placement
 
 import "math"
 
+// maxArrivingShare of a forwarder's capacity may be moving to it when a paced search selects it.
+const maxArrivingShare = 0.2
+
 // A horizon selects how much of a Load's growth counts.
 type horizon func(Load) int64
 
@@ -26,6 +29,7 @@ type search struct {
 	includesCurrent bool
 	// includesAvoided accepts a forwarder that was recently starved.
 	includesAvoided bool
+	isPaced         bool
 	// spreadUtilization, unless zero, limits the meeting's own allotment on each forwarder.
 	spreadUtilization float64
 }
@@ -52,14 +56,20 @@ func (f *Fleet) getFreeKbps(forwarder *Forwarder, query *search) int64 {
 }
 
 func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
-	if !forwarder.IsActive() || f.getFreeKbps(forwarder, query) < query.kbps {
-		return false
-	}
-	if f.now < forwarder.avoidedUntil && !query.includesAvoided {
+	if !forwarder.IsActive() || f.getFreeKbps(forwarder, query) < query.kbps || f.now < forwarder.avoidedUntil && !query.includesAvoided {
 		return false
 	}
 	share := query.meeting.FindShare(forwarder.Incarnation)
-	return share == nil || query.includesCurrent && !share.IsLeaving
+	return (share == nil || query.includesCurrent && !share.IsLeaving) && (!query.isPaced || forwarder.sumArrivingKbps() <= scaleKbps(forwarder.capacityKbps, maxArrivingShare))
+}
+
+func (w *Forwarder) sumArrivingKbps() (kbps int64) {
+	for _, share := range w.shares {
+		if share.Meeting.IsMoving() {
+			kbps += share.load.Present
+		}
+	}
+	return kbps
 }
 
 // getRank returns the forwarder's utilization with the searched load added.
@@ -114,13 +124,4 @@ func (f *Fleet) getZonePreference(preferred *Zone) zonePreference {
 		}
 	}
 	return zonePreference{{preferred}, overflowZones, homeZones}
-}
-
-func (f *Fleet) findForwarder(preference zonePreference, query search) *Forwarder {
-	for _, zones := range preference {
-		if forwarder := f.findInZones(zones, &query); forwarder != nil {
-			return forwarder
-		}
-	}
-	return nil
 }
