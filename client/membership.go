@@ -14,8 +14,8 @@ const (
 	// unavailableGatewayTimeout is how long a gateway may fail to reach the meeting's owner or the store
 	// before the next one is tried. A member that stayed on a partitioned gateway would expire.
 	unavailableGatewayTimeout = 2 * time.Second
-	// overloadRetryInterval is the mean delay after a refused handshake. It doubles with each failed
-	// connection, because the refusals of all waiting clients take processor time from the joins.
+	// overloadRetryInterval is the mean delay after a refused handshake. It doubles with each such
+	// refusal, because the refusals of all waiting clients take processor time from the joins.
 	overloadRetryInterval    = 1500 * time.Millisecond
 	maxOverloadRetryInterval = 6 * time.Second
 	// joinRepeatDelay is the age at which a join is repeated on a connection that delivers other
@@ -34,6 +34,8 @@ type membership struct {
 	joinDeadline time.Duration
 	// joinTime is when the last join or resume was acknowledged.
 	joinTime time.Duration
+	// overloadCount counts the handshakes that gateways have refused. Connections that failed during an outage do not count.
+	overloadCount int
 	// lastError is the outcome of the last failed join attempt or connection.
 	lastError error
 	sessionID string
@@ -94,7 +96,8 @@ func (m *membership) handleConnectionClosed(now time.Duration, cause error) {
 		m.replaceConnection(now, cause, 0)
 		return
 	}
-	mean := min(overloadRetryInterval<<min(m.connection.failureCount, 8), maxOverloadRetryInterval)
+	mean := min(overloadRetryInterval<<min(m.overloadCount, 8), maxOverloadRetryInterval)
+	m.overloadCount++
 	retryAfter := mean/2 + time.Duration(m.random.Int64N(int64(mean)))
 	m.handleConnectionError(now, &signaling.Error{Code: signaling.CodeOverloaded, Message: cause.Error(), RetryAfterMs: uint32(retryAfter.Milliseconds())})
 }

@@ -26,6 +26,18 @@ func TestRefusedHandshakeEndsAttemptWithGrowingRetryInterval(t *testing.T) {
 	}
 }
 
+func TestOutageDoesNotLengthenTheRetryAfterARefusedHandshake(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Minute})
+	for range 5 {
+		h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
+		h.advanceTime(maxReconnectionDelay)
+	}
+	h.engine.HandleConnectionClosed(h.now, h.connection, errGatewayOverloaded)
+	h.messages = nil
+	h.advanceTime(overloadRetryInterval * 3 / 2)
+	require.NotNil(t, h.takeMessage().Join)
+}
+
 func TestAnnouncedHeartbeatIntervalExtendsTimeoutOfOneConnection(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true})
 	h.isGatewaySilent = true
