@@ -19,7 +19,7 @@ type Lease struct {
 	// ZoneDuration is the same for a whole zone.
 	ZoneDuration time.Duration `yaml:"zone_duration"`
 	// OutageDuration is how long media continues while no global controller and no zone controller answers. It is also
-	// the wait after a restore, and for a failover once three quarters of the witnesses are lost. Zero disables witnesses.
+	// the wait after a restore, and for the expiry of a fence once three quarters of the witnesses are lost. Zero disables witnesses.
 	OutageDuration time.Duration `yaml:"outage_duration"`
 }
 
