@@ -25,8 +25,6 @@ type Directory struct {
 	names map[uint64]string
 	// committee is the newest one. A witness without a registration has no address.
 	committee []lease.Peer
-	// standbyVoters is indexed by incarnation. It is nil unless the leader replaces voters.
-	standbyVoters map[uint64][]lease.Peer
 	// viewReaders holds the names that have a seat or are in a stored committee.
 	viewReaders map[string]bool
 	// permitExpiry is the permit duration after the start of the request that read the snapshot.
@@ -68,9 +66,6 @@ func (m *Machine) buildDirectory() *Directory {
 			directory.viewReaders[name] = true
 		}
 	}
-	if m.witnesses.replacesVoters {
-		m.addStandbyVoters(directory, newest)
-	}
 	return directory
 }
 
@@ -86,14 +81,9 @@ func (d *Directory) AnswerPoll(now time.Duration, poll Poll) (answer Answer, isA
 	if !isActive {
 		return Answer{}, false
 	}
-	voters, isMajority := d.standbyVoters[poll.Incarnation]
-	if !isMajority {
-		voters = d.committee
-	}
 	answer.Permit = lease.Permit{
-		IsMajority: isMajority,
-		Witnesses:  slices.DeleteFunc(slices.Clone(voters), func(witness lease.Peer) bool { return witness.Name == name }),
-		Duration:   lease.SubtractDriftMargin(max(d.permitExpiry-now, 0)),
+		Witnesses: slices.DeleteFunc(slices.Clone(d.committee), func(witness lease.Peer) bool { return witness.Name == name }),
+		Duration:  lease.SubtractDriftMargin(max(d.permitExpiry-now, 0)),
 	}
 	if answer.IsWitness = d.viewReaders[name]; answer.IsWitness && poll.Report.ViewVersion < d.view.Version {
 		answer.View = &d.view

@@ -66,8 +66,6 @@ type zoneState struct {
 	// urgentUntil ends the urgent queries for the zone's newest fence.
 	urgentUntil time.Duration
 	suspicion   suspicionState
-	// degradedAt is when one of the controllers was last silent.
-	degradedAt time.Duration
 }
 
 // Machine is the failover state of one term of the global leader.
@@ -261,9 +259,6 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 	}
 	if change := m.witnesses.planChange(now, m.version); change != nil && fence == nil {
 		fence = &Fence{CommitteeChange: *change}
-	}
-	if replacement := m.planVoterReplacement(now); replacement != nil && fence == nil {
-		fence = &Fence{CommitteeChange: CommitteeChange{Committee: replacement}}
 	}
 	if m.isDirectoryStale {
 		m.isDirectoryStale, effects.Directory = false, m.buildDirectory()

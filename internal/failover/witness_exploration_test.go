@@ -25,14 +25,12 @@ type witnessProtocol struct {
 	// the permit of the first, and may get that of the second at any time.
 	committees [][]uint8
 	drift      float64
-	// replacesVoters makes the committees configurations of standby voters.
-	replacesVoters bool
 	// ignoresEarlierCommittee is a deliberate defect: the leader waits only for the newest one.
 	ignoresEarlierCommittee bool
 }
 
 func (p witnessProtocol) buildPermit(committeeIndex int) lease.Permit {
-	permit := lease.Permit{Duration: 1000 * time.Hour, IsMajority: p.replacesVoters}
+	permit := lease.Permit{Duration: 1000 * time.Hour}
 	for _, index := range p.committees[committeeIndex] {
 		permit.Witnesses = append(permit.Witnesses, lease.Peer{Name: getWitnessName(index)})
 	}
@@ -42,9 +40,6 @@ func (p witnessProtocol) buildPermit(committeeIndex int) lease.Permit {
 func (p witnessProtocol) listStoredCommittees() (stored []Committee) {
 	for id, indexes := range p.committees {
 		stored = append(stored, Committee{ID: uint64(id)})
-		if p.replacesVoters {
-			stored[id].Zone = votingZone
-		}
 		for _, index := range indexes {
 			stored[id].Names = append(stored[id].Names, getWitnessName(index))
 		}
@@ -120,7 +115,7 @@ func (p *poolModel) apply(step input) bool {
 		report := lease.WitnessReport{Report: lease.Report{ViewVersion: fencedVersion, BootGrantRemaining: step.duration}}
 		p.pool.recordPoll(p.now, Member{Name: getWitnessName(step.sender)}, Poll{Report: report})
 	}
-	return p.pool.isExpired(p.now, Member{Incarnation: activeVersion, Name: holderName, Zone: votingZone, FencedVersion: fencedVersion}, p.now)
+	return p.pool.isExpired(p.now, Member{Incarnation: activeVersion, Name: holderName, FencedVersion: fencedVersion}, p.now)
 }
 
 func (p *poolModel) describe() (description string) {

@@ -24,8 +24,6 @@ type Committee struct {
 	ID uint64
 	// Names is sorted. It is empty while there are too few forwarders.
 	Names []string
-	// Zone is set for the standby voters of one zone, which supersede only that zone's earlier ones.
-	Zone string
 }
 
 // CommitteeChange is a write to the stored committees.
@@ -51,7 +49,6 @@ type witnessState struct {
 // witnessPool selects the witnesses and collects their confirmations. Its maps are indexed by forwarder name.
 type witnessPool struct {
 	permitDuration time.Duration
-	replacesVoters bool
 	seatsPerZone   map[string]int
 	witnesses      map[string]witnessState
 	// seats holds the forwarders that are to form the committee, with their latest incarnation.
@@ -66,7 +63,7 @@ type witnessPool struct {
 
 func newWitnessPool(now time.Duration, config lease.Config) *witnessPool {
 	pool := &witnessPool{
-		permitDuration: config.OutageDuration, replacesVoters: config.ReplacesVoters, seatsPerZone: map[string]int{}, witnesses: map[string]witnessState{},
+		permitDuration: config.OutageDuration, seatsPerZone: map[string]int{}, witnesses: map[string]witnessState{},
 		seats: map[string]Member{}, seatsChangedAt: now, supersededAt: map[uint64]time.Duration{}, holderSeenAt: map[uint64]time.Duration{},
 	}
 	for _, zone := range config.HomeZones {
@@ -77,10 +74,7 @@ func newWitnessPool(now time.Duration, config lease.Config) *witnessPool {
 
 func (p *witnessPool) replaceCommittees(now time.Duration, committees []Committee) {
 	supersededAt := map[uint64]time.Duration{}
-	for index, committee := range committees {
-		if !slices.ContainsFunc(committees[index+1:], func(later Committee) bool { return later.Zone == committee.Zone }) {
-			continue
-		}
+	for _, committee := range committees[:max(len(committees)-1, 0)] {
 		supersededAt[committee.ID] = now
 		if knownAt, isKnown := p.supersededAt[committee.ID]; isKnown {
 			supersededAt[committee.ID] = knownAt
@@ -117,7 +111,7 @@ func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (i
 	}
 	// A new leader first leaves the seats to the stored committee, so that an election does not change it.
 	isReserved := now-p.seatsChangedAt < reportTimeout && p.hasAbsentMember() && !slices.Contains(p.getCurrentNames(), member.Name)
-	if p.permitDuration == 0 || p.replacesVoters || isReserved || !p.hasFreeSeat(member) {
+	if p.permitDuration == 0 || isReserved || !p.hasFreeSeat(member) {
 		return false
 	}
 	p.seats[member.Name], p.seatsChangedAt = member, now
@@ -169,7 +163,7 @@ func (p *witnessPool) planChange(now time.Duration, version uint64) *CommitteeCh
 			change.RetiredCommitteeIDs = append(change.RetiredCommitteeIDs, committee.ID)
 		}
 	}
-	if !p.replacesVoters && now-p.seatsChangedAt >= committeeSettlingPeriod && !slices.Equal(names, p.getCurrentNames()) {
+	if now-p.seatsChangedAt >= committeeSettlingPeriod && !slices.Equal(names, p.getCurrentNames()) {
 		change.Committee = &Committee{ID: version, Names: names}
 	} else if len(change.RetiredCommitteeIDs) == 0 {
 		return nil
@@ -213,7 +207,7 @@ func (p *witnessPool) hasFenceQuorums(now time.Duration, member Member, matches 
 				matchCount++
 			}
 		}
-		if matchCount < committee.getFenceQuorum(member, witnessCount) && !p.isRetired(now, committee) {
+		if matchCount < lease.GetWitnessFenceQuorum(witnessCount) && !p.isRetired(now, committee) {
 			return false
 		}
 	}

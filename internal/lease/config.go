@@ -46,9 +46,6 @@ type Config struct {
 	ZoneLeaseDuration time.Duration
 	// OutageDuration is how long a permit lets a forwarder hold a lease from witnesses. Zero disables them.
 	OutageDuration time.Duration
-	// ReplacesVoters replaces the committee of witnesses by standby voters, which the leader stores for a zone
-	// once one of its controllers is silent. Only the simulation sets it (journal/control-outage.md).
-	ReplacesVoters bool
 	// HomeZones lists the zones whose controllers vote on zone leases.
 	HomeZones []string
 	// OverflowZones lists the zones whose controllers only hold zone leases.

@@ -19,16 +19,13 @@ type Permit struct {
 	Witnesses []Peer
 	// Duration is counted from the request for the permit. No lease from Witnesses outlasts it.
 	Duration time.Duration
-	// IsMajority means that Witnesses are standby voters, with the quorums of zone controllers.
-	IsMajority bool
 }
 
 // WitnessedHolder holds the lease of one incarnation from its zone controllers or, while they
 // do not answer, from the witnesses of its permit. Without a permit it is only a Holder.
 type WitnessedHolder struct {
 	*Holder
-	witnesses  []Peer
-	holdQuorum int
+	witnesses []Peer
 	// permitExpiry is counted from permitRequestedAt.
 	permitRequestedAt, permitExpiry time.Duration
 	// grantExpiries is indexed like witnesses. It counts the requests sent from witnessesChangedAt.
@@ -46,9 +43,6 @@ func (h *WitnessedHolder) ApplyPermit(now, requestedAt time.Duration, permit Per
 	}
 	if !slices.Equal(permit.Witnesses, h.witnesses) {
 		h.witnesses, h.grantExpiries, h.witnessesChangedAt = permit.Witnesses, make([]time.Duration, len(permit.Witnesses)), now
-	}
-	if h.holdQuorum = getWitnessHoldQuorum(len(h.witnesses)); permit.IsMajority {
-		h.holdQuorum = GetHoldQuorum(len(h.witnesses))
 	}
 	h.permitRequestedAt, h.permitExpiry = requestedAt, requestedAt+permit.Duration
 }
@@ -82,7 +76,7 @@ func (h *WitnessedHolder) HandleResponse(response Message) {
 	if response.Type != WitnessGrant {
 		h.Holder.HandleResponse(response)
 	} else if response.Session == h.session && response.SentAt >= h.witnessesChangedAt && response.SenderIndex < len(h.witnesses) {
-		expiry := addGrant(h.grantExpiries, response, h.holdQuorum)
+		expiry := addGrant(h.grantExpiries, response, getWitnessHoldQuorum(len(h.witnesses)))
 		h.witnessedExpiry = max(h.witnessedExpiry, min(expiry, h.permitExpiry))
 	}
 }

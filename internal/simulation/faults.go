@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
-	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 // FaultPlan selects the faults of a run. Every fault ends before the recovery period.
@@ -36,14 +35,6 @@ const (
 	FaultsWitnessLoss
 	// FaultsPowerLoss kills every process for 2 s.
 	FaultsPowerLoss
-	// FaultsControllersInTurn kills two controllers of a busy zone, 1 s apart, for 12 s.
-	FaultsControllersInTurn
-	// FaultsControllersAtOnce kills them together.
-	FaultsControllersAtOnce
-	// FaultsControlPlane kills every controller and gateway for 6 s.
-	FaultsControlPlane
-	// FaultsCrashWithoutControllers is FaultsControllersInTurn, and kills a busy forwarder of that zone after 6 s.
-	FaultsCrashWithoutControllers
 )
 
 // fault starts when it is called, and returns the function that ends it.
@@ -71,10 +62,6 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 			return crashProcesses(c.controllers[voters[0]].process, c.controllers[voters[1]].process)
 		})
 		c.scheduleFault(start+16*time.Second, 12*time.Second, func(time.Duration) func() { return crashProcesses(c.listControlProcesses()...) })
-	case FaultsControllersInTurn, FaultsControllersAtOnce, FaultsCrashWithoutControllers:
-		c.Schedule(start, func() { c.scheduleControllerLoss(plan) })
-	case FaultsControlPlane:
-		c.scheduleFault(start, 6*time.Second, func(time.Duration) func() { return crashProcesses(c.listControlProcesses()...) })
 	case FaultsPowerLoss:
 		targets := slices.DeleteFunc(slices.Clone(c.processes), func(candidate *process) bool { return candidate.zone == "" })
 		c.scheduleFault(start, 2*time.Second, func(time.Duration) func() { return crashProcesses(targets...) })
@@ -98,20 +85,6 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 		c.scheduleFault(start+16*time.Second, 5*time.Second, func(time.Duration) func() {
 			return crashProcesses(c.controllers[c.leaseConfig.ListZoneVoters()[0]].process)
 		})
-	}
-}
-
-func (c *cluster) scheduleControllerLoss(plan FaultPlan) {
-	forwarder, interval := c.findBusyForwarder(), time.Second
-	if plan == FaultsControllersAtOnce {
-		interval = 0
-	}
-	for index := range 2 {
-		controller := c.controllers[lease.ControllerID{Zone: forwarder.zone, Index: index}]
-		c.scheduleFault(time.Duration(index)*interval, 12*time.Second, func(time.Duration) func() { return crashProcesses(controller.process) })
-	}
-	if plan == FaultsCrashWithoutControllers {
-		c.scheduleFault(6*time.Second, 15*time.Second, func(time.Duration) func() { return crashProcesses(forwarder.process) })
 	}
 }
 

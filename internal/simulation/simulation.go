@@ -45,8 +45,6 @@ type Options struct {
 	// is promised up to lease.MaxClockDrift.
 	ClockDrift float64
 	Faults     FaultPlan
-	// ReplacesVoters is that of lease.Config.
-	ReplacesVoters bool
 }
 
 // Result describes a run.
@@ -58,7 +56,6 @@ type Result struct {
 	// ForwarderFenceCount is a part of NodeFenceCount.
 	ForwarderFenceCount int
 	ZoneFenceCount      int
-	PollCount           int
 	CommitteeCount      int
 	// LeaseLapseCount counts the renewals at which a running forwarder had lost its lease.
 	LeaseLapseCount int
@@ -114,7 +111,6 @@ func Run(options Options) (Result, error) {
 		c.config.Lease.OutageDuration = faultPeriod * 2 / 5
 	}
 	c.leaseConfig = c.config.GetLeaseConfig()
-	c.leaseConfig.ReplacesVoters = options.ReplacesVoters
 	c.startProcesses()
 	c.scheduleFaults(options.Faults)
 	for c.GetTime() < getEndTime() && c.checker.violation == nil {

@@ -44,7 +44,6 @@ func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
 			total.NodeFenceCount += result.NodeFenceCount
 			total.ForwarderFenceCount += result.ForwarderFenceCount
 			total.ZoneFenceCount += result.ZoneFenceCount
-			total.PollCount += result.PollCount
 			total.CommitteeCount += result.CommitteeCount
 			total.LeaseLapseCount += result.LeaseLapseCount
 			total.LeaderTermCount += result.LeaderTermCount

@@ -30,7 +30,6 @@ func (s *session) pollWitnesses() {
 			n.runAfter(delay, s.pollWitnesses)
 		}
 	}
-	n.cluster.result.PollCount++
 	poll := failover.Poll{Incarnation: s.incarnation, Report: n.witness.BuildReport(requestedAt)}
 	n.cluster.callLeader(n.process, func(current *term, reply replyFunc) {
 		now := current.replica.readClock()
