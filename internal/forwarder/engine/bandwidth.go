@@ -103,7 +103,8 @@ func (s *session) allocateLayers() {
 	var storage [signaling.MaxVideoSlotCount]allocation.Tile
 	tiles := storage[:len(s.viewing.tileSlots)]
 	for index, slot := range s.viewing.tileSlots {
-		tiles[index] = allocation.Tile{Rates: slot.source.rates, Layer: int8(slot.cursor.GetTargetLayer())}
+		// A layer counts as held until its downshift takes effect, so a brief fall of the estimate costs no keyframe.
+		tiles[index] = allocation.Tile{Rates: slot.source.rates, Layer: int8(max(slot.cursor.GetTargetLayer(), slot.cursor.GetLayer()))}
 	}
 	s.limitTiles(tiles)
 	s.loop.advanceProviderGroups()
@@ -127,12 +128,12 @@ func (s *session) allocateLayers() {
 		}
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
-		backlog := slot.cursor.MeasureBacklog(now)
-		if isLinkLimited && slot.cursor.IsAwaitingDownshift() && controller.ShouldPause(now, backlog) || controller.IsBlocked(now, backlog) {
+		switch controller.ObserveTile(now, slot.cursor.MeasureBacklog(now), isLinkLimited && slot.cursor.IsAwaitingDownshift()) {
+		case congestion.TilePauses:
 			slot.cursor.Pause()
-		} else if backlog > 0 && controller.ObserveBacklog(now, backlog, slot.cursor.GetKeyframeTime()) {
-			// The tile continues until the keyframe, because its backlog may drain sooner.
+		case congestion.TileRequestsKeyframe:
 			slot.cursor.ExpediteViewerRequest()
+		case congestion.TileContinues:
 		}
 		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && slot.source.rates.TopLayer != allocation.Suspended {
 			s.mainSlot = slot

@@ -40,7 +40,7 @@ func (s *session) service(lateness time.Duration) {
 		// The pacer saves only a short burst. Without this credit, a late loop would send less
 		// per service, need more services, and fall further behind.
 		credit := min(lateness, maxCreditedLateness)
-		if credit > shallowCreditedLateness && controller.HasShallowQueue(now) {
+		if credit > shallowCreditedLateness && controller.HasShallowQueue() {
 			// The link would drop such a burst, so the next service comes earlier instead.
 			credit, uncreditedLateness = shallowCreditedLateness, credit-shallowCreditedLateness
 		}

@@ -33,10 +33,6 @@ const (
 	modelError = 0.02
 )
 
-// hasLongTrains reports whether the mean train has minSampleBytes. Shorter ones are used only when
-// they are slow, so they select the outliers of the jitter.
-func (t *transfer) hasLongTrains() bool { return t.byteCount >= minSampleBytes*t.trainCount }
-
 type capacitySample struct {
 	transfer
 	// milliseconds is the wrapping time of the feedback.
@@ -57,6 +53,8 @@ type capacityEstimator struct {
 	provenRate rate
 	// recent sums the samples since the last probe decision.
 	recent transfer
+	// pending sums samples until they have minSampleBytes.
+	pending transfer
 
 	newestIndex, sampleCount uint8
 	samples                  [capacitySampleCount]capacitySample
@@ -70,11 +68,12 @@ func (e *capacityEstimator) reset(initial rate) {
 // deviation of one train's duration, and isOverloadLikely that the transport's own queue stands, loses packets
 // or has just overflowed.
 func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseSeconds float32, isOverloadLikely bool) bool {
-	sample.trainCount = max(sample.trainCount, 1)
-	longerSeconds := max(sample.seconds, sample.byteCount/float32(e.estimate))
-	if sample.byteCount == 0 || sample.byteCount < minSampleBytes && longerSeconds < noiseSeconds*minSampleDeviations*sample.trainCount {
+	// Selecting small samples by their duration would select the outliers of the jitter.
+	if e.pending.add(sample); e.pending.byteCount < minSampleBytes && !(isOverloadLikely && sample.byteCount > 0) {
 		return false
 	}
+	sample, e.pending = e.pending, transfer{}
+	sample.trainCount = max(sample.trainCount, 1)
 	e.newestIndex = (e.newestIndex + 1) % capacitySampleCount
 	e.sampleCount = min(e.sampleCount+1, capacitySampleCount)
 	e.samples[e.newestIndex] = capacitySample{transfer: sample, milliseconds: uint32(now.Milliseconds())}
@@ -96,7 +95,7 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	if e.sampleCount == 1 && window.seconds > significantDeviations*deviation {
 		confirmed = latest // The initial value is no measurement.
 	}
-	isSignificant := window.hasLongTrains() && window.seconds-window.byteCount/float32(e.estimate) > significantDeviations*deviation
+	isSignificant := window.seconds-window.byteCount/float32(e.estimate) > significantDeviations*deviation
 	if !isOverloadLikely && !isSignificant {
 		confirmed = max(confirmed, e.estimate*marginalDecay)
 	}

@@ -46,8 +46,8 @@ type ceiling struct {
 	limit rate
 	// peakCapacity is the highest capacity that bursts have shown since setTime.
 	peakCapacity rate
-	// lossyRate is the allocated rate at which loss set the limit, or 0.
-	lossyRate rate
+	// lossyRate is the allocated rate at which loss set the limit, and lossyCapacity the capacity before that loss, or 0.
+	lossyRate, lossyCapacity rate
 	// setTime is when limit was last set or tested. Packets sent before it say nothing about limit.
 	setTime time.Duration
 	// trialStart is the start of the next or current trial, trialDelay after setTime on average.
@@ -97,7 +97,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	c.detectTokenBucket(now, hasSample && (r.lostCount > 0 || c.delay.queueDelay > 3*c.delay.jitter))
 	if hasSample && l.isActive() {
 		l.peakCapacity = max(l.peakCapacity, c.capacity.latest)
-		if c.getCapacityShare(now)*raiseShare < l.lossyRate {
+		if c.getCapacityShare(now)*raiseShare < l.lossyRate || l.isShared && c.capacity.latest*hiddenLimitGain < l.lossyCapacity {
 			l.limit = 0 // A full queue had cut the bursts short. They now show the fall that caused the loss.
 		}
 	}
@@ -112,7 +112,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	}
 	if limit := c.measureLossyRate(now, r); limit > 0 {
 		c.setCeiling(now, limit)
-		l.lossyRate = c.allocatedRate
+		l.lossyRate, l.lossyCapacity = c.allocatedRate, c.loss.runCapacity
 	}
 }
 
@@ -127,11 +127,11 @@ func (c *Controller) detectTokenBucket(now time.Duration, isDelayedSample bool) 
 		}
 		// The overload explains the loss of the packets in flight.
 		l.overloadCapacity, c.loss.score, c.loss.ignoreUntil = capacity, 0, now
-		if isDelayedSample && capacity < c.allocatedRate {
+		if isDelayedSample {
 			l.reboundEnd = now + reboundWindow
 		}
 	case now >= l.reboundEnd:
-	case capacity > l.overloadCapacity*reboundGain && c.capacity.provenRate > l.overloadCapacity:
+	case capacity > l.overloadCapacity*hiddenLimitGain && c.capacity.provenRate > l.overloadCapacity:
 		l.reboundEnd = now
 		// A bucket refills only while its queue is empty.
 		if l.overloadSampleCount > 1 && !c.delay.hasForeignQueue() {

@@ -58,6 +58,7 @@ type Config struct {
 // Controller is the congestion controller of one transport. It is not safe for concurrent use.
 type Controller struct {
 	pacer    pacer
+	queue    queueModel
 	delay    delayTracker
 	capacity capacityEstimator
 	ceiling  ceiling
@@ -116,11 +117,13 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	c.capacity.reset(initial)
 	c.delay.reset()
 	c.pacer.reset(now, initial)
+	c.queue = queueModel{rate: initial, updateTime: now}
 }
 
 // HandlePathChange forgets what was learned about the previous path, except the estimate.
 func (c *Controller) HandlePathChange(now time.Duration) {
 	c.ceiling, c.loss, c.protectionEnd = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, 0
+	c.queue = queueModel{rate: c.pathRate, updateTime: now, coveredBytes: c.history.bytesInFlight}
 	c.capacity.reset(c.pathRate)
 	c.delay.reset()
 }

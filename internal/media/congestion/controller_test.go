@@ -139,27 +139,36 @@ func TestOverdueFeedbackIsSolicitedWhileNoMediaFlows(t *testing.T) {
 	require.Positive(t, path.controller.TakeProbeBytes(path.now+time.Minute))
 }
 
-func TestLateBacklogShedsLayersAndSkipsOnlyAfterCollapse(t *testing.T) {
+func TestLateBacklogShedsLayersAndPausesTilesOnlyAfterCollapse(t *testing.T) {
 	path := newTestPath(2000)
 	controller := path.controller
 	controller.SetRates(1700, 1700)
+	observeBacklog := func(backlog time.Duration) TileAction {
+		for controller.GetSendBudget(path.now) > 0 {
+			sequence := controller.RecordSentPacket(path.now, testPacketBytes)
+			arrival, _ := path.link.Send(path.now, testPacketBytes)
+			path.recorder.RecordPacket(arrival, sequence)
+		}
+		return controller.ObserveTile(path.now, backlog, false)
+	}
 	path.exchangeBursts(t, 40)
-	require.False(t, controller.ObserveBacklog(path.now, lateQueueDelay/2, 0))
-	require.Greater(t, controller.GetLimits(path.now).KeepKbps, 1700)
-	require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay, 0))
+	require.Equal(t, TileContinues, observeBacklog(lateQueueDelay/2))
+	require.Greater(t, controller.GetLimits(path.now).EnhancementKeepKbps, 1700)
+	require.Equal(t, TileRequestsKeyframe, observeBacklog(2*lateQueueDelay))
 	require.Less(t, controller.GetLimits(path.now).EnhancementKeepKbps, 1500)
 	require.Greater(t, controller.GetLimits(path.now).KeepKbps, 1700)
 	for end := path.now + 2*stateDuration; path.now < end; {
 		path.exchangeBursts(t, 1)
-		require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay, 0))
+		require.Equal(t, TileRequestsKeyframe, observeBacklog(2*lateQueueDelay))
 	}
 	require.Less(t, controller.GetLimits(path.now).KeepKbps, 1500)
 	require.Greater(t, controller.GetLimits(path.now+stateDuration).KeepKbps, 1700)
 
 	path.setRate(1000)
-	path.exchangeBursts(t, 2)
-	require.True(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay, 0))
-	require.False(t, controller.ObserveBacklog(path.now, 2*lateQueueDelay, path.now), "a tile skips once per collapse")
+	path.exchangeBursts(t, 3)
+	require.Equal(t, TileContinues, observeBacklog(pauseQueueDelay))
+	require.Equal(t, TileRequestsKeyframe, observeBacklog(lateQueueDelay))
+	require.Equal(t, TilePauses, observeBacklog(2*lateQueueDelay))
 }
 
 func TestRetransmissionsAreBudgeted(t *testing.T) {

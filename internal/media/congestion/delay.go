@@ -29,6 +29,11 @@ const (
 	// standing delay to be its own queue.
 	ownQueueShare = 0.7
 
+	// A delay is not the own queue if the bursts are foreignDeviations of their noise shorter than foreignQueueShare
+	// of what an own queue would make them.
+	foreignQueueShare = 0.85
+	foreignDeviations = 2
+
 	unknownDelay = time.Duration(math.MaxInt64 / 2)
 )
 
@@ -46,6 +51,14 @@ func (t *transfer) add(other transfer) {
 	t.trainCount += other.trainCount
 }
 
+func (t *transfer) addPacket(byteCount, seconds float32, continuesTrain bool) {
+	t.byteCount += byteCount
+	t.seconds += seconds
+	if !continuesTrain {
+		t.trainCount++
+	}
+}
+
 // delayTracker finds the packets that waited at the bottleneck behind their predecessor. The
 // distance between the arrivals of such a packet and its predecessor is its serialization time.
 //
@@ -60,8 +73,10 @@ type delayTracker struct {
 	hasPrevious                       bool
 	// isQueueLikely suspends the measurement of jitter, which relies on a correct capacity.
 	isQueueLikely bool
-	// isInTrain means that the previous packet was counted in bursts.
-	isInTrain bool
+	// isOwnQueue means that the standing delay is known to be this transport's queue.
+	isOwnQueue bool
+	// isInBurst and isInBusyPeriod mean that the previous packet was counted in bursts and in busyPeriods.
+	isInBurst, isInBusyPeriod bool
 
 	// baseDelay is the minimum delay of the last one to two baseDelayWindow.
 	baseDelay, nextBaseDelay, baseDelayExpiry time.Duration
@@ -79,13 +94,13 @@ type delayTracker struct {
 	previousDeparture   time.Duration
 	expectedHoldSeconds float32
 
-	// bursts holds the packets of the current report that followed another of their burst.
-	bursts transfer
-	// delayedBursts and delayedGaps hold the packets within and at the start of bursts that were sent
-	// into a standing delay whose cause is not decided yet.
+	// bursts holds the packets of the current report that followed another of their burst. busyPeriods
+	// also holds those that were sent into a standing delay.
+	bursts, busyPeriods transfer
+	// delayedBursts and delayedGaps hold the packets within and at the start of bursts that were sent into
+	// a standing delay since its cause was last decided. holdSeconds is the jitter's expected part of delayedBursts.
 	delayedBursts, delayedGaps transfer
-	// gapHoldSeconds is what delayedGaps lacks to be corrected for jitter as delayedBursts is.
-	gapHoldSeconds float32
+	holdSeconds                float32
 }
 
 func (d *delayTracker) reset() {
@@ -96,7 +111,9 @@ func (d *delayTracker) reset() {
 }
 
 // interruptSequence notes that the next packet does not follow the previous one.
-func (d *delayTracker) interruptSequence() { d.hasPrevious, d.isInTrain = false, false }
+func (d *delayTracker) interruptSequence() {
+	d.hasPrevious, d.isInBurst, d.isInBusyPeriod = false, false, false
+}
 
 // getSpacingNoise returns the standard deviation of the duration of one train, in seconds.
 func (d *delayTracker) getSpacingNoise() float32 { return 1.25 * toSeconds(d.jitter) }
@@ -110,7 +127,7 @@ func (d *delayTracker) getLastOwnDelay() time.Duration {
 func (d *delayTracker) hasForeignQueue() bool { return d.floorDelay-d.baseDelay >= standingQueueDelay }
 
 // isCauseUndecided reports whether a standing delay needs a burst to decide its cause.
-func (d *delayTracker) isCauseUndecided() bool { return d.delayedGaps.trainCount >= 2 }
+func (d *delayTracker) isCauseUndecided() bool { return !d.isOwnQueue && d.delayedGaps.trainCount >= 2 }
 
 func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
 	delay := arrival - sendTime
@@ -121,6 +138,7 @@ func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32,
 		// This packet overtook its predecessor, whose spacing therefore includes this packet's time.
 		if sendTime-d.previousSendTime <= burstGap {
 			d.bursts.byteCount += float32(ipBytes)
+			d.busyPeriods.byteCount += float32(ipBytes)
 		}
 		return
 	}
@@ -136,31 +154,33 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 	serialization := capacity.getDuration(float32(ipBytes))
 	isIdle := d.previousDeparture <= sendTime
 	holdChange := d.updateExpectedHold(sendTime, serialization)
-	spacing := transfer{byteCount: float32(ipBytes), seconds: toSeconds(arrival-d.previousArrival) - holdChange}
+	byteCount, seconds := float32(ipBytes), toSeconds(arrival-d.previousArrival)
 	// wait is how long the predecessor still occupied the bottleneck after this packet reached it.
 	wait := d.previousArrival - sendTime - d.floorDelay
-	isDelayed := wait > 3*d.jitter
-	if sendTime-d.previousSendTime <= burstGap {
-		if !d.isInTrain {
-			spacing.trainCount = 1
+	isInBurst := sendTime-d.previousSendTime <= burstGap
+	isInBusyPeriod := isInBurst || wait > 3*d.jitter
+	switch {
+	case isInBurst:
+		burstSeconds := seconds - holdChange
+		if d.delayedGaps.trainCount > 0 && !d.hasForeignQueue() {
+			// In an own queue all packets are held alike.
+			burstSeconds = seconds
 		}
-		d.isInTrain = true
-		d.bursts.add(spacing)
+		d.bursts.addPacket(byteCount, burstSeconds, d.isInBurst)
 		if d.delayedGaps.trainCount > 0 {
-			// In an own queue all packets are held alike, so only half of the correction applies here.
-			spacing.seconds += holdChange / 2
-			d.delayedBursts.add(spacing)
+			d.delayedBursts.addPacket(byteCount, seconds, d.isInBurst)
+			d.holdSeconds += holdChange
 		}
+	case isInBusyPeriod:
+		d.delayedGaps.addPacket(byteCount, seconds, false)
+	}
+	if isInBusyPeriod {
+		d.busyPeriods.addPacket(byteCount, seconds-holdChange, d.isInBusyPeriod)
+	}
+	if d.isInBurst, d.isInBusyPeriod = isInBurst, isInBusyPeriod; isInBusyPeriod {
 		return
 	}
-	d.isInTrain = false
-	if isDelayed {
-		spacing.trainCount = 1
-		d.delayedGaps.add(spacing)
-		d.gapHoldSeconds += holdChange / 2
-		return
-	}
-	d.delayedBursts, d.delayedGaps, d.gapHoldSeconds = transfer{}, transfer{}, 0
+	d.forgetDelayCause()
 	if !isIdle || d.isQueueLikely || d.hasForeignQueue() {
 		// A queue changes the delay between bursts but, unlike jitter, does not stretch them.
 		return
@@ -191,40 +211,50 @@ func (d *delayTracker) updateExpectedHold(sendTime, serialization time.Duration)
 }
 
 // finishReport ends a report with at least one received packet, and returns its capacity sample.
-func (d *delayTracker) finishReport(now time.Duration) transfer {
+// isOverloaded means that the transport has recently exceeded the capacity, which explains a delay.
+func (d *delayTracker) finishReport(now time.Duration, capacity rate, isOverloaded bool) transfer {
+	if d.reportMinDelay != unknownDelay {
+		d.updateBaseDelay(now)
+		fillsLink := d.busyPeriods.byteCount >= ownQueueShare*float32(capacity)*d.busyPeriods.seconds
+		if d.isOwnQueue && !fillsLink {
+			// Either the capacity has fallen or other traffic has taken over the queue.
+			d.forgetDelayCause()
+		} else if d.delayedGaps.trainCount > 0 {
+			d.isOwnQueue = d.isOwnQueue || fillsLink && isOverloaded && !d.hasForeignQueue()
+			d.decideDelayCause()
+		}
+		d.ownQueueDelay, d.queueDelay, d.reportMinDelay = d.reportMinDelay-d.floorDelay, d.reportMinDelay-d.baseDelay, unknownDelay
+	}
 	sample := d.bursts
-	d.bursts, d.isInTrain = transfer{}, false
-	if d.reportMinDelay == unknownDelay {
-		return sample
+	if d.isOwnQueue {
+		sample = d.busyPeriods
 	}
-	d.updateBaseDelay(now)
-	if d.delayedGaps.trainCount > 0 {
-		d.decideDelayCause(&sample)
-	}
-	d.ownQueueDelay = d.reportMinDelay - d.floorDelay
-	d.queueDelay = d.reportMinDelay - d.baseDelay
-	d.reportMinDelay = unknownDelay
+	d.bursts, d.busyPeriods, d.isInBurst, d.isInBusyPeriod = transfer{}, transfer{}, false, false
 	return sample
 }
 
-// decideDelayCause adds the gaps between bursts to sample if they were spent in an own queue, or
-// raises floorDelay if they were not. It does nothing while the bursts are too small to decide.
-func (d *delayTracker) decideDelayCause(sample *transfer) {
+func (d *delayTracker) forgetDelayCause() {
+	d.delayedBursts, d.delayedGaps, d.holdSeconds, d.isOwnQueue = transfer{}, transfer{}, 0, false
+}
+
+// decideDelayCause sets isOwnQueue, or raises floorDelay, once the bursts are long enough to decide.
+func (d *delayTracker) decideDelayCause() {
 	all := d.delayedBursts
 	all.add(d.delayedGaps)
-	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * (all.seconds + d.gapHoldSeconds)
-	margin := d.getSpacingNoise() * sqrt(max(d.delayedBursts.trainCount, 1))
-	switch excess := d.delayedBursts.seconds - ownQueueShare*saturatedSeconds; {
-	case excess > margin && saturatedSeconds > 4*margin:
-		// The gaps join the bursts into one train.
-		sample.add(d.delayedGaps)
-		sample.trainCount = 1
-	case excess < -1.5*margin:
-		d.floorDelay = d.reportMinDelay
-	case all.seconds < toSeconds(capacityWindow):
-		return
+	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * all.seconds
+	deviation := d.getSpacingNoise() * sqrt(max(d.delayedBursts.trainCount, 1))
+	// Less than one packet of other traffic may be STUN, which the controller does not see.
+	hasOtherPacket := d.delayedBursts.seconds*(all.byteCount+minBurstBytes) < all.seconds*d.delayedBursts.byteCount
+	if hasOtherPacket && d.delayedBursts.seconds < foreignQueueShare*saturatedSeconds-foreignDeviations*deviation {
+		d.floorDelay, d.isOwnQueue = d.reportMinDelay, false
+	} else {
+		// In an own queue all packets are held alike, so half of the hold is between the two hypotheses.
+		d.isOwnQueue = d.isOwnQueue || d.delayedBursts.seconds-d.holdSeconds/2 > ownQueueShare*saturatedSeconds+deviation && saturatedSeconds > 4*deviation
+		if all.seconds < maxWindowSeconds {
+			return
+		}
 	}
-	d.delayedBursts, d.delayedGaps, d.gapHoldSeconds = transfer{}, transfer{}, 0
+	d.delayedBursts, d.delayedGaps, d.holdSeconds = transfer{}, transfer{}, 0
 }
 
 func (d *delayTracker) updateBaseDelay(now time.Duration) {

@@ -86,29 +86,38 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	hasSample := false
 	if r.receivedCount > 0 {
 		c.updateRoundTripTime(now)
-		serialized := c.delay.finishReport(now)
+		serialized := c.delay.finishReport(now, min(c.capacity.estimate, c.capacity.latest), c.getState(now) != stateSteady)
 		isOverloadLikely := c.delay.ownQueueDelay > standingQueueDelay || r.lostCount > 1
+		previous := c.capacity.latest
 		hasSample = c.capacity.addSample(now, serialized, c.delay.getSpacingNoise(), isOverloadLikely)
+		if suspectRate := suspectRatio * c.allocatedRate; c.capacity.latest < suspectRate && previous > hiddenLimitGain*suspectRate {
+			c.prober.verificationEnd = now + stateDuration
+		}
 		c.observeReport(r)
-		c.pacer.observeQueue(now, r.maxDelay-c.delay.baseDelay, r.lostCount)
+		c.queue.observeLimit(r.maxDelay-c.delay.baseDelay, r.lostCount)
 	}
 	c.counters.ReceivedPackets += uint64(r.receivedCount)
 	c.counters.LostPackets += uint64(r.lostCount)
+	if hasSample && c.capacity.estimate < c.allocatedRate*collapseShare {
+		c.attributeQueueToOverload(now)
+	}
 	c.detectContention(now, r)
 	c.updateCeiling(now, r, hasSample)
 	c.pathRate = c.capacity.estimate
 	if c.ceiling.isActive() {
 		c.pathRate = min(c.pathRate, c.ceiling.limit)
 	}
+	capacity := c.capacity.estimate
+	if hasSample || c.delay.ownQueueDelay > standingQueueDelay {
+		// Pacing follows an unconfirmed decrease until the next feedback. A wrong one delays few packets.
+		capacity = min(capacity, c.capacity.latest)
+	}
+	c.updateQueueModel(now, capacity)
 	c.setEstimate(now, min(c.pathRate, c.getCapacityShare(now)))
 	// A trial's padding must not use up the media's budget.
-	pacedRate := max(c.estimate, c.getTrialRate(now))
-	if hasSample {
-		// Pacing follows an unconfirmed decrease until the next feedback. A wrong one delays few packets.
-		pacedRate = min(pacedRate, c.capacity.latest)
-	}
+	pacedRate := min(max(c.estimate, c.getTrialRate(now)), capacity)
 	c.pacer.burstDuration = max(burstDuration, c.GetBurstInterval())
-	c.pacer.setEstimate(pacedRate, min(c.delay.ownQueueDelay, c.projectQueueDelay()+standingQueueDelay))
+	c.pacer.setEstimate(pacedRate, min(c.delay.ownQueueDelay, c.projectQueueDelay(now), maxSendQueueDelay))
 }
 
 func (c *Controller) updateRoundTripTime(now time.Duration) {

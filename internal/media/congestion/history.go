@@ -51,13 +51,18 @@ func (c *Controller) RecordRepeatedPacket(now time.Duration, sequence uint16, ip
 	c.RecordControlPacket(now, ipBytes)
 }
 
-// removeOldest returns the oldest packet in flight, of which there must be one. ipBytes is zero if it was repeated.
+// getPacket returns a packet in flight. ipBytes is zero if it was repeated.
+func (h *sendHistory) getPacket(now time.Duration, sequence uint16) (sendTime time.Duration, ipBytes int32) {
+	entry := h.entries[sequence%historyCapacity]
+	return decodeSendTime(now, entry), int32(entry & historySizeMask)
+}
+
+// removeOldest returns the oldest packet in flight, of which there must be one.
 func (h *sendHistory) removeOldest(now time.Duration) (sendTime time.Duration, ipBytes int32) {
-	entry := h.entries[h.oldest%historyCapacity]
+	sendTime, ipBytes = h.getPacket(now, h.oldest)
 	h.oldest++
-	ipBytes = int32(entry & historySizeMask)
 	h.bytesInFlight -= ipBytes
-	return decodeSendTime(now, entry), ipBytes
+	return sendTime, ipBytes
 }
 
 func (h *sendHistory) isEmpty() bool { return h.oldest == h.next }

@@ -18,12 +18,12 @@ const (
 	// lossWindowCount is the number of packets in the mean loss.
 	lossWindowCount = 100
 
-	// While another flow overflows the queue, the estimate is contentionShare of the capacity. That lasts for
-	// contentionDuration after the queue has shrunk following a loss, which a longer route never does. It
+	// While other traffic fills the queue, the estimate is contentionShare of the capacity. That lasts for
+	// contentionDuration after its queue has grown or overflowed, which a longer route never does. It
 	// ends when the queue has been empty for emptyQueueDuration, which exceeds a download's backoff.
 	contentionShare    = 0.5
-	contentionDuration = 8 * time.Second
-	emptyQueueDuration = time.Second
+	contentionDuration = 4 * time.Second
+	emptyQueueDuration = 500 * time.Millisecond
 )
 
 // lossTracker tells congestion from random loss.
@@ -34,14 +34,16 @@ type lossTracker struct {
 	// runStart, runReceivedBytes and runLostBytes describe the packets since score was last 0.
 	runStart                       time.Duration
 	runReceivedBytes, runLostBytes float32
+	// runCapacity is the capacity before them.
+	runCapacity rate
 	// ignoreUntil excludes the packets whose loss the transport's own overload explains.
 	ignoreUntil time.Duration
 	// contentionEnd is the time until which contentionShare applies.
-	contentionEnd time.Duration
+	contentionStart, contentionEnd time.Duration
 	// lastQueueTime and lastEmptyTime are the latest times with and without a standing queue.
 	lastQueueTime, lastEmptyTime time.Duration
-	// overflowDelay is the delay of the other traffic's queue at the latest loss.
-	overflowDelay time.Duration
+	// lowestForeignDelay is the least delay since other traffic's queue was last seen to grow.
+	lowestForeignDelay time.Duration
 }
 
 func (c *Controller) isContended(now time.Duration) bool { return now < c.loss.contentionEnd }
@@ -54,6 +56,15 @@ func (c *Controller) getCapacityShare(now time.Duration) rate {
 	return c.capacity.estimate
 }
 
+// attributeQueueToOverload revokes the signs of other traffic that a collapse of the capacity explains. The
+// report that spans a collapse has fast bursts before a long delay, as beside a download.
+func (c *Controller) attributeQueueToOverload(now time.Duration) {
+	c.loss.ignoreUntil = max(c.loss.ignoreUntil, now)
+	if !c.isContended(now) || c.loss.contentionStart > now-stateDuration {
+		c.loss.contentionEnd, c.delay.floorDelay, c.delay.ownQueueDelay = 0, c.delay.baseDelay, c.delay.queueDelay
+	}
+}
+
 // detectContention recognizes a download, which fills the queue whatever the transport sends.
 func (c *Controller) detectContention(now time.Duration, r report) {
 	l := &c.loss
@@ -62,20 +73,22 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 	} else if l.lastEmptyTime = now; now > l.lastQueueTime+emptyQueueDuration {
 		l.contentionEnd = 0
 	}
+	l.meanShare = (l.meanShare*lossWindowCount + float32(r.lostCount)) / (lossWindowCount + float32(r.receivedCount+r.lostCount))
 	if r.firstSendTime < l.ignoreUntil {
 		l.meanShare = 0
-		return
 	}
-	l.meanShare = (l.meanShare*lossWindowCount + float32(r.lostCount)) / (lossWindowCount + float32(r.receivedCount+r.lostCount))
-	switch {
-	case c.shared.IsCongested:
-	case c.isContended(now) && c.delay.queueDelay+standingQueueDelay < l.overflowDelay:
-		l.contentionEnd, l.overflowDelay = now+contentionDuration, 0
-	case r.lostCount > 0 && c.delay.hasForeignQueue():
-		l.overflowDelay = c.delay.floorDelay - c.delay.baseDelay
-		if l.meanShare > queueLossShare {
-			l.contentionEnd = max(l.contentionEnd, now+2*stateDuration)
+	// A longer route is constant once it is measured, but a download's queue keeps growing.
+	foreignDelay := c.delay.floorDelay - c.delay.baseDelay
+	if now-l.lastEmptyTime < emptyQueueDuration || !c.delay.hasForeignQueue() {
+		l.lowestForeignDelay = c.delay.queueDelay
+	}
+	l.lowestForeignDelay = min(l.lowestForeignDelay, c.delay.queueDelay)
+	hasGrown := foreignDelay > l.lowestForeignDelay+standingQueueDelay/2+c.delay.jitter
+	if c.delay.hasForeignQueue() && !c.shared.IsCongested && (hasGrown || r.lostCount > 0 && l.meanShare > queueLossShare) {
+		if !c.isContended(now) {
+			l.contentionStart = now
 		}
+		l.contentionEnd, l.lowestForeignDelay = now+contentionDuration, foreignDelay
 	}
 }
 
@@ -91,7 +104,7 @@ func (c *Controller) updateLossScore(r report) {
 		credit = queueLossShare
 	}
 	if l.score == 0 {
-		l.runStart, l.runReceivedBytes, l.runLostBytes = r.lastSendTime, 0, 0
+		l.runStart, l.runReceivedBytes, l.runLostBytes, l.runCapacity = r.lastSendTime, 0, 0, c.capacity.estimate
 	} else {
 		l.runReceivedBytes += float32(r.receivedBytes)
 		l.runLostBytes += float32(r.lostBytes)

@@ -25,19 +25,14 @@ const (
 	// minBurstBytes lets two packets leave together, so that their spacing can be measured.
 	minBurstBytes = 1400
 
-	// A queue that loses packets at less than shallowQueueDelay counts as shallow for shallowQueueLifetime.
-	shallowQueueDelay    = 120 * time.Millisecond
-	shallowQueueLifetime = 20 * time.Second
-
 	// maxDebtDuration bounds how long traffic that ignores the budget can block media.
 	maxDebtDuration = 200 * time.Millisecond
 
-	// inFlightAllowance is added to the round-trip time in the limit on bytes in flight. It covers the
-	// feedback interval, two lost feedback packets and a short queue.
-	inFlightAllowance = 250 * time.Millisecond
+	// maxSendQueueDelay is the projected queueing delay from which video waits at the sender.
+	maxSendQueueDelay = 120 * time.Millisecond
 
-	// emptyQueueAllowance replaces it while no feedback has shown a queue or an overload. Missing feedback
-	// is then more likely lost or delayed on its own path.
+	// Video also waits when feedback is missing for restartDelay, or for emptyQueueAllowance while none has
+	// shown a queue or an overload. It is then more likely lost or delayed on its own path.
 	emptyQueueAllowance = 900 * time.Millisecond
 
 	// inFlightRetryInterval is the time between bursts at the limit on bytes in flight. The receiver
@@ -59,7 +54,6 @@ type pacer struct {
 	lastSendTime time.Duration
 	// retransmissionDebtEnd is when the granted retransmissions are paid for at their rate.
 	retransmissionDebtEnd time.Duration
-	shallowQueueEnd       time.Duration
 }
 
 func (p *pacer) reset(now time.Duration, estimate rate) {
@@ -91,23 +85,15 @@ func (p *pacer) setEstimate(estimate rate, ownQueueDelay time.Duration) {
 	p.budgetBytes = min(p.budgetBytes, p.getBurstBytes())
 }
 
-func (p *pacer) observeQueue(now, maxQueueDelay time.Duration, lostCount int32) {
-	if maxQueueDelay > shallowQueueDelay {
-		p.shallowQueueEnd = 0
-	} else if lostCount > 1 && maxQueueDelay > standingQueueDelay {
-		p.shallowQueueEnd = now + shallowQueueLifetime
-	}
-}
-
-// HasShallowQueue reports whether the bottleneck has recently dropped packets at a short delay.
-func (c *Controller) HasShallowQueue(now time.Duration) bool { return now < c.pacer.shallowQueueEnd }
-
 // GetSendBudget returns how many bytes may leave at time now. While it is positive, one more packet of
 // any size may be sent. OnPacketSent subtracts from it, so a caller may read it once per burst and
 // subtract the sizes itself.
 func (c *Controller) GetSendBudget(now time.Duration) int {
 	budgetBytes := c.pacer.getBudgetBytes(now)
-	if c.isInFlightLimitReached(now) {
+	if c.isQueueFull(now) {
+		return 0
+	}
+	if c.isFeedbackMissing(now) {
 		if now-c.pacer.lastSendTime < inFlightRetryInterval {
 			return 0
 		}
@@ -130,7 +116,7 @@ func (c *Controller) GetNextSendTime(now time.Duration) time.Duration {
 	// Waiting for less than a full burst leaves room for a late timer.
 	missingBytes := max(c.pacer.getBurstBytes()*3/4, minBurstBytes-1) - c.pacer.getBudgetBytes(now)
 	wait := max(c.pacer.pacingRate.getDuration(missingBytes), time.Millisecond)
-	if c.isInFlightLimitReached(now) {
+	if c.isQueueFull(now) || c.isFeedbackMissing(now) {
 		wait = max(wait, burstDuration)
 	}
 	return now + min(wait, UpdateInterval)
@@ -147,10 +133,18 @@ func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
 	return true
 }
 
-func (c *Controller) isInFlightLimitReached(now time.Duration) bool {
-	allowance := inFlightAllowance
+// isQueueFull reports whether video must wait for the bottleneck's queue. At the sender it can still be skipped.
+func (c *Controller) isQueueFull(now time.Duration) bool {
+	return c.queue.idleTime > now && c.projectQueueDelay(now) > maxSendQueueDelay
+}
+
+func (c *Controller) isFeedbackMissing(now time.Duration) bool {
+	allowance := restartDelay
 	if c.delay.queueDelay <= standingQueueDelay && c.getState(now) == stateSteady {
 		allowance = emptyQueueAllowance
+	}
+	if now-c.queue.updateTime <= allowance {
+		return false
 	}
 	// An estimate far above the allocated rate permits many bytes, so their age counts too. A
 	// publisher's feedback may be waiting in its downlink, which is no reason to stop all its viewers.

@@ -46,6 +46,10 @@ const (
 	initialProbeCount = 2
 	initialProbeBytes = 2500
 
+	// One slow sample below suspectRatio times the allocated rate can be the first sign of an empty token bucket.
+	// The next may take seconds if the excess is small, so padding provokes it.
+	suspectRatio = 4
+
 	// probeFollowUpGain is the rise of the estimate after which the next probe is due at once.
 	probeFollowUpGain = 1.3
 )
@@ -54,6 +58,8 @@ const (
 type prober struct {
 	// nextTime schedules probes for more capacity, and nextCauseTime those for the cause of a delay.
 	nextTime, nextCauseTime time.Duration
+	// verificationEnd is the time until which padding tests whether a token bucket is nearly empty.
+	verificationEnd time.Duration
 	// paddedUntil is the time up to which continuous padding is sent.
 	paddedUntil time.Duration
 	// lastEstimate is the capacity estimate when nextTime was set.
@@ -74,6 +80,8 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 		probeBytes = c.takePaddingBytes(now, rateFromKbps(c.shared.PaddingKbps))
 	case trialRate > c.allocatedRate:
 		probeBytes = c.takePaddingBytes(now, trialRate-c.allocatedRate)
+	case now < c.prober.verificationEnd && c.getState(now) == stateSteady && !c.ceiling.isActive() && c.delay.queueDelay <= toleratedQueueDelay:
+		probeBytes = c.takePaddingBytes(now, c.allocatedRate*(trialHeadroom-1))
 	default:
 		c.prober.paddedUntil = now
 		probeBytes = c.takeTrainBytes(now)

@@ -33,6 +33,10 @@ const (
 	// pauseQueueDelay is the queueing delay above which a tile that awaits a downshift stops in stateCollapsed.
 	pauseQueueDelay = 120 * time.Millisecond
 
+	// restartDelay is the delay from which a tile needs a new keyframe after a collapse. The rest of
+	// lateQueueDelay is the transfer of a picture.
+	restartDelay = 270 * time.Millisecond
+
 	// lateQueueDelay is the queueing delay at which pictures are no longer useful in a conversation.
 	lateQueueDelay = 400 * time.Millisecond
 )
@@ -76,12 +80,12 @@ func (c *Controller) setEstimate(now time.Duration, estimate rate) {
 	isFalling := estimate < c.estimate*collapseShare || c.getState(now) == stateOverloaded
 	c.estimate = estimate
 	switch {
-	case estimate < c.allocatedRate*collapseShare || isFalling && c.projectQueueDelay() > inFlightAllowance:
+	case estimate < c.allocatedRate*collapseShare || isFalling && c.projectQueueDelay(now) > restartDelay:
 		c.enterState(now, stateCollapsed)
 	case estimate*keepShare < c.allocatedRate:
 		c.enterState(now, stateOverloaded)
 	}
-	if c.getState(now) == stateCollapsed && c.isInFlightLimitReached(now) {
+	if c.getState(now) == stateCollapsed && c.IsDraining(now) {
 		// A keyframe that leaves before the queue has drained does not end the downshift.
 		c.stateStart, c.stateEnd = now, now+stateDuration
 	}
@@ -90,14 +94,14 @@ func (c *Controller) setEstimate(now time.Duration, estimate rate) {
 // GetLimits returns the rates within which layers are allocated at time now. They are zero while the
 // path has delivered nothing for stateDuration.
 func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
-	if c.measureOverdueTime(now) > stateDuration {
+	if c.measureOverdueTime(now) > stateDuration && (c.getState(now) != stateCollapsed || c.IsDraining(now) || c.isFeedbackMissing(now)) {
 		return allocation.Limits{}
 	}
 	keep, raise := c.estimate*keepShare, min(c.estimate*raiseShare, c.capacity.provenRate*boundShare)
 	// A viewer without video has too few samples for a tight lower bound, so its first tile needs none.
 	baseKeep, baseRaise := keep, max(raise*(baseRaiseShare/raiseShare), min(c.estimate*baseRaiseShare, rateFromKbps(oneTileKbps)))
 	current, uncertainty := c.getState(now), c.capacity.estimate/c.capacity.lowerBound
-	if current <= stateOverloaded && c.delay.ownQueueDelay <= standingQueueDelay && !c.ceiling.isActive() {
+	if current != stateLate && c.delay.ownQueueDelay <= standingQueueDelay && !c.ceiling.isActive() {
 		baseKeep = max(keep, c.estimate*min(uncertainty*keepShare-(1-keepShare), maxBaseKeepShare))
 	}
 	switch current {
@@ -113,6 +117,13 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 		if c.delay.queueDelay > 2*standingQueueDelay {
 			baseKeep = max(c.estimate*baseRaiseShare, min(c.estimate*keepShare, rateFromKbps(oneTileKbps)))
 		}
+	}
+	if c.delay.hasForeignQueue() {
+		raise = min(raise, c.capacity.estimate*contentionShare)
+	}
+	if c.isContended(now) && !c.ceiling.isActive() {
+		// The download yields, so base layers need no margin within the share.
+		baseKeep, baseRaise = max(baseKeep, c.estimate), max(baseRaise, c.estimate*keepShare)
 	}
 	return allocation.Limits{
 		KeepKbps: baseKeep.toKbps(), RaiseKbps: baseRaise.toKbps(), EnhancementKeepKbps: keep.toKbps(), EnhancementRaiseKbps: raise.toKbps(),
@@ -133,47 +144,41 @@ func (c *Controller) measureOverdueTime(now time.Duration) time.Duration {
 	return now - c.history.oldestSendTime - c.roundTripTime
 }
 
-// projectQueueDelay returns how long a packet that leaves now waits behind the bytes in flight, if
-// none of them is lost. The delay that feedback reports is that of a packet sent one delay earlier.
-func (c *Controller) projectQueueDelay() time.Duration {
-	return max(c.pathRate.getDuration(float32(c.history.bytesInFlight))-c.roundTripTime, 0)
-}
+// TileAction says what a tile does about its backlog.
+type TileAction uint8
 
-// ShouldPause reports whether a tile that awaits the keyframe of a downshift should stop at its next
-// picture boundary instead of continuing on the old layer. backlog is how long that tile's oldest
-// unsent packet has waited at the sender.
-func (c *Controller) ShouldPause(now, backlog time.Duration) bool {
-	if c.HasCollapsed(now) {
-		return now < c.shared.drainEnd || max(c.delay.ownQueueDelay, c.projectQueueDelay())+backlog > pauseQueueDelay
-	}
-	return now < c.shared.drainEnd || c.delay.ownQueueDelay+backlog > lateQueueDelay+pauseQueueDelay
-}
+const (
+	// TileContinues sends the backlog.
+	TileContinues TileAction = iota
+	// TileRequestsKeyframe does so too, but needs a keyframe to skip to.
+	TileRequestsKeyframe
+	// TilePauses drops the backlog and waits for a keyframe.
+	TilePauses
+)
 
-// ObserveBacklog reports whether a tile should skip to a new keyframe, because its pictures would be
-// too late to be shown. backlog is as for ShouldPause, and keyframeTime is when its latest keyframe left.
-//
-// A tile skips once per collapse. At other times the keyframe would add to the backlog, and many tiles
-// could repeat that for ever. Instead, stateLate lets the layers of lowest priority make room.
-func (c *Controller) ObserveBacklog(now, backlog, keyframeTime time.Duration) (shouldSkip bool) {
-	isPaced := (c.pacer.budgetBytes <= 0 || c.isInFlightLimitReached(now)) && c.estimate < 2*c.allocatedRate
-	delay, isCollapsed := min(c.delay.ownQueueDelay, c.projectQueueDelay())+backlog, c.getState(now) == stateCollapsed
-	if !isPaced || isCollapsed || delay <= lateQueueDelay {
-		return isPaced && isCollapsed && delay > lateQueueDelay && keyframeTime < c.stateStart
+// ObserveTile returns the action of a tile whose oldest unsent packet has waited for backlog.
+// isAboveTarget means that it still sends a layer that the link does not carry.
+func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool) TileAction {
+	delay := backlog + c.projectQueueDelay(now)
+	switch hasCollapsed := c.HasCollapsed(now); {
+	case isAboveTarget && (now < c.shared.drainEnd || hasCollapsed && backlog > pauseQueueDelay || delay > lateQueueDelay+pauseQueueDelay):
+		return TilePauses
+	case c.getState(now) == stateCollapsed && backlog > lateQueueDelay:
+		return TilePauses
 	}
-	c.enterState(now, stateLate)
-	return false
+	if backlog > 0 && delay > lateQueueDelay && c.pacer.budgetBytes <= 0 && c.estimate < 2*c.allocatedRate {
+		c.enterState(now, stateLate)
+	}
+	if c.getState(now) != stateSteady && backlog > pauseQueueDelay && delay > restartDelay {
+		return TileRequestsKeyframe
+	}
+	return TileContinues
 }
 
 // IsDraining reports whether the packets that were sent before a collapse still block the path. A
 // keyframe would wait behind them, and the next one is granted only after an interval.
 func (c *Controller) IsDraining(now time.Duration) bool {
-	return now < c.shared.drainEnd || c.getState(now) == stateCollapsed && c.projectQueueDelay() > lateQueueDelay
-}
-
-// IsBlocked reports whether a tile should drop its backlog, because that could not arrive in time behind
-// the queue of a collapse. The tile restarts at a keyframe when IsDraining ends.
-func (c *Controller) IsBlocked(now, backlog time.Duration) bool {
-	return c.getState(now) == stateCollapsed && backlog > pauseQueueDelay && c.delay.ownQueueDelay > inFlightAllowance && c.isInFlightLimitReached(now)
+	return now < c.shared.drainEnd || c.getState(now) == stateCollapsed && c.projectQueueDelay(now) > restartDelay
 }
 
 // HasCollapsed reports whether a downshift after a collapse of the capacity may still be under way.

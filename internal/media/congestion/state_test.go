@@ -70,6 +70,7 @@ func TestKeyframesWaitUntilOwnOrSharedQueueHasDrained(t *testing.T) {
 	own.exchangeBursts(t, 3)
 	packet := own.sendBurst(30)
 	require.True(t, own.controller.IsDraining(own.now))
+	own.now += 700 * time.Millisecond
 	require.NoError(t, own.controller.HandleFeedback(own.now, packet))
 	require.False(t, own.controller.IsDraining(own.now))
 
@@ -77,7 +78,7 @@ func TestKeyframesWaitUntilOwnOrSharedQueueHasDrained(t *testing.T) {
 	for _, elapsed := range []time.Duration{0, sharedDrainDuration / 2, sharedDrainDuration} {
 		shared.SetSharedControl(time.Hour+elapsed, SharedControl{IsOverloaded: true})
 		require.Equal(t, elapsed < sharedDrainDuration, shared.IsDraining(time.Hour+elapsed))
-		require.Equal(t, elapsed < sharedDrainDuration, shared.ShouldPause(time.Hour+elapsed, 0))
+		require.Equal(t, elapsed < sharedDrainDuration, shared.ObserveTile(time.Hour+elapsed, 0, true) == TilePauses)
 	}
 }
 
@@ -109,7 +110,7 @@ func TestQueueIsShallowAfterLossAtAShortDelay(t *testing.T) {
 			packet := path.sendBurst(packetCount)
 			require.NoError(t, path.controller.HandleFeedback(path.now, packet))
 		}
-		require.Equal(t, queueDuration < shallowQueueDelay, path.controller.HasShallowQueue(path.now))
+		require.Equal(t, queueDuration < shallowQueueDelay, path.controller.HasShallowQueue())
 	}
 }
 
@@ -162,6 +163,6 @@ func TestAnEarlierCollapseDoesNotPauseALaterDownshift(t *testing.T) {
 	controller, backlog := New(0, Config{InitialKbps: 3000}), 2*pauseQueueDelay
 	controller.SetRates(1300, 1300)
 	controller.setEstimate(time.Second, rateFromKbps(900))
-	require.True(t, controller.ShouldPause(time.Second, backlog))
-	require.False(t, controller.ShouldPause(time.Minute, backlog))
+	require.Equal(t, TilePauses, controller.ObserveTile(time.Second, backlog, true))
+	require.Equal(t, TileContinues, controller.ObserveTile(time.Minute, backlog, true))
 }

@@ -20,6 +20,8 @@ const (
 	// Before a downshift it does so from downshiftSkipQueueDelay, to drop the old layer sooner.
 	skipQueueDelay          = 300 * time.Millisecond
 	downshiftSkipQueueDelay = 100 * time.Millisecond
+	// maxSmoothSkip is the longest skip that is no freeze. It makes room for the keyframe at downshiftSkipQueueDelay.
+	maxSmoothSkip = 150 * time.Millisecond
 	// stalledPictureTimeout ends the wait for the rest of a picture when a newer transport has a keyframe.
 	stalledPictureTimeout = 100 * time.Millisecond
 )
@@ -170,10 +172,12 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 	if c.log != log {
 		return !c.insidePicture || now-c.lastArrivalTime > stalledPictureTimeout
 	}
-	if c.IsAwaitingDownshift() || c.viewerPriority == keyframe.PriorityUrgent {
-		return c.MeasureBacklog(now) > downshiftSkipQueueDelay
+	backlog := c.MeasureBacklog(now)
+	if c.IsAwaitingDownshift() {
+		return backlog > downshiftSkipQueueDelay
 	}
-	return !c.insidePicture && c.MeasureBacklog(now) > skipQueueDelay
+	isShortSkip := log.FindKeyframe().ArrivalTime-c.lastArrivalTime < maxSmoothSkip
+	return backlog > skipQueueDelay || !c.insidePicture && isShortSkip && backlog > downshiftSkipQueueDelay
 }
 
 func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8) {
@@ -192,8 +196,10 @@ func (c *Cursor) IsAwaitingDownshift() bool { return c.log != nil && int8(c.laye
 // GetKeyframeTime returns when the cursor began to send its latest keyframe.
 func (c *Cursor) GetKeyframeTime() time.Duration { return c.keyframeTime }
 
-// PrecedesKeyframe reports whether a keyframe was sent after output.
-func (c *Cursor) PrecedesKeyframe(output *Output) bool { return output.Index < c.keyframeIndex }
+// PrecedesKeyframe reports whether a keyframe was sent after output, or is the cursor's next picture.
+func (c *Cursor) PrecedesKeyframe(output *Output) bool {
+	return output.Index < max(c.keyframeIndex, c.current.firstIndex)
+}
 
 // MeasureBacklog returns how long the next packet has waited, or zero if there is none or the cursor IsQueueing.
 func (c *Cursor) MeasureBacklog(now time.Duration) time.Duration {
