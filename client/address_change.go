@@ -15,8 +15,8 @@ const (
 	statisticsDelay = 125 * time.Millisecond
 	// initialRetransmissionTimeout is the time after which TCP first repeats a handshake (RFC 6298).
 	initialRetransmissionTimeout = time.Second
-	// A sender report has its octet count at octetCountOffset, and at least senderReportBytes.
-	octetCountOffset, senderReportBytes = 24, 28
+	// A sender report has its packet count at packetCountOffset, and at least senderReportBytes.
+	packetCountOffset, senderReportBytes = 20, 28
 )
 
 var errAddressChanged = errors.New("client: the local address has changed")
@@ -44,24 +44,19 @@ func (m *membership) handlePathRecovery(now time.Duration) {
 	}
 }
 
-// observeSenderReport notices a change of address that only a NAT knows of: the forwarder then restarts its octet counts.
+// observeSenderReport notices a change of address that only a NAT and the forwarder know of.
 func (t *transport) observeSenderReport(now time.Duration, packet []byte) {
 	if len(packet) < senderReportBytes || packet[1] != byte(rtcp.TypeSenderReport) {
 		return
 	}
-	r := t.receiver
-	slotIndex := (binary.BigEndian.Uint32(packet[rtcpHeaderBytes:]) - r.ssrcBase - signaling.FirstVideoSlotSSRC) / 2
-	if slotIndex >= uint32(len(r.videoSlots)) {
-		return
+	if packetCount := binary.BigEndian.Uint32(packet[packetCountOffset:]); signaling.HasLaterAddress(packetCount, t.receiver.reportedPacketCount) {
+		t.receiver.reportedPacketCount = packetCount
+		t.media.scheduleReconnection(now)
 	}
-	previous, octetCount := &r.videoSlots[slotIndex].octetCount, binary.BigEndian.Uint32(packet[octetCountOffset:])
-	if octetCount < *previous {
-		// A slot that is idle now would report the same restart later.
-		for index := range r.videoSlots {
-			r.videoSlots[index].octetCount = 0
-		}
-		t.media.addressChangeDeadline = min(t.media.addressChangeDeadline, now+statisticsDelay)
-		t.media.scheduleTimer(t.media.addressChangeDeadline)
-	}
-	*previous = octetCount
+}
+
+// scheduleReconnection replaces the gateway connection when a browser would have seen the reason in its statistics.
+func (m *mediaConnection) scheduleReconnection(now time.Duration) {
+	m.addressChangeDeadline = min(m.addressChangeDeadline, now+statisticsDelay)
+	m.scheduleTimer(m.addressChangeDeadline)
 }

@@ -9,20 +9,19 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-func TestReconnectOnceWhenOctetCountsRestart(t *testing.T) {
+func TestReconnectOnceForEachReportedAddressChange(t *testing.T) {
 	h, forwarder := startConnected(t)
-	sendReport := func(slot int, octetCount uint32) []DisconnectedEvent {
-		forwarder.sendRTCP(&rtcp.SenderReport{SSRC: signaling.GetVideoSlotSSRC(slot), OctetCount: octetCount})
+	sendReport := func(slot int, changeCount uint32) []DisconnectedEvent {
+		forwarder.sendRTCP(&rtcp.SenderReport{SSRC: signaling.GetVideoSlotSSRC(slot), PacketCount: signaling.EncodePacketCount(5000, changeCount)})
 		h.advanceTime(statisticsDelay)
 		return filterEvents[DisconnectedEvent](h.events)
 	}
-	sendReport(0, 5000)
-	sendReport(1, 3000)
-	require.Empty(t, sendReport(0, 5000))
+	require.Empty(t, sendReport(0, 0))
 	gatewayIndex := h.engine.membership.connection.gatewayIndex
-	require.Equal(t, []DisconnectedEvent{{Cause: errAddressChanged}}, sendReport(0, 100))
+	require.Equal(t, []DisconnectedEvent{{Cause: errAddressChanged}}, sendReport(0, 1))
 	require.Equal(t, gatewayIndex, h.engine.membership.connection.gatewayIndex)
-	require.Len(t, sendReport(1, 100), 1, "a slot that was idle reports the same restart")
+	require.Len(t, sendReport(1, 1), 1, "another slot reports the same change")
+	require.Len(t, sendReport(0, 0), 1, "a delayed report is no change")
 }
 
 func TestKeepTransportThroughOutageAndReconnectWhenItEnds(t *testing.T) {

@@ -38,6 +38,8 @@ type receiver struct {
 	audioSlots   [signaling.MaxAudioSlotCount]audioSlot
 	// rtcpWindows has one entry per sender SSRC, of which a forwarder uses few.
 	rtcpWindows map[uint32]*srtp.ReplayWindow
+	// reportedPacketCount is that of the sender report with the last change of address.
+	reportedPacketCount uint32
 }
 
 type videoSlot struct {
@@ -48,8 +50,6 @@ type videoSlot struct {
 	buffer reorderBuffer
 	// nextKeyframeRequestTime limits the rate of PLIs.
 	nextKeyframeRequestTime time.Duration
-	// octetCount is that of the last sender report.
-	octetCount uint32
 }
 
 func newReceiver(key srtp.MasterKey, videoSlotCount int, extensionIDs rtpheader.ExtensionIDs) *receiver {

@@ -6,6 +6,7 @@ const FLOW_POLL_COUNT = 2;
 const REPORT_POLL_COUNT = FLOW_POLL_COUNT + 2;
 const RESTART_INTERVAL_POLL_COUNT = 4;
 const FAILURE_POLL_COUNT = FLOW_POLL_COUNT + 20;
+const PACKET_COUNT_BITS = 26;
 
 /** Notices that a path has stopped delivering, which takes a browser 5 s or more. */
 export class PathMonitor {
@@ -15,22 +16,23 @@ export class PathMonitor {
   #flowPollCount = 0;
   /** @type {Map<string, {bytesReceived?: number, responsesReceived?: number}>} */
   #previousPairs = new Map();
-  /** @type {Map<string, {reported: number, minimum: number}>} Each stream's last octet count, and the least next one on the same path. */
-  #octetCounts = new Map();
+  /** @type {Map<number, number>} The address changes that each forwarder has reported, by its range of SSRCs. */
+  #addressChangeCounts = new Map();
 
   /**
-   * A forwarder restarts its octet counts when it follows the client to another IP address, which a NAT hides from the page.
+   * A NAT hides a change of its address from the page. The forwarder counts them in the top bits of its sender reports' packet counts.
    * @param {any[]} statistics The entries of an RTCStatsReport.
-   * @returns {boolean} True once for each such change.
+   * @returns {boolean} True once for each change.
    */
   observeAddressChange(statistics) {
-    const reports = statistics.filter((entry) => entry.type === 'remote-outbound-rtp');
-    const hasChanged = reports.some(({ id, bytesSent }) => bytesSent < (this.#octetCounts.get(id)?.minimum ?? 0));
-    for (const { id, bytesSent } of reports) {
-      // An idle slot keeps its last report, and would show the same restart when it is used again.
-      const previous = this.#octetCounts.get(id);
-      const isNewReport = bytesSent !== previous?.reported;
-      this.#octetCounts.set(id, { reported: bytesSent, minimum: isNewReport ? bytesSent : hasChanged ? 0 : (previous?.minimum ?? 0) });
+    let hasChanged = false;
+    for (const { ssrc, packetsSent } of statistics.filter((entry) => entry.type === 'remote-outbound-rtp')) {
+      const [ssrcRange, changeCount] = [ssrc >>> 16, packetsSent >>> PACKET_COUNT_BITS];
+      // The difference wraps. It is negative for an idle slot, which keeps its last report.
+      if ((changeCount - (this.#addressChangeCounts.get(ssrcRange) ?? 0)) << PACKET_COUNT_BITS > 0) {
+        this.#addressChangeCounts.set(ssrcRange, changeCount);
+        hasChanged = true;
+      }
     }
     return hasChanged;
   }

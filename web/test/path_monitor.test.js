@@ -31,10 +31,11 @@ test('sparse traffic is no interruption', () => {
   assert.deepEqual(listActions('m...m...r........m....'), []);
 });
 
-test('a restart of the octet counts is one change of address', () => {
+test('each change of address that the sender reports count is noticed once', () => {
   const monitor = new PathMonitor();
-  const observeCounts = (counts) => monitor.observeAddressChange(counts.map((bytesSent, id) => ({ id, type: 'remote-outbound-rtp', bytesSent })));
-  // The second stream is idle during the change.
-  const polls = [[500, 300], [900, 300], [10, 300], [10, 300], [400, 20], [400, 5]];
-  assert.deepEqual(polls.map(observeCounts), [false, false, true, false, false, true]);
+  const observeCounts = (counts) =>
+    monitor.observeAddressChange(counts.map((count, slot) => ({ type: 'remote-outbound-rtp', ssrc: 4096 + 2 * slot, packetsSent: count * 2 ** 26 + 500 })));
+  // The second slot is idle during the first change. The count wraps at 64.
+  const polls = [[0, 0], [1, 0], [1, 0], [1, 1], [30, 30], [60, 60], [0, 60], [0, 0]];
+  assert.deepEqual(polls.map(observeCounts), [false, true, false, false, true, true, true, false]);
 });

@@ -26,6 +26,8 @@ type connection struct {
 	addresses         []netip.AddrPort
 	previousAddress   netip.AddrPort
 	addressChangeTime time.Duration
+	// addressChangeCount counts the new IP addresses that the client may not know of.
+	addressChangeCount uint32
 
 	// isChecked is set by the first authenticated connectivity check.
 	isChecked bool
@@ -140,8 +142,8 @@ func (s *session) selectAddress(address netip.AddrPort) {
 		return
 	}
 	s.registerAddress(address)
-	if address.Addr() != s.address.Addr() && address != s.connection.previousAddress {
-		s.restartSenderReports()
+	if s.address.IsValid() && address.Addr() != s.address.Addr() && address != s.connection.previousAddress {
+		s.announceAddressChange()
 	}
 	s.connection.previousAddress, s.connection.addressChangeTime = s.address, s.loop.now
 	s.address = address

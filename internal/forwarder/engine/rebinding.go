@@ -63,11 +63,9 @@ func (r *rtcpState) isContinuedBy(ssrc, index uint32) bool {
 	return false
 }
 
-// restartSenderReports tells the client that its IP address has changed, and so that its WebSocket is dead.
-// A lower octet count is a signal on the media path that a page can read.
-func (s *session) restartSenderReports() {
-	for index := range s.slots {
-		s.slots[index].octetCount = 0
-	}
+// announceAddressChange tells the client that its IP address has changed, and so that its WebSocket is dead.
+// Sender reports are the part of the media path that a page can read.
+func (s *session) announceAddressChange() {
+	s.connection.addressChangeCount++
 	s.nextReportTime = 0
 }

@@ -168,7 +168,8 @@ func (s *slot) appendSenderReport(compound []byte) []byte {
 	for _, stream := range s.source.streams {
 		if mapping := stream.clockMapping; stream.log == s.cursor.GetLog() && mapping.NTPTime != 0 {
 			mapping.Timestamp += s.cursor.GetTimestampOffset()
-			return rtcppacket.AppendSenderReport(compound, s.ssrc, mapping, uint32(s.cursor.GetSentCount()), s.octetCount)
+			packetCount := signaling.EncodePacketCount(s.cursor.GetSentCount(), s.session.connection.addressChangeCount)
+			return rtcppacket.AppendSenderReport(compound, s.ssrc, mapping, packetCount, s.octetCount)
 		}
 	}
 	return compound

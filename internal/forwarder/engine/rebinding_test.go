@@ -1,0 +1,31 @@
+package engine
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+)
+
+func TestAuthenticFeedbackFromNewAddressMovesSessionAndRepeatsVideo(t *testing.T) {
+	s := newSimulation(1, 1, 2)
+	s.warmUp()
+	viewer := s.viewers[0]
+	oldAddress, newAddress := viewer.session.address, netip.MustParseAddrPort("192.0.2.7:0")
+	sendReport := func(sealer *srtp.Context, index uint32) {
+		s.loop.handleDatagram(sealer.SealRTCP(rtcppacket.AppendReceiverReport(nil, 7, 0, 0, 0, 0, 0), index), newAddress, s.getTime())
+	}
+	sendReport(srtp.NewContext(srtp.ParseMasterKey([]byte("the key of some other client"))), viewer.rtcpIndex+1)
+	sendReport(s.feedbackSealer, viewer.rtcpIndex)
+	require.Equal(t, oldAddress, viewer.session.address, "a forged or replayed packet moves nothing")
+
+	sendReport(s.feedbackSealer, viewer.rtcpIndex+1)
+	require.Equal(t, newAddress, viewer.session.address)
+	require.EqualValues(t, 1, viewer.session.connection.addressChangeCount)
+	for _, slot := range viewer.session.viewing.tileSlots {
+		require.Contains(t, viewer.session.retransmissions, retransmission{slot, uint16(slot.cursor.GetSentCount() - 1)})
+	}
+}
