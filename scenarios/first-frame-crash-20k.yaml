@@ -1,7 +1,8 @@
 name: first-frame-crash-20k
 description: >
   The members of forwarder-crash-20k in first_frame mode, so that only re-homing is measured. Their layouts
-  reserve the base layer, which is all that this mode delivers and all that a successor must admit.
+  reserve the base layer, which is all that this mode delivers and all that a successor must admit. Those reservations
+  need 20 forwarder cores, which stay nearly idle, so the control nodes share them.
 seed: 5
 duration_s: 61
 fault_exclusion_ms: 5000
@@ -9,9 +10,8 @@ cluster:
   zones:
   - {name: north, role: home, forwarder_count: 9, initial_forwarder_count: 1, remaining_forwarders_start_s: 32, gateway_count: 4, origin_share: 1}
   rebalancing: false
-  forwarder_core_count: 15
-  control_core_count: 3
-  harness_core_count: 14
+  forwarder_core_count: 20
+  harness_core_count: 12
 media: {audio_kbps: 0}
 layouts:
   speaker_only: {main_max_layer: 0, thumbnail_count: 0}

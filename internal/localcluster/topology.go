@@ -50,6 +50,7 @@ func (c *Cluster) planTopology() error {
 		forwarder.unpinnedCoreCount = min(max(runtime.NumCPU()/(2*planner.forwarderCount), 1), 2)
 	}
 	c.divideSharedCPUs()
+	c.divideControlCPUs()
 	return nil
 }
 
@@ -69,6 +70,16 @@ func (c *Cluster) divideSharedCPUs() {
 			}
 			c.Notes = append(c.Notes, fmt.Sprintf("%d forwarders share %d cores, with %d event loops each", len(group), cpuCount, group[0].sharedCoreCount))
 		}
+	}
+}
+
+// divideControlCPUs gives the gateways one Go processor per control CPU in total, also after one of them has failed.
+// Further processors only add wake-ups, which delay a large failover by 15% (journal/failover-cost.md).
+func (c *Cluster) divideControlCPUs() {
+	gateways := c.Select(func(process *Process) bool { return process.Role == pki.RoleGateway && !process.zone.Overflow })
+	for _, gateway := range gateways {
+		survivorCount := max(len(gateways)-1, 1)
+		gateway.sharedCoreCount = (len(gateway.CPUs) + survivorCount - 1) / survivorCount
 	}
 }
 
