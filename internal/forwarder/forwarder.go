@@ -65,8 +65,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err := options.applyDefaults(environment.Address); err != nil {
 		return err
 	}
-	if len(engine.ListPermittedCores()) == options.LoopCount {
-		// Huge pages save 3% of the CPU. Forwarders that share their cores are many, and need the memory instead.
+	if options.LoopCount > 1 || len(engine.ListPermittedCores()) == 1 {
+		// Huge pages save 3% of the CPU, and most page faults of a failover. Forwarders
+		// with one loop that share their cores are many, and need the memory instead.
 		hugepages.AdviseHeap(min(options.LoopCount, maxHugePageLoopCount) * loopHeapBytes)
 	}
 	var sockets ports

@@ -9,6 +9,9 @@ import (
 // statusHoldTime is about how long the re-homing of a full forwarder's viewers occupies the gateways.
 const statusHoldTime = 3 * time.Second
 
+// minEstimateRise is the least ratio of a reported estimate to the previous one, unless it is lower.
+const minEstimateRise = 1.3
+
 // statusHold delays a client's bandwidth estimates after an offer, in favor of other members' answers.
 type statusHold struct {
 	releaseTime time.Duration
@@ -16,6 +19,19 @@ type statusHold struct {
 	message *signaling.ServerMessage
 	// hasSuspension is true if the last status that was sent suspends a tile.
 	hasSuspension bool
+	// knownKbps is the estimate of the last status that was sent. It is zero if that status or the one
+	// before it had a restriction, because a client ignores a status of a transport that it is replacing.
+	knownKbps      uint32
+	hadRestriction bool
+}
+
+func hasRestriction(status *signaling.ViewerStatus) bool {
+	return len(status.Suspended) > 0 || status.LayoutRefused
+}
+
+// isKnown reports whether status tells the client nothing new. A forwarder also reports changes of layers, and each new transport.
+func (h *statusHold) isKnown(status *signaling.ViewerStatus) bool {
+	return !hasRestriction(status) && status.EstimateKbps >= h.knownKbps && float64(status.EstimateKbps) < minEstimateRise*float64(h.knownKbps)
 }
 
 // sendNotification sends a message of the forwarding coordinator. A change of the suspended tiles is never held.
@@ -24,9 +40,11 @@ func (m *Meeting) sendNotification(client *Client, message *signaling.ServerMess
 	switch {
 	case status == nil:
 		client.send(message)
+	case hold.isKnown(status):
+		hold.message = nil
 	case m.now >= hold.releaseTime || hold.hasSuspension || len(status.Suspended) > 0:
-		hold.message, hold.hasSuspension = nil, len(status.Suspended) > 0
-		client.send(message)
+		hold.message = message
+		client.sendHeldStatus()
 	default:
 		if hold.message == nil {
 			m.postAfter(hold.releaseTime-m.now, client.sendHeldStatus)
@@ -36,8 +54,14 @@ func (m *Meeting) sendNotification(client *Client, message *signaling.ServerMess
 }
 
 func (c *Client) sendHeldStatus() {
-	if message := c.status.message; message != nil {
-		c.status.message = nil
-		c.send(message)
+	hold := &c.status
+	if hold.message == nil {
+		return
 	}
+	status := hold.message.ViewerStatus
+	if hold.knownKbps = status.EstimateKbps; hold.hadRestriction || hasRestriction(status) {
+		hold.knownKbps = 0
+	}
+	c.send(hold.message)
+	hold.message, hold.hasSuspension, hold.hadRestriction = nil, len(status.Suspended) > 0, hasRestriction(status)
 }

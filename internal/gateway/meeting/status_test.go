@@ -30,5 +30,10 @@ func TestEstimateIsHeldAfterOfferButSuspensionIsNot(t *testing.T) {
 		}
 		c.advance(statusHoldTime)
 		require.EqualValues(t, 400, getEstimateKbps())
+		// A small rise is no news, but any fall is.
+		for _, step := range [][2]uint32{{500, 400}, {390, 390}, {600, 600}} {
+			reportStatus(step[0])
+			require.Equal(t, step[1], getEstimateKbps())
+		}
 	})
 }
