@@ -10,8 +10,8 @@ const SHAPE_COUNT = 6;
 const SHAPE_SIZE = 240;
 /** The tone changes at each whole second. Each has whole periods in a chunk of 10 ms. */
 const TONE_FREQUENCIES_HZ = [400, 700, 500, 900];
-/** About -33 dBov: forwarded, but quieter than the scenario's speaker. */
-const TONE_AMPLITUDE = 0.03;
+/** About -56 dBov: forwarded, but too quiet to become the dominant speaker in a gap of the scenario's one. */
+const TONE_AMPLITUDE = 0.0022;
 /** The share of a chunk's power from which one frequency is the tone. */
 const MIN_TONE_SHARE = 0.7;
 /** Noise can resemble a tone for a chunk, but not for this many in a row. */

@@ -24,6 +24,9 @@ const (
 	dominantScore = 10
 	// incumbentScoreFactor is how much higher a score must be to replace the dominant speaker.
 	incumbentScoreFactor = 1.4
+	// dominantPowerFactor, 6 dB, replaces it for a source with a higher score. Otherwise a steady
+	// noise that took the stage in a pause would keep it against speech that is up to 14 dB louder.
+	dominantPowerFactor = 4
 	// incumbentPowerFactor, 3 dB, is how much louder a source must be to replace a selected one.
 	incumbentPowerFactor = 2
 	// rankingInterval limits the cost of ranking.
@@ -110,18 +113,18 @@ func (s *Selector) addSound(now time.Duration, sourceID uint32, level uint8, isT
 }
 
 func (s *Selector) updateDominant() {
-	var best talker
-	var secondScore, incumbentScore float64
+	var best, incumbent talker
+	var secondScore float64
 	for _, current := range s.talkers {
 		secondScore = max(secondScore, min(current.score, best.score))
 		if current.score > best.score {
 			best = current
 		}
 		if current.sourceID == s.Dominant {
-			incumbentScore = current.score
+			incumbent = current
 		}
 	}
-	if best.score > max(dominantScore, incumbentScoreFactor*incumbentScore) {
+	if best.score > dominantScore && (best.score > incumbentScoreFactor*incumbent.score || best.power > dominantPowerFactor*incumbent.power) {
 		s.Dominant = best.sourceID
 	}
 	s.IsUndisputed = best.score > max(dominantScore, incumbentScoreFactor*secondScore)

@@ -47,6 +47,15 @@ func TestDominantSpeakerIgnoresNoiseAndShortInterruptions(t *testing.T) {
 	require.Equal(t, uint32(2), meeting.Dominant)
 }
 
+func TestSpeakerRegainsDominanceFromSteadyNoiseAfterPause(t *testing.T) {
+	var meeting conversation
+	meeting.sendAudio(time.Second, 25, 35)
+	meeting.sendAudio(time.Second, 0, 35)
+	require.Equal(t, uint32(2), meeting.Dominant)
+	meeting.sendAudio(500*time.Millisecond, 25, 35)
+	require.Equal(t, uint32(1), meeting.Dominant)
+}
+
 func TestLoudestSourceAndSpeakingTeacherReplaceIncumbents(t *testing.T) {
 	meeting := conversation{teacherID: 5}
 	meeting.sendAudio(time.Second, 30, 31, 32, 0, 60)
