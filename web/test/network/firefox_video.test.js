@@ -6,6 +6,8 @@ import { callFixture, openClientPage, startCounting } from '../support/client_pa
 import { createHomeNetwork, deploySite, runShell } from '../support/site.js';
 
 const TILE_COUNT = 9;
+// The nominal rates, with a third more for repairs and for the variation within two seconds.
+const MAX_LAYER_KBPS = [200, 667, 1600];
 
 test('Firefox', async (context) => {
   const homePrefix = await createHomeNetwork(context);
@@ -43,7 +45,7 @@ test('Firefox', async (context) => {
     for (const layer of [2, 1, 0, 2]) {
       await callFixture(chromium, 'watch', 'viewer', ['teacher', layer]);
       const kbps = await expectPlayback([176, 360, 720][layer]);
-      assert.ok(layer > 0 || kbps < 250, `the base layer has ${kbps} kbps`);
+      assert.ok(kbps < MAX_LAYER_KBPS[layer], `layer ${layer} has ${kbps} kbps`);
     }
     runShell('tc qdisc replace dev site root tbf rate 450kbit burst 6000 latency 200ms');
     await expectPlayback(176);
@@ -55,14 +57,20 @@ test('Firefox', async (context) => {
     for (const id of ids) await publishCamera(chromium, 'gallery', id, 320, 180, 10, 10);
     await callFixture(firefox, 'join', 'viewer', site.createToken({ meeting: 'gallery', id: 'viewer' }), {}, Array(16).fill(0));
     await callFixture(firefox, 'watch', 'viewer', ...ids.map((id) => [id, 0]));
-    const waitForAllTiles = async () => {
+    const startCountingTiles = async () => {
       const initial = new Map((await listVideos(firefox, 'viewer')).map(({ ssrc, framesDecoded }) => [ssrc, framesDecoded]));
       const isPlaying = ({ ssrc, framesDecoded }) => framesDecoded > (initial.get(ssrc) ?? 0) + 10;
-      await waitUntil('every tile plays', async () => (await listVideos(firefox, 'viewer')).filter(isPlaying).length === TILE_COUNT);
+      return async () => (await listVideos(firefox, 'viewer')).filter(isPlaying).length;
     };
-    await waitForAllTiles();
-    addLoss('sport 10000-10010', 5);
-    await sleep(6000);
-    await waitForAllTiles();
+    const countStartedTiles = await startCountingTiles();
+    await waitUntil('every tile plays', async () => (await countStartedTiles()) === TILE_COUNT);
+    addLoss('sport 10000-10010', 2);
+    for (let elapsedMs = 0; elapsedMs < 15_000; elapsedMs += 3000) {
+      const countPlayingTiles = await startCountingTiles();
+      await sleep(3000);
+      assert.equal(await countPlayingTiles(), TILE_COUNT);
+    }
+    const repairedCount = (await listVideos(firefox, 'viewer')).filter(({ nackCount }) => nackCount > 0).length;
+    assert.ok(repairedCount > TILE_COUNT / 2, `repairedCount is ${repairedCount}`);
   });
 });

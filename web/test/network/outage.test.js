@@ -4,7 +4,8 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { joinMeeting, launchChromium, waitForText, waitForVideo } from '../support/browser.js';
 import { createHomeNetwork, deploySite, runShell } from '../support/site.js';
 
-// The product's target is 5 s. A test on a loaded machine can only report the time.
+const MAX_REJOIN_MS = 5000;
+
 test('a student continues after a full network cut and after a sleep, but enters no later lesson', async (context) => {
   const homePrefix = await createHomeNetwork(context);
   const site = await deploySite(context);
@@ -29,6 +30,7 @@ test('a student continues after a full network cut and after a sleep, but enters
     const joinedMs = performance.now() - startMs;
     await student.waitForFunction(() => session.isMediaConnected && document.querySelector('.tile[data-member-id="teacher"] video')?.videoHeight > 0);
     subtest.diagnostic(`joined after ${Math.round(joinedMs)} ms, with a picture after ${Math.round(performance.now() - startMs)} ms`);
+    assert.ok(joinedMs < MAX_REJOIN_MS, `joinedMs is ${joinedMs}`);
     await waitForVideo(student, 'teacher');
     await waitForVideo(teacher, 'student');
     await student.waitForFunction(() => session.self.hand_order);

@@ -73,8 +73,7 @@ test('slides of text reach a viewer on a narrow link, and do not delay the other
       const transferMs = Math.round(((await getSent()).bytesSent * PACKET_OVERHEAD_RATIO * 8) / rateKbps);
       const narrowMs = await narrowDelay;
       context.diagnostic(`${rateKbps} kbps: a slide with a transfer time of ${transferMs} ms took ${narrowMs} ms, and ${unlimitedMs} ms without a limit`);
-      // unlimitedMs is the sender's share: capture, encoding and its own pacer.
-      assert.ok(narrowMs < transferMs + unlimitedMs + 500, `narrowMs is ${narrowMs}`);
+      assert.ok(narrowMs < transferMs + 1000, `narrowMs is ${narrowMs}`);
     }
     const totals = await getTotals();
     assert.equal(totals.keyFramesEncoded, 0);

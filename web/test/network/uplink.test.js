@@ -6,8 +6,7 @@ import { createHomeNetwork, deploySite, runShell } from '../support/site.js';
 
 // More rounds give more samples of the printed times.
 const ROUND_COUNT = Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
-// Without probes, Chromium needs over 15 s. The limit leaves room for a loaded machine.
-const MAX_RECOVERY_MS = 10_000;
+const MAX_RECOVERY_MS = 5000;
 
 test('a publisher returns to 720p after a limit of its uplink ends', async (context) => {
   const homePrefix = await createHomeNetwork(context);

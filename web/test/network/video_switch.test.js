@@ -45,7 +45,7 @@ test('changes of source and layer', async (context) => {
       await sleep(300);
       const ageMs = await measureAgeMs();
       context.diagnostic(`pictures are ${ageMs} ms old, against ${steadyAgeMs} ms before`);
-      assert.ok(ageMs < steadyAgeMs + 300, `ageMs is ${ageMs}`);
+      assert.ok(ageMs < steadyAgeMs + 100, `ageMs is ${ageMs}`);
     }
   });
 
@@ -76,15 +76,19 @@ test('changes of source and layer', async (context) => {
     const setSpeaker = (speakerID) => page.evaluate((speakerID) => {
       for (const id of ['teacher', 'student']) fixture.sessions[id].tracks.microphone.voice.value = id === speakerID ? 0.15 : 0;
     }, speakerID);
-    for (let round = 0; round < ROUND_COUNT; round++) {
+    const delaysMs = [];
+    for (let round = 0; round < 3 * ROUND_COUNT; round++) {
       await setSpeaker('teacher');
       await waitUntil('the sender drops its upper layers', async () => (await callFixture(page, 'listStatistics', 'student', 'outbound-rtp', 'video')).some((entry) => entry.frameHeight === 180));
       await sleep(3000);
       const startTime = performance.now();
       await setSpeaker('student');
       await waitForHeight('viewer', 720);
-      context.diagnostic(`720p after ${Math.round(performance.now() - startTime)} ms`);
+      delaysMs.push(Math.round(performance.now() - startTime));
     }
+    context.diagnostic(`720p after ${delaysMs.join(', ')} ms`);
+    // Other tests share the machine, and can delay a single round.
+    assert.ok(delaysMs.sort((a, b) => a - b)[delaysMs.length >> 1] < 1000);
   });
 
   await context.test('every layer of L3T1_KEY decodes', async (context) => {

@@ -55,13 +55,17 @@ async function installFixture() {
       return track;
     },
 
-    // Returns the age of the clock that video shows.
-    measurePictureAgeMs(video) {
-      probe.drawImage(video, 0, 0, 160, 90);
+    // Returns the value that drawClock has put into a video or a frame.
+    readPictureClock(picture) {
+      probe.drawImage(picture, 0, 0, 160, 90);
       const { data } = probe.getImageData(0, 5, 160, 1);
       let clock = 0;
       for (let bit = 0; bit < TIME_BIT_COUNT; bit++) if (data[(10 * bit + 5) * 4] > 128) clock |= 1 << bit;
-      return ((getClock() - clock) & (2 ** TIME_BIT_COUNT - 1)) * TIME_UNIT_MS;
+      return clock;
+    },
+
+    measurePictureAgeMs(video) {
+      return ((getClock() - fixture.readPictureClock(video)) & (2 ** TIME_BIT_COUNT - 1)) * TIME_UNIT_MS;
     },
 
     // Harmonics of a varying pitch in syllables of 250 ms, over noise at about -70 dBov. The track's `voice` is the amplitude's AudioParam.

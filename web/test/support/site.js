@@ -58,7 +58,7 @@ export async function createHomeNetwork(context) {
 }
 
 // Follows docs/deployment.md, with the default ports. publicAddresses has the forwarders' addresses for clients.
-export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s' } = {}) {
+export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', listForwarderFlags = () => [] } = {}) {
   const directory = mkdtempSync(join(tmpdir(), 'galemeet-site-'));
   const configPath = join(directory, 'galemeet.yaml');
   execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, '--public-host', GATEWAY_ADDRESS]);
@@ -79,7 +79,7 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
   execFileSync(BINARY, ['bootstrap', '--config', configPath]);
   startNode('gateway', 'gateway-1', '--zone', 'main', '--address', GATEWAY_ADDRESS, '--listen', `${GATEWAY_ADDRESS}:443`);
   const startForwarder = (address, index) => {
-    const mediaFlags = ['--media-address', mediaAddresses[index], '--public-address', publicAddresses[index]];
+    const mediaFlags = ['--media-address', mediaAddresses[index], '--public-address', publicAddresses[index], ...listForwarderFlags(index)];
     return startNode('forwarder', `forwarder-${index + 1}`, '--zone', 'main', '--address', address, ...mediaFlags);
   };
   const forwarders = FORWARDER_ADDRESSES.map(startForwarder);
