@@ -6,8 +6,9 @@ import { getStatistics, joinMeeting, launchChromium, waitForVideo } from '../sup
 import { startCluster } from '../support/cluster.js';
 import { LimitedLink } from '../support/limited_link.js';
 
-// The test asserts which links get copies, and prints the freezes. More rounds give a longer sample.
-const SAMPLE_MS = 5000 * Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
+// With retransmissions on request alone, the lossy links freeze for 15 to 40% of the time. More rounds give a longer sample.
+const MAX_FROZEN_SHARE = 0.1;
+const SAMPLE_MS = 15_000 * Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
 const LINKS = [
   { name: 'clean satellite', roundTripMs: 600, share: 0, burstLength: 1 },
   { name: 'satellite', roundTripMs: 600, share: 0.005, burstLength: 1 },
@@ -20,7 +21,7 @@ async function readCounters(page) {
   return COUNTERS.map((name) => entries.reduce((sum, entry) => sum + (entry[name] ?? 0), 0));
 }
 
-test('Chromium decodes proactive copies, which only lossy links get', async (context) => {
+test('proactive copies keep Chromium playing on lossy links, and a clean link gets none', async (context) => {
   execFileSync('ip', ['link', 'set', 'lo', 'up']);
   const cluster = await startCluster(context);
   const browser = await launchChromium(context);
@@ -39,10 +40,11 @@ test('Chromium decodes proactive copies, which only lossy links get', async (con
       `${name}: ${frameCount} frames and ${freezeSeconds.toFixed(2)} s of freezes in ${SAMPLE_MS / 1000} s, ` +
         `${Math.round((1000 * bufferSeconds) / emittedCount)} ms in the jitter buffer, ${Math.round(100 * repeatedShare)}% of the packets repeated`,
     );
-    return { name, frameCount, hasCopies: repeatedShare > 0.2, isLossy: share > 0 };
+    return { name, frameCount, frozenShare: (1000 * freezeSeconds) / SAMPLE_MS, hasCopies: repeatedShare > 0.2, isLossy: share > 0 };
   };
-  for (const { name, frameCount, hasCopies, isLossy } of await Promise.all(LINKS.map(measureLink))) {
+  for (const { name, frameCount, frozenShare, hasCopies, isLossy } of await Promise.all(LINKS.map(measureLink))) {
     assert.ok(frameCount > 0, name);
+    assert.ok(frozenShare < MAX_FROZEN_SHARE, `${name} is frozen for ${Math.round(100 * frozenShare)}% of the time`);
     assert.equal(hasCopies, isLossy, name);
   }
 });
