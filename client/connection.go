@@ -32,6 +32,8 @@ type gatewayConnection struct {
 	// gatewayURLs is replaced and never modified, because it starts as Config.GatewayURLs.
 	gatewayURLs  []string
 	gatewayIndex int
+	// announcedURLs and announcedZones are those of the last acknowledged join or resume.
+	announcedURLs, announcedZones []string
 	// deadline is the silence timeout while isOpen, and otherwise the time of the next connection.
 	deadline time.Duration
 	// silenceTimeout is the longest silence after a message of this connection.
@@ -87,8 +89,27 @@ func (c *gatewayConnection) scheduleReconnection(now, earliestTime time.Duration
 // keepGateway cancels the step to the next gateway of the following scheduleReconnection.
 func (c *gatewayConnection) keepGateway() { c.gatewayIndex += len(c.gatewayURLs) - 1 }
 
+// avoidZone makes the following scheduleReconnection select the next gateway that is known to be in another zone, if there is one.
+func (c *gatewayConnection) avoidZone(zone string) {
+	for offset := range len(c.gatewayURLs) - 1 {
+		if other := c.findGatewayZone(c.gatewayIndex + offset + 1); other != "" && other != zone {
+			c.gatewayIndex += offset
+			return
+		}
+	}
+}
+
+// findGatewayZone returns "" for a gateway that was not announced.
+func (c *gatewayConnection) findGatewayZone(gatewayIndex int) string {
+	if index := slices.Index(c.announcedURLs, c.gatewayURLs[gatewayIndex%len(c.gatewayURLs)]); index >= 0 && index < len(c.announcedZones) {
+		return c.announcedZones[index]
+	}
+	return ""
+}
+
 // markJoined records an acknowledged join or resume.
-func (c *gatewayConnection) markJoined(announcedURLs []string) {
+func (c *gatewayConnection) markJoined(announcedURLs, announcedZones []string) {
+	c.announcedURLs, c.announcedZones = announcedURLs, announcedZones
 	c.isJoined, c.failureCount = true, 0
 	c.gatewayURLs, c.gatewayIndex = c.mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], announcedURLs), 0
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
 
@@ -64,6 +65,10 @@ func newConnectivityChecker(now time.Duration, transactionMask uint64) connectiv
 	}
 }
 
+func (c *connectivityChecker) isSilenceReported() bool {
+	return c.silenceReportTime >= c.unansweredSince
+}
+
 func (c *connectivityChecker) recordArrival(now time.Duration) {
 	c.lastArrivalTime, c.unansweredSince = now, never
 }
@@ -82,7 +87,15 @@ func (m *mediaConnection) hasUnansweredCheck() bool {
 	return slices.ContainsFunc(m.transports, func(t *transport) bool { return t.isAnswered() && t.checker.unansweredSince != never })
 }
 
-// renewSilenceReports repeats the report of a lasting silence, for a gateway that has not received it.
+// findSilentForwarder returns the forwarder whose silence was reported and lasts, or the zero value.
+func (m *mediaConnection) findSilentForwarder() signaling.Forwarder {
+	if t := m.getNewestTransport(); t != nil && t.state == TransportConnected && t.checker.isSilenceReported() {
+		return m.meeting.findForwarder(t.forwarder)
+	}
+	return signaling.Forwarder{}
+}
+
+// renewSilenceReports repeats the report of a lasting silence, which an owner ignores before it has acknowledged the resume.
 func (m *mediaConnection) renewSilenceReports(now time.Duration) {
 	for _, transport := range m.transports {
 		if transport.isAnswered() && transport.checker.unansweredSince != never {
@@ -167,8 +180,7 @@ func (t *transport) runCheckTimers(now time.Duration) {
 		m.failTransport(now, t, errTransportSilent)
 		return
 	}
-	isReported := c.silenceReportTime >= c.unansweredSince
-	if t.state == TransportConnected && !isReported && m.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
+	if t.state == TransportConnected && !c.isSilenceReported() && m.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
 		c.silenceReportTime, c.wasInterrupted = now, true
 		m.gateway.reportSilence(t.getReference())
 	}

@@ -170,7 +170,17 @@ func (m *meetingReplica) applyAssignment(now time.Duration, assignment *signalin
 }
 
 func (m *meetingReplica) isAssigned(incarnation uint64) bool {
-	return m.assignment != nil && slices.ContainsFunc(m.assignment.Forwarders, func(forwarder signaling.Forwarder) bool {
-		return forwarder.Incarnation == incarnation
-	})
+	return m.findForwarder(incarnation).Incarnation != 0
+}
+
+// findForwarder returns the zero value if the assignment omits incarnation.
+func (m *meetingReplica) findForwarder(incarnation uint64) signaling.Forwarder {
+	if m.assignment != nil {
+		for _, forwarder := range m.assignment.Forwarders {
+			if forwarder.Incarnation == incarnation {
+				return forwarder
+			}
+		}
+	}
+	return signaling.Forwarder{}
 }

@@ -149,12 +149,11 @@ func (m *membership) sendJoin(now time.Duration) {
 	if m.meeting.memberIndex != 0 {
 		subscribe := signaling.Subscribe{Tiles: m.media.slots.tiles}
 		join.Resume, join.RosterVersion, join.Subscribe = true, m.meeting.rosterVersion, &subscribe
-		join.Transports = m.media.listAnsweredTransports()
+		join.Transports, join.SilentForwarder = m.media.listAnsweredTransports(), m.media.findSilentForwarder().Incarnation
 	} else if !m.config.DisableMedia {
 		join.Offer = m.media.buildOffer()
 	}
 	m.requests.startAttempt(now, m.requests.join, &signaling.ClientMessage{Join: join})
-	m.media.renewSilenceReports(now)
 }
 
 func (m *membership) reportSilence(transport signaling.TransportReference) {
@@ -171,7 +170,7 @@ func getRetryDelay(refusal *signaling.Error) time.Duration {
 func (m *membership) completeJoin(now time.Duration, request *signaling.Join, joined *signaling.Joined) {
 	m.joinTime, m.joinDeadline, m.requests.renewalTime = now, never, never
 	m.meeting.memberIndex, m.meeting.isResyncPending = joined.MemberIndex, false
-	m.connection.markJoined(joined.GatewayURLs)
+	m.connection.markJoined(joined.GatewayURLs, joined.GatewayZones)
 	if request.Resume {
 		m.media.resendChangedTiles(request.Subscribe.Tiles)
 		m.media.renewSilenceReports(now)
@@ -189,6 +188,12 @@ func (m *membership) runTimers(now time.Duration) {
 	m.followHandshakes()
 	c := &m.connection
 	if c.isOpen && m.pollDeadline(now, c.deadline) {
+		// After two silent nodes a whole zone may be lost, where each further gateway would cost a timeout.
+		if silent := m.media.findSilentForwarder(); c.isJoined && silent.Incarnation != 0 {
+			c.avoidZone(silent.Zone)
+		} else if c.isOpening {
+			c.avoidZone(c.findGatewayZone(c.gatewayIndex))
+		}
 		m.replaceConnection(now, errGatewaySilent, 0)
 	}
 	if !c.isOpen && m.pollDeadline(now, c.deadline) {

@@ -155,13 +155,35 @@ func TestReportSilenceToEachGatewayThatHoldsTheResume(t *testing.T) {
 
 	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
 	h.advanceTime(2 * minReconnectionDelay)
-	require.Len(t, h.messages, 2)
-	resume := h.messages[0]
-	require.NotNil(t, h.messages[1].ReportSilence)
-	h.messages = nil
+	resume := h.takeMessage()
+	require.EqualValues(t, 1, resume.Join.SilentForwarder)
 	h.receive(buildJoined(resume))
 	h.advanceTime(time.Millisecond)
 	require.NotNil(t, h.takeMessage().ReportSilence, "an owner ignores a report before its answer")
+}
+
+func TestLeaveAZoneAfterTwoOfItsNodesAreSilent(t *testing.T) {
+	for _, isForwarderSilent := range []bool{true, false} {
+		h, forwarder := startConnected(t)
+		h.engine.HandleAddressChange(h.now)
+		h.advanceTime(time.Millisecond)
+		joined := buildJoined(h.takeMessage())
+		joined.Assignment.Forwarders[0].Zone = "north"
+		joined.Assignment.Epoch++
+		announced := joined.Joined
+		for _, name := range []string{"a", "b", "c", "d", "e", "f", "g"} {
+			announced.GatewayURLs, announced.GatewayZones = append(announced.GatewayURLs, "https://"+name), append(announced.GatewayZones, "north")
+		}
+		announced.GatewayURLs, announced.GatewayZones = append(announced.GatewayURLs, "https://south"), append(announced.GatewayZones, "south")
+		h.receive(joined)
+		forwarder.sendPicture(1, 1, true)
+		forwarder.isSilent, h.isGatewaySilent, h.openedURLs = isForwarderSilent, true, nil
+		h.advanceTime(signaling.HeartbeatTimeout)
+		if !isForwarderSilent {
+			h.advanceTime(firstMessageTimeout + 2*minReconnectionDelay)
+		}
+		require.Contains(t, h.openedURLs, "https://south")
+	}
 }
 
 func TestReportNoSilenceIfOnlyTheGatewayIsLost(t *testing.T) {

@@ -35,11 +35,23 @@ func TestClassLeavesLostZoneBeforeItsLeaseExpires(t *testing.T) {
 	require.NoError(t, student.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
 	student.waitForMedia(t, 1)
 
-	lost := student.getServers().forwarder
-	localcluster.KillAll(cluster.SelectZone(cluster.Find(lost).Zone))
-	student.waitUntil(t, "another forwarder serves the student", func() bool { return student.servers.forwarder != lost })
-	student.waitForMedia(t, 1)
-	student.waitUntil(t, "the assignment still has the lost forwarder", func() bool {
-		return slices.ContainsFunc(student.assigned, func(forwarder signaling.Forwarder) bool { return forwarder.Name == lost })
-	})
+	loseZone := func(stopProcess func(*localcluster.Process)) []*localcluster.Process {
+		lost := student.getServers().forwarder
+		processes := cluster.SelectZone(cluster.Find(lost).Zone)
+		for _, process := range processes {
+			stopProcess(process)
+		}
+		student.waitUntil(t, "another forwarder serves the student, and the assignment still has the lost one", func() bool {
+			return student.servers.forwarder != lost &&
+				slices.ContainsFunc(student.assigned, func(forwarder signaling.Forwarder) bool { return forwarder.Name == lost })
+		})
+		student.waitForMedia(t, 1)
+		return processes
+	}
+	paused := loseZone(func(process *localcluster.Process) { require.NoError(t, process.Pause()) })
+	for _, process := range paused {
+		require.NoError(t, process.Resume())
+	}
+	student.waitUntil(t, "the resumed forwarder has stopped", func() bool { return len(student.assigned) == 1 })
+	loseZone((*localcluster.Process).Kill)
 }

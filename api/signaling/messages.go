@@ -106,6 +106,8 @@ type Join struct {
 	RosterVersion uint64 `json:"roster_version,omitempty"`
 	// Transports lists the transports that a resuming client still uses.
 	Transports []TransportReference `json:"transports,omitempty"`
+	// SilentForwarder is the forwarder of one of Transports that has stopped answering. It stands for a report_silence.
+	SilentForwarder uint64 `json:"silent_forwarder,omitempty"`
 	// SlotLayers has the expected top layer of each video slot. It sizes the reservation.
 	SlotLayers []uint32 `json:"slot_layers,omitempty"`
 	// State is the initial state of a new member.
@@ -137,6 +139,8 @@ type Joined struct {
 	OwnerGateway string `json:"owner_gateway"`
 	// GatewayURLs has base URLs of other gateways, for reconnection.
 	GatewayURLs []string `json:"gateway_urls,omitempty"`
+	// GatewayZones has the zone of each of GatewayURLs.
+	GatewayZones []string `json:"gateway_zones,omitempty"`
 	// Forwarder is the incarnation that holds the reservation of a member without media.
 	Forwarder uint64 `json:"forwarder,omitempty"`
 }

@@ -31,7 +31,7 @@ type clusterView struct {
 	// period in which the lease was held and the leader was never silent.
 	lastContactTime, availableSince time.Duration
 	gateways                        []*clusterpb.Node
-	gatewayURLs                     []string
+	gatewayURLs, gatewayZones       []string
 }
 
 func (v *clusterView) holdsLease() bool       { return v.membership.HoldsLease() }
@@ -66,25 +66,26 @@ func (v *clusterView) reportLeaderSilence(incarnation uint64) {
 	}
 }
 
-func (v *clusterView) GetGatewayURLs() []string {
+func (v *clusterView) GetGatewayURLs() (urls, zones []string) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.gatewayURLs
+	return v.gatewayURLs, v.gatewayZones
 }
 
 func (v *clusterView) setGateways(gateways []*clusterpb.Node) {
-	var zoneURLs, otherZoneURLs []string
+	var zoneURLs, otherZoneURLs, otherZones []string
 	for _, index := range rand.Perm(len(gateways)) {
 		switch gateway := gateways[index]; {
 		case gateway.Zone == v.zone && len(zoneURLs) < maxZoneURLCount:
 			zoneURLs = append(zoneURLs, gateway.PublicUrl)
 		case gateway.Zone != v.zone && len(otherZoneURLs) < maxOtherZoneURLCount:
-			otherZoneURLs = append(otherZoneURLs, gateway.PublicUrl)
+			otherZoneURLs, otherZones = append(otherZoneURLs, gateway.PublicUrl), append(otherZones, gateway.Zone)
 		}
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.gateways, v.gatewayURLs = gateways, append(zoneURLs, otherZoneURLs...)
+	v.gatewayZones = append(slices.Repeat([]string{v.zone}, len(zoneURLs)), otherZones...)
 }
 
 // hasSuccessor reports whether the global leader can give this gateway's meetings to another one.

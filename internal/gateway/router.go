@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -69,11 +70,11 @@ func (r *router) parseJoin(payload []byte) (*joinRequest, uint64, *signaling.Err
 
 // attach gives connection to the meeting of join. It tries until ctx ends.
 func (r *router) attach(ctx context.Context, connection meeting.Connection, join *joinRequest) (proxy.Upstream, *signaling.Error) {
-	// knownOwner is tried first, and again while the global leader is unreachable.
+	// knownOwner is tried first, unless it may be lost with a silent forwarder, and again while the global leader is unreachable.
 	knownOwner := r.resolver.findRoute(join.claims.MeetingID)
 	mayBeApplied := false
 	for attempt := 0; ; attempt++ {
-		upstream, err := r.attemptAttach(ctx, connection, join, knownOwner, attempt == 0)
+		upstream, err := r.attemptAttach(ctx, connection, join, knownOwner, attempt == 0 && join.message.Join.SilentForwarder == 0)
 		var refusal *signaling.Error
 		mayBeApplied = mayBeApplied || errors.Is(err, proxy.ErrUnanswered)
 		switch {
@@ -108,7 +109,7 @@ func (r *router) attemptAttach(ctx context.Context, connection meeting.Connectio
 			SlotLayers:         join.message.Join.SlotLayers,
 			PinnedZone:         join.claims.PinnedZone,
 			LookupOnly:         join.message.Join.Resume || join.isExpired,
-			SilentForwarder:    join.silentForwarder.Load(),
+			SilentForwarder:    cmp.Or(join.silentForwarder.Load(), join.message.Join.SilentForwarder),
 		})
 		if err == nil {
 			owned, owner = r.registry.applyAssignment(assignment), assignment.Owner

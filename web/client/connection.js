@@ -39,6 +39,7 @@ export class SignalingError extends Error {
 /**
  * @typedef {object} ConnectionListener
  * @property {(connectionSequence: number) => object} createJoin Returns the join message of a new WebSocket.
+ * @property {() => string | undefined} findSilentZone Returns the zone of a forwarder whose media has stopped.
  * @property {(message: ServerMessage) => void} onMessage
  * @property {(error: SignalingError | null) => void} onInterrupted The connection will be retried.
  * @property {(error: SignalingError) => void} onFailed The connection will not be retried.
@@ -58,6 +59,8 @@ export class GatewayConnection {
   #gatewayURLs;
   #listener;
   #gatewayIndex = 0;
+  /** @type {Map<string, string>} The zone of each announced gateway URL. */
+  #gatewayZones = new Map();
   /** @type {WebSocket | null} */
   #socket = null;
   #isJoined = false;
@@ -206,7 +209,9 @@ export class GatewayConnection {
       this.#isResuming = false;
       this.#joinRequestID = 0;
       this.#failureCount = 0;
-      this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...(message.joined.gateway_urls ?? [])])];
+      const { gateway_urls: urls = [], gateway_zones: zones = [] } = message.joined;
+      this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...urls])];
+      zones.forEach((zone, index) => this.#gatewayZones.set(urls[index], zone));
       for (const pendingID of this.#pendingRequests.keys()) this.#transmitRequest(pendingID);
     }
     this.#listener.onMessage(message);
@@ -253,10 +258,21 @@ export class GatewayConnection {
     if (!this.#socket || this.#remainingSilenceMs >= 0) return;
     if (this.#socket.readyState === WebSocket.CONNECTING) {
       this.#connectTimeoutMs = Math.min(this.#connectTimeoutMs + CONNECT_TIMEOUT_MS, MAX_CONNECT_TIMEOUT_MS);
+      this.#avoidZone(this.#gatewayZones.get(this.#gatewayURLs[this.#gatewayIndex]));
       this.#handleUnopenedSocket();
     } else {
+      if (this.#isJoined) this.#avoidZone(this.#listener.findSilentZone());
       this.#reconnect(null);
     }
+  }
+
+  /**
+   * Makes the next reconnection leave a zone that may be lost, where each silent gateway would cost a timeout.
+   * @param {string | undefined} zone
+   */
+  #avoidZone(zone) {
+    const offset = this.listGatewayURLs().slice(1).findIndex((url) => (this.#gatewayZones.get(url) ?? zone) !== zone);
+    if (zone && offset > 0) this.#gatewayIndex += offset;
   }
 
   /**

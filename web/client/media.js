@@ -120,6 +120,12 @@ export class MediaConnection {
     return this.#videoTracks.get(sourceID) ?? null;
   }
 
+  /** Returns the assignment's entry of the forwarder whose media has stopped, if any. */
+  findSilentForwarder() {
+    if (!this.#pathMonitor.isInterrupted()) return undefined;
+    return this.#assignment?.forwarders?.find(({ incarnation }) => incarnation === this.transport?.forwarder);
+  }
+
   getTransportReferences() {
     return this.#getTransports()
       .filter((transport) => transport.forwarder !== 0 && transport.peerConnection.signalingState !== 'closed')

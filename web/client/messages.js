@@ -37,7 +37,7 @@
 /** @typedef {{protocol: string, address: string, port: number}} Candidate */
 /** @typedef {{transport_id: number, forwarder: number, ice_ufrag: string, ice_password: string, candidates: Candidate[]}} Adopt */
 /** @typedef {{transport_id: number, forwarder: number}} TransportReference */
-/** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string}[] | null}} Assignment */
+/** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string, zone: string}[] | null}} Assignment */
 /** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean}} ErrorBody */
 
 /**
@@ -46,7 +46,7 @@
  * @property {Assignment} [assignment]
  * @property {RosterSnapshot} [roster]
  * @property {RosterDelta} [delta]
- * @property {{participant_id: string, member_index: number, lesson_id: number, gateway_urls?: string[]}} [joined]
+ * @property {{participant_id: string, member_index: number, lesson_id: number, gateway_urls?: string[], gateway_zones?: string[]}} [joined]
  * @property {{roster_version: number}} [acknowledgement]
  * @property {Answer} [answer]
  * @property {{transport_id: number, planned?: boolean}} [rehome]

@@ -253,6 +253,7 @@ export class MeetingSession extends EventTarget {
   #createConnection(gatewayURLs, counters) {
     return new GatewayConnection(gatewayURLs, {
       createJoin: (connectionSequence) => this.#createJoin(connectionSequence),
+      findSilentZone: () => this.#media.findSilentForwarder()?.zone,
       onMessage: (message) => this.#handleMessage(message),
       onInterrupted: (error) => this.#handleInterruption(error),
       onFailed: (error) => this.#handleFailure(error),
@@ -354,6 +355,7 @@ export class MeetingSession extends EventTarget {
       resume: true,
       roster_version: this.#roster.version,
       transports: this.#media.getTransportReferences(),
+      silent_forwarder: this.#media.findSilentForwarder()?.incarnation,
       subscribe: { tiles: this.#media.tiles },
     };
   }

@@ -3,18 +3,19 @@ import { test } from 'node:test';
 import { GatewayConnection } from '../client/connection.js';
 
 /** Opens a connection with mock timers and mock WebSockets. */
-function openConnection(context) {
+function openConnection(context, silentZone) {
   context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
   const sockets = [];
   const errors = [];
   globalThis.WebSocket = class {
-    constructor() {
+    constructor(url) {
+      this.url = url;
       sockets.push(this);
     }
     send() {}
     close() {}
   };
-  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), onMessage() {}, onInterrupted: (error) => errors.push(error) });
+  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), findSilentZone: () => silentZone, onMessage() {}, onInterrupted: (error) => errors.push(error) });
   connection.open();
   return { connection, sockets, errors };
 }
@@ -110,5 +111,16 @@ test('an unanswered resume is followed by at most one report', (context) => {
   assert.equal(countReports(), 0);
   sockets[1].onopen();
   assert.deepEqual([countReports(), countReports()], [1, 1]);
+  connection.close(new Error('closed'));
+});
+
+test('a silent gateway and silent media lead to a gateway of another zone', (context) => {
+  const { connection, sockets } = openConnection(context, 'north');
+  sockets[0].readyState = 1;
+  sockets[0].onopen();
+  const joined = { gateway_urls: ['https://a.example', 'https://b.example', 'https://c.example'], gateway_zones: ['north', 'north', 'south'] };
+  sockets[0].onmessage({ data: JSON.stringify({ joined }) });
+  while (sockets.length === 1) context.mock.timers.tick(100);
+  assert.equal(sockets[1].url.host, 'c.example');
   connection.close(new Error('closed'));
 });

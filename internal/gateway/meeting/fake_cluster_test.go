@@ -235,7 +235,7 @@ func (c *fakeCluster) EndJoin() { c.update(func() { c.pendingJoinCount-- }) }
 func (c *fakeCluster) ReportSuspicion(incarnation uint64) {
 	c.update(func() { c.suspects = append(c.suspects, incarnation) })
 }
-func (c *fakeCluster) GetGatewayURLs() []string                         { return nil }
+func (c *fakeCluster) GetGatewayURLs() (urls, zones []string)           { return nil, nil }
 func (c *fakeCluster) ObserveJoin(time.Duration, bool)                  {}
 func (c *fakeCluster) ObserveRefusal(signaling.ErrorCode)               {}
 func (c *fakeCluster) ObserveCommit(time.Duration, roster.CommitStatus) {}

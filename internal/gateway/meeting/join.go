@@ -188,9 +188,9 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 			LessonID:      m.roster.GetLesson().ID,
 			Gateway:       client.source.GatewayName,
 			OwnerGateway:  m.services.GatewayName,
-			GatewayURLs:   m.services.Cluster.GetGatewayURLs(),
 		},
 	}
+	reply.Joined.GatewayURLs, reply.Joined.GatewayZones = m.services.Cluster.GetGatewayURLs()
 	if grant != nil {
 		reply.Answer = m.activateTransport(s, join.Offer, request, grant)
 	}

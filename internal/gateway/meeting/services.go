@@ -52,8 +52,8 @@ type Cluster interface {
 	// GetAvailableSince returns the time since which clients have been able to resume
 	// without interruption, which is now if they cannot.
 	GetAvailableSince(now time.Duration) time.Duration
-	// GetGatewayURLs returns base URLs for reconnection. The caller does not modify them.
-	GetGatewayURLs() []string
+	// GetGatewayURLs returns base URLs for reconnection, and the zone of each. The caller does not modify them.
+	GetGatewayURLs() (urls, zones []string)
 	ReportSuspicion(incarnation uint64)
 }
 

@@ -126,7 +126,7 @@ func (g *gateway) GetAvailableSince(now time.Duration) time.Duration {
 	return now - (g.GetTime() - g.cluster.control.electionTime)
 }
 
-func (g *gateway) GetGatewayURLs() []string                         { return nil }
+func (g *gateway) GetGatewayURLs() (urls, zones []string)           { return nil, nil }
 func (g *gateway) BeginJoin(bool) bool                              { return true }
 func (g *gateway) EndJoin()                                         {}
 func (g *gateway) ObserveRefusal(signaling.ErrorCode)               {}
