@@ -2,6 +2,7 @@ package generator
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -152,6 +153,10 @@ func (s *session) observeClose(now time.Duration, cause error) {
 			eviction.Code = refusal.Code
 		}
 		s.writeRecord(&eviction)
+		if eviction.Code == signaling.CodeInvalidRequest {
+			// No scenario causes this, and the history keeps only the code.
+			slog.Warn("a session was evicted", "session", s.plan.ID, "error", cause)
+		}
 	}
 	if s.isJoined {
 		s.writeRecord(&history.Connection{At: now})
