@@ -44,3 +44,9 @@ A forwarder numbers each slot from zero, so this client could request a lost fir
 The synthetic encoder differs from Chromium in one way. Chromium drops and resumes upper layers without a keyframe. The promise checker reads "layers switch only at keyframes" literally, so the synthetic encoder changes its layer count only with a keyframe.
 
 Each synthetic packet carries its own capture time, picture number and checksum. A header per frame would be cheaper, but a stale forwarder's packets must be judged one by one, and the order check must not depend on positions that a forwarder writes.
+
+## Parts of the engine
+
+`Engine` had about 90 methods over one state. It is now a facade over `membership` (joins, resumes and answers, with a `gatewayConnection` and a `requestTracker`), `meetingReplica` and `mediaConnection`. They share only an `environment`: the host, the observer and the timer. Media reaches signaling through the interface `mediaSignaling`. All parts are fields of one struct, so that the load generator's prefetching still covers them.
+
+A simulated `unstable-links.yaml` wrote the same history before and after, byte for byte.

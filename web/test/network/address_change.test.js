@@ -4,7 +4,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { joinMeeting, launchChromium, launchFirefox, waitForAudio, waitForText, waitForVideo } from '../support/browser.js';
 import { LimitedLink } from '../support/limited_link.js';
 import { recordConnections, recordFrames, summarizeFrames } from '../support/rehoming.js';
-import { CONTROLLER_ADDRESS, createHomeNetwork, deploySite, runShell } from '../support/site.js';
+import { CONTROLLER_ADDRESS, createHomeNetwork, deploySite, FORWARDER_ADDRESSES, runShell } from '../support/site.js';
 
 const MAX_GAP_MS = 1500;
 const ROUND_COUNT = Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
@@ -78,7 +78,7 @@ test('video continues within 1.5 s of a change of network', async (context) => {
         await page.evaluate(() => (globalThis.staleWebSocket = globalThis.lastWebSocket, null));
       }
       await sleep(1000);
-      await link.changeAddress(`127.0.0.${2 + round}`);
+      await link.changeAddress(FORWARDER_ADDRESSES[round % 2]);
       for (const [id, page] of pages) {
         await page.waitForFunction(() => globalThis.lastWebSocket !== globalThis.staleWebSocket && session.state === 'joined');
         const { longestGapMs } = await summarizeFrames(page, 1500);
