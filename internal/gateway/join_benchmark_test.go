@@ -69,8 +69,12 @@ func BenchmarkDurableJoins(b *testing.B) {
 	}
 	cluster := clustertest.Start(b, localcluster.Options{Zones: zones, InterZoneRTT: *interZoneRTT})
 	edge := newBenchmarkEdge(b, cluster)
-	joins := planStorm(edge)
+	runStorm(edge, cluster, planStorm(edge))
+}
 
+// runStorm sends joins at joinRate, and reports their latencies and the nodes' usage.
+func runStorm(edge *benchmarkEdge, cluster *localcluster.Cluster, joins []*benchmarkJoin) {
+	b := edge.b
 	usageBefore, startTime := sumUsage(cluster), time.Now()
 	var answers sync.WaitGroup
 	for index, join := range joins {

@@ -1,0 +1,111 @@
+package gateway_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+var (
+	chatClassCount  = flag.Int("chat.classes", 500, "classes that chat in BenchmarkJoinsBesideChat")
+	chatWriterCount = flag.Int("chat.writers", 10, "members of each such class")
+	chatBytes       = flag.Int("chat.bytes", signaling.MaxChatBytes, "length of each message")
+	chatDuration    = flag.Duration("chat.duration", time.Minute, "duration of the chat before the joins start")
+)
+
+// chatInterval is the shortest that a gateway permits one participant.
+const chatInterval = 500 * time.Millisecond
+
+// chatWriter is a member that repeats a message until it is acknowledged, and then sends the next one.
+type chatWriter struct {
+	upstream        proxy.Upstream
+	isJoined        atomic.Bool
+	isWaiting       atomic.Bool
+	acceptedCount   atomic.Int64
+	nextAttemptTime atomic.Int64
+}
+
+func (w *chatWriter) Close([]byte) { w.isJoined.Store(false) }
+
+func (w *chatWriter) Send(payload []byte) {
+	if !bytes.HasPrefix(payload, []byte(`{"request_id":`)) {
+		return
+	}
+	var retryAfterMs int64
+	if _, rest, isRefusal := bytes.Cut(payload, []byte(`"retry_after_ms":`)); isRefusal {
+		_, _ = fmt.Sscanf(string(rest), "%d", &retryAfterMs)
+	} else if w.isJoined.Swap(true) {
+		w.acceptedCount.Add(1)
+	}
+	w.nextAttemptTime.Store(time.Now().UnixMilli() + retryAfterMs)
+	w.isWaiting.Store(false)
+}
+
+// BenchmarkJoinsBesideChat measures the joins of BenchmarkDurableJoins, and the store's size, while
+// all members of other classes chat as fast as they may.
+//
+//	go test ./internal/gateway -run '^$' -bench JoinsBesideChat -benchtime 1x -joins.rate 2000
+func BenchmarkJoinsBesideChat(b *testing.B) {
+	cluster := clustertest.Start(b, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 9, GatewayCount: 3 * *gatewayCount}}})
+	edge := newBenchmarkEdge(b, cluster)
+	writers, joins := connectWriters(edge), planStorm(edge)
+
+	var chatter sync.WaitGroup
+	chatter.Go(func() { sendChat(writers, *chatDuration+*joinDuration) })
+	time.Sleep(*chatDuration)
+	runStorm(edge, cluster, joins)
+	chatter.Wait()
+
+	var acceptedCount int64
+	for _, writer := range writers {
+		require.True(b, writer.isJoined.Load())
+		acceptedCount += writer.acceptedCount.Load()
+	}
+	b.ReportMetric(float64(acceptedCount)/(*chatDuration+*joinDuration).Seconds(), "chat/s")
+	controller := cluster.Select(func(p *localcluster.Process) bool { return p.Role == pki.RoleGlobalController })[0]
+	database, err := os.Stat(filepath.Join(controller.DataDirectory, "member", "snap", "db"))
+	require.NoError(b, err)
+	b.ReportMetric(float64(database.Size())/1e6, "store-MB")
+}
+
+func connectWriters(edge *benchmarkEdge) (writers []*chatWriter) {
+	for classIndex := range *chatClassCount {
+		for _, join := range edge.planMeeting(fmt.Sprint("chat-", classIndex), classIndex, *chatWriterCount) {
+			owner, err := join.resolveOwner()
+			require.NoError(edge.b, err)
+			writer := &chatWriter{}
+			writer.upstream, err = edge.pool.Open(edge.b.Context(), owner, writer, join.payload, 0)
+			require.NoError(edge.b, err)
+			writers = append(writers, writer)
+		}
+	}
+	for _, writer := range writers {
+		require.Eventually(edge.b, writer.isJoined.Load, stepTimeout, time.Microsecond)
+	}
+	return writers
+}
+
+func sendChat(writers []*chatWriter, duration time.Duration) {
+	startTime, text := time.Now(), strings.Repeat("x", *chatBytes)
+	for index := range len(writers) * int(duration/chatInterval) {
+		time.Sleep(time.Until(startTime.Add(time.Duration(index) * chatInterval / time.Duration(len(writers)))))
+		if w := writers[index%len(writers)]; time.Now().UnixMilli() >= w.nextAttemptTime.Load() && !w.isWaiting.Swap(true) {
+			w.upstream.Deliver(fmt.Appendf(nil, `{"request_id":%d,"chat":{"text":"%s"}}`, 2+w.acceptedCount.Load(), text))
+		}
+	}
+}
