@@ -366,11 +366,11 @@ func TestMissingAnswerIsReported(t *testing.T) {
 			session.Participant.Layout.ThumbnailCount = thumbnailCount
 		}
 	}
-	refuseAtQuarterCore := func(f *fixture, thumbnailCount int) {
+	refuseAtCPUTime := func(f *fixture, cpuTime time.Duration, thumbnailCount int) {
 		refuseWithLayouts(f, thumbnailCount)
 		f.Manifest.ForwarderCoreCount, f.Plan.Scenario.Cluster.CoresPerForwarder = 2, 1
 		name := historytest.FirstForwarder.Name
-		f.Run.NodeSamples = append(f.Run.NodeSamples, history.NodeSample{Interval: makePeriod(20, 21), Name: name, CPUTime: time.Second / 4})
+		f.Run.NodeSamples = append(f.Run.NodeSamples, history.NodeSample{Interval: makePeriod(20, 21), Name: name, CPUTime: cpuTime})
 		f.Run.EgressSamples = append(f.Run.EgressSamples, history.EgressSample{Second: 20, Forwarder: name, OfferedBytes: 1_000_000})
 	}
 	runInjections(t, []injection{
@@ -393,10 +393,19 @@ func TestMissingAnswerIsReported(t *testing.T) {
 			refuseAtHalfLoad(f)
 			f.InjectFault(0, historytest.SecondForwarder.Name)
 		}},
-		{name: "re-homing is refused while cameras that are off hold the only survivor's egress", sections: killAt19s, edit: func(f *fixture) { refuseWithLayouts(f, 60) }},
-		{name: "re-homing is refused while cameras that are off hold the only survivor's CPU", sections: killAt19s, edit: func(f *fixture) { refuseAtQuarterCore(f, 24) }},
+		{name: "re-homing is refused while cameras that are off hold the only survivor's egress", sections: killAt19s, edit: func(f *fixture) { refuseWithLayouts(f, 80) }},
+		{name: "re-homing is refused while every camera would fill 60% of the only survivor's egress", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve",
+			edit: func(f *fixture) { refuseWithLayouts(f, 60) }},
+		{name: "re-homing is refused while cameras that are off hold the only survivor's CPU", sections: killAt19s, edit: func(f *fixture) { refuseAtCPUTime(f, time.Second/4, 24) }},
 		{name: "re-homing is refused while the only survivor has CPU for every camera", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve",
-			edit: func(f *fixture) { refuseAtQuarterCore(f, 8) }},
+			edit: func(f *fixture) { refuseAtCPUTime(f, time.Second/4, 8) }},
+		{name: "re-homing is refused while the only survivor is nearly idle", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve", edit: func(f *fixture) {
+			for index := range f.Run.NodeSamples {
+				f.Run.NodeSamples[index].CPUTime = time.Second / 20
+			}
+			refuseAtCPUTime(f, 0, 24)
+			f.Run.EgressSamples = []history.EgressSample{{Second: 20, Forwarder: historytest.FirstForwarder.Name, OfferedBytes: 175_000}}
+		}},
 		{name: "re-homing is refused at half load after a forwarder has recovered", sections: "faults: [{at_s: 1, type: pause, target: forwarder_with_most_viewers, duration_s: 1}]",
 			check: CheckExplicitAnswer, message: "had reserve", edit: func(f *fixture) {
 				refuseAtHalfLoad(f)
@@ -505,6 +514,16 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 		{name: "capacity falls after the pictures' deadline", sections: "link_changes: [{type: step, at_s: 20.6, downlink_kbps: 3000}]", check: CheckBaseLayer, message: "no fault or move", edit: freeze},
 		{name: "link cannot carry the base layer of a keyframe", sections: narrowLink, edit: freezeAtKeyframe(410)},
 		{name: "link can carry the base layer of a keyframe", sections: narrowLink, check: CheckBaseLayer, message: "no fault or move", edit: freezeAtKeyframe(380)},
+		{name: "freeze outlasts the exclusion of a fall in flight", sections: "link_changes: [{type: step, at_s: 20.3, downlink_kbps: 3000}]", check: CheckBaseLayer, message: "no fault or move",
+			edit: func(f *fixture) { f.DropPictures(viewer, 1, makePeriod(20, 24)) }},
+		{name: "freeze starts long before an oversized keyframe", sections: narrowLink, check: CheckBaseLayer, message: "no fault or move", edit: func(f *fixture) {
+			freezeAtKeyframe(410)(f)
+			f.DropPictures(viewer, 1, makePeriod(19.5, 20))
+		}},
+		{name: "freeze lasts long after an oversized keyframe", sections: narrowLink, check: CheckBaseLayer, message: "no fault or move", edit: func(f *fixture) {
+			freezeAtKeyframe(410)(f)
+			f.DropPictures(viewer, 1, makePeriod(21, 23))
+		}},
 		{name: "generator stalls", edit: func(f *fixture) {
 			freeze(f)
 			stall := history.GeneratorSample{At: 21 * time.Second}

@@ -11,7 +11,7 @@ import (
 const (
 	// congestedQueueDelay is the delay in an access link's queue, or of a generator loop, that explains a freeze.
 	congestedQueueDelay = 100 * time.Millisecond
-	// maxLossFreeze is the longest freeze that random loss explains: failed repairs, then a keyframe request.
+	// maxLossFreeze is the longest freeze that random loss or an oversized keyframe explains.
 	maxLossFreeze = 2 * time.Second
 	// hiddenOnset is how long before a scored freeze its cause can lie, because an exclusion may hide the gap's start.
 	hiddenOnset = changeExclusion + time.Second
@@ -43,7 +43,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			continue
 		}
 		source := v.meeting.findViewer(freeze.Source)
-		if v.isExplainedByLinks(v, source, source, freeze.Interval) || v.isExplainedBySubscription(freeze) ||
+		if v.isExplainedByLinks(v, source, source, freeze.Interval) || v.isExplainedBySubscription(source, freeze) ||
 			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }) {
 			continue
 		}
@@ -91,19 +91,25 @@ func (v *viewer) isExplainedByLinks(receiver, sender, source *viewer, freeze int
 	return freeze.GetDuration() <= maxLossFreeze && hasSample(onset, func(counters history.LinkCounters) bool { return counters.LostPacketCount > 0 })
 }
 
-// isDisturbedInFlight reports whether a capacity reduction or an address change precedes the deadline of the
-// first picture that a freeze from start lacks. The exclusion of such a change covers only later captures.
+// getFirstDeadline returns the deadline of the first picture that a freeze from start lacks.
+func (v *viewer) getFirstDeadline(source *viewer, start time.Duration) time.Duration {
+	return start + v.meeting.Plan.Scenario.Media.GetFrameInterval() + renderDeadline + v.getPropagation(source, start)
+}
+
+// isDisturbedInFlight reports whether a capacity reduction or an address change precedes the first deadline
+// of a freeze from start. The exclusion of such a change covers only later captures.
 func (v *viewer) isDisturbedInFlight(source *viewer, start time.Duration) bool {
-	deadline := start + v.meeting.Plan.Scenario.Media.GetFrameInterval() + renderDeadline + v.getPropagation(source, start)
+	deadline := v.getFirstDeadline(source, start)
 	return slices.ContainsFunc(v.listDisturbances(source), func(disturbance interval) bool { return makeInterval(start, deadline).Contains(disturbance.Start) })
 }
 
-// hasOversizedKeyframe reports whether the base layer of a keyframe within freeze needs more than renderDeadline
+// hasOversizedKeyframe reports whether a short freeze starts with a keyframe whose base layer needs more than renderDeadline
 // on the source's uplink or the viewer's downlink. A sender's pacer keeps that wait out of the link's queue.
 func (v *viewer) hasOversizedKeyframe(source *viewer, freeze interval) bool {
 	linkKbps := min(source.link.uplinkKbps.getValue(freeze.Start), v.link.physicalKbps.getValue(freeze.Start)-v.meeting.getPriorityKbps(v.Participant, freeze.Start))
-	return slices.ContainsFunc(source.SentPictures, func(sent history.SentPicture) bool {
-		return sent.IsKeyframe && freeze.Contains(sent.CapturedAt) && float64(sent.BaseBytes)*8/1000 > linkKbps*renderDeadline.Seconds()
+	onset := makeInterval(freeze.Start, freeze.Start+v.meeting.Plan.Scenario.Media.GetFrameInterval()+freezeThreshold)
+	return freeze.GetDuration() <= maxLossFreeze && slices.ContainsFunc(source.SentPictures, func(sent history.SentPicture) bool {
+		return sent.IsKeyframe && onset.Contains(sent.CapturedAt) && float64(sent.BaseBytes)*8/1000 > linkKbps*renderDeadline.Seconds()
 	})
 }
 
@@ -126,10 +132,10 @@ func (v *viewer) findGapStart(freeze Freeze) time.Duration {
 
 // isExplainedBySubscription reports whether the client itself dropped the tile while it followed a
 // scheduled change. That happens if it learns of a new camera before it learns of the new speaker.
-// The freeze can start after that subscription, which takes time to reach the forwarder.
-func (v *viewer) isExplainedBySubscription(freeze Freeze) bool {
+// The freeze can start after that subscription, which takes time to reach the forwarder, or with a picture in flight.
+func (v *viewer) isExplainedBySubscription(source *viewer, freeze Freeze) bool {
 	return slices.ContainsFunc(v.Subscriptions, func(subscription history.Subscription) bool {
-		return subscription.At < freeze.End && !slices.ContainsFunc(subscription.Tiles, func(tile history.Tile) bool { return tile.Source == freeze.Source }) &&
+		return subscription.At < min(freeze.End, v.getFirstDeadline(source, freeze.Start)) && !hasTile(&subscription, freeze.Source) &&
 			slices.ContainsFunc(v.meeting.changeTimes, func(at time.Duration) bool { return at <= subscription.At && freeze.End-changeExclusion <= at })
 	})
 }

@@ -30,7 +30,7 @@ func (v *viewer) isDisplacedByRecoveredTile(freeze Freeze) bool {
 func (v *viewer) isDisplacedByUnheardSpeaker(freeze Freeze) bool {
 	subscription := findLatest(v.Subscriptions, freeze.Start, func(subscription *history.Subscription) time.Duration { return subscription.At })
 	scheduled := v.meeting.findSpeaker(freeze.Start)
-	if subscription == nil || scheduled == nil || slices.ContainsFunc(subscription.Tiles, func(tile history.Tile) bool { return tile.Source == freeze.Source }) {
+	if subscription == nil || scheduled == nil || hasTile(subscription, freeze.Source) {
 		return false
 	}
 	session := scheduled.FindSession(freeze.Start)
@@ -38,5 +38,10 @@ func (v *viewer) isDisplacedByUnheardSpeaker(freeze Freeze) bool {
 		return false
 	}
 	speaker := v.meeting.findViewer(session.ID)
-	return speaker.link.uplinkKbps.getLowest(freeze.Start, changeExclusion) == 0 || freeze.End <= speaker.getConnectionTime()+changeExclusion
+	followsOutage := func(at time.Duration) bool { return speaker.link.uplinkKbps.getLowest(at, changeExclusion) == 0 }
+	return followsOutage(freeze.Start) && followsOutage(freeze.End) || freeze.End <= speaker.getConnectionTime()+changeExclusion
+}
+
+func hasTile(subscription *history.Subscription, source history.SessionID) bool {
+	return slices.ContainsFunc(subscription.Tiles, func(tile history.Tile) bool { return tile.Source == source })
 }

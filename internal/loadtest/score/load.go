@@ -3,7 +3,6 @@ package score
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -14,8 +13,11 @@ import (
 const (
 	// loadedShare is the share of its egress limit or of its cores at which a forwarder counts as loaded.
 	loadedShare = 0.9
-	// busyShare is the share from which its base layers, with every camera on and with slack, can have filled it.
-	busyShare = 0.5
+	// busyEgressShare and busyCPUShare are the shares from which its base layers, with every camera on, can have
+	// filled it. The rest is for keyframes, repairs and relays, and the CPU's also for polling and the estimate's error.
+	busyEgressShare, busyCPUShare = 0.75, 0.5
+	// viewerOverheadKbps is the rate of thumbnails that takes as much CPU time as a viewer's fixed cost.
+	viewerOverheadKbps = 620
 	// balanceSecondCount is the end of the run over which forwarders' loads are compared.
 	balanceSecondCount = 10
 )
@@ -35,7 +37,7 @@ func (l *ForwarderLoad) IsLoaded(period scenario.Interval) bool {
 	return containsSecond(l.isLoaded, period)
 }
 
-// IsBusy reports whether the forwarder was loaded at any time of period, or would have used half of a limit with every camera on.
+// IsBusy reports whether the forwarder was loaded at any time of period, or would have been full with every camera on.
 func (l *ForwarderLoad) IsBusy(period scenario.Interval) bool {
 	return containsSecond(l.isBusy, period) || l.IsLoaded(period)
 }
@@ -82,6 +84,7 @@ func (t *Tally) addLoad(v *viewer) {
 		name := v.meeting.forwarders[transport.Forwarder].Name
 		layout := v.Participant.Layout
 		ensureSeries(t.baseKbps, name, s.GetSecondCount()).addInterval(transport.Interval, time.Second, s.audioKbps+float64(1+layout.ThumbnailCount)*s.videoKbps[0])
+		ensureSeries(t.overheadKbps, name, s.GetSecondCount()).addInterval(transport.Interval, time.Second, viewerOverheadKbps)
 		if v.Participant.Meeting.Group.MediaMode != scenario.MediaFull {
 			reservedKbps := s.audioKbps + s.videoKbps[layout.MainMaxLayer] + float64(layout.ThumbnailCount)*s.videoKbps[0]
 			ensureSeries(t.nominalKbps, name, s.GetSecondCount()).addInterval(transport.Interval, time.Second, reservedKbps)
@@ -151,16 +154,16 @@ func (t *Tally) markLoadedSeconds(loads []*ForwarderLoad) {
 	}
 	for _, load := range loads {
 		referenceKbps := ensureSeries(t.referenceKbps, load.Name, len(allCores))
-		baseKbps := ensureSeries(t.baseKbps, load.Name, len(allCores))
+		baseKbps, overheadKbps := ensureSeries(t.baseKbps, load.Name, len(allCores)), ensureSeries(t.overheadKbps, load.Name, len(allCores))
 		for second, egressKbps := range load.EgressKbps {
-			reachesShare := func(share, kbps, cpuFactor float64) bool {
-				return limitKbps > 0 && kbps >= share*limitKbps || allCoreCount > 0 &&
-					(allCores[second] >= share*allCoreCount || ownCoreCount > 0 && cpuFactor*load.CPUCores[second] >= share*ownCoreCount)
+			reachesShare := func(egressShare, kbps, cpuShare, cpuFactor float64) bool {
+				return limitKbps > 0 && kbps >= egressShare*limitKbps || allCoreCount > 0 &&
+					(allCores[second] >= cpuShare*allCoreCount || ownCoreCount > 0 && cpuFactor*load.CPUCores[second] >= cpuShare*ownCoreCount)
 			}
 			// The reference reveals a forwarder that stays far below its limit by withholding media.
-			load.isLoaded[second] = load.isLoaded[second] || reachesShare(loadedShare, max(egressKbps, referenceKbps[second]), 1)
-			// The tiles whose cameras are off would cost at least as much CPU time per bit as those that are sent.
-			load.isBusy[second] = reachesShare(busyShare, baseKbps[second], max(baseKbps[second]/cmp.Or(egressKbps, math.Inf(1)), 1))
+			load.isLoaded[second] = load.isLoaded[second] || reachesShare(loadedShare, max(egressKbps, referenceKbps[second]), loadedShare, 1)
+			cameraFactor := (baseKbps[second] + overheadKbps[second]) / max(egressKbps+overheadKbps[second], 1)
+			load.isBusy[second] = reachesShare(busyEgressShare, baseKbps[second], busyCPUShare, max(cameraFactor, 1))
 		}
 		for _, fault := range s.Faults {
 			if fault.Type == scenario.FaultCPUThrottle && slices.Contains(fault.Nodes, load.Name) {

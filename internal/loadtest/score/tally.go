@@ -39,7 +39,8 @@ type Tally struct {
 	// referenceKbps the reference allocations of its other sessions.
 	nominalKbps, referenceKbps map[string]Series
 	// baseKbps is the audio and base layers of each forwarder's viewers, with a camera on in every tile of their layouts.
-	baseKbps map[string]Series
+	// overheadKbps is viewerOverheadKbps for each of them.
+	baseKbps, overheadKbps map[string]Series
 	// sharedUsages is keyed by the provider's index.
 	sharedUsages map[int]*sharedUsage
 }
@@ -51,7 +52,7 @@ func (s *Scorer) NewTally() *Tally {
 	return &Tally{
 		scorer: s, samples: map[string][]float64{}, ratios: map[string]ratio{}, sums: map[string]float64{}, maxima: map[string]float64{},
 		series: map[SeriesName]Series{}, nominalKbps: map[string]Series{}, referenceKbps: map[string]Series{},
-		baseKbps: map[string]Series{}, sharedUsages: map[int]*sharedUsage{},
+		baseKbps: map[string]Series{}, overheadKbps: map[string]Series{}, sharedUsages: map[int]*sharedUsage{},
 	}
 }
 
@@ -114,6 +115,7 @@ func (t *Tally) merge(other *Tally) {
 	mergeSeries(t.series, other.series)
 	mergeSeries(t.nominalKbps, other.nominalKbps)
 	mergeSeries(t.baseKbps, other.baseKbps)
+	mergeSeries(t.overheadKbps, other.overheadKbps)
 	mergeSeries(t.referenceKbps, other.referenceKbps)
 	for provider, usage := range other.sharedUsages {
 		t.ensureSharedUsage(provider).merge(usage)
