@@ -145,6 +145,6 @@ type EncoderTarget struct {
 	UplinkKbps int
 	// QueueDelay is the time that the packets in the pacer need at UplinkKbps, or the age of the oldest if that is more.
 	QueueDelay time.Duration
-	// MaxKeyframeBytes is the largest payload of a keyframe that does not freeze the viewers, if QueueDelay is 0. Zero is no limit.
+	// MaxKeyframeBytes is the largest payload of a keyframe that the uplink carries without a freeze of the viewers. Zero is no limit.
 	MaxKeyframeBytes int
 }

@@ -125,7 +125,7 @@ func (e *Encoder) PublishPicture(now time.Duration, session Session) (PictureInf
 	if layerCount := e.selectLayerCount(target); e.isKeyframeDue(now, target, layerCount) {
 		info.Keyframe, info.LayerCount = true, layerCount
 	}
-	e.drawPicture(&info, target.MaxKeyframeBytes-int(target.QueueDelay.Milliseconds())*target.UplinkKbps/8)
+	e.drawPicture(&info, target.MaxKeyframeBytes)
 	scratch := scratchPictures.Get().(*scratchPicture)
 	defer scratchPictures.Put(scratch)
 	if session.PublishPicture(now, kind, e.encodePicture(scratch, &info, session.GetMemberIndex())) != nil {
