@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
@@ -22,14 +24,12 @@ import (
 )
 
 var (
-	chatClassCount  = flag.Int("chat.classes", 500, "classes that chat in BenchmarkJoinsBesideChat")
+	chatClassCount  = flag.Int("chat.classes", 1000, "classes that chat in BenchmarkJoinsBesideChat")
 	chatWriterCount = flag.Int("chat.writers", 10, "members of each such class")
 	chatBytes       = flag.Int("chat.bytes", signaling.MaxChatBytes, "length of each message")
 	chatDuration    = flag.Duration("chat.duration", time.Minute, "duration of the chat before the joins start")
+	chatInterval    = flag.Duration("chat.interval", 500*time.Millisecond, "time between a member's messages; the default is the shortest permitted")
 )
-
-// chatInterval is the shortest that a gateway permits one participant.
-const chatInterval = 500 * time.Millisecond
 
 // chatWriter is a member that repeats a message until it is acknowledged, and then sends the next one.
 type chatWriter struct {
@@ -57,11 +57,11 @@ func (w *chatWriter) Send(payload []byte) {
 }
 
 // BenchmarkJoinsBesideChat measures the joins of BenchmarkDurableJoins, and the store's size, while
-// all members of other classes chat as fast as they may.
+// all members of other classes chat as fast as they may. It then measures a takeover of their chat.
 //
-//	go test ./internal/gateway -run '^$' -bench JoinsBesideChat -benchtime 1x -joins.rate 2000
+//	go test ./internal/gateway -run '^$' -bench JoinsBesideChat -benchtime 1x -joins.rate 1000 -joins.duration 10s
 func BenchmarkJoinsBesideChat(b *testing.B) {
-	cluster := clustertest.Start(b, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 9, GatewayCount: 3 * *gatewayCount}}})
+	cluster := clustertest.Start(b, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 16, GatewayCount: 3 * *gatewayCount}}})
 	edge := newBenchmarkEdge(b, cluster)
 	writers, joins := connectWriters(edge), planStorm(edge)
 
@@ -81,6 +81,30 @@ func BenchmarkJoinsBesideChat(b *testing.B) {
 	database, err := os.Stat(filepath.Join(controller.DataDirectory, "member", "snap", "db"))
 	require.NoError(b, err)
 	b.ReportMetric(float64(database.Size())/1e6, "store-MB")
+	b.ReportMetric(measureTakeover(edge, cluster).Seconds(), "takeover-s")
+}
+
+// measureTakeover kills a gateway, and returns the time until each class that has chatted accepts a join.
+func measureTakeover(edge *benchmarkEdge, cluster *localcluster.Cluster) time.Duration {
+	killed := cluster.SelectRole(pki.RoleGateway)[0]
+	killed.Kill()
+	edge.gateways = slices.DeleteFunc(edge.gateways, func(entry *clusterpb.NodeStatus) bool { return entry.Node.Name == killed.Name })
+	startTime := time.Now()
+	var classes sync.WaitGroup
+	for classIndex := range *chatClassCount {
+		classes.Go(func() {
+			for ; time.Since(startTime) < stepTimeout; time.Sleep(100 * time.Millisecond) {
+				var answer sync.WaitGroup
+				join := edge.planMeeting(fmt.Sprint("chat-", classIndex), classIndex, 1)[0]
+				edge.startJoin(join, &answer)
+				if answer.Wait(); join.isAccepted {
+					return
+				}
+			}
+		})
+	}
+	classes.Wait()
+	return time.Since(startTime)
 }
 
 func connectWriters(edge *benchmarkEdge) (writers []*chatWriter) {
@@ -102,8 +126,8 @@ func connectWriters(edge *benchmarkEdge) (writers []*chatWriter) {
 
 func sendChat(writers []*chatWriter, duration time.Duration) {
 	startTime, text := time.Now(), strings.Repeat("x", *chatBytes)
-	for index := range len(writers) * int(duration/chatInterval) {
-		time.Sleep(time.Until(startTime.Add(time.Duration(index) * chatInterval / time.Duration(len(writers)))))
+	for index := range len(writers) * int(duration / *chatInterval) {
+		time.Sleep(time.Until(startTime.Add(time.Duration(index) * *chatInterval / time.Duration(len(writers)))))
 		if w := writers[index%len(writers)]; time.Now().UnixMilli() >= w.nextAttemptTime.Load() && !w.isWaiting.Swap(true) {
 			w.upstream.Deliver(fmt.Appendf(nil, `{"request_id":%d,"chat":{"text":"%s"}}`, 2+w.acceptedCount.Load(), text))
 		}

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -137,7 +136,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		Observer:             g.metrics,
 		Logger:               environment.Logger,
 		PromptMessages:       meeting.NewPromptMessageLimiter(),
-		ChatCommitCount:      &atomic.Int32{},
+		ChatBudget:           meeting.NewChatBudget(),
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
 		ReadClock:            clock.ReadBootTime,
 	})

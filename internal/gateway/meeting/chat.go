@@ -1,7 +1,10 @@
 package meeting
 
 import (
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -13,14 +16,35 @@ const (
 	// maxChatCommitCount bounds a gateway's meetings whose chat waits for the store. It is far below
 	// the limit of joins, so a saturated store slows the chat and not the joins.
 	maxChatCommitCount = 64
+
+	// The store keeps every write for up to 2 minutes, also of chat that a lesson's history has dropped, so students' chat
+	// has a byte budget. Each meeting has its own part, which no other one can use up. The gateway's meetings share the rest.
+	meetingChatBytesPerSecond, meetingChatBurstBytes = 100, 16 << 10
+	gatewayChatBytesPerSecond, gatewayChatBurstBytes = 128 << 10, 2 << 20
+	// chatWriteOverheadBytes is about what a message adds to the store besides its text.
+	chatWriteOverheadBytes = 256
 )
 
-var errChatBusy = &signaling.Error{Code: signaling.CodeRateLimited, Message: "too many chat messages wait for the store"}
+var errChatBusy = &signaling.Error{Code: signaling.CodeRateLimited, Message: "the store cannot take more chat messages now"}
+
+// ChatBudget limits the chat of all meetings of a gateway.
+type ChatBudget struct {
+	// commitCount is the number of meetings whose chat waits for the store.
+	commitCount atomic.Int32
+	byteLimiter *rate.Limiter
+}
+
+// NewChatBudget returns the value of Services.ChatBudget.
+func NewChatBudget() *ChatBudget {
+	return &ChatBudget{byteLimiter: rate.NewLimiter(gatewayChatBytesPerSecond, gatewayChatBurstBytes)}
+}
 
 // chatRelay passes chat messages to the roster, and the committed ones to the clients.
 type chatRelay struct {
 	services *Services
 	roster   *roster.Roster
+	// byteLimiter is the meeting's own part of the chat budget.
+	byteLimiter *rate.Limiter
 	// sentVersion is the roster version up to which the chat was broadcast.
 	sentVersion uint64
 	// commitCount is the number of requests that wait for the store.
@@ -38,10 +62,13 @@ type chatRequest struct {
 	requestID uint64
 }
 
+func newChatRelay(services *Services, stored *roster.Roster) *chatRelay {
+	return &chatRelay{services: services, roster: stored, sentVersion: stored.GetVersion(), byteLimiter: rate.NewLimiter(meetingChatBytesPerSecond, meetingChatBurstBytes)}
+}
+
 // submit returns an error, or else the request gets an outcome for finishRequest.
 func (c *chatRelay) submit(now time.Duration, client *Client, message *Message) *signaling.Error {
-	isStoreBusy := c.commitCount == 0 && c.services.ChatCommitCount.Load() >= maxChatCommitCount
-	if client.claims.Role != signaling.RoleTeacher && (isStoreBusy || c.commitCount+len(c.committed) >= maxPendingChatCount) {
+	if client.claims.Role != signaling.RoleTeacher && !c.allowMessage(message.Chat) {
 		return errChatBusy
 	}
 	err := c.roster.Submit(now, &roster.Request{Origin: client.origin, ID: message.RequestID, Chat: message.Chat, Tag: chatRequest{client, message.RequestID}})
@@ -49,6 +76,16 @@ func (c *chatRelay) submit(now time.Duration, client *Client, message *Message) 
 		c.setCommitCount(c.commitCount + 1)
 	}
 	return err
+}
+
+// allowMessage charges a student's message to the meeting's budget, or else to the gateway's.
+func (c *chatRelay) allowMessage(chat *signaling.Chat) bool {
+	shared := c.services.ChatBudget
+	if c.commitCount == 0 && shared.commitCount.Load() >= maxChatCommitCount || c.commitCount+len(c.committed) >= maxPendingChatCount {
+		return false
+	}
+	now, byteCount := c.services.System.ReadWallClock(), chatWriteOverheadBytes+len(chat.Text)
+	return c.byteLimiter.AllowN(now, byteCount) || shared.byteLimiter.AllowN(now, byteCount)
 }
 
 func (c *chatRelay) finishRequest(request chatRequest, isCommitted bool) {
@@ -59,7 +96,7 @@ func (c *chatRelay) finishRequest(request chatRequest, isCommitted bool) {
 }
 
 func (c *chatRelay) setCommitCount(count int) {
-	c.services.ChatCommitCount.Add(int32(min(count, 1) - min(c.commitCount, 1)))
+	c.services.ChatBudget.commitCount.Add(int32(min(count, 1) - min(c.commitCount, 1)))
 	c.commitCount = count
 }
 

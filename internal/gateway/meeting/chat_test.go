@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -135,7 +136,7 @@ func TestChatIsNeitherShownNorAcknowledgedBeforeItIsStored(t *testing.T) {
 		student.lastRequestID--
 		student.sendChat("question")
 		require.Equal(t, []string{"question"}, teacher.listChat())
-		require.Zero(t, c.owner.services.ChatCommitCount.Load())
+		require.Zero(t, c.owner.services.ChatBudget.commitCount.Load())
 	})
 }
 
@@ -161,10 +162,28 @@ func TestChatThatRestoreMayHaveLostIsMarkedOnce(t *testing.T) {
 func TestChatOfStudentsWaitsWhileManyMeetingsWaitForStore(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student := c.addTeacher(), c.addStudent("a")
-		c.owner.services.ChatCommitCount.Store(maxChatCommitCount)
+		c.owner.services.ChatBudget.commitCount.Store(maxChatCommitCount)
 		require.Equal(t, signaling.CodeRateLimited, student.request(signaling.ClientMessage{Chat: &signaling.Chat{Text: "question"}}).Error.Code)
 		teacher.sendChat("answer")
-		c.owner.services.ChatCommitCount.Add(-1)
+		c.owner.services.ChatBudget.commitCount.Add(-1)
 		student.sendChat("question")
+	})
+}
+
+func TestMeetingKeepsItsOwnChatBudgetWhenOthersUseUpTheGateways(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student, text := c.addTeacher(), c.addStudent("a"), strings.Repeat("x", signaling.MaxChatBytes)
+		shared := c.owner.services.ChatBudget
+		shared.byteLimiter = rate.NewLimiter(0, 0)
+		startTime := time.Now()
+		for range 60 {
+			student.request(signaling.ClientMessage{Chat: &signaling.Chat{Text: text}})
+			c.advance(time.Second)
+		}
+		require.InDelta(t, (meetingChatBurstBytes+meetingChatBytesPerSecond*time.Since(startTime).Seconds())/(chatWriteOverheadBytes+signaling.MaxChatBytes), len(teacher.listChat()), 1)
+		require.Equal(t, signaling.CodeRateLimited, student.request(signaling.ClientMessage{Chat: &signaling.Chat{Text: text}}).Error.Code)
+		teacher.sendChat(text)
+		shared.byteLimiter = NewChatBudget().byteLimiter
+		student.sendChat(text)
 	})
 }

@@ -137,7 +137,7 @@ func (c *fakeCluster) replaceOwner() {
 func (c *fakeCluster) startOwner() (previous *Meeting) {
 	services := &Services{
 		System: system.Real{}, GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
-		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ChatCommitCount: &atomic.Int32{},
+		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ChatBudget: NewChatBudget(),
 		GetHeartbeatInterval: func() time.Duration { return c.heartbeatInterval },
 		ReadClock:            func() time.Duration { return time.Since(c.startTime) },
 	}

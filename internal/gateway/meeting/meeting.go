@@ -158,7 +158,7 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.media = forwarding.New(m.now, m.assignment, members)
 	m.forwarders = &forwarderDriver{executor: m.executor, ctx: m.ctx, services: m.services, media: m.media, listener: m}
 	m.forwarders.updateChannels(m.assignment)
-	m.chat = &chatRelay{services: m.services, roster: m.roster, sentVersion: m.roster.GetVersion()}
+	m.chat = newChatRelay(m.services, m.roster)
 	m.broadcast = &broadcaster{executor: m.executor, services: m.services, roster: m.roster, clients: m.clients, chat: m.chat}
 	if len(members) > 0 {
 		// The previous owner may have committed a moderation that no forwarder has confirmed.

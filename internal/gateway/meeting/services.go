@@ -2,7 +2,6 @@ package meeting
 
 import (
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -31,9 +30,8 @@ type Services struct {
 	// GetHeartbeatInterval returns the current heartbeat interval of this gateway's clients.
 	GetHeartbeatInterval func() time.Duration
 	// ReadClock returns monotonic time that includes pauses of the process.
-	ReadClock func() time.Duration
-	// ChatCommitCount is the number of meetings whose chat waits for the store.
-	ChatCommitCount *atomic.Int32
+	ReadClock  func() time.Duration
+	ChatBudget *ChatBudget
 }
 
 // RosterStore is implemented by rosterstore.Store.

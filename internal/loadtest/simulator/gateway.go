@@ -3,7 +3,6 @@ package simulator
 import (
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -51,7 +50,7 @@ func startGateway(n *node) {
 		heartbeatInterval = flowHeartbeatInterval
 	}
 	g.services = meeting.Services{
-		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, Rosters: c.store, ChatCommitCount: &atomic.Int32{},
+		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, Rosters: c.store, ChatBudget: meeting.NewChatBudget(),
 		Leader: leaderClient{caller: n}, Cluster: g, Observer: g, Logger: slog.New(slog.DiscardHandler),
 		PromptMessages: meeting.NewPromptMessageLimiter(), GetHeartbeatInterval: func() time.Duration { return heartbeatInterval },
 	}
