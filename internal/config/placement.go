@@ -13,7 +13,7 @@ import (
 type Placement struct {
 	// Rebalancing moves meetings off hot and slow forwarders.
 	Rebalancing bool `yaml:"rebalancing"`
-	// FailoverReserve is the share of capacity that re-homing may use and new joins may not.
+	// FailoverReserve is the share of capacity that new meetings may not use. Running meetings may use half of it, and re-homing all.
 	FailoverReserve float64 `yaml:"failover_reserve"`
 	// Policy is "reservations", or "least-loaded" or "two-choices" for comparisons.
 	Policy placement.Policy `yaml:"policy"`
