@@ -1,0 +1,71 @@
+# What a failover of 20,000 members costs
+
+All figures are from real processes on AMD EPYC VMs, one run per cell. "Quiet" is an otherwise idle VM with 32 vCPUs, "shared" is one with other work, and "small" has 8 vCPUs and AVX-512.
+
+## Problem
+
+`forwarder-crash-20k.yaml` on `0a50c9e`, seed 610, quiet: 34% refused, 17,410 base-layer freezes and a fault freeze p99 of 4.9 s. The CPU time of each role per second and the times of each step of a re-homing showed three separate causes.
+
+| Time | Observation | Cause |
+|---|---|---|
+| From 17 s | Refusals from 13,435 viewers on, at 10.2 of 13 cores | Capacity, below |
+| 56 to 60 s | Egress falls from 16 to 0.4 Gbit/s, with 4 of the 13 cores idle | The relay socket's lock |
+| From 60 s | `adopt` reaches a client after 1.8 s at the median, and 2,434 clients send offers | Three messages per member, and a timeout |
+
+## The relay socket
+
+The first guesses were the start-up of the eight other forwarders and their calibration. They cost 1.3 CPU-s in one second, in which pictures stayed on time. The collapse began a second later, when the refused members were admitted there and all 500 meetings needed relays. Every loop sent them through one `net.UDPConn`, whose write lock is held during the system call: about 90,000 datagrams/s at 12 µs is more than one core. Sends now bypass that lock. The next quiet run had 4 freezes, but also other changes to relays and layer demands, so the lock was not measured alone. A drain of a large forwarder had the same limit.
+
+## The gateways
+
+A WebSocket write costs about 45 µs on these VMs, of which 30 are in the kernel. Heartbeats to 20,000 idle members take 1.0 to 1.3 of the 3 control cores.
+
+A re-homed member got the assignment, the `adopt`, the unchanged demand of its camera, and later a status. A client sends an offer if no `adopt` follows the assignment within 1 s. All assignments went first, so beyond about 13,000 members the offers began, at ten times the cost. Heartbeats then came late, and clients reconnected: 20,214 members in `first_frame` mode had not recovered after 12 s (shared, invalid).
+
+| Change | Effect |
+|---|---|
+| The assignment waits for the member's `adopt` | One write less, and the client's timeout does not start |
+| A repeated layer demand and a status without news are omitted | Two writes less |
+| One writer goroutine per processor, on a socket that never blocks | Gateway CPU in the failover's first two seconds 1.59 to 1.32 s, idle load included (small, 3,558 members) |
+| The local cluster divides the control cores among the gateways | 16,375 members on 3 cores: first picture p99 1,834 to 1,629 ms (quiet; the first run was profiled) |
+
+Not kept: huge pages for the gateway's heap changed nothing in two pairs of runs. Postponing heartbeats in a burst would save about 17 µs per member by arithmetic, and break the documented interval.
+
+## CPU per member
+
+`fault_cpu_ms_per_viewer` covers all server processes. Its first version subtracted the period before the fault. The killed forwarder's idle polling cost more than its successors', which showed 0.15 ms for a cost of 0.9. It now subtracts the period after the recovery. Each version runs with its own generator, and that of `cbde377` sends smaller offers and no receiver reports.
+
+3,400 to 3,600 members in `first_frame` mode, with 3 forwarder and 2 control cores (small). The changes are cumulative. Runs of one build differ by 0.1 ms.
+
+| Version | ms per member |
+|---|---|
+| `cbde377` (invalid: its handshakes overload the generator) | 2.26, 2.90, 2.19; earlier 3.25 |
+| The gateway's first three changes, without the status. An adopted publisher starts with its previous layers instead of all | 0.94 |
+| A loop whose clients get no media polls every 10 ms | 0.62, 0.52, 0.59 |
+| Huge pages on every forwarder with several loops | 0.51, 0.42, 0.58 |
+| Divided control cores | 0.54, 0.44, 0.51 |
+| No status without news, and other work of the same hour | 0.62, 0.53, 0.49 |
+
+Page faults were 40% of a successor's CPU, mostly for packet logs of layers that nobody watched. Each wake-up of a nearly idle loop costs about 100 µs on these VMs. What remains is flat: 0.15 ms in the gateways, with two `subscribe` messages, 0.2 ms for the adoption and about four pictures, and 0.1 ms for the publishers' last seconds and the receiver reports.
+
+## The forwarder's capacity
+
+The scenario needs 1,555 viewers per core. The budget admits until about 80% of the cores are in use: 1,030 and 1,160 per core in the two quiet runs, and 1,260 to 1,470 on the small VM. It also reserves audio, 11% of a viewer, which this scenario never sends, and a failover reserve, which a lone forwarder cannot use. Both stay: microphones come on after admission, and `placement.failover_reserve` can be 0.
+
+At 15,100 viewers, `sendmmsg` is 55% of the forwarder's CPU, receiving 17% and encryption 8%. 13% is within the kernel's `skb_defer_free_flush`, mostly in interrupts: on loopback the generator's cores return each buffer to the core that allocated it.
+
+Other batching, on 3 cores with 4,900 arrivals (small):
+
+| Variant | Admitted in time, seeds 1 and 2 | Gbit/s per core in use | Picture delay p99, ms |
+|---|---|---|---|
+| Unchanged | 3,978; 4,424 | 2.01; 2.19 | 130; 137 |
+| Periodic service from 50% utilization, for all from 65% | 4,264; 3,544 (invalid) | 2.11; 2.03 | 139; 160 |
+| A bound loop polls every 4 ms | 3,816; 4,016 | 2.04; 2.05 | 129; 137 |
+| The earlier periodic service, every 100 ms | 4,101 | 2.29 | 166 |
+| All three | 4,217 | 2.35 | 162 |
+
+None reaches the 4,665 that are needed, and none was kept. **The full size still fails on refusals.** The next ideas are fewer datagrams per picture, and a path on which the forwarder does not pay for delivery.
+
+## Open
+
+One session was evicted with `invalid_request` when it repeated a re-homing offer after a resume (`0a50c9e` with the relay fix, full size, seed 610, shared; invalid, with the generator 0.4 s late). The cause was not found. The generator now logs that error's message.
