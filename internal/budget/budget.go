@@ -77,6 +77,8 @@ type Budget struct {
 	committed    Cost
 	reserve      Reserve
 	reserveEpoch uint64
+	// joinCostFactor is the cost factor of base costs at the latest join, when the Reserve was last known to be free.
+	joinCostFactor float64
 	processor
 	// handshakeEndTime is when the handshakes of all admissions will have had their CPU time.
 	handshakeEndTime time.Duration
@@ -84,7 +86,7 @@ type Budget struct {
 
 // New returns the budget of an idle forwarder.
 func New(options Options) *Budget {
-	return &Budget{options: options, processor: newProcessor(options)}
+	return &Budget{options: options, joinCostFactor: options.CostFactor, processor: newProcessor(options)}
 }
 
 // SetReserve applies the reserve of an assignment, unless one with the same or a later epoch has set it.
@@ -101,10 +103,13 @@ func (b *Budget) Admit(kind Kind, cost Cost) error {
 	if err == nil && kind != KindRehoming {
 		err = checkResources("full-quality", total.Full, cost.Full, limit.Full)
 	}
-	if err == nil {
-		b.committed = total
+	if err != nil {
+		return err
 	}
-	return err
+	if b.committed = total; kind != KindRehoming && cost.Base.CPUTime > 0 {
+		b.joinCostFactor = b.base.costFactor
+	}
+	return nil
 }
 
 // checkResources passes a resource of which nothing is added, however much of it is in use.
@@ -133,7 +138,8 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	case KindRunningMeeting:
 		baseShare, fullShare = min(factor*baseShare, usableShare), factor*(usableShare+b.options.FailoverReserve/2)
 	case KindRehoming:
-		baseShare = 1
+		// The reserve was promised at the speed of the latest join. If the CPU has become slower since, that takes the slack.
+		return Cost{Base: b.scaleSupply(b.base, min(baseCPUShare*max(b.base.costFactor/b.joinCostFactor, 1), 1), baseEgressShare)}
 	}
 	return Cost{b.scaleSupply(b.base, baseShare*baseCPUShare, baseShare*baseEgressShare), b.scaleSupply(b.full, fullShare*cpuShare, fullShare)}
 }

@@ -100,6 +100,17 @@ func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
 	})
 }
 
+func TestReserveSurvivesACPUThatSlowsAfterTheJoins(t *testing.T) {
+	for costFactor, isKept := range map[float64]bool{1: true, 1.3: true, 2: false} {
+		b := newTestBudget(4, 0)
+		b.SetReserve(1, Reserve{BaseShare: 1.0 / 3})
+		joinCount := fillBudget(b, KindRunningMeeting, galleryCost)
+		runLoops(b, time.Minute, 0.4, costFactor, false)
+		require.NoError(t, b.Admit(KindRunningMeeting, Cost{}), "an unchanged layout")
+		require.Equal(t, isKept, fillBudget(b, KindRehoming, galleryCost) >= joinCount/2, "cost factor %v", costFactor)
+	}
+}
+
 func TestCapacityFollowsTheCPUTimeOfDeliveredWork(t *testing.T) {
 	for _, costFactor := range []float64{0.7, 1.5} {
 		b := newTestBudget(4, 0)

@@ -86,12 +86,12 @@ func (f *Fleet) canBalance(share *Share) bool {
 // moveToEmptiest moves the meeting that leaves source and the emptiest forwarder of zones
 // most even. That forwarder must stay minBalanceGain below the present utilization of source.
 func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone) *Meeting {
-	query := search{fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}, isPaced: true}
+	query := search{fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}, accepts: (*Forwarder).acceptsMoves}
 	target := f.findInZones(zones, &query)
 	if target == nil {
 		return nil
 	}
-	query.isPaced = false
+	query.accepts = nil
 	// On a large forwarder, no class amounts to minBalanceGain.
 	minKbps := min(scaleKbps(source.capacityKbps, minBalanceGain), int64(f.estimateClassKbps()/2))
 	var best *Meeting

@@ -9,49 +9,49 @@ import (
 const relayMemberCount = 6
 
 // ExtendMeeting adds a forwarder for memberCount members with a total of requiredKbps, whom every forwarder of the meeting
-// has refused. Only present load can refuse them. A class whose forwarder has no capacity for a relay moves as a whole.
+// has refused. Only present load can refuse them. A class moves as a whole if the forwarders have no capacity for its relay.
 func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount int, requiredKbps int64, isRehoming bool) error {
 	f.now = now
-	var growthKbps, wholeKbps int64
-	if !isRehoming {
-		growthKbps = max(meeting.load.Reserved-meeting.load.Present, meeting.load.Present/extensionGrowthDivisor)
-		if !meeting.isLarge() && slices.ContainsFunc(meeting.Shares, f.lacksRelayCapacity) {
-			wholeKbps = meeting.load.Present
-		}
-	}
-	query := search{
-		kbps: wholeKbps + requiredKbps + growthKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps,
-		maxUtilization: f.getUsableShare() * (1 + f.reserve.ExtraShare), meeting: meeting, isPaced: wholeKbps > 0,
-	}
+	query := search{kbps: requiredKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare() * (1 + f.reserve.ExtraShare), meeting: meeting}
 	fallback := query
-	fallback.kbps, fallback.fitHorizon, fallback.rankHorizon, fallback.includesAvoided = wholeKbps+requiredKbps/int64(max(memberCount, 1)), getPresentKbps, getPresentKbps, true
+	fallback.kbps, fallback.fitHorizon, fallback.rankHorizon, fallback.includesAvoided = requiredKbps/int64(max(memberCount, 1)), getPresentKbps, getPresentKbps, true
 	if isRehoming {
 		fallback.maxUtilization = unboundedUtilization
+	} else {
+		query.kbps += max(meeting.load.Reserved-meeting.load.Present, meeting.load.Present/extensionGrowthDivisor)
 	}
+	allot := func(movedKbps int64, accepts func(*Forwarder) bool) bool {
+		query.kbps, query.accepts, fallback.kbps, fallback.accepts = query.kbps+movedKbps, accepts, fallback.kbps+movedKbps, accepts
+		return f.allotLoad(f.getZonePreference(meeting.getZone()), query) || f.allotLoad(zonePreference{f.zones}, fallback)
+	}
+	canRelay := func(w *Forwarder) bool { return isRehoming || f.hasRelayCapacity(w, meeting) }
 	meeting.resetAllotments(getPresentKbps)
-	if !f.allotLoad(f.getZonePreference(meeting.getZone()), query) && !f.allotLoad(zonePreference{f.zones}, fallback) && (!isRehoming || !f.cancelMove(meeting)) {
+	switch {
+	case !slices.ContainsFunc(meeting.Shares, func(s *Share) bool { return !s.IsLeaving && !canRelay(s.Forwarder) }) && allot(0, canRelay):
+	case isRehoming && f.cancelMove(meeting):
+	case isRehoming || meeting.isLarge() || meeting.IsMoving() || !allot(meeting.load.Present, (*Forwarder).acceptsMoves):
 		return ErrNoCapacity
-	}
-	meeting.unservedKbps = 0
-	if f.updateLoad(meeting); wholeKbps > 0 && f.isRebalancing() && meeting.canMove(now, urgentMoveCooldown) {
+	case f.isRebalancing():
 		for _, share := range meeting.Shares[:len(meeting.Shares)-1] {
 			f.startMove(share, MoveReasonHot)
 		}
 	}
+	meeting.unservedKbps = 0
+	f.updateLoad(meeting)
 	return nil
 }
 
-// lacksRelayCapacity reports whether the share's forwarder can split no further class. A forwarder cannot refuse a
-// relay, and learns its cost only later, so half of the failover reserve bounds them all. A class that nearly fills a forwarder may always span.
-func (f *Fleet) lacksRelayCapacity(share *Share) bool {
+// hasRelayCapacity reports whether the forwarder can take one more relay of meeting. A forwarder cannot refuse a relay, and
+// learns its cost only later, so half of the failover reserve bounds those of classes. A meeting that nearly fills it may always span.
+func (f *Fleet) hasRelayCapacity(forwarder *Forwarder, meeting *Meeting) bool {
 	relayCount := 1
-	for _, other := range share.Forwarder.shares {
-		if !other.Meeting.isLarge() && !other.Meeting.IsMoving() {
-			relayCount += len(other.Meeting.Shares) - 1
+	for _, share := range forwarder.shares {
+		if !share.Meeting.isLarge() && !share.Meeting.IsMoving() {
+			relayCount += len(share.Meeting.Shares) - 1
 		}
 	}
-	relayKbps, capacityKbps := float64(relayCount*relayMemberCount)*f.estimateMemberKbps(share.Meeting), float64(share.Forwarder.capacityKbps)
-	return relayKbps > capacityKbps*f.options.FailoverReserve/2 && float64(share.Meeting.load.Present) < capacityKbps*maxSpreadUtilization
+	relayKbps, capacityKbps := float64(relayCount*relayMemberCount)*f.estimateMemberKbps(meeting), float64(forwarder.capacityKbps)
+	return relayKbps <= capacityKbps*f.options.FailoverReserve/2 || meeting.isLarge() || float64(meeting.load.Present) >= capacityKbps*maxSpreadUtilization
 }
 
 // cancelMove returns a meeting's leaving shares on active forwarders to service, and

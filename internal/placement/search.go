@@ -2,7 +2,7 @@ package placement
 
 import "math"
 
-// maxArrivingShare of a forwarder's capacity may be moving to it when a paced search selects it.
+// maxArrivingShare of a forwarder's capacity may be moving to it when it accepts a move that can wait.
 const maxArrivingShare = 0.2
 
 // A horizon selects how much of a Load's growth counts.
@@ -29,7 +29,8 @@ type search struct {
 	includesCurrent bool
 	// includesAvoided accepts a forwarder that was recently starved.
 	includesAvoided bool
-	isPaced         bool
+	// accepts, unless nil, is a further condition.
+	accepts func(*Forwarder) bool
 	// spreadUtilization, unless zero, limits the meeting's own allotment on each forwarder.
 	spreadUtilization float64
 }
@@ -60,16 +61,17 @@ func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
 		return false
 	}
 	share := query.meeting.FindShare(forwarder.Incarnation)
-	return (share == nil || query.includesCurrent && !share.IsLeaving) && (!query.isPaced || forwarder.sumArrivingKbps() <= scaleKbps(forwarder.capacityKbps, maxArrivingShare))
+	return (share == nil || query.includesCurrent && !share.IsLeaving) && (query.accepts == nil || query.accepts(forwarder))
 }
 
-func (w *Forwarder) sumArrivingKbps() (kbps int64) {
+func (w *Forwarder) acceptsMoves() bool {
+	var kbps int64
 	for _, share := range w.shares {
 		if share.Meeting.IsMoving() {
 			kbps += share.load.Present
 		}
 	}
-	return kbps
+	return kbps <= scaleKbps(w.capacityKbps, maxArrivingShare)
 }
 
 // getRank returns the forwarder's utilization with the searched load added.
