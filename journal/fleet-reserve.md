@@ -13,7 +13,7 @@ Two more runs on a quiet 32-vCPU AMD EPYC VM without AVX-512, at `0a50c9e`, were
 
 A relay costs a class's forwarders as much as 4 to 6 members, cannot be refused, and appears in the budget seconds after the split. In flow mode, scale 9 ended with 53% of the small meetings split. In `random-overload` seed 1175, relays alone took a forwarder from 90% to 106% of its capacity with no join.
 
-## Four holes
+## Five holes
 
 | Hole | How it was found | Closed by |
 |---|---|---|
@@ -21,6 +21,7 @@ A relay costs a class's forwarders as much as 4 to 6 members, cannot be refused,
 | A failover spread a class over every gap | Reading | A class goes whole to the emptiest forwarder |
 | When one of three forwarders was suspected, the base reserve fell from 33% to 15% before its members had moved | Reading | It stays for a minute |
 | Moves need only the base cost, and their source then refilled with joins | A real run with three forwarders and the first three fixes: a stall emptied part of one, the fleet grew from 1,920 to 2,100 members, and the kill refused 91 re-homings. After the restart it grew to 2,500 | The join level |
+| The calibration lowers the limit after the joins | The last run under "Real processes": the fleet filled within 18 s, the cost factor then reached 1.2, and forwarders that served every layer at 85% of their CPU refused re-homing | Re-homing counts the cost factor of the latest join, up to the whole calibrated CPU time. The slack of 23% exists for this |
 
 ## The join level
 
@@ -33,6 +34,22 @@ Two simpler forms were rejected by arithmetic:
 
 The same run with the join level (8-vCPU VM, three forwarders, one control core, scale 3.86, seed 606) had no safety violation, a fault freeze of 807 ms at p99, and 1,930 to 2,005 members throughout.
 
+`TestOverloadedFleetRegainsItsReserveAfterARestart` is that case in flow mode, with a second kill. At `0a50c9e` the fleet grows to 2,262 members and 754 end without a forwarder. It now stays at 1,421 and serves all.
+
+## Real processes
+
+`school-hour.yaml` on a quiet 32-vCPU AMD EPYC VM at `a73d411`, before the fifth fix, with a log line per load report. One run each.
+
+| Scale, seed | Safety violations | Smooth per core | Refused | Fault freeze p99 | Other |
+|---|---|---|---|---|---|
+| 4.8, 602 | 0 | 531 | 0 | 632 ms | **Passes**. Forwarders at 5.4 of 7 cores |
+| 5.3, 7004 | 0 | 578 | 7.4% | 580 ms | One late downshift. Forwarders at 5.8 cores, and at 94 to 100% after the kill |
+| 6.5, 7003 | 1 | 595 | 25% | 723 ms | One freeze of 200 ms at 19 s, not diagnosed. 4 late downshifts |
+| 9, 606 | 0 | 566 | 46% | 945 ms | 3 late downshifts |
+| 9, 7005 | **2,359** | 536 | 47% | 17 s | Re-homing refused: the fifth hole |
+
+The refusals at scale 5.3 are the CPU's: its cost factor was 1.06 to 1.13. Delivered work is 5 to 13% below the reserved full cost, because every tile is reserved at its requested layer, whatever its camera and link. That is the largest remaining waste. It was left: scaling costs by delivered over committed load is the estimate that the budget replaced.
+
 ## Flow mode
 
 Failing seeds, and the mean share of split small meetings.
@@ -41,9 +58,9 @@ Failing seeds, and the mean share of split small meetings.
 |---|---|---|
 | `school-hour` at scale 5 | 3 of 18; 0.8% | 0 of 18; 0% |
 | At 5.2 | not run | 4 of 18; 0% |
-| At 9, which must refuse | 6,054 admitted; 53% | 6,394 admitted; 2% |
+| At 9, which must refuse | 6,054 admitted; 53% | 6,391 admitted; 0.3% |
 | `overload` | 1 of 60; 16% | 1 of 100; 0.1% |
-| `overflow-exhausted` | 0 of 60; 22% | 1 of 100; 3% |
+| `overflow-exhausted` | 0 of 60; 22% | 1 of 100; 2.5% |
 | `herding` | 0 of 60, 13.8 moves | 0 of 100, 6.8 moves |
 
 Flow mode has no relay traffic, so it understates the gain.
@@ -53,6 +70,7 @@ What failed on the way:
 - Pacing whole moves by the load that a target had not reported yet refused sessions in 6 of 60 seeds of `herding.yaml`, whose reports are 8 s late. The pace now counts moves in progress.
 - With half of the reserve for running meetings, the margin for classes in flight looked redundant. Without it, 6 and 5 of 100 seeds of `overload` and `overflow-exhausted` failed instead of 0 and 1. It stays.
 - `hot-forwarder.yaml` failed 6 of 100 seeds for an overloaded forwarder. The report summed each meeting's scarcest resource, base cost for galleries and full cost for classes, and so exceeded every real limit. The total is now that of the budget.
+- The first bound counted only the relays of the refusing forwarder, and let a class that had just moved split anyway. A restarted forwarder then held 30 to 50 split classes. Both ends now count.
 - `TestOverflowZoneStartsInTimeWithoutOvercommitment` bounded the peak by the limit for joins, 0.9. It now has the new limit, 0.95.
 
 ## Check 8 with two forwarders
@@ -65,3 +83,15 @@ The check took measured use for the reserve that remains. It now scales that use
 
 - Six freezes of 82 s at scale 9 were the scorer's. A turn of 177 ms counted as announced, because a client that joined just then showed the host before it knew the speaker.
 - A Go client repeated a slow join, got the refusal of the first, and ignored the acknowledgement of the second. Its member stayed in the roster without media for 28 s.
+
+## Size
+
+Load that no report lists, the copies of reports and assignments, the list of split meetings, three cascades of searches, relief by excess and the reserve's timer on the forwarder were removed. The bounds above took most of that back.
+
+| Without tests | `cbde377` | `0a50c9e` | Now |
+|---|---|---|---|
+| `placement` | 2,029 lines, 62 constants | 1,814 lines | 1,715 lines, 42 constants |
+| `forwarder/overload` | 410, 41 | 494 | 495, 25 |
+| `budget` | | 400 | 427, 27 |
+
+The first two are smaller than they were. With `budget`, there are fewer constants but 198 more lines. The comparison policies (45 lines) are released options, and the estimate from first members (14) is all that an empty fleet knows of its layouts, so both stayed.

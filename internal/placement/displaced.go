@@ -16,7 +16,7 @@ func (f *Fleet) AbandonShares(now time.Duration, meeting *Meeting, shares []*Sha
 	for _, share := range shares {
 		f.loseShare(share)
 	}
-	f.replaceExtraShares(meeting)
+	f.replaceLostShares(meeting)
 }
 
 func (f *Fleet) loseShare(share *Share) {
@@ -26,8 +26,8 @@ func (f *Fleet) loseShare(share *Share) {
 	}
 }
 
-// replaceExtraShares allots a meeting's unserved load, using the reserves if it must. It reports whether it changed the meeting's shares.
-func (f *Fleet) replaceExtraShares(meeting *Meeting) bool {
+// replaceLostShares allots a meeting's unserved load, using the reserves if it must. It reports whether it changed the meeting's shares.
+func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 	isReplaced := meeting.unservedKbps > 0 &&
 		(f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1) || f.allotDisplacedLoad(meeting, meeting.unservedKbps, unboundedUtilization))
 	if isReplaced {
@@ -65,7 +65,7 @@ func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization 
 // was active, and returns those whose shares changed.
 func (f *Fleet) ServeUnservedMeetings() (served []*Meeting) {
 	for _, meeting := range ordered.Entries(f.unservedMeetings) {
-		if f.replaceExtraShares(meeting) {
+		if f.replaceLostShares(meeting) {
 			served = append(served, meeting)
 		}
 	}

@@ -45,7 +45,7 @@ func ListPolicies() []Policy {
 type Options struct {
 	// Policy defaults to PolicyReservations.
 	Policy Policy
-	// FailoverReserve is the share of each forwarder that only re-homing may use.
+	// FailoverReserve is the share of each forwarder that new meetings may not use.
 	FailoverReserve float64
 	// Rebalancing enables moves other than those of a drain.
 	Rebalancing bool
@@ -185,7 +185,7 @@ func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
 	})
 	affected = slices.Compact(affected)
 	for _, meeting := range affected {
-		f.replaceExtraShares(meeting)
+		f.replaceLostShares(meeting)
 	}
 	return affected
 }

@@ -57,6 +57,28 @@ func TestNearlyFullFleetSpreadsAFailoverOverAllZones(t *testing.T) {
 	}
 }
 
+// repeatedFailureScenario has twice the demand that fits, so waiting members take all capacity that becomes free.
+const repeatedFailureScenario = `
+name: repeated-failure
+duration_s: 70
+cluster:
+  zones: [{name: north, role: home, forwarder_count: 3, origin_share: 1}]
+meeting_groups:
+- {name: classes, meeting_count: 100, size: [20, 30, 40], publisher_share: 0.2, layout_shares: {gallery_9: 1}, arrival_cdf: [[0, 0], [8, 0.2], [30, 1]]}
+faults:
+- {at_s: 35, type: kill, target: forwarder_with_most_viewers, restart_after_s: 10}
+- {at_s: 65, type: kill, target: forwarder_with_most_viewers}
+pass_criteria: {max_safety_violation_count: 0}
+`
+
+func TestOverloadedFleetRegainsItsReserveAfterARestart(t *testing.T) {
+	t.Parallel()
+	result := runFlows(t, simulator.Options{Scenario: parseScenario(t, repeatedFailureScenario), Seed: 1})
+	requirePassed(t, result)
+	require.Greater(t, result.Metrics["faulted_viewer_count"], 800.0)
+	require.Less(t, result.Metrics["split_small_meeting_share"], 0.05)
+}
+
 func TestFullOriginZoneSplitsFewMeetings(t *testing.T) {
 	t.Parallel()
 	result := runFlows(t, simulator.Options{Scenario: loadScenario(t, "separate-machines/full-scale"), Seed: 1, Scale: 0.125, FleetScale: 0.125})
