@@ -28,6 +28,8 @@ type ProviderSummary struct {
 	CongestedCount uint32                 `protobuf:"varint,2,opt,name=congested_count,json=congestedCount,proto3" json:"congested_count,omitempty"`
 	LimitedCount   uint32                 `protobuf:"varint,3,opt,name=limited_count,json=limitedCount,proto3" json:"limited_count,omitempty"`
 	ShareSumKbps   uint64                 `protobuf:"varint,4,opt,name=share_sum_kbps,json=shareSumKbps,proto3" json:"share_sum_kbps,omitempty"`
+	FollowerCount  float32                `protobuf:"fixed32,5,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
+	AvailableKbps  float32                `protobuf:"fixed32,6,opt,name=available_kbps,json=availableKbps,proto3" json:"available_kbps,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -86,6 +88,20 @@ func (x *ProviderSummary) GetLimitedCount() uint32 {
 func (x *ProviderSummary) GetShareSumKbps() uint64 {
 	if x != nil {
 		return x.ShareSumKbps
+	}
+	return 0
+}
+
+func (x *ProviderSummary) GetFollowerCount() float32 {
+	if x != nil {
+		return x.FollowerCount
+	}
+	return 0
+}
+
+func (x *ProviderSummary) GetAvailableKbps() float32 {
+	if x != nil {
+		return x.AvailableKbps
 	}
 	return 0
 }
@@ -273,12 +289,14 @@ var File_galemeet_cluster_v1_provider_groups_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_provider_groups_proto_rawDesc = "" +
 	"\n" +
-	")galemeet/cluster/v1/provider_groups.proto\x12\x13galemeet.cluster.v1\"\x97\x01\n" +
+	")galemeet/cluster/v1/provider_groups.proto\x12\x13galemeet.cluster.v1\"\xe5\x01\n" +
 	"\x0fProviderSummary\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
 	"\x0fcongested_count\x18\x02 \x01(\rR\x0econgestedCount\x12#\n" +
 	"\rlimited_count\x18\x03 \x01(\rR\flimitedCount\x12$\n" +
-	"\x0eshare_sum_kbps\x18\x04 \x01(\x04R\fshareSumKbps\"v\n" +
+	"\x0eshare_sum_kbps\x18\x04 \x01(\x04R\fshareSumKbps\x12%\n" +
+	"\x0efollower_count\x18\x05 \x01(\x02R\rfollowerCount\x12%\n" +
+	"\x0eavailable_kbps\x18\x06 \x01(\x02R\ravailableKbps\"v\n" +
 	"\x18ExchangeSummariesRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12B\n" +
 	"\tsummaries\x18\x02 \x03(\v2$.galemeet.cluster.v1.ProviderSummaryR\tsummaries\"Y\n" +

@@ -92,6 +92,7 @@ func closePeers(peers []*peer) {
 func encodeSummary(s providergroup.Summary) *clusterpb.ProviderSummary {
 	return &clusterpb.ProviderSummary{
 		Key: uint64(s.Key), CongestedCount: s.CongestedCount, LimitedCount: s.LimitedCount, ShareSumKbps: s.ShareSumKbps,
+		FollowerCount: s.FollowerCount, AvailableKbps: s.AvailableKbps,
 	}
 }
 
@@ -100,6 +101,7 @@ func decodeSummaries(messages []*clusterpb.ProviderSummary) []providergroup.Summ
 	for index, m := range messages {
 		summaries[index] = providergroup.Summary{
 			Key: providergroup.Key(m.Key), CongestedCount: m.CongestedCount, LimitedCount: m.LimitedCount, ShareSumKbps: m.ShareSumKbps,
+			FollowerCount: m.FollowerCount, AvailableKbps: m.AvailableKbps,
 		}
 	}
 	return summaries

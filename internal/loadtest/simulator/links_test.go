@@ -172,6 +172,16 @@ func buildProviderCase(name string, viewerCount, durationS, forwarderCount int, 
 	}
 }
 
+// mixedProviderWorkload has viewers with thumbnails, and with their own loss or policer.
+const mixedProviderWorkload = `meeting_groups: [{name: classes, meeting_count: 16, size: [10, 10, 10], publisher_share: 0.5, arrival_cdf: [[0, 0], [4, 1]],
+  layout_shares: {speaker_with_strip: 0.5, speaker_only: 0.25, phone: 0.15, gallery_9: 0.1}}]
+link_classes:
+  cable: {share: 0.8, downlink_kbps: [8000, 100000], uplink_kbps: [3000, 15000], rtt_ms: [18, 50], jitter_ms: 6, queue_ms: 200}
+  lossy: {share: 0.1, downlink_kbps: [4000, 30000], uplink_kbps: [2500, 8000], rtt_ms: [30, 80], jitter_ms: 20, loss_rate: 0.02, mean_loss_burst_packets: 3, queue_ms: 200}
+  policed: {share: 0.1, downlink_kbps: [2500, 8000], uplink_kbps: [1800, 4000], rtt_ms: [20, 60], token_bucket_bytes: 40000, queue_bytes: 8000}
+provider_groups: [{name: degraded, share: 1, shared_queue_ms: 200}]
+`
+
 const collapseCurve = "[[10, 2500], [10.1, 380], [25, 380], [25.1, 900], [40, 900], [40.1, 2500]]"
 
 func TestProviderGroupFillsSharedLinkSteadily(t *testing.T) {
@@ -179,7 +189,12 @@ func TestProviderGroupFillsSharedLinkSteadily(t *testing.T) {
 	requireCriteria(t, []linkCase{
 		buildProviderCase("collapse", 150, 50, 4, collapseCurve, sharedCriteria+", min_smooth_session_share: 0.97, max_downswitch_ms: 2000, max_recovery_to_reference_s: 10"),
 		buildProviderCase("few-viewers-per-forwarder", 120, 25, 30, collapseCurve, sharedCriteria),
-		buildProviderCase("slow-decline", 120, 45, 4, "[[10, 1500], [30, 400]]", sharedCriteria),
+		buildProviderCase("slow-decline", 120, 45, 4, "[[10, 1500], [30, 400]]", sharedCriteria+", max_downswitch_ms: 2000"),
+		{
+			name: "decline-and-second-collapse", workload: mixedProviderWorkload, durationS: 46, forwarderCount: 3,
+			linkChanges: "{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[8, 2200], [26, 950], [31, 950], [32, 3000], [38, 3000], [39, 1100]]}",
+			criteria:    "min_downswitch_count: 200, max_downswitch_ms: 2000, max_safety_violation_count: 0, min_smooth_session_share: 0.95, max_shared_link_drop_share: 0.01",
+		},
 		{
 			name: "longer-route-with-loss", workload: buildProviderWorkload(60), durationS: 35, criteria: "min_aggregate_enhancement_ratio: 0.95",
 			linkChanges: "{type: step, at_s: 10, added_rtt_ms: 100, loss_rate: 0.03}",

@@ -33,9 +33,11 @@ func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 
 // isCongestionWidespread reports whether entryShare of the members is congested, beyond sampling error.
 func (g *group) isCongestionWidespread() bool {
-	samplingError := entrySamplingError / float32(math.Sqrt(float64(g.memberCount)))
-	return g.congested.sendSeconds > min(entryShare+samplingError, maxEntryShare)*g.allSeconds
+	return g.congested.sendSeconds > min(entryShare+entrySamplingError/g.getSampleRoot(), maxEntryShare)*g.allSeconds
 }
+
+// getSampleRoot returns the divisor of a sampling error among the local members.
+func (g *group) getSampleRoot() float32 { return float32(math.Sqrt(float64(g.memberCount))) }
 
 func (g *group) isLimitedElsewhere(now time.Duration, fleet Summary) bool {
 	return fleet.LimitedCount >= minCongestedCount && now >= g.foreignDelayEnd

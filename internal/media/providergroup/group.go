@@ -1,21 +1,25 @@
 package providergroup
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
 )
+
+// unlimitedKbps is the share of a group that has not measured its bottleneck.
+const unlimitedKbps = 1 << 24
 
 type phase uint8
 
 const (
 	// phaseIdle: no member is limited.
 	phaseIdle phase = iota
-	// phaseMeasuring: the queue is not empty, so the delivered rate is the capacity.
+	// phaseMeasuring: the queue stands, so the delivered rate is the capacity. One stay is an episode.
 	phaseMeasuring
-	// phaseResting: the queue drains and the members move to the share.
+	// phaseResting: the fleet agrees on the share, and the members move to it.
 	phaseResting
-	// phaseRamping: the members add padding until the queue builds or their demand is reached.
+	// phaseRamping: the members add padding until the queue stands or their demand is reached.
 	phaseRamping
 )
 
@@ -24,28 +28,27 @@ type group struct {
 	key         Key
 	memberCount int
 
-	phase    phase
-	phaseEnd time.Duration
+	phase phase
 	// episode counts the starts of phaseMeasuring. firstEpisode is the one that left phaseIdle.
 	episode, firstEpisode uint32
 	// evidence is the weighted time in phaseIdle for which the conditions for entry have held.
 	evidence time.Duration
 	// initialDelay is the delay on which the members first agreed, or 0 while they are not congested.
 	initialDelay time.Duration
+	// measurementEnd, restEnd and rampStart are the times of the phases.
+	measurementEnd, restEnd, rampStart time.Duration
 	// agreementTime is when the fleet's share is adopted, or 0 if it has been.
 	agreementTime time.Duration
 
-	// shareKbps moves to targetKbps by raiseStepKbps per tick. measuredKbps is this loop's own view of
-	// the right share, which it publishes.
-	shareKbps, targetKbps, raiseStepKbps, measuredKbps float32
-	// baseShareKbps is the share without the further cut that drains a queue. Base layers may use it.
-	baseShareKbps float32
-	// steadyCount is the number of consecutive measurements that were smoothed into measuredKbps.
-	steadyCount int
+	// shareKbps moves to targetKbps. Base layers may use baseShareKbps.
+	shareKbps, targetKbps, baseShareKbps float32
+	// hasCut means that this loop has cut the share since the last ramp.
+	hasCut bool
+	// proposal is this loop's part of the fleet's latest measurement, and proposalSeconds its weight in this episode.
+	proposal        Summary
+	proposalSeconds float32
 	// maxDemandKbps is the highest demand of a limited member since the ramp started.
 	maxDemandKbps float32
-	// The latest ramp pads the packets sent in [rampStart, rampEnd).
-	rampStart, rampEnd time.Duration
 
 	// allSeconds and limitedSeconds are the decaying observed time of all members and the limited ones.
 	allSeconds, limitedSeconds float32
@@ -53,24 +56,24 @@ type group struct {
 	peakCount float32
 	// congested holds the decaying observations of congested members, and calm those of the others.
 	congested, calm signals
-	// measurement holds the observations of phaseMeasuring.
-	measurement    measurement
-	usualLossShare float32
+	measurement     measurement
+	usualLossShare  float32
 
-	// cutEnd is when the keyframes of the latest decrease of the share no longer add to the queue.
-	cutEnd time.Duration
 	// overloadEnd is when the layer switches after a cut for overload have completed.
-	overloadEnd         time.Duration
-	isOverloaded        bool
-	ineffectiveCutCount int
-	foreignDelayEnd     time.Duration
+	overloadEnd  time.Duration
+	isOverloaded bool
+	// The delay has been about constantDelay since constantDelayStart.
+	constantDelay, constantDelayStart time.Duration
+	foreignDelayEnd                   time.Duration
 }
 
 func (g *group) addObservation(m *Member, o congestion.Observation) {
 	isCongested := o.QueueDelay >= congestedQueueDelay
-	isInEpisode := g.phase == phaseMeasuring || g.phase == phaseResting && g.isCongested()
 	// A member whose own link may be the cause must at least have the group's delay.
-	if delay := g.congested.getQueueDelay(); isCongested && isInEpisode && (o.HasSpareCapacity || (o.QueueDelay-delay).Abs() < delay/3) {
+	delay := g.congested.getQueueDelay()
+	isInEpisode := isCongested && g.isCongested() && (o.HasSpareCapacity || (o.QueueDelay-delay).Abs() < delay/3)
+	// Jitter must neither add a member nor remove one. A distant member reports an episode after its end.
+	if isInEpisode || m.IsLimited() && o.MaxQueueDelay >= congestedQueueDelay || m.isSilent() && g.phase != phaseMeasuring {
 		m.episode = g.episode
 	}
 	m.observedEpisode = g.episode
@@ -82,38 +85,45 @@ func (g *group) addObservation(m *Member, o congestion.Observation) {
 		return
 	}
 	g.limitedSeconds += float32(o.SendSpan.Seconds())
-	g.maxDemandKbps = max(g.maxDemandKbps, float32(m.demandKbps))
-	if isCongested {
-		g.congested.addObservation(o, 0)
-	} else {
-		g.calm.addObservation(o, 0)
+	g.maxDemandKbps = max(g.maxDemandKbps, m.demand.totalKbps)
+	if !isCongested {
+		g.calm.addObservation(o)
+		return
 	}
-	if g.phase == phaseMeasuring && isCongested {
-		g.measurement.addObservation(o, g.getRampKbps(o.LastSendTime-o.SendSpan/2-paddingLag))
-		g.measurement.addAllocation(m, g.shareKbps, float32(o.SendSpan.Seconds()))
+	g.congested.addObservation(o)
+	if g.phase == phaseMeasuring {
+		g.measurement.addReport(m, o)
 	}
 }
 
 func (g *group) tick(now time.Duration, fleet Summary) {
-	switch g.phase {
-	case phaseIdle:
+	if g.agreementTime != 0 && now >= g.agreementTime {
+		g.agreementTime = 0
+		g.adoptFleetShare(now, fleet)
+	}
+	g.raiseShare(now)
+	switch {
+	case g.phase == phaseIdle:
 		if g.shouldEnter(now, fleet) {
 			// Skipping episodes exempts every member until it sees this one.
 			g.episode += toleratedMissCount + 1
-			g.firstEpisode, g.ineffectiveCutCount, g.evidence = g.episode+1, 0, 0
-			g.shareKbps, g.targetKbps, g.measuredKbps = 0, 0, 0
+			g.firstEpisode, g.evidence = g.episode+1, 0
+			g.shareKbps, g.targetKbps, g.baseShareKbps = unlimitedKbps, unlimitedKbps, unlimitedKbps
 			g.startEpisode(now)
 		}
-	case phaseMeasuring:
-		if now >= g.phaseEnd {
+	case g.phase == phaseMeasuring:
+		if now >= g.measurementEnd {
 			g.finishMeasurement(now, fleet)
 		}
-	case phaseResting:
-		g.continueRest(now, fleet)
-	case phaseRamping:
+	case now < g.overloadEnd:
+		// Paused members report nothing, and the others get their part of the link.
+	case g.isCongested():
+		g.startEpisode(now)
+	case g.phase == phaseRamping:
 		g.continueRamp(now)
+	case g.agreementTime == 0 && now >= g.restEnd:
+		g.phase, g.rampStart, g.maxDemandKbps, g.hasCut = phaseRamping, now, 0, false
 	}
-	g.shareKbps = min(g.shareKbps+g.raiseStepKbps, g.targetKbps)
 	g.isOverloaded = now < g.overloadEnd && g.isCongested()
 	if g.calm.sendSeconds > g.congested.sendSeconds {
 		g.usualLossShare += usualLossGain * (g.calm.getLossShare() - g.usualLossShare)
@@ -132,113 +142,79 @@ func countMembers(seconds float32) uint32 {
 	return uint32(seconds*(1-signalDecay)/float32(tickInterval.Seconds()) + 0.5)
 }
 
-func (g *group) startEpisode(now time.Duration) {
-	g.episode++
-	g.measurement = measurement{}
-	g.rampEnd = min(g.rampEnd, now)
-	g.setPhase(phaseMeasuring, now, measurementDuration)
-}
-
-func (g *group) setPhase(next phase, now, duration time.Duration) {
-	g.phase, g.phaseEnd = next, now+duration
-}
-
-func isWithin(value, reference, tolerance float32) bool {
-	return value >= reference*(1-tolerance) && value <= reference*(1+tolerance)
-}
-
-// setTarget lowers the share at once or raises it over duration, and extends the rest accordingly.
-func (g *group) setTarget(now time.Duration, targetKbps float32, duration time.Duration) {
-	if g.shareKbps == 0 || targetKbps < g.shareKbps {
-		g.shareKbps, g.cutEnd = targetKbps, now+restDuration
-	}
-	g.targetKbps = targetKbps
-	g.raiseStepKbps = (targetKbps - g.shareKbps) * float32(tickInterval) / float32(duration)
-	g.setPhase(phaseResting, now, duration+settleDuration)
-}
-
-func (g *group) continueRest(now time.Duration, fleet Summary) {
-	if g.agreementTime != 0 && now >= g.agreementTime {
-		g.adoptFleetShare(now, fleet)
-	}
-	if !g.isCongested() || g.congested.getQueueDelay() < time.Duration(float32(g.measurement.getQueueDelay())*drainedQueueShare) {
-		g.ineffectiveCutCount = 0
-	}
-	lossShare := g.congested.getLossShare() - g.usualLossShare
-	switch {
-	case g.isCongested() && lossShare > 2*overloadLossShare && now >= g.overloadEnd:
-		g.startEpisode(now)
-	case now < g.phaseEnd && g.isMeasurementStale(now):
-		g.startEpisode(now)
-	case now < g.phaseEnd || now < g.overloadEnd:
-	case !g.isCongested():
-		g.maxDemandKbps = 0
-		g.rampStart, g.rampEnd = now, now+time.Hour
-		g.setPhase(phaseRamping, now, 0)
-	case g.congested.getQueueDelay() > 2*congestedQueueDelay && !g.congested.isOneQueue() && g.congested.getGrowth() > drainingGrowth:
-		// The delays come from downloads on separate lines.
-		g.phase = phaseIdle
-	case g.ineffectiveCutCount >= maxIneffectiveCutCount && (lossShare < randomLossShare || !g.congested.isOneQueue()):
-		g.phase, g.foreignDelayEnd = phaseIdle, now+foreignDelayHold
-	default:
-		g.ineffectiveCutCount++
-		g.startEpisode(now)
-	}
-}
-
-// isMeasurementStale reports whether the queue has grown since the latest measurement and still grows,
-// although no cut is under way. The capacity is then below the share, and a rest would fill the queue.
-func (g *group) isMeasurementStale(now time.Duration) bool {
-	return now >= max(g.cutEnd, g.overloadEnd) && g.isCongested() && g.congested.isOneQueue() && g.congested.getGrowth() > 1 &&
-		g.congested.getQueueDelay() > max(getGrownDelay(g.measurement.getQueueDelay()), exceededQueueDelay)
-}
-
-// adoptFleetShare moves to the mean of the fleet's measurements. Every loop does so at about the same
-// time, so their shares are equal and their ramps start together.
-func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
-	g.agreementTime = 0
-	agreedKbps := g.measuredKbps
-	if fleet.LimitedCount > 0 {
-		agreedKbps = max(float32(fleet.ShareSumKbps)/float32(fleet.LimitedCount), minShareKbps)
-	}
-	if g.isCongested() {
-		agreedKbps = min(agreedKbps, g.targetKbps)
-	}
-	if phaseEnd := g.phaseEnd; now < phaseEnd {
-		// The members are following an urgent change already.
-		g.setTarget(now, agreedKbps, restDuration)
-		g.measuredKbps, g.phaseEnd = agreedKbps, phaseEnd+settleDuration/2
-	} else if !isWithin(agreedKbps, g.targetKbps, shareDeadband) {
-		g.setTarget(now, agreedKbps, restDuration)
-	}
-}
-
 // getLimitedShare returns the share of the reporting members that are behind the bottleneck.
 func (g *group) getLimitedShare() float32 { return g.limitedSeconds / max(g.allSeconds, 1e-6) }
+
+// getExpectedSeconds returns the time that the reports of all limited members cover in one measurement.
+func (g *group) getExpectedSeconds() float32 {
+	return g.peakCount * g.getLimitedShare() * float32(measurementDuration.Seconds())
+}
+
+func (g *group) startEpisode(now time.Duration) {
+	g.episode++
+	g.measurement.reset()
+	if g.phase == phaseRamping {
+		g.measurement.hasPadding, g.proposal = true, Summary{}
+	}
+	g.phase, g.measurementEnd, g.constantDelay, g.proposalSeconds = phaseMeasuring, now+measurementDuration, 0, 0
+	// A loop whose few members yield no measurement follows the fleet too.
+	g.agreementTime = cmp.Or(g.agreementTime, g.measurementEnd+agreementDelay)
+}
+
+// finishMeasurement applies a measurement, and starts the next one if the queue still stands.
+func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
+	if g.targetKbps == unlimitedKbps && !g.isEntryConfirmed(now, fleet) || g.isDelayForeign(now) {
+		g.stopLimiting()
+		return
+	}
+	if g.measurement.arrivalSeconds > 0 {
+		g.applyMeasurement(now)
+	}
+	g.measurementEnd = now + measurementDuration
+	g.measurement.reset()
+	if !g.isCongested() || now < g.overloadEnd {
+		g.phase = phaseResting
+	}
+}
+
+func (g *group) stopLimiting() {
+	g.phase, g.agreementTime, g.proposal, g.measurement = phaseIdle, 0, Summary{}, measurement{}
+}
+
+// isDelayForeign reports whether the cuts of this episode have shown that the delay is not a shared queue of media.
+func (g *group) isDelayForeign(now time.Duration) bool {
+	delay, isOneQueue := g.measurement.getQueueDelay(), g.congested.isOneQueue()
+	if g.constantDelay == 0 || isOneQueue && (delay > getGrownDelay(g.constantDelay) || getGrownDelay(delay) < g.constantDelay) {
+		g.constantDelay, g.constantDelayStart = delay, now
+	}
+	isFull := isOneQueue && g.measurement.getLossShare()-g.usualLossShare > randomLossShare
+	if isFull || now-g.constantDelayStart < foreignDelayTimeout {
+		return false
+	}
+	g.foreignDelayEnd = now + foreignDelayHold
+	return true
+}
 
 func (g *group) continueRamp(now time.Duration) {
 	// The feedback for the packets sent before provenTime has arrived.
 	provenTime := now - 2*measurementDuration
 	switch {
-	case g.isCongested():
-		g.startEpisode(now)
-	case provenTime > g.rampStart && (g.shareKbps+g.getRampKbps(provenTime))*targetLoad >= g.maxDemandKbps:
-		g.rampEnd = now
-		if g.shareKbps >= g.maxDemandKbps {
-			g.phase = phaseIdle
-			return
-		}
-		g.measuredKbps = g.maxDemandKbps * (1 + 2*shareDeadband)
-		g.setTarget(now, g.measuredKbps, raiseDuration)
+	case provenTime <= g.rampStart || (g.shareKbps+g.getRampKbps(provenTime))*targetLoad < g.maxDemandKbps:
+	case g.shareKbps >= g.maxDemandKbps:
+		g.stopLimiting()
+	default:
+		g.phase, g.proposal = phaseResting, Summary{}
+		g.setTarget(now, g.maxDemandKbps*(1+2*shareDeadband))
+		g.baseShareKbps = g.targetKbps * baseShareGain
 	}
 }
 
-// getRampKbps returns the padding per member for packets sent at sendTime.
-func (g *group) getRampKbps(sendTime time.Duration) float32 {
-	if sendTime < g.rampStart || sendTime >= g.rampEnd {
+// getRampKbps returns the padding per member at time now.
+func (g *group) getRampKbps(now time.Duration) float32 {
+	if g.phase != phaseRamping {
 		return 0
 	}
-	seconds := float32((sendTime - g.rampStart).Seconds())
+	seconds := float32((now - g.rampStart).Seconds())
 	lateSeconds := max(seconds-float32(rampKnee.Seconds()), 0)
 	return g.shareKbps * (rampStep + rampSlope*seconds + rampAcceleration*lateSeconds*lateSeconds)
 }
@@ -251,13 +227,14 @@ func (g *group) getControl() congestion.SharedControl {
 }
 
 func (g *group) buildSummary() Summary {
-	summary := Summary{Key: g.key}
+	summary := g.proposal
+	summary.Key = g.key
 	if g.isCongestionWidespread() {
 		summary.CongestedCount = countMembers(g.congested.sendSeconds / signalDecay)
 	}
-	if g.phase != phaseIdle && g.measuredKbps > 0 {
+	if g.phase != phaseIdle && g.targetKbps != unlimitedKbps {
 		summary.LimitedCount = min(countMembers(g.limitedSeconds/signalDecay), uint32(g.memberCount))
-		summary.ShareSumKbps = uint64(g.measuredKbps) * uint64(summary.LimitedCount)
+		summary.ShareSumKbps = uint64(g.shareKbps) * uint64(summary.LimitedCount)
 	}
 	return summary
 }

@@ -1,108 +1,76 @@
 package providergroup
 
-import (
-	"time"
+import "github.com/galewood-learning/galemeet/internal/media/congestion"
 
-	"github.com/galewood-learning/galemeet/internal/media/allocation"
-)
+// demand is the rate that a member would get without the group. baseKbps is its audio and base layers.
+type demand struct {
+	baseKbps, totalKbps float32
+}
 
-// measurement sums the observations and allocations of the congested members in phaseMeasuring.
+// getMeanKbps returns the rate that two shares allocate, as the mean over the dither.
+func (d demand) getMeanKbps(shareKbps, baseShareKbps float32) float32 {
+	return min(d.totalKbps, max(shareKbps, min(d.baseKbps, baseShareKbps)))
+}
+
+type demandSample struct {
+	demand
+	seconds float32
+}
+
+// measurement sums the reports that limited members send while the queue stands. The link is then full,
+// so the rates that all loops deliver add up to its capacity, whatever keyframes, padding and unfinished
+// layer switches the traffic holds. All rates are means per member.
 type measurement struct {
 	signals
-	// baseKilobits is the rate of audio and base layers integrated over sendSeconds.
-	baseKilobits float32
-	// fixedKilobits is the same for the whole rate of the members who do not follow a small change of the
-	// share, because they request less or have only base layers above it. boundSeconds is the time of the others.
-	fixedKilobits, boundSeconds float32
+	// allocatedKilobits and ditherKilobits are the members' allocatedKbps and ditherKbps integrated over sendSeconds.
+	allocatedKilobits, ditherKilobits float32
+	samples                           []demandSample
+	// hasPadding means that a ramp has just ended. The growth of the queue then says nothing about the media.
+	hasPadding bool
 }
 
-func (s *measurement) addAllocation(m *Member, shareKbps, seconds float32) {
-	s.baseKilobits += float32(m.baseKbps) * seconds
-	if float32(m.demandKbps) > shareKbps && float32(m.baseKbps) < shareKbps {
-		s.boundSeconds += seconds
-	} else {
-		s.fixedKilobits += float32(m.allocatedKbps) * seconds
-	}
+func (s *measurement) reset() { *s = measurement{samples: s.samples[:0]} }
+
+func (s *measurement) addReport(m *Member, o congestion.Observation) {
+	seconds := float32(o.SendSpan.Seconds())
+	s.addObservation(o)
+	s.allocatedKilobits += m.allocatedKbps * seconds
+	s.ditherKilobits += m.ditherKbps * seconds
+	s.samples = append(s.samples, demandSample{m.demand, seconds})
 }
 
-// carriesBaseLayers reports whether the delivered rate suffices for all audio and base layers.
-func (s *measurement) carriesBaseLayers() bool {
-	return s.baseKilobits*s.arrivalSeconds <= s.receivedBytes*8/1000*s.sendSeconds*targetLoad
+func (s *measurement) getAllocatedKbps() float32 { return s.allocatedKilobits / s.sendSeconds }
+
+// computeLoadKbps returns the mean of getMeanKbps over the members.
+func (s *measurement) computeLoadKbps(shareKbps, baseShareKbps float32) float32 {
+	var kilobits float32
+	for _, sample := range s.samples {
+		kilobits += sample.getMeanKbps(shareKbps, baseShareKbps) * sample.seconds
+	}
+	return kilobits / s.sendSeconds
 }
 
-// finishMeasurement ends phaseMeasuring and sets the share if that is urgent. Any other correction
-// waits for the fleet's mean, which has less noise.
-func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
-	isFirst := g.shareKbps == 0
-	g.setPhase(phaseResting, now, restDuration)
-	g.agreementTime = now + restDuration
-	if isFirst && !g.isEntryConfirmed(now, fleet) {
-		g.phase = phaseIdle
-		return
+// findShare returns the highest share whose load is at most loadKbps.
+func (s *measurement) findShare(loadKbps float32) float32 {
+	low, high := float32(minShareKbps), float32(minShareKbps)
+	for _, sample := range s.samples {
+		high = max(high, sample.totalKbps)
 	}
-	if g.measurement.arrivalSeconds <= 0 {
-		return
-	}
-	isExceeded := g.updateMeasuredShare(now, fleet, isFirst)
-	if isFirst || isExceeded && g.measuredKbps < g.targetKbps {
-		g.setTarget(now, g.measuredKbps, restDuration)
-	} else if g.measuredKbps > g.targetKbps*urgentRaiseGain {
-		g.setTarget(now, g.measuredKbps, raiseDuration)
-	}
-}
-
-// measureCapacity returns the capacity per member, from what was delivered while the queue stood.
-//
-// It scales the share and the ramp by the delivered part, because the rate of a few local meetings
-// differs from the share by their dither. Without a share, or in overload, it uses the rate itself.
-func (g *group) measureCapacity(isFirst bool) (capacityKbps, lossShare float32) {
-	m := &g.measurement
-	lossShare = max(m.getLossShare()-g.usualLossShare, 0)
-	if isFirst || lossShare > overloadLossShare {
-		// Members that receive nothing report nothing, so the time of all of them is the divisor.
-		memberSeconds := max(m.arrivalSeconds, g.peakCount*float32(measurementDuration.Seconds())*g.getLimitedShare())
-		return m.receivedBytes * 8 / 1000 / memberSeconds, lossShare
-	}
-	return (g.shareKbps*m.sendSeconds + m.rampKilobits) * (1 - lossShare) / m.arrivalSeconds, lossShare
-}
-
-// updateMeasuredShare sets measuredKbps, and reports whether the media alone exceeds the capacity.
-func (g *group) updateMeasuredShare(now time.Duration, fleet Summary, isFirst bool) (isExceeded bool) {
-	capacityKbps, lossShare := g.measureCapacity(isFirst)
-	isExceeded = lossShare > entryLossShare || capacityKbps < g.shareKbps && g.measurement.getQueueDelay() > exceededQueueDelay
-	shareKbps := capacityKbps * targetLoad
-	switch isCut := isFirst || now < g.overloadEnd || g.ineffectiveCutCount > 0; {
-	case now < g.overloadEnd+restDuration && !isFirst && lossShare < overloadLossShare:
-		// The queue is still draining the keyframes of the cut.
-	case !isCut || !g.measurement.carriesBaseLayers():
-		g.baseShareKbps = shareKbps
-	case isFirst:
-		g.baseShareKbps = allocation.NoLimit / 2
-	}
-	// Growth that a ramp of padding has caused ends with the ramp.
-	isFillingFast := g.measurement.getGrowth() > overloadGrowth && g.measurement.rampKilobits == 0
-	steadyCount := g.steadyCount
-	g.steadyCount = 0
-	switch {
-	case (lossShare > overloadLossShare || isFillingFast) && (isFirst || capacityKbps < g.shareKbps):
-		shareKbps = capacityKbps * overloadLoad
-		g.overloadEnd, g.ineffectiveCutCount = now+overloadDuration, 0
-	case isFirst && fleet.LimitedCount >= minCongestedCount:
-		shareKbps = float32(fleet.ShareSumKbps) / float32(fleet.LimitedCount)
-	case !isFirst && (isExceeded || g.ineffectiveCutCount > 0):
-		// The members who follow the share must also make room for those who do not.
-		if g.ineffectiveCutCount == maxIneffectiveCutCount {
-			shareKbps = capacityKbps * decisiveLoad
+	for high-low > 1 {
+		if middle := (low + high) / 2; s.computeLoadKbps(middle, middle*baseShareGain) > loadKbps {
+			high = middle
+		} else {
+			low = middle
 		}
-		fixedKbps := min(g.measurement.fixedKilobits/max(g.measurement.boundSeconds, 1e-6), g.shareKbps)
-		shareKbps -= fixedKbps * max(1-shareKbps/g.shareKbps, 0)
-		isExceeded = isExceeded || g.measurement.getQueueDelay() > 2*congestedQueueDelay
-	case shareKbps <= g.measuredKbps*smoothingRange:
-		shareKbps = g.measuredKbps + smoothingGain*(shareKbps-g.measuredKbps)
-		g.steadyCount = steadyCount + 1
-	case steadyCount >= steadyMeasurementCount && g.measuredKbps < shareKbps && shareKbps < g.measuredKbps*urgentRaiseGain:
-		shareKbps = g.measuredKbps
 	}
-	g.measuredKbps = max(shareKbps, minShareKbps)
-	return isExceeded
+	return low
+}
+
+// linearizeLoad returns the part of the members whose rate follows a change of shareKbps, and what loadKbps
+// leaves to them. Unlike shares, these two can be summed over loops whose members have different demands.
+func (s *measurement) linearizeLoad(loadKbps, shareKbps float32) (followerShare, availableKbps float32) {
+	lowKbps, highKbps := shareKbps*(1-shareDeadband), shareKbps*(1+shareDeadband)
+	lowLoadKbps := s.computeLoadKbps(lowKbps, lowKbps*baseShareGain)
+	followerShare = (s.computeLoadKbps(highKbps, highKbps*baseShareGain) - lowLoadKbps) / (highKbps - lowKbps)
+	return followerShare, loadKbps - lowLoadKbps + followerShare*lowKbps
 }

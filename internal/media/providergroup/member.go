@@ -18,8 +18,9 @@ const (
 	// One episode is short enough to fall into lost feedback.
 	toleratedMissCount = 1
 
-	// paddingLinkShare is the share of its own link up to which a member pads.
-	paddingLinkShare = 0.75
+	// ownLinkShare is the share of its own link up to which a member pads, or exceeds the group's share. On
+	// a fuller link its controller would take the shared queue for its own.
+	ownLinkShare = 0.75
 )
 
 // Member is one viewer's state in its group. The zero value is in no group and changes nothing.
@@ -30,8 +31,9 @@ type Member struct {
 	episode uint32
 	// observedEpisode is the latest episode in which the member has reported anything.
 	observedEpisode uint32
-	// allocatedKbps, baseKbps and demandKbps are from the member's latest allocation.
-	allocatedKbps, baseKbps, demandKbps int32
+	// allocatedKbps and demand are from the member's latest allocation. ditherKbps is what the dither added to it.
+	allocatedKbps, ditherKbps float32
+	demand                    demand
 }
 
 // computeDither returns a value that is uniform in [0, 1) and close to that of the meeting's others.
@@ -58,12 +60,17 @@ func (m *Member) Allocate(
 		if m.IsLimited() {
 			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.dither
 			limits.BaseShareKbps = int(g.baseShareKbps)
+			limits.EnhancementRaiseKbps = min(limits.EnhancementRaiseKbps, int(max(g.shareKbps, ownLinkShare*float32(controller.EstimateKbps()))))
 			control = g.getControl()
 			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())
 		}
 	}
 	result := allocation.Allocate(tiles, audioKbps, limits)
-	m.allocatedKbps, m.baseKbps, m.demandKbps = int32(result.AllocatedKbps), int32(result.BaseKbps), int32(result.DemandKbps)
+	m.allocatedKbps = float32(result.AllocatedKbps)
+	m.demand = demand{baseKbps: float32(min(result.BaseDemandKbps, limits.KeepKbps)), totalKbps: float32(min(result.DemandKbps, limits.KeepKbps))}
+	if m.ditherKbps = 0; limits.FairShareKbps > 0 {
+		m.ditherKbps = m.allocatedKbps - m.demand.getMeanKbps(m.group.shareKbps, m.group.baseShareKbps)
+	}
 	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	controller.SetSharedControl(now, control)
 	return result
@@ -72,22 +79,23 @@ func (m *Member) Allocate(
 // IsLimited reports whether the member is behind the bottleneck of a group that limits its members.
 func (m *Member) IsLimited() bool {
 	g := m.group
-	if g == nil {
+	if g == nil || g.phase == phaseIdle {
 		return false
-	}
-	if g.isOverloaded && m.observedEpisode != g.episode {
-		return true // A member whose packets are all dropped sends no feedback.
 	}
 	missCount := g.episode - m.episode
 	if g.phase == phaseMeasuring && missCount > 0 && g.episode != g.firstEpisode {
 		missCount-- // The current episode is not over.
 	}
-	return g.phase != phaseIdle && missCount <= toleratedMissCount
+	return missCount <= toleratedMissCount || m.isSilent()
 }
+
+// isSilent reports whether the member has reported nothing since the group became limited. That is
+// what a member does whose packets are all dropped.
+func (m *Member) isSilent() bool { return m.observedEpisode < m.group.firstEpisode }
 
 // getPaddingKbps returns what this member would add on average if the share rose by the group's ramp.
 func (m *Member) getPaddingKbps(now time.Duration, estimateKbps int) int {
-	linkKbps := paddingLinkShare * float32(estimateKbps)
-	usefulKbps := min(float32(m.demandKbps)/targetLoad, linkKbps) - m.group.shareKbps
-	return int(max(min(m.group.getRampKbps(now), usefulKbps, linkKbps-float32(m.allocatedKbps)), 0))
+	linkKbps := ownLinkShare * float32(estimateKbps)
+	usefulKbps := min(m.demand.totalKbps/targetLoad, linkKbps) - m.group.shareKbps
+	return int(max(min(m.group.getRampKbps(now), usefulKbps, linkKbps-m.allocatedKbps), 0))
 }

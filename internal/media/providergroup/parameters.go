@@ -41,15 +41,25 @@ const (
 	// peakDecay lets the count of reporting members outlast an overload of a few seconds.
 	peakDecay = 0.995
 
-	// measurementDuration is the time at the start of an episode over which the capacity is measured.
+	// measurementDuration is the time over which the capacity is measured while the queue stands.
+	// The reports of a standing queue must cover minMeasuredShare of the members' time in it.
 	measurementDuration = 200 * time.Millisecond
+	minMeasuredShare    = 0.4
 
 	// targetLoad is the media's share of the measured capacity. The rest drains keyframes and ramps.
-	targetLoad = 0.89
+	targetLoad = 0.91
+
+	// A cut also leaves room to drain the queue within drainDuration.
+	drainDuration = time.Second
+
+	// baseShareGain is the base layers' share over that of the enhancement layers. An error of the
+	// measurement then costs resolution and not a tile.
+	baseShareGain = 1.1
 
 	// Above overloadLossShare the share is cut to overloadLoad, because every viewer then needs a
-	// keyframe at once.
+	// keyframe at once. Among n local members that threshold rises by lossSamplingError/sqrt(n).
 	overloadLossShare = 0.1
+	lossSamplingError = 0.2
 	overloadLoad      = 0.55
 
 	// A queue whose packets take overloadGrowth times longer to arrive than to leave is about to overflow,
@@ -57,34 +67,24 @@ const (
 	overloadGrowth = 1.2
 	drainingGrowth = 0.98
 
-	// overloadDuration is the time that the members need to follow such a cut.
+	// overloadDuration is the time that the members need to follow such a cut. The share then returns to cautiousLoad.
 	overloadDuration = 1100 * time.Millisecond
+	cautiousLoad     = 0.78
 
 	// shareDeadband is the relative error of the share that is not worth layer switches.
-	shareDeadband = 0.045
-
-	// A measurement without loss has the weight smoothingGain, unless it is smoothingRange times higher
-	// than the last. Keyframes disturb it, and every change of the share causes more keyframes.
-	smoothingGain  = 0.4
-	smoothingRange = 1.12
-
-	// After steadyMeasurementCount such measurements, a higher one below urgentRaiseGain counts only if
-	// the next one repeats it. A queue that drains after a stall looks like more capacity.
-	steadyMeasurementCount = 2
-
-	// urgentRaiseGain is the rise of the share that starts before the fleet has agreed on it.
-	urgentRaiseGain = 1.5
+	shareDeadband = 0.025
 
 	// minShareKbps is below any base layer. At this share the members' own controllers take over.
 	minShareKbps = 100
 
-	// restDuration lets the queue drain and the fleet agree on a measurement. settleDuration is the
-	// further time for the layer switches after a change of the share.
-	restDuration   = 500 * time.Millisecond
-	settleDuration = 500 * time.Millisecond
+	// agreementDelay is the time in which the fleet's totals come to include every loop's measurement.
+	agreementDelay = 400 * time.Millisecond
 
-	// raiseDuration spreads the keyframes of a raise.
-	raiseDuration = 800 * time.Millisecond
+	// switchDuration is the time for the keyframes after a change of the share.
+	switchDuration = 600 * time.Millisecond
+
+	// raiseGain is the part of the distance to a higher target that the share covers in one tick.
+	raiseGain = 0.1
 
 	// The ramp starts at rampStep of the share, which is still below an unchanged capacity.
 	rampStep = 0.08
@@ -95,16 +95,11 @@ const (
 	rampKnee         = 700 * time.Millisecond
 	rampAcceleration = 1.2
 
-	// paddingLag is the mean time until a member applies the ramp: it does so on feedback.
-	paddingLag = 30 * time.Millisecond
-
-	// After maxIneffectiveCutCount cuts that did not lower the delay to drainedQueueShare, with no more
-	// than randomLossShare of loss, the delay is not the media's. The group then reacts only to overload
-	// for foreignDelayHold.
-	// The last cut goes to decisiveLoad, so that a capacity that keeps falling is not mistaken for this.
-	decisiveLoad           = 0.72
-	drainedQueueShare      = 0.8
-	randomLossShare        = 0.05
-	maxIneffectiveCutCount = 2
-	foreignDelayHold       = 20 * time.Second
+	// A delay that stays constant for decisiveCutDelay gets one cut to cautiousLoad. If it lasts until
+	// foreignDelayTimeout, with no more than randomLossShare of loss, it is not the media's. The group then
+	// reacts only to overload for foreignDelayHold.
+	decisiveCutDelay    = time.Second
+	foreignDelayTimeout = decisiveCutDelay + overloadDuration
+	randomLossShare     = 0.05
+	foreignDelayHold    = 20 * time.Second
 )

@@ -16,20 +16,17 @@ const maxQueueVariation = 0.25
 type signals struct {
 	sendSeconds, arrivalSeconds float32
 	receivedBytes, lostBytes    float32
-	// rampKilobits is the group's ramp integrated over sendSeconds.
-	rampKilobits float32
 	// queueSeconds and queueSquares are the queueing delay in seconds and its square, integrated over
 	// sendSeconds.
 	queueSeconds, queueSquares float32
 }
 
-func (s *signals) addObservation(o congestion.Observation, rampKbps float32) {
+func (s *signals) addObservation(o congestion.Observation) {
 	sendSeconds := float32(o.SendSpan.Seconds())
 	s.sendSeconds += sendSeconds
 	s.arrivalSeconds += float32(o.ArrivalSpan.Seconds())
 	s.receivedBytes += float32(o.ReceivedBytes)
 	s.lostBytes += float32(o.LostBytes)
-	s.rampKilobits += rampKbps * sendSeconds
 	queueSeconds := float32(o.QueueDelay.Seconds())
 	s.queueSeconds += queueSeconds * sendSeconds
 	s.queueSquares += queueSeconds * queueSeconds * sendSeconds
@@ -40,7 +37,6 @@ func (s *signals) scale(factor float32) {
 	s.arrivalSeconds *= factor
 	s.receivedBytes *= factor
 	s.lostBytes *= factor
-	s.rampKilobits *= factor
 	s.queueSeconds *= factor
 	s.queueSquares *= factor
 }

@@ -22,8 +22,11 @@ type Summary struct {
 	CongestedCount uint32
 	// LimitedCount is the number of viewers whose rate the group limits.
 	LimitedCount uint32
-	// ShareSumKbps is the sum of the fair shares that the sources have measured for those viewers.
+	// ShareSumKbps is the sum of the fair shares of those viewers.
 	ShareSumKbps uint64
+	// FollowerCount is the number of limited viewers whose rate follows the share, in the latest measurement.
+	// AvailableKbps is the capacity that the others leave them, so the quotient is the right share.
+	FollowerCount, AvailableKbps float32
 }
 
 // Totals maps each group to the sum of its summaries.
@@ -37,6 +40,8 @@ func (t Totals) Add(summaries []Summary) {
 		total.CongestedCount += summary.CongestedCount
 		total.LimitedCount += summary.LimitedCount
 		total.ShareSumKbps += summary.ShareSumKbps
+		total.FollowerCount += summary.FollowerCount
+		total.AvailableKbps += summary.AvailableKbps
 		t[summary.Key] = total
 	}
 }

@@ -1,0 +1,106 @@
+package providergroup
+
+import (
+	"cmp"
+	"time"
+)
+
+// applyMeasurement publishes what the measurement says about the share. If the media alone exceeds the
+// capacity, it also cuts the share at once. Any other change waits for the fleet, whose sum has less noise.
+func (g *group) applyMeasurement(now time.Duration) {
+	m := &g.measurement
+	isFirst, memberSeconds := g.targetKbps == unlimitedKbps, m.arrivalSeconds
+	isOverflowing := g.isCongested() && m.getLossShare()-g.usualLossShare > overloadLossShare+lossSamplingError/g.getSampleRoot()
+	if isOverflowing {
+		// Members that receive nothing report nothing, so the time of all of them is the divisor.
+		memberSeconds = max(memberSeconds, g.getExpectedSeconds())
+	} else if !isFirst && memberSeconds <= minMeasuredShare*g.getExpectedSeconds() {
+		return
+	}
+	capacityKbps := m.receivedBytes * 8 / 1000 / memberSeconds
+	// The padding of a ramp and the keyframes of a new share also fill the queue, but only briefly.
+	isFillingFast := !m.hasPadding && now >= g.restEnd && m.getGrowth() > overloadGrowth && m.getAllocatedKbps() > capacityKbps
+	isExceeded := !m.hasPadding && m.getQueueDelay() > exceededQueueDelay && m.getGrowth() > drainingGrowth
+	// The dither of a few meetings does not average out, and their part of the link follows it.
+	capacityKbps -= m.ditherKilobits / m.sendSeconds * min(capacityKbps/max(m.getAllocatedKbps(), 1), 1)
+	switch constantTime := now - g.constantDelayStart; {
+	case isOverflowing || isFillingFast:
+		g.cutShare(now, capacityKbps, overloadLoad)
+		// The measurement is too rough for a proposal.
+		g.overloadEnd, g.agreementTime, g.proposal = now+overloadDuration, 0, Summary{}
+		g.targetKbps = max(g.targetKbps, m.findShare(capacityKbps*cautiousLoad))
+	case constantTime >= decisiveCutDelay && constantTime < decisiveCutDelay+measurementDuration:
+		// A capacity that falls as fast as the share also keeps the delay constant.
+		g.cutShare(now, capacityKbps, cautiousLoad)
+	case isFirst || isExceeded:
+		g.cutShare(now, capacityKbps, max(targetLoad-float32(m.getQueueDelay())/float32(drainDuration), overloadLoad))
+		g.proposeShare(now, capacityKbps*targetLoad, m.findShare(capacityKbps*targetLoad))
+	default:
+		g.proposeShare(now, capacityKbps*targetLoad, g.shareKbps)
+	}
+}
+
+// proposeShare publishes that the members may use loadKbps, which needs a share near shareKbps.
+func (g *group) proposeShare(now time.Duration, loadKbps, shareKbps float32) {
+	memberCount := g.peakCount * g.getLimitedShare()
+	followerShare, availableKbps := g.measurement.linearizeLoad(loadKbps, shareKbps)
+	// The loops' parts of the link shift within an episode, and their measurements do not end together.
+	gain := g.measurement.sendSeconds / (g.measurement.sendSeconds + g.proposalSeconds)
+	g.proposal.FollowerCount += gain * (followerShare*memberCount - g.proposal.FollowerCount)
+	g.proposal.AvailableKbps += gain * (availableKbps*memberCount - g.proposal.AvailableKbps)
+	g.proposalSeconds, g.agreementTime = g.measurement.sendSeconds, cmp.Or(g.agreementTime, now+agreementDelay)
+}
+
+// cutShare lowers the share until the members use the part load of capacityKbps. Base layers keep their
+// share if the capacity carries them.
+func (g *group) cutShare(now time.Duration, capacityKbps, load float32) {
+	m := &g.measurement
+	if m.computeLoadKbps(0, g.baseShareKbps) > capacityKbps {
+		g.baseShareKbps = m.findShare(capacityKbps*targetLoad) * baseShareGain
+	}
+	if shareKbps := m.findShare(capacityKbps * load); shareKbps < g.targetKbps*(1-shareDeadband) {
+		g.setTarget(now, min(shareKbps, g.shareKbps))
+		g.hasCut = true
+	}
+}
+
+// adoptFleetShare moves to the share that the measurements of all loops yield together. Every loop does
+// so at about the same time, so their shares are equal and their ramps start together.
+func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
+	if fleet.FollowerCount <= 0 {
+		fleet = g.proposal
+	}
+	if fleet.FollowerCount <= 0 {
+		return
+	}
+	// More members follow a lower share, so the quotient overstates a large decrease.
+	agreedKbps := max(fleet.AvailableKbps/fleet.FollowerCount, g.shareKbps*cautiousLoad, minShareKbps)
+	if !isWithin(agreedKbps*baseShareGain, g.baseShareKbps, shareDeadband) {
+		g.baseShareKbps = agreedKbps * baseShareGain
+	}
+	switch {
+	case isWithin(agreedKbps, g.targetKbps, shareDeadband):
+	case agreedKbps > g.targetKbps && g.hasCut:
+		// The capacity may still be falling, so the next ramp decides.
+	case agreedKbps > g.targetKbps && g.phase == phaseMeasuring:
+		g.agreementTime = now + agreementDelay
+	default:
+		g.setTarget(now, agreedKbps)
+	}
+}
+
+func isWithin(value, reference, tolerance float32) bool {
+	return value >= reference*(1-tolerance) && value <= reference*(1+tolerance)
+}
+
+// setTarget lowers the share at once or starts to raise it. No ramp starts until the members have followed.
+func (g *group) setTarget(now time.Duration, targetKbps float32) {
+	g.targetKbps, g.shareKbps, g.restEnd = targetKbps, min(g.shareKbps, targetKbps), now+switchDuration
+}
+
+// raiseShare moves the share towards its target. The steps shrink with the room that remains for their keyframes.
+func (g *group) raiseShare(now time.Duration) {
+	if g.shareKbps < g.targetKbps && now >= g.overloadEnd {
+		g.shareKbps, g.restEnd = min(g.shareKbps+raiseGain*(g.targetKbps*(1+shareDeadband)-g.shareKbps), g.targetKbps), now+switchDuration
+	}
+}

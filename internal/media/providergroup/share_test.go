@@ -1,0 +1,77 @@
+package providergroup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/media/congestion"
+)
+
+var (
+	phone   = demand{baseKbps: 400, totalKbps: 800}
+	speaker = demand{baseKbps: 200, totalKbps: 1400}
+	gallery = demand{baseKbps: 1400, totalKbps: 1400}
+)
+
+// newMeasuredGroup returns a group whose members have each received deliveredKbps behind a queue of queueDelay.
+func newMeasuredGroup(shareKbps, deliveredKbps float32, queueDelay time.Duration, demands ...demand) *group {
+	g := &group{memberCount: len(demands), shareKbps: shareKbps, targetKbps: shareKbps, baseShareKbps: shareKbps * baseShareGain, peakCount: float32(len(demands)), allSeconds: 1, limitedSeconds: 1}
+	for _, demand := range demands {
+		g.measurement.addReport(&Member{demand: demand}, congestion.Observation{
+			SendSpan: measurementDuration, ArrivalSpan: measurementDuration, QueueDelay: queueDelay, ReceivedBytes: int32(deliveredKbps * 200 / 8),
+		})
+	}
+	return g
+}
+
+func TestFleetGivesTheCapacityThatSmallDemandsLeaveToTheOtherLoops(t *testing.T) {
+	groups := []*group{newMeasuredGroup(1200, 800, congestedQueueDelay, phone, phone), newMeasuredGroup(1200, 1300, congestedQueueDelay, speaker, speaker)}
+	totals := Totals{}
+	for _, g := range groups {
+		g.applyMeasurement(0)
+		require.EqualValues(t, 1200, g.shareKbps, "a short queue is no reason for a cut")
+		totals.Add([]Summary{g.buildSummary()})
+	}
+	for _, g := range groups {
+		g.adoptFleetShare(agreementDelay, totals[0])
+		require.InDelta(t, (800+1300)*targetLoad-800, g.shareKbps, 1)
+	}
+}
+
+func TestRepeatedMeasurementOfOneCapacityCutsOnce(t *testing.T) {
+	const queueDelay = 100 * time.Millisecond
+	g := newMeasuredGroup(1300, 1000, queueDelay, speaker)
+	for range 3 {
+		g.applyMeasurement(0)
+		require.InDelta(t, 1000*(targetLoad-queueDelay.Seconds()/drainDuration.Seconds()), g.shareKbps, 1)
+	}
+}
+
+func TestCutTakesBaseLayersOnlyIfTheCapacityLacksThem(t *testing.T) {
+	for deliveredKbps, isCarried := range map[float32]bool{850: true, 750: false} {
+		g := newMeasuredGroup(1400, deliveredKbps, 100*time.Millisecond, speaker, gallery)
+		g.applyMeasurement(0)
+		require.Less(t, g.shareKbps, deliveredKbps)
+		require.Equal(t, isCarried, g.baseShareKbps >= gallery.baseKbps, "%.0f kbps", deliveredKbps)
+	}
+}
+
+func TestConstantDelayGetsADecisiveCutBeforeItCountsAsForeign(t *testing.T) {
+	g := newMeasuredGroup(900, 1000, 2*congestedQueueDelay, speaker)
+	g.congested = g.measurement.signals
+	now := time.Duration(0)
+	for ; !g.isDelayForeign(now); now += measurementDuration {
+		g.applyMeasurement(now)
+	}
+	require.GreaterOrEqual(t, now, foreignDelayTimeout)
+	require.InDelta(t, 1000*cautiousLoad, g.shareKbps, 1)
+}
+
+func TestFewFollowersDoNotPayForAllMembers(t *testing.T) {
+	g := newMeasuredGroup(1200, 700, congestedQueueDelay, speaker, phone, phone, phone, phone, phone, phone, phone)
+	g.applyMeasurement(0)
+	g.adoptFleetShare(agreementDelay, Summary{})
+	require.InDelta(t, 1200*cautiousLoad, g.shareKbps, 1)
+}
