@@ -133,6 +133,7 @@ func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[stri
 	state.Attendance, t.nodeKeys = attendance, nodeKeys
 	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes))
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	state.WallTime = time.Now()
 	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.Config, random, state)
 	return func(meetingID string, memberCount int) {
 		t.update(func(now time.Duration) { t.leader.SetMemberCount(now, meetingID, memberCount) })

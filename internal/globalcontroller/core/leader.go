@@ -38,6 +38,8 @@ type State struct {
 	Schedules  []*clusterpb.Schedule
 	// Overflow is indexed by zone name. A missing entry is a stopped zone.
 	Overflow map[string]provision.State
+	// WallTime selects the schedule of each assignment that is written before the first AdvanceSchedules.
+	WallTime time.Time
 }
 
 // DrainTarget names either a node or a zone.
@@ -105,6 +107,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 		leader.drains[target] = true
 	}
 	leader.schedules = newScheduleBook(state.Schedules)
+	leader.schedules.wallTime = state.WallTime
 	leader.updateExclusions()
 	slices.SortFunc(state.Nodes, func(a, b *clusterpb.Node) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	for _, registration := range state.Nodes {

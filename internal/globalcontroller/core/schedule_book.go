@@ -53,7 +53,8 @@ type scheduleBook struct {
 	pendingCounts map[scheduleID]int
 	// keyedByMeetingID holds the schedules whose store key has no start. They keep that key during the term.
 	keyedByMeetingID map[scheduleID]bool
-	scannedAt        time.Time
+	// wallTime is that of the last scan, or before the first one that of the term's start.
+	wallTime, scannedAt time.Time
 	// A schedule is due if its start is from firstDueUnixMs to lastDueUnixMs.
 	firstDueUnixMs, lastDueUnixMs int64
 }
@@ -96,7 +97,7 @@ func (b *scheduleBook) findDue(meetingID string) *clusterpb.Schedule {
 
 // findNearest returns the meeting's schedule whose start is nearest to the wall time of the last scan, or nil.
 func (b *scheduleBook) findNearest(meetingID string) *clusterpb.Schedule {
-	list, nowUnixMs := b.byMeetingID[meetingID], b.scannedAt.UnixMilli()
+	list, nowUnixMs := b.byMeetingID[meetingID], b.wallTime.UnixMilli()
 	switch index := list.findIndex(nowUnixMs); {
 	case len(list) == 0:
 		return nil

@@ -130,7 +130,7 @@ func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 	if wallTime.Sub(book.scannedAt).Abs() < scheduleScanInterval {
 		return
 	}
-	book.scannedAt = wallTime
+	book.scannedAt, book.wallTime = wallTime, wallTime
 	book.firstDueUnixMs, book.lastDueUnixMs = wallTime.Add(-scheduleReservationTime).UnixMilli(), wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
 	memberCounts := map[string]int{}
 	for _, schedule := range book.all[book.all.findIndex(book.firstDueUnixMs):book.all.findIndex(book.lastDueUnixMs+1)] {

@@ -20,7 +20,12 @@ func newSchedule(meetingID string, startTime time.Time, declaredSize uint32) *cl
 func newScheduleLeader(t *testing.T, stored ...*clusterpb.Schedule) *Leader {
 	cluster, err := config.Generate([]string{"north=192.0.2.1"})
 	require.NoError(t, err)
-	return NewLeader(0, cluster, rand.New(rand.NewPCG(1, 2)), State{Schedules: stored})
+	return NewLeader(0, cluster, rand.New(rand.NewPCG(1, 2)), State{Schedules: stored, WallTime: monday})
+}
+
+func TestNewLeaderSelectsNearestScheduleBeforeItsFirstScan(t *testing.T) {
+	leader := newScheduleLeader(t, newSchedule("math", monday.Add(-time.Hour), 10), newSchedule("math", monday, 10))
+	require.Equal(t, monday.UnixMilli(), leader.buildScheduledLesson("math").StartUnixMs)
 }
 
 // commitSchedules returns the changes that request commits on the Sunday before monday, and its result.
