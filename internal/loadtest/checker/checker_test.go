@@ -467,6 +467,11 @@ func TestRosterIsRequiredUnlessAdmissionFollowsDeparture(t *testing.T) {
 func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 	const kill = "faults: [{at_s: 16, type: kill, target: forwarder_with_most_viewers}]"
 	freeze := func(f *fixture) { f.DropPictures(viewer, 1, makePeriod(20, 21)) }
+	freezeBeforeKill := func(f *fixture, startSeconds float64, killed history.Forwarder) {
+		f.InjectFault(0, killed.Name)
+		loadForwarder(f, historytest.FirstForwarder, 15)
+		f.DropPictures(viewer, 1, makePeriod(startSeconds, 16))
+	}
 	const narrowLink = "link_changes: [{type: step, at_s: 0, downlink_kbps: 3000}]"
 	freezeAtKeyframe := func(transferMilliseconds uint32) func(*fixture) {
 		return func(f *fixture) {
@@ -502,6 +507,11 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 			f.DropPictures(viewer, 1, makePeriod(16, 21))
 			loadForwarder(f, historytest.FirstForwarder, 19)
 		}},
+		{name: "a loaded forwarder is killed before the pictures' deadline", sections: kill, edit: func(f *fixture) { freezeBeforeKill(f, 15.7, historytest.FirstForwarder) }},
+		{name: "a loaded forwarder is killed after the first picture's deadline", sections: kill, check: CheckBaseLayer, message: "was loaded",
+			edit: func(f *fixture) { freezeBeforeKill(f, 15.5, historytest.FirstForwarder) }},
+		{name: "another forwarder is killed before the pictures' deadline", sections: kill, check: CheckBaseLayer, message: "was loaded",
+			edit: func(f *fixture) { freezeBeforeKill(f, 15.7, historytest.SecondForwarder) }},
 		{name: "another forwarder is killed", sections: kill, check: CheckBaseLayer, message: "no fault or move", edit: func(f *fixture) {
 			f.InjectFault(0, historytest.SecondForwarder.Name)
 			freeze(f)

@@ -43,7 +43,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			continue
 		}
 		source := v.meeting.findViewer(freeze.Source)
-		if v.isExplainedByLinks(v, source, source, freeze.Interval) || v.isExplainedBySubscription(source, freeze) ||
+		if v.isExplainedByLinks(v, source, source, freeze.Interval) || v.isExplainedBySubscription(source, freeze) || v.isLostInFlight(source, freeze.Interval) ||
 			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }) {
 			continue
 		}
@@ -101,6 +101,16 @@ func (v *viewer) getFirstDeadline(source *viewer, start time.Duration) time.Dura
 func (v *viewer) isDisturbedInFlight(source *viewer, start time.Duration) bool {
 	deadline := v.getFirstDeadline(source, start)
 	return slices.ContainsFunc(v.listDisturbances(source), func(disturbance interval) bool { return makeInterval(start, deadline).Contains(disturbance.Start) })
+}
+
+// isLostInFlight reports whether a forwarder of the viewer or of source was killed or paused after the
+// capture and before the deadline of every picture that freeze lacks. However loaded it was, none was late yet.
+func (v *viewer) isLostInFlight(source *viewer, freeze interval) bool {
+	return slices.ContainsFunc(v.meeting.Faults, func(fault Fault) bool {
+		period := makeInterval(fault.At, fault.At+time.Millisecond)
+		return (fault.Type == scenario.FaultKill || fault.Type == scenario.FaultPause) && makeInterval(freeze.End, v.getFirstDeadline(source, freeze.Start)).Contains(fault.At) &&
+			(v.isServedByTarget(fault, period) || source.isServedByTarget(fault, period))
+	})
 }
 
 // hasOversizedKeyframe reports whether a short freeze starts with a keyframe whose base layer needs more than renderDeadline
