@@ -149,6 +149,7 @@ func (m *membership) sendJoin(now time.Duration) {
 	if m.meeting.memberIndex != 0 {
 		subscribe := signaling.Subscribe{Tiles: m.media.slots.tiles}
 		join.Resume, join.RosterVersion, join.Subscribe = true, m.meeting.rosterVersion, &subscribe
+		join.Speaker = m.meeting.speaker
 		join.Transports, join.SilentForwarder = m.media.listAnsweredTransports(), m.media.findSilentForwarder().Incarnation
 	} else if !m.config.DisableMedia {
 		join.Offer = m.media.buildOffer()

@@ -108,6 +108,8 @@ type Join struct {
 	Transports []TransportReference `json:"transports,omitempty"`
 	// SilentForwarder is the forwarder of one of Transports that has stopped answering. It stands for a report_silence.
 	SilentForwarder uint64 `json:"silent_forwarder,omitempty"`
+	// Speaker is the last one that a resuming client has received. A new owner has no other record of it.
+	Speaker Speaker `json:"speaker,omitzero"`
 	// SlotLayers has the expected top layer of each video slot. It sizes the reservation.
 	SlotLayers []uint32 `json:"slot_layers,omitempty"`
 	// State is the initial state of a new member.
@@ -232,6 +234,9 @@ type Tile struct {
 type Speaker struct {
 	Current  uint32 `json:"current"`
 	Previous uint32 `json:"previous,omitempty"`
+	// CurrentID and PreviousID are their participant IDs, also while they are not members.
+	CurrentID  string `json:"current_id,omitempty"`
+	PreviousID string `json:"previous_id,omitempty"`
 }
 
 // ViewerStatus describes the viewer's downlink.

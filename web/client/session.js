@@ -53,6 +53,8 @@ export class MeetingSession extends EventTarget {
   error = null;
   /** Member indexes of the dominant speaker and of the one before. Zero is nobody. */
   speaker = { current: 0, previous: 0 };
+  /** @type {ServerMessage['speaker']} */
+  #lastSpeakerMessage;
   /** @type {Lobby} The waiting participants. Only teachers get them. */
   lobby = { count: 0 };
   /** @type {LobbyParticipant[]} The lesson's banned participants. Only teachers get them. */
@@ -304,6 +306,7 @@ export class MeetingSession extends EventTarget {
     this.#sessionStartTime = -Infinity;
     this.#roster = new Roster();
     this.speaker = { current: 0, previous: 0 };
+    this.#lastSpeakerMessage = undefined;
     if (this.#isHandRaised) this.setHand(true).catch(() => {});
     this.#setState('reconnecting', null);
     this.#openConnection();
@@ -355,6 +358,7 @@ export class MeetingSession extends EventTarget {
       resume: true,
       roster_version: this.#roster.version,
       transports: this.#media.getTransportReferences(),
+      speaker: this.#lastSpeakerMessage,
       silent_forwarder: this.#media.findSilentForwarder()?.incarnation,
       subscribe: { tiles: this.#media.tiles },
     };
@@ -366,6 +370,7 @@ export class MeetingSession extends EventTarget {
     if (message.joined || (this.state === 'joined' && this.#hasRecentContact())) this.#contactUnixMs = Date.now();
     if (Object.keys(message).length === 0) return;
     this.#updateRoster(message);
+    this.#lastSpeakerMessage = message.speaker ?? this.#lastSpeakerMessage;
     if (message.speaker) this.speaker = { current: message.speaker.current, previous: message.speaker.previous ?? 0 };
     this.#media.handleMessage(message);
     this.lobby = message.lobby ?? this.lobby;

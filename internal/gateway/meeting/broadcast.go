@@ -43,40 +43,9 @@ type broadcaster struct {
 	pendingStripeCount, nextStripe int
 	// nextTime is the earliest time of the next broadcast, and deferredTime the latest.
 	nextTime, deferredTime time.Duration
-	speaker                signaling.Speaker
-	// announcedSpeaker is the last Current that all clients were sent, or 0 after that member has left.
-	announcedSpeaker uint32
+	speakers               speakerHistory
 	// receivers is empty except during a broadcast, and keeps its capacity.
 	receivers []*Client
-}
-
-func (b *broadcaster) getSpeaker() *signaling.Speaker {
-	if b.speaker == (signaling.Speaker{}) {
-		return nil
-	}
-	speaker := b.speaker
-	return &speaker
-}
-
-// forgetSpeaker keeps a member that left out of later messages. Clients see it leave in the roster.
-func (b *broadcaster) forgetSpeaker(index uint32) {
-	if b.speaker.Previous == index {
-		b.speaker.Previous = 0
-	}
-	if b.speaker.Current == index {
-		b.speaker, b.announcedSpeaker = signaling.Speaker{Current: b.speaker.Previous}, 0
-	}
-}
-
-func (b *broadcaster) announceSpeaker(index uint32) {
-	if speaker := &b.speaker; speaker.Current != index {
-		*speaker = signaling.Speaker{Current: index, Previous: speaker.Current}
-	}
-	if b.announcedSpeaker != index {
-		b.announcedSpeaker = index
-		// The roster goes with it, so that clients know the speaker's entry.
-		b.sendToMembers(&signaling.ServerMessage{Speaker: b.getSpeaker()})
-	}
 }
 
 // NewPromptMessageLimiter returns the value for Services.PromptMessages.

@@ -62,6 +62,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	isLessonChanged := m.roster.GetLesson().ID != previousLessonID
 	if isLessonChanged {
 		m.chat.clearReplay()
+		m.broadcast.speakers = speakerHistory{}
 	}
 	m.services.Observer.AddMembers(m.roster.GetMemberCount() - previousCount)
 
@@ -100,7 +101,6 @@ func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]ro
 	if client := s.client; client != nil && (reason != roster.ReasonLeft || client.join != nil) {
 		expelled[client] = reason
 	}
-	m.broadcast.forgetSpeaker(s.index)
 	m.removeSession(s)
 }
 

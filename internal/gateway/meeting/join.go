@@ -53,6 +53,7 @@ func (m *Meeting) startJoin(client *Client) {
 	}
 	if join.Resume {
 		m.media.Resume(s.index, join.Transports)
+		m.broadcast.recoverSpeakers(join.Speaker)
 	}
 	m.advanceJoin(s)
 }

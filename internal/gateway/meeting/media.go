@@ -49,8 +49,6 @@ func describeAssignment(assignment *clusterpb.Assignment) *signaling.Assignment 
 	return description
 }
 
-func (m *Meeting) announceSpeaker(index uint32) { m.broadcast.announceSpeaker(index) }
-
 func (m *Meeting) notifyMember(notification forwarding.MemberMessage) {
 	client := m.sessions.findClient(notification.MemberIndex)
 	if client == nil || !client.isJoined {

@@ -244,7 +244,29 @@ func TestPreviousSpeakerIsAnnouncedAgainAfterSpeakerLeft(t *testing.T) {
 		reportSpeaker(student.index)
 		student.request(leave)
 		reportSpeaker(teacher.index)
-		require.Equal(t, &signaling.Speaker{Current: teacher.index}, teacher.findLast(func(m *signaling.ServerMessage) bool { return m.Speaker != nil }).Speaker)
+		require.Equal(t, &signaling.Speaker{Current: teacher.index, CurrentID: "teacher", PreviousID: "a"}, teacher.findLast(func(m *signaling.ServerMessage) bool { return m.Speaker != nil }).Speaker)
+	})
+}
+
+func TestNewcomerLearnsThePreviousSpeakerAfterARejoinAndANewOwner(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, previous, current := c.addTeacher(), c.addStudent("a"), c.addStudent("b")
+		for _, index := range []uint32{previous.index, current.index} {
+			c.owner.forwarders.HandleForwarderEvent(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: index}}})
+		}
+		c.advance(stepDuration)
+		teacher.join.Speaker = *teacher.findLast(func(m *signaling.ServerMessage) bool { return m.Speaker != nil }).Speaker
+		previous.request(leave)
+		current.request(leave)
+		rejoined := c.newParticipant("a", signaling.RoleStudent)
+		rejoined.join.SessionID = "second"
+		require.NotNil(t, rejoined.sendJoin().Joined)
+		c.replaceOwner()
+		rejoined.join.Speaker = signaling.Speaker{CurrentID: "unknown"}
+		require.Nil(t, rejoined.resume().Speaker)
+		teacher.resume()
+		expected := &signaling.Speaker{Previous: rejoined.index, CurrentID: "b", PreviousID: "a"}
+		require.Equal(t, expected, c.newParticipant("c", signaling.RoleStudent).sendJoin().Speaker)
 	})
 }
 
@@ -262,7 +284,7 @@ func TestForwarderReportsReachClientsAlsoAfterResume(t *testing.T) {
 			c.owner.forwarders.HandleForwarderEvent(1, event)
 		}
 		c.advance(stepDuration)
-		expectedSpeaker := &signaling.Speaker{Current: teacher.index, Previous: student.index}
+		expectedSpeaker := &signaling.Speaker{Current: teacher.index, Previous: student.index, CurrentID: "teacher", PreviousID: "a"}
 		require.Equal(t, expectedSpeaker, teacher.resume().Speaker)
 		require.Equal(t, expectedSpeaker, student.findLast(func(m *signaling.ServerMessage) bool { return m.Speaker != nil }).Speaker)
 		require.Equal(t, []signaling.SourceID{9}, teacher.messages[1].ViewerStatus.Suspended)

@@ -26,7 +26,7 @@ func (b *broadcaster) addFirstRoster(client *Client, answer *signaling.ServerMes
 }
 
 func (b *broadcaster) buildPreview(receiverIndex uint32) *signaling.RosterSnapshot {
-	preview, speaker := &signaling.RosterSnapshot{Settings: b.roster.GetSettings()}, b.speaker
+	preview, speaker := &signaling.RosterSnapshot{Settings: b.roster.GetSettings()}, b.describeSpeakers()
 	var candidates []*signaling.Member
 	for participant := range b.roster.ListMembers() {
 		if index := participant.Index; index == receiverIndex || index == speaker.Current || index == speaker.Previous {

@@ -82,10 +82,8 @@ func (s *session) updateTiles(now time.Duration) {
 	}
 	var tiles []scenario.Tile
 	if !s.isPaused {
-		var speaker *scenario.Participant
-		if source := s.sourceSessions[s.engine.GetSpeaker().Current]; source != nil {
-			speaker = source.Participant
-		} else if host := s.plan.Participant.Meeting.Members[0]; host.HasOpenMicrophone {
+		speaker := s.loop.plan.FindParticipant(s.engine.GetSpeaker().CurrentID)
+		if host := s.plan.Participant.Meeting.Members[0]; speaker == nil && host.HasOpenMicrophone {
 			// The meeting page shows the teacher. Only a meeting without audio follows the schedule.
 			speaker = host
 		}
