@@ -29,6 +29,8 @@ A re-homed member got the assignment, the `adopt`, the unchanged demand of its c
 | One writer goroutine per processor, on a socket that never blocks | Gateway CPU in the failover's first two seconds 1.59 to 1.32 s, idle load included (small, 3,558 members) |
 | The local cluster divides the control cores among the gateways | 16,375 members on 3 cores: first picture p99 1,834 to 1,629 ms (quiet; the first run was profiled) |
 
+A writer per processor gets one time slice per round of the Go scheduler, so thousands of runnable readers could starve the heartbeats. That is a suspected cause of 486 reconnection attempts in a full-size run. Groups of up to 64 writes per goroutine replaced it.
+
 Not kept: huge pages for the gateway's heap changed nothing in two pairs of runs. Postponing heartbeats in a burst would save about 17 µs per member by arithmetic, and break the documented interval.
 
 ## CPU per member

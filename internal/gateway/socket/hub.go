@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,9 +39,7 @@ type Hub struct {
 	isCongested func() bool
 	// recoveryTime is the sweepTime from which the normal heartbeat interval applies.
 	recoveryTime atomic.Int64
-	// writers has one queue per processor for the sockets with output. A goroutine
-	// for each write would cost half as much again as the write itself.
-	writers []*serial.Queue[func()]
+	writers      writerPool
 
 	mutex   sync.Mutex
 	sockets []*Socket
@@ -50,17 +47,7 @@ type Hub struct {
 
 // NewHub returns a hub with no sockets. Run starts its heartbeats.
 func NewHub(isCongested func() bool) *Hub {
-	h := &Hub{startTime: time.Now(), isCongested: isCongested}
-	for range runtime.GOMAXPROCS(0) {
-		h.writers = append(h.writers, serial.NewQueue(runWrites))
-	}
-	return h
-}
-
-func runWrites(writes []func()) {
-	for _, write := range writes {
-		write()
-	}
+	return &Hub{startTime: time.Now(), isCongested: isCongested}
 }
 
 // GetHeartbeatInterval returns the interval that the gateway's load currently permits.
@@ -89,13 +76,12 @@ func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket
 	s := &Socket{hub: h, connection: connection, output: output, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
 	s.heartbeatDelay, s.announcedInterval = firstHeartbeatDelay, signaling.HeartbeatInterval
 	s.outbox = serial.NewQueue(s.write)
+	s.outbox.StartTask = h.writers.startWrite
 	now := h.sweepTime.Load()
 	s.lastSendTime.Store(now)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	s.index, s.nextPingTime = len(h.sockets), time.Duration(now)+pingInterval
-	queue := h.writers[s.index%len(h.writers)]
-	s.outbox.StartTask = func(write func()) { queue.Push(write) }
 	h.sockets = append(h.sockets, s)
 	return s, nil
 }

@@ -114,7 +114,6 @@ func TestClientThatDoesNotReadIsDisconnectedAlone(t *testing.T) {
 
 func TestBlockedClientDelaysNoOtherAndLosesNothing(t *testing.T) {
 	hub := newIdleHub()
-	hub.writers = hub.writers[:1]
 	blocked, blockedClient := connectClient(t, hub)
 	healthy, healthyClient := connectClient(t, hub)
 	blockedClient.SetReadLimit(-1)
@@ -132,6 +131,24 @@ func TestBlockedClientDelaysNoOtherAndLosesNothing(t *testing.T) {
 	for _, expected := range payloads {
 		require.Equal(t, expected, readText(t, blockedClient))
 	}
+}
+
+func TestWriterPoolRunsEachWriteOnceInGroupsOfBoundedSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pool writerPool
+		var startedCount atomic.Int32
+		release := make(chan struct{})
+		for range 2*maxGroupWriteCount + 1 {
+			pool.startWrite(func() { startedCount.Add(1); <-release })
+		}
+		synctest.Wait()
+		require.EqualValues(t, 3, startedCount.Load())
+		close(release)
+		synctest.Wait()
+		pool.startWrite(func() { startedCount.Add(1) })
+		synctest.Wait()
+		require.EqualValues(t, 2*maxGroupWriteCount+2, startedCount.Load())
+	})
 }
 
 func TestReadEnforcesSizeAndRateLimits(t *testing.T) {
