@@ -71,7 +71,21 @@ What failed on the way:
 - With half of the reserve for running meetings, the margin for classes in flight looked redundant. Without it, 6 and 5 of 100 seeds of `overload` and `overflow-exhausted` failed instead of 0 and 1. It stays.
 - `hot-forwarder.yaml` failed 6 of 100 seeds for an overloaded forwarder. The report summed each meeting's scarcest resource, base cost for galleries and full cost for classes, and so exceeded every real limit. The total is now that of the budget.
 - The first bound counted only the relays of the refusing forwarder, and let a class that had just moved split anyway. A restarted forwarder then held 30 to 50 split classes. Both ends now count.
+- Any refusal could move a class. In `random-overload` seed 1193, queued handshakes refused joins on two half-empty forwarders whose layouts were not reported yet. They exchanged 17 classes within a second, and two moving members were refused. A class now moves only off a forwarder that the leader knows to be full.
 - `TestOverflowZoneStartsInTimeWithoutOvercommitment` bounded the peak by the limit for joins, 0.9. It now has the new limit, 0.95.
+
+## Running meetings use half of the failover reserve
+
+This departs from the design, in which joins may not use the failover reserve. It applies only to the full cost. The limit of base costs, on which re-homing depends, still keeps all of `failover_reserve` and the base reserve. Relays of split classes were allowed the same half before.
+
+| Failing seeds in flow mode | Joins stop at 90% | At 95% |
+|---|---|---|
+| `school-hour` at scale 5 | 5 of 24 | 0 of 24 |
+| At 5.2 | 14 of 24 | 5 of 24 |
+| `overload` | 9 of 100 | 1 of 100 |
+| `overflow-exhausted` | 5 of 100 | 1 of 100 |
+
+Once classes are rarely split, a full forwarder needs some capacity of its own for the classes that are still arriving.
 
 ## Check 8 with two forwarders
 

@@ -145,14 +145,12 @@ func TestClassMovesWholeOnceItsForwarderHasNoCapacityForRelays(t *testing.T) {
 	extendMeeting := func(index int) error { return fleet.ExtendMeeting(fleet.now, meetings[index], 1, memberKbps, false) }
 	require.ErrorIs(t, extendMeeting(0), ErrNoCapacity)
 	fleet.AddForwarder(2, fleet.zones[0], forwarderKbps)
-	for index, isMoved := range []bool{false, true, true, true} {
+	for index, isMoved := range []bool{false, true} {
 		require.NoError(t, extendMeeting(index))
 		require.NotNil(t, meetings[index].FindShare(2))
 		require.Equal(t, isMoved, meetings[index].IsMoving())
 	}
-	require.ErrorIs(t, extendMeeting(4), ErrNoCapacity, "three classes are still arriving")
-	fleet.CompleteMove(fleet.now, meetings[1].FindShare(1))
-	require.NoError(t, extendMeeting(4))
+	require.ErrorIs(t, extendMeeting(2), ErrNoCapacity, "the load that stays does not explain a refusal")
 	requireConsistentLoads(t, fleet)
 }
 

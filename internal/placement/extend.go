@@ -25,11 +25,15 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 		return f.allotLoad(f.getZonePreference(meeting.getZone()), query) || f.allotLoad(zonePreference{f.zones}, fallback)
 	}
 	canRelay := func(w *Forwarder) bool { return isRehoming || f.hasRelayCapacity(w, meeting) }
+	// A refusal that the known load does not explain has a passing cause, such as queued handshakes, or shows that the class's cost is unknown.
+	isFull := func(s *Share) bool {
+		return s.Forwarder.load.Present > scaleKbps(s.Forwarder.capacityKbps, f.getComfortableUtilization())
+	}
 	meeting.resetAllotments(getPresentKbps)
 	switch {
 	case !slices.ContainsFunc(meeting.Shares, func(s *Share) bool { return !s.IsLeaving && !canRelay(s.Forwarder) }) && allot(0, canRelay):
 	case isRehoming && f.cancelMove(meeting):
-	case isRehoming || meeting.isLarge() || meeting.IsMoving() || !allot(meeting.load.Present, (*Forwarder).acceptsMoves):
+	case isRehoming || meeting.isLarge() || meeting.IsMoving() || !slices.ContainsFunc(meeting.Shares, isFull) || !allot(meeting.load.Present, (*Forwarder).acceptsMoves):
 		return ErrNoCapacity
 	case f.isRebalancing():
 		for _, share := range meeting.Shares[:len(meeting.Shares)-1] {
