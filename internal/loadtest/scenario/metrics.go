@@ -12,7 +12,7 @@ var Percentiles = []int{50, 90, 95, 99}
 // durationDistributions each yield NAME_ms, the maximum, and NAME_pNN_ms.
 var durationDistributions = []string{
 	"join_acknowledgement", "join_to_first_frame", "explicit_refusal", "picture_delay", "speaker_switch",
-	"downswitch", "upswitch", "fault_freeze", "fault_to_first_frame", "migration_freeze", "roster_convergence",
+	"downswitch", "downswitch_less_fault_freeze", "upswitch", "fault_freeze", "fault_to_first_frame", "migration_freeze", "roster_convergence",
 	"screen_age", "browser_join_to_first_frame", "browser_fault_freeze", "browser_audio_offset",
 }
 

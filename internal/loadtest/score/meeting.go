@@ -124,10 +124,15 @@ func (s *Scorer) findFirstEvent() time.Duration {
 }
 
 func (t *Tally) addDisruptions(v *viewer, session *SessionScore) {
+	var shifts []Shift
+	if v.isAdmitted {
+		shifts = v.measureShifts()
+	}
 	for _, fault := range v.faults {
 		if freeze, isMeasured := v.mainPictures.measureFaultFreeze(v.getMainTime().Intersect(makeInterval(v.admittedAt, Never)), fault); isMeasured {
 			session.FaultFreeze = max(session.FaultFreeze, freeze)
 			t.addDuration("fault_freeze", freeze)
+			addFaultFreeze(shifts, fault.At, freeze)
 		}
 	}
 	if freeze, isMeasured := v.measureMigrationFreeze(); isMeasured {
@@ -137,9 +142,7 @@ func (t *Tally) addDisruptions(v *viewer, session *SessionScore) {
 		t.addDuration("speaker_switch", duration)
 	}
 	t.addSamples("layer_reversals_per_subscription_minute", v.measureReversals()...)
-	if v.isAdmitted {
-		t.Shifts = append(t.Shifts, v.measureShifts()...)
-	}
+	t.Shifts = append(t.Shifts, shifts...)
 }
 
 func (t *Tally) addJoin(v *viewer) {

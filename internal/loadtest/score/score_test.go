@@ -1,6 +1,7 @@
 package score
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -242,6 +243,18 @@ func TestFaultFreezeSumsFreezesUntilTwoSecondsOfRendering(t *testing.T) {
 
 	f.DropPictures(4, 0, makePeriod(20, 41))
 	require.Equal(t, math.Inf(1), summarize(f).Metrics["fault_freeze_ms"])
+}
+
+func TestFaultFreezeIsSubtractedOnlyFromTheDownshiftThatItInterrupts(t *testing.T) {
+	for stepSeconds, expectedMilliseconds := range map[float64]float64{19: 1550, 12: 2550} {
+		f := historytest.Synthesize(t, historytest.Class+forwarderKill+fmt.Sprintf("\nlink_changes: [{type: step, at_s: %g, hold_s: 15, downlink_kbps: 1500}]", stepSeconds))
+		f.InjectFault(0, historytest.FirstForwarder.Name)
+		f.SetLayer(viewerID, 0, makePeriod(stepSeconds, stepSeconds+2.5), 2)
+		f.DropPictures(viewerID, 0, makePeriod(20.01, 21))
+		metrics := summarize(f).Metrics
+		require.InDelta(t, 2550, metrics["downswitch_ms"], 50)
+		require.InDelta(t, expectedMilliseconds, metrics["downswitch_less_fault_freeze_ms"], 50)
+	}
 }
 
 func TestUpshiftAndReversals(t *testing.T) {

@@ -27,6 +27,8 @@ type Shift struct {
 	FromKbps, ToKbps float64
 	// Duration is Never if the shift did not complete before the next change.
 	Duration time.Duration
+	// FaultFreeze sums the viewer's freezes from the faults that interrupted the shift.
+	FaultFreeze time.Duration
 
 	// readyTimes are the times at which a shared downshift is complete if the group's total fits.
 	readyTimes []time.Duration
@@ -61,6 +63,15 @@ func (v *viewer) measureShifts() []Shift {
 		}
 	}
 	return shifts
+}
+
+// addFaultFreeze adds a finite freeze to the shifts that were under way at faultTime.
+func addFaultFreeze(shifts []Shift, faultTime, freeze time.Duration) {
+	for index := range shifts {
+		if shift := &shifts[index]; shift.Duration != Never && freeze != Never && makeInterval(shift.At, shift.At+shift.Duration).Contains(faultTime) {
+			shift.FaultFreeze += freeze
+		}
+	}
 }
 
 // newShift limits change to the session, and returns a shift that has not completed.

@@ -158,6 +158,7 @@ func (t *Tally) summarizeShifts() {
 		name := "upswitch"
 		if shift.IsDown {
 			name = "downswitch"
+			t.addDuration("downswitch_less_fault_freeze", shift.Duration-shift.FaultFreeze)
 		}
 		t.sums[name+"_count"]++
 		t.addDuration(name, shift.Duration)

@@ -18,13 +18,11 @@ const (
 	// boundDeviations is the distance of the lower bound from the estimate.
 	boundDeviations = 1.5
 
-	// A sample below minSampleBytes adds more noise than information to a window, unless it took or
-	// should have taken minSampleDeviations of noise per train.
-	minSampleBytes      = 500
-	minSampleDeviations = 3
+	// A sample below minSampleBytes adds more noise than information to a window.
+	minSampleBytes = 500
 
-	// With no queue, a fall by less than significantDeviations of the window's noise, or one seen only in
-	// short trains, is followed by only marginalDecay per sample. Jitter has outliers that small samples
+	// With no queue, a fall by less than significantDeviations of the window's noise is followed
+	// by only marginalDecay per sample. Jitter has outliers that small samples
 	// mistake for one, and a real overload queues.
 	significantDeviations = 5
 	marginalDecay         = 0.97
@@ -104,6 +102,9 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound)
 	return true
 }
+
+// getUncertainty returns the ratio of the estimate to its lower bound.
+func (e *capacityEstimator) getUncertainty() rate { return e.estimate / e.lowerBound }
 
 // selectWindow returns the sum of the newest samples that are consistent with one capacity.
 func (e *capacityEstimator) selectWindow(noiseSeconds float32) transfer {

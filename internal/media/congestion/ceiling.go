@@ -8,11 +8,6 @@ import (
 )
 
 const (
-	// If the capacity appears to rise by reboundGain within reboundWindow of an overload, a token
-	// bucket has refilled: real recoveries are rarely so soon.
-	reboundGain   = 1.3
-	reboundWindow = 2 * time.Second
-
 	// A ceiling is needed only while bursts pass hiddenLimitGain times faster. Otherwise they measure the path.
 	hiddenLimitGain = 2
 
@@ -56,12 +51,6 @@ type ceiling struct {
 	lowestQueueDelay time.Duration
 	// excess sums the packets that were in flight at setTime.
 	excess transfer
-
-	// overloadCapacity is the capacity of the latest overload, which is recent until reboundEnd.
-	overloadCapacity rate
-	reboundEnd       time.Duration
-	// overloadSampleCount is the number of its samples with delay or loss. A stall of a host causes only one.
-	overloadSampleCount int32
 	// isShared means that the limit comes from a queue of other traffic, and not from a token bucket.
 	isShared bool
 	// hasFailedTrial means that a trial ended at setTime.
@@ -91,13 +80,13 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	l := &c.ceiling
 	if c.shared.IsCongested {
 		// The loss is not on the viewer's own link.
-		*l, c.loss.score = ceiling{setTime: now}, 0
+		*l, c.bucket, c.loss.score = ceiling{setTime: now}, tokenBucket{}, 0
 		return
 	}
-	c.detectTokenBucket(now, hasSample && (r.lostCount > 0 || c.delay.queueDelay > 3*c.delay.jitter))
+	c.detectTokenBucket(now, r, hasSample)
 	if hasSample && l.isActive() {
 		l.peakCapacity = max(l.peakCapacity, c.capacity.latest)
-		if c.getCapacityShare(now)*raiseShare < l.lossyRate || l.isShared && c.capacity.latest*hiddenLimitGain < l.lossyCapacity {
+		if c.getCapacityShare(now)*raiseShare < l.lossyRate || c.capacity.latest*hiddenLimitGain < l.lossyCapacity {
 			l.limit = 0 // A full queue had cut the bursts short. They now show the fall that caused the loss.
 		}
 	}
@@ -112,36 +101,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	}
 	if limit := c.measureLossyRate(now, r); limit > 0 {
 		c.setCeiling(now, limit)
-		l.lossyRate, l.lossyCapacity = c.allocatedRate, c.loss.runCapacity
-	}
-}
-
-// detectTokenBucket sets the ceiling to a capacity that was measured during an overload, if bursts
-// pass faster again soon afterwards.
-func (c *Controller) detectTokenBucket(now time.Duration, isDelayedSample bool) {
-	l, capacity := &c.ceiling, c.capacity.estimate
-	switch {
-	case capacity*keepShare < c.allocatedRate:
-		if now >= l.reboundEnd {
-			l.overloadSampleCount = 0
-		}
-		// The overload explains the loss of the packets in flight.
-		l.overloadCapacity, c.loss.score, c.loss.ignoreUntil = capacity, 0, now
-		if isDelayedSample {
-			l.reboundEnd = now + reboundWindow
-		}
-	case now >= l.reboundEnd:
-	case capacity > l.overloadCapacity*hiddenLimitGain && c.capacity.provenRate > l.overloadCapacity:
-		l.reboundEnd = now
-		// A bucket refills only while its queue is empty.
-		if l.overloadSampleCount > 1 && !c.delay.hasForeignQueue() {
-			c.setCeiling(now, l.overloadCapacity)
-		}
-	case c.delay.ownQueueDelay > standingQueueDelay:
-		l.overloadCapacity = capacity
-	}
-	if isDelayedSample && now < l.reboundEnd {
-		l.overloadSampleCount++
+		l.lossyRate, l.lossyCapacity, c.bucket.tokenBytes = c.allocatedRate, c.loss.runCapacity, maxBucketBytes
 	}
 }
 
@@ -163,16 +123,18 @@ func (c *Controller) judgeCeiling(now time.Duration, r report) {
 		}
 	case isOverloaded && !l.isHiddenFromBursts():
 		// Either bursts measure the path, or the bucket has not refilled yet.
-		l.limit, l.overloadCapacity, l.reboundEnd = 0, min(c.capacity.estimate, c.capacity.latest), now+reboundWindow
-	case isOverloaded || hasQueueGrown:
-		limit, lossyRate := l.limit, l.lossyRate
+		l.limit = 0
+		c.bucket.recordOverload(now, min(c.capacity.estimate, c.capacity.latest))
+	// A download's queue grows in any case, so a short shared one fails a trial only by loss.
+	case isOverloaded || hasQueueGrown && (!l.isShared || c.delay.queueDelay > shortQueueDelay):
+		limit, lossyRate, lossyCapacity := l.limit, l.lossyRate, l.lossyCapacity
 		if c.delay.hasForeignQueue() {
 			// Other flows fill this queue too, so the delivery rate would overstate the free capacity.
 			limit = max(limit, trialRate*trialProvenShare)
 		}
 		c.setCeiling(now, limit)
-		l.hasFailedTrial, l.lossyRate = true, lossyRate
-	case c.hasTrialPassed(r.lastSendTime):
+		l.hasFailedTrial, l.lossyRate, l.lossyCapacity, c.bucket.tokenBytes = true, lossyRate, lossyCapacity, maxBucketBytes
+	case c.bucket.tokenBytes < 0 && !l.isShared || c.hasTrialPassed(r.lastSendTime):
 		l.limit = 0
 	}
 }
@@ -180,7 +142,7 @@ func (c *Controller) judgeCeiling(now time.Duration, r report) {
 // isQueueOfDownload reports whether a queue has stood for longer than another flow's trial, on a link
 // that bursts measure well and that a download could keep full.
 func (c *Controller) isQueueOfDownload(now time.Duration) bool {
-	return now-c.loss.lastEmptyTime > stateDuration && c.capacity.estimate < min(c.demandRate*maxDownloadLinkRatio, c.capacity.lowerBound*reboundGain)
+	return now-c.contention.lastEmptyTime > stateDuration && c.capacity.estimate < min(c.demandRate*maxDownloadLinkRatio, c.capacity.lowerBound*reboundGain)
 }
 
 // hasTrialPassed reports whether the trial had sent enough when the packets of sendTime left.
@@ -198,6 +160,6 @@ func (c *Controller) setCeiling(now time.Duration, limit rate) {
 		l.trialDelay = 0
 	}
 	l.trialDelay = min(max(2*l.trialDelay, minTrialDelay), maxTrialDelay)
-	l.limit, l.peakCapacity, l.lossyRate, l.setTime, l.trialStart = clampRate(limit), 0, 0, now, now+c.drawJittered(l.trialDelay)
+	l.limit, l.peakCapacity, l.lossyRate, l.lossyCapacity, l.setTime, l.trialStart = clampRate(limit), 0, 0, 0, now, now+c.drawJittered(l.trialDelay)
 	l.excess, l.lowestQueueDelay, c.loss.score = transfer{}, c.delay.queueDelay, 0
 }

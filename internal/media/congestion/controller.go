@@ -57,14 +57,16 @@ type Config struct {
 
 // Controller is the congestion controller of one transport. It is not safe for concurrent use.
 type Controller struct {
-	pacer    pacer
-	queue    queueModel
-	delay    delayTracker
-	capacity capacityEstimator
-	ceiling  ceiling
-	prober   prober
-	loss     lossTracker
-	random   rand.PCG
+	pacer      pacer
+	queue      queueModel
+	delay      delayTracker
+	capacity   capacityEstimator
+	ceiling    ceiling
+	prober     prober
+	loss       lossTracker
+	contention contention
+	bucket     tokenBucket
+	random     rand.PCG
 
 	// pathRate is the lower of the capacity and the ceiling, and estimate the transport's share of it.
 	pathRate, estimate        rate
@@ -74,8 +76,10 @@ type Controller struct {
 	// state applies from stateStart until stateEnd.
 	stateStart, stateEnd time.Duration
 	state                state
-	hasRoundTripTime     bool
-	isUplink             bool
+	// Some tile has been over restartDelay behind from backlogStart to lastBacklogTime.
+	backlogStart, lastBacklogTime time.Duration
+	hasRoundTripTime              bool
+	isUplink                      bool
 	// controlBytes is the size of the RTCP that has followed the latest RTP packet.
 	controlBytes int
 	// protectionEnd is the time until which NeedsProtection applies.
@@ -113,6 +117,8 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	if config.InitialKbps > 0 && !config.IsUplink {
 		// The previous transport may still be sending, and cause loss.
 		c.prober.initialProbeCount, c.loss.ignoreUntil = initialProbeCount, now+stateDuration
+		// The estimate may be the rate of a token bucket, which has refilled since.
+		c.bucket = tokenBucket{rate: initial, reboundEnd: now + stateDuration, tokenBytes: maxBucketBytes}
 	}
 	c.capacity.reset(initial)
 	c.delay.reset()
@@ -120,12 +126,16 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	c.queue = queueModel{rate: initial, updateTime: now}
 }
 
-// HandlePathChange forgets what was learned about the previous path, except the estimate.
+// HandlePathChange forgets what was learned about the previous path, except the estimate and the jitter.
 func (c *Controller) HandlePathChange(now time.Duration) {
 	c.ceiling, c.loss, c.protectionEnd = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, 0
+	c.contention, c.bucket = contention{}, tokenBucket{}
 	c.queue = queueModel{rate: c.pathRate, updateTime: now, coveredBytes: c.history.bytesInFlight}
 	c.capacity.reset(c.pathRate)
+	// The jitter cannot be measured if the new path starts with a queue, and it is often the same link.
+	jitter, sampleCount := c.delay.jitter, c.delay.jitterSampleCount
 	c.delay.reset()
+	c.delay.jitter, c.delay.jitterSampleCount = jitter, sampleCount
 }
 
 // RecordSentPacket records a packet of ipBytes that leaves at time now, and returns the transport-wide
@@ -166,15 +176,6 @@ func (c *Controller) EstimateKbps() int { return c.estimate.toKbps() }
 
 // GetRoundTripTime returns the smoothed round-trip time, including queueing.
 func (c *Controller) GetRoundTripTime() time.Duration { return c.roundTripTime + c.delay.ownQueueDelay }
-
-// GetRetransmissionInterval returns the least time between two retransmissions of one packet. A
-// receiver repeats its request after the round trip of an empty queue.
-func (c *Controller) GetRetransmissionInterval() time.Duration {
-	if c.delay.queueDelay <= standingQueueDelay {
-		return burstDuration
-	}
-	return c.GetRoundTripTime() * 7 / 8
-}
 
 // GetCounters returns the totals since the start of the transport.
 func (c *Controller) GetCounters() Counters { return c.counters }

@@ -166,7 +166,7 @@ func TestLateBacklogShedsLayersAndPausesTilesOnlyAfterCollapse(t *testing.T) {
 
 	path.setRate(1000)
 	path.exchangeBursts(t, 3)
-	require.Equal(t, TileContinues, observeBacklog(pauseQueueDelay))
+	require.Equal(t, TileContinues, observeBacklog(shortQueueDelay))
 	require.Equal(t, TileRequestsKeyframe, observeBacklog(lateQueueDelay))
 	require.Equal(t, TilePauses, observeBacklog(2*lateQueueDelay))
 }
@@ -277,10 +277,10 @@ func (p *testPath) exchangePair(t *testing.T, secondBytes int, spacing time.Dura
 }
 
 func TestJitterOfAudioPacketsDoesNotCollapseTheEstimate(t *testing.T) {
-	for _, reboundDuration := range []time.Duration{0, reboundWindow} {
+	for _, reboundDuration := range []time.Duration{0, stateDuration} {
 		path := newTestPath(2000)
 		path.exchangeBursts(t, 20)
-		path.controller.ceiling.overloadCapacity, path.controller.ceiling.reboundEnd = rateFromKbps(2000), path.now+reboundDuration
+		path.controller.bucket.rate, path.controller.bucket.reboundEnd = rateFromKbps(2000), path.now+reboundDuration
 		for range 3 {
 			path.exchangePair(t, 160, 10*time.Millisecond)
 		}
@@ -288,11 +288,12 @@ func TestJitterOfAudioPacketsDoesNotCollapseTheEstimate(t *testing.T) {
 	}
 }
 
-func TestSlowSamplesWithoutQueueOrLossAreNoTokenBucket(t *testing.T) {
+func TestSlowSamplesWithinTheJitterAreNoTokenBucket(t *testing.T) {
 	path := newTestPath(2000)
 	path.controller.SetRates(1300, 1300)
 	path.exchangeBursts(t, 20)
 	for range 4 {
+		path.controller.delay.jitter = 2 * time.Millisecond
 		path.exchangePair(t, testPacketBytes, 12*time.Millisecond)
 	}
 	require.Less(t, path.controller.EstimateKbps(), 1000)

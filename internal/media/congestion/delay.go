@@ -31,7 +31,7 @@ const (
 
 	// A delay is not the own queue if the bursts are foreignDeviations of their noise shorter than foreignQueueShare
 	// of what an own queue would make them.
-	foreignQueueShare = 0.85
+	foreignQueueShare = 0.95
 	foreignDeviations = 2
 
 	unknownDelay = time.Duration(math.MaxInt64 / 2)
@@ -73,6 +73,8 @@ type delayTracker struct {
 	hasPrevious                       bool
 	// isQueueLikely suspends the measurement of jitter, which relies on a correct capacity.
 	isQueueLikely bool
+	// followsLoss means that a packet was lost since the previous one, and with it the size of the RTCP before it.
+	followsLoss bool
 	// isOwnQueue means that the standing delay is known to be this transport's queue.
 	isOwnQueue bool
 	// isInBurst and isInBusyPeriod mean that the previous packet was counted in bursts and in busyPeriods.
@@ -147,7 +149,7 @@ func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32,
 	if d.hasPrevious {
 		d.classifyPacket(sendTime, arrival, ipBytes, capacity)
 	}
-	d.previousSendTime, d.previousArrival, d.hasPrevious = sendTime, arrival, true
+	d.previousSendTime, d.previousArrival, d.hasPrevious, d.followsLoss = sendTime, arrival, true, false
 }
 
 func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
@@ -171,13 +173,14 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 			d.delayedBursts.addPacket(byteCount, seconds, d.isInBurst)
 			d.holdSeconds += holdChange
 		}
-	case isInBusyPeriod:
+	case isInBusyPeriod && !d.followsLoss:
 		d.delayedGaps.addPacket(byteCount, seconds, false)
 	}
-	if isInBusyPeriod {
+	isMeasured := isInBurst || isInBusyPeriod && !d.followsLoss
+	if isMeasured {
 		d.busyPeriods.addPacket(byteCount, seconds-holdChange, d.isInBusyPeriod)
 	}
-	if d.isInBurst, d.isInBusyPeriod = isInBurst, isInBusyPeriod; isInBusyPeriod {
+	if d.isInBurst, d.isInBusyPeriod = isInBurst, isMeasured; isInBusyPeriod {
 		return
 	}
 	d.forgetDelayCause()
@@ -201,7 +204,7 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 // For jitter uniform in [0, J] and a distance x from one predecessor, the mean hold is (J-x)³/6J².
 // Shortening x by holdCarry times the predecessor's hold extends that to longer trains within 2% of J.
 func (d *delayTracker) updateExpectedHold(sendTime, serialization time.Duration) float32 {
-	departure := max(sendTime, min(d.previousDeparture, sendTime+pauseQueueDelay)) + serialization
+	departure := max(sendTime, min(d.previousDeparture, sendTime+shortQueueDelay)) + serialization
 	distance := max(departure-d.previousDeparture, serialization)
 	d.previousDeparture = departure
 	jitterRange, previousHold := 3*toSeconds(d.jitter), d.expectedHoldSeconds
@@ -215,9 +218,10 @@ func (d *delayTracker) updateExpectedHold(sendTime, serialization time.Duration)
 func (d *delayTracker) finishReport(now time.Duration, capacity rate, isOverloaded bool) transfer {
 	if d.reportMinDelay != unknownDelay {
 		d.updateBaseDelay(now)
-		fillsLink := d.busyPeriods.byteCount >= ownQueueShare*float32(capacity)*d.busyPeriods.seconds
+		fillsLink := d.busyPeriods.byteCount >= ownQueueShare*float32(capacity)*(d.busyPeriods.seconds-changeDeviations*d.getSpacingNoise())
 		if d.isOwnQueue && !fillsLink {
 			// Either the capacity has fallen or other traffic has taken over the queue.
+			d.decideDelayCause()
 			d.forgetDelayCause()
 		} else if d.delayedGaps.trainCount > 0 {
 			d.isOwnQueue = d.isOwnQueue || fillsLink && isOverloaded && !d.hasForeignQueue()
@@ -243,9 +247,9 @@ func (d *delayTracker) decideDelayCause() {
 	all.add(d.delayedGaps)
 	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * all.seconds
 	deviation := d.getSpacingNoise() * sqrt(max(d.delayedBursts.trainCount, 1))
-	// Less than one packet of other traffic may be STUN, which the controller does not see.
-	hasOtherPacket := d.delayedBursts.seconds*(all.byteCount+minBurstBytes) < all.seconds*d.delayedBursts.byteCount
-	if hasOtherPacket && d.delayedBursts.seconds < foreignQueueShare*saturatedSeconds-foreignDeviations*deviation {
+	// Less than two packets of other traffic may be STUN or RTCP, whose arrival no feedback reports.
+	hasOtherPackets := d.delayedBursts.seconds*(all.byteCount+2*minBurstBytes) < all.seconds*d.delayedBursts.byteCount
+	if hasOtherPackets && d.delayedBursts.seconds < foreignQueueShare*saturatedSeconds-foreignDeviations*deviation {
 		d.floorDelay, d.isOwnQueue = d.reportMinDelay, false
 	} else {
 		// In an own queue all packets are held alike, so half of the hold is between the two hypotheses.

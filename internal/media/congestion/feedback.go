@@ -65,6 +65,7 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 		}
 		r.lastSendTime = sendTime
 		if !status.IsReceived || ipBytes == 0 {
+			c.delay.followsLoss = true
 			r.lostCount++
 			r.lostBytes += ipBytes
 			continue
@@ -86,21 +87,16 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	hasSample := false
 	if r.receivedCount > 0 {
 		c.updateRoundTripTime(now)
-		serialized := c.delay.finishReport(now, min(c.capacity.estimate, c.capacity.latest), c.getState(now) != stateSteady)
-		isOverloadLikely := c.delay.ownQueueDelay > standingQueueDelay || r.lostCount > 1
-		previous := c.capacity.latest
-		hasSample = c.capacity.addSample(now, serialized, c.delay.getSpacingNoise(), isOverloadLikely)
-		if suspectRate := suspectRatio * c.allocatedRate; c.capacity.latest < suspectRate && previous > hiddenLimitGain*suspectRate {
-			c.prober.verificationEnd = now + stateDuration
-		}
+		hasSample = c.updateCapacity(now, r)
 		c.observeReport(r)
 		c.queue.observeLimit(r.maxDelay-c.delay.baseDelay, r.lostCount)
 	}
 	c.counters.ReceivedPackets += uint64(r.receivedCount)
 	c.counters.LostPackets += uint64(r.lostCount)
 	if hasSample && c.capacity.estimate < c.allocatedRate*collapseShare {
-		c.attributeQueueToOverload(now)
+		c.attributeQueueToCollapse(now)
 	}
+	c.loss.updateMeanShare(r)
 	c.detectContention(now, r)
 	c.updateCeiling(now, r, hasSample)
 	c.pathRate = c.capacity.estimate
@@ -117,7 +113,21 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	// A trial's padding must not use up the media's budget.
 	pacedRate := min(max(c.estimate, c.getTrialRate(now)), capacity)
 	c.pacer.burstDuration = max(burstDuration, c.GetBurstInterval())
-	c.pacer.setEstimate(pacedRate, min(c.delay.ownQueueDelay, c.projectQueueDelay(now), maxSendQueueDelay))
+	c.pacer.setEstimate(pacedRate, min(c.delay.ownQueueDelay, c.projectQueueDelay(now), shortQueueDelay))
+}
+
+// updateCapacity finishes the report's sample, and reports whether the estimator has used it.
+func (c *Controller) updateCapacity(now time.Duration, r report) (hasSample bool) {
+	d, previousCapacity := &c.delay, c.capacity.estimate
+	wasOwnQueue := d.isOwnQueue && !d.hasForeignQueue()
+	serialized := d.finishReport(now, min(previousCapacity, c.capacity.latest), c.getState(now) != stateSteady || c.HasLongQueue())
+	if wasOwnQueue && d.hasForeignQueue() {
+		// The earlier samples include the other traffic's packets.
+		c.capacity.sampleCount = min(c.capacity.sampleCount, 1)
+	}
+	hasSample = c.capacity.addSample(now, serialized, d.getSpacingNoise(), d.ownQueueDelay > standingQueueDelay || r.lostCount > 1)
+	c.suspectTokenBucket(now, previousCapacity)
+	return hasSample
 }
 
 func (c *Controller) updateRoundTripTime(now time.Duration) {

@@ -28,10 +28,7 @@ const (
 	// maxDebtDuration bounds how long traffic that ignores the budget can block media.
 	maxDebtDuration = 200 * time.Millisecond
 
-	// maxSendQueueDelay is the projected queueing delay from which video waits at the sender.
-	maxSendQueueDelay = 120 * time.Millisecond
-
-	// Video also waits when feedback is missing for restartDelay, or for emptyQueueAllowance while none has
+	// Video waits when feedback is missing for restartDelay, or for emptyQueueAllowance while none has
 	// shown a queue or an overload. It is then more likely lost or delayed on its own path.
 	emptyQueueAllowance = 900 * time.Millisecond
 
@@ -135,7 +132,7 @@ func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
 
 // isQueueFull reports whether video must wait for the bottleneck's queue. At the sender it can still be skipped.
 func (c *Controller) isQueueFull(now time.Duration) bool {
-	return c.queue.idleTime > now && c.projectQueueDelay(now) > maxSendQueueDelay
+	return c.queue.idleTime > now && c.projectQueueDelay(now) > shortQueueDelay
 }
 
 func (c *Controller) isFeedbackMissing(now time.Duration) bool {

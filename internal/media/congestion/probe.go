@@ -26,12 +26,9 @@ const (
 	// paddingPacketBytes is the IP size of an RTP packet that holds only the largest padding.
 	paddingPacketBytes = 331
 
-	// minProbeBytes is two padding packets: one spacing. maxProbeBytes proves any useful rate.
-	minProbeBytes = 600
+	// minProbeBytes yields one sample. maxProbeBytes proves any useful rate.
+	minProbeBytes = paddingPacketBytes + minSampleBytes
 	maxProbeBytes = 12_000
-
-	// minNoisyProbeBytes applies where the sample of one spacing would be discarded as noise.
-	minNoisyProbeBytes = paddingPacketBytes + minSampleBytes
 
 	// maxCauseProbeBytes bounds a probe into a standing delay. Faster media has such bursts itself.
 	maxCauseProbeBytes = 2000
@@ -45,10 +42,6 @@ const (
 	// while the tiles wait for their keyframes.
 	initialProbeCount = 2
 	initialProbeBytes = 2500
-
-	// One slow sample below suspectRatio times the allocated rate can be the first sign of an empty token bucket.
-	// The next may take seconds if the excess is small, so padding provokes it.
-	suspectRatio = 4
 
 	// probeFollowUpGain is the rise of the estimate after which the next probe is due at once.
 	probeFollowUpGain = 1.3
@@ -105,7 +98,7 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		p.nextTime = now + twcc.FeedbackInterval
 		return min(clampProbeBytes(c.estimate.getBytesIn(probeDuration)), initialProbeBytes)
 	}
-	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain && now >= c.ceiling.reboundEnd
+	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain && now >= c.bucket.reboundEnd
 	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() && c.ceiling.isHiddenFromBursts() || now < p.nextTime && !isRising {
 		return 0
 	}
@@ -127,9 +120,6 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		return 0
 	}
 	probeBytes := min((c.capacity.lowerBound+c.capacity.estimate)/2, 2*c.demandRate).getBytesIn(probeDuration) * stretch
-	if paddingPacketBytes/float32(c.capacity.estimate) < noiseSeconds*minSampleDeviations {
-		probeBytes = max(probeBytes, minNoisyProbeBytes)
-	}
 	return clampProbeBytes(probeBytes)
 }
 

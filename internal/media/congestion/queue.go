@@ -2,9 +2,6 @@ package congestion
 
 import "time"
 
-// shallowQueueDelay is the limit below which a queue cannot take a late sender's burst.
-const shallowQueueDelay = 120 * time.Millisecond
-
 // queueModel projects the bottleneck's queue to the present. The delay in feedback is that of a packet
 // that left a round trip and that delay ago, which after a collapse is most of the time for a downshift.
 type queueModel struct {
@@ -50,7 +47,11 @@ func (c *Controller) projectQueueDelay(now time.Duration) time.Duration {
 	return max(max(q.idleTime, q.updateTime)+laterDuration-now, 0)
 }
 
+// HasLongQueue reports whether the transport's own queue delayed the latest reported packets so much that
+// the repair of an audio packet is too late, and only prolongs the queue.
+func (c *Controller) HasLongQueue() bool { return c.delay.ownQueueDelay > shortQueueDelay }
+
 // HasShallowQueue reports whether the bottleneck has dropped packets at a short delay, and held none for longer since.
 func (c *Controller) HasShallowQueue() bool {
-	return c.queue.limit > 0 && c.queue.limit < shallowQueueDelay
+	return c.queue.limit > 0 && c.queue.limit < shortQueueDelay
 }

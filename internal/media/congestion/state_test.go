@@ -86,6 +86,7 @@ func TestLossInAForeignQueueLimitsLayersUntilTheQueueIsEmpty(t *testing.T) {
 	controller, now := New(0, Config{InitialKbps: 1000}), time.Minute
 	lossy := report{receivedCount: 80, lostCount: 20, firstSendTime: now}
 	controller.delay.baseDelay, controller.delay.floorDelay = 0, 0
+	controller.loss.updateMeanShare(lossy)
 	controller.detectContention(now, lossy)
 	require.Greater(t, controller.getCapacityShare(now).toKbps(), 900)
 
@@ -110,7 +111,7 @@ func TestQueueIsShallowAfterLossAtAShortDelay(t *testing.T) {
 			packet := path.sendBurst(packetCount)
 			require.NoError(t, path.controller.HandleFeedback(path.now, packet))
 		}
-		require.Equal(t, queueDuration < shallowQueueDelay, path.controller.HasShallowQueue())
+		require.Equal(t, queueDuration < shortQueueDelay, path.controller.HasShallowQueue())
 	}
 }
 
@@ -155,14 +156,14 @@ func TestRecoveryMarginOfBaseLayersEndsWhenTheQueueHasDrained(t *testing.T) {
 	controller := New(0, Config{InitialKbps: 800})
 	controller.enterState(0, stateCollapsed)
 	require.Greater(t, controller.GetLimits(0).KeepKbps, 760)
-	controller.delay.queueDelay = pauseQueueDelay
+	controller.delay.queueDelay = shortQueueDelay
 	require.Less(t, controller.GetLimits(0).KeepKbps, 745)
 }
 
-func TestAnEarlierCollapseDoesNotPauseALaterDownshift(t *testing.T) {
-	controller, backlog := New(0, Config{InitialKbps: 3000}), 2*pauseQueueDelay
+func TestOldLayerPausesOnlyWhenItsPicturesAreLate(t *testing.T) {
+	controller := New(0, Config{InitialKbps: 3000})
 	controller.SetRates(1300, 1300)
 	controller.setEstimate(time.Second, rateFromKbps(900))
-	require.Equal(t, TilePauses, controller.ObserveTile(time.Second, backlog, true))
-	require.Equal(t, TileContinues, controller.ObserveTile(time.Minute, backlog, true))
+	require.Equal(t, TileContinues, controller.ObserveTile(time.Second, restartDelay, true))
+	require.Equal(t, TilePauses, controller.ObserveTile(time.Second, restartDelay+time.Millisecond, true))
 }

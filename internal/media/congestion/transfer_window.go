@@ -5,8 +5,6 @@ import "time"
 const (
 	// minWindowPacketCount fits a queue of 200 ms at 400 kbps.
 	minWindowPacketCount = 8
-	// windowQueueDelay is the queue that a transfer keeps at the bottleneck. Below the capacity, it is what makes the window grow.
-	windowQueueDelay = 120 * time.Millisecond
 	// minWindowSampleDuration spans two feedback packets.
 	minWindowSampleDuration = 125 * time.Millisecond
 	// windowPacketBytes is the IP size of a full packet.
@@ -29,12 +27,12 @@ func (w *TransferWindow) GetSendBudget(now time.Duration, c *Controller) int {
 	if elapsed := now - w.sampleTime; elapsed >= minWindowSampleDuration {
 		sample := float64(c.counters.ReceivedPackets-w.sampleCounters.ReceivedPackets) / elapsed.Seconds()
 		// A lower rate without a queue or loss only means that there was less to send.
-		if sample > w.packetRate || c.delay.queueDelay > windowQueueDelay || c.counters.LostPackets > w.sampleCounters.LostPackets+1 {
+		if sample > w.packetRate || c.delay.queueDelay > shortQueueDelay || c.counters.LostPackets > w.sampleCounters.LostPackets+1 {
 			w.packetRate = sample
 		}
 		w.sampleTime, w.sampleCounters = now, c.counters
 	}
-	packetCount := max(int(w.packetRate*(c.roundTripTime+windowQueueDelay).Seconds()), minWindowPacketCount) - int(c.history.next-c.history.oldest)
+	packetCount := max(int(w.packetRate*(c.roundTripTime+shortQueueDelay).Seconds()), minWindowPacketCount) - int(c.history.next-c.history.oldest)
 	if now-c.pacer.lastSendTime >= inFlightRetryInterval {
 		// A receiver reports a lost packet only after a later one arrives.
 		packetCount = max(packetCount, 1)

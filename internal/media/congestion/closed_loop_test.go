@@ -1,0 +1,153 @@
+package congestion
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
+)
+
+const (
+	loopPictureInterval = 33 * time.Millisecond
+	loopOneWayDelay     = 40 * time.Millisecond
+)
+
+// closedLoop sends one tile through a link, with feedback after the real delays. A layer changes at once.
+type closedLoop struct {
+	controller *Controller
+	link       *link.Link
+	recorder   twcc.Recorder
+	now        time.Duration
+	tiles      [1]allocation.Tile
+	// arrivals and feedback are in flight.
+	arrivals, feedback []timedPacket
+	// stallEnd is the time until which the receiver reads no packet.
+	stallEnd time.Duration
+	// lowestKbps and highestKbps are the extremes of the allocated rate since resetExtremes.
+	lowestKbps, highestKbps int
+}
+
+type timedPacket struct {
+	arrivalTime time.Duration
+	sequence    uint16
+	bytes       []byte
+}
+
+func newClosedLoop(t *testing.T, config link.Config, initialKbps int) *closedLoop {
+	config.Delay = loopOneWayDelay
+	l := &closedLoop{controller: New(time.Hour, Config{InitialKbps: initialKbps}), link: link.New(config, 1), now: time.Hour}
+	l.tiles[0] = allocation.Tile{Rates: allocation.NominalRates, MaxLayer: 2, Layer: allocation.Suspended}
+	l.resetExtremes()
+	l.advance(t, time.Second)
+	return l
+}
+
+func (l *closedLoop) resetExtremes() { l.lowestKbps, l.highestKbps = MaxKbps, 0 }
+
+func (l *closedLoop) setRate(rateKbps float64) {
+	config := l.link.GetConfig()
+	config.RateKbps = rateKbps
+	l.link.SetConfig(l.now, config)
+}
+
+func (l *closedLoop) advance(t *testing.T, duration time.Duration) {
+	for end := l.now + duration; l.now < end; l.now += time.Millisecond {
+		for ; len(l.arrivals) > 0 && max(l.arrivals[0].arrivalTime, l.stallEnd) <= l.now; l.arrivals = l.arrivals[1:] {
+			l.recorder.RecordPacket(max(l.arrivals[0].arrivalTime, l.stallEnd), l.arrivals[0].sequence)
+		}
+		if l.now%twcc.FeedbackInterval == 0 && l.recorder.HasPending() {
+			l.feedback = append(l.feedback, timedPacket{arrivalTime: l.now + loopOneWayDelay, bytes: slices.Clone(l.recorder.AppendFeedback(nil, 1, 2))})
+		}
+		for ; len(l.feedback) > 0 && l.feedback[0].arrivalTime <= l.now; l.feedback = l.feedback[1:] {
+			require.NoError(t, l.controller.HandleFeedback(l.now, l.feedback[0].bytes))
+		}
+		if l.now%loopPictureInterval == 0 {
+			l.sendPicture()
+		}
+	}
+}
+
+func (l *closedLoop) sendPicture() {
+	result := allocation.Allocate(l.tiles[:], 0, l.controller.GetLimits(l.now))
+	l.controller.SetRates(result.AllocatedKbps, result.DemandKbps)
+	l.lowestKbps, l.highestKbps = min(l.lowestKbps, result.AllocatedKbps), max(l.highestKbps, result.AllocatedKbps)
+	if l.controller.GetSendBudget(l.now) > 0 {
+		l.sendBytes(int(rateFromKbps(result.AllocatedKbps).getBytesIn(loopPictureInterval)))
+	}
+	l.sendBytes(l.controller.TakeProbeBytes(l.now))
+}
+
+func (l *closedLoop) sendBytes(byteCount int) {
+	for ; byteCount > 0; byteCount -= testPacketBytes {
+		ipBytes := min(byteCount, testPacketBytes)
+		sequence := l.controller.RecordSentPacket(l.now, ipBytes)
+		if arrivalTime, outcome := l.link.Send(l.now, ipBytes); outcome.IsDelivered() {
+			l.arrivals = append(l.arrivals, timedPacket{arrivalTime: arrivalTime, sequence: sequence})
+		}
+	}
+}
+
+func TestKeyframeIsRequestedWhenTheQueueOfACollapseIsAboutToDrain(t *testing.T) {
+	for _, queueDuration := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond} {
+		l := newClosedLoop(t, link.Config{RateKbps: 10_000, QueueDuration: queueDuration}, 0)
+		l.setRate(200)
+		l.advance(t, 400*time.Millisecond)
+		require.True(t, l.controller.IsDraining(l.now))
+		for l.controller.IsDraining(l.now) {
+			l.advance(t, time.Millisecond)
+		}
+		require.Less(t, l.link.GetQueueDelay(l.now), restartDelay)
+		require.Less(t, l.now, time.Hour+time.Second+queueDuration+2*loopOneWayDelay+2*shortQueueDelay)
+		require.InEpsilon(t, 200, l.controller.EstimateKbps(), 0.05)
+	}
+}
+
+func TestStallOfTheReceiverCostsNoLayer(t *testing.T) {
+	for stall := 50 * time.Millisecond; stall < emptyQueueAllowance; stall += 37 * time.Millisecond {
+		l := newClosedLoop(t, link.Config{RateKbps: 5000, QueueDuration: time.Second}, 0)
+		l.advance(t, stall)
+		l.resetExtremes()
+		l.stallEnd = l.now + stall
+		l.advance(t, 3*time.Second)
+		require.Equal(t, 1310, l.lowestKbps, "stall of %v", stall)
+	}
+}
+
+func TestBriefFallWhoseQueueDrainsQuicklySetsNoCeiling(t *testing.T) {
+	l := newClosedLoop(t, link.Config{RateKbps: 15_000, QueueBytes: 150_000}, 0)
+	l.setRate(320)
+	l.advance(t, 250*time.Millisecond)
+	// Delivery times are fixed when a packet enters the link.
+	for index := range l.arrivals {
+		l.arrivals[index].arrivalTime = min(l.arrivals[index].arrivalTime, l.now+loopOneWayDelay)
+	}
+	l.link = link.New(link.Config{RateKbps: 15_000, Delay: loopOneWayDelay}, 1)
+	l.advance(t, 300*time.Millisecond)
+	require.Less(t, l.lowestKbps, 320)
+	require.Greater(t, l.controller.EstimateKbps(), 2000)
+	l.resetExtremes()
+	l.advance(t, 400*time.Millisecond)
+	require.Equal(t, 1310, l.highestKbps)
+}
+
+func TestTokenBucketKeepsItsCeilingUntilItsRateRises(t *testing.T) {
+	l := newClosedLoop(t, link.Config{RateKbps: 800, TokenBucketBytes: 30_000, QueueBytes: 8000}, 0)
+	l.advance(t, time.Second)
+	l.resetExtremes()
+	l.advance(t, 20*time.Second)
+	require.Equal(t, []int{556, 556}, []int{l.lowestKbps, l.highestKbps})
+	l.setRate(5000)
+	l.advance(t, 5*time.Second)
+	require.Equal(t, 1310, l.highestKbps)
+}
+
+func TestNewTransportBehindAFullTokenBucketKeepsThePreviousEstimate(t *testing.T) {
+	l := newClosedLoop(t, link.Config{RateKbps: 800, TokenBucketBytes: 60_000, QueueBytes: 8000}, 800)
+	l.advance(t, 5*time.Second)
+	require.Equal(t, 556, l.highestKbps)
+}

@@ -1,0 +1,72 @@
+package congestion
+
+import "time"
+
+// While other traffic fills the queue, the estimate is contentionShare of the capacity. That lasts for
+// contentionDuration after its queue has grown or overflowed, which a longer route never does. It
+// ends when the queue has been empty for emptyQueueDuration, which exceeds a download's backoff.
+const (
+	contentionShare    = 0.5
+	contentionDuration = 4 * time.Second
+	emptyQueueDuration = 500 * time.Millisecond
+)
+
+// contention recognizes a download, which fills the queue whatever the transport sends.
+type contention struct {
+	// endTime is the time until which contentionShare applies.
+	endTime time.Duration
+	// lastQueueTime and lastEmptyTime are the latest times with and without a standing queue.
+	lastQueueTime, lastEmptyTime time.Duration
+	// foreignStart is when the queue was first attributed to other traffic since it was empty for emptyQueueDuration, or 0.
+	foreignStart time.Duration
+	// lowestDelay is the least delay since the other traffic's queue was last seen to grow.
+	lowestDelay time.Duration
+}
+
+func (c *Controller) isContended(now time.Duration) bool { return now < c.contention.endTime }
+
+// getCapacityShare returns the part of the capacity that the transport may use.
+func (c *Controller) getCapacityShare(now time.Duration) rate {
+	if c.isContended(now) {
+		return c.capacity.estimate * contentionShare
+	}
+	return c.capacity.estimate
+}
+
+func (t *contention) hasLastingForeignQueue(now time.Duration) bool {
+	return t.foreignStart != 0 && now-t.foreignStart > stateDuration
+}
+
+// attributeQueueToCollapse revokes the signs of other traffic that a collapse of the capacity explains. The
+// report that spans a collapse has fast bursts before a long delay, as beside a download.
+func (c *Controller) attributeQueueToCollapse(now time.Duration) {
+	c.loss.ignoreUntil = max(c.loss.ignoreUntil, now)
+	if t := &c.contention; !t.hasLastingForeignQueue(now) {
+		t.foreignStart, t.endTime, c.delay.floorDelay, c.delay.ownQueueDelay = 0, 0, c.delay.baseDelay, c.delay.queueDelay
+	}
+}
+
+func (c *Controller) detectContention(now time.Duration, r report) {
+	t, d := &c.contention, &c.delay
+	if d.queueDelay >= standingQueueDelay {
+		t.lastQueueTime = now
+	} else if t.lastEmptyTime = now; now > t.lastQueueTime+emptyQueueDuration {
+		t.endTime, t.foreignStart = 0, 0
+	}
+	if now-t.lastEmptyTime < emptyQueueDuration || !d.hasForeignQueue() || d.queueDelay < t.lowestDelay {
+		t.lowestDelay = d.queueDelay
+	}
+	if !d.hasForeignQueue() {
+		return
+	}
+	if t.foreignStart == 0 {
+		t.foreignStart = now
+	}
+	// A longer route is constant once it is measured, but a download's queue keeps growing.
+	foreignDelay := d.floorDelay - d.baseDelay
+	hasGrown := foreignDelay > t.lowestDelay+standingQueueDelay/2+d.jitter
+	isExplained := c.shared.IsCongested || c.getState(now) == stateCollapsed && !t.hasLastingForeignQueue(now)
+	if !isExplained && (hasGrown || r.lostCount > 0 && (c.loss.meanShare > queueLossShare || c.IsRecovering(now))) {
+		t.endTime, t.lowestDelay = now+contentionDuration, foreignDelay
+	}
+}

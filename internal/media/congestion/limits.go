@@ -1,0 +1,84 @@
+package congestion
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+)
+
+const (
+	// keepShare and raiseShare are the shares of the estimate up to which enhancement layers are kept
+	// and added. The rest absorbs keyframes, retransmissions and measurement error.
+	keepShare  = 0.96
+	raiseShare = 0.885
+
+	// boundShare is the share of the capacity's lower bound up to which they are added.
+	boundShare = 0.93
+
+	// A missing base layer is a frozen tile, so base layers are added up to baseRaiseShare. While no
+	// queue stands, they are kept within the estimate's uncertainty, up to maxBaseKeepShare.
+	baseRaiseShare   = 0.915
+	maxBaseKeepShare = 1.06
+
+	// sheddingShare is the share of the estimate that layers may use in stateLate.
+	sheddingShare = 0.7
+)
+
+// GetLimits returns the rates within which layers are allocated at time now. They are zero while the
+// path has delivered nothing for stateDuration.
+func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
+	current := c.getState(now)
+	// The last packets of a collapse's queue are as overdue, when it has already drained.
+	if c.measureOverdueTime(now) > stateDuration && (current != stateCollapsed || c.IsDraining(now) || c.isFeedbackMissing(now)) {
+		return allocation.Limits{}
+	}
+	keep, raise := c.getEnhancementLimits(current)
+	baseKeep, baseRaise := c.getBaseLimits(now, current)
+	if c.delay.hasForeignQueue() && now-c.contention.foreignStart < 2*stateDuration && !c.isContended(now) {
+		// It is not known yet whether this is a download, which would take an added layer away again.
+		share := c.capacity.estimate * contentionShare
+		raise, baseRaise = min(raise, share), min(baseRaise, share)
+	}
+	return allocation.Limits{
+		KeepKbps: baseKeep.toKbps(), RaiseKbps: baseRaise.toKbps(), EnhancementKeepKbps: keep.toKbps(), EnhancementRaiseKbps: raise.toKbps(),
+	}
+}
+
+// getEnhancementLimits errs on the low side: an enhancement layer that does not fit delays the downshift.
+func (c *Controller) getEnhancementLimits(current state) (keep, raise rate) {
+	switch current {
+	case stateSteady:
+		return c.estimate * keepShare, min(c.estimate*raiseShare, c.capacity.provenRate*boundShare)
+	case stateLate:
+		return c.estimate * sheddingShare, 0
+	default:
+		// The queue and the keyframes of the downshift need room.
+		return min(c.estimate*min(raiseShare*c.capacity.getUncertainty(), keepShare), c.capacity.lowerBound*keepShare), 0
+	}
+}
+
+// getBaseLimits errs on the high side: a missing base layer is a frozen tile.
+func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, raise rate) {
+	oneTile := rateFromKbps(oneTileKbps)
+	// A viewer without video has too few samples for a tight lower bound, so its first tile needs none.
+	keep, raise = c.estimate*keepShare, min(c.estimate*baseRaiseShare, max(c.capacity.provenRate*maxBaseKeepShare, oneTile))
+	hasOwnQueue := c.delay.ownQueueDelay > standingQueueDelay
+	switch {
+	case c.isContended(now) && !c.ceiling.isActive():
+		// The download yields, so base layers need no margin within the share.
+		return c.estimate, keep
+	case current == stateLate:
+		if c.stateEnd-c.stateStart >= 2*stateDuration {
+			keep = min(keep, max(c.estimate*sheddingShare, oneTile))
+		}
+	case current != stateSteady && c.delay.queueDelay > 2*standingQueueDelay:
+		keep = max(c.estimate*baseRaiseShare, min(keep, oneTile))
+	case !hasOwnQueue && !c.ceiling.isActive():
+		keep = max(keep, c.estimate*min(c.capacity.getUncertainty()*keepShare-(1-keepShare), maxBaseKeepShare))
+		if current == stateOverloaded && now-c.stateStart < lateQueueDelay {
+			// A fall that builds no queue may be the jitter's, and waiting for more samples delays no picture.
+			keep = max(keep, c.allocatedRate/keepShare)
+		}
+	}
+	return keep, raise
+}

@@ -1,0 +1,51 @@
+package congestion
+
+import "time"
+
+// TileAction says what a tile does about its backlog.
+type TileAction uint8
+
+const (
+	// TileContinues sends the backlog.
+	TileContinues TileAction = iota
+	// TileRequestsKeyframe does so too, but needs a keyframe to skip to.
+	TileRequestsKeyframe
+	// TilePauses drops the backlog and waits for a keyframe.
+	TilePauses
+)
+
+// ObserveTile returns the action of a tile whose oldest unsent packet has waited for backlog.
+// isAboveTarget means that it still sends a layer that the link does not carry.
+//
+// A tile gives up its backlog only when its pictures are late anyway. A fall of the capacity that ends
+// before then costs no keyframe.
+func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool) TileAction {
+	if isAboveTarget && now < c.shared.drainEnd {
+		return TilePauses
+	}
+	if backlog <= shortQueueDelay {
+		return TileContinues
+	}
+	delay := backlog + c.projectQueueDelay(now)
+	// Below half of the demand, the old layer would only delay the other tiles.
+	isFarAboveEstimate := isAboveTarget && 2*c.estimate < c.demandRate && c.getState(now) == stateCollapsed
+	if delay <= restartDelay && !isFarAboveEstimate {
+		return TileContinues
+	}
+	// A full queue holds the old layer back, and may be the projection of one wrong sample.
+	if isAboveTarget && (backlog > restartDelay || !c.isQueueFull(now)) || c.getState(now) == stateCollapsed && backlog > lateQueueDelay {
+		return TilePauses
+	}
+	if now > c.lastBacklogTime+2*UpdateInterval {
+		c.backlogStart = now
+	}
+	c.lastBacklogTime = now
+	isPaced := c.pacer.budgetBytes <= 0 && c.estimate < 2*c.allocatedRate
+	if isPaced && (delay > lateQueueDelay || now-c.backlogStart > lateQueueDelay) {
+		c.enterState(now, stateLate)
+	}
+	if c.getState(now) == stateSteady {
+		return TileContinues
+	}
+	return TileRequestsKeyframe
+}
