@@ -126,6 +126,7 @@ func (s *slot) hasHandOverKeyframe() bool {
 }
 
 func (s *session) finishHandOver() {
+	s.flushMainTile()
 	s.viewing.isHandedOver = true
 	// A slot stores its position when it releases its source.
 	s.applySubscriptions()
@@ -194,7 +195,10 @@ func (s *slot) seekKeyframe(now time.Duration, log *packetlog.Log) {
 	}
 	bandwidth := &session.bandwidth
 	seekTime, budgetBytes := now, 0
-	if session.loop.governor.AllowsReplays() {
+	if session.loop.isDenied() && s.cursor.IsAwaitingDownshift() {
+		// The replay is smaller than the backlog that it replaces.
+		budgetBytes = math.MaxInt
+	} else if session.loop.governor.AllowsReplays() {
 		budgetBytes = bandwidth.getReplayBudget(now)
 	}
 	// The keyframe of a move is a round trip old when the viewer connects, and the next one may take 500 ms.

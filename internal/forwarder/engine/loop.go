@@ -70,6 +70,7 @@ type Loop struct {
 	stunCodec    ice.Codec
 	received     inboxContent
 	governor     overload.Governor
+	denial       denialDetector
 	shedding     sheddingScratch
 	counters     Counters
 	// mediaBytes is the IP size of all bursts, less their padding.
@@ -156,7 +157,8 @@ func (l *Loop) sendOutput() (hasDueSessions bool) {
 // receiveInput handles the queued datagrams and the inbox, and returns the number of datagrams and relay messages.
 func (l *Loop) receiveInput() (receivedCount int, err error) {
 	endTime := l.readClock() + starvedRoundDuration
-	for range maxReceiveBatchCount {
+	// A starved loop has long rounds, in which more datagrams arrive.
+	for batchCount := 0; batchCount < maxReceiveBatchCount || l.isStarved(); batchCount++ {
 		messages, err := l.socket.Receive()
 		if err != nil {
 			return 0, err
@@ -204,7 +206,7 @@ func (l *Loop) serviceDueSessions() bool {
 		return false
 	}
 	sendDuration := maxSendDuration
-	if l.governor.IsStarved(l.now) {
+	if l.isStarved() {
 		// The loop's other work grows with the time since the last round, and would leave it no share.
 		sendDuration = starvedRoundDuration
 	}
@@ -232,6 +234,7 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 	}
 	wakeTime = l.handshakes.findNextTime(wakeTime)
 	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
+	l.denial.endWindow()
 	startTime := l.readClock()
 	if !l.isBound && receivedCount > 0 && l.idleDetector.isIdle {
 		wakeTime = startTime + idlePollInterval

@@ -79,7 +79,7 @@ func (s *stream) sendSubscription() {
 		s.endSubscription()
 		return
 	}
-	if state.last.LayerCount == 0 && loop.governor.IsStarved(loop.now) && s.isOnlyThumbnail() {
+	if state.last.LayerCount == 0 && loop.isStarved() && s.isOnlyThumbnail() {
 		// The maintenance subscribes once the loop has time to send thumbnails.
 		return
 	}
@@ -143,12 +143,13 @@ func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) 
 		}
 		return
 	}
+	subscription.LayerCount = s.limitRelayedLayers(peer, subscription.LayerCount)
 	start := s.log.FindKeyframe()
 	hasNewerKeyframe := start != nil && start.Sequence >= subscription.KeyframeEnd
 	isKeyframeInTransit := hasNewerKeyframe && loop.now-start.ArrivalTime < keyframeTransitTime
 	if index < 0 {
 		index, s.links = len(s.links), append(s.links, link{peer: peer})
-		canReplay := hasNewerKeyframe && loop.now-start.ArrivalTime < s.log.GetMaxReplayAge() && !loop.governor.IsStarved(loop.now) && loop.governor.AllowsReplays()
+		canReplay := hasNewerKeyframe && loop.now-start.ArrivalTime < s.log.GetMaxReplayAge() && !loop.isStarved() && loop.governor.AllowsReplays()
 		if isKeyframeInTransit || canReplay {
 			s.replayKeyframe(peer, start, subscription.LayerCount-1, isKeyframeInTransit)
 			isKeyframeInTransit = true

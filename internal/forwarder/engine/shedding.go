@@ -54,10 +54,14 @@ func (l *Loop) computeEgressKbps() float64 {
 
 // observeLateness ends a round of sending. It asks for the keyframes of downshifts now, not at each viewer's late service.
 func (l *Loop) observeLateness(lateness time.Duration) {
-	if !l.governor.ObserveRound(l.now, lateness, l.mediaBytes) {
+	// A denied loop has no further layer to give up.
+	isOverloaded := l.governor.ObserveRound(l.now, lateness, l.mediaBytes) && !l.isDenied()
+	if isOverloaded {
+		l.reportOverload()
+	}
+	if !l.detectDenial(lateness) && !isOverloaded {
 		return
 	}
-	l.reportOverload()
 	for session := range l.listSessions {
 		if session.isConnected() {
 			session.allocateLayers()
@@ -78,6 +82,9 @@ func (s *session) limitTiles(tiles []allocation.Tile) {
 		}
 		subscriptions[index] = overload.Subscription{
 			RequestedLayer: slot.maxLayer, PermittedLayer: min(slot.maxLayer, source.permittedLayer), ForwardedLayer: int8(slot.cursor.GetLayer()),
+		}
+		if s.loop.isDenied() {
+			subscriptions[index].PermittedLayer = min(subscriptions[index].PermittedLayer, 0)
 		}
 		s.bandwidth.hasExcess = s.bandwidth.hasExcess || source.isBursting
 	}
@@ -102,8 +109,13 @@ func (s *session) computeReservedBytes(lateness time.Duration) int {
 func (l *Loop) reportOverload() {
 	reported := l.GetStatistics()
 	isReported := reported.NeedsRelief && reported.Utilization >= l.governor.GetUtilization()
-	if l.governor.NeedsRelief() && !isReported && l.config.OnOverload != nil {
-		l.publishStatistics()
+	if l.governor.NeedsRelief() && !isReported {
+		l.publishOverload()
+	}
+}
+
+func (l *Loop) publishOverload() {
+	if l.publishStatistics(); l.config.OnOverload != nil {
 		l.config.OnOverload()
 	}
 }
@@ -126,7 +138,10 @@ func (s *slot) isStartDeferred() bool {
 
 // deferThumbnails removes all video slots but the main tile's from readySlots if the loop is starved, and returns them.
 func (s *session) deferThumbnails(lateness time.Duration) (deferredSlots uint64) {
-	if s.mainSlot != nil && lateness > mainTileLateness && s.loop.governor.IsStarved(s.loop.now) {
+	if lateness > 0 && s.loop.isDenied() {
+		s.batchThumbnails()
+	}
+	if s.mainSlot != nil && lateness > mainTileLateness && s.loop.isStarved() {
 		deferredSlots = s.readySlots & (1<<s.videoSlotCount - 1) &^ (1 << s.mainSlot.index)
 		s.readySlots &^= deferredSlots
 	}
@@ -141,13 +156,13 @@ func (s *session) collectLateBacklog(lateness time.Duration, budgetBytes int) (i
 	}
 	// After a downshift, a repair of the earlier pictures would be refused.
 	ipBytes = s.collectRetransmissions(budgetBytes)
-	isStarved := s.loop.governor.IsStarved(s.loop.now)
+	isStarved := s.loop.isStarved()
 	for _, tile := range s.viewing.tileSlots {
 		newest := tile.source.findActiveStream()
 		if newest == nil || !tile.cursor.CanSeekKeyframe(newest.log) || tile != s.mainSlot && (isStarved || s.hasNarrowLink) {
 			continue
 		}
-		for size := 1; size > 0 && ipBytes < budgetBytes; ipBytes += size {
+		for size := 1; size > 0 && ipBytes < budgetBytes && !tile.canSkipBacklog(newest.log); ipBytes += size {
 			size = s.loop.builder.addMedia(tile)
 		}
 	}

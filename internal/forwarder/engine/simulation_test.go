@@ -19,6 +19,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
 	"github.com/galewood-learning/galemeet/internal/media/vp9"
+	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
@@ -52,8 +53,20 @@ type simulation struct {
 	loopTime time.Duration
 	// blockedTickCount is the virtual time that the next Send takes.
 	blockedTickCount int
+	// deniedTime is the virtual time in which the process did not run.
+	deniedTime time.Duration
 	// dropsPacket, if set, selects the RTP packets that do not reach their viewer.
 	dropsPacket func(rtpheader.Header) bool
+}
+
+// virtualCPU charges the process for all virtual time but deniedTime.
+type virtualCPU struct {
+	system.System
+	simulation *simulation
+}
+
+func (c virtualCPU) ReadProcessCPUTime() time.Duration {
+	return c.simulation.loop.readClock() - c.simulation.deniedTime
 }
 
 type simulatedPublisher struct {
@@ -120,6 +133,7 @@ func (s *simulation) Send(messages []udp.Message) int {
 func newSimulation(meetingCount, viewerCount, thumbnailCount int) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(1, 2)), payload: make([]byte, maxPayloadBytes), feedbackSealer: srtp.NewContext(srtp.MasterKey{})}
 	s.loop = NewLoops(Config{Host: s, MaxPaddingShare: 0.09}, []udp.Socket{s})[0]
+	s.loop.config.System = virtualCPU{s.loop.config.System, s}
 	s.loop.readClock, s.loop.now = s.getTime, s.getTime()
 	s.loop.wheel.setTime(s.getTime())
 	s.loop.governor = overload.NewGovernor(s.getTime())

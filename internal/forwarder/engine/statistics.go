@@ -36,6 +36,8 @@ type Statistics struct {
 	Shedding bool
 	// NeedsRelief reports that the shortage is large enough to move meetings.
 	NeedsRelief bool
+	// GrantedCores, unless zero, is the CPU time per second that the process has just got while the loop lacked it.
+	GrantedCores float64
 }
 
 // GetStatistics returns the latest snapshot. The caller must not modify it.
@@ -50,6 +52,7 @@ func (l *Loop) publishStatistics() {
 		SessionCount: len(l.sessionsByFragment),
 		Utilization:  l.governor.GetUtilization(),
 		Shedding:     l.governor.IsShedding(),
+		GrantedCores: l.getGrantedCores(),
 		NeedsRelief:  l.governor.NeedsRelief(),
 	})
 }

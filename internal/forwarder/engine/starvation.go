@@ -1,0 +1,154 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+)
+
+// A loop whose host suddenly denies it the CPU is soon hundreds of milliseconds late, and a downshift needs a keyframe.
+// So it gives up all enhancement layers after one denialWindow, and asks for moves after another.
+// If the denial lasts, the governor then finds the rate that the loop can carry.
+
+const (
+	// denialLateness starts the measurement. A loop that is less late reads no CPU clock.
+	denialLateness = 15 * time.Millisecond
+	denialWindow   = 50 * time.Millisecond
+	// In a denied window, the process gets under deniedCPUShare of a core per late loop. In the first
+	// one, the lateness also grows by deniedTimeShare of the time.
+	deniedCPUShare, deniedTimeShare = 0.6, 0.25
+	// reliefLateness keeps the short interruptions of a busy host from moving meetings.
+	reliefLateness = 60 * time.Millisecond
+	// denialDuration is how long a loop sends only base layers. It does so again only after denialSpacing without a denied window.
+	denialDuration, denialSpacing = time.Second, 5 * time.Second
+	// maxSkippedDuration leaves a gap of at most five pictures at 30 per second, which is no freeze.
+	maxSkippedDuration = 110 * time.Millisecond
+	// thumbnailBatchDelay is how long a denied loop lets thumbnails wait, to send them in fewer messages.
+	thumbnailBatchDelay = 200 * time.Millisecond
+)
+
+// cpuReading is the CPU time of the process at a time at which a loop was late.
+type cpuReading struct{ time, cpuTime, lateness time.Duration }
+
+// denialDetector tells a loop that lacks CPU time from one that has too much work, or that has stalled once.
+type denialDetector struct {
+	// reading starts the current window. It is zero while the loop is punctual.
+	reading cpuReading
+	// isLate tells the other loops that this one wants a whole core.
+	isLate atomic.Bool
+	// The last denial began at startTime, and its last denied window ended at lastTime. Both are zero before the first.
+	startTime, lastTime time.Duration
+	// grantedCores is zero until a second window of the denial has confirmed it.
+	grantedCores float64
+}
+
+func (d *denialDetector) endWindow() {
+	if d.reading.time != 0 {
+		d.reading = cpuReading{}
+		d.isLate.Store(false)
+	}
+}
+
+// isDenied reports whether the host has just begun to withhold the CPU time that the loop needs.
+func (l *Loop) isDenied() bool {
+	return l.denial.startTime != 0 && l.now-l.denial.startTime < denialDuration
+}
+
+// isStarved reports whether the loop lacks the time even for its base layers, for whatever reason.
+func (l *Loop) isStarved() bool { return l.isDenied() || l.governor.IsStarved(l.now) }
+
+// detectDenial ends a round of sending. It reports whether a denial has begun.
+func (l *Loop) detectDenial(lateness time.Duration) (hasBegun bool) {
+	d := &l.denial
+	if lateness < denialLateness {
+		d.endWindow()
+		return false
+	}
+	previous := d.reading
+	if previous.time != 0 && l.now-previous.time < denialWindow {
+		return false
+	}
+	d.reading = cpuReading{l.now, l.config.System.ReadProcessCPUTime(), lateness}
+	d.isLate.Store(true)
+	elapsed := float64(l.now - previous.time)
+	usedCores := float64(d.reading.cpuTime-previous.cpuTime) / elapsed
+	switch {
+	case previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops():
+		return false
+	case l.isDenied() && d.grantedCores == 0 && max(lateness, previous.lateness) > reliefLateness:
+		d.grantedCores = usedCores
+		l.publishOverload()
+	case float64(lateness-previous.lateness) < deniedTimeShare*elapsed:
+		return false
+	case d.lastTime == 0 || l.now-d.lastTime > denialSpacing:
+		hasBegun, d.startTime, d.grantedCores = true, l.now, 0
+	}
+	d.lastTime = l.now
+	return hasBegun
+}
+
+// getGrantedCores returns Statistics.GrantedCores.
+func (l *Loop) getGrantedCores() float64 {
+	if !l.isDenied() {
+		return 0
+	}
+	return l.denial.grantedCores
+}
+
+func (l *Loop) countLateLoops() (count float64) {
+	for _, sibling := range l.siblings {
+		if sibling.denial.isLate.Load() {
+			count++
+		}
+	}
+	return count
+}
+
+// batchThumbnails removes the video slots but the main tile's from readySlots while they can wait. Their next packets return them.
+func (s *session) batchThumbnails() {
+	for _, tile := range s.viewing.tileSlots {
+		if tile != s.mainSlot && tile.cursor.HasBacklog() && tile.cursor.MeasureBacklog(s.loop.now) < thumbnailBatchDelay {
+			s.readySlots &^= 1 << tile.index
+		}
+	}
+}
+
+// canSkipBacklog reports whether a denied loop saves the rest of the slot's backlog before the keyframe of log.
+func (s *slot) canSkipBacklog(log *packetlog.Log) bool {
+	loop := s.session.loop
+	if !loop.isDenied() {
+		return false
+	}
+	start := log.FindKeyframe()
+	return start != nil && s.cursor.MeasureBacklog(loop.now)-(loop.now-start.ArrivalTime) <= maxSkippedDuration
+}
+
+// limitRelayedLayers keeps a denied loop from relaying further enhancement layers, as the successors of its viewers request.
+func (s *stream) limitRelayedLayers(peer Peer, layerCount uint8) uint8 {
+	if !s.getLoop().isDenied() {
+		return layerCount
+	}
+	if index := s.findLinkIndex(peer); index >= 0 {
+		return min(layerCount, s.links[index].layerCount)
+	}
+	return min(layerCount, 1)
+}
+
+// flushMainTile sends the pictures that a denied loop still owes a viewer before its hand-over, because the successor
+// can start only at a later keyframe. The loop has time for the base layer, and for the old layers of the few speakers.
+func (s *session) flushMainTile() {
+	tile, now, builder := s.mainSlot, s.loop.now, &s.loop.builder
+	if !s.loop.isDenied() || !s.isConnected() || tile == nil || tile.cursor.GetLog() == nil {
+		return
+	}
+	tile.cursor.SeekKeyframe(now, tile.cursor.GetLog(), math.MaxInt)
+	// A speaker's main tile shows another speaker, whose own move ends the stream.
+	isSpeaker := slices.ContainsFunc(s.getUplinks(), func(u *uplink) bool { return u.stream.source.layerCount > 1 })
+	builder.startBurst(s, now)
+	for (isSpeaker || tile.cursor.GetLayer() == 0) && builder.addMedia(tile) > 0 {
+	}
+	builder.sendBurst()
+}
