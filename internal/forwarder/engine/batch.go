@@ -38,8 +38,8 @@ func (l *Loop) commitMessage(payload []byte, destination netip.AddrPort, segment
 	batch, ipBytes := &l.batch, len(payload)+datagramCount*ipOverheadBytes
 	batch.data = batch.data[:len(batch.data)+len(payload)]
 	batch.messages = append(batch.messages, udp.Message{Payload: payload, Remote: destination, SegmentBytes: segmentBytes})
-	if len(l.localAddresses) > 0 {
-		batch.messages[len(batch.messages)-1].Local = l.localAddresses[destination]
+	if len(l.sessions.localAddresses) > 0 {
+		batch.messages[len(batch.messages)-1].Local = l.sessions.localAddresses[destination]
 	}
 	batch.ipBytes += ipBytes
 	l.counters.SentDatagrams += uint64(datagramCount)

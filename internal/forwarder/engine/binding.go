@@ -21,7 +21,7 @@ func (l *Loop) updateBinding() {
 	case l.isBound && utilization < unbindUtilization:
 		l.unbindCore()
 	case l.isBound || len(cores) != len(l.siblings) || len(cores) < 2:
-	case utilization > bindUtilization && len(l.sessionsByFragment) >= minBoundSessionCount:
+	case utilization > bindUtilization && len(l.sessions.byFragment) >= minBoundSessionCount:
 		// A bound loop never yields its processor, so the other goroutines get their own.
 		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(cores)+1+len(cores)/loopsPerSpareProcessor))
 		runtime.LockOSThread()

@@ -52,7 +52,7 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTim
 	var isAccepted bool
 	if protocol := ice.ClassifyDatagram(datagram); protocol == ice.ProtocolSTUN {
 		isAccepted = l.handleBindingRequest(datagram, origin)
-	} else if session := l.sessionsByAddress[origin]; session != nil {
+	} else if session := l.sessions.byAddress[origin]; session != nil {
 		isAccepted = session.handleDatagram(protocol, datagram, origin, arrivalTime)
 	} else if protocol == ice.ProtocolRTCP {
 		isAccepted = l.handleRebinding(datagram, origin)
@@ -85,7 +85,7 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	if err != nil {
 		return false
 	}
-	s := l.sessionsByFragment[string(request.LocalFragment)]
+	s := l.sessions.byFragment[string(request.LocalFragment)]
 	// A browser restarts ICE without signaling, which changes its own username fragment. The password authenticates it.
 	if s == nil || l.stunCodec.VerifyIntegrity(s.config.Credentials.Password) != nil {
 		return false
@@ -93,7 +93,7 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	buffer := l.reserveMessage(maxSTUNResponseBytes)
 	l.commitMessage(l.stunCodec.AppendResponse(buffer, request.TransactionID, origin, s.config.Credentials.Password), origin, 0, 1)
 	// A client checks each of the forwarder's addresses, and accepts a response only from the one that it asked.
-	l.batch.messages[len(l.batch.messages)-1].Local = l.arrivalAddress
+	l.batch.messages[len(l.batch.messages)-1].Local = l.sessions.arrivalAddress
 
 	s.registerAddress(origin)
 	isDelayed := origin == s.connection.previousAddress && l.now-s.connection.addressChangeTime < addressHoldTime
@@ -113,31 +113,22 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 }
 
 func (s *session) registerAddress(address netip.AddrPort) {
-	s.loop.sessionsByAddress[address] = s
+	s.loop.sessions.byAddress[address] = s
 	addresses := &s.connection.addresses
 	if slices.Contains(*addresses, address) {
 		return
 	}
 	if len(*addresses) == maxAddressCount {
 		oldest := slices.IndexFunc(*addresses, func(candidate netip.AddrPort) bool { return candidate != s.address })
-		s.unregisterAddress((*addresses)[oldest])
+		s.loop.sessions.removeAddress(s, (*addresses)[oldest])
 		*addresses = slices.Delete(*addresses, oldest, oldest+1)
 	}
 	*addresses = append(*addresses, address)
 }
 
-func (s *session) unregisterAddress(address netip.AddrPort) {
-	if s.loop.sessionsByAddress[address] == s {
-		delete(s.loop.sessionsByAddress, address)
-		delete(s.loop.localAddresses, address)
-	}
-}
-
 // selectAddress makes address the destination of everything that the session sends.
 func (s *session) selectAddress(address netip.AddrPort) {
-	if s.loop.arrivalAddress.IsValid() {
-		s.loop.localAddresses[address] = s.loop.arrivalAddress
-	}
+	s.loop.sessions.recordLocalAddress(address)
 	if address == s.address {
 		return
 	}
@@ -164,8 +155,5 @@ func (s *session) releaseConnection() {
 	if s.connection.handshake != nil {
 		s.connection.handshake.Cancel()
 	}
-	for _, address := range s.connection.addresses {
-		s.unregisterAddress(address)
-	}
-	delete(s.loop.sessionsByFragment, s.config.Credentials.UsernameFragment)
+	s.loop.sessions.removeSession(s)
 }

@@ -78,7 +78,7 @@ func (l *Loop) advanceHandshakes() {
 	// The handshakes' share of the CPU grows with their share of the sessions. After a failover, the
 	// first viewers of an empty loop would otherwise take the CPU from all those that have no media yet.
 	waitingCount := len(l.handshakes.unstarted) + len(l.handshakes.withInput)
-	stepLimit := 2 * maxStepLimit * waitingCount / max(len(l.sessionsByFragment), minStormSessionCount)
+	stepLimit := 2 * maxStepLimit * waitingCount / max(len(l.sessions.byFragment), minStormSessionCount)
 	l.handshakes.stepLimit = min(max(stepLimit, minStepLimit), maxStepLimit)
 	for index := range l.handshakes.stepLimit {
 		if step := &l.handshakes.steps[index]; step.deadline <= l.now {

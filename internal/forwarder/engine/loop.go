@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -46,19 +45,12 @@ type Loop struct {
 	now       time.Duration
 	readClock func() time.Duration
 
-	meetings           map[relay.MeetingKey]*meeting
-	sessionsByAddress  map[netip.AddrPort]*session
-	sessionsByFragment map[string]*session
-	// On a socket with a wildcard address, arrivalAddress is the destination of the datagram that is being handled,
-	// and localAddresses has the source address for each client. The kernel would choose the route's instead.
-	arrivalAddress netip.Addr
-	localAddresses map[netip.AddrPort]netip.Addr
-	wheel          serviceQueue
+	meetings map[relay.MeetingKey]*meeting
+	sessions sessionIndex
+	poller   streamPoller
+	wheel    serviceQueue
 	// updatedSources have new packets of which their subscribers have not been told.
-	updatedSources []*source
-	// polledStreams have repair or keyframe requests to send, from nextPollTime on.
-	polledStreams       []*stream
-	nextPollTime        time.Duration
+	updatedSources      []*source
 	nextMaintenanceTime time.Duration
 
 	batch        sendBatch
@@ -81,8 +73,6 @@ type Loop struct {
 	egressResumeTime time.Duration
 	// isBound is true while the goroutine of Run is locked to a thread on the loop's own core.
 	isBound bool
-	// rebindingBudget is the number of trial decryptions left in this maintenance interval.
-	rebindingBudget int
 
 	inbox inbox
 	// ended is closed when Run returns.
@@ -96,18 +86,16 @@ type Loop struct {
 func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loop {
 	now := config.System.ReadClock()
 	l := &Loop{
-		config:             config,
-		index:              index,
-		socket:             socket,
-		siblings:           siblings,
-		readClock:          config.System.ReadClock,
-		now:                now,
-		meetings:           map[relay.MeetingKey]*meeting{},
-		sessionsByAddress:  map[netip.AddrPort]*session{},
-		localAddresses:     map[netip.AddrPort]netip.Addr{},
-		sessionsByFragment: map[string]*session{},
-		ended:              make(chan struct{}),
-		governor:           overload.NewGovernor(now),
+		config:    config,
+		index:     index,
+		socket:    socket,
+		siblings:  siblings,
+		readClock: config.System.ReadClock,
+		now:       now,
+		meetings:  map[relay.MeetingKey]*meeting{},
+		sessions:  newSessionIndex(),
+		ended:     make(chan struct{}),
+		governor:  overload.NewGovernor(now),
 	}
 	l.wheel.setTime(now)
 	l.progressDeadline.Store(int64(now + stallTimeout))
@@ -142,7 +130,7 @@ func (l *Loop) Run(ctx context.Context) error {
 // sendOutput does the work that is due, and reports whether some remains.
 func (l *Loop) sendOutput() (hasDueSessions bool) {
 	l.notifySubscribers()
-	l.pollStreams()
+	l.poller.pollStreams(l.now)
 	l.advanceHandOvers()
 	l.advanceHandshakes()
 	if l.now >= l.nextMaintenanceTime {
@@ -168,7 +156,7 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		receivedCount += l.drainInbox()
 		l.prefetchReceivers(messages)
 		for index := range messages {
-			l.arrivalAddress = messages[index].Local
+			l.sessions.arrivalAddress = messages[index].Local
 			l.handleDatagram(messages[index].Payload, messages[index].Remote, l.now-messages[index].Age)
 		}
 		receivedCount += len(messages)
@@ -229,10 +217,7 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 		return
 	}
 	wakeTime := max(l.wheel.findNextTime(l.nextMaintenanceTime), l.egressResumeTime)
-	if len(l.polledStreams) > 0 {
-		wakeTime = min(wakeTime, l.nextPollTime)
-	}
-	wakeTime = l.handshakes.findNextTime(wakeTime)
+	wakeTime = l.handshakes.findNextTime(l.poller.findNextTime(wakeTime))
 	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
 	l.denial.endWindow()
 	startTime := l.readClock()
@@ -253,7 +238,7 @@ func (l *Loop) runMaintenance() {
 	if len(l.meetings) == 0 {
 		l.nextMaintenanceTime = l.now + emptyMaintenanceInterval
 	}
-	l.rebindingBudget = maxRebindingTrialCount
+	l.sessions.rebindingBudget = maxRebindingTrialCount
 	l.updateGovernor()
 	l.updateBinding()
 	l.idleDetector.endInterval(l.counters.ReceivedDatagrams)

@@ -53,7 +53,7 @@ func (m *meeting) listStreams() iter.Seq2[relay.StreamID, *stream] {
 	})
 }
 
-// listSessions yields the sessions of all meetings. The keys of sessionsByFragment are random, so they give no order.
+// listSessions yields the sessions of all meetings. The keys of sessions.byFragment are random, so they give no order.
 func (l *Loop) listSessions(yield func(*session) bool) {
 	for _, meeting := range ordered.Entries(l.meetings) {
 		for _, session := range meeting.listSessions() {

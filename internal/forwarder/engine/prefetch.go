@@ -50,7 +50,7 @@ func (s *session) prefetchBandwidth() {
 
 // prefetchSubscribers loads what notifySubscribers reads.
 func prefetchSubscribers(sources []*source) {
-	const slotBytes, sessionBytes = 64, unsafe.Offsetof(session{}.loop)
+	const slotBytes, sessionBytes = 64, unsafe.Offsetof(session{}.sendQueue) + unsafe.Offsetof(sendQueue{}.slots)
 	for _, source := range sources {
 		prefetch.LoadSlice(source.subscribers)
 	}
@@ -81,7 +81,7 @@ func (l *Loop) prefetchReceivers(messages []udp.Message) {
 		if index > 0 && message.Remote == messages[index-1].Remote {
 			continue
 		}
-		s := l.sessionsByAddress[message.Remote]
+		s := l.sessions.byAddress[message.Remote]
 		if s == nil {
 			continue
 		}

@@ -22,14 +22,14 @@ const (
 // It tries the keys of the sessions whose SRTCP index the datagram continues.
 func (l *Loop) handleRebinding(datagram []byte, origin netip.AddrPort) (isAccepted bool) {
 	ssrc, index, isValid := srtp.ParseRTCPIndex(datagram)
-	if !isValid || l.rebindingBudget <= 0 {
+	if !isValid || l.sessions.rebindingBudget <= 0 {
 		return false
 	}
-	l.rebindingBudget -= max(len(l.sessionsByFragment), maxRebindingTrialCount/100)
+	l.sessions.rebindingBudget -= max(len(l.sessions.byFragment), maxRebindingTrialCount/100)
 	// At most one session has the key, and every candidate is charged, so the order has no effect.
-	for _, s := range l.sessionsByFragment {
+	for _, s := range l.sessions.byFragment {
 		if s.rtcp.isContinuedBy(ssrc, index) {
-			l.rebindingBudget -= decryptionTrialCost
+			l.sessions.rebindingBudget -= decryptionTrialCost
 			if silence := l.now - s.lastReceiveTime; s.handleRTCP(bytes.Clone(datagram), origin) {
 				isAccepted = true
 				s.retransmitPacketsInFlight(silence)

@@ -21,7 +21,7 @@ func TestBackloggedTilesAreServedByAgeUntilTheyAreLate(t *testing.T) {
 		session.readySlots |= 1 << tiles[index].index
 	}
 	s.loop.now = s.getTime() + oldestFirstBacklog
-	require.EqualValues(t, 1<<tiles[2].index, session.selectBackloggedSlots())
+	require.EqualValues(t, 1<<tiles[2].index, session.selectBackloggedSlots(s.loop.now, tiles))
 	s.loop.now += priorityBacklog + time.Millisecond
-	require.EqualValues(t, 1<<tiles[0].index|1<<tiles[1].index, session.selectBackloggedSlots())
+	require.EqualValues(t, 1<<tiles[0].index|1<<tiles[1].index, session.selectBackloggedSlots(s.loop.now, tiles))
 }

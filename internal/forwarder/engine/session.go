@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
@@ -17,8 +16,6 @@ const silenceTimeout = 30 * time.Second
 type session struct {
 	// serviceTick is the tick of the session's valid entry in the timer wheel, or zero.
 	serviceTick int64
-	// readySlots has bit n set if slots[n] may have a packet to send.
-	readySlots uint64
 	// mainSlot is the tile of highest priority, whose pictures trigger services, or nil.
 	mainSlot *slot
 	// allowsPeriodicService means that the link carries the packets of one servicePeriod as one burst.
@@ -26,7 +23,9 @@ type session struct {
 	// hasNarrowLink selects the wheel of the serviceQueue.
 	hasNarrowLink bool
 	// burstInterval is the least coalescing delay, which a link with jitter raises.
-	burstInterval      time.Duration
+	burstInterval time.Duration
+	sendQueue
+
 	loop               *Loop
 	meeting            *meeting
 	nextAllocationTime time.Duration
@@ -36,20 +35,11 @@ type session struct {
 	// paddingCredit is the number of padding bytes that the session may still add.
 	paddingCredit int
 
-	// slots holds the video slots, then the audio slots.
-	slots           []slot
-	videoSlotCount  int
-	retransmissions []retransmission
 	// sendContext is nil until the handshake completes.
 	sendContext *srtp.Context
 	address     netip.AddrPort
 
-	// isBacklogged means that some tile was far behind its log at the last allocation.
-	isBacklogged bool
-	// nextSlotIndex is where the round-robin over video slots continues.
-	nextSlotIndex                                   uint8
-	extensionIDs                                    rtpheader.ExtensionIDs
-	vp9PayloadType, rtxPayloadType, opusPayloadType uint8
+	packetFormat
 	// isCommitted means that the member's roster entry is durable.
 	isCommitted bool
 	isSilent    bool
@@ -73,18 +63,10 @@ type session struct {
 func (m *meeting) addSession(config SessionConfig) {
 	parameters := config.Parameters
 	s := &session{
-		loop:    m.loop,
-		meeting: m,
-		config:  config,
-		extensionIDs: rtpheader.ExtensionIDs{
-			TransportSequence: uint8(parameters.TransportSequenceExtensionId),
-			Position:          uint8(parameters.SourcePositionExtensionId),
-			PlayoutDelay:      uint8(parameters.PlayoutDelayExtensionId),
-			AudioLevel:        uint8(parameters.AudioLevelExtensionId),
-		},
-		vp9PayloadType:  uint8(parameters.Vp9PayloadType),
-		rtxPayloadType:  uint8(parameters.RtxPayloadType),
-		opusPayloadType: uint8(parameters.OpusPayloadType),
+		loop:            m.loop,
+		meeting:         m,
+		config:          config,
+		packetFormat:    newPacketFormat(parameters),
 		lastReceiveTime: m.loop.now,
 	}
 	s.bandwidth.claim.Rank = m.computeSheddingRank(config.Key.MemberIndex)
@@ -92,7 +74,7 @@ func (m *meeting) addSession(config SessionConfig) {
 	s.createSlots(int(parameters.VideoSlotCount), int(parameters.AudioSlotCount))
 	s.createUplinks(parameters.UplinkStreams)
 	m.sessions[config.Key] = s
-	m.loop.sessionsByFragment[config.Credentials.UsernameFragment] = s
+	m.loop.sessions.byFragment[config.Credentials.UsernameFragment] = s
 	if len(m.sessions) == 1 {
 		// The first session on a loop needs the audio sources, and the loop may have been idle.
 		m.loop.nextMaintenanceTime = min(m.loop.nextMaintenanceTime, m.loop.now+maintenanceInterval)

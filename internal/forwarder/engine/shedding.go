@@ -155,7 +155,7 @@ func (s *session) collectLateBacklog(lateness time.Duration, budgetBytes int) (i
 		return 0
 	}
 	// After a downshift, a repair of the earlier pictures would be refused.
-	ipBytes = s.collectRetransmissions(budgetBytes)
+	ipBytes = s.collectRetransmissions(&s.loop.builder, budgetBytes)
 	isStarved := s.loop.isStarved()
 	for _, tile := range s.viewing.tileSlots {
 		newest := tile.source.findActiveStream()

@@ -49,7 +49,7 @@ func (l *Loop) publishStatistics() {
 		Counters:     l.counters,
 		Time:         l.now,
 		SocketDrops:  socket.ReceiveDropCount + socket.SendDropCount,
-		SessionCount: len(l.sessionsByFragment),
+		SessionCount: len(l.sessions.byFragment),
 		Utilization:  l.governor.GetUtilization(),
 		Shedding:     l.governor.IsShedding(),
 		GrantedCores: l.getGrantedCores(),

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// streamPollInterval is the resolution of the timers for repair and keyframe requests.
-	streamPollInterval = 10 * time.Millisecond
 	// announcementLifetime is how long a keyframe's number of layers overrides the
 	// measured one. Viewers select their layer before its upper layers arrive.
 	announcementLifetime = 300 * time.Millisecond
@@ -48,7 +46,7 @@ type stream struct {
 	isRouted bool
 	// isForwarded is true while the stream is in source.streams: it is routed and its publisher is committed.
 	isForwarded bool
-	// isPolled is true while the stream is in Loop.polledStreams.
+	// isPolled is true while the stream is in its loop's streamPoller.
 	isPolled bool
 	// isReceivingKeyframe is true from the first packet of a keyframe to its last.
 	isReceivingKeyframe bool
@@ -197,37 +195,4 @@ func (s *stream) requestKeyframe(priority keyframe.Priority) {
 		s.keyframes.RequestKeyframe(s.getLoop().now, priority)
 		s.startPolling()
 	}
-}
-
-func (s *stream) startPolling() {
-	if loop := s.getLoop(); !s.isPolled {
-		s.isPolled = true
-		loop.polledStreams, loop.nextPollTime = append(loop.polledStreams, s), loop.now
-	}
-}
-
-// pollStreams sends the repair and keyframe requests that are due.
-func (l *Loop) pollStreams() {
-	if l.now < l.nextPollTime {
-		return
-	}
-	l.nextPollTime = l.now + streamPollInterval
-	remaining := l.polledStreams[:0]
-	for _, stream := range l.polledStreams {
-		var hasPendingRepairs bool
-		if stream.uplink != nil {
-			hasPendingRepairs = stream.uplink.sendRequests()
-		} else {
-			stream.sendUpstreamRequests()
-			hasPendingRepairs = stream.log.HasPendingRepairs()
-		}
-		stream.pollReorderDeadline()
-		stream.isPolled = hasPendingRepairs || stream.reorderDeadline != 0 || stream.isAwaitingAnswer() ||
-			stream.keyframes.GetPendingPriority(l.now) != keyframe.PriorityNone
-		if stream.isPolled {
-			remaining = append(remaining, stream)
-		}
-	}
-	clear(l.polledStreams[len(remaining):])
-	l.polledStreams = remaining
 }
