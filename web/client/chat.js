@@ -7,9 +7,8 @@ export const MAX_CHAT_BYTES = 1000;
 export class ChatReceiver {
   /** @type {ChatPosition} Tells the gateway which messages to replay. */
   position = {};
-  /** @type {Set<string>} */
-  #receivedIDs = new Set();
-  #lessonID = 0;
+  /** @type {Set<string>} The ID and time of each message, because a later lesson can repeat an ID. */
+  #receivedKeys = new Set();
   #target;
 
   /** @param {EventTarget} target */
@@ -18,16 +17,13 @@ export class ChatReceiver {
   }
 
   /** @param {ServerMessage} message */
-  handleMessage({ joined, chat, chat_gap: hasGap, chat_position: position }) {
-    if (joined && joined.lesson_id !== this.#lessonID) {
-      this.#lessonID = joined.lesson_id;
-      this.#receivedIDs.clear();
-    }
+  handleMessage({ chat, chat_gap: hasGap, chat_position: position }) {
     this.position = position ?? this.position;
     if (hasGap) this.#target.dispatchEvent(new Event('chatgap'));
     for (const detail of chat ?? []) {
-      if (this.#receivedIDs.has(detail.id)) continue;
-      this.#receivedIDs.add(detail.id);
+      const key = `${detail.id} ${detail.unix_ms}`;
+      if (this.#receivedKeys.has(key)) continue;
+      this.#receivedKeys.add(key);
       this.#target.dispatchEvent(new CustomEvent('chat', { detail }));
     }
   }

@@ -70,6 +70,8 @@ export class MeetingSession extends EventTarget {
   /** When the member last received a message. The wall clock also runs while the computer sleeps. */
   #contactUnixMs = 0;
   #isHandRaised = false;
+  /** Set from the replacement of a session with a raised hand until the new one has joined. */
+  #shouldRaiseHand = false;
   #isLeaving = false;
   /** The forwarders have not confirmed the last action of a teacher. */
   #isEnforcing = false;
@@ -307,7 +309,7 @@ export class MeetingSession extends EventTarget {
     this.#roster = new Roster();
     this.speaker = { current: 0, previous: 0 };
     this.#lastSpeakerMessage = undefined;
-    if (this.#isHandRaised) this.setHand(true).catch(() => {});
+    this.#shouldRaiseHand = this.#isHandRaised;
     this.#setState('reconnecting', null);
     this.#openConnection();
   }
@@ -380,6 +382,8 @@ export class MeetingSession extends EventTarget {
     this.#chat.handleMessage(message);
     if (message.joined) {
       this.#participantID = message.joined.participant_id;
+      if (this.#shouldRaiseHand && this.#lessonID === message.joined.lesson_id) this.setHand(true).catch(() => {});
+      this.#shouldRaiseHand = false;
       this.#lessonID = message.joined.lesson_id;
       this.#joinOffer = undefined;
       // The tiles may have changed since the join was sent.

@@ -64,6 +64,7 @@ test('each lesson on a meeting ID has its own admissions, settings and chat', as
 
   await context.test('when the next scheduled lesson starts, a teacher stays and a student needs a new admission', async () => {
     await moderate('ban', 'absent');
+    await student.evaluate(() => session.setHand(true));
     const expectedIndex = await teacher.evaluate(() => session.self.index);
     await setSchedule(Date.now(), { lobby: true });
     await waitForText(student, '#status', 'lobby');
@@ -71,6 +72,7 @@ test('each lesson on a meeting ID has its own admissions, settings and chat', as
     await moderate('admit', 'student');
     await waitForVideo(student, 'teacher');
     assert.equal(await teacher.evaluate(() => session.self.index), expectedIndex);
+    assert.ok(await student.evaluate(() => !session.self.hand_order));
     const { sessions } = await callAPI('GET', 'meetings/biology/attendance');
     const lessonIDs = [...new Set(sessions.map((row) => row.lesson_id))];
     assert.deepEqual(lessonIDs.map((lessonID) => sessions.filter((row) => row.lesson_id === lessonID).map((row) => `${row.participant_id} ${row.end_reason}`).sort()), [
