@@ -31,7 +31,16 @@ The first two are estimates. Blocks are appended without recompression. With ran
 
 The roster commit writes the same keys as before, so a join costs the same and the first release's records need no conversion: they are simply an old log. The format number stays 2. Raising it would have made records unreadable for gateways that are not upgraded yet.
 
-Commit latency during each step is in `docs/deployment.md`: p99 was 8 to 19 ms, with steps of 400 records and pauses of 25 ms. No other step size was tried. With 85 days, 9.6 GB, etcd's compactions alone gave a p99 of 47 ms. Smaller compaction batches were not tried, because a pass would then outlast its interval of one minute.
+Commit latency during each step is in `docs/deployment.md`: p99 was 8 to 19 ms, with steps of 400 records and pauses of 25 ms. No other step size was tried. With 85 days, 9.6 GB, etcd's compactions alone gave a p99 of 47 ms.
+
+A review repeated the benchmark on three quiet 8-vCPU VMs, and compactions alone missed the 25 ms. A batch of 1,000 archive records is 7 MB, which etcd hashes while it blocks commits. The batch and the pause after it are now a quarter of the defaults, which keeps a pass's pauses equal in total. No other size was tried, and 85 days were not measured again.
+
+| Batch | p99 in ms, on each VM | Maximum |
+|---|---|---|
+| 1,000 keys | 29.2 and 29.3; 3.4; 34.0 | 151 and 88; 87; 144 |
+| **250 keys** | 16.7; 8.3; 16.6 | 33; 53; 38 |
+
+With 1,000 keys on a VM with a load average of 60, p99 was 59 ms during compactions and 173 ms during archiving; that run was stopped.
 
 ## Webhook queue
 

@@ -25,6 +25,9 @@ const (
 	QuotaBytes = 8 << 30
 	// historyRetention is how far a watch may fall behind before it needs a snapshot.
 	historyRetention = time.Minute
+	// A compaction reads every record, and blocks commits during each batch. Attendance records have about 7 KB,
+	// so the batch and the pause after it are a quarter of etcd's defaults.
+	compactionBatchKeyCount, compactionPause = 250, 2500 * time.Microsecond
 
 	// MaxTransactionOperationCount allows one transaction to rewrite the largest roster.
 	MaxTransactionOperationCount = 8192
@@ -124,6 +127,7 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	config.MaxRequestBytes = maxRequestBytes
 	config.QuotaBackendBytes = -1 // See QuotaBytes.
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
+	config.CompactionBatchLimit, config.CompactionSleepInterval = compactionBatchKeyCount, compactionPause
 	config.EnableGRPCGateway = false
 	config.SocketOpts.ReuseAddress = true
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger))
