@@ -82,7 +82,12 @@ func (s *session) updateTiles(now time.Duration) {
 	}
 	var tiles []scenario.Tile
 	if !s.isPaused {
-		speaker := s.loop.plan.FindParticipant(s.engine.GetSpeaker().CurrentID)
+		// The meeting page follows the index. The ID only identifies a speaker who is not a member.
+		announced := s.engine.GetSpeaker()
+		speaker := s.loop.plan.FindParticipant(announced.CurrentID)
+		if source := s.sourceSessions[announced.Current]; source != nil {
+			speaker = source.Participant
+		}
 		if host := s.plan.Participant.Meeting.Members[0]; speaker == nil && host.HasOpenMicrophone {
 			// The meeting page shows the teacher. Only a meeting without audio follows the schedule.
 			speaker = host
