@@ -48,9 +48,21 @@ Chat first stayed in the owner's memory, with one durable bit per lesson that ma
 | A copy on a second gateway | A second replication protocol, with its own failover, which a power loss still defeats |
 | **A record in the roster's commit** | The guards, retries and deletion exist already, and a retry is recognized across owners. A position is a roster version |
 
-The costs are real: chat waits while the store is down, it is on disks and in backups until its lesson ends, and one message per member in 5 minutes is an estimated 1,700 commits per second. That load was not measured. A fixed rate limit would be wrong for either a small or a large fleet, so a gateway bounds the meetings whose chat is in flight instead, to 64 beside 4,096 joins.
+The costs are real: chat waits while the store is down, it is on disks and in backups until its lesson ends, and one message per member in 5 minutes is an estimated 1,700 commits per second. A fixed rate limit would be wrong for either a small or a large fleet, so a gateway bounds the meetings whose chat is in flight instead, to 64 beside 4,096 joins.
 
 The head records the generation that wrote it. A different one means a restore or the first release, and the new owner then commits a batch that marks the gap. During a rolling upgrade, a meeting that moves to a gateway of the first release and back can still lack that gateway's messages without a mark.
+
+That bound limits latency, not bytes. A review measured 10,000 members of 1,000 classes at the permitted rate for 160 s, with `BenchmarkJoinsBesideChat` on one 8-vCPU VM, one run each:
+
+| Design | Message | Accepted per second | Join p99 | Store file | Takeover |
+|---|---|---|---|---|---|
+| No chat | | 0 | 20 ms | 17 MB | 1.7 s |
+| Only the bound of 64 | 1,000 bytes | 19,370 | 135 ms | 3,734 MB | 2.0 s |
+| | 1 byte | 20,000 | 42 ms | 287 MB | 2.6 s |
+| **And a byte budget** | 1,000 bytes | 500 | 20 ms | 119 MB | 1.8 s |
+| | 1 byte | 2,436 | 29 ms | 84 MB | 2.1 s |
+
+The history limit of 256 KiB does not bound the file, because etcd keeps deleted records until a compaction. The budget is per gateway, so it grows with the fleet. One shared bucket would let a few classes silence all others, so each meeting first has its own, which gives about one full history in 45 minutes. Teachers are exempt. Two earlier runs on a shared machine had too few forwarders, and refused 26 and 30% of their joins.
 
 ## Enforcement across a failover
 
@@ -81,6 +93,18 @@ The wrong guess was that a shared payload is enough. A proxy stream merges only 
 Sending the acknowledgement before the delta would have hidden the bytes from the measurement, but a client that is behind its acknowledgement asks for a snapshot, and 300 KB still occupy a 1 Mbit/s link for 2.4 s.
 
 After the split of `Meeting`, one run of three rounds on the same 8 cores gave 0.41 s at the median and 0.45 s at most, with no refusal.
+
+## Review on a running cluster
+
+A model that wrote none of this installed `cbde377` by its docs, with two gateways and two forwarders. With a class in Chromium it upgraded each node, and then tried the cases as a teacher, a student and an operator: chat, reloads, a killed owner, the next scheduled lesson, links, tokens, a restore, a wrong public address, and three full and three empty disks. The roster, a mute, a ban, a schedule, attendance and four undelivered events survived the upgrade.
+
+| Finding | Cause | Test |
+|---|---|---|
+| After a restore, a class went back to the lobby and lost its chat | A new leader took the year 1 as its time until its first scan, which the restore's hold delays. It wrote the earlier of two schedules 78 s apart, and then the later one | `TestNewLeaderSelectsNearestScheduleBeforeItsFirstScan` |
+| A hand stayed raised in the next lesson | The page raised it again in any replaced session | `next_lesson.test.js` |
+| A teacher who had stayed into the next lesson saw a message twice after a restore | The resume brought a new `lesson_id`, which cleared the received IDs | `chat.test.js` |
+| Chat could grow the store by gigabytes | [Above](#chat) | `TestMeetingKeepsItsOwnChatBudgetWhenOthersUseUpTheGateways` |
+| Compactions raised commit p99 to 29 ms | [Their batch size](event-storage.md#archive-layout) | `BenchmarkCommitLatency` |
 
 ## Cases and their tests
 

@@ -173,3 +173,43 @@ Concealed samples on the downlink at 10% loss, with geometric bursts of mean 3. 
 | The same distribution, from a low-discrepancy sequence (in use) | 4.0, 4.4, 3.3, 2.9, 4.0, 3.2% | 2.3, 2.2, 1.9, 1.8, 3.0, 2.2% |
 
 A seventh run, within the whole network suite, gave 4.0 and 2.5%. The product meets the limit on average, with little margin: bursts of exactly 3 had given at most 3.0%. With independent lengths, a single minute will sometimes exceed it.
+
+## Second audit
+
+A model that wrote none of the changes from `0a50c9e` on read each change to the checker, the scorer, the generator, the scenarios and the limits of existing tests. For each excuse it built a history of a faulty product, and kept it as a test. It wrote the tightened forms itself. An indirect cause needs a bound of its own, because a forwarder that sheds correctly stays below the 90% from which it counts as loaded.
+
+| Change | Old form wrong? | Verdict |
+|---|---|---|
+| A client's own unsubscription explains a freeze that starts later (3663f06, 0cf5dd2) | Yes: a subscription takes time, and the affected tile is excluded for 2 s | Tightened. A freeze of any age was excused if the client dropped the tile near its end, as before these commits. The drop must now precede the first missing picture's deadline |
+| Check 8 counts idle layouts (e3f3995) | Yes: a layout keeps its reservation, and enhancement layers are no reason to refuse | Tightened. It scaled CPU time by bits, 18 times for a gallery whose measured costs differ by 5.8, so a survivor at 5% of a core passed as full. A viewer's fixed cost now counts as 620 kbps, from the costs in `docs/media.md`. The egress share rose from 50 to 75%, since the 50% had already stood for idle layouts. Both shares remain judgments |
+| A first subscription is no evidence of a turn (e3f3995) | Yes: it shows the host by default | Kept. It concerns only turns under 1 s, and excludes no tile time |
+| A reduction or an address change while pictures are in flight (d74ae75), with the propagation delay for faults (8573d14) | Yes: exclusions go by capture time | Kept. The exclusion cuts the freeze, so about 450 ms are excused and its remainder counts |
+| A keyframe whose base layer needs over 400 ms (d74ae75) | Yes: no sender can deliver it | Tightened. It excused a freeze of any length that contained one. The freeze must start with it and end within 2 s |
+| A tile displaced by one that the reference still omits (c0ef212) | Yes: the earlier tile has priority | Kept. It needs a suspension and a link that cannot carry both |
+| A speaker without a link (c0ef212) | Yes | Tightened. It tested only the freeze's start, so servers that never announced the speaker passed |
+| A kill of a loaded forwarder while pictures are in flight | Yes: it counted gaps whose pictures were not yet due | Added by this audit. The kill or pause must precede the first missing picture's deadline |
+| The synthetic encoder limits keyframes (55b46eb) | Yes: libwebrtc aims at 300 ms of its rate, and this limit is 450 ms. The format lets a sender drop layers by feedback | Tightened. It also subtracted the pacer's queue, which a browser's encoder does not. A browser keeps its layers and quantizes more coarsely; dropping them costs enhancement, which is the stricter side |
+| Loss recovery as in libwebrtc (a9b44c5) | Yes: the client had a repair that browsers lack | Kept. Upper layers get one NACK, and a keyframe is requested after 3 s. Only the skip to a complete keyframe is earlier, as in a browser |
+| The generator follows the speaker's ID (7c97144) | Yes, for a speaker who is not a member | Tightened. The page follows the index, so a wrong index would have passed. The index now comes first |
+| A teacher in the student's first roster (f48cbcc) | Yes, too lenient | Kept, stricter |
+| `first_frame` pauses only on the current tile; the fault's CPU time has the later period as its baseline | Yes | Kept. The later baseline would hide a cost that lasts, and no criterion uses that metric |
+| `first-frame-crash-20k.yaml`, `excessive-publisher.yaml` | New | Kept. The first reserves only base layers and has 20 forwarder cores, so it shows re-homing time and not that the reservations of `forwarder-crash-20k.yaml` fit. The second bounds no safety violation |
+| Firefox's gallery at 2% loss instead of 5% | | Kept. It is the required case, and every tile must now play in each 3 s |
+| `peak_forwarder_utilization` may be 0.95 instead of 0.9 (97fa99f) | No | Loosened with the product: running meetings may use half of `failover_reserve` without a failure, although the design keeps it from all joins. The base reserve, which carries the invariant, is unchanged |
+
+Simulated seeds had the same verdicts before and after the tightening: `narrow-uplink` 9001 to 9024 (2 fail), `unstable-links` 9001 to 9008 (4 fail on check 10), and `random-overload` 1150 to 1221 (1193 fails on check 8). Without the pacer's queue in the keyframe limit, the same two seeds failed, and the mean smooth share fell from 0.9855 to 0.9851.
+
+### Downshifts that were called impossible
+
+R is the rate before the fall, r the new capacity, T the round trip and B the queue's size.
+
+| Claim | Verdict |
+|---|---|
+| A deep queue, with min(R T, B) / r + T / 2 above 2 s | Holds, as a lower bound. It cannot occur in `random-links.yaml`, whose queues hold at most 1 s |
+| A token bucket whose first delay is below the feedback's resolution or the jitter | Holds only until the first delay or drop that feedback can show. The 2 s count from then |
+| The publisher gets no request or delivers nothing | Holds only if its link is scheduled so, and the downshift needs a keyframe. An address change, the publisher's own queue and an outage of signaling are the product's recovery times |
+| Random loss has no bound | True of any protocol. It excuses only a downshift whose record shows the loss of every attempt |
+
+### Abandoned forwarders and promise 2
+
+By reading b0e6116 and d74d853, an abandoned forwarder leaves an assignment only by its own confirmation or its lease's expiry. The new risk is a deposed owner that still runs: the forwarder keeps a closed meeting's epochs for 10 minutes, so that owner cannot start the meeting again. The promise holds as the checks define it. Members behind a partition can still exchange media through the abandoned forwarder until its lease ends, which `docs/guarantees.md` states.
