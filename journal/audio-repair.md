@@ -42,3 +42,18 @@ The ranking averaged levels in dB, and an incumbent's advantage of 1.4 on that s
 ## The speaker of a meeting on several forwarders
 
 Each loop reported its own publisher once. A loop that briefly chose another speaker than the rest could leave the gateway with the wrong one until the next change. Letting one forwarder decide needs a choice that survives failovers. Repeating every report makes two loops that disagree alternate. A report is now repeated every 500 ms only while the speaker would replace any incumbent, in which case all loops agree.
+
+A steady source that became dominant in a pause kept the role: 1.4 times a level of -33 dBov is -20 dBov. The benchmark's own tone showed it, with 2.3 s on the wrong tile for 114 viewers. A source with the highest score now also wins with 6 dB more power.
+
+## The buffer under bursts
+
+libwebrtc's `ReorderOptimizer` lengthens the buffer by 20 ms only if that saves 1% of the packets. With geometric bursts at 10% loss, the fourth frame of a burst is worth just that, so the buffer settles near 70 ms and 3% stay concealed, however deep RED is. Only the page can ask for more.
+
+The trigger of the earlier trial was `packetsLost`, which repairs cancel. It is now 3 lost or requested packets and 40 ms of audible concealment within a second, and it holds 160 ms for 20 s. Five runs of 60 s on 8 reserved cores of the loaded VM, with bursts of mean 3:
+
+| Listener's downlink | Before | After | Mean buffer |
+|---|---|---|---|
+| Chromium | 2.9 to 4.4% | 1.5, 1.7, 2.0, 2.3, 2.5% | 149 to 168 ms |
+| Firefox | 1.8 to 3.0% | 1.7, 1.7, 2.1, 3.0, 3.0% | 174 to 193 ms |
+
+A sixth run without reserved cores, at a load average of 150, gave 0.9 and 2.1%. The price is 90 ms of delay on such links.

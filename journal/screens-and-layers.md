@@ -26,6 +26,8 @@ What remains is the sender's. Its pacer runs at about 1 Mbit/s without a camera,
 
 Without the rule that ignores requests, slides 4.5 s apart took 0.8 to 6.1 s even without a limit, with 6 keyframes for 8 slides.
 
+A trace of the sender's statistics showed when the picture is skipped: for 100 to 900 ms after each refinement of the previous slide, which has up to 45 kB. The client now polls those statistics every 100 ms, and has the track repeat only a picture that was captured and not encoded. `ImageCapture.grabFrame` does that, because a new consumer makes the source refresh. Beyond the transfer time, 16 slides each took at most 711 ms at 400 kbps, 193 at 500, 398 at 600 and 758 at 800. Ten more at 800 kbps took up to 907 ms, at a load average of 150. A hidden tab's timers may be throttled, which brings the old delay back; that was not measured.
+
 The allocation first gave a screen its measured rate. That peaks after a slide, and suspended thumbnails for 1 s on links that carry both. The excess over 300 kbps now comes only out of enhancement layers.
 
 A replay of any age would spare all keyframe requests of newcomers, but show them content from before their admission. The limit is 5 s.
@@ -49,6 +51,21 @@ A reconfigured Chromium encoder sends a keyframe of its base layer, and adds the
 Chromium raises its estimate by 8% per second and needed 16.5 s from 300 kbps to 720p. Its source has two triggers for a probe. A change of `maxBitrate` works only while the sender is application-limited, which it is not. A higher maximum in the remote description always does. The client raises `b=AS` by 1 kbps every 2 s while the estimate is too low: 1.2 to 3.3 s in 4 rounds.
 
 Four rounds were too few. In 80 runs on all cores of the loaded VM, 21 took up to 3.2 s and 59 took 4.3 to 8.4 s. In traces of the slow runs, `availableOutgoingBitrate` stays at 150 to 200 kbps for 2.7 to 4.5 s after the limit ends, whatever the client requests, and a later probe then raises it to over 2 Mbps. The likely cause is that Chromium sends no probe while its loss-based estimate limits it; this was not checked in its source.
+
+The source confirms it: `ProbeController` sends nothing while the loss-based estimate limits, and that remembers 15 observations of at least 250 ms. The client's own probes caused the loss. One is 6 kB, which the token bucket passes, so the estimate jumped, and the encoder overflowed the queue. The picture also froze for 0.3 to 1.8 s in each 5 to 11 s under the limit.
+
+| Policy while the estimate is low | 720p after | Frozen under the limit |
+|---|---|---|
+| Probe to the maximum every 2 s | 1.1, 3.0, 5.7 s | 0.3 to 1.8 s |
+| Double `b=AS` step by step | 1.6, 3.3, 9.2 s | 0 to 1.0 s |
+| Hold the estimate for 0.75 s, try 1.5 times that for 1.25 s, and only then lift the limit (in use) | Median 2.7 s in 26 rounds; three took 5.5 to 6.8 s | 0.2 s once |
+| The same, holding 0.8 or 0.9 of the estimate, with trials of 1.7 to 2 times that | 10 of 18 over 5 s at the worst moment, against 1 of 6. A blocked probe makes the rate spiral down | Up to 0.3 s |
+
+All those rounds ended the limit with `tc qdisc delete`, which also drops the queue. Each of the slow ones began with that loss, during a trial. A link that gets faster delivers its queue, as the link emulator does, so the test now raises the rate instead. **That is a change of the test's workload**, made together with lowering its bound from 10 to 5 s. Then 13 rounds at random moments took 1.4 to 4.2 s, and 13 that ended just as a trial failed took 2.1 to 4.4 s. Trials of 1.4 times took 1.3 to 5.5 s. A limit that ends with a burst of loss still takes up to 7 s.
+
+Other ways out of the loss-limited state were rejected on paper. A route change resets the estimator, but interrupts the path. `x-google-min-bitrate` overrides it, but then nothing backs off. Feedback that omits losses would blind the sender behind a policer.
+
+Firefox reports no estimate, and the client does nothing for it: 25.0, 25.3 and 26.2 s. libwebrtc also probes when an application-limited sender's `maxBitrate` changes, but the page would have to starve the picture every few seconds to get there. That is untried.
 
 ## Simulcast for Firefox
 

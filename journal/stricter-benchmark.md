@@ -104,7 +104,7 @@ The school hour at scale 0.5 with 8 browsers, on 24 cores of a shared machine:
 | 3 | 783 and 430 ms | 22 and 48 ms | 23 | Failed check 9 twice, when the announced speaker flipped for 0.45 s |
 | 4 | 1,100 and 490 ms | 27 and 107 ms | 16.9, short of CPU | Passed |
 
-So the two medians were within 200 ms on one seed of three.
+So the two medians were within 200 ms on one seed of three. The cause was the browsers' lack of CPU time, and seed 3's flip was the benchmark's own tone: see [the later runs](browser-acceptance.md#the-school-hour).
 
 ## Chromium sends one NACK above the base layer
 
@@ -126,7 +126,7 @@ An experimental Go client stopped requesting the first missing enhancement packe
 | Also reported losses, and retransmissions without feedback | 0.998 to 1 | 0.978 to 0.995; 7 seeds failed |
 | Built | 0.998 to 1 | 0.995 to 1; all seeds passed |
 
-That client is not committed: with it, `random-overload` seed 23 has four freezes of about 200 ms, whose cause is not known. It also kept the timeout of 700 ms, so it understates Chromium's freezes. The CPU cost of the new repair was not measured; a session without a loss pays one nil check per packet.
+That client is not committed: with it, `random-overload` seed 23 has four freezes of about 200 ms, whose cause is not known. It also kept the timeout of 700 ms, so it understates Chromium's freezes. The CPU cost of the new repair was not measured; a session without a loss pays one nil check per packet. [Both were replaced later](loss-recovery.md).
 
 ## Check 8 on a fleet that is bound by CPU
 
@@ -143,6 +143,8 @@ The same servers under the earlier and the present client, alternately, on six s
 | Generator, in the 90th second | 1.68 on average | 1.79 | Mean 6% |
 
 So Chromium's traffic costs about 3.5% of the smooth viewers per core. That is an estimate from CPU time at 60% load, not a capacity search. The new scoring took no session from the smooth ones in a school hour at scale 1 (1,068 sessions, 99.99% timely audio).
+
+The browsers' [recovery from loss](loss-recovery.md) came later. It adds no CPU time that could be measured, and six school hours with it had 1 session of 6,539 that was not smooth. So the total stays about 3.5%. Outside the headline it costs more: 2 points of the smooth share in `busy-households.yaml`.
 
 ## Audit of the changes to the checks
 

@@ -20,7 +20,8 @@ test('a publisher returns to 720p after a limit of its uplink ends', async (cont
     await waitUntil('the publisher sends only its base layer', () => hasHeight(180));
     await sleep(8000 + 2000 * Math.random());
     await waitForVideo(student, 'teacher');
-    runShell('tc qdisc delete dev home root', homePrefix);
+    // Deleting the qdisc would also drop its queue.
+    runShell('tc qdisc replace dev home root tbf rate 100mbit burst 60000 latency 200ms', homePrefix);
     const startTime = performance.now();
     await waitUntil('the top layer is back', () => hasHeight(720));
     const recoveryMs = Math.round(performance.now() - startTime);
