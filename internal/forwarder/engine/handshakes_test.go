@@ -128,3 +128,26 @@ type idleExchange struct{}
 
 func (idleExchange) DeliverDatagram([]byte) {}
 func (idleExchange) Cancel()                {}
+
+// waitRecorder is a socket that records the timeout of the last wait.
+type waitRecorder struct {
+	udp.Socket
+	timeout time.Duration
+}
+
+func (r *waitRecorder) Wait(timeout time.Duration) { r.timeout = timeout }
+
+func TestLateLoopThatWaitsForEgressDefersHandshakesAndKeepsItsLease(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	loop, socket := s.loop, &waitRecorder{Socket: s}
+	loop.sendOutput()
+	loop.socket, loop.egressResumeTime = socket, loop.now+10*time.Millisecond
+	loop.handshakes.withInput = []*session{s.viewers[0].session}
+	loop.observeLateness(time.Second)
+	loop.advanceHandshakes()
+	require.Len(t, loop.handshakes.withInput, 1)
+	loop.poller.streams = nil
+	loop.waitForWork(false, 0)
+	require.GreaterOrEqual(t, socket.timeout, 10*time.Millisecond)
+	require.True(t, loop.HasProgress())
+}

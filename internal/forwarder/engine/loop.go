@@ -217,8 +217,11 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 		return
 	}
 	wakeTime := max(l.wheel.findNextTime(l.nextMaintenanceTime), l.egressResumeTime)
-	wakeTime = l.handshakes.findNextTime(l.poller.findNextTime(wakeTime))
-	l.progressDeadline.Store(int64(wakeTime + stallTimeout))
+	wakeTime = l.poller.findNextTime(wakeTime)
+	if l.governor.AllowsStarts() {
+		wakeTime = l.handshakes.findNextTime(wakeTime)
+	}
+	l.progressDeadline.Store(int64(max(wakeTime, l.now) + stallTimeout))
 	l.denial.endWindow()
 	startTime := l.readClock()
 	if !l.isBound && receivedCount > 0 && l.idleDetector.isIdle {
