@@ -10,8 +10,8 @@ import (
 )
 
 // A loop whose host suddenly denies it the CPU is soon hundreds of milliseconds late, and a downshift needs a keyframe.
-// So it gives up all enhancement layers after one denialWindow, and asks for moves after another.
-// If the denial lasts, the governor then finds the rate that the loop can carry.
+// So it gives up all enhancement layers after one denialWindow, and asks for moves if it is still late after another.
+// If no move follows, the governor then finds the rate that the loop can carry.
 
 const (
 	// denialLateness starts the measurement. A loop that is less late reads no CPU clock.
@@ -22,8 +22,11 @@ const (
 	deniedCPUShare, deniedTimeShare = 0.6, 0.25
 	// reliefLateness keeps the short interruptions of a busy host from moving meetings.
 	reliefLateness = 60 * time.Millisecond
-	// denialDuration is how long a loop sends only base layers. It does so again only after denialSpacing without a denied window.
-	denialDuration, denialSpacing = time.Second, 5 * time.Second
+	// denialDuration is how long a loop sends only base layers.
+	denialDuration = time.Second
+	// A loop that base layers relieve is denied again when the other layers return. It asks for moves at
+	// the denial with maxDenialCount of one episode, which ends after episodeTimeout without a denied window.
+	maxDenialCount, episodeTimeout = 3, 4 * time.Second
 	// maxSkippedDuration leaves a gap of at most five pictures at 30 per second, which is no freeze.
 	maxSkippedDuration = 110 * time.Millisecond
 	// thumbnailBatchDelay is how long a denied loop lets thumbnails wait, to send them in fewer messages.
@@ -41,7 +44,8 @@ type denialDetector struct {
 	isLate atomic.Bool
 	// The last denial began at startTime, and its last denied window ended at lastTime. Both are zero before the first.
 	startTime, lastTime time.Duration
-	// grantedCores is zero until a second window of the denial has confirmed it.
+	denialCount         int
+	// grantedCores is zero until the loop has asked for moves in this episode.
 	grantedCores float64
 }
 
@@ -75,18 +79,23 @@ func (l *Loop) detectDenial(lateness time.Duration) (hasBegun bool) {
 	d.isLate.Store(true)
 	elapsed := float64(l.now - previous.time)
 	usedCores := float64(d.reading.cpuTime-previous.cpuTime) / elapsed
-	switch {
-	case previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops():
+	if previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops() {
 		return false
-	case l.isDenied() && d.grantedCores == 0 && max(lateness, previous.lateness) > reliefLateness:
+	}
+	isConfirmed := l.isDenied() && max(lateness, previous.lateness) > reliefLateness
+	if float64(lateness-previous.lateness) >= deniedTimeShare*elapsed {
+		if l.now-d.lastTime > episodeTimeout {
+			d.denialCount, d.grantedCores = 0, 0
+		}
+		d.lastTime = l.now
+		if hasBegun = !l.isDenied() && d.grantedCores == 0; hasBegun {
+			d.startTime, d.denialCount = l.now, d.denialCount+1
+		}
+	}
+	if d.grantedCores == 0 && (isConfirmed || d.denialCount == maxDenialCount) {
 		d.grantedCores = usedCores
 		l.publishOverload()
-	case float64(lateness-previous.lateness) < deniedTimeShare*elapsed:
-		return false
-	case d.lastTime == 0 || l.now-d.lastTime > denialSpacing:
-		hasBegun, d.startTime, d.grantedCores = true, l.now, 0
 	}
-	d.lastTime = l.now
 	return hasBegun
 }
 

@@ -70,3 +70,18 @@ func TestLoadThatGetsItsCPUTimeIsNoDenial(t *testing.T) {
 	require.True(t, s.loop.governor.IsShedding())
 	require.Zero(t, s.loop.denial.startTime)
 }
+
+func TestLoopThatBaseLayersRelieveAsksForMovesWhenDenialsRepeat(t *testing.T) {
+	s := newThrottledSocket()
+	for range maxDenialCount {
+		require.Zero(t, s.reliefTime)
+		s.pauseFactor = 4
+		for previousTime := s.loop.denial.startTime; s.loop.denial.startTime == previousTime; {
+			require.Less(t, s.getTime(), time.Hour+time.Minute, "the loop is never denied")
+			s.runFor(time.Millisecond, nil)
+		}
+		s.pauseFactor = 0
+		s.runFor(3*time.Second, nil)
+	}
+	require.NotZero(t, s.reliefTime)
+}
