@@ -1,13 +1,13 @@
 # Each expected value, and the browser test that asserts it
 
-Chromium 156 and Firefox ESR 153 against real processes, on 8 reserved cores of a shared 32-vCPU AMD EPYC VM unless stated otherwise. Tests are in `web/test/network`. A figure marked * is from an earlier entry, and its test still passes.
+Chromium 156 and Firefox ESR 153 against real processes, on 8 reserved cores of a shared 32-vCPU AMD EPYC VM unless stated otherwise. Tests are in `web/test/network`.
 
 | Case | Expected | Test | Measured |
 |---|---|---|---|
 | 10% loss, up or down, both browsers | Under 2% concealed; under 5% with bursts of 3 | `audio_loss` | 0 to 0.4%; 0.5 to 3.0%, in 5 runs |
-| Five mutes of 0.4 s | Buffer under 200 ms | `audio_slots` | 40 to 56 ms* |
+| Five mutes of 0.4 s | Buffer under 200 ms | `audio_slots` | 34 ms |
 | Several students and a teacher talk | The teacher and the loudest are always heard | `audio_slots` | In 50 of 50 samples, with a teacher 6 dB quieter than the students |
-| Two silent microphones | DTX, no cost | `audio_slots` | 4.5 packets/s up*, none down |
+| Two silent microphones | DTX, no cost | `audio_slots` | 4.5 packets/s up, none down |
 | Slides on 400 to 800 kbps | Transfer time + 1 s; others unaffected | `screen` | At most + 758 ms in 64 slides. The test also asserts that no keyframe is added |
 | Firefox, 9 tiles, 2% loss for 15 s | All keep playing | `firefox_video` | Each tile in each 3 s |
 | A Firefox teacher, a viewer on 450 kbps | A picture; three rates | `firefox_video` | 176p; 123, 468 and 1,107 kbps |
@@ -16,7 +16,7 @@ Chromium 156 and Firefox ESR 153 against real processes, on 8 reserved cores of 
 | Another member speaks | 720p within 1 s | `video_switch` | 763, 830, 857 ms; the median of 3 is asserted |
 | A planned move | No picture twice | `planned_move` | The capture times of all decoded pictures increase, in two tiles |
 | An uplink limit of 300 kbps ends | 720p within 5 s | `uplink` | Chromium: 1.4 to 4.4 s in 26 rounds. **Not met** by Firefox (25 s), nor in 3 of 26 rounds if the link [drops its queue](screens-and-layers.md#after-an-uplink-limit) at that moment |
-| The network changes | Video within 1.5 s | `address_change` | [At most 1,117 ms in Chromium](address-changes.md)* |
+| The network changes | Video within 1.5 s | `address_change` | [At most 1,117 ms in Chromium](address-changes.md) |
 | A sleep of 30 s | Rejoins within 5 s | `outage` | 935 ms, with a picture after 1,081 |
 | `--media-address ::` | UDP | `wildcard_address` | UDP, from the secondary address |
 | `L3T1_KEY` | Every layer decodes | `video_switch` | Yes, from the software encoder |
@@ -24,7 +24,7 @@ Chromium 156 and Firefox ESR 153 against real processes, on 8 reserved cores of 
 
 Several of these tests had only printed their time or allowed more than the expected value, and three did not exist. A browser cannot see its provider group, so ICE-TCP's is tested in Go, by `TestProviderGroupOfBridgedClientFollowsItsOwnAddress`. The benchmark's checks and their mutations are in [their own entry](stricter-benchmark.md), with the [cost to the headline figure](stricter-benchmark.md#cost-to-the-headline-figure).
 
-Firefox limits a 360p camera to 2,150 kbps by itself, so the first version of `publisher_limit` passed without REMB. The mutation showed that.
+Firefox limits a 360p camera to 2,150 kbps by itself, so the first version of `publisher_limit` passed without REMB. The mutation showed that. `planned_move` fails if the old forwarder sends until the gateway's timeout and the successor ignores positions. It passed when only the positions and the stop at a keyframe were removed, because the old forwarder then still ends within a picture.
 
 ## The school hour
 
