@@ -189,6 +189,12 @@ func TestProviderGroupFillsSharedLinkSteadily(t *testing.T) {
 	requireCriteria(t, []linkCase{
 		buildProviderCase("collapse", 150, 50, 4, collapseCurve, sharedCriteria+", min_smooth_session_share: 0.97, max_downswitch_ms: 2000, max_recovery_to_reference_s: 10"),
 		buildProviderCase("few-viewers-per-forwarder", 120, 25, 30, collapseCurve, sharedCriteria),
+		{
+			name: "collapse-below-base-layers", durationS: 22, forwarderCount: 3,
+			workload:    strings.Replace(mixedProviderWorkload, "speaker_with_strip: 0.5, speaker_only: 0.25, phone: 0.15, gallery_9: 0.1", "speaker_with_strip: 1", 1),
+			linkChanges: "{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[12, 3000], [12.1, 700]]}",
+			criteria:    "min_downswitch_count: 100, max_downswitch_ms: 2000",
+		},
 		buildProviderCase("slow-decline", 120, 45, 4, "[[10, 1500], [30, 400]]", sharedCriteria+", max_downswitch_ms: 2000"),
 		{
 			name: "decline-and-second-collapse", workload: mixedProviderWorkload, durationS: 46, forwarderCount: 3,
@@ -198,6 +204,10 @@ func TestProviderGroupFillsSharedLinkSteadily(t *testing.T) {
 		{
 			name: "longer-route-with-loss", workload: buildProviderWorkload(60), durationS: 35, criteria: "min_aggregate_enhancement_ratio: 0.95",
 			linkChanges: "{type: step, at_s: 10, added_rtt_ms: 100, loss_rate: 0.03}",
+		},
+		{
+			name: "downloads-on-all-links", workload: buildProviderWorkload(60), durationS: 30, criteria: "min_aggregate_enhancement_ratio: 0.95",
+			linkChanges: "{type: step, at_s: 0, downlink_kbps: [3000, 20000], queue_ms: 80}, {type: tcp_cross_traffic, start_s: 10, on_s: 10, off_s: 5}",
 		},
 		{
 			name: "downloads-on-own-links", workload: buildProviderWorkload(60), durationS: 35, criteria: "min_aggregate_enhancement_ratio: 0.99",

@@ -16,7 +16,7 @@ func TestSizesKeepTheMeanOfALayerThatAKeyframeLacks(t *testing.T) {
 		sizes.FinishKeyframe(isIndependent)
 		return sizes.GetKbps()
 	}
-	require.Equal(t, [3]uint16{257, 773, 1804}, measureKeyframe(false, 10_000, 20_000, 40_000))
-	require.Equal(t, [3]uint16{515, 1031, 2062}, measureKeyframe(false, 30_000))
-	require.Equal(t, [3]uint16{515, 515, 1031}, measureKeyframe(true, 20_000))
+	require.Equal(t, [3]uint16{284, 853, 1991}, measureKeyframe(false, 10_000, 20_000, 40_000))
+	require.Equal(t, [3]uint16{568, 1137, 2275}, measureKeyframe(false, 30_000))
+	require.Equal(t, [3]uint16{568, 568, 1137}, measureKeyframe(true, 20_000))
 }

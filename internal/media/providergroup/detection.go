@@ -49,7 +49,10 @@ func (g *group) isEntryConfirmed(now time.Duration, fleet Summary) bool {
 	if g.measurement.arrivalSeconds <= 0 || g.isLimitedElsewhere(now, fleet) {
 		return g.measurement.arrivalSeconds > 0
 	}
-	return g.congested.isOneQueue() && (g.isDegraded(now) || g.hasQueueGrown(now))
+	// The delays at one queue differ only by jitter, and by the timing of the reports while it fills.
+	maxVariation := max(sharpQueueVariation, float32(congestedQueueDelay/2)/float32(g.congested.getQueueDelay()))
+	isAlike := g.congested.getVariation() <= maxVariation || g.congested.isOneQueue() && g.measurement.getGrowth() > overloadGrowth
+	return isAlike && (g.isDegraded(now) || g.hasQueueGrown(now))
 }
 
 // isDegraded reports whether the congested members have loss or a delay that video cannot tolerate.

@@ -35,7 +35,7 @@ type group struct {
 	evidence time.Duration
 	// initialDelay is the delay on which the members first agreed, or 0 while they are not congested.
 	initialDelay time.Duration
-	// measurementEnd, restEnd and rampStart are the times of the phases.
+	// measurementEnd, restEnd and rampStart are the times of the phases. rampStart is 0 before the first ramp.
 	measurementEnd, restEnd, rampStart time.Duration
 	// agreementTime is when the fleet's share is adopted, or 0 if it has been.
 	agreementTime time.Duration
@@ -62,6 +62,8 @@ type group struct {
 	// overloadEnd is when the layer switches after a cut for overload have completed.
 	overloadEnd  time.Duration
 	isOverloaded bool
+	// Until baseCutEnd, base layers follow that cut too.
+	baseCutEnd time.Duration
 	// The delay has been about constantDelay since constantDelayStart.
 	constantDelay, constantDelayStart time.Duration
 	foreignDelayEnd                   time.Duration
@@ -107,7 +109,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 		if g.shouldEnter(now, fleet) {
 			// Skipping episodes exempts every member until it sees this one.
 			g.episode += toleratedMissCount + 1
-			g.firstEpisode, g.evidence = g.episode+1, 0
+			g.firstEpisode, g.evidence, g.rampStart = g.episode+1, 0, 0
 			g.shareKbps, g.targetKbps, g.baseShareKbps = unlimitedKbps, unlimitedKbps, unlimitedKbps
 			g.startEpisode(now)
 		}
@@ -124,7 +126,8 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 	case g.agreementTime == 0 && now >= g.restEnd:
 		g.phase, g.rampStart, g.maxDemandKbps, g.hasCut = phaseRamping, now, 0, false
 	}
-	g.isOverloaded = now < g.overloadEnd && g.isCongested()
+	g.isOverloaded = now < g.overloadEnd && g.isCongested() &&
+		(g.congested.getQueueDelay() > overloadQueueDelay || g.congested.getLossShare() > pauseLossShare)
 	if g.calm.sendSeconds > g.congested.sendSeconds {
 		g.usualLossShare += usualLossGain * (g.calm.getLossShare() - g.usualLossShare)
 	}
@@ -163,7 +166,12 @@ func (g *group) startEpisode(now time.Duration) {
 
 // finishMeasurement applies a measurement, and starts the next one if the queue still stands.
 func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
-	if g.targetKbps == unlimitedKbps && !g.isEntryConfirmed(now, fleet) || g.isDelayForeign(now) {
+	if g.targetKbps == unlimitedKbps && !g.isEntryConfirmed(now, fleet) {
+		g.stopLimiting()
+		return
+	}
+	if g.isDelayForeign(now) {
+		g.foreignDelayEnd = now + foreignDelayHold
 		g.stopLimiting()
 		return
 	}
@@ -187,12 +195,12 @@ func (g *group) isDelayForeign(now time.Duration) bool {
 	if g.constantDelay == 0 || isOneQueue && (delay > getGrownDelay(g.constantDelay) || getGrownDelay(delay) < g.constantDelay) {
 		g.constantDelay, g.constantDelayStart = delay, now
 	}
-	isFull := isOneQueue && g.measurement.getLossShare()-g.usualLossShare > randomLossShare
-	if isFull || now-g.constantDelayStart < foreignDelayTimeout {
-		return false
-	}
-	g.foreignDelayEnd = now + foreignDelayHold
-	return true
+	duration := now - g.constantDelayStart
+	isUnchanged := duration >= foreignDelayTimeout && (!isOneQueue || g.measurement.getLossShare()-g.usualLossShare <= randomLossShare)
+	// The delays at one queue differ only while it fills or drains. Those of downloads on separate lines always do.
+	// A ramp proves that the cuts have drained the queue before.
+	isSeparate := !isOneQueue && g.rampStart == 0 && duration >= 2*measurementDuration && isWithin(g.measurement.getGrowth(), 1, 1-drainingGrowth)
+	return g.isCongested() && (isUnchanged || isSeparate)
 }
 
 func (g *group) continueRamp(now time.Duration) {
@@ -204,7 +212,7 @@ func (g *group) continueRamp(now time.Duration) {
 		g.stopLimiting()
 	default:
 		g.phase, g.proposal = phaseResting, Summary{}
-		g.setTarget(now, g.maxDemandKbps*(1+2*shareDeadband))
+		g.setTarget(now, g.getFullShareKbps())
 		g.baseShareKbps = g.targetKbps * baseShareGain
 	}
 }

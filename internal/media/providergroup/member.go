@@ -59,7 +59,7 @@ func (m *Member) Allocate(
 		}
 		if m.IsLimited() {
 			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.dither
-			limits.BaseShareKbps = int(g.baseShareKbps)
+			limits.BaseShareKbps = int(g.getBaseShareKbps(now))
 			limits.EnhancementRaiseKbps = min(limits.EnhancementRaiseKbps, int(max(g.shareKbps, ownLinkShare*float32(controller.EstimateKbps()))))
 			control = g.getControl()
 			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())
@@ -69,7 +69,7 @@ func (m *Member) Allocate(
 	m.allocatedKbps = float32(result.AllocatedKbps)
 	m.demand = demand{baseKbps: float32(min(result.BaseDemandKbps, limits.KeepKbps)), totalKbps: float32(min(result.DemandKbps, limits.KeepKbps))}
 	if m.ditherKbps = 0; limits.FairShareKbps > 0 {
-		m.ditherKbps = m.allocatedKbps - m.demand.getMeanKbps(m.group.shareKbps, m.group.baseShareKbps)
+		m.ditherKbps = m.allocatedKbps - m.demand.getMeanKbps(m.group.shareKbps, float32(limits.BaseShareKbps))
 	}
 	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	controller.SetSharedControl(now, control)

@@ -62,14 +62,22 @@ const (
 	lossSamplingError = 0.2
 	overloadLoad      = 0.55
 
-	// A queue whose packets take overloadGrowth times longer to arrive than to leave is about to overflow,
-	// and gets the same cut. Below drainingGrowth it is draining.
-	overloadGrowth = 1.2
-	drainingGrowth = 0.98
+	// A queue above overloadQueueDelay whose packets take overloadGrowth times longer to arrive than to leave
+	// is about to overflow, and gets the same cut. Below drainingGrowth it is draining.
+	overloadQueueDelay = 100 * time.Millisecond
+	overloadGrowth     = 1.2
+	drainingGrowth     = 0.98
+
+	// Tiles pause for that cut only above overloadQueueDelay or pauseLossShare. Otherwise their keyframes get through.
+	pauseLossShare = 0.3
 
 	// overloadDuration is the time that the members need to follow such a cut. The share then returns to cautiousLoad.
 	overloadDuration = 1100 * time.Millisecond
 	cautiousLoad     = 0.78
+
+	// If base layers alone exceed cautiousLoad, the cut suspends some for baseCutDuration. They then have
+	// time for a keyframe within the 2 s of a downshift.
+	baseCutDuration = 600 * time.Millisecond
 
 	// shareDeadband is the relative error of the share that is not worth layer switches.
 	shareDeadband = 0.025

@@ -18,26 +18,39 @@ func (g *group) applyMeasurement(now time.Duration) {
 		return
 	}
 	capacityKbps := m.receivedBytes * 8 / 1000 / memberSeconds
-	// The padding of a ramp and the keyframes of a new share also fill the queue, but only briefly.
-	isFillingFast := !m.hasPadding && now >= g.restEnd && m.getGrowth() > overloadGrowth && m.getAllocatedKbps() > capacityKbps
+	// The padding of a ramp and the keyframes of a raise also fill the queue, but only briefly.
+	isRaising := g.shareKbps < g.targetKbps
+	isFillingFast := !m.hasPadding && !isRaising && m.getGrowth() > overloadGrowth && m.getQueueDelay() > overloadQueueDelay && m.getAllocatedKbps() > capacityKbps
 	isExceeded := !m.hasPadding && m.getQueueDelay() > exceededQueueDelay && m.getGrowth() > drainingGrowth
 	// The dither of a few meetings does not average out, and their part of the link follows it.
 	capacityKbps -= m.ditherKilobits / m.sendSeconds * min(capacityKbps/max(m.getAllocatedKbps(), 1), 1)
 	switch constantTime := now - g.constantDelayStart; {
 	case isOverflowing || isFillingFast:
 		g.cutShare(now, capacityKbps, overloadLoad)
-		// The measurement is too rough for a proposal.
-		g.overloadEnd, g.agreementTime, g.proposal = now+overloadDuration, 0, Summary{}
+		g.overloadEnd, g.agreementTime, g.proposalSeconds = now+overloadDuration, 0, 0
 		g.targetKbps = max(g.targetKbps, m.findShare(capacityKbps*cautiousLoad))
+		if m.computeLoadKbps(0, g.baseShareKbps) > capacityKbps*cautiousLoad {
+			// Repairs and keyframes would keep the queue full.
+			g.baseCutEnd = now + baseCutDuration
+		}
 	case constantTime >= decisiveCutDelay && constantTime < decisiveCutDelay+measurementDuration:
 		// A capacity that falls as fast as the share also keeps the delay constant.
 		g.cutShare(now, capacityKbps, cautiousLoad)
 	case isFirst || isExceeded:
 		g.cutShare(now, capacityKbps, max(targetLoad-float32(m.getQueueDelay())/float32(drainDuration), overloadLoad))
-		g.proposeShare(now, capacityKbps*targetLoad, m.findShare(capacityKbps*targetLoad))
+	case !m.hasPadding && g.proposalSeconds == 0 && !g.isCongested():
+		// A delay that has passed by itself may be the stall of a host, with the link not full.
+		return
 	default:
 		g.proposeShare(now, capacityKbps*targetLoad, g.shareKbps)
+		return
 	}
+	loadKbps := capacityKbps * targetLoad
+	if isOverflowing {
+		// A measurement during an overflow is up to a tenth too high, so base layers get no margin.
+		loadKbps /= baseShareGain
+	}
+	g.proposeShare(now, loadKbps, m.findShare(loadKbps))
 }
 
 // proposeShare publishes that the members may use loadKbps, which needs a share near shareKbps.
@@ -67,14 +80,15 @@ func (g *group) cutShare(now time.Duration, capacityKbps, load float32) {
 // adoptFleetShare moves to the share that the measurements of all loops yield together. Every loop does
 // so at about the same time, so their shares are equal and their ramps start together.
 func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
-	if fleet.FollowerCount <= 0 {
+	if fleet.AvailableKbps == 0 {
 		fleet = g.proposal
 	}
-	if fleet.FollowerCount <= 0 {
+	if fleet.AvailableKbps == 0 {
 		return
 	}
-	// More members follow a lower share, so the quotient overstates a large decrease.
-	agreedKbps := max(fleet.AvailableKbps/fleet.FollowerCount, g.shareKbps*cautiousLoad, minShareKbps)
+	// With few followers or none, the quotient overstates the change: a lower share has more, and no share need exceed all demands.
+	agreedKbps := min(fleet.AvailableKbps/max(fleet.FollowerCount, 1e-3), max(g.targetKbps, g.getFullShareKbps()))
+	agreedKbps = max(agreedKbps, g.shareKbps*cautiousLoad, minShareKbps)
 	if !isWithin(agreedKbps*baseShareGain, g.baseShareKbps, shareDeadband) {
 		g.baseShareKbps = agreedKbps * baseShareGain
 	}
@@ -87,6 +101,16 @@ func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
 	default:
 		g.setTarget(now, agreedKbps)
 	}
+}
+
+// getFullShareKbps returns a share that limits no member.
+func (g *group) getFullShareKbps() float32 { return g.maxDemandKbps * (1 + 2*shareDeadband) }
+
+func (g *group) getBaseShareKbps(now time.Duration) float32 {
+	if now < g.baseCutEnd {
+		return min(g.baseShareKbps, g.shareKbps*baseShareGain)
+	}
+	return g.baseShareKbps
 }
 
 func isWithin(value, reference, tolerance float32) bool {

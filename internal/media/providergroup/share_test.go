@@ -17,12 +17,13 @@ var (
 
 // newMeasuredGroup returns a group whose members have each received deliveredKbps behind a queue of queueDelay.
 func newMeasuredGroup(shareKbps, deliveredKbps float32, queueDelay time.Duration, demands ...demand) *group {
-	g := &group{memberCount: len(demands), shareKbps: shareKbps, targetKbps: shareKbps, baseShareKbps: shareKbps * baseShareGain, peakCount: float32(len(demands)), allSeconds: 1, limitedSeconds: 1}
+	g := &group{maxDemandKbps: speaker.totalKbps, memberCount: len(demands), shareKbps: shareKbps, targetKbps: shareKbps, baseShareKbps: shareKbps * baseShareGain, peakCount: float32(len(demands)), allSeconds: 1, limitedSeconds: 1}
 	for _, demand := range demands {
 		g.measurement.addReport(&Member{demand: demand}, congestion.Observation{
 			SendSpan: measurementDuration, ArrivalSpan: measurementDuration, QueueDelay: queueDelay, ReceivedBytes: int32(deliveredKbps * 200 / 8),
 		})
 	}
+	g.congested.sendSeconds = g.limitedSeconds
 	return g
 }
 
@@ -60,7 +61,8 @@ func TestCutTakesBaseLayersOnlyIfTheCapacityLacksThem(t *testing.T) {
 
 func TestConstantDelayGetsADecisiveCutBeforeItCountsAsForeign(t *testing.T) {
 	g := newMeasuredGroup(900, 1000, 2*congestedQueueDelay, speaker)
-	g.congested = g.measurement.signals
+	g.congested, g.limitedSeconds = g.measurement.signals, g.measurement.sendSeconds
+	g.allSeconds = g.limitedSeconds
 	now := time.Duration(0)
 	for ; !g.isDelayForeign(now); now += measurementDuration {
 		g.applyMeasurement(now)
@@ -74,4 +76,19 @@ func TestFewFollowersDoNotPayForAllMembers(t *testing.T) {
 	g.applyMeasurement(0)
 	g.adoptFleetShare(agreementDelay, Summary{})
 	require.InDelta(t, 1200*cautiousLoad, g.shareKbps, 1)
+}
+
+func TestDelayThatPassesByItselfChangesNoShare(t *testing.T) {
+	g := newMeasuredGroup(900, 900, 2*congestedQueueDelay, speaker)
+	g.congested = signals{}
+	g.applyMeasurement(0)
+	g.adoptFleetShare(agreementDelay, Summary{})
+	require.EqualValues(t, 900, g.shareKbps)
+}
+
+func TestShareAboveAllDemandsFallsWhenTheLinkIsFull(t *testing.T) {
+	g := newMeasuredGroup(1500, 1400, congestedQueueDelay, speaker)
+	g.applyMeasurement(0)
+	g.adoptFleetShare(agreementDelay, Summary{})
+	require.Less(t, g.shareKbps, speaker.totalKbps*targetLoad)
 }
