@@ -189,6 +189,9 @@ func (s *slot) seekKeyframe(now time.Duration, log *packetlog.Log) {
 	if start == nil || session.viewing.isHeld || session.viewing.handOverTime != 0 || start.ArrivalTime < session.viewing.successionTime {
 		return
 	}
+	if s.cursor.GetLog() == log && s.needsBacklog(start) {
+		return
+	}
 	isResuming := now < session.viewing.resumptionEndTime
 	if isResuming && s.isFirstTile() && s.hasEarlierPictures(now, log) {
 		return

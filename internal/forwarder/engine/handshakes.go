@@ -47,7 +47,7 @@ type handshakeStep struct {
 
 // findNextTime returns when the queue next has work, or limit if there is none before it. The end of a step wakes the loop.
 func (q *handshakeQueue) findNextTime(limit time.Duration) time.Duration {
-	for _, step := range q.steps[:max(q.stepLimit, minStepLimit)] {
+	for _, step := range q.steps[:max(q.stepLimit, 1)] {
 		if len(q.withInput) > 0 {
 			limit = min(limit, step.deadline)
 		} else if len(q.unstarted) > 0 {
@@ -80,6 +80,10 @@ func (l *Loop) advanceHandshakes() {
 	waitingCount := len(l.handshakes.unstarted) + len(l.handshakes.withInput)
 	stepLimit := 2 * maxStepLimit * waitingCount / max(len(l.sessions.byFragment), minStormSessionCount)
 	l.handshakes.stepLimit = min(max(stepLimit, minStepLimit), maxStepLimit)
+	if l.governor.IsLate() && l.governor.IsShedding() {
+		// Steps that have begun keep the CPU however late the loop becomes.
+		l.handshakes.stepLimit = 1
+	}
 	for index := range l.handshakes.stepLimit {
 		if step := &l.handshakes.steps[index]; step.deadline <= l.now {
 			if step.session = l.beginHandshakeStep(); step.session == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	idleLoopKbps = 1_200_000
 	// Between these latenesses, a service finds whole pictures that can still be shown.
 	minBacklogLateness, maxBacklogLateness = 20 * time.Millisecond, 550 * time.Millisecond
+	// maxTimelyBacklog leaves a picture 100 ms for its links.
+	maxTimelyBacklog = 300 * time.Millisecond
 	// mainTileLateness is half of a picture's deadline. From it on, a starved loop serves main tiles before all others.
 	mainTileLateness = 200 * time.Millisecond
 	// rankMemberCount consecutive members of a meeting share a shedding rank. A
@@ -132,8 +135,23 @@ func (s *slot) isFirstTile() bool {
 }
 
 // isStartDeferred reports whether a thumbnail without a picture must wait, so that its keyframe does not make running tiles late.
+// It waits for the loop's time, and on a narrow link for the downshift that makes room for it.
 func (s *slot) isStartDeferred() bool {
-	return s.cursor.GetLog() == nil && !s.session.loop.governor.AllowsStarts() && !s.isFirstTile()
+	session := s.session
+	return s.cursor.GetLog() == nil && !s.isFirstTile() &&
+		(!session.loop.governor.AllowsStarts() || session.hasNarrowLink && session.mainSlot != nil && session.mainSlot.isYieldingLayer())
+}
+
+// isYieldingLayer reports whether the slot awaits a downshift that its link has not caused.
+func (s *slot) isYieldingLayer() bool {
+	return s.cursor.IsAwaitingDownshift() && !s.session.bandwidth.controller.IsRecovering(s.session.loop.now)
+}
+
+// needsBacklog reports whether skipping to keyframe would freeze a slot that is yielding a layer, although its pictures are still on time.
+func (s *slot) needsBacklog(keyframe *packetlog.Packet) bool {
+	loop := s.session.loop
+	backlog := s.cursor.MeasureBacklog(loop.now)
+	return s.isYieldingLayer() && !loop.isDenied() && backlog <= maxTimelyBacklog && backlog-(loop.now-keyframe.ArrivalTime) > maxSkippedDuration
 }
 
 // deferThumbnails removes all video slots but the main tile's from readySlots if the loop is starved, and returns them.

@@ -86,3 +86,39 @@ func TestStarvedLoopFollowsOnlyMainTilesToAnotherForwarder(t *testing.T) {
 	s.loop.flushRelayBundles()
 	require.Len(t, recorder.bundles, 1, "the subscriptions share one datagram")
 }
+
+func TestDownshiftThatTheLinkHasNotCausedSkipsNoTimelyPicture(t *testing.T) {
+	const pictureCount = 7
+	s := newSimulation(1, 1, 0)
+	s.warmUp()
+	viewer, publisher := s.viewers[0], s.publishers[0]
+	viewer.session.mainSlot.maxLayer = 0
+	viewer.session.allocateLayers()
+	for index := range pictureCount * pictureTickCount {
+		if index == (pictureCount-1)*pictureTickCount {
+			viewer.session.requestKeyframes()
+		}
+		s.tickCount++
+		s.loop.now = s.getTime()
+		s.publishMedia(publisher)
+	}
+	viewer.session.service(0)
+	s.runTicks(3 * pictureTickCount)
+	s.serviceAllViewers()
+	require.Zero(t, viewer.session.mainSlot.cursor.GetLayer())
+	require.GreaterOrEqual(t, viewer.markerCount, pictureCount+3-4, "a gap of at most four pictures is no freeze")
+}
+
+func TestThumbnailOnNarrowLinkWaitsForTheDownshiftThatMakesRoom(t *testing.T) {
+	s := newSimulation(1, 1, 1)
+	s.warmUp()
+	session := s.viewers[0].session
+	thumbnail := session.viewing.tileSlots[1]
+	thumbnail.cursor.Pause()
+	session.hasNarrowLink = true
+	require.False(t, thumbnail.isStartDeferred())
+	session.mainSlot.cursor.SetTargetLayer(1)
+	require.True(t, thumbnail.isStartDeferred())
+	session.hasNarrowLink = false
+	require.False(t, thumbnail.isStartDeferred())
+}
