@@ -159,9 +159,15 @@ No run showed a lost write, a stale forwarder's packet, a wrong order or a repea
 | 5 | A thumbnail froze for over 2 s, from 2.4 s before an outage | The VM stalled for about 0.9 s, and a nearly idle forwarder then suspended thumbnails although the estimates were high | Open |
 | 6 | "Lesson without a teacher" | The recorder's. The teacher's unacknowledged join was in the students' first roster, and the teacher had then renewed the session | It now accepts a teacher in the roster of the student's own join |
 
-The model that changed the recorder for findings 3, 4 and 6 also wrote those checks, and no other has reviewed them.
+A fifth model reviewed the recorder's three fixes.
 
-Most recoveries took under 11 s. With `-power-loss`, whose file system runs in the busy test process, the store needed up to 20 s to start in the runs whose logs were kept, and one recovery took 47 s. One `kill:all` took 27 s and did not in 54 repetitions; in a case of 14 s, a class on a full forwarder refused joins because it could not relay. Three mutes were acknowledged after a backup and lost with its restore.
+| Finding | Verdict |
+|---|---|
+| 3 | Sound. An adoption's ID exceeds every ID that the client has offered, so it never equals that of an answer. No test went through this code; `TestOnlyAnAnsweredTransportMayUseTheSSRCsOfAHandshake` now does |
+| 4 | Sound, and no check changed. It makes the receiver gentler, so the estimate's collapse after a stall no longer shows here |
+| 6 | Loosened, then replaced. It accepted any teacher in the roster, also one that the end of the previous lesson had failed to remove. The teacher must now have had a join without an acknowledgement at that time |
+
+Most recoveries took under 11 s. With `-power-loss`, whose file system runs in the busy test process, the store needed up to 20 s to start in the runs whose logs were kept, and one recovery took 47 s. One `kill:all` took 27 s and did not in 54 repetitions; in a case of 14 s, a class on a full forwarder refused joins because it could not relay. [Later runs](zone-loss.md#after-every-process-has-restarted) looked for the causes. Three mutes were acknowledged after a backup and lost with its restore.
 
 ### Promises 4 and 5
 

@@ -35,7 +35,9 @@ Real processes on 8 cores of a shared 32-vCPU AMD EPYC VM, no added delay (the k
 | With `a=extmap-allow-mixed` and a forced keyframe | Kill | 20 | 483 | 567 | 720p |
 | The same | Drain | 20 | 108 | 167 | 720p |
 
-With Firefox as the teacher, 20 kills took 367 to 576 ms, and 20 drains a median of 83 ms. Its viewers fell to 176p for a moment after 3 kills, and to 360p from one drain for about 15 s. One drain took 433 ms. Neither was traced.
+With Firefox as the teacher, 20 kills took 367 to 576 ms, and 20 drains a median of 83 ms. Its viewers fell to 176p for a moment after 3 kills, and to 360p from one drain for about 15 s. One drain took 433 ms. The drains were not traced.
+
+The 176p came after 2 of 20 and 1 of 30 further kills. A trace of the last showed that the successor's first packet was the smallest encoding's keyframe. The merger knew of no other encoding, and released it 6 ms before the next one came. The first keyframe now waits up to 30 ms for each encoding that has sent nothing, and 40 kills then kept 720p, with gaps of 350 to 609 ms.
 
 **The pending candidate.** Chromium sends the first check for a new candidate at the next tick of a 250 ms timer. The plan was to send the successor's candidate during the lease wait, but the leader suspects a forwarder only about 80 ms before it commits. libwebrtc shortens the tick to 48 ms while any candidate has had fewer than three checks, and one with an unknown username fragment never gets any. Its statistics show no request sent. Added too early, it broke ICE-TCP: it makes libwebrtc forget the real candidates, which later local ports need. The page now adds those again.
 
