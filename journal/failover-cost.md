@@ -68,6 +68,32 @@ Other batching, on 3 cores with 4,900 arrivals (small):
 
 None reaches the 4,665 that are needed, and none was kept. **The full size still fails on refusals.** The next ideas are fewer datagrams per picture, and a path on which the forwarder does not pay for delivery.
 
+## Runs on 32 vCPUs
+
+"Steal" is the time for which the vCPUs waited for the host, over all runs of that machine, relative to their CPU time. The machines with steal had no AVX-512.
+
+| Machine | Commit | Scenario, seed | Result |
+|---|---|---|---|
+| Shared | `0a50c9e` with the relay fix | First frame, 22 forwarder, 3 control and 7 harness cores, 701 | Invalid; over 10% have no picture after 12 s |
+| Shared | The same | Full size, 610 | Invalid at 422 ms, 73% refused |
+| 7% steal | `fe7a018` with huge pages | First frame, 15, 3 and 14 cores, 711 | Valid. 19% refused; p99 1,834 ms, and 1,629 ms with divided control cores |
+| | | Full size, 712 | Invalid at 26 ms. 25% refused, 4 freezes, fault freeze p99 2,084 ms |
+| | | `--scale 0.7`, 713 | Valid, 14,355 viewers, all smooth, no violation, **fault freeze p99 1,139 ms** |
+| | | `provider-collapse`, 714 | **Valid** at 2.7 ms. Fails on 3 freezes, whose histories were not kept |
+| 20% steal | `f241c7c` | First frame, 20 cores for all servers and 12 for the harness, 721 | 20,272 members, p99 1,115 ms, 0.59 ms each. Invalid at 180 ms |
+| | `cbde377` | The same | 1% have a picture within 21 s, at 3.59 ms each. Invalid at 18.6 s |
+| | `f241c7c` | First frame, 20, 4 and 8 cores, 722 | p99 3,441 ms, 0.89 ms each. Invalid at 639 ms |
+| | | Full size, 723 | Invalid at 479 ms. 17,409 violations; see below |
+| | | `school-hour --scale 3.6`, 724 | Valid, no violation. **Fails**: fault freeze p99 1,728 ms. Meetings were moving at the kill, a second after the generator had been 52 ms late |
+| | | `provider-collapse`, 714 | **Valid** at 3.2 ms, no violation. Fails: 4.3% refused, so 95.7% smooth |
+| Shared | `3e55cee` | First frame, all on 32 cores, 731 | 20,218 members, p99 1,135 ms, 0.60 ms each. Invalid at 38 ms |
+
+**No run with 20,000 members in `first_frame` mode is valid.** A re-homing costs the generator 0.55 ms, so 20,000 within a second need more cores than the forwarder's reservations leave it. The scenario now lets all processes share the 32 cores. On 3 control cores the gateways need about 65 µs of wall time per member, which gives 1.9 s.
+
+In virtual time, a 68 s copy of `school-hour --scale 3.6` has a fault freeze p99 of 568 to 645 ms on seeds 1 to 4.
+
 ## Open
+
+In the run with seed 723, the generator was 0.7 s late at 40 s, and the only forwarder sent nothing by 50 s. It was probably fenced. With no successor, 14,700 members lost their transports and made offers beside 5,000 refused joins. That saturated the 3 control cores, the members reconnected, and the gateways needed until about 70 s: 87,807 resumes had no answer, and rosters were outdated for up to 12 s or more. **Offers beyond the gateways' CPU still make connected members reconnect.** A gateway counts as congested only when new connections wait.
 
 One session was evicted with `invalid_request` when it repeated a re-homing offer after a resume (`0a50c9e` with the relay fix, full size, seed 610, shared; invalid, with the generator 0.4 s late). The cause was not found. The generator now logs that error's message.

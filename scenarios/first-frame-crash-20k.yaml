@@ -2,7 +2,7 @@ name: first-frame-crash-20k
 description: >
   The members of forwarder-crash-20k in first_frame mode, so that only re-homing is measured. Their layouts
   reserve the base layer, which is all that this mode delivers and all that a successor must admit. Those reservations
-  need 20 forwarder cores, which stay nearly idle, so the control nodes share them.
+  need 20 forwarder cores, which stay nearly idle, so all processes share 32.
 seed: 5
 duration_s: 61
 fault_exclusion_ms: 5000
@@ -10,8 +10,7 @@ cluster:
   zones:
   - {name: north, role: home, forwarder_count: 9, initial_forwarder_count: 1, remaining_forwarders_start_s: 32, gateway_count: 4, origin_share: 1}
   rebalancing: false
-  forwarder_core_count: 20
-  harness_core_count: 12
+  forwarder_core_count: 32
 media: {audio_kbps: 0}
 layouts:
   speaker_only: {main_max_layer: 0, thumbnail_count: 0}

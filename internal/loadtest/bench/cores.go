@@ -2,7 +2,6 @@ package bench
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
@@ -17,8 +16,7 @@ type coreAssignment struct {
 }
 
 // assignCores gives the forwarders, the control nodes and the harness consecutive parts of
-// available. A harness that the scenario does not size gets the CPUs that the others leave. If only
-// the control nodes have no size, they run on all CPUs but the harness's.
+// available. A harness that the scenario does not size gets the CPUs that the others leave.
 func assignCores(cluster scenario.Cluster, available []int) coreAssignment {
 	forwarderCoreCount := cluster.ForwarderCoreCount
 	for _, zone := range cluster.Zones {
@@ -41,8 +39,6 @@ func assignCores(cluster scenario.Cluster, available []int) coreAssignment {
 	assignment := coreAssignment{forwarders: parts[0], control: parts[1], harness: parts[2], coresPerForwarder: cluster.CoresPerForwarder}
 	if assignment.harness == nil && len(available) > 0 {
 		assignment.harness = available
-	} else if assignment.control == nil && assignment.harness != nil && assignment.forwarders != nil {
-		assignment.control = slices.Concat(assignment.forwarders, available)
 	}
 	return assignment
 }
@@ -54,7 +50,7 @@ func (a coreAssignment) getForwarderCPUs(forwarderIndex int) []int {
 	return a.forwarders[forwarderIndex*a.coresPerForwarder:][:a.coresPerForwarder]
 }
 
-// isComplete reports whether every process is pinned, and the harness shares no CPU with a server.
+// isComplete reports whether every process has CPUs that the other parts do not use.
 func (a coreAssignment) isComplete() bool {
 	return a.harness != nil && a.forwarders != nil && a.control != nil
 }

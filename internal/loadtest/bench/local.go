@@ -68,8 +68,7 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 func (r *run) pinHarness() (unpin func()) {
 	available := ListPinnableCPUs()
 	r.cores = assignCores(r.plan.Scenario.Cluster, available)
-	r.manifest.ForwarderCoreCount = len(r.cores.forwarders)
-	r.manifest.ControlCoreCount = min(len(r.cores.control), r.plan.Scenario.Cluster.ControlCoreCount)
+	r.manifest.ForwarderCoreCount, r.manifest.ControlCoreCount = len(r.cores.forwarders), len(r.cores.control)
 	if r.cores.note != "" {
 		r.manifest.Notes = append(r.manifest.Notes, r.cores.note)
 		r.printProgress("%s", r.cores.note)

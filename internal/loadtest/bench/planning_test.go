@@ -23,9 +23,6 @@ func TestCoresAreDisjointOrPinningIsDropped(t *testing.T) {
 	require.Nil(t, cores.getForwarderCPUs(2))
 	require.Nil(t, cores.harness)
 	require.Contains(t, cores.note, "pins 9 cores and 2 are available")
-
-	cores = assignCores(scenario.Cluster{ForwarderCoreCount: 2, HarnessCoreCount: 1}, []int{0, 1, 2, 3})
-	require.Equal(t, coreAssignment{forwarders: []int{0, 1}, control: []int{0, 1, 3}, harness: []int{2}}, cores)
 }
 
 func TestLoopsGetTheirOwnCPUsOnlyFromAnExclusiveHarness(t *testing.T) {

@@ -19,7 +19,7 @@ const (
 	mainTileCost  = 300
 	thumbnailCost = 30
 	// firstFrameCost is for the second in which all such sessions re-home.
-	firstFrameCost = 60
+	firstFrameCost = 100
 	// membersPerCost accounts for the roster deltas of a large meeting.
 	membersPerCost = 20
 	// dedicatedSocketFactor is the cost of a socket per client, relative to shared sockets.
