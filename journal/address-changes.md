@@ -57,6 +57,9 @@ Both are now indirect causes, which excuse no loaded forwarder. The smoothness s
 | Following, repeating and octet counts | 1 to 12 | 7 |
 | And the window from the silence, and checks during the handshake | 1 to 30 | 11 |
 | And outages, and the checker's rules, also that for pictures in flight | 1 to 18 | 0 |
+| And the counter, on unused seeds | 101 to 124 | 1 |
+
+In seed 109, the forwarder suspended a tile for a recovered one 0.5 s before that one's keyframe came, and the checker counts that time. Six of those 24 seeds had late downshifts. With real processes on 8 reserved cores of a shared VM, seeds 201 to 203 all pass.
 
 ## Chromium's own address
 
@@ -73,4 +76,4 @@ Real processes on 8 reserved cores of a shared 32-vCPU AMD EPYC VM, longest gap 
 | A NAT's address, 40 ms round trip | Chromium | Not measured | 133, 200 |
 | | Firefox | Not measured | 94, 115 |
 
-The NAT is a relay in the test, because the kernel refuses a stateless address rewrite in a user namespace. The test therefore sees that the WebSocket is replaced, but does not cut it.
+With 127.0.0.x as the NAT's addresses, Firefox failed its consent checks after 30 s; with routable ones it does not. The NAT is a relay in the test, because the kernel refuses a stateless address rewrite in a user namespace. The test therefore sees that the WebSocket is replaced, but does not cut it.

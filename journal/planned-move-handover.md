@@ -75,4 +75,4 @@ Real processes on 8-vCPU VMs: 900 members on 3 forwarders of one core, one throt
 | And the successor replays the publisher's old stream from that keyframe | 7 | 133 to 200 | 267 to 1,000 |
 | And the gateway ends the wait 150 ms after the publisher has switched (in use) | 14 | 100 to 333 | 233 to 733, median 367 |
 
-**The limit is met in only 4 of 14 runs.** The burst was a wrong guess: it took the CPU from the commands that end the move. The tail is now mostly the speakers themselves. Their last picture is from the start of the throttle, and their next is the keyframe 100 ms after the move starts, so the 250 ms of detection is the bottleneck. The next idea is to report starvation sooner, or to let a speaker's successor replay from a keyframe that the old forwarder requests at its first lateness. The simulator's model of a throttle gives 200 to 233 ms and does not show this.
+**The limit is met in only 4 of 14 runs.** The burst was a wrong guess: it took the CPU from the commands that end the move. The tail is now mostly the speakers themselves. Their last picture is from the start of the throttle, and their next is the keyframe 100 ms after the move starts, so the 250 ms of detection is the bottleneck. The next idea is to report starvation sooner, or to let a speaker's successor replay from a keyframe that the old forwarder requests at its first lateness. The simulator's model of a throttle gives 200 to 233 ms and does not show this. `denied-cpu.md` continues from here.
