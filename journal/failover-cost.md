@@ -90,7 +90,7 @@ None reaches the 4,665 that are needed, and none was kept. **The full size still
 
 **No run with 20,000 members in `first_frame` mode is valid.** A re-homing costs the generator 0.55 ms, so 20,000 within a second need more cores than the forwarder's reservations leave it. The scenario now lets all processes share the 32 cores. On 3 control cores the gateways need about 65 µs of wall time per member, which gives 1.9 s.
 
-In virtual time, a 68 s copy of `school-hour --scale 3.6` has a fault freeze p99 of 568 to 645 ms on seeds 1 to 4.
+In virtual time, a 68 s copy of `school-hour --scale 3.6` has a fault freeze p99 of 568 to 645 ms on seeds 1 to 4. Seeds 11 to 13 on a later commit have 814, 537 and 509 ms.
 
 ## Open
 
