@@ -99,7 +99,13 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	if l.isActive() {
 		c.judgeCeiling(now, r)
 	}
-	if limit := c.measureLossyRate(now, r); limit > 0 {
+	switch limit := c.measureLossyRate(now, r); {
+	case limit == 0:
+	case c.delay.queueDelay > standingQueueDelay && now-c.contention.lossTime > 2*stateDuration && suspectRatio*c.allocatedRate > c.capacity.estimate && !l.isActive():
+		// On a link of this size, a download that starts is the likeliest cause. Its share may suffice.
+		c.contention.endTime, c.contention.lossTime = now+contentionDuration, now
+		c.loss.score, c.loss.ignoreUntil = 0, now
+	default:
 		c.setCeiling(now, limit)
 		l.lossyRate, l.lossyCapacity, c.bucket.tokenBytes = c.allocatedRate, c.loss.runCapacity, maxBucketBytes
 	}

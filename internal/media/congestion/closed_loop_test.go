@@ -151,3 +151,12 @@ func TestNewTransportBehindAFullTokenBucketKeepsThePreviousEstimate(t *testing.T
 	l.advance(t, 5*time.Second)
 	require.Equal(t, 556, l.highestKbps)
 }
+
+func TestOnlyTileIsKeptWithoutMargin(t *testing.T) {
+	l := newClosedLoop(t, link.Config{RateKbps: 1000, QueueDuration: 300 * time.Millisecond}, 0)
+	baseKbps := allocation.NominalRates.CumulativeKbps[0]
+	l.setRate(float64(baseKbps) * 1.03)
+	l.resetExtremes()
+	l.advance(t, 5*time.Second)
+	require.EqualValues(t, baseKbps, l.lowestKbps)
+}

@@ -15,12 +15,16 @@ const (
 type contention struct {
 	// endTime is the time until which contentionShare applies.
 	endTime time.Duration
+	// lossTime is the latest time at which sustained loss started a contention instead of a ceiling.
+	lossTime time.Duration
 	// lastQueueTime and lastEmptyTime are the latest times with and without a standing queue.
 	lastQueueTime, lastEmptyTime time.Duration
 	// foreignStart is when the queue was first attributed to other traffic since it was empty for emptyQueueDuration, or 0.
 	foreignStart time.Duration
 	// lowestDelay is the least delay since the other traffic's queue was last seen to grow.
 	lowestDelay time.Duration
+	// startRate and startCapacity are the allocated rate and the capacity when the contention started.
+	startRate, startCapacity rate
 }
 
 func (c *Controller) isContended(now time.Duration) bool { return now < c.contention.endTime }
@@ -48,6 +52,12 @@ func (c *Controller) attributeQueueToCollapse(now time.Duration) {
 
 func (c *Controller) detectContention(now time.Duration, r report) {
 	t, d := &c.contention, &c.delay
+	if !c.isContended(now) {
+		t.startRate, t.startCapacity = c.allocatedRate, c.capacity.estimate
+	} else if c.capacity.estimate < min(t.startCapacity*collapseShare, t.startRate/raiseShare) && !t.hasLastingForeignQueue(now) {
+		// A full queue had cut the bursts short. They now show the fall that filled it.
+		c.attributeQueueToCollapse(now)
+	}
 	if d.queueDelay >= standingQueueDelay {
 		t.lastQueueTime = now
 	} else if t.lastEmptyTime = now; now > t.lastQueueTime+emptyQueueDuration {

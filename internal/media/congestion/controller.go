@@ -142,7 +142,7 @@ func (c *Controller) HandlePathChange(now time.Duration) {
 // sequence number to write into it. Call it for every RTP packet: media, RTX and padding.
 func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
 	spacingBytes := ipBytes
-	if c.controlBytes > 0 && (now == c.pacer.lastSendTime || c.delay.ownQueueDelay > standingQueueDelay) {
+	if c.controlBytes > 0 && (now == c.pacer.lastSendTime || c.delay.queueDelay > standingQueueDelay) {
 		spacingBytes += c.controlBytes
 	}
 	c.controlBytes = 0
@@ -154,7 +154,7 @@ func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
 // of a narrow downlink, and delays the packet that follows it.
 func (c *Controller) RecordControlPacket(now time.Duration, ipBytes int) {
 	c.controlBytes += ipBytes
-	if now != c.pacer.lastSendTime && c.delay.ownQueueDelay <= standingQueueDelay {
+	if now != c.pacer.lastSendTime && c.delay.queueDelay <= standingQueueDelay {
 		c.controlBytes = 0
 	}
 }

@@ -300,3 +300,16 @@ func TestSlowSamplesWithinTheJitterAreNoTokenBucket(t *testing.T) {
 	path.exchangeBursts(t, 3)
 	require.Greater(t, path.controller.EstimateKbps(), 1700)
 }
+
+func TestUnreportedPacketsBeyondTheRecordedSizeAreNoCapacitySample(t *testing.T) {
+	const controlBytes = 4000
+	path := newTestPath(6000)
+	for range 40 {
+		arrival, _ := path.link.Send(path.now, testPacketBytes)
+		path.recorder.RecordPacket(arrival, path.controller.RecordSentPacket(path.now, testPacketBytes))
+		path.link.Send(path.now, controlBytes)
+		path.controller.RecordControlPacket(path.now, controlBytes)
+		path.exchangeBursts(t, 1)
+	}
+	require.InEpsilon(t, 6000, path.controller.EstimateKbps(), 0.03)
+}

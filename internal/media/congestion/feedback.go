@@ -73,6 +73,10 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 		r.receivedCount++
 		r.maxDelay = max(r.maxDelay, status.Arrival-sendTime)
 		r.receivedBytes += ipBytes
+		if ipBytes == historySizeMask {
+			// The size is clamped, so the rest of the repeated packets before it would look like other traffic.
+			c.delay.interruptSequence()
+		}
 		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate)
 	}
 	sendSpan, arrivalSpan := c.delay.previousSendTime-previousSendTime, c.delay.previousArrival-previousArrival

@@ -38,6 +38,9 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 		// It is not known yet whether this is a download, which would take an added layer away again.
 		share := c.capacity.estimate * contentionShare
 		raise, baseRaise = min(raise, share), min(baseRaise, share)
+		if current != stateSteady {
+			keep = min(keep, share)
+		}
 	}
 	return allocation.Limits{
 		KeepKbps: baseKeep.toKbps(), RaiseKbps: baseRaise.toKbps(), EnhancementKeepKbps: keep.toKbps(), EnhancementRaiseKbps: raise.toKbps(),
@@ -69,10 +72,10 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 		return c.estimate, keep
 	case current == stateLate:
 		if c.stateEnd-c.stateStart >= 2*stateDuration {
-			keep = min(keep, max(c.estimate*sheddingShare, oneTile))
+			keep = c.estimate * sheddingShare
 		}
 	case current != stateSteady && c.delay.queueDelay > 2*standingQueueDelay:
-		keep = max(c.estimate*baseRaiseShare, min(keep, oneTile))
+		keep = c.estimate * baseRaiseShare
 	case !hasOwnQueue && !c.ceiling.isActive():
 		keep = max(keep, c.estimate*min(c.capacity.getUncertainty()*keepShare-(1-keepShare), maxBaseKeepShare))
 		if current == stateOverloaded && now-c.stateStart < lateQueueDelay {
@@ -80,5 +83,6 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 			keep = max(keep, c.allocatedRate/keepShare)
 		}
 	}
-	return keep, raise
+	// Suspending the only tile saves no other, so it needs no margin.
+	return max(keep, min(c.estimate, oneTile)), raise
 }

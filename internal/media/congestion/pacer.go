@@ -10,7 +10,7 @@ const (
 	// An own queue above toleratedQueueDelay is drained within about drainDuration, at no less than
 	// minPacingGain.
 	toleratedQueueDelay = 10 * time.Millisecond
-	drainDuration       = 300 * time.Millisecond
+	drainDuration       = 150 * time.Millisecond
 	minPacingGain       = 0.7
 
 	// burstDuration is the largest burst, as a time at the pacing rate. Longer bursts need fewer

@@ -17,11 +17,10 @@ const (
 	// maxQueueDelay is the backlog at which a cursor pauses until the next keyframe.
 	maxQueueDelay = 600 * time.Millisecond
 	// skipQueueDelay is the backlog from which a cursor skips ahead to a newer keyframe.
-	// Before a downshift it does so from downshiftSkipQueueDelay, to drop the old layer sooner.
-	skipQueueDelay          = 300 * time.Millisecond
-	downshiftSkipQueueDelay = 100 * time.Millisecond
-	// maxSmoothSkip is the longest skip that is no freeze. It makes room for the keyframe at downshiftSkipQueueDelay.
-	maxSmoothSkip = 150 * time.Millisecond
+	// From shortSkipQueueDelay it skips only the last maxSmoothSkip before it, which makes room and is no freeze.
+	skipQueueDelay      = 300 * time.Millisecond
+	shortSkipQueueDelay = 100 * time.Millisecond
+	maxSmoothSkip       = 150 * time.Millisecond
 	// stalledPictureTimeout ends the wait for the rest of a picture when a newer transport has a keyframe.
 	stalledPictureTimeout = 100 * time.Millisecond
 )
@@ -173,11 +172,8 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 		return !c.insidePicture || now-c.lastArrivalTime > stalledPictureTimeout
 	}
 	backlog := c.MeasureBacklog(now)
-	if c.IsAwaitingDownshift() {
-		return backlog > downshiftSkipQueueDelay
-	}
 	isShortSkip := log.FindKeyframe().ArrivalTime-c.lastArrivalTime < maxSmoothSkip
-	return backlog > skipQueueDelay || !c.insidePicture && isShortSkip && backlog > downshiftSkipQueueDelay
+	return backlog > skipQueueDelay || isShortSkip && backlog > shortSkipQueueDelay && (!c.insidePicture || c.IsAwaitingDownshift())
 }
 
 func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8) {

@@ -310,3 +310,27 @@ func TestKeyframeLosesTheLayersThatWouldBeLate(t *testing.T) {
 		require.Equal(t, keyframe.PriorityNone, cursor.GetKeyframePriority(sender.log, LayerCount))
 	}
 }
+
+func TestCursorSkipsToKeyframeWithoutFreezeUnlessItIsLateAnyway(t *testing.T) {
+	for pictureCount, expectedPictureCount := range map[int]int{2: 2, 8: 5, 11: 0} {
+		sender := newTestSender(1)
+		cursor := startCursor(t, sender, 2)
+		cursor.SetTargetLayer(0)
+		for range pictureCount {
+			sender.sendPicture(false)
+		}
+		sender.sendPicture(true)
+		sentCount := 0
+		for output := (Output{}); ; {
+			cursor.SeekKeyframe(sender.now, sender.log, unlimitedReplay)
+			require.True(t, cursor.ReadPacket(sender.now, &output))
+			if output.Packet.IsKeyframeStart() {
+				break
+			}
+			if output.Packet.Layer == 0 {
+				sentCount++
+			}
+		}
+		require.Equal(t, expectedPictureCount, sentCount, "backlog of %d pictures", pictureCount)
+	}
+}
