@@ -178,6 +178,9 @@ func (c *Coordinator) placeWaiting(now time.Duration) {
 	c.waiting = nil
 	var unplaced []*transport
 	for _, t := range waiting {
+		if t.state == stateWaiting && t.isMoveCancelled() {
+			c.releaseTransport(t)
+		}
 		if t.state != stateWaiting {
 			continue
 		}

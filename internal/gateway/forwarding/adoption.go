@@ -66,6 +66,12 @@ func (c *Coordinator) startAdoption(now time.Duration, m *member) {
 	t.isAdopted = true
 }
 
+// isMoveCancelled reports whether t would adopt a transport that may stay, as when the target of its move has refused it.
+func (t *transport) isMoveCancelled() bool {
+	old := t.findPredecessor()
+	return t.isAdopted && old != nil && !old.forwarder.isLeaving && old.releaseTime == 0
+}
+
 // activateAdoption starts t. That raises lastTransportID, so this owner announces no other forwarder for the same transport ID.
 func (c *Coordinator) activateAdoption(now time.Duration, t *transport) {
 	t.isAwaitingCheck = true

@@ -243,3 +243,17 @@ func TestPositionsAreIgnoredIfFailedSuccessorHasSentSince(t *testing.T) {
 		f.reportConnected(step.successor, viewerIndex, uint32(step.successor), true)
 	}
 }
+
+func TestCancelledMoveLeavesTheTransportOnItsForwarder(t *testing.T) {
+	f := newMoveFixture(true)
+	f.refusalCode = signaling.CodeOverloaded
+	f.setAssignment(assignForwarders(1, 1, 2))
+	require.NotNil(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit))
+	f.refusalCode = ""
+	f.setAssignment(assignForwarders(0, 1, 2))
+	require.Nil(t, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit))
+	require.Empty(t, f.messages)
+
+	f.setAssignment(assignForwarders(1, 1, 3))
+	require.EqualValues(t, 2, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit).Transport.TransportId)
+}
