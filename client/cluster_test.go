@@ -30,12 +30,16 @@ type testCluster struct {
 }
 
 func startTestCluster(t *testing.T, forwarderCount int) testCluster {
-	cluster := clustertest.Start(t, localcluster.Options{
+	return startClusterWithOptions(t, localcluster.Options{
 		Zones:          []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 2}},
 		PlainHTTP:      true,
 		ExtraArguments: func(*localcluster.Process) []string { return []string{"--log-level", "debug"} },
 		Configure:      func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
 	})
+}
+
+func startClusterWithOptions(t *testing.T, options localcluster.Options) testCluster {
+	cluster := clustertest.Start(t, options)
 	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)
 	return testCluster{Cluster: cluster, keyring: keyring}
@@ -139,6 +143,17 @@ type testMember struct {
 }
 
 type serverNames struct{ forwarder, ownerGateway string }
+
+// startClass returns once the student receives the base layer of the teacher's camera.
+func (c testCluster) startClass(t *testing.T) (teacher, student *testMember) {
+	sources := signaling.MemberState{Camera: true, Microphone: true}
+	teacher = c.joinMeeting(t, "class", signaling.RoleTeacher, client.Config{Senders: sources, State: sources})
+	student = c.joinMeeting(t, "class", signaling.RoleStudent, client.Config{SlotLayers: []uint32{0}, AudioSlotCount: 1})
+	teacher.startPublishing(t)
+	require.NoError(t, student.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
+	student.waitForMedia(t, 1)
+	return teacher, student
+}
 
 // joinMeeting joins with the role as the participant's ID.
 func (c testCluster) joinMeeting(t *testing.T, meetingID string, role signaling.Role, sessionConfig client.Config) *testMember {

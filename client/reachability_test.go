@@ -13,10 +13,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
-	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
-	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -37,8 +35,7 @@ func TestMoveClassOffForwarderWithWrongPublicAddress(t *testing.T) {
 	}
 	t.Parallel()
 	const wrongName = "north-forwarder-1"
-	var cluster testCluster
-	cluster.Cluster = clustertest.Start(t, localcluster.Options{
+	cluster := startClusterWithOptions(t, localcluster.Options{
 		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: 3, DeferredForwarderCount: 2, GatewayCount: 1}},
 		PlainHTTP: true,
 		Configure: func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
@@ -50,9 +47,6 @@ func TestMoveClassOffForwarderWithWrongPublicAddress(t *testing.T) {
 			return []string{"--public-address", process.Address.Next().String()}
 		},
 	})
-	var err error
-	cluster.keyring, err = auth.LoadClusterKeyring(cluster.SecretsDirectory)
-	require.NoError(t, err)
 	startForwarder := func(name string) *localcluster.Process {
 		require.NoError(t, cluster.Find(name).Start())
 		require.NoError(t, cluster.Find(name).WaitUntilReady(createStepContext(t)))

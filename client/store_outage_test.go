@@ -19,13 +19,10 @@ import (
 )
 
 func TestKeepClassThroughStoreOutageAndRestore(t *testing.T) {
-	cluster := testCluster{Cluster: clustertest.Start(t, localcluster.Options{
+	cluster := startClusterWithOptions(t, localcluster.Options{
 		PlainHTTP: true,
 		Configure: func(c *config.Cluster) { c.Lease.NodeDuration, c.Lease.OutageDuration = 2*time.Second, 4*time.Second },
-	})}
-	var err error
-	cluster.keyring, err = auth.LoadClusterKeyring(cluster.SecretsDirectory)
-	require.NoError(t, err)
+	})
 	binary, globals := clustertest.BuildBinary(t), cluster.SelectRole(pki.RoleGlobalController)
 	runCommand := func(arguments ...string) {
 		output, err := exec.CommandContext(t.Context(), binary, append(arguments, "--config", cluster.ConfigPath)...).CombinedOutput()

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
@@ -14,12 +13,7 @@ import (
 func TestUpgradeRotateAndRollBackDuringClass(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 2)
-	sources := signaling.MemberState{Camera: true, Microphone: true}
-	teacher := cluster.joinMeeting(t, "class", signaling.RoleTeacher, client.Config{Senders: sources, State: sources})
-	student := cluster.joinMeeting(t, "class", signaling.RoleStudent, client.Config{SlotLayers: []uint32{0}, AudioSlotCount: 1})
-	teacher.startPublishing(t)
-	require.NoError(t, student.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
-	student.waitForMedia(t, 1)
+	teacher, student := cluster.startClass(t)
 	initialRoster := student.GetRoster()
 
 	restartAll := func(binary string) {

@@ -8,11 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/client"
-	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
-	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 )
 
 // The zone lease outlasts the test, so only the members' reports of silence can move the class.
@@ -24,16 +21,8 @@ func TestClassLeavesLostZoneBeforeItsLeaseExpires(t *testing.T) {
 	for _, name := range []string{"north", "south", "west"} {
 		options.Zones = append(options.Zones, localcluster.Zone{Name: name, ForwarderCount: 1, GatewayCount: 1})
 	}
-	cluster := testCluster{Cluster: clustertest.Start(t, options)}
-	var err error
-	cluster.keyring, err = auth.LoadClusterKeyring(cluster.SecretsDirectory)
-	require.NoError(t, err)
-	sources := signaling.MemberState{Camera: true, Microphone: true}
-	teacher := cluster.joinMeeting(t, "class", signaling.RoleTeacher, client.Config{Senders: sources, State: sources})
-	student := cluster.joinMeeting(t, "class", signaling.RoleStudent, client.Config{SlotLayers: []uint32{0}, AudioSlotCount: 1})
-	teacher.startPublishing(t)
-	require.NoError(t, student.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
-	student.waitForMedia(t, 1)
+	cluster := startClusterWithOptions(t, options)
+	_, student := cluster.startClass(t)
 
 	loseZone := func(stopProcess func(*localcluster.Process)) []*localcluster.Process {
 		lost := student.getServers().forwarder
