@@ -63,6 +63,16 @@ The source confirms it: `ProbeController` sends nothing while the loss-based est
 
 All those rounds ended the limit with `tc qdisc delete`, which also drops the queue. Each of the slow ones began with that loss, during a trial. A link that gets faster delivers its queue, as the link emulator does, so the test now raises the rate instead. **That is a change of the test's workload**, made together with lowering its bound from 10 to 5 s. Then 13 rounds at random moments took 1.4 to 4.2 s, and 13 that ended just as a trial failed took 2.1 to 4.4 s. Trials of 1.4 times took 1.3 to 5.5 s. A limit that ends with a burst of loss still takes up to 7 s.
 
+More rounds showed a tail also when the rate is raised: 3 of 40 took 5.4 to 6.2 s on 8 cores. In traces of the slowest rounds, the limit was lifted while Chromium sent no probe. The client then waited 2 s, and ran another hold and trial.
+
+| After a trial, 6 or 12 runs at once on a loaded 32-vCPU VM | Rounds | Over 5 s | Longest |
+|---|---|---|---|
+| One request for a probe, and 2 s until the next hold | 42 | 1 | 5.2 s |
+| The hold starts after 1 s if the estimate has not risen | 48 | 1 | 5.5 s |
+| The request is repeated while the estimate keeps the trial's rate; otherwise the hold starts after 1 s (in use) | 96 | 0 | 4.2 s |
+
+The mean estimate under the limit stayed at 220 to 225 kbps. Frozen time under the limit, and an end by `tc qdisc delete`, were not measured again.
+
 Other ways out of the loss-limited state were rejected on paper. A route change resets the estimator, but interrupts the path. `x-google-min-bitrate` overrides it, but then nothing backs off. Feedback that omits losses would blind the sender behind a policer.
 
 Firefox reports no estimate, and the client does nothing for it: 25.0, 25.3 and 26.2 s. libwebrtc also probes when an application-limited sender's `maxBitrate` changes, but the page would have to starve the picture every few seconds to get there. That is untried.

@@ -25,6 +25,13 @@ test('a trial below the rate that has failed leads to another', () => {
   assert.deepEqual(listLimits([200, 11], [100, 5], [150, 5]), [200, 300, 100, 150, 225]);
 });
 
+test('after a trial, a probe is requested until it succeeds or the estimate falls', () => {
+  const untilTrialEnds = [[200, 11], [300, 5]];
+  assert.deepEqual(listLimits(...untilTrialEnds, [310, 3], [900, 2]), [200, 300, 10_000, 10_001, 10_002]);
+  assert.deepEqual(listLimits(...untilTrialEnds, [190, 4]), [200, 300, 10_000, 190]);
+  assert.deepEqual(listLimits(...untilTrialEnds, [900, 1], [310, 6]), [200, 300, 10_000]);
+});
+
 test('the limit ends with the camera', () => {
   assert.deepEqual(listLimits([200, 8], [Infinity, 1]), [200, 10_000]);
 });
