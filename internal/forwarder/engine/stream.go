@@ -131,6 +131,7 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 		s.source.refreshRates()
 		s.isReceivingKeyframe = true
 		s.keyframeSizes.StartKeyframe()
+		s.meter.ObserveKeyframe()
 	} else if entry.ActiveLayerCount > 0 {
 		if start := s.log.FindKeyframe(); start != nil && entry.ActiveLayerCount > start.ActiveLayerCount {
 			s.keyframes.ObserveAddedLayers(now - start.ArrivalTime)

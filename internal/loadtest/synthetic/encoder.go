@@ -26,6 +26,8 @@ const (
 	restartInterval = time.Second
 	// unwatchedLayerInterval is the least time after a keyframe until another one only to drop unwatched layers.
 	unwatchedLayerInterval = 2 * time.Second
+	// oversizedKeyframeInterval lets the viewers drain a keyframe that was too large for all its layers, before another restores them.
+	oversizedKeyframeInterval = time.Second
 	// repaymentDuration is the time over which delta frames make up for a keyframe's excess.
 	repaymentDuration = 500 * time.Millisecond
 	// minDeltaShare is the smallest mean size of a delta frame, as a share of the layer's mean.
@@ -86,8 +88,10 @@ type Encoder struct {
 	layerKbps              [signaling.LayerCount]int32
 	previous               PictureInfo
 	lastKeyframeTime       time.Duration
-	audioFrameCount        uint32
-	audioTimestamp         uint32
+	// oversizedKeyframeEnd is the time from which the layers that a keyframe has lost may return.
+	oversizedKeyframeEnd time.Duration
+	audioFrameCount      uint32
+	audioTimestamp       uint32
 }
 
 // NewEncoder returns an encoder whose frame sizes follow from seed.
@@ -156,7 +160,7 @@ func (e *Encoder) drawPicture(info *PictureInfo, maxKeyframeBytes int) {
 	for layer := range info.LayerCount {
 		frameBytes, meanBytes := e.drawFrameBytes(layer, info.Keyframe), e.meanBytes[layer]
 		if pictureBytes += frameBytes; info.Keyframe && layer > 0 && pictureBytes > maxKeyframeBytes {
-			info.LayerCount = layer
+			info.LayerCount, e.oversizedKeyframeEnd = layer, info.CaptureTime+oversizedKeyframeInterval
 			return
 		}
 		// An encoder's buffer is finite: it forgets an excess of more than one second.
@@ -177,7 +181,7 @@ func (e *Encoder) isKeyframeDue(now time.Duration, target client.EncoderTarget, 
 	case layerCount < e.previous.LayerCount && layerCount >= target.DemandedLayerCount:
 		return age >= unwatchedLayerInterval
 	}
-	return layerCount != e.previous.LayerCount
+	return layerCount < e.previous.LayerCount || layerCount > e.previous.LayerCount && now >= e.oversizedKeyframeEnd
 }
 
 // drawFrameBytes returns a log-normal frame size. Delta frames repay the excess of earlier frames.

@@ -145,3 +145,20 @@ func TestLayerIsAddedOnlyIfItsKeyframesFit(t *testing.T) {
 	require.Equal(t, []int8{1}, allocateLayers(tiles, NewLimits(860, 800)))
 	require.Equal(t, []int8{1}, allocateLayers(tiles, NewLimits(700, 650)), "the cursor drops a held layer, at a keyframe that is sent anyway")
 }
+
+func TestMeterTakesNoKeyframeForAChangeOfTheRate(t *testing.T) {
+	const pictureInterval, meanBytes, keyframeIndex = 40 * time.Millisecond, 850, 74
+	var meter Meter
+	for index := range 200 {
+		now, ipBytes := time.Duration(index)*pictureInterval, meanBytes
+		if index == keyframeIndex {
+			ipBytes = 13 * meanBytes
+		} else if index > keyframeIndex && index <= keyframeIndex+16 {
+			ipBytes = meanBytes / 4
+		}
+		if meter.AddPacket(now, 0, ipBytes); index == keyframeIndex {
+			meter.ObserveKeyframe()
+		}
+		require.InDelta(t, 170, meter.GetRates(now).CumulativeKbps[0], 10, "at %v", now)
+	}
+}

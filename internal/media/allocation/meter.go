@@ -15,15 +15,17 @@ const (
 	// maxSampledGap is the longest gap within a rate sample. A longer one is an interruption.
 	maxSampledGap = 300 * time.Millisecond
 
-	// meterInterval is the length of one rate sample. It holds a keyframe and the smaller frames
-	// that compensate for it.
+	// meterInterval is the length of one rate sample.
 	meterInterval = time.Second
+
+	// compensationDuration is the time after a keyframe in which smaller frames compensate for it.
+	compensationDuration = 800 * time.Millisecond
 
 	// meterGain is the weight of a new sample. Noise in the rates uses up the allocator's hysteresis.
 	meterGain = 1.0 / 8
 
 	// A sample that differs from the mean by more than meterStepRatio is a change of the encoder's
-	// rate rather than noise, and gets the weight meterStepGain.
+	// rate rather than noise, and gets the weight meterStepGain, unless it separates a keyframe from its compensation.
 	meterStepRatio = 1.5
 	meterStepGain  = 1.0 / 2
 )
@@ -38,7 +40,11 @@ type Meter struct {
 	layers        [LayerCount]layerMeter
 	lastPacket    time.Duration
 	intervalStart time.Duration
-	isStarted     bool
+	// compensationEnd is compensationDuration after the latest keyframe.
+	compensationEnd time.Duration
+	// isCompensating means that the current interval compensates for a keyframe of the previous one.
+	isCompensating bool
+	isStarted      bool
 }
 
 type layerMeter struct {
@@ -78,6 +84,9 @@ func (m *Meter) AddPacket(arrivalTime time.Duration, layer, ipBytes int) {
 	m.layers[layer].intervalBytes += int32(ipBytes)
 }
 
+// ObserveKeyframe follows the AddPacket of a keyframe's first packet.
+func (m *Meter) ObserveKeyframe() { m.compensationEnd = m.lastPacket + compensationDuration }
+
 // GetRates returns the source's rates at time now. Before the first packet, and for layerTimeout after
 // it, every layer counts as present at its nominal rate.
 func (m *Meter) GetRates(now time.Duration) Rates {
@@ -106,7 +115,7 @@ func (m *Meter) finishInterval(now time.Duration) {
 		sampleKbps := float32(meter.intervalBytes) * 8 / milliseconds
 		meanKbps := float32(NominalRates.getStepKbps(int8(index))) + meter.deviationKbps
 		gain := float32(meterGain)
-		if sampleKbps > meanKbps*meterStepRatio || sampleKbps*meterStepRatio < meanKbps {
+		if sampleKbps > meanKbps*meterStepRatio && now >= m.compensationEnd || sampleKbps*meterStepRatio < meanKbps && !m.isCompensating {
 			gain = meterStepGain
 		}
 		meter.deviationKbps += gain * (sampleKbps - meanKbps)
@@ -115,7 +124,7 @@ func (m *Meter) finishInterval(now time.Duration) {
 }
 
 func (m *Meter) startInterval(now time.Duration) {
-	m.intervalStart = now
+	m.intervalStart, m.isCompensating = now, now < m.compensationEnd
 	for index := range m.layers {
 		m.layers[index].intervalBytes, m.layers[index].wasAbsent = 0, false
 	}

@@ -12,7 +12,7 @@ const (
 	// late after 400 ms, and from about 500 ms so many late ones follow that the tile freezes.
 	MaxTransferTime = 450 * time.Millisecond
 	// largeSizeRatio is the size of a large keyframe over the mean. A cursor selects its layers before it knows their size.
-	largeSizeRatio = 1.6
+	largeSizeRatio = 1.5
 	// maxMeanCount is the number of keyframes in the mean.
 	maxMeanCount = 16
 )

@@ -16,7 +16,7 @@ func TestSizesKeepTheMeanOfALayerThatAKeyframeLacks(t *testing.T) {
 		sizes.FinishKeyframe(isIndependent)
 		return sizes.GetKbps()
 	}
-	require.Equal(t, [3]uint16{284, 853, 1991}, measureKeyframe(false, 10_000, 20_000, 40_000))
-	require.Equal(t, [3]uint16{568, 1137, 2275}, measureKeyframe(false, 30_000))
-	require.Equal(t, [3]uint16{568, 568, 1137}, measureKeyframe(true, 20_000))
+	require.Equal(t, [3]uint16{266, 800, 1866}, measureKeyframe(false, 10_000, 20_000, 40_000))
+	require.Equal(t, [3]uint16{533, 1066, 2133}, measureKeyframe(false, 30_000))
+	require.Equal(t, [3]uint16{533, 533, 1066}, measureKeyframe(true, 20_000))
 }
