@@ -82,6 +82,9 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 	if !c.history.isEmpty() && now-c.pacer.lastSendTime >= solicitationInterval {
 		probeBytes = max(probeBytes, solicitationBytes)
 	}
+	if c.needsQuickSolicitation(now) {
+		probeBytes = max(probeBytes, minProbeBytes)
+	}
 	c.counters.ProbeBytes += uint64(probeBytes)
 	return probeBytes
 }

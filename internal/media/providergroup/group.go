@@ -204,8 +204,7 @@ func (g *group) isDelayForeign(now time.Duration) bool {
 }
 
 func (g *group) continueRamp(now time.Duration) {
-	// The feedback for the packets sent before provenTime has arrived.
-	provenTime := now - 2*measurementDuration
+	provenTime := now - proofDuration
 	switch {
 	case provenTime <= g.rampStart || (g.shareKbps+g.getRampKbps(provenTime))*targetLoad < g.maxDemandKbps:
 	case g.shareKbps >= g.maxDemandKbps:

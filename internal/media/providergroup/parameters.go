@@ -103,6 +103,10 @@ const (
 	rampKnee         = 700 * time.Millisecond
 	rampAcceleration = 1.2
 
+	// The link must carry a loop's whole demand for proofDuration before that loop takes it. Other loops
+	// may have started their ramps a second later, and need their part too.
+	proofDuration = 1500 * time.Millisecond
+
 	// A delay that stays constant for decisiveCutDelay gets one cut to cautiousLoad. If it lasts until
 	// foreignDelayTimeout, with no more than randomLossShare of loss, it is not the media's. The group then
 	// reacts only to overload for foreignDelayHold.
