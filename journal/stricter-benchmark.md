@@ -193,9 +193,12 @@ A model that wrote none of the changes from `0a50c9e` on read each change to the
 | The synthetic encoder limits keyframes (55b46eb) | Yes: libwebrtc aims at 300 ms of its rate, and this limit is 450 ms. The format lets a sender drop layers by feedback | Tightened. It also subtracted the pacer's queue, which a browser's encoder does not. A browser keeps its layers and quantizes more coarsely; dropping them costs enhancement, which is the stricter side |
 | Loss recovery as in libwebrtc (a9b44c5) | Yes: the client had a repair that browsers lack | Kept. Upper layers get one NACK, and a keyframe is requested after 3 s. Only the skip to a complete keyframe is earlier, as in a browser |
 | The generator follows the speaker's ID (7c97144) | Yes, for a speaker who is not a member | Tightened. The page follows the index, so a wrong index would have passed. The index now comes first |
+| Check 2 and an unacknowledged join that expires | Yes: an admission 16 s after the expiry counted as a recent one, in a starved `camera-surge` run | Changed by this audit. Only the acknowledgement of the removed entry counts, also if it is still in flight |
+| `downswitch_less_fault_freeze` (3cfbedc) | New | Kept. It subtracts only a finite freeze of a fault that interrupts the downshift, and check 10 is unchanged |
+| `uplink.test.js` raises the rate instead of deleting the queue | No | A fair reading, but no remedy. With three runs at once on 8 cores, 3 of 40 rounds then took 5.4 to 6.2 s, against 4 of 20 with up to 7.2 s. The bound is 5 s |
 | A teacher in the student's first roster (f48cbcc) | Yes, too lenient | Kept, stricter |
 | `first_frame` pauses only on the current tile; the fault's CPU time has the later period as its baseline | Yes | Kept. The later baseline would hide a cost that lasts, and no criterion uses that metric |
-| `first-frame-crash-20k.yaml`, `excessive-publisher.yaml` | New | Kept. The first reserves only base layers and has 20 forwarder cores, so it shows re-homing time and not that the reservations of `forwarder-crash-20k.yaml` fit. The second bounds no safety violation |
+| `first-frame-crash-20k.yaml`, `excessive-publisher.yaml` | New | Kept. The first reserves only base layers and shares 32 cores among all processes, so it shows re-homing time and not that the reservations of `forwarder-crash-20k.yaml` fit. The second bounds no safety violation |
 | Firefox's gallery at 2% loss instead of 5% | | Kept. It is the required case, and every tile must now play in each 3 s |
 | `peak_forwarder_utilization` may be 0.95 instead of 0.9 (97fa99f) | No | Loosened with the product: running meetings may use half of `failover_reserve` without a failure, although the design keeps it from all joins. The base reserve, which carries the invariant, is unchanged |
 

@@ -179,6 +179,20 @@ func TestDurabilityViolationsAreReported(t *testing.T) {
 			f.Meetings[0].Rosters = append(f.Meetings[0].Rosters, history.StoredRoster{At: 20 * time.Second, Version: 140})
 		}},
 		{name: "connected member is removed", check: CheckDurability, message: "was connected and had not left", edit: func(f *fixture) { commitRoster(f, []string{"p5"}) }},
+		{name: "member is removed while its acknowledgement is in flight", check: CheckDurability, message: "was connected and had not left", edit: func(f *fixture) {
+			f.GetSession(viewer).Connections, f.GetSession(viewer).Attempts[0].End = nil, 21*time.Second
+			commitRoster(f, []string{"p5"})
+		}},
+		{name: "unacknowledged entry expires before a later join", edit: func(f *fixture) {
+			session := f.GetSession(viewer)
+			commitRoster(f, []string{"p5"})
+			commitRoster(f, nil, signaling.Member{ID: "p5", Index: 77})
+			renewed := session.Attempts[0]
+			renewed.RequestID, renewed.MemberIndex, renewed.RosterVersion = 2, 77, f.Meetings[0].Rosters[len(f.Meetings[0].Rosters)-1].Version
+			renewed.Start, renewed.End = 19*time.Second, 20*time.Second
+			session.Attempts[0].Outcome, session.Attempts[0].Code = history.OutcomeRefused, signaling.CodeOutcomeUnknown
+			session.Attempts, session.Connections = append(session.Attempts, renewed), []history.Connection{{At: renewed.End, IsOpen: true}}
+		}},
 		{name: "disconnected member expires", edit: func(f *fixture) {
 			session := f.GetSession(viewer)
 			session.Connections = append(session.Connections, history.Connection{At: 5 * time.Second})

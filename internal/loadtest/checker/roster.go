@@ -180,7 +180,12 @@ func (c *Checker) checkExpiry(owner *history.Session, change memberChange) {
 			isConnected = connection.IsOpen
 		}
 	}
-	if admittedAt, isAdmitted := owner.FindAdmission(); isConnected || isAdmitted && change.at-admittedAt < minDisconnection {
+	// A later admission of another roster entry says nothing about one whose join had an unknown outcome.
+	isRecentlyAdmitted := slices.ContainsFunc(owner.Attempts, func(attempt history.Attempt) bool {
+		return attempt.Operation == history.OperationJoin && attempt.Outcome == history.OutcomeAcknowledged &&
+			attempt.MemberIndex == change.before.Index && change.at-attempt.End < minDisconnection
+	})
+	if isConnected || isRecentlyAdmitted {
 		c.reportViolation(CheckDurability, change.at, describeSession(owner.ID), "roster version %d removes the member, which was connected and had not left", change.version)
 	}
 }
