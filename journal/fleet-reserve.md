@@ -48,6 +48,28 @@ The same run with the join level (8-vCPU VM, three forwarders, one control core,
 | 9, 606 | 0 | 566 | 46% | 945 ms | 3 late downshifts |
 | 9, 7005 | **2,359** | 536 | 47% | 17 s | Re-homing refused: the fifth hole |
 
+The same at `b5aef04`, with the fifth fix:
+
+| Scale, seed | Safety violations | Smooth per core | Refused | Fault freeze p99 | Other |
+|---|---|---|---|---|---|
+| 5, 7015 | 0 | 558 | 9 sessions | 666 ms | They arrived after the kill, most of them after the restart |
+| 6.5, 7012 | 0 | 605 | 24% | 702 ms | 2 late downshifts |
+| 6.5, 7014 | 0 | 658 | 16% | 667 ms | 2 late downshifts. Cost factor 0.97 |
+| 9, 7005 | 0 | 524 | 50% | 728 ms | 6 late downshifts. The vCPUs waited 92 s for the host. Cost factor 1.16 |
+| 9, 7011 | 0 | 590 | 45% | 905 ms | 5 late downshifts |
+| 9, 7013 | 0 | 605 | 44% | 698 ms | 3 late downshifts |
+
+One run at scale 9 on 24 cores of a busy VM was invalid: the host starved every forwarder, and the generator was 1.2 s late. One run on an 8-vCPU VM did not start, because a port was in use.
+
+`overload`, `overflow`, `overflow-exhausted`, `small-meeting-burst` and `period-change` passed on an 8-vCPU VM with seeds 7101 to 7103 at `a73d411`, and with 7104 at `b5aef04`. `herding` passed on the quiet VM with 7101 to 7103 at `a73d411`.
+
+| `random-overload` | Failing seeds |
+|---|---|
+| 2000 to 2095 at `32cc6df` | 2007, 2033 and 2044, for freezes |
+| 4000 to 4149 at `02b489f` | 4003 (a survivor is fenced) and 4143, for freezes. 4105, also for check 8 |
+
+Seed 4105, like 6190 and 6307, has a throttle and then a kill. Re-homing is refused within 1.5 s after the throttle has ended, by the forwarder whose capacity is still returning. That was not changed.
+
 The refusals at scale 5.3 are the CPU's: its cost factor was 1.06 to 1.13. Delivered work is 5 to 13% below the reserved full cost, because every tile is reserved at its requested layer, whatever its camera and link. That is the largest remaining waste. It was left: scaling costs by delivered over committed load is the estimate that the budget replaced.
 
 ## Flow mode
@@ -104,8 +126,8 @@ Load that no report lists, the copies of reports and assignments, the list of sp
 
 | Without tests | `cbde377` | `0a50c9e` | Now |
 |---|---|---|---|
-| `placement` | 2,029 lines, 62 constants | 1,814 lines | 1,715 lines, 42 constants |
+| `placement` | 2,029 lines, 62 constants | 1,814 lines | 1,719 lines, 42 constants |
 | `forwarder/overload` | 410, 41 | 494 | 495, 25 |
 | `budget` | | 400 | 427, 27 |
 
-The first two are smaller than they were. With `budget`, there are fewer constants but 198 more lines. The comparison policies (45 lines) are released options, and the estimate from first members (14) is all that an empty fleet knows of its layouts, so both stayed.
+The first two are smaller than they were. With `budget`, there are fewer constants but 202 more lines. The comparison policies (45 lines) are released options, and the estimate from first members (14) is all that an empty fleet knows of its layouts, so both stayed.
