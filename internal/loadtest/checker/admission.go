@@ -79,6 +79,10 @@ func (c *Checker) checkRehomingRefusals(summary *score.Summary) {
 		period := scenario.Interval{Start: min(refusal.Start, c.scorer.Plan.Scenario.Duration-time.Second), End: refusal.End + score.JoinDeadline}
 		if index := slices.IndexFunc(summary.Forwarders, func(load *score.ForwarderLoad) bool {
 			isTarget := slices.ContainsFunc(c.scorer.Faults, func(fault score.Fault) bool {
+				if fault.Type == scenario.FaultCPUThrottle {
+					// The leader learns of a throttle's end from one second's measurement, in a delayed report.
+					fault.Active.End += time.Second + c.scorer.Plan.Scenario.Cluster.LoadReportDelay
+				}
 				return fault.Active.Overlaps(period) && slices.Contains(fault.Nodes, load.Name)
 			})
 			isFull := load.IsLoaded(period) || lostCount > 0 && load.IsBusy(period)

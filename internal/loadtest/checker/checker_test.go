@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -373,6 +374,14 @@ func TestMissingAnswerIsReported(t *testing.T) {
 		}
 	}
 	const killAt19s = "faults: [{at_s: 19, type: kill, target: forwarder_with_most_viewers}]"
+	const throttleAndKill = `faults:
+- {at_s: 10, type: cpu_throttle, target: forwarder_with_most_viewers, fraction_of_recent_usage: 0.5, duration_s: %d}
+- {at_s: 19, type: kill, target: forwarder_with_most_viewers}`
+	refuseAfterThrottle := func(f *fixture) {
+		refuseRehoming(f)
+		f.InjectFault(0, historytest.FirstForwarder.Name)
+		f.InjectFault(1, historytest.SecondForwarder.Name)
+	}
 	refuseWithLayouts := func(f *fixture, thumbnailCount int) {
 		refuseRehoming(f)
 		f.InjectFault(0, historytest.SecondForwarder.Name)
@@ -420,6 +429,8 @@ func TestMissingAnswerIsReported(t *testing.T) {
 			refuseAtCPUTime(f, 0, 24)
 			f.Run.EgressSamples = []history.EgressSample{{Second: 20, Forwarder: historytest.FirstForwarder.Name, OfferedBytes: 175_000}}
 		}},
+		{name: "re-homing is refused before a throttle's end can be reported", sections: fmt.Sprintf(throttleAndKill, 8), edit: refuseAfterThrottle},
+		{name: "re-homing is refused after a throttle's end was reported", sections: fmt.Sprintf(throttleAndKill, 6), check: CheckExplicitAnswer, message: "had reserve", edit: refuseAfterThrottle},
 		{name: "re-homing is refused at half load after a forwarder has recovered", sections: "faults: [{at_s: 1, type: pause, target: forwarder_with_most_viewers, duration_s: 1}]",
 			check: CheckExplicitAnswer, message: "had reserve", edit: func(f *fixture) {
 				refuseAtHalfLoad(f)
