@@ -76,7 +76,11 @@ func TestLayersFollowCapacitySteps(t *testing.T) {
 	requireCriteria(t, []linkCase{
 		{name: "steps", linkChanges: randomSteps, criteria: stepCriteria},
 		{name: "deep-queue", linkChanges: "{type: step, at_s: 0, queue_ms: 1000}, " + randomSteps, criteria: stepCriteria},
-		{name: "long-round-trip", linkChanges: "{type: step, at_s: 0, rtt_ms: 200}, " + randomSteps, criteria: stepCriteria},
+		{
+			// With 30 viewers, the sampling error of the median and of the shares exceeds their distance to the criteria.
+			name: "long-round-trip", workload: strings.Replace(classGroups, "meeting_count: 2", "meeting_count: 8", 1), forwarderCount: 4,
+			linkChanges: "{type: step, at_s: 0, rtt_ms: 200}, " + randomSteps, criteria: stepCriteria,
+		},
 		{name: "lossy-publisher", linkChanges: "{type: step, target: 'host:classes', at_s: 0, loss_rate: 0.05}, " + randomSteps, criteria: stepCriteria},
 		{name: "frequent-keyframes", workload: classGroups + "media: {periodic_keyframe_interval_s: 1}\n", linkChanges: randomSteps, criteria: stepCriteria},
 		{name: "slow-decline", linkChanges: strings.Join(decline, ", "), criteria: "min_downswitch_count: 20, max_downswitch_ms: 2000, min_smooth_session_share: 0.9"},
