@@ -48,3 +48,27 @@ Variants of `provider-ramp.yaml` at half its size, on two or three seeds each, d
 | A decline from 3,000 to 600 kbps in 12 s | 50 to 110 of about 1,400 downshifts take up to 2.7 s, when the capacity falls by over 20% per second and base layers must go. Their share waits for the fleet. One seed of three was 88% smooth |
 | Below 700 kbps per member with audio | Utilization is 0.76, because it counts only video and audio takes 9 to 13% of the link |
 
+## The last two changes
+
+- In 1 of 8 runs of `provider-collapse.yaml`, one viewer was late by up to 0.5 s. All its packets had been dropped, it then sent one small packet per 200 ms, and a burst of random loss took ten of those. After a shared overload such a viewer now solicits feedback four times as fast. The slowest downshift of seeds 501 to 516 went from 2.53 to 1.68 s.
+- A loop whose ramp had started a second earlier proved its whole demand before the others had asked, and kept 1,385 kbps beside their 565. The proof now lasts 1.5 s, which adds about a second to a recovery.
+
+## Runs
+
+| Scenario | Code | Seeds | Result |
+|---|---|---|---|
+| `provider-ramp.yaml`, simulated | First landing | 301 to 324 | All pass |
+| | Before the fix for a share above all demands | 401 to 408 | 401 fails with 4 late downshifts |
+| | Before the last two changes | 601 to 624 | All pass |
+| | Final | 701 to 716 | All pass. The slowest of 31,067 downshifts takes 1.49 s, and utilization is 0.81 to 0.83 |
+| `provider-ramp.yaml`, real | Early | 12202 | Passes |
+| | Before the last change; final | 14001, 14002; 14002, 14003 | All pass |
+| `provider-collapse.yaml --scale 0.3`, simulated | First landing | 301 to 308 | 305 fails with 53 freezes, and 306 with one late downshift |
+| | Before the last two changes | 501 to 516 | 501 fails with one late downshift |
+| | Final | 517 to 524 | All pass. The slowest of 24,129 downshifts takes 1.76 s |
+| The same, real, on 16 cores of a busy VM | First landing | 13301, 13302 | Invalid (32.8 ms); fails at a generator delay of 9.7 ms, with utilization 0.79, variation 0.13 and 7 reversals per minute. Not traced |
+| Its first 52 s, real, on those cores | Later | 13302 | Invalid (381 ms) |
+| Its first 52 s, real, at scale 0.15 to 0.18 | During the work | 13302 three times, 13303 | One fails, by the wrong rule for leaving. Three pass |
+| `provider-collapse.yaml --scale 0.18`, real | Final | 14001 | Passes: utilization 0.90, variation 0.029, recovery in 6 s |
+
+Real runs had an 8-vCPU VM to themselves, unless stated. The final code has no real run at scale 0.3, which needs more quiet cores.
