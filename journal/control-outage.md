@@ -35,6 +35,7 @@ A forwarder cannot tell dead controllers from its own isolation. Whoever it asks
 | `control-outage.yaml --scale 0.5`, its own seed, 8 cores of a busy VM | All 454 smooth, no violation; invalid, because the generator was 14 ms late |
 | 1,500 random seeds from 1000, and 10,000 from 700000 | No violation |
 | `control-outage.yaml`, seeds 607 and 608, 32 idle vCPUs | Both pass, with every session smooth |
+| Seeds 16401 to 16412, 16 cores of a busy VM | 16403, 16407 and 16412 pass. 16402 is valid and fails: before any fault, one mobile link's estimate fell from 1,074 to 924 kbps, which suspended a thumbnail for 833 ms. The other 8 are invalid, with the generator 27 ms to 3.5 s late, and have no violation |
 
 ## The comparison
 
