@@ -53,6 +53,16 @@ That does not make a contended host safe. On the 32 vCPUs of a VM that was full 
 
 ## Results
 
+The full scenarios on `fb28b7e`, with real processes on 32 idle AMD EPYC vCPUs, one run per unused seed. All are valid, and none has a safety violation.
+
+| Scenario | Seed | Migration freeze p99, ms | Result |
+|---|---|---|---|
+| `hot-forwarder-multicore.yaml` | 7101, 7102, 7104, 7105 | 233, 233, 267, 300 | All pass, the last without margin |
+| `hot-forwarder.yaml` | 7103 | 133 | Passes |
+| `hot-forwarder.yaml` | 7106 | 500 | **Fails** |
+
+In seed 7106, six meetings moved 1.85 s after the throttle, and at least three viewers froze for 500 ms. Its history was not kept, and the cause is unknown. The simulation of that seed has 133 ms.
+
 Migration freeze p99 in ms, on 8-vCPU VMs, with seeds that were not used for tuning. No run had a safety violation.
 
 | Workload | Before | After |
