@@ -32,3 +32,57 @@ At 0a50c9e, 28 of 18,912 downshifts were late in 36 seeds of `random-links.yaml`
 | A download before a ceiling | 12 against 21 late of 10,061 | Yes |
 | Draining the own queue in 150 instead of 300 ms | 9 against 12 late of 10,061 | Yes |
 | Without the rule that a download lifts a ceiling | 15 against 12 late, and slower upshifts | The rule stays |
+| The only tile without margin, and a fall that revokes a download | 16 late of 45,975, against 28 of 57,362, on the narrow variant | Yes |
+| Not counting one loss during a downshift as a download's | 31 against 10 late of 10,061 beside downloads; 12 against 16 on the narrow variant | The rule stays |
+
+## Rules without which 100 seeds were run
+
+The narrow variant, seeds 101 to 200, about 57,360 downshifts each. The other rules were not tested one by one. The package has 104 constants, against 118 at cbde377.
+
+| Removed | Late | Smooth | Unexplained freezes | Decision |
+|---|---|---|---|---|
+| Nothing | 28 | 98.0% | 3 | |
+| The gradual fall within the noise | 30 | 97.8% | 7 | It stays, on weak evidence. Beside downloads, 23 against 31 of 20,058 are late without it |
+| The state late after 400 ms of backlog | 36 | 98.0% | 3 | It stays |
+| The base layers' margin in a queue, the measurement of every packet and the shorter probe interval, together | 42 | 97.2% | 23 | They stay |
+
+Seeds 1 to 48, on which the rules were designed, had 4 late of 27,795 shortly before. That figure was fitted to them.
+
+## Unused seeds
+
+At 29396e0, seeds from 1001. [Bandwidth](../docs/bandwidth.md#figures) has the figures.
+
+| Scenario | Runs | Failed | Why |
+|---|---|---|---|
+| `random-links.yaml` | 192 | 15 | 16 late: 7 on wireless links, 3 on distant ones, and 2 each on deep queues, shallow queues and token buckets |
+| `random-links-kills.yaml` | 214 | 34 | 9 downshifts that a kill interrupted took up to 3.6 s beyond their fault freeze. The others had no fault freeze |
+| `busy-households.yaml` | 16 | 1 | Seed 1014: 2.00 s on weak Wi-Fi |
+| `unstable-links.yaml` | 16 | 4 | Seeds 1003, 1010 and 1014 at an address change, and 1013 beside a download: 2.2 to 2.8 s |
+| `narrow-uplink.yaml` | 8 | 2 | Seed 1003: 2.15 s. Seed 1007: too few smooth sessions. At 0a50c9e, 6 of these seeds fail |
+| `school-hour.yaml --scale 0.6` | 16 | 0 | |
+| `link-steps.yaml`, `distant-links.yaml`, LTE traces | 6, 6, 8 | 0 | |
+
+## Real processes
+
+| Scenario and seed | Machine | Result |
+|---|---|---|
+| `school-hour.yaml --scale 0.5`, 4214, 4215, 4314, 4315 | Alone on 8 vCPUs, at 29396e0 | All pass |
+| `busy-households.yaml`, 4214, 4215 | The same | Both pass |
+| `link-steps.yaml`, 4101 | 8 cores of a shared VM, shortly before 29396e0 | Passes |
+| `busy-households.yaml`, 4101 | The same | Fails: 1 of 388 downshifts took 2.07 s |
+| `school-hour.yaml --scale 0.5`, 4101 | The same | Invalid: the generator's delay was 20 ms at p99. No late downshift |
+| `school-hour.yaml --scale 0.5`, 4102 | The same, overloaded | Invalid: that delay was 1.8 s, and most criteria failed |
+
+`BenchmarkFeedbackInterval` took 0.78 to 1.25 µs, and 0.98 to 1.17 µs at 0a50c9e, in four alternating runs on the shared VM. The forwarder's CPU per viewer was not compared on a quiet machine.
+
+## Open: links at the rate of a layer
+
+On a constant link of about 1,300 kbps, layer 2 can stand 200 to 300 ms behind. The downshift then pauses the tile until the keyframe, which is a freeze and fails check 9 in a few seeds of the random overload test. Two changes were run on constant links of 1,250 to 1,600 kbps, with 192 viewers of one tile and seeds 101 to 196.
+
+| Change | Runs that fail check 9 | Unexplained freezes |
+|---|---|---|
+| None | 3 | 6 |
+| Without a collapse, the old layer pauses at 400 instead of 270 ms | 0 | 4 |
+| The same, and a backlog above 120 ms for 1 s sheds the layer | 0 | 4 |
+
+Neither is in the product. The counts are small, and the effect on the time of downshifts was not measured. Shedding alone caused a freeze of 466 ms in seed 6337 of that test. In all three rows the layer changed 7 times a minute at p95.
