@@ -181,6 +181,21 @@ One run each of `galemeet bench` on commit 5779084, with seed 88901, on 8 cores 
 
 None broke a check of promises 1 to 3. The causes of these misses were not examined.
 
+## The repeat after abandonment and stored chat
+
+A fifth model repeated the check with the recorder unchanged. Of the product it wrote only the fixes of [its review](lessons.md#review-on-a-running-cluster), before these runs. It also read [abandonment against promise 2](stricter-benchmark.md#abandoned-forwarders-and-promise-2). Each seed was new and ran once. The last four runs had a 4-vCPU VM each, and the first two shared 8 cores.
+
+| Commit | Arguments | Faults | Sessions | Requests | Packets | Violations |
+|---|---|---|---|---|---|---|
+| fbb276a | `-faults 7 -seed 95101` | 12 | 1,724 | 7,367 | 642,771 | 0 |
+| fbb276a | `-relays -seed 95102`, a script of lost zones | 13 | 394 | 1,724 | 148,964 | 0 |
+| 7ce35a8 | `-faults 18 -seed 95201` | 28 | 3,784 | 17,613 | 1,322,847 | 0 |
+| 7ce35a8 | `-faults 18 -seed 95202 -relays` | 27 | 671 | 4,086 | 316,081 | 0 |
+| 7ce35a8 | `-faults 12 -seed 95203 -power-loss` | 16 | 3,302 | 14,746 | 1,113,155 | 0 |
+| 7ce35a8 | `-seed 95204`, a script of lost zones and forwarders, then `erase-and-restore` | 18 | 2,776 | 12,248 | 1,050,977 | 0 |
+
+The random runs also had both outages and a restore. In the last four, the slowest recovery took 11.7 s, a failover from a paused zone took up to 8.6 s, and the longest exposure after a moderation was 6.8 s. The runs have no chat, overload or emulated links, so they cover promises 1 to 3 and explicit refusals.
+
 ## The checker's readings
 
 | Reading | Verdict | Why |

@@ -195,6 +195,7 @@ A model that wrote none of the changes from `0a50c9e` on read each change to the
 | The generator follows the speaker's ID (7c97144) | Yes, for a speaker who is not a member | Tightened. The page follows the index, so a wrong index would have passed. The index now comes first |
 | Check 2 and an unacknowledged join that expires | Yes: an admission 16 s after the expiry counted as a recent one, in a starved `camera-surge` run | Changed by this audit. Only the acknowledgement of the removed entry counts, also if it is still in flight |
 | Check 8 just after a throttle | Yes: it expected reserve at once, before any report could show it | Changed by this audit, for throttles only: 1 s of measurement plus the scenario's report delay. The 30 s in which the product restores its capacity are not excused |
+| The long round trip's simulation has 120 viewers instead of 30 (9aefed5) | Yes, by its author's count: 5 of 24 seeds missed by sampling error | Kept. The criteria are the same, and their maxima now cover four times the downshifts |
 | `downswitch_less_fault_freeze` (3cfbedc) | New | Kept. It subtracts only a finite freeze of a fault that interrupts the downshift, and check 10 is unchanged |
 | `uplink.test.js` raises the rate instead of deleting the queue | No | A fair reading, but no remedy. With three runs at once on 8 cores, 3 of 40 rounds then took 5.4 to 6.2 s, against 4 of 20 with up to 7.2 s. The bound is 5 s |
 | A teacher in the student's first roster (f48cbcc) | Yes, too lenient | Kept, stricter |
