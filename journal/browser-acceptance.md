@@ -15,7 +15,7 @@ Chromium 156 and Firefox ESR 153 against real processes, on 8 reserved cores of 
 | Cameras of 640x360 and 640x480 | 180p and 360p | `video_switch` | Exactly those |
 | Another member speaks | 720p within 1 s | `video_switch` | 763, 830, 857 ms; the median of 3 is asserted |
 | A planned move | No picture twice | `planned_move` | The capture times of all decoded pictures increase, in two tiles |
-| An uplink limit of 300 kbps ends | 720p within 5 s | `uplink` | Chromium: 0.8 to 4.2 s in 96 rounds. **Not met** by Firefox (25 s), nor in 3 of 26 rounds if the link [drops its queue](screens-and-layers.md#after-an-uplink-limit) at that moment |
+| An uplink limit of 300 kbps ends | 720p within 5 s | `uplink` | Chromium: 1.2 to 3.6 s in 96 rounds, in half of which the link drops its queue. **Not met** by [Firefox](uplink-recovery.md#firefox) (25 to 28 s) |
 | The network changes | Video within 1.5 s | `address_change` | [At most 1,117 ms in Chromium](address-changes.md) |
 | A sleep of 30 s | Rejoins within 5 s | `outage` | 935 ms, with a picture after 1,081 |
 | `--media-address ::` | UDP | `wildcard_address` | UDP, from the secondary address |

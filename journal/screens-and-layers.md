@@ -58,7 +58,7 @@ The source confirms it: `ProbeController` sends nothing while the loss-based est
 |---|---|---|
 | Probe to the maximum every 2 s | 1.1, 3.0, 5.7 s | 0.3 to 1.8 s |
 | Double `b=AS` step by step | 1.6, 3.3, 9.2 s | 0 to 1.0 s |
-| Hold the estimate for 0.75 s, try 1.5 times that for 1.25 s, and only then lift the limit (in use) | Median 2.7 s in 26 rounds; three took 5.5 to 6.8 s | 0.2 s once |
+| Hold the estimate for 0.75 s, try 1.5 times that for 1.25 s, and only then lift the limit | Median 2.7 s in 26 rounds; three took 5.5 to 6.8 s | 0.2 s once |
 | The same, holding 0.8 or 0.9 of the estimate, with trials of 1.7 to 2 times that | 10 of 18 over 5 s at the worst moment, against 1 of 6. A blocked probe makes the rate spiral down | Up to 0.3 s |
 
 All those rounds ended the limit with `tc qdisc delete`, which also drops the queue. Each of the slow ones began with that loss, during a trial. A link that gets faster delivers its queue, as the link emulator does, so the test now raises the rate instead. **That is a change of the test's workload**, made together with lowering its bound from 10 to 5 s. Then 13 rounds at random moments took 1.4 to 4.2 s, and 13 that ended just as a trial failed took 2.1 to 4.4 s. Trials of 1.4 times took 1.3 to 5.5 s. A limit that ends with a burst of loss still takes up to 7 s.
@@ -69,13 +69,15 @@ More rounds showed a tail also when the rate is raised: 3 of 40 took 5.4 to 6.2 
 |---|---|---|---|
 | One request for a probe, and 2 s until the next hold | 42 | 1 | 5.2 s |
 | The hold starts after 1 s if the estimate has not risen | 48 | 1 | 5.5 s |
-| The request is repeated while the estimate keeps the trial's rate; otherwise the hold starts after 1 s (in use) | 96 | 0 | 4.2 s |
+| The request is repeated while the estimate keeps the trial's rate; otherwise the hold starts after 1 s | 96 | 0 | 4.2 s |
 
 The mean estimate under the limit stayed at 220 to 225 kbps. Frozen time under the limit, and an end by `tc qdisc delete`, were not measured again.
 
 Other ways out of the loss-limited state were rejected on paper. A route change resets the estimator, but interrupts the path. `x-google-min-bitrate` overrides it, but then nothing backs off. Feedback that omits losses would blind the sender behind a policer.
 
-Firefox reports no estimate, and the client does nothing for it: 25.0, 25.3 and 26.2 s. libwebrtc also probes when an application-limited sender's `maxBitrate` changes, but the page would have to starve the picture every few seconds to get there. That is untried.
+Firefox reports no estimate, and the client does nothing for it: 25.0, 25.3 and 26.2 s. libwebrtc also probes when an application-limited sender's `maxBitrate` changes, but the page would have to starve the picture every few seconds to get there.
+
+[Recovery after an uplink limit](uplink-recovery.md) has the later attempts in both browsers, and the policy in use.
 
 ## Simulcast for Firefox
 

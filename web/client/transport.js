@@ -200,12 +200,16 @@ export class Transport {
     if (IS_FIREFOX || !this.isConnected() || this.isFenced) return;
     const requiredBitrate = this.#camera.getRequiredBitrate();
     const report = requiredBitrate > 0 ? await this.#senders.get('camera')?.getStats() : undefined;
-    let estimateBitrate = Infinity;
-    report?.forEach((entry) => (estimateBitrate = entry.availableOutgoingBitrate ?? estimateBitrate));
+    const sample = { estimateKbps: Infinity, requiredKbps: requiredBitrate / 1000, roundTripMs: Infinity, nackCount: 0, timeMs: performance.now() };
+    report?.forEach((entry) => {
+      if (entry.availableOutgoingBitrate !== undefined) sample.estimateKbps = entry.availableOutgoingBitrate / 1000;
+      if (entry.roundTripTime !== undefined) sample.roundTripMs = entry.roundTripTime * 1000;
+      sample.nackCount += entry.nackCount ?? 0;
+    });
     const prober = this.#uplinkProber;
-    const previousKbps = prober.limitKbps;
-    prober.updateLimit(estimateBitrate / 1000, requiredBitrate / 1000);
-    if (prober.limitKbps !== previousKbps) await this.#renegotiate(limitSendRate(this.#answerSDP, prober.limitKbps));
+    const previousLimits = prober.limits;
+    prober.updateLimits(sample);
+    if (prober.limits !== previousLimits) await this.#renegotiate(limitSendRate(this.#answerSDP, prober.limits));
   }
 
   getAudioTracks() {
