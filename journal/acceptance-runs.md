@@ -238,14 +238,39 @@ AMD EPYC without AVX-512, with the scenarios' pinning, one run per row. They are
 
 A school hour at scale 7.5 on 24 cores of a busy VM was invalid, with the generator 4 s late. It also had evictions and unanswered joins, which were not examined.
 
+## After the work on relays, reserves and the downshift bound
+
+Commit `dd3c654`, one run per seed, with the scenarios' pinning. "Contended" is a 32-vCPU VM whose host withheld 3 to 20% of the CPU time. Earlier runs of this work are in `fleet-reserve.md`, `failover-cost.md`, `zone-loss.md`, `control-outage.md`, `denied-cpu.md`, `address-changes.md`, `downshift-bound.md`, `provider-capacity.md` and `browser-acceptance.md`.
+
+| Scenario, scale | Machine | Seed | Result |
+|---|---|---|---|
+| school-hour 3.6 | Contended | 9001 | Invalid, beside other work: 145 freezes, 15% refused |
+| | | 9011 | Invalid: 268 freezes, 5.8% refused |
+| | | 9021 | Fails: 0.7% refused, 95% smooth. A repeat of this seed, with 0.6% withheld, passed with 408 per core and a fault freeze p99 of 594 ms |
+| | | 9031, 9041 | Pass: 437 and 435 per core, p99 1,073 and 869 ms |
+| | | 9051 | Fails: 4 refused; p99 945 ms |
+| school-hour 4.8 | Idle | 9201 to 9203 | All fail on 5.1, 1.4 and 1.2% refused. No violation; 562, 570, 549 per core; p99 1,092, 860, 1,066 ms |
+| The same with `cbde377`, alternating | Idle | 9201 to 9203 | One fails on the speaker switch, two pass: 576, 572, 553 per core; p99 1,270, 1,262, 1,133 ms |
+| camera-surge | Contended; idle | 9003; 9013, 9023 | All pass |
+| full-fleet-failover | Contended; idle | 9005; 9015, 9025 | The first fails: 46 freezes, 3,024 admitted. The others pass |
+| cpu-overload | Contended; idle | 9006; 9016, 9026 | The first fails: 526 viewers per forwarder core. The others pass |
+| forwarder-crash-20k 0.7 | Contended | 9004, 9014 | No violation, p99 1,022 and 906 ms. Only the viewer count fails |
+| | | 9024, 9034 | Invalid: 6.3 and 5.0% refused, 30 and 0 freezes, p99 1,355 and 1,213 ms |
+| first-frame-crash-20k | Contended | 9002, 9012 | Invalid (130 and 33 ms). p99 1,088 and 865 ms; 0.47 and 0.58 ms of CPU per member |
+| control-outage; provider-collapse 0.3 | Contended | 9007; 9008 | Both pass |
+| provider-ramp, distant-links, link-steps, mobile-traces | 8 vCPUs | 9101 to 9103 | All pass |
+| busy-households | 8 vCPUs | 9101 to 9103 | 9103 fails on one late downshift |
+| narrow-uplink | 8 vCPUs | 9101 to 9103 | 9101 fails: 23 freezes, 92.6% smooth |
+| unstable-links | 8 vCPUs | 9101 to 9103 | All fail: two late downshifts, a freeze of 2.1 s, one late downshift |
+
+At `3e55cee`, camera-surge 8101, full-fleet-failover 8102 and cpu-overload 8103 ran beside the test suite. All were invalid, with 5,045, 126 and 6,081 violations. One of them was a checker fault in check 2, since fixed; the others were not examined.
+
 ## State of the open issues
 
 | Issue | Holds | Missing |
 |---|---|---|
-| 12, overload | One budget, the ledger, the publisher limit, one deterministic simulator, check 9 in every run | 18 of 128 random overloads fail. Scale 9 refuses re-homing and freezes. `hot-forwarder-multicore` misses 300 ms. The six 32-core scenarios lack three seeds each. 2,700 lines with `budget`, against 2,439. `Loop`, `session` and `client.Engine` are not split. With two forwarders, check 8 and the base invariant disagree (random-overload seeds 1195 and 1450) |
-| 13, browsers | The audio rows, most video rows, scored audio, `power_loss`, `--browser-count` | Slides are up to 0.5 s late. A publisher's uplink recovers in 6.1 s at the median, not 5. A change of Chromium's local address takes 2.2 s. Browsers were within 200 ms of the synthetic fault freeze on one seed of three. The Go client still repeats NACKs that Chromium sends once |
-| 14, data and access | Every part is built and tested, and a store of `cbde377` opens whole | A failover loses the chat history, with a gap mark that one race omits. A teacher who stays past the next start continues the old lesson. A restore loses later revocations. "Applying" can clear 2 s early. The alert rules are not tested in CI |
-| 15, links | Timeouts from the round trip, repair copies; `link-steps` and `distant-links` pass | 101 of 98,399 simulated downshifts are late. `provider-ramp`, `busy-households`, `unstable-links`, `narrow-uplink` and the traces fail on some or all seeds. No FEC comparison. Check 9 also counts the pictures in flight at an address change |
-| 16, failover | Adoption in all three clients, witnesses, 10,000 seeds, the independent check | Three seeds of each 32-core run. `node-faults` passes 2 of 4 valid runs. Re-homing costs 0.3 of a handshake, not 0.2. No 20,000 in `first_frame` mode. One outage design was built, not two |
-| 17, capacity | Joined audio frames | Everything else: the veth path, the capacity search, peers, the control cores, small meetings, 20,000 viewers |
+| 12, overload | Scales 6.5 and 9 without a safety violation in the last five runs. The excessive publisher. `overload` and `placement` have 2,214 lines against 2,439, but 2,641 with `budget`. The splits. Most scenarios on three seeds | 5 of 500 random overloads fail. `hot-forwarder` failed one of two seeds (500 ms). `full-fleet-failover` and `cpu-overload` pass two seeds on an idle machine and fail a third on a contended one. The denial rule causes freezes on a stalling host (`load-shedding.md`). The largest passing scale was not searched. The README still lists lost base layers |
+| 15, links | Timeouts, the repair comparison, 104 constants, four exact impossible cases. Five of the eight scenarios, one of them on a single seed | 16 of 99,837 downshifts are late, and 9 with a kill. `unstable-links`, `busy-households` and `narrow-uplink` fail on some or all seeds. Only three groups of rules had a removal test |
+| 16, failover | Browsers, both outage designs, `node-faults` and `control-outage` on three seeds (one further seed failed), 10,000 seeds, 14,000 viewers, the independent check | The school hour's p99 exceeds 0.9 s in half of the runs. No valid run of 20,000 in `first_frame` mode. Re-homing costs 0.16 to 0.23 of a handshake, from invalid baseline runs. Nothing is prepared during the lease wait, and each member has its own `Admit`. Mass offers collapsed the gateways in an invalid run, and one session was evicted with `invalid_request` (`failover-cost.md`) |
+| 17, capacity | Joined audio frames | Not started, because promises 4 and 5 still have known faults. At scale 4.8 the budget refuses 1 to 5% where `cbde377` refused nobody |
 | 8, full scale | A soak of 36 minutes, the promise check | The full-scale run, the scale curve, the slowest requests, the newcomer's read |

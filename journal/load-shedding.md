@@ -150,3 +150,33 @@ Of the last 11, five fail check 8 after two faults. The rest have one to four fr
 - A client learns of a new camera before it learns that this member speaks, and drops a thumbnail for 250 ms. The checker excused that only if the subscription lay inside the freeze, but the forwarder gets it up to 250 ms later. It now asks only that the subscription follows the scheduled change and that the freeze ends within 2 s of that change.
 
 `excessive-publisher.yaml` runs the 12 Mbit/s host on the whole product. The classes on its core have an enhancement ratio of 0.9918 with and without the excess in the simulator (two seeds), and 0.9917 on real processes (seed 1, 8 vCPUs of a shared VM).
+
+## The tail
+
+Each sweep used new seeds, and each followed changes in other areas too.
+
+| Seeds | Failing | What the failures led to |
+|---|---|---|
+| 251 from 3000 | 6 | Two of check 8, for placement. Two on a throttled forwarder whose capacity returned by time. Two of the estimator |
+| 320 from 5000 | 3 | A downshift that the link had not caused skipped 200 ms of timely pictures, and new thumbnails started before it had made room. Three handshake steps at once made a shedding loop 230 ms late |
+| 510 from 6000 | 8 | Four were moves that their target had refused and the leader had cancelled. The member was still handed over, to its own forwarder. Two of check 8 after a throttle. Two of the estimator |
+| 500 from 7000 | 5 | Not diagnosed: 7036, 7112, 7140, 7359, 7461 |
+
+The last three rates do not differ significantly, so the gain of the changes between them is shown only by their tests and by the three seeds from 5000, which pass since. **That is still not zero.**
+
+My gate on handshakes had a fault: a loop that deferred them and waited for its egress computed a wake-up time of zero, and with it a progress deadline in the past. Seed 4003 fenced a healthy forwarder twice.
+
+## Stalls of the host
+
+Real runs on a VM whose host withheld 12 to 20% of the CPU time failed at scale 3.6, with 69 and 124 moved meetings. `--stall 50ms` gives something like it: `school-hour.yaml --scale 0.45 --cpu-factor 8`. Cells are base-layer freezes.
+
+| Variant | Seeds 1 to 5 | Seeds 1 to 8 | Simulated migration freeze p99, 4 seeds |
+|---|---|---|---|
+| The product, with the denial rule of `denied-cpu.md` | 100 | 138 | 200 to 233 ms |
+| No denial rule | 4 | not run | not run; 333 to 433 ms on real processes |
+| Thumbnails are delayed only after a confirmed denial | 203 | 224 | not run |
+| And backlogs are skipped only then | 196 | 213 | 200 to 267 ms |
+| No report at the third denial | 100 | 138 | 200 to 233 ms |
+| A denial begins only at a second denied window within 150 ms | 6 | 26; 195 in seeds 9 to 16 | 200 to 267 ms |
+
+**The denial rule buys its 100 ms in a move with freezes on a stalling host.** The first period of a quota looks like one stall. The last row is the next thing to try, on 20 seeds and on real processes; none of the variants is in the product.
