@@ -265,6 +265,8 @@ Commit `dd3c654`, one run per seed, with the scenarios' pinning. "Contended" is 
 
 At `3e55cee`, camera-surge 8101, full-fleet-failover 8102 and cpu-overload 8103 ran beside the test suite. All were invalid, with 5,045, 126 and 6,081 violations. One of them was a checker fault in check 2, since fixed; the others were not examined.
 
+At `296335d`, on the contended VM, the school hour with 8 browsers passed on seeds 9301 and 9302. The browsers' median fault freeze was 617 and 567 ms, against 573 and 497 for the synthetic clients. The audio offset was 47 and 48 ms at p95, and 107 and 96 ms at most. In the test suite, Firefox once concealed 6.9% of the samples on a downlink with bursts, against a limit of 5%. Four further runs had 1.5 to 2.4%, and the cause is unknown. Firefox also still needs 27 s for 720p after an uplink limit.
+
 ## State of the open issues
 
 | Issue | Holds | Missing |
