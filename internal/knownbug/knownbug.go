@@ -1,0 +1,57 @@
+// Package knownbug marks tests that show an open bug, which the README lists under "Known issues".
+package knownbug
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// childVariable is the environment variable that names the test whose body a child process runs.
+const childVariable = "GALEMEET_KNOWN_BUG_TEST"
+
+// ExpectFailure runs body, which asserts the correct behaviour, and passes only if body fails with output that
+// matches the regular expression failurePattern. A failure of a testing.T cannot be undone, so body runs in a child
+// process, which also repeats the code that precedes this call.
+func ExpectFailure(t *testing.T, bugName, failurePattern string, body func(t *testing.T)) {
+	t.Helper()
+	if runBody(t, bugName, failurePattern, body) {
+		t.Errorf("the test of the known bug %s passes: remove its mark and its entry in the README", bugName)
+	}
+}
+
+// AllowFailure is ExpectFailure for a bug that depends on a race: it also passes if body does.
+func AllowFailure(t *testing.T, bugName, failurePattern string, body func(t *testing.T)) {
+	t.Helper()
+	if runBody(t, bugName, failurePattern, body) {
+		t.Logf("the known bug %s did not show in this run", bugName)
+	}
+}
+
+// runBody reports whether body passed in a child process. In that process, it calls body and returns false.
+func runBody(t *testing.T, bugName, failurePattern string, body func(t *testing.T)) bool {
+	t.Helper()
+	if os.Getenv(childVariable) == t.Name() {
+		body(t)
+		return false
+	}
+	arguments := []string{"-test.run=^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"}
+	if deadline, ok := t.Deadline(); ok {
+		arguments = append(arguments, "-test.timeout="+time.Until(deadline).String())
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command.Env = append(os.Environ(), childVariable+"="+t.Name())
+	output, err := command.CombinedOutput()
+	if err == nil {
+		return true
+	}
+	if failure := regexp.MustCompile(failurePattern).Find(output); failure != nil {
+		t.Logf("expected failure of the known bug %s: %s", bugName, failure)
+	} else {
+		t.Errorf("the test of the known bug %s failed (%v) without matching %q:\n%s", bugName, err, failurePattern, output)
+	}
+	return false
+}
