@@ -45,7 +45,7 @@ func TestAnnouncedHeartbeatIntervalExtendsTimeoutOfOneConnection(t *testing.T) {
 		if index == 0 {
 			h.receive(&signaling.ServerMessage{HeartbeatIntervalMs: 3000})
 		}
-		h.receive(&signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Waiting: &signaling.Empty{}})
+		h.receive(&signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Waiting: &signaling.Waiting{}})
 		h.advanceTime(expectedTimeout - time.Millisecond)
 		require.Len(t, h.openedURLs, index+1)
 		h.advanceTime(time.Millisecond)

@@ -125,7 +125,7 @@ func TestRenewSessionIDOnlyIfJoinOutcomeStaysUnknown(t *testing.T) {
 func TestWaitInLobbyBeyondJoinTimeout(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Second})
 	join := h.takeMessage()
-	h.receive(&signaling.ServerMessage{RequestID: join.RequestID, Waiting: &signaling.Empty{}})
+	h.receive(&signaling.ServerMessage{RequestID: join.RequestID, Waiting: &signaling.Waiting{}})
 	h.advanceTime(10 * time.Second)
 	require.Empty(t, h.messages)
 	h.receive(buildJoined(join))

@@ -40,7 +40,8 @@ type RosterHeadRecord struct {
 	ScheduleStartUnixMs int64                  `protobuf:"varint,15,opt,name=schedule_start_unix_ms,json=scheduleStartUnixMs,proto3" json:"schedule_start_unix_ms,omitempty"`
 	ScheduleDigest      uint64                 `protobuf:"varint,16,opt,name=schedule_digest,json=scheduleDigest,proto3" json:"schedule_digest,omitempty"`
 	// The cluster generation that wrote the record. The first version, which stored no chat, wrote none.
-	Generation    uint64 `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation    uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Stops         *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +195,89 @@ func (x *RosterHeadRecord) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *RosterHeadRecord) GetStops() *StopVersionsRecord {
+	if x != nil {
+		return x.Stops
+	}
+	return nil
+}
+
+type StopVersionsRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Microphone    uint64                 `protobuf:"varint,1,opt,name=microphone,proto3" json:"microphone,omitempty"`
+	Camera        uint64                 `protobuf:"varint,2,opt,name=camera,proto3" json:"camera,omitempty"`
+	Screen        uint64                 `protobuf:"varint,3,opt,name=screen,proto3" json:"screen,omitempty"`
+	Hand          uint64                 `protobuf:"varint,4,opt,name=hand,proto3" json:"hand,omitempty"`
+	Session       uint64                 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopVersionsRecord) Reset() {
+	*x = StopVersionsRecord{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopVersionsRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopVersionsRecord) ProtoMessage() {}
+
+func (x *StopVersionsRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopVersionsRecord.ProtoReflect.Descriptor instead.
+func (*StopVersionsRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StopVersionsRecord) GetMicrophone() uint64 {
+	if x != nil {
+		return x.Microphone
+	}
+	return 0
+}
+
+func (x *StopVersionsRecord) GetCamera() uint64 {
+	if x != nil {
+		return x.Camera
+	}
+	return 0
+}
+
+func (x *StopVersionsRecord) GetScreen() uint64 {
+	if x != nil {
+		return x.Screen
+	}
+	return 0
+}
+
+func (x *StopVersionsRecord) GetHand() uint64 {
+	if x != nil {
+		return x.Hand
+	}
+	return 0
+}
+
+func (x *StopVersionsRecord) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
 // The batch's ID is part of the key.
 type ChatRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -206,7 +290,7 @@ type ChatRecord struct {
 
 func (x *ChatRecord) Reset() {
 	*x = ChatRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +302,7 @@ func (x *ChatRecord) String() string {
 func (*ChatRecord) ProtoMessage() {}
 
 func (x *ChatRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +315,7 @@ func (x *ChatRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChatRecord.ProtoReflect.Descriptor instead.
 func (*ChatRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChatRecord) GetMessages() []*ChatRecord_Message {
@@ -271,13 +355,14 @@ type ParticipantRecord struct {
 	Session       *ParticipantRecord_Session   `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
 	EndedSessions []*ParticipantRecord_Session `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
 	LessonNumber  uint32                       `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
+	Stops         *StopVersionsRecord          `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +374,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +387,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ParticipantRecord) GetIndex() uint32 {
@@ -396,6 +481,13 @@ func (x *ParticipantRecord) GetLessonNumber() uint32 {
 	return 0
 }
 
+func (x *ParticipantRecord) GetStops() *StopVersionsRecord {
+	if x != nil {
+		return x.Stops
+	}
+	return nil
+}
+
 type ChatRecord_Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -409,7 +501,7 @@ type ChatRecord_Message struct {
 
 func (x *ChatRecord_Message) Reset() {
 	*x = ChatRecord_Message{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +513,7 @@ func (x *ChatRecord_Message) String() string {
 func (*ChatRecord_Message) ProtoMessage() {}
 
 func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +526,7 @@ func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChatRecord_Message.ProtoReflect.Descriptor instead.
 func (*ChatRecord_Message) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *ChatRecord_Message) GetId() string {
@@ -489,7 +581,7 @@ type ParticipantRecord_Session struct {
 
 func (x *ParticipantRecord_Session) Reset() {
 	*x = ParticipantRecord_Session{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +593,7 @@ func (x *ParticipantRecord_Session) String() string {
 func (*ParticipantRecord_Session) ProtoMessage() {}
 
 func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +606,7 @@ func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Session.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Session) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *ParticipantRecord_Session) GetId() string {
@@ -584,7 +676,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xf5\x04\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xb4\x05\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -606,7 +698,16 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0fschedule_digest\x18\x10 \x01(\x04R\x0escheduleDigest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x12 \x01(\x04R\n" +
-	"generationJ\x04\b\x11\x10\x12\"\xa1\x02\n" +
+	"generation\x12=\n" +
+	"\x05stops\x18\x13 \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stopsJ\x04\b\x11\x10\x12\"\x92\x01\n" +
+	"\x12StopVersionsRecord\x12\x1e\n" +
+	"\n" +
+	"microphone\x18\x01 \x01(\x04R\n" +
+	"microphone\x12\x16\n" +
+	"\x06camera\x18\x02 \x01(\x04R\x06camera\x12\x16\n" +
+	"\x06screen\x18\x03 \x01(\x04R\x06screen\x12\x12\n" +
+	"\x04hand\x18\x04 \x01(\x04R\x04hand\x12\x18\n" +
+	"\asession\x18\x05 \x01(\x04R\asession\"\xa1\x02\n" +
 	"\n" +
 	"ChatRecord\x12C\n" +
 	"\bmessages\x18\x01 \x03(\v2'.galemeet.cluster.v1.ChatRecord.MessageR\bmessages\x12)\n" +
@@ -618,7 +719,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xa3\x06\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xe2\x06\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -638,7 +739,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	" \x01(\bR\x06banned\x12H\n" +
 	"\asession\x18\v \x01(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\asession\x12U\n" +
 	"\x0eended_sessions\x18\f \x03(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\rendedSessions\x12#\n" +
-	"\rlesson_number\x18\r \x01(\rR\flessonNumber\x1a\xc6\x02\n" +
+	"\rlesson_number\x18\r \x01(\rR\flessonNumber\x12=\n" +
+	"\x05stops\x18\x0e \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stops\x1a\xc6\x02\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -665,23 +767,26 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),          // 0: galemeet.cluster.v1.RosterHeadRecord
-	(*ChatRecord)(nil),                // 1: galemeet.cluster.v1.ChatRecord
-	(*ParticipantRecord)(nil),         // 2: galemeet.cluster.v1.ParticipantRecord
-	(*ChatRecord_Message)(nil),        // 3: galemeet.cluster.v1.ChatRecord.Message
-	(*ParticipantRecord_Session)(nil), // 4: galemeet.cluster.v1.ParticipantRecord.Session
+	(*StopVersionsRecord)(nil),        // 1: galemeet.cluster.v1.StopVersionsRecord
+	(*ChatRecord)(nil),                // 2: galemeet.cluster.v1.ChatRecord
+	(*ParticipantRecord)(nil),         // 3: galemeet.cluster.v1.ParticipantRecord
+	(*ChatRecord_Message)(nil),        // 4: galemeet.cluster.v1.ChatRecord.Message
+	(*ParticipantRecord_Session)(nil), // 5: galemeet.cluster.v1.ParticipantRecord.Session
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
-	3, // 0: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
-	4, // 1: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	4, // 2: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	4, // 1: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
+	5, // 2: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	5, // 3: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	1, // 4: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -695,7 +800,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,6 +62,15 @@ type Error struct {
 	// SameGateway, on an error that ends the connection, says that only the meeting's owner
 	// has changed. The client reconnects to this gateway, because the next may be the failed one.
 	SameGateway bool `json:"same_gateway,omitempty"`
+	// LastRequest comes with the end of a session that the meeting remembers. No Leave, Change or
+	// Moderate with a higher RequestID was applied, or will be.
+	LastRequest *AppliedRequest `json:"last_request,omitempty"`
+}
+
+// AppliedRequest is the last Leave, Change or Moderate that a session applied. RequestID is zero if there was none.
+type AppliedRequest struct {
+	RequestID     uint64 `json:"request_id"`
+	RosterVersion uint64 `json:"roster_version"`
 }
 
 func (e *Error) Error() string {

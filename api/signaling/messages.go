@@ -68,7 +68,7 @@ type ServerMessage struct {
 	LayerDemand     *LayerDemand     `json:"layer_demand,omitempty"`
 	Reservation     *Reservation     `json:"reservation,omitempty"`
 	// Waiting says that the join is in the lobby. Joined or Error follows, after any time.
-	Waiting *Empty `json:"waiting,omitempty"`
+	Waiting *Waiting `json:"waiting,omitempty"`
 	// Lobby is sent to teachers, with Joined and after each change.
 	Lobby *Lobby `json:"lobby,omitempty"`
 	// Bans is sent to teachers, with Joined and after each change.
@@ -103,6 +103,7 @@ type Join struct {
 	// Resume is set once the session was acknowledged. It never adds a member.
 	Resume bool `json:"resume,omitempty"`
 	// RosterVersion is the version that a resuming client holds. It may spare a snapshot.
+	// With LessonID, it is the last version that the expired session received.
 	RosterVersion uint64 `json:"roster_version,omitempty"`
 	// Transports lists the transports that a resuming client still uses.
 	Transports []TransportReference `json:"transports,omitempty"`
@@ -123,7 +124,8 @@ type Join struct {
 	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all.
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// LessonID is set by a client that replaces an expired session on its own. The join is
-	// refused with CodeMeetingEnded if that lesson was ended for all.
+	// refused with CodeMeetingEnded if that lesson was ended for all, and with CodeRemoved or CodeSessionReplaced
+	// if the participant was removed or joined after RosterVersion. A source that a teacher has stopped since stays off.
 	LessonID int64 `json:"lesson_id,omitempty"`
 }
 
@@ -147,6 +149,13 @@ type Joined struct {
 	Forwarder uint64 `json:"forwarder,omitempty"`
 }
 
+// Waiting says that a Join is in the lobby.
+type Waiting struct {
+	// GatewayURLs and GatewayZones are as in Joined.
+	GatewayURLs  []string `json:"gateway_urls,omitempty"`
+	GatewayZones []string `json:"gateway_zones,omitempty"`
+}
+
 // Change replaces the fields of the member's state that are set.
 type Change struct {
 	Microphone *bool `json:"microphone,omitempty"`
@@ -154,6 +163,9 @@ type Change struct {
 	Screen     *bool `json:"screen,omitempty"`
 	// Hand raises or lowers the member's hand. See Member.HandOrder.
 	Hand *bool `json:"hand,omitempty"`
+	// RosterVersion, unless it is zero, is the version that the client had when the participant chose this state.
+	// The change is refused with CodeForbidden if it would undo a later action of a teacher.
+	RosterVersion uint64 `json:"roster_version,omitempty"`
 }
 
 // Acknowledgement says that a Leave, Change, Moderate or Chat is durable.

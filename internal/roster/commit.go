@@ -174,6 +174,8 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	for index := range update.Outcomes {
 		if outcome := &update.Outcomes[index]; outcome.Err == nil {
 			outcome.Version = cmp.Or(outcome.Version, r.version)
+		} else if last := outcome.Err.LastRequest; last != nil {
+			last.RosterVersion = cmp.Or(last.RosterVersion, r.version)
 		}
 	}
 	return update

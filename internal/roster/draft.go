@@ -89,10 +89,10 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	}
 	participant := d.findRecord(request.ParticipantID)
 	if ended := participant.FindEndedSession(request.SessionID); ended != nil {
-		if (request.Leave || request.Moderate != nil) && request.ID == ended.LastRequestID {
+		if (request.Leave || request.Change != nil || request.Moderate != nil) && request.ID == ended.LastRequestID {
 			return ended.LastRequestVersion, nil
 		}
-		return 0, ended.EndReason.ToError()
+		return 0, ended.ToError()
 	}
 	if !participant.HasSession(request.SessionID) {
 		if request.Join == nil {
@@ -164,6 +164,9 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if participant != nil && participant.IsBanned || slices.Contains(policy.BannedIDs, origin.ParticipantID) {
 		return ReasonBanned.ToError()
 	}
+	if err := d.checkRejoin(participant, origin.SessionID, join); err != nil {
+		return err
+	}
 	if !participant.IsMember() && d.memberCount >= d.roster.options.MaxMemberCount {
 		return errFull
 	}
@@ -193,14 +196,14 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		d.startLesson()
 	}
 	participant := d.editRecord(request.ParticipantID)
-	handOrder := participant.HandOrder
+	handOrder, state := participant.HandOrder, d.getInitialState(participant, request.SessionID, join)
 	d.endSession(participant, ReasonReplaced)
 	participant.Member = signaling.Member{
 		ID:          request.ParticipantID,
 		Index:       join.Member.Index,
 		Name:        join.Member.Name,
 		Role:        join.Member.Role,
-		MemberState: join.Member.MemberState,
+		MemberState: state,
 		Permission:  participant.Permission,
 		HandOrder:   handOrder,
 	}
@@ -225,6 +228,9 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 }
 
 func (d *draft) applyChange(participant *Participant, change *signaling.Change) *signaling.Error {
+	if d.isStaleChange(participant, change) {
+		return errStaleChange
+	}
 	member := participant.Member
 	assignIfSet(&member.Microphone, change.Microphone)
 	assignIfSet(&member.Camera, change.Camera)

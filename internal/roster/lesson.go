@@ -36,7 +36,7 @@ func (r *Roster) HasLessonState() bool {
 		return true
 	}
 	for _, element := range r.records {
-		if element.Value.(*Participant).Permission != "" {
+		if participant := element.Value.(*Participant); participant.Permission != "" || r.restrictsRejoin(participant) {
 			return true
 		}
 	}

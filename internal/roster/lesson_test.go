@@ -73,7 +73,7 @@ func TestRequestsBehindEndBelongToNextLesson(t *testing.T) {
 func TestAutomaticRejoinCannotEnterLaterLesson(t *testing.T) {
 	w := startClass(t)
 	rejoin := w.makeRejoin("a", "second")
-	rejoin.Join.LessonID = w.GetLesson().ID
+	rejoin.Join.LessonID, rejoin.Join.RosterVersion = w.GetLesson().ID, w.GetVersion()
 	w.requireCode("", rejoin)
 	w.moderate(signaling.ActionEnd, "")
 	w.rejoinTeacher("second")

@@ -84,6 +84,7 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	} else {
 		meetingActions[moderate.Action](d, request)
 	}
+	d.recordStops(moderate)
 	return nil
 }
 

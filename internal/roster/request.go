@@ -38,8 +38,9 @@ type Join struct {
 	HasMedia   bool
 	// NeedsTeacher keeps the participant in the lobby while the roster has no teacher.
 	NeedsTeacher bool
-	// LessonID is signaling.Join.LessonID.
-	LessonID int64
+	// LessonID and RosterVersion are those of signaling.Join.
+	LessonID      int64
+	RosterVersion uint64
 }
 
 // Outcome is the answer to a request. Each request gets exactly one.

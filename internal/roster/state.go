@@ -42,6 +42,8 @@ type Head struct {
 	LastHandOrder uint32
 	// IsEnded makes students and viewers wait until a teacher starts the next lesson.
 	IsEnded bool
+	// Stops has the actions on all participants but the teachers.
+	Stops StopVersions
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.
 	PrunedVersion uint64
 	// Version is the version of the commit that last wrote the head.
@@ -59,6 +61,8 @@ type Participant struct {
 	// IsAdmitted lets the participant pass the lobby and the lock.
 	IsAdmitted bool
 	IsBanned   bool
+	// Stops has the actions on this participant.
+	Stops StopVersions
 	// LessonNumber is the Head.LessonNumber to which IsAdmitted, IsBanned and Permission belong.
 	LessonNumber uint32
 	// Version is the version of the commit that last wrote the record.

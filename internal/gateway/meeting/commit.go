@@ -67,7 +67,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	m.services.Observer.AddMembers(m.roster.GetMemberCount() - previousCount)
 
 	var joining []*session
-	expelled := map[*Client]roster.EndReason{}
+	expelled := map[*Client]*signaling.Error{}
 	for _, change := range update.Changes {
 		if previous := change.Previous; previous.IsMember() && !change.Current.HasSession(previous.Session.ID) {
 			m.endSession(change, expelled)
@@ -79,7 +79,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	// A teacher who ends the meeting gets the acknowledgement before the connection closes.
 	m.deliverOutcomes(update.Outcomes)
 	for client, reason := range sortClients(expelled) {
-		m.closeClient(client, reason.ToError())
+		m.closeClient(client, reason)
 	}
 	for _, s := range joining {
 		m.advanceJoin(s)
@@ -92,14 +92,14 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 }
 
 // endSession removes the session that change ended, and adds its client to expelled unless it asked to leave.
-func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]roster.EndReason) {
-	reason := roster.ReasonReplaced
+func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]*signaling.Error) {
+	reason, err := roster.ReasonReplaced, roster.ReasonReplaced.ToError()
 	if ended := change.Current.FindEndedSession(change.Previous.Session.ID); ended != nil {
-		reason = ended.EndReason
+		reason, err = ended.EndReason, ended.ToError()
 	}
 	s := m.sessions.byKey[getSessionKey(change.Previous)]
 	if client := s.client; client != nil && (reason != roster.ReasonLeft || client.join != nil) {
-		expelled[client] = reason
+		expelled[client] = err
 	}
 	m.removeSession(s)
 }
@@ -147,6 +147,8 @@ func (m *Meeting) finishResumeCheck(client *Client, err *signaling.Error) {
 	switch {
 	case client.isClosed || client.join == nil:
 	case err != nil:
+		// The roster can still answer a repetition of the ended session's last request.
+		client.hasJoined = client.hasJoined || err.LastRequest != nil
 		m.refuseJoin(client, err)
 	default:
 		m.startJoin(client)

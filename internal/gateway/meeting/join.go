@@ -149,11 +149,12 @@ func (m *Meeting) prepareSession(s *session) bool {
 func describeJoin(s *session) *roster.Join {
 	claims, join := &s.client.claims, s.client.join.Join
 	return &roster.Join{
-		Member:       signaling.Member{Index: s.index, Name: claims.Name, Role: claims.Role, MemberState: join.State},
-		SlotLayers:   join.SlotLayers,
-		HasMedia:     join.Offer != nil,
-		NeedsTeacher: claims.Lobby,
-		LessonID:     join.LessonID,
+		Member:        signaling.Member{Index: s.index, Name: claims.Name, Role: claims.Role, MemberState: join.State},
+		SlotLayers:    join.SlotLayers,
+		HasMedia:      join.Offer != nil,
+		NeedsTeacher:  claims.Lobby,
+		LessonID:      join.LessonID,
+		RosterVersion: join.RosterVersion,
 	}
 }
 

@@ -28,6 +28,11 @@ func (m *Meeting) enterLobby(s *session) {
 	m.releaseIndex(s)
 	m.endJoinCount(s)
 	if other := l.byParticipant[s.key.participantID]; other != s {
+		if other != nil && client.join.Join.LessonID != 0 && other.client.join.Join.LessonID == 0 {
+			// An automatic rejoin does not displace a join that the participant has made since.
+			m.refuseJoin(client, roster.ReasonReplaced.ToError())
+			return
+		}
 		if other != nil {
 			m.refuseJoin(other.client, roster.ReasonReplaced.ToError())
 		}
@@ -40,7 +45,9 @@ func (m *Meeting) enterLobby(s *session) {
 		}
 		l.sessions, l.byParticipant[s.key.participantID], l.isChanged = append(l.sessions, s), s, true
 	}
-	client.send(&signaling.ServerMessage{RequestID: client.join.RequestID, Waiting: &signaling.Empty{}})
+	waiting := &signaling.Waiting{}
+	waiting.GatewayURLs, waiting.GatewayZones = m.services.Cluster.GetGatewayURLs()
+	client.send(&signaling.ServerMessage{RequestID: client.join.RequestID, Waiting: waiting})
 }
 
 func (l *lobbyState) remove(s *session) {

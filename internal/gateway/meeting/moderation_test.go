@@ -79,7 +79,7 @@ func TestLobbyHoldsStudentsUntilTeacherArrives(t *testing.T) {
 		student := c.newParticipant("a", signaling.RoleStudent)
 		student.claims.Lobby = true
 		answer := student.sendJoin()
-		require.Equal(t, &signaling.ServerMessage{RequestID: 1, Waiting: &signaling.Empty{}}, answer, "the lobby reveals nothing")
+		require.Equal(t, &signaling.ServerMessage{RequestID: 1, Waiting: &signaling.Waiting{}}, answer, "the lobby reveals nothing")
 		c.advance(time.Hour)
 		require.Empty(t, c.forwarders[1].transports)
 		require.Zero(t, c.endCount)

@@ -30,6 +30,7 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		ScheduleStartUnixMs: head.Lesson.ScheduleStartUnixMs,
 		ScheduleDigest:      head.Lesson.ScheduleDigest,
 		Generation:          generation,
+		Stops:               convertStops(head.Stops),
 	}
 }
 
@@ -45,6 +46,7 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		Version:        version,
 		LessonNumber:   record.LessonNumber,
 		ClosedLessonID: record.ClosedLessonId,
+		Stops:          restoreStops(record.Stops),
 		Lesson:         roster.Lesson{ID: record.LessonId, ScheduleStartUnixMs: record.ScheduleStartUnixMs, ScheduleDigest: record.ScheduleDigest},
 		Settings: signaling.Settings{
 			MuteAll:         record.MuteAll,
@@ -96,6 +98,7 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		Admitted:     participant.IsAdmitted,
 		Banned:       participant.IsBanned,
 		LessonNumber: participant.LessonNumber,
+		Stops:        convertStops(participant.Stops),
 	}
 	if participant.IsMember() {
 		record.Session = convertSession(&participant.Session)
@@ -124,6 +127,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		Session:      restoreSession(record.Session),
 		IsAdmitted:   record.Admitted,
 		IsBanned:     record.Banned,
+		Stops:        restoreStops(record.Stops),
 		LessonNumber: record.LessonNumber,
 	}
 	for _, ended := range record.EndedSessions {
@@ -131,6 +135,17 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 	}
 	participant.SetVersion(version)
 	return participant, nil
+}
+
+func convertStops(stops roster.StopVersions) *clusterpb.StopVersionsRecord {
+	if stops == (roster.StopVersions{}) {
+		return nil
+	}
+	return &clusterpb.StopVersionsRecord{Microphone: stops.Microphone, Camera: stops.Camera, Screen: stops.Screen, Hand: stops.Hand, Session: stops.Session}
+}
+
+func restoreStops(record *clusterpb.StopVersionsRecord) roster.StopVersions {
+	return roster.StopVersions{Microphone: record.GetMicrophone(), Camera: record.GetCamera(), Screen: record.GetScreen(), Hand: record.GetHand(), Session: record.GetSession()}
 }
 
 func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Session {

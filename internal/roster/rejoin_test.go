@@ -1,0 +1,141 @@
+package roster_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// startPublishingPair adds "teacher" and "student", both with microphone and camera on.
+func startPublishingPair(t *testing.T) *writer {
+	w := newWriter(t, roster.Options{})
+	w.addMembers(signaling.RoleTeacher, "teacher")
+	w.addMembers(signaling.RoleStudent, "student")
+	return w
+}
+
+func (w *writer) expireStudent() {
+	require.Nil(w.t, w.Connect(makeOrigin("teacher")))
+	w.now += roster.DefaultMemberTimeout
+	w.Tick(w.now, 0)
+	w.commitPending()
+	require.False(w.t, w.FindParticipant("student").IsMember())
+}
+
+func (w *writer) applyTeacherActions(actions ...signaling.Action) {
+	for _, action := range actions {
+		moderate := &signaling.Moderate{Action: action}
+		if roster.ValidateModeration(moderate) != nil {
+			moderate.ParticipantID = "student"
+		}
+		w.requireCode("", w.makeRequest("teacher", roster.Request{Moderate: moderate}))
+	}
+}
+
+func (w *writer) makeStudentJoin(sessionID string) *roster.Request {
+	request := w.makeJoin("student", signaling.RoleStudent)
+	request.SessionID = sessionID
+	return request
+}
+
+func (w *writer) makeAutomaticRejoin(sessionID string, seenVersion uint64) *roster.Request {
+	request := w.makeStudentJoin(sessionID)
+	request.Join.LessonID, request.Join.RosterVersion = w.GetLesson().ID, seenVersion
+	return request
+}
+
+func TestRejoinKeepsStoppedSourcesOff(t *testing.T) {
+	for name, test := range map[string]struct {
+		actions  []signaling.Action
+		expected signaling.MemberState
+	}{
+		"lock":            {[]signaling.Action{signaling.ActionLock}, signaling.MemberState{Microphone: true, Camera: true}},
+		"stop_video":      {[]signaling.Action{signaling.ActionStopVideo}, signaling.MemberState{Microphone: true}},
+		"disable_cameras": {[]signaling.Action{signaling.ActionDisableCameras, signaling.ActionEnableCameras}, signaling.MemberState{Microphone: true}},
+		"mute":            {[]signaling.Action{signaling.ActionMute, signaling.ActionResetPermission}, signaling.MemberState{Camera: true}},
+		"mute_all":        {[]signaling.Action{signaling.ActionMuteAll, signaling.ActionUnmuteAll}, signaling.MemberState{Camera: true}},
+	} {
+		for _, variant := range []string{"before_expiry", "after_expiry", "without_roster_version"} {
+			t.Run(name+"/"+variant, func(t *testing.T) {
+				w := startPublishingPair(t)
+				seenVersion := w.GetVersion()
+				switch variant {
+				case "after_expiry":
+					w.expireStudent()
+				case "without_roster_version":
+					seenVersion = 0
+				}
+				w.applyTeacherActions(test.actions...)
+				w.expireStudent()
+				w.takeOver()
+				w.requireCode("", w.makeAutomaticRejoin("second", seenVersion))
+				require.Equal(t, test.expected, w.FindParticipant("student").MemberState)
+			})
+		}
+	}
+}
+
+func TestRenewedJoinKeepsStoppedSourcesOff(t *testing.T) {
+	w := startPublishingPair(t)
+	w.applyTeacherActions(signaling.ActionStopVideo)
+	w.requireCode("", w.makeStudentJoin("student+1"))
+	require.False(t, w.FindParticipant("student").Camera)
+	w.requireCode("", w.makeStudentJoin("manual"))
+	require.True(t, w.FindParticipant("student").Camera)
+}
+
+func TestUnseenStopIsLessonState(t *testing.T) {
+	w := startPublishingPair(t)
+	w.expireStudent()
+	require.False(t, w.HasLessonState())
+	w.applyTeacherActions(signaling.ActionStopVideo)
+	require.True(t, w.HasLessonState())
+}
+
+func TestChangeCannotUndoUnseenModeration(t *testing.T) {
+	for action, change := range map[signaling.Action]*signaling.Change{signaling.ActionStopVideo: {Camera: new(true)}, signaling.ActionLowerHand: {Hand: new(true)}} {
+		w := startPublishingPair(t)
+		change.RosterVersion = w.GetVersion()
+		w.applyTeacherActions(action)
+		w.requireCode(signaling.CodeForbidden, w.makeRequest("student", roster.Request{Change: change}))
+		change.RosterVersion = w.GetVersion()
+		w.requireCode("", w.makeRequest("student", roster.Request{Change: change}))
+	}
+}
+
+func TestRejoinDisplacesNoLaterSession(t *testing.T) {
+	w := startPublishingPair(t)
+	seenVersions := []uint64{w.GetVersion(), 0}
+	w.expireStudent()
+	w.requireCode("", w.makeStudentJoin("phone"))
+	for _, seenVersion := range seenVersions {
+		w.requireCode(signaling.CodeSessionReplaced, w.makeAutomaticRejoin("laptop", seenVersion))
+	}
+	phoneVersion := w.GetVersion()
+	w.expireStudent()
+	w.requireCode(signaling.CodeSessionReplaced, w.makeAutomaticRejoin("laptop", seenVersions[0]))
+	w.requireCode("", w.makeAutomaticRejoin("rejoined-phone+1", phoneVersion))
+	w.requireCode("", w.makeAutomaticRejoin("rejoined-phone+2", phoneVersion))
+}
+
+func TestRejoinUndoesNoRemoval(t *testing.T) {
+	w := startPublishingPair(t)
+	seenVersions := []uint64{w.GetVersion(), 0}
+	w.expireStudent()
+	w.applyTeacherActions(signaling.ActionRemove)
+	for _, seenVersion := range seenVersions {
+		w.requireCode(signaling.CodeRemoved, w.makeAutomaticRejoin("laptop", seenVersion))
+	}
+}
+
+func TestEndedSessionReportsItsLastRequest(t *testing.T) {
+	w := startPublishingPair(t)
+	leave := w.makeRequest("student", roster.Request{Leave: true})
+	require.Nil(t, w.Submit(0, leave))
+	require.Nil(t, w.Submit(0, &roster.Request{Origin: leave.Origin}))
+	outcomes := w.commitPending()
+	require.Equal(t, &signaling.AppliedRequest{RequestID: leave.ID, RosterVersion: outcomes[0].Version}, outcomes[1].Err.LastRequest)
+}
