@@ -868,9 +868,12 @@ type MeetingLoad struct {
 	CommittedKbps uint64 `protobuf:"varint,4,opt,name=committed_kbps,json=committedKbps,proto3" json:"committed_kbps,omitempty"`
 	MeasuredKbps  uint64 `protobuf:"varint,5,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
 	// The meeting has one of the members that make the forwarder unreachable.
-	Unanswered    bool `protobuf:"varint,40,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unanswered              bool     `protobuf:"varint,40,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	UnansweredMemberIndexes []uint32 `protobuf:"varint,41,rep,packed,name=unanswered_member_indexes,json=unansweredMemberIndexes,proto3" json:"unanswered_member_indexes,omitempty"`
+	// Members that have replaced an earlier transport, and have just completed the new one's handshake.
+	ReconnectedMemberIndexes []uint32 `protobuf:"varint,42,rep,packed,name=reconnected_member_indexes,json=reconnectedMemberIndexes,proto3" json:"reconnected_member_indexes,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *MeetingLoad) Reset() {
@@ -943,6 +946,20 @@ func (x *MeetingLoad) GetUnanswered() bool {
 		return x.Unanswered
 	}
 	return false
+}
+
+func (x *MeetingLoad) GetUnansweredMemberIndexes() []uint32 {
+	if x != nil {
+		return x.UnansweredMemberIndexes
+	}
+	return nil
+}
+
+func (x *MeetingLoad) GetReconnectedMemberIndexes() []uint32 {
+	if x != nil {
+		return x.ReconnectedMemberIndexes
+	}
+	return nil
 }
 
 type GatewayLoad struct {
@@ -1104,7 +1121,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12<\n" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
-	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xd1\x01\n" +
+	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xcb\x02\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1114,7 +1131,9 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\rmeasured_kbps\x18\x05 \x01(\x04R\fmeasuredKbps\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18( \x01(\bR\n" +
-	"unanswered\"\xf3\x01\n" +
+	"unanswered\x12:\n" +
+	"\x19unanswered_member_indexes\x18) \x03(\rR\x17unansweredMemberIndexes\x12<\n" +
+	"\x1areconnected_member_indexes\x18* \x03(\rR\x18reconnectedMemberIndexes\"\xf3\x01\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +
