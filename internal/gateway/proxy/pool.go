@@ -84,16 +84,11 @@ func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, connection meeti
 		GatewayName: p.gatewayName, ConnectionAgeMs: uint32(connectionAge.Milliseconds()),
 	})
 	l.mutex.Unlock()
-	select {
-	case err := <-client.answers:
-		if err != nil {
-			return nil, err
-		}
-		return client, nil
-	case <-ctx.Done():
-		client.Detach()
-		return nil, ErrUnanswered
+	defer context.AfterFunc(ctx, client.cancelOpen)()
+	if err := <-client.answers; err != nil {
+		return nil, err
 	}
+	return client, nil
 }
 
 // RetainLinks ends the streams to all gateways but those in gateways.
@@ -183,20 +178,39 @@ func (l *link) handleFrame(frame *clusterpb.ProxyFrame, connectionID uint64) {
 func (l *link) closeClients() (closedCount int) {
 	l.tableMutex.Lock()
 	defer l.tableMutex.Unlock()
+	openError := ErrRejected
+	if l.hasStream.Load() {
+		openError = ErrUnanswered
+	}
 	for _, client := range l.clients {
-		switch {
-		case client.isAnswered || client.hasMessages:
-			client.answer(nil)
-			client.connection.Close(meeting.EncodeError(0, meeting.ErrReconnect))
+		if client.disconnect(openError) {
 			closedCount++
-		case l.hasStream.Load():
-			client.answer(ErrUnanswered)
-		default:
-			client.answer(ErrRejected)
 		}
 	}
 	l.clients = nil
 	return closedCount
+}
+
+// cancelOpen ends the wait for the owner's decision, unless that has arrived.
+func (c *remoteClient) cancelOpen() {
+	c.link.tableMutex.Lock()
+	defer c.link.tableMutex.Unlock()
+	if !c.isAnswered {
+		c.removeFromLink()
+		c.disconnect(ErrUnanswered)
+	}
+}
+
+// disconnect closes the connection and returns true if the owner has taken it or has sent it a message.
+// Otherwise Open returns openError. It requires link.tableMutex.
+func (c *remoteClient) disconnect(openError error) (isClosed bool) {
+	if !c.isAnswered && !c.hasMessages {
+		c.answer(openError)
+		return false
+	}
+	c.connection.Close(meeting.EncodeError(0, meeting.ErrReconnect))
+	c.answer(nil)
+	return true
 }
 
 func (c *remoteClient) answer(err error) {
@@ -213,6 +227,11 @@ func (c *remoteClient) Deliver(payload []byte) {
 func (c *remoteClient) Detach() {
 	c.link.tableMutex.Lock()
 	defer c.link.tableMutex.Unlock()
+	c.removeFromLink()
+}
+
+// removeFromLink requires link.tableMutex.
+func (c *remoteClient) removeFromLink() {
 	if c.link.clients[c.id] != nil {
 		delete(c.link.clients, c.id)
 		c.link.queueFrame(clusterpb.ProxyFrame_KIND_CLOSE, c.id, nil)
