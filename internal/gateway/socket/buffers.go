@@ -36,7 +36,7 @@ func (w smallBufferWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		buffers.Reader = bufio.NewReaderSize(connection, readBufferBytes)
 	}
 	w.output.connection = connection
-	return connection, bufio.NewReadWriter(buffers.Reader, bufio.NewWriterSize(w.output, writeBufferBytes)), nil
+	return newFrameLimiter(connection), bufio.NewReadWriter(buffers.Reader, bufio.NewWriterSize(w.output, writeBufferBytes)), nil
 }
 
 var batchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxBatchBytes) }}
