@@ -40,15 +40,17 @@ type Snapshot struct {
 // ctx ends.
 func (c *Client) Read(ctx context.Context, prefix string) (Snapshot, error) {
 	for {
-		snapshot, err := c.readPages(ctx, prefix)
-		if !errors.Is(err, rpctypes.ErrCompacted) {
+		snapshot, err := c.ReadAtVersion(ctx, prefix, 0, readPageKeyCount)
+		if !errors.Is(err, errHistoryUnavailable) {
 			return snapshot, err
 		}
 	}
 }
 
-func (c *Client) readPages(ctx context.Context, prefix string) (Snapshot, error) {
-	var snapshot Snapshot
+// ReadAtVersion is Read with pageKeyCount keys per request. Version zero selects the newest.
+// It fails if that version was compacted, or if the store was restored since.
+func (c *Client) ReadAtVersion(ctx context.Context, prefix string, version uint64, pageKeyCount int64) (Snapshot, error) {
+	snapshot := Snapshot{Version: version}
 	startKey, endKey := max(prefix, "\x00"), clientv3.GetPrefixRangeEnd(prefix)
 	for {
 		revision := GetRevision(snapshot.Version)
@@ -57,10 +59,10 @@ func (c *Client) readPages(ctx context.Context, prefix string) (Snapshot, error)
 		err := c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
 			response, err = member.Txn(ctx).Then(
 				clientv3.OpGet(GenerationKey),
-				clientv3.OpGet(startKey, clientv3.WithRange(endKey), clientv3.WithRev(revision), clientv3.WithLimit(readPageKeyCount)),
+				clientv3.OpGet(startKey, clientv3.WithRange(endKey), clientv3.WithRev(revision), clientv3.WithLimit(pageKeyCount)),
 			).Commit()
-			if errors.Is(err, rpctypes.ErrCompacted) {
-				compactionError = err
+			if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) {
+				compactionError = errHistoryUnavailable
 				return nil
 			}
 			if err == nil {
@@ -74,6 +76,8 @@ func (c *Client) readPages(ctx context.Context, prefix string) (Snapshot, error)
 		generation, _ := parseGeneration(response.Responses[0].GetResponseRange().Kvs) // Validated by the attempt.
 		if snapshot.Version == 0 {
 			snapshot.Version = NewVersion(generation, response.Header.Revision)
+		} else if generation != GetGeneration(snapshot.Version) {
+			return Snapshot{}, errHistoryUnavailable
 		}
 		page := response.Responses[1].GetResponseRange()
 		for _, pair := range page.Kvs {

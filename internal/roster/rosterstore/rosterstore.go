@@ -20,9 +20,11 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -37,6 +39,15 @@ const (
 	chatPrefix        = "c/"
 )
 
+const (
+	// maxConcurrentReadCount and readPageRecordCount bound the bytes in flight during a takeover. A page
+	// has under 1 MB with the longest names and full chat, so all take a quarter of a second at 1 Gbit/s.
+	maxConcurrentReadCount = 32
+	readPageRecordCount    = 700
+	// readTimeout includes the wait for other reads. It is below the time for which the store keeps a version.
+	readTimeout = 30 * time.Second
+)
+
 // ErrOwnerChanged means that the caller's owner epoch is no longer the meeting's.
 var ErrOwnerChanged = errors.New("the meeting has another owner epoch")
 
@@ -45,22 +56,24 @@ type Store struct {
 	client    *store.Client
 	committer *store.Committer
 	options   eventstore.Options
+	readSlots *semaphore.Weighted
 }
 
 // New returns a Store whose transactions share the groups of committer, which
 // may be nil for a caller that uses only the Read methods.
 func New(client *store.Client, committer *store.Committer, options eventstore.Options) *Store {
-	return &Store{client: client, committer: committer, options: options}
+	return &Store{client: client, committer: committer, options: options, readSlots: semaphore.NewWeighted(maxConcurrentReadCount)}
 }
 
 // Load reads a roster if ownerEpoch is current. No earlier owner's write can apply
 // afterwards. handleResult is called exactly once and must not block.
 func (s *Store) Load(meetingID string, ownerEpoch uint64, handleResult func(roster.State, error)) {
+	// The reads of a write run in the store's one apply loop, so the records are read afterwards, at its version.
 	s.submit(store.Transaction{
 		ConflictKey:   meetingID,
 		Guards:        store.GuardOwner(meetingID, ownerEpoch),
 		RaisesBarrier: true,
-		Operations:    listStateReads(meetingID),
+		Operations:    []clientv3.Op{clientv3.OpGet(store.GetMemberCountKey(meetingID))},
 	}, func(result store.Result, err error) {
 		switch {
 		case err != nil:
@@ -68,34 +81,43 @@ func (s *Store) Load(meetingID string, ownerEpoch uint64, handleResult func(rost
 		case !result.IsApplied:
 			handleResult(roster.State{}, ErrOwnerChanged)
 		default:
-			handleResult(decodeState(result))
+			go func() { handleResult(s.readRecords(context.Background(), meetingID, result)) }()
 		}
 	})
 }
 
-// listStateReads returns the operations whose responses decodeState takes.
-func listStateReads(meetingID string) []clientv3.Op {
-	return []clientv3.Op{clientv3.OpGet(store.GetMemberCountKey(meetingID)), clientv3.OpGet(store.GetRosterPrefix(meetingID), clientv3.WithPrefix())}
-}
-
-func decodeState(result store.Result) (roster.State, error) {
+// readRecords returns the roster at the version of result, whose first response has the member count key.
+func (s *Store) readRecords(ctx context.Context, meetingID string, result store.Result) (roster.State, error) {
 	generation := store.GetGeneration(result.Version)
 	state := roster.State{Version: getKeyVersion(generation, result.Responses[0].GetResponseRange().Kvs)}
-	for _, pair := range result.Responses[1].GetResponseRange().Kvs {
-		_, suffix, _ := store.ParseRosterKey(string(pair.Key))
-		version := store.NewVersion(generation, pair.ModRevision)
+	if state.Version == 0 {
+		return state, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if err := s.readSlots.Acquire(ctx, 1); err != nil {
+		return roster.State{}, err
+	}
+	defer s.readSlots.Release(1)
+	snapshot, err := s.client.ReadAtVersion(ctx, store.GetRosterPrefix(meetingID), result.Version, readPageRecordCount)
+	if err != nil {
+		return roster.State{}, err
+	}
+	for _, entry := range snapshot.Entries {
+		_, suffix, _ := store.ParseRosterKey(entry.Key)
+		version := entry.Version
 		var err error
 		if participantID, isParticipant := strings.CutPrefix(suffix, participantPrefix); isParticipant {
 			var participant *roster.Participant
-			participant, err = decodeParticipant(participantID, pair.Value, version)
+			participant, err = decodeParticipant(participantID, entry.Value, version)
 			state.Participants = append(state.Participants, participant)
 		} else if encodedID, isChat := strings.CutPrefix(suffix, chatPrefix); isChat {
 			var batch *roster.ChatBatch
-			batch, err = decodeChat(encodedID, pair.Value, version)
+			batch, err = decodeChat(encodedID, entry.Value, version)
 			state.Chat = append(state.Chat, batch)
 		} else if suffix == headSuffix {
 			var headGeneration uint64
-			state.Head, headGeneration, err = decodeHead(pair.Value, version)
+			state.Head, headGeneration, err = decodeHead(entry.Value, version)
 			state.MayLackChat = headGeneration != generation
 		}
 		if err != nil {
@@ -123,13 +145,13 @@ func (s *Store) ReadState(ctx context.Context, meetingID string) (state roster.S
 	}
 	var response *clientv3.TxnResponse
 	err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-		response, err = member.Txn(ctx).Then(append(listStateReads(meetingID), clientv3.OpGet(store.GetOwnerKey(meetingID)))...).Commit()
+		response, err = member.Txn(ctx).Then(clientv3.OpGet(store.GetMemberCountKey(meetingID)), clientv3.OpGet(store.GetOwnerKey(meetingID))).Commit()
 		return err
 	})
 	if err != nil {
 		return state, false, err
 	}
-	state, err = decodeState(store.Result{Version: store.NewVersion(generation, response.Header.Revision), Responses: response.Responses})
+	state, err = s.readRecords(ctx, meetingID, store.Result{Version: store.NewVersion(generation, response.Header.Revision), Responses: response.Responses})
 	return state, len(response.Responses[len(response.Responses)-1].GetResponseRange().Kvs) > 0, err
 }
 
