@@ -150,13 +150,19 @@ func (x *GetLogStatusRequest) GetMemberId() uint64 {
 type GetLogStatusResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Running bool                   `protobuf:"varint,1,opt,name=running,proto3" json:"running,omitempty"`
-	// If set, the fields below are not.
+	// If set, the fields below are not, except restore_id.
 	HasLeader bool `protobuf:"varint,2,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	// The last log entry. Zero if the disk is empty or unreadable.
 	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The highest Raft term that the member has seen.
-	CurrentTerm   uint64 `protobuf:"varint,5,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
+	CurrentTerm uint64 `protobuf:"varint,5,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
+	// The disk holds a store that the member cannot start on: it is unreadable, damaged, or an overtaken restore.
+	Unusable bool `protobuf:"varint,6,opt,name=unusable,proto3" json:"unusable,omitempty"`
+	// Identifies the last restore in the history of the database. Zero if there was none.
+	RestoreId uint64 `protobuf:"varint,7,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// The time since the last write to the log, by the member's clock, at some instant during the call.
+	LogAgeNs      *int64 `protobuf:"varint,8,opt,name=log_age_ns,json=logAgeNs,proto3,oneof" json:"log_age_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +228,27 @@ func (x *GetLogStatusResponse) GetLastIndex() uint64 {
 func (x *GetLogStatusResponse) GetCurrentTerm() uint64 {
 	if x != nil {
 		return x.CurrentTerm
+	}
+	return 0
+}
+
+func (x *GetLogStatusResponse) GetUnusable() bool {
+	if x != nil {
+		return x.Unusable
+	}
+	return false
+}
+
+func (x *GetLogStatusResponse) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *GetLogStatusResponse) GetLogAgeNs() int64 {
+	if x != nil && x.LogAgeNs != nil {
+		return *x.LogAgeNs
 	}
 	return 0
 }
@@ -403,7 +430,7 @@ const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
 	"\bmin_term\x18\x01 \x01(\x04R\aminTerm\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\xae\x01\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\x9b\x02\n" +
 	"\x14GetLogStatusResponse\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12\x1d\n" +
 	"\n" +
@@ -411,7 +438,13 @@ const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12!\n" +
-	"\fcurrent_term\x18\x05 \x01(\x04R\vcurrentTerm\"9\n" +
+	"\fcurrent_term\x18\x05 \x01(\x04R\vcurrentTerm\x12\x1a\n" +
+	"\bunusable\x18\x06 \x01(\bR\bunusable\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\a \x01(\x04R\trestoreId\x12!\n" +
+	"\n" +
+	"log_age_ns\x18\b \x01(\x03H\x00R\blogAgeNs\x88\x01\x01B\r\n" +
+	"\v_log_age_ns\"9\n" +
 	"\x12ExportStateRequest\x12#\n" +
 	"\rafter_barrier\x18\x01 \x01(\bR\fafterBarrier\"\x85\x01\n" +
 	"\x13ExportStateResponse\x128\n" +
@@ -470,6 +503,7 @@ func file_galemeet_cluster_v1_store_gate_proto_init() {
 	if File_galemeet_cluster_v1_store_gate_proto != nil {
 		return
 	}
+	file_galemeet_cluster_v1_store_gate_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

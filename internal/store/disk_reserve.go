@@ -1,13 +1,17 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
 )
 
 const (
@@ -16,6 +20,10 @@ const (
 	reserveFileName = "reserve"
 	// logSpaceBytes has two segments of a new write-ahead log, and two steps of the database's growth.
 	logSpaceBytes = 160 << 20
+	// maxHeadroomBytes bounds the space that must stay free beside a new reserve.
+	maxHeadroomBytes = 1 << 30
+	// growthPollInterval is the interval at which etcd commits to the database file.
+	growthPollInterval = 100 * time.Millisecond
 )
 
 // ReleaseDiskReserve frees the space that the last member in dataDirectory has held for a start.
@@ -40,12 +48,22 @@ func (m *Member) getReserveBytes() int64 {
 	return information.Size()
 }
 
-// HoldDiskReserve makes the reserve follow the size of the database. It creates none on a disk with less than twice
-// that space, so a member that has started on its reserve runs on the freed space. The member calls it periodically.
+// followDatabaseGrowth enlarges an existing reserve whenever the database has grown, until ctx ends.
+func (m *Member) followDatabaseGrowth(ctx context.Context) {
+	for clock.Sleep(ctx, growthPollInterval) {
+		totalBytes, _ := m.GetSize()
+		if heldBytes := m.getReserveBytes(); heldBytes > 0 && heldBytes < totalBytes+logSpaceBytes {
+			_ = m.HoldDiskReserve() // The next maintenance pass logs an error that persists.
+		}
+	}
+}
+
+// HoldDiskReserve makes the reserve follow the size of the database. It creates none unless as much space again, or
+// maxHeadroomBytes, stays free, so a member that has started on its reserve runs on the freed space. The member calls it periodically.
 func (m *Member) HoldDiskReserve() error {
 	totalBytes, _ := m.GetSize()
 	neededBytes, heldBytes := totalBytes+logSpaceBytes, m.getReserveBytes()
-	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < 2*neededBytes {
+	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < neededBytes+min(neededBytes, maxHeadroomBytes) {
 		return nil //nolint:nilerr // Only systems that are not for production lack the figure.
 	}
 	file, err := os.OpenFile(filepath.Join(m.dataDirectory, reserveFileName), os.O_WRONLY|os.O_CREATE, 0o600)

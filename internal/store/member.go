@@ -76,6 +76,7 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 	member := &Member{etcd: etcd, dataDirectory: options.DataDirectory, logger: options.Logger, cancel: cancel}
 	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, options.RequestTimeout)
 	member.tasks.Go(func() { member.runMaintenance(ctx) })
+	member.tasks.Go(func() { member.followDatabaseGrowth(ctx) })
 	return member, nil
 }
 
@@ -104,6 +105,12 @@ func (m *Member) Close() {
 	m.cancel()
 	m.tasks.Wait()
 	_ = m.client.Close() // An in-process client has no connection whose closing could fail.
+	select {
+	case <-m.etcd.Server.ReadyNotify():
+	default:
+		// etcd's Close waits until the server is ready or stopping, and without a quorum it never becomes ready.
+		m.etcd.Server.HardStop()
+	}
 	m.etcd.Close()
 }
 

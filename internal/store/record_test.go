@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -33,4 +34,22 @@ func FuzzParseStoredData(f *testing.F) {
 			require.Equal(t, key, store.GetRosterPrefix(meetingID)+suffix)
 		}
 	})
+}
+
+func TestRecordChecksumIsCompatibleWithEarlierReleases(t *testing.T) {
+	encoded, err := store.EncodeRecord(wrapperspb.String("north"))
+	require.NoError(t, err)
+	require.ErrorContains(t, store.VerifyValue([]byte(encoded[:len(encoded)-1]+"\x00")), "checksum does not match")
+
+	// An earlier release parses all bytes after the format version, and writes unknown fields back.
+	for _, expected := range []string{"south", ""} {
+		var rewritten, decoded wrapperspb.StringValue
+		require.NoError(t, proto.Unmarshal([]byte(encoded[1:]), &rewritten))
+		require.Equal(t, "north", rewritten.Value)
+		rewritten.Value = expected
+		value, err := proto.MarshalOptions{}.MarshalAppend([]byte{2}, &rewritten)
+		require.NoError(t, err)
+		require.NoError(t, store.DecodeRecord(value, &decoded))
+		require.Equal(t, expected, decoded.Value)
+	}
 }

@@ -19,7 +19,7 @@ import (
 const backupHeader = "galemeet backup 1\n"
 
 // WriteBackup saves, at path, a copy of the running store that includes every
-// write acknowledged before the call. It replaces the file only when it is complete.
+// write acknowledged before the call. It replaces the file only when it is complete and verified.
 func WriteBackup(ctx context.Context, environment *node.Environment, path string) error {
 	peers, closePeers, err := dialGates(environment, "")
 	if err != nil {
@@ -28,7 +28,7 @@ func WriteBackup(ctx context.Context, environment *node.Environment, path string
 	defer closePeers()
 	var errs []error
 	for _, source := range peers {
-		err := writeBackupFile(path, func(database io.Writer) error {
+		err := writeVerifiedBackup(path, func(database io.Writer) error {
 			return receiveExport(ctx, source.client, true, func(message *clusterpb.ExportStateResponse) error {
 				_, err := database.Write(message.GetDatabase())
 				return err
@@ -36,6 +36,9 @@ func WriteBackup(ctx context.Context, environment *node.Environment, path string
 		})
 		if err == nil {
 			return nil
+		}
+		if errors.Is(err, errDamaged) {
+			environment.Logger.Warn("copy of the store is damaged; restart its source", "source", source.name, "error", err)
 		}
 		errs = append(errs, fmt.Errorf("back up %s: %w", source.name, err))
 	}
@@ -46,10 +49,32 @@ func WriteBackup(ctx context.Context, environment *node.Environment, path string
 // stopped member. It may lack acknowledged writes: it is the last resort when too
 // few members have survived.
 func WriteOfflineBackup(directoryPath, path string) error {
-	_, databasePath, err := dataDirectory(directoryPath).readState()
+	directory := dataDirectory(directoryPath)
+	_, databasePath, err := directory.readState()
 	if err != nil {
+		// The backup omits the log, so only the database must be intact.
+		databasePath = directory.getDatabasePath(memberDirectory)
+	}
+	if err := verifyDatabase(databasePath); err != nil {
 		return fmt.Errorf("read %s, whose global controller must be stopped: %w", directoryPath, err)
 	}
+	return copyDatabaseToBackup(databasePath, path)
+}
+
+// writeVerifiedBackup lets writeDatabase fill a temporary file, because bbolt cannot open a database inside a backup.
+func writeVerifiedBackup(path string, writeDatabase func(io.Writer) error) error {
+	databasePath := path + ".database.partial"
+	defer os.Remove(databasePath)
+	if err := writeSyncedFile(databasePath, func(file *bufio.Writer) error { return writeDatabase(file) }); err != nil {
+		return err
+	}
+	if err := verifyDatabase(databasePath); err != nil {
+		return err
+	}
+	return copyDatabaseToBackup(databasePath, path)
+}
+
+func copyDatabaseToBackup(databasePath, path string) error {
 	file, err := os.Open(databasePath)
 	if err != nil {
 		return err

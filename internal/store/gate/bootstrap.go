@@ -32,7 +32,7 @@ func (g *Gate) allowsBootstrap() bool {
 }
 
 // Bootstrap lets the running global controllers create an empty store, and waits until it has a leader.
-// It changes nothing and returns false if one of them has a store.
+// It changes nothing and returns false if one of them has a store, with an error if that store is unusable.
 func Bootstrap(ctx context.Context, environment *node.Environment) (isCreated bool, err error) {
 	peers, closePeers, err := dialGates(environment, "")
 	if err != nil {
@@ -45,6 +45,9 @@ func Bootstrap(ctx context.Context, environment *node.Environment) (isCreated bo
 		statuses := collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{})
 		if slices.ContainsFunc(statuses, hasStore) {
 			return isCreated, nil
+		}
+		if err := checkNoUnusableStore(statuses); err != nil {
+			return false, fmt.Errorf("no store was created: %w", err)
 		}
 		if ctx.Err() == nil {
 			answerCount = len(statuses)

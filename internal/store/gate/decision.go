@@ -22,6 +22,8 @@ func (p position) compare(other position) int {
 // membership, which etcd writes in term 1.
 func (p position) hasNeverHadLeader() bool { return p.term <= 1 }
 
+func (p position) getGeneration() uint64 { return p.term >> generationTermShift }
+
 // isRestored reports a log that Restore wrote and no leader has extended.
 func (p position) isRestored() bool { return p.term != 0 && p.term%(1<<generationTermShift) == 0 }
 
@@ -32,6 +34,24 @@ type memberStatus struct {
 	hasLeader   bool
 	last        position
 	currentTerm uint64
+	// isUnusable is true if the disk holds a store that is unreadable, damaged or an overtaken restore. last is then zero.
+	isUnusable bool
+	// restoreID identifies the last restore in the history of the database, or is zero.
+	restoreID uint64
+	// writeTime is that of the last write to the log. For a pending restore, it is the time of the restore.
+	writeTime timeInterval
+}
+
+// newUnusableStatus returns a status that counts as a lost disk, but prevents a bootstrap.
+func newUnusableStatus(name string) memberStatus { return memberStatus{name: name, isUnusable: true} }
+
+// checkNoUnusableStore returns an error that names the first member with an unusable store.
+func checkNoUnusableStore(statuses []memberStatus) error {
+	if index := slices.IndexFunc(statuses, func(status memberStatus) bool { return status.isUnusable }); index >= 0 {
+		return fmt.Errorf("global controller %q has a store that cannot be read or used, and its log has the cause; repair its data directory or run galemeet restore",
+			statuses[index].name)
+	}
+	return nil
 }
 
 type action int
@@ -43,6 +63,8 @@ const (
 	actionCopyAfterBarrier
 	// actionCopyHighestLog copies the database and log of the highest member.
 	actionCopyHighestLog
+	// actionCopyRestore copies a pending restore that no quorum holds yet. The member does not start afterwards.
+	actionCopyRestore
 )
 
 // decision says from where a starting member takes its state.
@@ -60,9 +82,16 @@ func decideStart(own memberStatus, others []memberStatus, memberCount int, allow
 	if index := slices.IndexFunc(others, func(status memberStatus) bool { return status.hasLeader }); index >= 0 {
 		return decision{action: actionCopyAfterBarrier, source: others[index]}, nil
 	}
+	statuses := append([]memberStatus{own}, others...)
+	if isRestoreOvertaken(own, statuses, memberCount) {
+		return decision{}, errRestoreOvertaken
+	}
 	highest, maxTerm, dataCount := own, uint64(0), 0
-	for _, status := range append([]memberStatus{own}, others...) {
-		if status.last.compare(highest.last) > 0 {
+	for _, status := range statuses {
+		if isRestoreOvertaken(status, statuses, memberCount) {
+			continue
+		}
+		if cmp.Or(status.last.compare(highest.last), cmp.Compare(status.restoreID, highest.restoreID)) > 0 {
 			highest = status
 		}
 		if status.last != (position{}) {
@@ -72,20 +101,30 @@ func decideStart(own memberStatus, others []memberStatus, memberCount int, allow
 	}
 	// minDataCount members intersect every quorum. One more allows for a stale disk.
 	minDataCount := memberCount - memberCount/2
-	answerCount := len(others) + 1
+	answerCount, unusableErr := len(statuses), checkNoUnusableStore(statuses)
 	switch {
-	case allowsBootstrap && own.last == position{} && highest.last.hasNeverHadLeader():
+	case allowsBootstrap && unusableErr == nil && own.last == position{} && highest.last.hasNeverHadLeader():
 		if answerCount < memberCount {
 			return decision{}, fmt.Errorf("bootstrap needs all %d global controllers, and %d answer", memberCount, answerCount)
 		}
 		return decision{action: actionBootstrap}, nil
 	case answerCount <= minDataCount:
 		return decision{}, fmt.Errorf("the store has no leader, and %d of the %d required global controllers answer", answerCount, minDataCount+1)
+	case unusableErr != nil && dataCount < minDataCount && !highest.last.isRestored():
+		return decision{}, unusableErr
 	case dataCount == 0:
 		return decision{}, fmt.Errorf("none of %d global controllers has a store; mount their disks or run galemeet restore, or for a new cluster galemeet bootstrap", answerCount)
 	case dataCount < minDataCount && !highest.last.isRestored():
 		return decision{}, fmt.Errorf("%d global controllers have a store and %d are required, so acknowledged writes may be missing; run galemeet restore",
 			dataCount, minDataCount)
+	case highest.last.isRestored() && !isRestoreOnQuorum(highest, statuses, memberCount):
+		if err := checkRestoreOrder(highest, statuses); err != nil {
+			return decision{}, err
+		}
+		if own.includesRestore(highest) {
+			return decision{}, errRestoreLacksQuorum
+		}
+		return decision{action: actionCopyRestore, source: highest}, nil
 	}
 	return decision{action: actionCopyHighestLog, source: highest, term: maxTerm + 1}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,7 +20,17 @@ func TestStartDecision(t *testing.T) {
 		highest  = memberStatus{name: "highest", last: position{3, 50}, currentTerm: 3}
 		serving  = memberStatus{name: "serving", isRunning: true, hasLeader: true}
 		restored = memberStatus{name: "restored", last: position{2 << generationTermShift, 1}, currentTerm: 2 << generationTermShift}
+		extended = memberStatus{name: "extended", last: position{restored.last.term + 1, 9}}
 	)
+	setTime := func(status memberStatus, unixSeconds int64) memberStatus {
+		status.writeTime = timeInterval{time.Unix(unixSeconds, 0), time.Unix(unixSeconds, 0)}
+		return status
+	}
+	newRestore := func(unixSeconds int64) memberStatus {
+		status := setTime(restored, unixSeconds)
+		status.restoreID = uint64(unixSeconds)
+		return status
+	}
 	for name, test := range map[string]struct {
 		// statuses starts with the deciding member's own.
 		statuses        []memberStatus
@@ -28,16 +39,25 @@ func TestStartDecision(t *testing.T) {
 		expected        decision
 		expectedError   string
 	}{
-		"leader":                 {[]memberStatus{highest, serving}, 3, true, decision{action: actionCopyAfterBarrier, source: serving}, ""},
-		"term precedes index":    {[]memberStatus{long, highest, empty}, 3, false, decision{actionCopyHighestLog, highest, 8}, ""},
-		"two of three":           {[]memberStatus{highest, highest}, 3, false, decision{}, "2 of the 3 required"},
-		"four of five":           {[]memberStatus{empty, long, long, highest}, 5, false, decision{actionCopyHighestLog, highest, 8}, ""},
-		"three of five":          {[]memberStatus{long, long, highest}, 5, false, decision{}, "3 of the 4 required"},
-		"two empty disks":        {[]memberStatus{empty, empty, highest}, 3, true, decision{}, "run galemeet restore"},
-		"restored":               {[]memberStatus{empty, empty, restored}, 3, false, decision{actionCopyHighestLog, restored, restored.currentTerm + 1}, ""},
-		"no bootstrap flag":      {[]memberStatus{empty, empty, empty}, 3, false, decision{}, "galemeet bootstrap"},
-		"bootstrap":              {[]memberStatus{empty, unused, empty}, 3, true, decision{action: actionBootstrap}, ""},
-		"bootstrap, one missing": {[]memberStatus{empty, empty, empty, empty}, 5, true, decision{}, "bootstrap needs all 5"},
+		"leader":                       {[]memberStatus{highest, serving}, 3, true, decision{action: actionCopyAfterBarrier, source: serving}, ""},
+		"term precedes index":          {[]memberStatus{long, highest, empty}, 3, false, decision{actionCopyHighestLog, highest, 8}, ""},
+		"two of three":                 {[]memberStatus{highest, highest}, 3, false, decision{}, "2 of the 3 required"},
+		"four of five":                 {[]memberStatus{empty, long, long, highest}, 5, false, decision{actionCopyHighestLog, highest, 8}, ""},
+		"three of five":                {[]memberStatus{long, long, highest}, 5, false, decision{}, "3 of the 4 required"},
+		"two empty disks":              {[]memberStatus{empty, empty, highest}, 3, true, decision{}, "run galemeet restore"},
+		"restored":                     {[]memberStatus{empty, empty, restored}, 3, false, decision{action: actionCopyRestore, source: restored}, ""},
+		"restore on a minority":        {[]memberStatus{restored, empty, empty}, 3, false, decision{}, "has not copied"},
+		"restore on a quorum":          {[]memberStatus{restored, empty, restored}, 3, false, decision{actionCopyHighestLog, restored, restored.currentTerm + 1}, ""},
+		"restore after all writes":     {[]memberStatus{setTime(long, 1), setTime(long, 1), newRestore(2)}, 3, false, decision{action: actionCopyRestore, source: newRestore(2)}, ""},
+		"minority wrote after restore": {[]memberStatus{setTime(long, 1), setTime(long, 3), newRestore(2)}, 3, false, decision{action: actionCopyRestore, source: newRestore(2)}, ""},
+		"own restore overtaken":        {[]memberStatus{newRestore(2), setTime(long, 3), setTime(long, 3), setTime(long, 1)}, 5, false, decision{}, "cannot take effect"},
+		"other restore overtaken":      {[]memberStatus{setTime(long, 3), newRestore(2), setTime(long, 3), setTime(long, 1)}, 5, false, decision{actionCopyHighestLog, setTime(long, 3), 8}, ""},
+		"restore repeats generation":   {[]memberStatus{newRestore(2), setTime(extended, 1), empty}, 3, false, decision{}, "cannot take effect"},
+		"restore IDs contradict ages":  {[]memberStatus{setTime(newRestore(2), 4), newRestore(3), empty}, 3, false, decision{}, "conflicting restores"},
+		"bootstrap, one unusable":      {[]memberStatus{empty, empty, newUnusableStatus("damaged")}, 3, true, decision{}, `"damaged" has a store that cannot be read`},
+		"no bootstrap flag":            {[]memberStatus{empty, empty, empty}, 3, false, decision{}, "galemeet bootstrap"},
+		"bootstrap":                    {[]memberStatus{empty, unused, empty}, 3, true, decision{action: actionBootstrap}, ""},
+		"bootstrap, one missing":       {[]memberStatus{empty, empty, empty, empty}, 5, true, decision{}, "bootstrap needs all 5"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			choice, err := decideStart(test.statuses[0], test.statuses[1:], test.memberCount, test.allowsBootstrap)

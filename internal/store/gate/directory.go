@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -28,6 +29,8 @@ const (
 	stagingDirectory = "staging"
 	// replacedDirectory holds the previous memberDirectory during an install.
 	replacedDirectory = "replaced"
+	// previousDirectory is a data directory of its own. It holds the last memberDirectory that has served, until a later one has.
+	previousDirectory = "previous"
 
 	// Rosters hold personal data.
 	fileMode      = 0o600
@@ -51,7 +54,7 @@ func (d dataDirectory) getDatabasePath(subdirectory string) string {
 // base. The member may be running.
 func (d dataDirectory) readLog() (raftState, error) {
 	if !store.HasData(string(d)) {
-		return raftState{}, errNoData
+		return raftState{}, d.diagnoseAbsentLog()
 	}
 	path := d.getPath(memberDirectory, "wal")
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), path)
@@ -78,22 +81,65 @@ func (d dataDirectory) readLog() (raftState, error) {
 	}, nil
 }
 
+// diagnoseAbsentLog returns errNoData only if the member directory has no trace of a store that has had a leader.
+func (d dataDirectory) diagnoseAbsentLog() error {
+	if _, err := os.ReadDir(d.getPath(memberDirectory, "wal")); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A bootstrap creates the database before the log.
+	metadata, err := readDatabaseMetadata(d.getDatabasePath(memberDirectory))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && metadata.base.hasNeverHadLeader() {
+		return errNoData
+	}
+	return errors.Join(fmt.Errorf("%s has a database and no log", d.getPath(memberDirectory)), err)
+}
+
+// findLastLogFile returns the path of the newest segment of the write-ahead log in subdirectory.
+func (d dataDirectory) findLastLogFile(subdirectory string) (string, error) {
+	names, err := fileutil.ReadDir(d.getPath(subdirectory, "wal"), fileutil.WithExt(".wal"))
+	if len(names) == 0 {
+		return "", errors.Join(fmt.Errorf("%s has no log", d.getPath(subdirectory)), err)
+	}
+	return d.getPath(subdirectory, "wal", names[len(names)-1]), nil
+}
+
+func (d dataDirectory) readLogWriteTime() (time.Time, error) {
+	path, err := d.findLastLogFile(memberDirectory)
+	if err != nil {
+		return time.Time{}, err
+	}
+	information, err := os.Stat(path)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return information.ModTime(), nil
+}
+
+func (d dataDirectory) setStagedLogWriteTime(writeTime time.Time) error {
+	path, err := d.findLastLogFile(stagingDirectory)
+	if err != nil {
+		return err
+	}
+	return os.Chtimes(path, time.Time{}, writeTime)
+}
+
 // readState returns the state of a stopped member and the path of its database.
 func (d dataDirectory) readState() (state raftState, databasePath string, err error) {
 	if state, err = d.readLog(); err != nil {
 		return raftState{}, "", err
 	}
 	databasePath = d.getDatabasePath(memberDirectory)
-	base, err := readDatabasePosition(databasePath)
-	if err == nil && base.index < state.base.index {
+	metadata, err := readDatabaseMetadata(databasePath)
+	if err == nil && metadata.base.index < state.base.index {
 		// The member stopped while it installed a snapshot from its leader.
 		databasePath = d.getPath(memberDirectory, "snap", fmt.Sprintf("%016x.snap.db", state.base.index))
-		base, err = readDatabasePosition(databasePath)
+		metadata, err = readDatabaseMetadata(databasePath)
 	}
 	if err != nil {
 		return raftState{}, "", err
 	}
-	state.advanceBase(base)
+	state.advanceBase(metadata.base)
+	state.restoreID = metadata.restoreID
 	return state, databasePath, nil
 }
 
@@ -106,7 +152,7 @@ func (d dataDirectory) createStagedDatabase(write func(*bufio.Writer) error) err
 	return writeSyncedFile(path, write)
 }
 
-// stageDatabase stores the database of an export in the staging directory, and
+// stageDatabase stores the database of an export in the staging directory, verifies it, and
 // returns the rest of the exported state.
 func (d dataDirectory) stageDatabase(export func(sendFunc) error) (raftState, error) {
 	var state raftState
@@ -126,11 +172,15 @@ func (d dataDirectory) stageDatabase(export func(sendFunc) error) (raftState, er
 			return err
 		})
 	})
+	if err == nil {
+		err = verifyDatabase(d.getDatabasePath(stagingDirectory))
+	}
 	if err != nil {
 		return raftState{}, err
 	}
-	base, err := readDatabasePosition(d.getDatabasePath(stagingDirectory))
-	state.advanceBase(base)
+	metadata, err := readDatabaseMetadata(d.getDatabasePath(stagingDirectory))
+	state.advanceBase(metadata.base)
+	state.restoreID = metadata.restoreID
 	return state, err
 }
 
@@ -182,7 +232,8 @@ func (d dataDirectory) renameMemberToReplaced() error {
 }
 
 // completeInterruptedInstall restores the replaced directory if there is no
-// member directory, and deletes the disk reserve and what an install has left.
+// member directory, and otherwise moves it into previousDirectory unless that is occupied.
+// It deletes the disk reserve and what else an install has left.
 func (d dataDirectory) completeInterruptedInstall() error {
 	if err := os.MkdirAll(string(d), directoryMode); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
@@ -197,6 +248,12 @@ func (d dataDirectory) completeInterruptedInstall() error {
 	}
 	if err := syncDirectory(string(d)); err != nil {
 		return err
+	}
+	if keptPath := d.getPath(previousDirectory, memberDirectory); fileutil.Exist(d.getPath(replacedDirectory)) && !fileutil.Exist(keptPath) {
+		err := os.MkdirAll(d.getPath(previousDirectory), directoryMode)
+		if err = errors.Join(err, os.Rename(d.getPath(replacedDirectory), keptPath), syncDirectory(d.getPath(previousDirectory))); err != nil {
+			return err
+		}
 	}
 	return errors.Join(os.RemoveAll(d.getPath(replacedDirectory)), d.removeStaging())
 }

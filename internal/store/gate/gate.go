@@ -11,8 +11,9 @@
 //   - Otherwise the member collects log positions from three of three members, or
 //     four of five, and adopts the highest log, which may be its own.
 //
-// Each member decides alone, keeps its Raft ID, and installs the copy with a
+// Each member decides alone, keeps its Raft ID, verifies the copy and installs it with a
 // rename. The set of voters never changes, so a crash at any point is harmless.
+// A damaged database counts as a lost disk.
 package gate
 
 import (
@@ -20,10 +21,12 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -51,6 +54,11 @@ type Gate struct {
 	stopEmulation func()
 	// bootstrapDeadline is the boot time at which the permission of AllowBootstrap ends.
 	bootstrapDeadline atomic.Int64
+	verification      verificationCache
+	// damagedSourceName names the member whose copy failed verification in StartMember's last attempt, or is empty.
+	damagedSourceName string
+	// unusableWarning paces the warning of an unusable data directory.
+	unusableWarning rate.Sometimes
 
 	// mutex is held for writing while the directory is replaced or the member starts or stops.
 	mutex sync.RWMutex
@@ -70,6 +78,7 @@ func New(environment *node.Environment, options store.MemberOptions) (*Gate, err
 	options.TLS.CertificateFile, options.TLS.KeyFile = environment.Secrets.CertificateFile, environment.Secrets.KeyFile
 	options.TLS.AuthorityFile, options.Logger = environment.Secrets.AuthorityFile, environment.Logger
 	gate := &Gate{environment: environment, options: options, directory: dataDirectory(options.DataDirectory)}
+	gate.unusableWarning.Interval = logInterval
 	if gate.identity, err = computeIdentity(options); err != nil {
 		return nil, err
 	}
@@ -115,7 +124,13 @@ func (g *Gate) StartMember(ctx context.Context) (*store.Member, error) {
 			if err != nil {
 				return nil, err
 			}
-			return member, member.WaitUntilReady(ctx)
+			if err := member.WaitUntilReady(ctx); err != nil {
+				return nil, err
+			}
+			if err := os.RemoveAll(g.directory.getPath(previousDirectory)); err != nil {
+				g.environment.Logger.Error("replaced store data cannot be deleted", "error", err)
+			}
+			return member, nil
 		}
 		if time.Now().After(logTime) {
 			logTime = time.Now().Add(logInterval)

@@ -23,29 +23,67 @@ const (
 // prepareDirectory makes one attempt to bring the data directory up to date, and
 // returns the mode in which the member must then start.
 func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartMode, error) {
-	own := g.readStoppedStatus()
-	decide := func(others []memberStatus) (decision, error) {
+	damagedName := g.damagedSourceName
+	g.damagedSourceName = ""
+	var own memberStatus
+	var others []memberStatus
+	decide := func(request *clusterpb.GetLogStatusRequest) (decision, error) {
+		others = collectSourceStatuses(ctx, peers, request, damagedName)
+		// Only a member without a leader may start on its own database, so only then is that verified.
+		own = g.readStoppedStatus(!slices.ContainsFunc(others, func(status memberStatus) bool { return status.hasLeader }))
+		if own.name == damagedName {
+			own = newUnusableStatus(own.name)
+		}
+		hasSameOrLaterRestore := func(status memberStatus) bool {
+			return status.restoreID > own.restoreID && !status.isUnusable || status.hasLeader && status.restoreID == own.restoreID && own.restoreID != 0
+		}
+		if g.directory.isRestoreRejected() && !slices.ContainsFunc(others, hasSameOrLaterRestore) {
+			return decision{}, errRestoreOvertaken
+		}
 		return decideStart(own, others, len(g.options.Peers), g.allowsBootstrap())
 	}
-	others := collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{})
-	choice, err := decide(others)
+	choice, err := decide(&clusterpb.GetLogStatusRequest{})
 	if choice.action == actionCopyHighestLog && len(others) < len(peers) {
 		// A member that does not answer may be a paused leader that still counts
 		// this member's lost acknowledgements. The running members must leave its
 		// term before their positions are final.
-		request := &clusterpb.GetLogStatusRequest{MinTerm: choice.term, MemberId: g.identity.memberID}
-		choice, err = decide(collectStatuses(ctx, peers, request))
+		choice, err = decide(&clusterpb.GetLogStatusRequest{MinTerm: choice.term, MemberId: g.identity.memberID})
 	}
 	switch {
+	case errors.Is(err, errRestoreOvertaken):
+		return 0, g.directory.rejectRestore()
 	case err != nil:
 		return 0, err
 	case choice.action == actionBootstrap:
 		return store.StartModeBootstrap, g.replaceDirectory(g.directory.renameMemberToReplaced)
 	}
 	if err := g.copyState(ctx, own, choice, peers); err != nil {
+		if errors.Is(err, errDamaged) {
+			g.damagedSourceName = choice.source.name
+			g.environment.Logger.Error("copy of the store is damaged; restart its source", "source", choice.source.name, "error", err)
+		}
 		return 0, errors.Join(fmt.Errorf("copy the store from %q: %w", choice.source.name, err), g.directory.removeStaging())
 	}
+	if choice.action == actionCopyRestore {
+		return 0, errRestoreLacksQuorum
+	}
 	return store.StartModeRestart, nil
+}
+
+// collectSourceStatuses is collectStatuses, except that the peer named damagedName counts as a lost disk,
+// or as absent if it has a leader.
+func collectSourceStatuses(ctx context.Context, peers []peer, request *clusterpb.GetLogStatusRequest, damagedName string) []memberStatus {
+	index := slices.IndexFunc(peers, func(candidate peer) bool { return candidate.name == damagedName })
+	if index < 0 {
+		return collectStatuses(ctx, peers, request)
+	}
+	statuses := collectStatuses(ctx, slices.Concat(peers[:index], peers[index+1:]), request)
+	if damaged := collectStatuses(ctx, peers[index:index+1], request); len(damaged) > 0 && !damaged[0].hasLeader {
+		status := newUnusableStatus(damagedName)
+		status.currentTerm = damaged[0].currentTerm
+		statuses = append(statuses, status)
+	}
+	return statuses
 }
 
 // collectStatuses returns the statuses of the peers that answer. It returns early
@@ -57,15 +95,21 @@ func collectStatuses(ctx context.Context, peers []peer, request *clusterpb.GetLo
 	// The random order varies the source of a copy, in case one keeps failing.
 	for _, index := range rand.Perm(len(peers)) {
 		go func() {
+			requestTime := time.Now()
 			response, err := peers[index].client.GetLogStatus(ctx, request)
 			if err != nil {
 				answers <- nil
 				return
 			}
-			answers <- &memberStatus{
+			status := &memberStatus{
 				name: peers[index].name, isRunning: response.GetRunning(), hasLeader: response.GetHasLeader(),
 				last: position{term: response.GetLastTerm(), index: response.GetLastIndex()}, currentTerm: response.GetCurrentTerm(),
+				isUnusable: response.GetUnusable(), restoreID: response.GetRestoreId(),
 			}
+			if age := time.Duration(response.GetLogAgeNs()); response.LogAgeNs != nil {
+				status.writeTime = timeInterval{earliest: requestTime.Add(-age), latest: time.Now().Add(-age)}
+			}
+			answers <- status
 		}()
 	}
 	var statuses []memberStatus
@@ -96,7 +140,9 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 	case state.clusterID != g.identity.clusterID:
 		return fmt.Errorf("it has cluster ID %x, and the cluster file gives %x; changing global_controllers needs galemeet backup and restore",
 			state.clusterID, g.identity.clusterID)
-	case last.term>>generationTermShift < own.last.term>>generationTermShift:
+	case own.last.isRestored() && choice.action == actionCopyAfterBarrier && (state.restoreID < own.restoreID || last.getGeneration() < own.last.getGeneration()):
+		return g.directory.rejectRestore()
+	case last.getGeneration() < own.last.getGeneration():
 		return errors.New("it predates the backup that was restored here; restart the other global controllers")
 	case last.compare(choice.source.last) < 0 || last.index < state.commitIndex:
 		return fmt.Errorf("its copy ends at %+v, before its position %+v or commit index %d", last, choice.source.last, state.commitIndex)
@@ -104,6 +150,14 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 	state.currentTerm = max(state.currentTerm, last.term, choice.term)
 	if err := g.directory.stageLog(g.identity, state); err != nil {
 		return err
+	}
+	if last.isRestored() {
+		if err := g.directory.setStagedLogWriteTime(choice.source.writeTime.latest); err != nil {
+			return err
+		}
+	}
+	if own.last.isRestored() && state.restoreID != own.restoreID {
+		g.environment.Logger.Warn("a later restore supersedes the one on this global controller; to use its backup, restore that again", "source", choice.source.name)
 	}
 	g.environment.Logger.Info("store state copied", "source", choice.source.name, "after_barrier", choice.action == actionCopyAfterBarrier,
 		"previous_index", own.last.index, "index", last.index, "term", state.currentTerm)

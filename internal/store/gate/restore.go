@@ -3,6 +3,7 @@ package gate
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -26,8 +27,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// probeTimeout bounds Restore's requests to nodes that are probably down.
-const probeTimeout = 2 * time.Second
+const (
+	// probeTimeout bounds Restore's requests to nodes that are probably down.
+	probeTimeout = 2 * time.Second
+	// restoreIndexCount is half of the Raft indexes of a generation. The other half remains for the entries after the restore.
+	restoreIndexCount = 1 << 39
+)
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -132,7 +137,7 @@ func stageBackup(directory dataDirectory, path string) error {
 	}
 	err = directory.createStagedDatabase(func(database *bufio.Writer) error { return extractDatabase(database, file, information.Size()) })
 	if err == nil {
-		_, err = readDatabasePosition(directory.getDatabasePath(stagingDirectory))
+		err = verifyDatabase(directory.getDatabasePath(stagingDirectory))
 	}
 	return err
 }
@@ -157,8 +162,11 @@ func rewriteDatabase(ctx context.Context, path string, identity clusterIdentity,
 	schema.MustUnsafeSaveConfStateToBackend(zap.NewNop(), transaction, identity.getConfState())
 	// An alarm names a member that may no longer exist to clear it.
 	transaction.UnsafeDeleteBucket(schema.Alarm)
+	restoreTime := time.Now()
+	transaction.UnsafePut(schema.Meta, []byte(restoreIDKey), binary.BigEndian.AppendUint64(nil, uint64(restoreTime.UnixNano())))
 	transaction.Unlock()
-	base = position{term: generation << generationTermShift, index: store.NewVersion(generation, 0)}
+	// Raft takes logs with equal positions for equal, so each restore of one generation gets its own index.
+	base = position{term: generation << generationTermShift, index: store.NewVersion(generation, restoreTime.UnixMilli()%restoreIndexCount)}
 	cindex.UpdateConsistentIndexForce(transaction, base.index, base.term)
 	database.ForceCommit()
 	return base, generation, nil

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -73,28 +74,64 @@ func (g *Gate) GetLogStatus(ctx context.Context, request *clusterpb.GetLogStatus
 	switch {
 	case err != nil:
 	case server == nil:
-		status = g.readStoppedStatus()
+		status = g.readStoppedStatus(true)
 	case server.Leader() != 0:
-		status = memberStatus{isRunning: true, hasLeader: true}
+		status = memberStatus{isRunning: true, hasLeader: true, restoreID: readRestoreID(server)}
 	default:
 		status, err = g.readRunningStatus(ctx, server, request)
 	}
-	return &clusterpb.GetLogStatusResponse{
+	response := &clusterpb.GetLogStatusResponse{
 		Running: status.isRunning, HasLeader: status.hasLeader,
 		LastTerm: status.last.term, LastIndex: status.last.index, CurrentTerm: status.currentTerm,
+		Unusable: status.isUnusable, RestoreId: status.restoreID,
+	}
+	if !status.writeTime.latest.IsZero() {
+		response.LogAgeNs = new(int64(time.Since(status.writeTime.latest)))
+	}
+	return response, err
+}
+
+// readStoppedStatus returns the status of the data directory. With verifiesDatabase, it reads every page of the database.
+func (g *Gate) readStoppedStatus(verifiesDatabase bool) memberStatus {
+	state, databasePath, err := g.directory.readState()
+	if errors.Is(err, errNoData) {
+		return memberStatus{name: g.options.Name}
+	}
+	if err == nil && g.directory.isRestoreRejected() {
+		return memberStatus{name: g.options.Name, isUnusable: true, restoreID: state.restoreID}
+	}
+	if err == nil && verifiesDatabase {
+		err = g.verification.verifyDatabase(databasePath)
+	}
+	var status memberStatus
+	if err == nil {
+		status, err = g.buildStatus(state)
+	}
+	if err != nil {
+		g.unusableWarning.Do(func() {
+			g.environment.Logger.Warn("data directory is unreadable and counts as a lost disk", "error", err)
+		})
+		return newUnusableStatus(g.options.Name)
+	}
+	return status
+}
+
+func (g *Gate) buildStatus(state raftState) (memberStatus, error) {
+	writeTime, err := g.directory.readLogWriteTime()
+	return memberStatus{
+		name: g.options.Name, last: state.getLastPosition(), currentTerm: state.currentTerm,
+		restoreID: state.restoreID, writeTime: timeInterval{earliest: writeTime, latest: writeTime},
 	}, err
 }
 
-// readStoppedStatus reports an unreadable directory as an empty one.
-func (g *Gate) readStoppedStatus() memberStatus {
-	state, _, err := g.directory.readState()
-	if err != nil {
-		if !errors.Is(err, errNoData) {
-			g.environment.Logger.Warn("data directory is unreadable and counts as empty", "error", err)
-		}
-		return memberStatus{name: g.options.Name}
+func readRestoreID(server *etcdserver.EtcdServer) uint64 {
+	transaction := server.Backend().ReadTx()
+	transaction.RLock()
+	defer transaction.RUnlock()
+	if _, values := transaction.UnsafeRange(schema.Meta, []byte(restoreIDKey), nil, 0); len(values) > 0 {
+		return binary.BigEndian.Uint64(values[0])
 	}
-	return memberStatus{name: g.options.Name, last: state.getLastPosition(), currentTerm: state.currentTerm}
+	return 0
 }
 
 func (g *Gate) readRunningStatus(ctx context.Context, server *etcdserver.EtcdServer, request *clusterpb.GetLogStatusRequest) (memberStatus, error) {
@@ -106,7 +143,10 @@ func (g *Gate) readRunningStatus(ctx context.Context, server *etcdserver.EtcdSer
 		if state.currentTerm >= request.GetMinTerm() {
 			index, term := schema.ReadConsistentIndex(server.Backend().ReadTx())
 			state.advanceBase(position{term: term, index: index})
-			return memberStatus{isRunning: true, last: state.getLastPosition(), currentTerm: state.currentTerm}, nil
+			state.restoreID = readRestoreID(server)
+			status, err := g.buildStatus(state)
+			status.isRunning = true
+			return status, err
 		}
 		// Raft adopts the term of any message, and otherwise ignores this one.
 		err = server.Process(ctx, &raftpb.Message{

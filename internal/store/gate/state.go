@@ -2,30 +2,23 @@ package gate
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// databaseLockTimeout ends the wait for a database that a running member has open.
-const databaseLockTimeout = time.Second
-
 // raftState is a member's state apart from its database.
 type raftState struct {
 	clusterID   uint64
 	currentTerm uint64
 	commitIndex uint64
+	restoreID   uint64
 	// base is the last entry that the database includes.
 	base position
 	// entries are consecutive. After advanceBase, they start directly after base.
@@ -54,35 +47,6 @@ func (s *raftState) getLastPosition() position {
 	}
 	last := s.entries[len(s.entries)-1]
 	return position{term: last.GetTerm(), index: last.GetIndex()}
-}
-
-// readDatabasePosition returns the last entry that the database file at path includes.
-func readDatabasePosition(path string) (base position, err error) {
-	// bbolt reports some kinds of corruption by a panic.
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("database %s is corrupt: %v", path, cause)
-		}
-	}()
-	database, err := bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout})
-	if err != nil {
-		return position{}, fmt.Errorf("open database %s: %w", path, err)
-	}
-	defer database.Close()
-	err = database.View(func(transaction *bbolt.Tx) error {
-		metadata := transaction.Bucket(schema.Meta.Name())
-		if metadata == nil {
-			return errors.New("it has no metadata")
-		}
-		if index, term := metadata.Get(schema.MetaConsistentIndexKeyName), metadata.Get(schema.MetaTermKeyName); index != nil && term != nil {
-			base = position{term: binary.BigEndian.Uint64(term), index: binary.BigEndian.Uint64(index)}
-		}
-		return nil
-	})
-	if err != nil {
-		return position{}, fmt.Errorf("read database %s: %w", path, err)
-	}
-	return base, nil
 }
 
 // clusterIdentity holds the Raft IDs that etcd derives from the peer addresses.

@@ -1,0 +1,137 @@
+package gate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// databaseLockTimeout ends the wait for a database that a running member has open.
+const databaseLockTimeout = time.Second
+
+var errDamaged = errors.New("database is damaged")
+
+// viewDatabase calls read with the database file at path. An error or a panic of read wraps errDamaged.
+func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
+	// bbolt panics on an invalid page header, and follows an invalid offset beyond its memory mapping.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s: %w: %v", path, errDamaged, cause)
+		}
+	}()
+	information, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	database, err := bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout})
+	if err != nil {
+		return fmt.Errorf("open database %s: %w", path, err)
+	}
+	defer database.Close()
+	err = database.View(func(transaction *bbolt.Tx) error {
+		if information.Size() < transaction.Size() {
+			return fmt.Errorf("the file has %d of %d bytes", information.Size(), transaction.Size())
+		}
+		return read(transaction)
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w: %w", path, errDamaged, err)
+	}
+	return nil
+}
+
+// databaseMetadata identifies the content of a database.
+type databaseMetadata struct {
+	// base is the last log entry that the database includes.
+	base      position
+	restoreID uint64
+}
+
+func readDatabaseMetadata(path string) (metadata databaseMetadata, err error) {
+	err = viewDatabase(path, func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket(schema.Meta.Name())
+		if bucket == nil {
+			return errors.New("it has no metadata")
+		}
+		if index, term := bucket.Get(schema.MetaConsistentIndexKeyName), bucket.Get(schema.MetaTermKeyName); index != nil && term != nil {
+			metadata.base = position{term: binary.BigEndian.Uint64(term), index: binary.BigEndian.Uint64(index)}
+		}
+		if id := bucket.Get([]byte(restoreIDKey)); id != nil {
+			metadata.restoreID = binary.BigEndian.Uint64(id)
+		}
+		return nil
+	})
+	return metadata, err
+}
+
+// verifyDatabase reads every page in use and every record of the database file at path.
+// It does not call bbolt's Tx.Check, which panics in a goroutine of its own if the file has no free list, as etcd's has not.
+func verifyDatabase(path string) error {
+	return viewDatabase(path, func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			var previousKey []byte
+			search, hasRevisions := bucket.Cursor(), bytes.Equal(name, schema.Key.Name())
+			return bucket.ForEach(func(key, value []byte) error {
+				// The search reads the keys of the branch pages, which the iteration does not.
+				if foundKey, _ := search.Seek(key); bytes.Compare(previousKey, key) >= 0 || !bytes.Equal(foundKey, key) {
+					return fmt.Errorf("key %.32x of bucket %.32q is out of order", key, name)
+				}
+				if previousKey = key; hasRevisions {
+					return verifyRevision(key, value)
+				}
+				return nil
+			})
+		})
+	})
+}
+
+// verifyRevision checks one entry of the bucket in which etcd keeps every revision of every key.
+func verifyRevision(key, value []byte) error {
+	var pair mvccpb.KeyValue
+	revision := mvcc.BytesToRev(key).Main
+	if err := proto.Unmarshal(value, &pair); err != nil {
+		return fmt.Errorf("revision %d: %w", revision, err)
+	}
+	if !mvcc.IsTombstone(key) && pair.ModRevision != revision {
+		return fmt.Errorf("revision %d holds key %q of revision %d", revision, pair.Key, pair.ModRevision)
+	}
+	if err := store.VerifyValue(pair.Value); err != nil {
+		return fmt.Errorf("key %q: %w", pair.Key, err)
+	}
+	return nil
+}
+
+// verificationCache keeps a waiting member from reading its whole database for every status. It is safe for concurrent use.
+type verificationCache struct {
+	mutex sync.Mutex
+	file  os.FileInfo
+	err   error
+}
+
+// verifyDatabase repeats its last result while the file at path has the same identity, mode and modification time.
+func (c *verificationCache) verifyDatabase(path string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if c.file == nil || !os.SameFile(c.file, file) || c.file.Mode() != file.Mode() || !c.file.ModTime().Equal(file.ModTime()) {
+		c.file, c.err = file, verifyDatabase(path)
+	}
+	return c.err
+}
