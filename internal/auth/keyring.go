@@ -1,24 +1,18 @@
 package auth
 
 import (
-	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
-const (
-	// reloadInterval bounds both the file reads per process and the delay of a key rotation.
-	reloadInterval = 2 * time.Second
-	// minKeyBytes is the output size of SHA-256, the minimum of RFC 7518 section 3.2.
-	minKeyBytes = 32
-)
+// reloadInterval bounds both the file reads per process and the delay of a key rotation.
+const reloadInterval = 2 * time.Second
 
 // Keyring signs and verifies tokens with the keys of a file that may be replaced at run
 // time. It is safe for concurrent use.
@@ -78,26 +72,13 @@ func readKeySet(path string) (*keySet, error) {
 }
 
 func parseKeySet(content string) (*keySet, error) {
-	keys := &keySet{keysByID: map[string][]byte{}}
-	for index, line := range strings.Split(content, "\n") {
-		fields := strings.Fields(line)
-		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
-			continue
-		}
-		key, err := hex.DecodeString(fields[len(fields)-1])
-		if len(fields) != 2 || err != nil || len(key) < minKeyBytes {
-			return nil, fmt.Errorf("line %d is not a key ID followed by at least %d hexadecimal digits", index+1, 2*minKeyBytes)
-		}
-		if keys.keysByID[fields[0]] != nil {
-			return nil, fmt.Errorf("line %d repeats key ID %q", index+1, fields[0])
-		}
-		keys.keysByID[fields[0]] = key
-		if keys.signingKeyID == "" {
-			keys.signingKeyID = fields[0]
-		}
+	parsed, _, err := pki.ParseTokenKeys(content)
+	if err != nil {
+		return nil, err
 	}
-	if keys.signingKeyID == "" {
-		return nil, fmt.Errorf("no key; expected a line with a key ID and %d hexadecimal digits", 2*minKeyBytes)
+	keys := &keySet{signingKeyID: parsed[0].ID, keysByID: map[string][]byte{}}
+	for _, key := range parsed {
+		keys.keysByID[key.ID] = key.Secret
 	}
 	return keys, nil
 }

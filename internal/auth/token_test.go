@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+
+	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 var (
-	oldKeyLine = "old " + strings.Repeat("01", minKeyBytes) + "\n"
-	newKeyLine = "new " + strings.Repeat("02", minKeyBytes) + "\n"
+	oldKeyLine = "old " + strings.Repeat("01", pki.MinTokenKeyBytes) + "\n"
+	newKeyLine = "new " + strings.Repeat("02", pki.MinTokenKeyBytes) + "\n"
 )
 
 func createKeyring(t testing.TB, content string) *Keyring {
@@ -59,7 +61,7 @@ func TestRejectTokenWithWrongSignatureOrAudience(t *testing.T) {
 	apiToken, err := keyring.IssueAPIToken(Caller{ID: "portal"}, time.Now().Add(time.Hour))
 	require.NoError(t, err)
 	for expectedMessage, token := range map[string]string{
-		"signature is invalid": issueToken(t, createKeyring(t, "old "+strings.Repeat("03", minKeyBytes))),
+		"signature is invalid": issueToken(t, createKeyring(t, "old "+strings.Repeat("03", pki.MinTokenKeyBytes))),
 		"names no current key": issueToken(t, createKeyring(t, newKeyLine)),
 		"none is invalid":      unsignedToken,
 		"aud claim":            apiToken,
@@ -108,7 +110,7 @@ func FuzzParseKeySet(f *testing.F) {
 	f.Add("# comment\n" + newKeyLine + oldKeyLine)
 	f.Fuzz(func(t *testing.T, content string) {
 		if keys, err := parseKeySet(content); err == nil {
-			require.GreaterOrEqual(t, len(keys.keysByID[keys.signingKeyID]), minKeyBytes)
+			require.GreaterOrEqual(t, len(keys.keysByID[keys.signingKeyID]), pki.MinTokenKeyBytes)
 		}
 	})
 }

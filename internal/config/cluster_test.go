@@ -48,6 +48,8 @@ func TestParseNamesCauseOfError(t *testing.T) {
 		{"zone_duration: 5s", "zone_duration: 10", `lease.zone_duration: expected a duration with a unit of ms, s, m, h or d, got "10"`},
 		{"count: 50000", "count: '50000'", `gateway.max_connection_count: expected a number, got the quoted string "50000"`},
 		{"count: 50000", "count: 50.000", `gateway.max_connection_count: expected a whole decimal number without a period or comma, got "50.000"`},
+		{"gateway_duration: 1.6s", "gateway_duration: -1s", "lease.gateway_duration is -1s; expected 0s or more"},
+		{"max_padding_share: 0.09", "egress_limit_mbps: .inf", "forwarder.egress_limit_mbps is +Inf"},
 		{"count: 50000", "count: 50,000", `expected a whole decimal number`},
 		{"max_padding_share: 0.09", "egress_limit_mbps: 10.000", `"10.000" is ambiguous; write 10000`},
 		{"max_padding_share: 0.09", "<<: {egress_limit: 1}", `forwarder.egress_limit: unknown key`},

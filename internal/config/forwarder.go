@@ -1,6 +1,9 @@
 package config
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // Forwarder has the settings that all forwarders share.
 type Forwarder struct {
@@ -25,8 +28,8 @@ type Forwarder struct {
 func getDefaultForwarder() Forwarder { return Forwarder{MaxPaddingShare: 0.09} }
 
 func (f Forwarder) validate() error {
-	if !(f.EgressLimitMbps >= 0) {
-		return fmt.Errorf("forwarder.egress_limit_mbps is %v; expected 0 or more", f.EgressLimitMbps)
+	if !(f.EgressLimitMbps >= 0) || math.IsInf(f.EgressLimitMbps, 1) {
+		return fmt.Errorf("forwarder.egress_limit_mbps is %v; expected a finite number of 0 or more", f.EgressLimitMbps)
 	}
 	if !(f.MaxPaddingShare >= 0 && f.MaxPaddingShare <= 0.5) {
 		return fmt.Errorf("forwarder.max_padding_share is %v; expected 0 to 0.5", f.MaxPaddingShare)

@@ -32,6 +32,9 @@ func (l Lease) validate() error {
 		return fmt.Errorf("lease.node_duration is %v, gateway_duration %v and zone_duration %v; expected at least 100ms for the first, and twice the others for the last",
 			l.NodeDuration, l.GatewayDuration, l.ZoneDuration)
 	}
+	if l.GatewayDuration < 0 {
+		return fmt.Errorf("lease.gateway_duration is %v; expected 0s or more", l.GatewayDuration)
+	}
 	if l.OutageDuration < 0 {
 		return fmt.Errorf("lease.outage_duration is %v; expected 0s or more", l.OutageDuration)
 	}

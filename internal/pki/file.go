@@ -10,17 +10,14 @@ import (
 )
 
 // writeSecretFile replaces the file atomically, because running nodes reload it. A replaced file
-// keeps its owner, so that nodes that run as another user can read what root has rotated.
+// keeps its owner, group and mode, so that nodes that run as another user can read what root has rotated.
 func writeSecretFile(path string, content []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	var ownerError error
-	if userID, isFound := fileowner.FindOtherUser(path); isFound {
-		ownerError = file.Chown(userID, -1)
-	}
+	ownerError := fileowner.CopyAccess(path, file)
 	_, writeError := file.Write(content)
 	if err := errors.Join(ownerError, writeError, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)

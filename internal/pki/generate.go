@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"time"
 )
 
@@ -77,19 +76,21 @@ func RenewCertificates(directory string) error {
 
 // RotateTokenKeys advances TokenKeysFile, whose lines are the signing key, the next key and the
 // previous key. Every gateway already accepts the next key, so the file may be distributed in
-// any order. Tokens of the previous key stop being valid.
+// any order. Tokens of the previous key stop being valid. Comment lines move to the top.
 func RotateTokenKeys(directory string) error {
 	path := filepath.Join(directory, TokenKeysFile)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	fields := strings.Fields(string(content))
-	if len(fields) < 4 || len(fields)%2 != 0 {
+	keys, comments, err := ParseTokenKeys(string(content))
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if len(keys) < 2 {
 		return fmt.Errorf("%s must have at least two lines of the form KEY_ID HEX_KEY", path)
 	}
-	signingLine, nextLine := strings.Join(fields[0:2], " ")+"\n", strings.Join(fields[2:4], " ")+"\n"
-	return writeSecretFile(path, []byte(nextLine+generateTokenKeyLine()+signingLine))
+	return writeSecretFile(path, []byte(comments+keys[1].formatLine()+generateTokenKeyLine()+keys[0].formatLine()))
 }
 
 func generateTokenKeyLine() string {

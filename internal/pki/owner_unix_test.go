@@ -35,3 +35,19 @@ func TestRotationKeepsOwnerAndMode(t *testing.T) {
 		require.EqualValues(t, 0o600, info.Mode(), path)
 	}
 }
+
+func TestRotationKeepsGroupAccess(t *testing.T) {
+	path := filepath.Join(generateSecrets(t), string(RoleGateway)+".key")
+	// Only root can give files to any group.
+	expectedGroupID := os.Getgid()
+	if os.Getuid() == 0 {
+		expectedGroupID = 65534
+	}
+	require.NoError(t, os.Chown(path, -1, expectedGroupID))
+	require.NoError(t, os.Chmod(path, 0o640))
+	require.NoError(t, RenewCertificates(filepath.Dir(path)))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.EqualValues(t, expectedGroupID, info.Sys().(*syscall.Stat_t).Gid)
+	require.EqualValues(t, 0o640, info.Mode())
+}

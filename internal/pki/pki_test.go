@@ -63,3 +63,20 @@ func TestRotateTokenKeysSignsWithDistributedKey(t *testing.T) {
 	require.NoError(t, RotateTokenKeys(directory))
 	require.NotContains(t, readLines(), initial[0])
 }
+
+func TestRotateTokenKeysReadsCommentsAsTheKeyringDoes(t *testing.T) {
+	for _, comment := range []string{"# production\n", "# rotated in January\r\n", "#old\n"} {
+		path := filepath.Join(generateSecrets(t), TokenKeysFile)
+		initial, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, append([]byte(comment), initial...), 0o600))
+		require.NoError(t, RotateTokenKeys(filepath.Dir(path)))
+		rotated, err := os.ReadFile(path)
+		require.NoError(t, err)
+		lines := strings.SplitAfter(string(initial), "\n")
+		require.Regexp(t, "^"+comment+lines[1]+`\w{8} [0-9a-f]{64}\n`+lines[0]+"$", string(rotated))
+
+		require.NoError(t, os.WriteFile(path, append([]byte("production keys\n"), initial...), 0o600))
+		require.ErrorContains(t, RotateTokenKeys(filepath.Dir(path)), "line 1 is not a key ID")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -66,7 +67,14 @@ func TestDamagedDatabaseWithHighestLogCountsAsLostDisk(t *testing.T) {
 	t.Parallel()
 	for name, damageDatabase := range map[string]func(*testStore){
 		"zeroed leaf page": func(s *testStore) { s.zeroPages(0, keyPrefix+"00000005") },
-		"truncated file":   func(s *testStore) { require.NoError(s.t, os.Truncate(s.getDatabasePath(0), int64(4*os.Getpagesize()))) },
+		"truncated before root page": func(s *testStore) {
+			database, err := bbolt.Open(s.getDatabasePath(0), fileMode, &bbolt.Options{ReadOnly: true})
+			require.NoError(s.t, err)
+			defer database.Close()
+			require.NoError(s.t, database.View(func(transaction *bbolt.Tx) error {
+				return os.Truncate(database.Path(), int64(transaction.Cursor().Bucket().Root())*int64(os.Getpagesize()))
+			}))
+		},
 		"changed record": func(s *testStore) {
 			content, err := os.ReadFile(s.getDatabasePath(0))
 			require.NoError(s.t, err)
