@@ -898,18 +898,111 @@ func (x *DrainTarget) GetZone() string {
 	return ""
 }
 
+type GetWriteTicketRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetWriteTicketRequest) Reset() {
+	*x = GetWriteTicketRequest{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetWriteTicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetWriteTicketRequest) ProtoMessage() {}
+
+func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
+func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{15}
+}
+
+// WriteTicket orders a request by the time at which its caller began it. The leader answers ABORTED, with no
+// effect, if the ticket is of another term, has expired, or precedes that of a write to the same target.
+type WriteTicket struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	LeaderEpoch uint64                 `protobuf:"varint,1,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
+	// The leader's boot time.
+	IssuedAtNs    int64 `protobuf:"varint,2,opt,name=issued_at_ns,json=issuedAtNs,proto3" json:"issued_at_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteTicket) Reset() {
+	*x = WriteTicket{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteTicket) ProtoMessage() {}
+
+func (x *WriteTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
+func (*WriteTicket) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WriteTicket) GetLeaderEpoch() uint64 {
+	if x != nil {
+		return x.LeaderEpoch
+	}
+	return 0
+}
+
+func (x *WriteTicket) GetIssuedAtNs() int64 {
+	if x != nil {
+		return x.IssuedAtNs
+	}
+	return 0
+}
+
 type SetDrainRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *DrainTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// False returns the target to service.
-	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Callers of earlier releases send none.
+	Ticket        *WriteTicket `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetDrainRequest) Reset() {
 	*x = SetDrainRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1014,7 @@ func (x *SetDrainRequest) String() string {
 func (*SetDrainRequest) ProtoMessage() {}
 
 func (x *SetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1027,7 @@ func (x *SetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{15}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetDrainRequest) GetTarget() *DrainTarget {
@@ -951,6 +1044,13 @@ func (x *SetDrainRequest) GetDraining() bool {
 	return false
 }
 
+func (x *SetDrainRequest) GetTicket() *WriteTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type SetDrainResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -959,7 +1059,7 @@ type SetDrainResponse struct {
 
 func (x *SetDrainResponse) Reset() {
 	*x = SetDrainResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1071,7 @@ func (x *SetDrainResponse) String() string {
 func (*SetDrainResponse) ProtoMessage() {}
 
 func (x *SetDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1084,7 @@ func (x *SetDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{16}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{18}
 }
 
 // Schedule announces one lesson, which its meeting ID and start identify. Around the
@@ -1007,7 +1107,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1119,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1132,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{17}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Schedule) GetMeetingId() string {
@@ -1083,14 +1183,16 @@ type SetScheduleRequest struct {
 	// Remove the schedule with the meeting ID and start of schedule. A start of zero matches every one.
 	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
 	// Further schedules to store.
-	Schedules     []*Schedule `protobuf:"bytes,3,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	Schedules []*Schedule `protobuf:"bytes,3,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	// Callers of earlier releases send none.
+	Ticket        *WriteTicket `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetScheduleRequest) Reset() {
 	*x = SetScheduleRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1204,7 @@ func (x *SetScheduleRequest) String() string {
 func (*SetScheduleRequest) ProtoMessage() {}
 
 func (x *SetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1217,7 @@ func (x *SetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{18}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetScheduleRequest) GetSchedule() *Schedule {
@@ -1139,6 +1241,13 @@ func (x *SetScheduleRequest) GetSchedules() []*Schedule {
 	return nil
 }
 
+func (x *SetScheduleRequest) GetTicket() *WriteTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type SetScheduleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1147,7 +1256,7 @@ type SetScheduleResponse struct {
 
 func (x *SetScheduleResponse) Reset() {
 	*x = SetScheduleResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1268,7 @@ func (x *SetScheduleResponse) String() string {
 func (*SetScheduleResponse) ProtoMessage() {}
 
 func (x *SetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1281,7 @@ func (x *SetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*SetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{19}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
 }
 
 type ListSchedulesRequest struct {
@@ -1188,7 +1297,7 @@ type ListSchedulesRequest struct {
 
 func (x *ListSchedulesRequest) Reset() {
 	*x = ListSchedulesRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1309,7 @@ func (x *ListSchedulesRequest) String() string {
 func (*ListSchedulesRequest) ProtoMessage() {}
 
 func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1322,7 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListSchedulesRequest) GetMeetingIdPrefix() string {
@@ -1246,7 +1355,7 @@ type ListSchedulesResponse struct {
 
 func (x *ListSchedulesResponse) Reset() {
 	*x = ListSchedulesResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1367,7 @@ func (x *ListSchedulesResponse) String() string {
 func (*ListSchedulesResponse) ProtoMessage() {}
 
 func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1380,7 @@ func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
@@ -1293,7 +1402,7 @@ type ListMeetingsRequest struct {
 
 func (x *ListMeetingsRequest) Reset() {
 	*x = ListMeetingsRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1414,7 @@ func (x *ListMeetingsRequest) String() string {
 func (*ListMeetingsRequest) ProtoMessage() {}
 
 func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1427,7 @@ func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsRequest.ProtoReflect.Descriptor instead.
 func (*ListMeetingsRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListMeetingsRequest) GetMeetingIdPrefix() string {
@@ -1351,7 +1460,7 @@ type ListMeetingsResponse struct {
 
 func (x *ListMeetingsResponse) Reset() {
 	*x = ListMeetingsResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1472,7 @@ func (x *ListMeetingsResponse) String() string {
 func (*ListMeetingsResponse) ProtoMessage() {}
 
 func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1485,7 @@ func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsResponse.ProtoReflect.Descriptor instead.
 func (*ListMeetingsResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListMeetingsResponse) GetMeetings() []*MeetingStatus {
@@ -1396,7 +1505,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1517,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1530,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusRequest) GetIncludeMeetings() bool {
@@ -1453,7 +1562,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1574,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1587,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1573,7 +1682,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1694,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1707,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClusterEvent) GetSequenceNumber() uint32 {
@@ -1676,7 +1785,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1797,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1810,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -1776,7 +1885,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1897,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1910,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1884,7 +1993,7 @@ type MeetingStatus struct {
 
 func (x *MeetingStatus) Reset() {
 	*x = MeetingStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2005,7 @@ func (x *MeetingStatus) String() string {
 func (*MeetingStatus) ProtoMessage() {}
 
 func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2018,7 @@ func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
 func (*MeetingStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MeetingStatus) GetAssignment() *Assignment {
@@ -1938,7 +2047,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2059,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2072,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -1991,7 +2100,7 @@ type OverflowRecord struct {
 
 func (x *OverflowRecord) Reset() {
 	*x = OverflowRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2112,7 @@ func (x *OverflowRecord) String() string {
 func (*OverflowRecord) ProtoMessage() {}
 
 func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2125,7 @@ func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
 func (*OverflowRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OverflowRecord) GetState() string {
@@ -2096,10 +2205,16 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x15RequestReliefResponse\">\n" +
 	"\vDrainTarget\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x12\n" +
-	"\x04zone\x18\x02 \x01(\tR\x04zone\"g\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"\x17\n" +
+	"\x15GetWriteTicketRequest\"R\n" +
+	"\vWriteTicket\x12!\n" +
+	"\fleader_epoch\x18\x01 \x01(\x04R\vleaderEpoch\x12 \n" +
+	"\fissued_at_ns\x18\x02 \x01(\x03R\n" +
+	"issuedAtNs\"\xa1\x01\n" +
 	"\x0fSetDrainRequest\x128\n" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
+	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
 	"\x10SetDrainResponse\"\xf2\x01\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
@@ -2109,11 +2224,12 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vorigin_zone\x18\x04 \x01(\tR\n" +
 	"originZone\x129\n" +
 	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12\"\n" +
-	"\rkey_has_start\x18\x06 \x01(\bR\vkeyHasStart\"\xa4\x01\n" +
+	"\rkey_has_start\x18\x06 \x01(\bR\vkeyHasStart\"\xde\x01\n" +
 	"\x12SetScheduleRequest\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12;\n" +
-	"\tschedules\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"\x15\n" +
+	"\tschedules\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\x128\n" +
+	"\x06ticket\x18\x04 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x15\n" +
 	"\x13SetScheduleResponse\"\x8d\x01\n" +
 	"\x14ListSchedulesRequest\x12*\n" +
 	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x123\n" +
@@ -2185,8 +2301,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\"&\n" +
 	"\x0eOverflowRecord\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\tR\x05state2\xb3\n" +
-	"\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state2\x93\v\n" +
 	"\x10GlobalController\x12c\n" +
 	"\fRegisterNode\x12(.galemeet.cluster.v1.RegisterNodeRequest\x1a).galemeet.cluster.v1.RegisterNodeResponse\x12e\n" +
 	"\x0eResolveMeeting\x12*.galemeet.cluster.v1.ResolveMeetingRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12i\n" +
@@ -2196,7 +2311,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"EndMeeting\x12&.galemeet.cluster.v1.EndMeetingRequest\x1a'.galemeet.cluster.v1.EndMeetingResponse\x12i\n" +
 	"\x10WatchAssignments\x12,.galemeet.cluster.v1.WatchAssignmentsRequest\x1a%.galemeet.cluster.v1.AssignmentUpdate0\x01\x12o\n" +
 	"\x10DrainIncarnation\x12,.galemeet.cluster.v1.DrainIncarnationRequest\x1a-.galemeet.cluster.v1.DrainIncarnationResponse\x12f\n" +
-	"\rRequestRelief\x12).galemeet.cluster.v1.RequestReliefRequest\x1a*.galemeet.cluster.v1.RequestReliefResponse\x12W\n" +
+	"\rRequestRelief\x12).galemeet.cluster.v1.RequestReliefRequest\x1a*.galemeet.cluster.v1.RequestReliefResponse\x12^\n" +
+	"\x0eGetWriteTicket\x12*.galemeet.cluster.v1.GetWriteTicketRequest\x1a .galemeet.cluster.v1.WriteTicket\x12W\n" +
 	"\bSetDrain\x12$.galemeet.cluster.v1.SetDrainRequest\x1a%.galemeet.cluster.v1.SetDrainResponse\x12`\n" +
 	"\vSetSchedule\x12'.galemeet.cluster.v1.SetScheduleRequest\x1a(.galemeet.cluster.v1.SetScheduleResponse\x12f\n" +
 	"\rListSchedules\x12).galemeet.cluster.v1.ListSchedulesRequest\x1a*.galemeet.cluster.v1.ListSchedulesResponse\x12c\n" +
@@ -2215,7 +2331,7 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*RegisterNodeRequest)(nil),      // 0: galemeet.cluster.v1.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil),     // 1: galemeet.cluster.v1.RegisterNodeResponse
@@ -2232,84 +2348,90 @@ var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*RequestReliefRequest)(nil),     // 12: galemeet.cluster.v1.RequestReliefRequest
 	(*RequestReliefResponse)(nil),    // 13: galemeet.cluster.v1.RequestReliefResponse
 	(*DrainTarget)(nil),              // 14: galemeet.cluster.v1.DrainTarget
-	(*SetDrainRequest)(nil),          // 15: galemeet.cluster.v1.SetDrainRequest
-	(*SetDrainResponse)(nil),         // 16: galemeet.cluster.v1.SetDrainResponse
-	(*Schedule)(nil),                 // 17: galemeet.cluster.v1.Schedule
-	(*SetScheduleRequest)(nil),       // 18: galemeet.cluster.v1.SetScheduleRequest
-	(*SetScheduleResponse)(nil),      // 19: galemeet.cluster.v1.SetScheduleResponse
-	(*ListSchedulesRequest)(nil),     // 20: galemeet.cluster.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),    // 21: galemeet.cluster.v1.ListSchedulesResponse
-	(*ListMeetingsRequest)(nil),      // 22: galemeet.cluster.v1.ListMeetingsRequest
-	(*ListMeetingsResponse)(nil),     // 23: galemeet.cluster.v1.ListMeetingsResponse
-	(*GetStatusRequest)(nil),         // 24: galemeet.cluster.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 25: galemeet.cluster.v1.ClusterStatus
-	(*ClusterEvent)(nil),             // 26: galemeet.cluster.v1.ClusterEvent
-	(*ZoneStatus)(nil),               // 27: galemeet.cluster.v1.ZoneStatus
-	(*NodeStatus)(nil),               // 28: galemeet.cluster.v1.NodeStatus
-	(*MeetingStatus)(nil),            // 29: galemeet.cluster.v1.MeetingStatus
-	(*NodeRecord)(nil),               // 30: galemeet.cluster.v1.NodeRecord
-	(*OverflowRecord)(nil),           // 31: galemeet.cluster.v1.OverflowRecord
-	(*Node)(nil),                     // 32: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),              // 33: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),               // 34: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                  // 35: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),            // 36: galemeet.cluster.v1.ForwarderLoad
-	(*LessonPolicy)(nil),             // 37: galemeet.cluster.v1.LessonPolicy
+	(*GetWriteTicketRequest)(nil),    // 15: galemeet.cluster.v1.GetWriteTicketRequest
+	(*WriteTicket)(nil),              // 16: galemeet.cluster.v1.WriteTicket
+	(*SetDrainRequest)(nil),          // 17: galemeet.cluster.v1.SetDrainRequest
+	(*SetDrainResponse)(nil),         // 18: galemeet.cluster.v1.SetDrainResponse
+	(*Schedule)(nil),                 // 19: galemeet.cluster.v1.Schedule
+	(*SetScheduleRequest)(nil),       // 20: galemeet.cluster.v1.SetScheduleRequest
+	(*SetScheduleResponse)(nil),      // 21: galemeet.cluster.v1.SetScheduleResponse
+	(*ListSchedulesRequest)(nil),     // 22: galemeet.cluster.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),    // 23: galemeet.cluster.v1.ListSchedulesResponse
+	(*ListMeetingsRequest)(nil),      // 24: galemeet.cluster.v1.ListMeetingsRequest
+	(*ListMeetingsResponse)(nil),     // 25: galemeet.cluster.v1.ListMeetingsResponse
+	(*GetStatusRequest)(nil),         // 26: galemeet.cluster.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 27: galemeet.cluster.v1.ClusterStatus
+	(*ClusterEvent)(nil),             // 28: galemeet.cluster.v1.ClusterEvent
+	(*ZoneStatus)(nil),               // 29: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),               // 30: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),            // 31: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),               // 32: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),           // 33: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                     // 34: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),              // 35: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),               // 36: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                  // 37: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),            // 38: galemeet.cluster.v1.ForwarderLoad
+	(*LessonPolicy)(nil),             // 39: galemeet.cluster.v1.LessonPolicy
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	32, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
-	33, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	34, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	35, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	34, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	32, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	32, // 6: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
-	36, // 7: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
+	34, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	35, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	36, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	37, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	36, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	34, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	34, // 6: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
+	38, // 7: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
 	14, // 8: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
-	37, // 9: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	17, // 10: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	17, // 11: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
-	17, // 12: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
-	17, // 13: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	29, // 14: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	27, // 15: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	28, // 16: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	29, // 17: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	26, // 18: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	32, // 19: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	34, // 20: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	32, // 21: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	0,  // 22: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	2,  // 23: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	3,  // 24: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	4,  // 25: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	6,  // 26: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	8,  // 27: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	10, // 28: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	12, // 29: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	15, // 30: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	18, // 31: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	20, // 32: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	22, // 33: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
-	24, // 34: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	1,  // 35: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	5,  // 36: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 37: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 38: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	7,  // 39: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	9,  // 40: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	11, // 41: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	13, // 42: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	16, // 43: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	19, // 44: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	21, // 45: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	23, // 46: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
-	25, // 47: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 9: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	39, // 10: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	19, // 11: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
+	19, // 12: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
+	16, // 13: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	19, // 14: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
+	19, // 15: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	31, // 16: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	29, // 17: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	30, // 18: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	31, // 19: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	28, // 20: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	34, // 21: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	36, // 22: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	34, // 23: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	0,  // 24: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	2,  // 25: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	3,  // 26: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	4,  // 27: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	6,  // 28: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	8,  // 29: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	10, // 30: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	12, // 31: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	15, // 32: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
+	17, // 33: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	20, // 34: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	22, // 35: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	24, // 36: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
+	26, // 37: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	1,  // 38: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	5,  // 39: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 40: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 41: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	7,  // 42: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	9,  // 43: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	11, // 44: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	13, // 45: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	16, // 46: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
+	18, // 47: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	21, // 48: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	23, // 49: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	25, // 50: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
+	27, // 51: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	38, // [38:52] is the sub-list for method output_type
+	24, // [24:38] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -2328,7 +2450,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

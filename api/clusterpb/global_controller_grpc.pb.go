@@ -27,6 +27,7 @@ const (
 	GlobalController_WatchAssignments_FullMethodName = "/galemeet.cluster.v1.GlobalController/WatchAssignments"
 	GlobalController_DrainIncarnation_FullMethodName = "/galemeet.cluster.v1.GlobalController/DrainIncarnation"
 	GlobalController_RequestRelief_FullMethodName    = "/galemeet.cluster.v1.GlobalController/RequestRelief"
+	GlobalController_GetWriteTicket_FullMethodName   = "/galemeet.cluster.v1.GlobalController/GetWriteTicket"
 	GlobalController_SetDrain_FullMethodName         = "/galemeet.cluster.v1.GlobalController/SetDrain"
 	GlobalController_SetSchedule_FullMethodName      = "/galemeet.cluster.v1.GlobalController/SetSchedule"
 	GlobalController_ListSchedules_FullMethodName    = "/galemeet.cluster.v1.GlobalController/ListSchedules"
@@ -62,6 +63,8 @@ type GlobalControllerClient interface {
 	// Delivers the report of a forwarder that is shedding, ahead of the zone
 	// controllers' copy, so that its meetings move sooner.
 	RequestRelief(ctx context.Context, in *RequestReliefRequest, opts ...grpc.CallOption) (*RequestReliefResponse, error)
+	// Returns the ticket for one SetDrain or SetSchedule.
+	GetWriteTicket(ctx context.Context, in *GetWriteTicketRequest, opts ...grpc.CallOption) (*WriteTicket, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error)
 	// Stores, replaces or removes announcements of lessons.
@@ -171,6 +174,16 @@ func (c *globalControllerClient) RequestRelief(ctx context.Context, in *RequestR
 	return out, nil
 }
 
+func (c *globalControllerClient) GetWriteTicket(ctx context.Context, in *GetWriteTicketRequest, opts ...grpc.CallOption) (*WriteTicket, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteTicket)
+	err := c.cc.Invoke(ctx, GlobalController_GetWriteTicket_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *globalControllerClient) SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetDrainResponse)
@@ -249,6 +262,8 @@ type GlobalControllerServer interface {
 	// Delivers the report of a forwarder that is shedding, ahead of the zone
 	// controllers' copy, so that its meetings move sooner.
 	RequestRelief(context.Context, *RequestReliefRequest) (*RequestReliefResponse, error)
+	// Returns the ticket for one SetDrain or SetSchedule.
+	GetWriteTicket(context.Context, *GetWriteTicketRequest) (*WriteTicket, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error)
 	// Stores, replaces or removes announcements of lessons.
@@ -292,6 +307,9 @@ func (UnimplementedGlobalControllerServer) DrainIncarnation(context.Context, *Dr
 }
 func (UnimplementedGlobalControllerServer) RequestRelief(context.Context, *RequestReliefRequest) (*RequestReliefResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RequestRelief not implemented")
+}
+func (UnimplementedGlobalControllerServer) GetWriteTicket(context.Context, *GetWriteTicketRequest) (*WriteTicket, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetWriteTicket not implemented")
 }
 func (UnimplementedGlobalControllerServer) SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDrain not implemented")
@@ -466,6 +484,24 @@ func _GlobalController_RequestRelief_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GlobalController_GetWriteTicket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetWriteTicketRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).GetWriteTicket(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_GetWriteTicket_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).GetWriteTicket(ctx, req.(*GetWriteTicketRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GlobalController_SetDrain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetDrainRequest)
 	if err := dec(in); err != nil {
@@ -590,6 +626,10 @@ var GlobalController_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RequestRelief",
 			Handler:    _GlobalController_RequestRelief_Handler,
+		},
+		{
+			MethodName: "GetWriteTicket",
+			Handler:    _GlobalController_GetWriteTicket_Handler,
 		},
 		{
 			MethodName: "SetDrain",

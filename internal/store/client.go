@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -182,35 +183,46 @@ func (c *Client) trackLeader(ctx context.Context) {
 }
 
 // selectLeader asks all members for their status at once. It selects the leader
-// if that answers, else a member that has a leader, and reports whether it found
-// either.
+// if that answers, else a member that has a leader, and reports whether it found the leader.
+//
+// A leader with a stalled disk still names itself after its successor's election. Only the
+// highest Raft term therefore counts, and one of any majority of the members reports it.
 func (c *Client) selectLeader(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	var followerIndex atomic.Int32
-	followerIndex.Store(-1)
-	var isLeaderFound atomic.Bool
+	var mutex sync.Mutex
+	var highestTerm uint64
+	var followerIndexes []int32
+	leaderIndex, answerCount := -1, 0
 	var probes sync.WaitGroup
 	for index, member := range c.members {
 		probes.Go(func() {
 			status, err := etcdserverpb.NewMaintenanceClient(member.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+			if err != nil || status.IsLearner {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if status.RaftTerm > highestTerm {
+				highestTerm, leaderIndex, followerIndexes = status.RaftTerm, -1, nil
+			}
 			switch {
-			case err != nil || status.Leader == 0 || status.IsLearner:
+			case status.RaftTerm < highestTerm || status.Leader == 0:
 			case status.Leader == status.Header.MemberId:
-				c.currentIndex.Store(int32(index))
-				isLeaderFound.Store(true)
-				cancel()
+				leaderIndex = index
 			default:
-				followerIndex.CompareAndSwap(-1, int32(index))
+				followerIndexes = append(followerIndexes, int32(index))
+			}
+			if answerCount++; leaderIndex >= 0 && answerCount > len(c.members)/2 {
+				cancel()
 			}
 		})
 	}
 	probes.Wait()
-	if isLeaderFound.Load() {
-		return true
+	if leaderIndex >= 0 {
+		c.currentIndex.Store(int32(leaderIndex))
+	} else if len(followerIndexes) > 0 && !slices.Contains(followerIndexes, c.currentIndex.Load()) {
+		c.currentIndex.Store(followerIndexes[0])
 	}
-	if index := followerIndex.Load(); index >= 0 {
-		c.currentIndex.Store(index)
-	}
-	return false
+	return leaderIndex >= 0
 }

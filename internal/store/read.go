@@ -169,11 +169,12 @@ func (w *prefixWatch) watchMember(ctx context.Context, member *clientv3.Client) 
 }
 
 // monitorMember returns once member stops answering or serves another generation.
-// The etcd client would otherwise wait for that one member indefinitely.
+// The etcd client would otherwise wait for that one member indefinitely. The read is
+// linearizable, because a member with a stalled disk still answers serializable ones.
 func (w *prefixWatch) monitorMember(ctx context.Context, member *clientv3.Client, expectedGeneration uint64) {
 	for clock.Sleep(ctx, watchProgressInterval) {
 		requestContext, cancel := context.WithTimeout(ctx, w.client.requestTimeout)
-		response, err := member.Get(requestContext, GenerationKey, clientv3.WithSerializable())
+		response, err := member.Get(requestContext, GenerationKey)
 		cancel()
 		if err != nil {
 			return
