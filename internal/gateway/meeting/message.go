@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -143,9 +144,13 @@ func validateSubscribe(subscribe *signaling.Subscribe) error {
 
 // Encode returns the payload of message.
 func Encode(message *signaling.ServerMessage) []byte {
+	var payload bytes.Buffer
+	encoder := json.NewEncoder(&payload)
+	// With 6 bytes for each <, > and &, a snapshot could exceed a socket's queue.
+	encoder.SetEscapeHTML(false)
 	// The message types have no field that JSON cannot represent.
-	payload, _ := json.Marshal(message)
-	return payload
+	_ = encoder.Encode(message)
+	return bytes.TrimSuffix(payload.Bytes(), []byte("\n"))
 }
 
 // AddRetryInterval returns err with a jittered retry interval, if a retry can succeed and it has none.

@@ -68,6 +68,16 @@ func (w *batchWriter) beginBatch() {
 	w.batch.Reset(w.connection)
 }
 
+// flushBatch sends the open batch if it has at least minBytes.
+func (w *batchWriter) flushBatch(minBytes int) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.batch.Buffered() < minBytes {
+		return nil
+	}
+	return w.batch.Flush()
+}
+
 func (w *batchWriter) endBatch() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

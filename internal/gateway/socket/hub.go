@@ -75,6 +75,7 @@ func (h *Hub) Accept(writer http.ResponseWriter, request *http.Request) (*Socket
 	connection.SetReadLimit(signaling.MaxClientMessageBytes)
 	s := &Socket{hub: h, connection: connection, output: output, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
 	s.heartbeatDelay, s.announcedInterval = firstHeartbeatDelay, signaling.HeartbeatInterval
+	s.acceptsFragments = request.URL.Query().Get(signaling.FragmentsParameter) == "1"
 	s.outbox = serial.NewQueue(s.write)
 	s.outbox.StartTask = h.writers.startWrite
 	now := h.sweepTime.Load()
@@ -136,7 +137,7 @@ func (h *Hub) serviceSockets(now time.Duration) {
 		}
 		if now >= s.nextPingTime {
 			s.nextPingTime = now + pingInterval
-			go s.ping()
+			go s.ping(pingInterval)
 		}
 	}
 }

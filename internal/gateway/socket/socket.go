@@ -11,6 +11,7 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/serial"
 )
 
@@ -32,9 +33,13 @@ type Socket struct {
 	output     *batchWriter
 	outbox     *serial.Queue[outboundItem]
 	limiter    *rate.Limiter
+	// acceptsFragments is signaling.FragmentsParameter.
+	acceptsFragments bool
 
 	queuedBytes atomic.Int64
 	isClosed    atomic.Bool
+	// progressCount counts the client's signaling.ProgressReport messages.
+	progressCount atomic.Uint32
 	// lastSendTime is a time.Duration of the hub's clock, in the resolution of its sweeps.
 	lastSendTime atomic.Int64
 	// The remaining fields are guarded by hub.mutex.
@@ -51,11 +56,16 @@ type outboundItem struct {
 
 // Read returns the next message. Only one goroutine may call it.
 func (s *Socket) Read() ([]byte, error) {
-	_, payload, err := s.connection.Read(context.Background())
-	if err == nil && !s.limiter.AllowN(time.Now(), 1+len(payload)/messageUnitBytes) {
-		return nil, ErrTooManyMessages
+	for {
+		_, payload, err := s.connection.Read(context.Background())
+		if err == nil && !s.limiter.AllowN(time.Now(), 1+len(payload)/messageUnitBytes) {
+			return nil, ErrTooManyMessages
+		}
+		if err != nil || string(payload) != signaling.ProgressReport {
+			return payload, err
+		}
+		s.progressCount.Add(1)
 	}
-	return payload, err
 }
 
 // Send queues one text message. The caller must not modify payload afterwards.
@@ -98,7 +108,7 @@ func (s *Socket) write(items []outboundItem) {
 	s.output.beginBatch()
 	for _, item := range items {
 		if item.payload != nil {
-			err = s.connection.Write(context.Background(), websocket.MessageText, item.payload)
+			err = s.writeMessage(item.payload)
 		}
 		s.queuedBytes.Add(-int64(len(item.payload)))
 		if isLast = item.isLast; isLast || err != nil {
@@ -116,10 +126,11 @@ func (s *Socket) write(items []outboundItem) {
 	}
 }
 
-func (s *Socket) ping() {
-	ctx, cancel := context.WithTimeout(context.Background(), pingInterval)
+func (s *Socket) ping(timeout time.Duration) {
+	progressCount := s.progressCount.Load()
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	if s.connection.Ping(ctx) != nil {
+	if s.connection.Ping(ctx) != nil && s.progressCount.Load() == progressCount {
 		s.abort()
 	}
 }
