@@ -98,7 +98,9 @@ func (c *Client) awaitRequest(ctx context.Context, submit func(now time.Duration
 			outcome <- c.host.getCloseError()
 			return
 		}
-		c.host.waiters[submit(now)] = outcome
+		// submit can report the outcome before it returns the ID.
+		c.host.waiters[c.host.engine.membership.requests.lastID+1] = outcome
+		submit(now)
 	})
 	select {
 	case err := <-outcome:

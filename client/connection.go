@@ -109,8 +109,13 @@ func (c *gatewayConnection) findGatewayZone(gatewayIndex int) string {
 
 // markJoined records an acknowledged join or resume.
 func (c *gatewayConnection) markJoined(announcedURLs, announcedZones []string) {
-	c.announcedURLs, c.announcedZones = announcedURLs, announcedZones
-	c.isJoined, c.failureCount = true, 0
+	c.isJoined = true
+	c.recordGateways(announcedURLs, announcedZones)
+}
+
+// recordGateways follows a join that was acknowledged or waits in the lobby.
+func (c *gatewayConnection) recordGateways(announcedURLs, announcedZones []string) {
+	c.announcedURLs, c.announcedZones, c.failureCount = announcedURLs, announcedZones, 0
 	c.gatewayURLs, c.gatewayIndex = c.mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], announcedURLs), 0
 }
 

@@ -90,6 +90,10 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 	}
 	e.membership.followHandshakes()
 	e.membership.connection.recordMessage(now, message)
+	if message == fragmentMarker {
+		e.membership.requests.extendDeadlines()
+		return
+	}
 	if message.Error != nil && message.RequestID == 0 {
 		e.membership.handleConnectionError(now, message.Error)
 		return

@@ -15,6 +15,8 @@ var (
 	ErrJoinTimeout = errors.New("client: join timed out")
 	// ErrNoAnswer means that an attempt timed out or lost its connection. It may have been applied.
 	ErrNoAnswer = errors.New("client: no answer from the gateway")
+	// ErrOutcomeUnknown means that the session ended before the answer to a request that may have been applied.
+	ErrOutcomeUnknown = errors.New("client: the request may have been applied")
 )
 
 // Event is one of the types in this file whose names end in Event.

@@ -114,6 +114,7 @@ func (m *membership) handleConnectionError(now time.Duration, refusal *signaling
 		m.handleRefusal(now, join, refusal)
 	}
 	if refusal.RetryAfterMs == 0 {
+		m.requests.applyLastRequest(now, refusal)
 		m.closeSession(now, refusal)
 	} else if !m.isClosed && m.connection.isOpen {
 		m.replaceConnection(now, refusal, getRetryDelay(refusal))

@@ -42,8 +42,11 @@ func (m *membership) cancelOffer(now time.Duration) {
 
 func (m *membership) submitRosterRequest(now time.Duration, message *signaling.ClientMessage) uint64 {
 	message.RequestID = m.requests.allocateRequestID()
-	if !m.isClosed {
-		m.requests.roster = append(m.requests.roster, &request{id: message.RequestID, message: message})
+	r := &request{id: message.RequestID, message: message}
+	if err := checkMessageSize(message); err != nil {
+		m.requests.reportOutcome(now, r, 0, err)
+	} else if !m.isClosed {
+		m.requests.roster = append(m.requests.roster, r)
 		m.sendWaitingRequests(now)
 	}
 	return message.RequestID
@@ -114,7 +117,8 @@ func (m *membership) handleSuccess(now time.Duration, r *request, message *signa
 		}
 		return true
 	case sent.Join != nil && message.Waiting != nil:
-		r.deadline, m.joinDeadline, m.connection.failureCount = never, never, 0
+		r.deadline, m.joinDeadline = never, never
+		m.connection.recordGateways(message.Waiting.GatewayURLs, message.Waiting.GatewayZones)
 		m.emitEvent(now, WaitingEvent{})
 	case sent.Offer != nil && message.Answer != nil:
 		m.requests.finishRequest(now, r, 0, nil)
@@ -140,9 +144,17 @@ func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signa
 		}
 		return
 	}
+	if sent.Chat != nil && r.isUncertain && refusal.LastRequest != nil {
+		// The session has ended, which says nothing about the earlier attempt.
+		m.closeSession(now, refusal)
+		return
+	}
 	m.requests.finishRequest(now, r, 0, refusal)
 	isSessionOver := refusal.Code == signaling.CodeSessionEnded || refusal.Code == signaling.CodeSessionReplaced
 	isLeaving := sent.Leave != nil || len(m.requests.roster) > 0 && m.requests.roster[0].message.Leave != nil
+	if sent.Join != nil {
+		m.requests.applyLastRequest(now, refusal)
+	}
 	switch {
 	case isLeaving && refusal.Code == signaling.CodeSessionEnded:
 		// The leave was applied and its acknowledgement was lost.

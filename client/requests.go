@@ -27,6 +27,8 @@ type request struct {
 	// deadline is the answer timeout while isInFlight, and otherwise the earliest time of the next attempt.
 	deadline   time.Duration
 	isInFlight bool
+	// isUncertain means that an attempt that has ended may have been applied.
+	isUncertain bool
 	// startTime is when the last attempt was sent. repeatCount counts the calls of repeatOverdueJoin that sent one.
 	startTime   time.Duration
 	repeatCount int
@@ -44,6 +46,8 @@ type requestTracker struct {
 	offer *request
 	// roster has the acknowledged kinds of request in order of submission. Only its first one is sent.
 	roster []*request
+	// uncertainID is the roster request whose outcome was unknown when the session closed, or zero.
+	uncertainID uint64
 }
 
 func (q *requestTracker) allocateRequestID() uint64 {
@@ -82,11 +86,22 @@ func (q *requestTracker) getJoinDeadline(sendTime time.Duration) time.Duration {
 	return max(sendTime+joinAnswerTimeout+q.connection.getRetransmissionAllowance(), q.connection.deadline)
 }
 
+// extendDeadlines follows a fragment. An answer may be in its message or behind it.
+func (q *requestTracker) extendDeadlines() {
+	for _, r := range q.listActiveRequests() {
+		if r != nil && r.isInFlight {
+			r.deadline = max(r.deadline, q.connection.deadline)
+		}
+	}
+}
+
 // failAttempt ends the attempt in flight, and permits the next one after delay.
 func (q *requestTracker) failAttempt(now time.Duration, r *request, cause error, delay time.Duration) {
-	if refusal, isRefusal := errors.AsType[*signaling.Error](cause); r.message.Join != nil && !r.message.Join.Resume &&
-		(!isRefusal || refusal.Code == signaling.CodeOutcomeUnknown) {
-		q.renewalTime = min(q.renewalTime, now+uncertainJoinLifetime)
+	if refusal, isRefusal := errors.AsType[*signaling.Error](cause); !isRefusal || refusal.Code == signaling.CodeOutcomeUnknown {
+		r.isUncertain = true
+		if r.message.Join != nil && !r.message.Join.Resume {
+			q.renewalTime = min(q.renewalTime, now+uncertainJoinLifetime)
+		}
 	}
 	r.isInFlight, r.deadline = false, now+delay
 	q.scheduleTimer(r.deadline)
@@ -120,6 +135,9 @@ func (q *requestTracker) interruptAttempts(now time.Duration) {
 // abandonAttempts ends the attempts of a closed session.
 func (q *requestTracker) abandonAttempts(now time.Duration) {
 	active := q.listActiveRequests()
+	if len(q.roster) > 0 && (q.roster[0].isInFlight || q.roster[0].isUncertain) {
+		q.uncertainID = q.roster[0].id
+	}
 	q.join, q.offer, q.roster = nil, nil, nil
 	for _, r := range active {
 		if r != nil && r.isInFlight {

@@ -133,8 +133,8 @@ func (h *socketHost) releaseResources(cause error) {
 	h.closeCause = cause
 	close(h.closed)
 	close(h.events)
-	for _, waiter := range h.waiters {
-		waiter <- h.getCloseError()
+	for requestID, waiter := range h.waiters {
+		waiter <- h.engine.membership.requests.getAbandonedError(requestID, cause)
 	}
 	h.waiters, h.assemblers = nil, nil
 	if h.timer != nil {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -19,15 +18,8 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// maxServerMessageBytes holds the snapshot of the largest roster.
-const maxServerMessageBytes = 8 << 20
-
-// heartbeat is shared by all connections, so that an idle session allocates no message.
-var heartbeat = new(signaling.ServerMessage)
-
-var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
 // MessageHandler receives a message, which it must not modify, and the size of its JSON text.
+// While a long message arrives, it gets empty ones of size 0, which the engine needs too.
 type MessageHandler func(message *signaling.ServerMessage, byteCount int)
 
 // WebSocket is a signaling connection for a Host. It keeps one goroutine, and a second
@@ -58,7 +50,7 @@ func OpenWebSocket(gatewayURL string, httpClient *http.Client, onMessage Message
 		}
 		// The handshakes have grown this goroutine's stack. A new one starts small.
 		go func() {
-			err := readMessages(connection, onMessage)
+			err := (&messageReader{socket: socket, connection: connection, onMessage: onMessage}).readMessages()
 			_ = connection.CloseNow()
 			onClose(err)
 		}()
@@ -70,7 +62,7 @@ func (w *WebSocket) dialGateway(ctx context.Context, gatewayURL string, httpClie
 	defer w.cancelDial()
 	ctx = httptrace.WithClientTrace(ctx, w.traceHandshakes())
 	options := &websocket.DialOptions{HTTPClient: httpClient, Subprotocols: []string{signaling.Subprotocol}}
-	connection, response, err := websocket.Dial(ctx, strings.TrimSuffix(gatewayURL, "/")+signaling.Path, options) //nolint:bodyclose // Dial closes the body.
+	connection, response, err := websocket.Dial(ctx, strings.TrimSuffix(gatewayURL, "/")+signaling.Path+"?"+signaling.FragmentsParameter+"=1", options) //nolint:bodyclose // Dial closes the body.
 	if isOverloadRefusal(response, err) {
 		return nil, errGatewayOverloaded
 	}
@@ -126,35 +118,6 @@ func isOverloadRefusal(response *http.Response, err error) bool {
 		return failure.Op == "remote error" && failure.Err.Error() == tls.AlertError(signaling.OverloadAlert).Error()
 	}
 	return response != nil && response.StatusCode == http.StatusServiceUnavailable
-}
-
-func readMessages(connection *websocket.Conn, onMessage MessageHandler) error {
-	for {
-		message, byteCount, err := readMessage(connection)
-		if err != nil {
-			return fmt.Errorf("client: read from gateway: %w", err)
-		}
-		onMessage(message, byteCount)
-	}
-}
-
-func readMessage(connection *websocket.Conn) (_ *signaling.ServerMessage, byteCount int, _ error) {
-	_, reader, err := connection.Reader(context.Background())
-	if err != nil {
-		return nil, 0, err
-	}
-	buffer := messageBuffers.Get().(*bytes.Buffer)
-	defer messageBuffers.Put(buffer)
-	buffer.Reset()
-	if _, err := buffer.ReadFrom(reader); err != nil {
-		return nil, 0, err
-	}
-	if string(bytes.TrimSpace(buffer.Bytes())) == "{}" {
-		return heartbeat, buffer.Len(), nil
-	}
-	// encoding/json needs four times as long for the roster of an assembly.
-	message := new(signaling.ServerMessage)
-	return message, buffer.Len(), json.Unmarshal(buffer.Bytes(), message)
 }
 
 // SendMessage queues a message. A failed write closes the connection.
