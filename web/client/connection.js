@@ -1,7 +1,11 @@
-/** @import { ErrorBody, ServerMessage } from './messages.js' */
+/** @import { ErrorBody, GatewayList, RequestBody, ServerMessage } from './messages.js' */
 
-const SIGNALING_PATH = '/v1/signal';
+const SIGNALING_PATH = '/v1/signal?fragments=1';
 const SUBPROTOCOL = 'galemeet.v1';
+const MAX_MESSAGE_BYTES = 256 * 1024;
+/** A ping can wait behind a long download. The gateway accepts an empty message instead of its pong. */
+const PROGRESS_REPORT_BYTES = 8 * 1024;
+const PROGRESS_REPORT_INTERVAL_MS = 3000;
 const DEFAULT_HEARTBEAT_INTERVAL_MS = 1000;
 /** How late a heartbeat may be. */
 const HEARTBEAT_MARGIN_MS = 1000;
@@ -33,7 +37,16 @@ export class SignalingError extends Error {
     this.retryAfterMs = body.retry_after_ms ?? 0;
     /** Only the meeting's owner has changed, so the next connection goes to the same gateway. */
     this.sameGateway = body.same_gateway ?? false;
+    /** The last `change`, `leave` or `moderate` that an ended session applied, if the meeting remembers the session. */
+    this.lastRequestID = body.last_request?.request_id;
+    /** With `outcome_unknown` for a chat message, the `id` that it has if it was stored. */
+    this.chatID = '';
   }
+}
+
+/** Returns the refusal of a request that was not applied before its session ended. */
+export function createEndedError() {
+  return new SignalingError({ code: 'session_ended', message: 'The session has ended.' });
 }
 
 /**
@@ -49,7 +62,8 @@ export class SignalingError extends Error {
 
 /**
  * @typedef {object} PendingRequest
- * @property {object} body
+ * @property {RequestBody} body
+ * @property {number} uncertainAttemptCount The transmissions that may have been applied.
  * @property {(message: ServerMessage) => void} resolve
  * @property {(error: Error) => void} reject
  */
@@ -83,6 +97,7 @@ export class GatewayConnection {
   #joinRequestID = 0;
   /** @type {Map<number, PendingRequest>} */
   #pendingRequests = new Map();
+  #memberIndex = 0;
 
   /**
    * @param {string[]} gatewayURLs
@@ -111,14 +126,39 @@ export class GatewayConnection {
     this.#connect();
   }
 
-  /** @param {Error} error Rejects the unanswered requests. */
-  close(error) {
+  /** Returns the `id` of the unanswered chat message if that may have been stored, else an empty string. */
+  findUnconfirmedChatID() {
+    const entry = [...this.#pendingRequests].find(([, request]) => request.body.chat && request.uncertainAttemptCount > 0);
+    return entry ? `${this.#memberIndex}.${entry[0]}` : '';
+  }
+
+  /** @param {Error | null} cause Why the session has ended. */
+  close(cause) {
     clearInterval(this.#livenessTimer);
     globalThis.removeEventListener?.('online', this.handleAddressChange);
     clearTimeout(this.#reconnectTimer);
     this.#closeSocket();
-    for (const request of this.#pendingRequests.values()) request.reject(error);
-    this.#pendingRequests.clear();
+    for (const [requestID, request] of this.#pendingRequests) this.#settleEndedRequest(requestID, request, cause);
+  }
+
+  /**
+   * Reports a request of an ended session as applied, not applied or unknown.
+   * @param {number} requestID
+   * @param {PendingRequest} request
+   * @param {Error | null} cause
+   */
+  #settleEndedRequest(requestID, request, cause) {
+    const lastRequestID = cause instanceof SignalingError && !request.body.chat ? cause.lastRequestID : undefined;
+    if (requestID === lastRequestID) {
+      request.resolve({});
+    } else if (lastRequestID !== undefined || request.uncertainAttemptCount === 0) {
+      request.reject(createEndedError());
+    } else {
+      const error = new SignalingError({ code: 'outcome_unknown', message: 'The session ended before the answer arrived. The request may have been applied.' });
+      if (request.body.chat) error.chatID = this.findUnconfirmedChatID();
+      request.reject(error);
+    }
+    this.#pendingRequests.delete(requestID);
   }
 
   /**
@@ -140,13 +180,16 @@ export class GatewayConnection {
   }
 
   /**
-   * @param {object} body
+   * @param {RequestBody} body
    * @returns {Promise<ServerMessage>} Rejected with a SignalingError that a retry cannot fix.
    */
   sendRequest(body) {
     const requestID = ++this.#lastRequestID;
     return new Promise((resolve, reject) => {
-      this.#pendingRequests.set(requestID, { body, resolve, reject });
+      // The gateway would close each connection that repeats it.
+      const byteCount = new TextEncoder().encode(JSON.stringify({ request_id: requestID, ...body })).length;
+      if (byteCount > MAX_MESSAGE_BYTES) throw new SignalingError({ code: 'invalid_request', message: `the request has ${byteCount} bytes; the limit is ${MAX_MESSAGE_BYTES}` });
+      this.#pendingRequests.set(requestID, { body, uncertainAttemptCount: 0, resolve, reject });
       this.#transmitRequest(requestID);
     });
   }
@@ -154,7 +197,9 @@ export class GatewayConnection {
   /** @param {number} requestID */
   #transmitRequest(requestID) {
     const request = this.#pendingRequests.get(requestID);
-    if (request) this.send({ request_id: requestID, ...request.body });
+    if (!request || !this.#isJoined) return;
+    request.uncertainAttemptCount++;
+    this.send({ request_id: requestID, ...request.body });
   }
 
   #connect() {
@@ -175,8 +220,39 @@ export class GatewayConnection {
       socket.send(JSON.stringify({ request_id: this.#joinRequestID, join }));
       this.#isResuming = this.#hasJoined;
     };
-    socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
+    this.#receiveMessages(socket);
     socket.onclose = () => this.#handleUnopenedSocket();
+  }
+
+  /**
+   * A browser reports only whole WebSocket messages, so a long text arrives as binary fragments and a final text message.
+   * @param {WebSocket} socket
+   */
+  #receiveMessages(socket) {
+    const decoder = new TextDecoder('utf-8', { ignoreBOM: true });
+    let [prefix, unreportedBytes, reportTimeMs] = ['', 0, performance.now()];
+    socket.binaryType = 'arraybuffer';
+    socket.onmessage = ({ data }) => {
+      unreportedBytes += data.byteLength ?? data.length;
+      if (unreportedBytes >= PROGRESS_REPORT_BYTES && performance.now() - reportTimeMs >= PROGRESS_REPORT_INTERVAL_MS) {
+        [unreportedBytes, reportTimeMs] = [0, performance.now()];
+        socket.send('{}');
+      }
+      if (typeof data === 'string') {
+        const text = prefix + data;
+        prefix = '';
+        this.#handleMessage(JSON.parse(text));
+      } else {
+        prefix += decoder.decode(data);
+        this.#remainingSilenceMs = this.#getSilenceTimeoutMs();
+      }
+    };
+  }
+
+  /** @param {GatewayList} list */
+  #addGateways({ gateway_urls: urls = [], gateway_zones: zones = [] }) {
+    this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...urls])];
+    zones.forEach((zone, index) => this.#gatewayZones.set(urls[index], zone));
   }
 
   /**
@@ -209,10 +285,12 @@ export class GatewayConnection {
       this.#isResuming = false;
       this.#joinRequestID = 0;
       this.#failureCount = 0;
-      const { gateway_urls: urls = [], gateway_zones: zones = [] } = message.joined;
-      this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...urls])];
-      zones.forEach((zone, index) => this.#gatewayZones.set(urls[index], zone));
+      this.#memberIndex = message.joined.member_index;
+      this.#addGateways(message.joined);
       for (const pendingID of this.#pendingRequests.keys()) this.#transmitRequest(pendingID);
+    } else if (message.waiting) {
+      this.#failureCount = 0;
+      this.#addGateways(message.waiting);
     }
     this.#listener.onMessage(message);
     this.#pendingRequests.get(requestID)?.resolve(message);
@@ -227,10 +305,17 @@ export class GatewayConnection {
     if (requestID === 0 || requestID === this.#joinRequestID) {
       if (error.retryAfterMs > 0) this.#reconnect(error);
       else this.#listener.onFailed(error);
-    } else if (error.retryAfterMs > 0) {
+      return;
+    }
+    const request = this.#pendingRequests.get(requestID);
+    if (!request) return;
+    if (error.code !== 'outcome_unknown') request.uncertainAttemptCount--;
+    if (error.retryAfterMs > 0) {
       setTimeout(() => this.#transmitRequest(requestID), error.retryAfterMs);
+    } else if (error.lastRequestID !== undefined && request.uncertainAttemptCount > 0) {
+      this.#settleEndedRequest(requestID, request, error);
     } else {
-      this.#pendingRequests.get(requestID)?.reject(error);
+      request.reject(error);
       this.#pendingRequests.delete(requestID);
     }
   }

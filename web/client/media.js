@@ -95,11 +95,6 @@ export class MediaConnection {
     await Promise.all(this.#getTransports().map((transport) => transport.setTrack(kind, track)));
   }
 
-  /** @param {SourceKind} kind */
-  hasLocalTrack(kind) {
-    return Boolean(this.#localTracks.get(kind));
-  }
-
   /** @param {TileRequest[]} requests */
   setTiles(requests) {
     const tiles = assignSlots(requests, this.tiles, this.#slotCount);
@@ -239,7 +234,7 @@ export class MediaConnection {
     }
     const offer = this.createOffer();
     const transport = this.transport;
-    offer.then((body) => this.#listener.sendOffer(body)).catch((error) => this.#handleFailure(transport, error));
+    offer.then((body) => transport === this.transport && this.#listener.sendOffer(body)).catch((error) => this.#handleFailure(transport, error));
     this.#listener.onChange();
   }
 

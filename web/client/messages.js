@@ -38,7 +38,9 @@
 /** @typedef {{transport_id: number, forwarder: number, ice_ufrag: string, ice_password: string, candidates: Candidate[]}} Adopt */
 /** @typedef {{transport_id: number, forwarder: number}} TransportReference */
 /** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string, zone: string}[] | null}} Assignment */
-/** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean}} ErrorBody */
+/** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean, last_request?: {request_id: number}}} ErrorBody */
+/** @typedef {{gateway_urls?: string[], gateway_zones?: string[]}} GatewayList */
+/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'offer', object>>} RequestBody */
 
 /**
  * @typedef {object} ServerMessage
@@ -46,7 +48,7 @@
  * @property {Assignment} [assignment]
  * @property {RosterSnapshot} [roster]
  * @property {RosterDelta} [delta]
- * @property {{participant_id: string, member_index: number, lesson_id: number, gateway_urls?: string[], gateway_zones?: string[]}} [joined]
+ * @property {{participant_id: string, member_index: number, lesson_id: number, roster_version: number} & GatewayList} [joined]
  * @property {{roster_version: number}} [acknowledgement]
  * @property {Answer} [answer]
  * @property {{transport_id: number, planned?: boolean}} [rehome]
@@ -55,7 +57,7 @@
  * @property {{transport_id: number, estimate_kbps: number, suspended?: number[], layout_refused?: boolean}} [viewer_status]
  * @property {{source_id: number, layer_count: number}} [layer_demand]
  * @property {number} [heartbeat_interval_ms]
- * @property {object} [waiting]
+ * @property {GatewayList} [waiting]
  * @property {Lobby} [lobby]
  * @property {{participants?: LobbyParticipant[]}} [bans]
  * @property {{pending?: boolean}} [enforcement]

@@ -1,12 +1,14 @@
 /** @import { Lobby, LobbyParticipant, Member, Offer, ServerMessage } from './messages.js' */
 /** @import { ConnectionCounters } from './connection.js' */
+/** @import { SourceVersions } from './publications.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
 import { ChatReceiver } from './chat.js';
 import { GatewayConnection, SignalingError } from './connection.js';
 import { MediaConnection } from './media.js';
+import { Publications } from './publications.js';
+import { RequestQueues } from './requests.js';
 import { Roster } from './roster.js';
-import { SOURCE_KINDS } from './sources.js';
 
 /**
  * @typedef {object} SessionOptions
@@ -21,6 +23,8 @@ import { SOURCE_KINDS } from './sources.js';
  * @property {string} sessionID
  * @property {string} participantID
  * @property {number} lessonID
+ * @property {number} seenVersion
+ * @property {SourceVersions} sourceVersions
  * @property {number} lastTransportID
  * @property {number} contactUnixMs
  * @property {boolean} isHandRaised
@@ -34,6 +38,7 @@ import { SOURCE_KINDS } from './sources.js';
 
 const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
 const LEAVE_TIMEOUT_MS = 2000;
+const STOP_SOURCES_REQUEST = { change: { microphone: false, camera: false, screen: false } };
 /** After this time an unacknowledged join may have been applied and have expired, so a repetition needs a new session. */
 const UNCERTAIN_JOIN_LIFETIME_MS = 10_000;
 /** For this long a meeting remembers that a lesson was ended, so an expired session can be replaced without asking. */
@@ -59,6 +64,8 @@ export class MeetingSession extends EventTarget {
   lobby = { count: 0 };
   /** @type {LobbyParticipant[]} The lesson's banned participants. Only teachers get them. */
   bans = [];
+  /** True from the call of leave() on. */
+  isLeaving = false;
 
   #options;
   #sessionID = '';
@@ -67,12 +74,11 @@ export class MeetingSession extends EventTarget {
   #participantID = '';
   /** Zero until any session is acknowledged. */
   #lessonID = 0;
+  /** The highest roster version of any session. The gateway lets no rejoin or change undo a later action of a teacher. */
+  #seenVersion = 0;
   /** When the member last received a message. The wall clock also runs while the computer sleeps. */
   #contactUnixMs = 0;
   #isHandRaised = false;
-  /** Set from the replacement of a session with a raised hand until the new one has joined. */
-  #shouldRaiseHand = false;
-  #isLeaving = false;
   /** The forwarders have not confirmed the last action of a teacher. */
   #isEnforcing = false;
   #roster = new Roster();
@@ -84,12 +90,10 @@ export class MeetingSession extends EventTarget {
   #media;
   /** @type {Offer | undefined} Set until a join with it is acknowledged. */
   #joinOffer;
-  /** @type {Map<SourceKind, MediaStreamTrack | null>} */
-  #localTracks = new Map();
-  /** While it is not zero, the roster may lag behind the local tracks. */
-  #pendingPublishCount = 0;
-  /** @type {Record<'roster' | 'chat', Promise<unknown>>} The last request of each queue. Muting never waits for the chat. */
-  #lastRequests = { roster: Promise.resolve(), chat: Promise.resolve() };
+  #publications;
+  /** @type {TileRequest[]} */
+  #tileRequests = [];
+  #requests = new RequestQueues(() => (this.#hasEnded() ? null : this.#connection));
 
   /** @param {SessionOptions} options */
   constructor(options) {
@@ -98,10 +102,12 @@ export class MeetingSession extends EventTarget {
     this.#options = { ...options, slotLayers: options.slotLayers ?? DEFAULT_SLOT_LAYERS };
     this.#connection = this.#createConnection(options.gatewayURLs, suspended?.counters);
     this.#media = this.#createMedia();
+    this.#publications = new Publications(suspended?.sourceVersions);
     if (!suspended) return;
     this.#sessionID = suspended.sessionID;
     this.#participantID = suspended.participantID;
     this.#lessonID = suspended.lessonID;
+    this.#seenVersion = suspended.seenVersion ?? 0;
     this.#contactUnixMs = suspended.contactUnixMs;
     this.#isHandRaised = suspended.isHandRaised;
     // An adoption whose message the earlier page missed has used the next ID.
@@ -137,22 +143,30 @@ export class MeetingSession extends EventTarget {
     return this.#media.transport?.isConnected() ?? false;
   }
 
+  /** The `id` of the first unanswered chat message if it may have been stored, else an empty string. */
+  get unconfirmedChatID() {
+    return this.#connection.findUnconfirmedChatID();
+  }
+
   /** Starts joining. Watch `state` for the result. */
   async join() {
     if (this.state !== 'idle') throw new Error(`join() needs the state idle, but it is ${this.state}`);
     this.#setState('joining', null);
-    // A resumed session has the sources that suspend() left: none.
-    if (this.#participantID) for (const [kind, track] of this.#localTracks) this.publish(kind, track).catch(() => {});
+    if (this.#options.suspended) {
+      // The change that suspend() sent may have been lost.
+      this.#requests.queueRequest(STOP_SOURCES_REQUEST).catch(() => {});
+      for (const [kind, track] of this.#publications.tracks) this.publish(kind, track).catch(() => {});
+    }
     await this.#openConnection();
   }
 
   /** Leaves the meeting. If the request is lost, the roster entry expires. */
   async leave() {
-    this.#isLeaving = true;
+    this.isLeaving = true;
     this.#media.close();
     if (this.#participantID && !this.#hasEnded()) {
       const timeout = new Promise((resolve) => setTimeout(resolve, LEAVE_TIMEOUT_MS));
-      await Promise.race([this.#queueRequest('roster', { leave: {} }).catch(() => {}), timeout]);
+      await Promise.race([this.#requests.queueRequest({ leave: {} }).catch(() => {}), timeout]);
     }
     this.#end(null);
   }
@@ -162,15 +176,17 @@ export class MeetingSession extends EventTarget {
    * @returns {SuspendedSession | null} Null if there is no session to resume.
    */
   suspend() {
-    const isMember = this.#participantID && !this.#isLeaving && !this.#hasEnded();
+    const canContinue = this.#lessonID !== 0 && !this.isLeaving && !this.#hasEnded();
     // The others would see a frozen picture until then.
-    if (isMember) this.#connection.sendRequest({ change: { microphone: false, camera: false, screen: false } }).catch(() => {});
+    if (canContinue) this.#connection.sendRequest(STOP_SOURCES_REQUEST).catch(() => {});
     this.#end(null);
-    if (!isMember) return null;
+    if (!canContinue) return null;
     return {
       sessionID: this.#sessionID,
       participantID: this.#participantID,
       lessonID: this.#lessonID,
+      seenVersion: this.#seenVersion,
+      sourceVersions: this.#publications.getRestorableVersions(this.#seenVersion),
       lastTransportID: this.#media.lastTransportID,
       contactUnixMs: this.#contactUnixMs,
       isHandRaised: this.#isHandRaised,
@@ -185,21 +201,22 @@ export class MeetingSession extends EventTarget {
    * @returns {Promise<void>} Rejected with a SignalingError if the member may not publish it.
    */
   async publish(kind, track) {
-    this.#pendingPublishCount++;
-    this.#localTracks.set(kind, track);
-    try {
-      // The request is queued at once, so that the calls take effect in their order.
-      const request = this.state === 'idle' ? null : this.#queueRequest('roster', { change: { [kind]: track !== null } });
-      await Promise.all([this.#media.setLocalTrack(kind, track), request]);
-    } finally {
-      this.#pendingPublishCount--;
-      this.#stopDeniedSources();
+    if (this.state === 'idle') {
+      this.#publications.tracks.set(kind, track);
+      return this.#media.setLocalTrack(kind, track);
     }
+    // The request is queued at once, so that the calls take effect in their order.
+    const request = this.#requests.queueRequest({ change: this.#publications.beginChange(kind, track, this.#seenVersion) }).finally(() => {
+      this.#publications.finishChange(kind);
+      this.#stopDeniedSources();
+    });
+    await Promise.all([this.#media.setLocalTrack(kind, track), request]);
   }
 
   /** @param {boolean} isRaised */
   async setHand(isRaised) {
-    await this.#queueRequest('roster', { change: { hand: isRaised } });
+    this.#isHandRaised &&= isRaised;
+    await this.#requests.queueRequest({ change: { hand: isRaised } });
   }
 
   /**
@@ -207,18 +224,21 @@ export class MeetingSession extends EventTarget {
    * @returns {Promise<void>} Resolved once the message is stored and the members have been sent it. Messages keep their order.
    */
   async sendChat(text) {
-    await this.#queueRequest('chat', { chat: { text } });
+    await this.#requests.queueRequest({ chat: { text } });
   }
 
   /**
    * Performs a teacher's action. docs/protocol.md lists the actions.
    * @param {string} action
    * @param {{participantID?: string, policy?: string}} [parameters]
-   * @returns {Promise<void>} Resolved once the action is durable and the forwarders enforce it.
+   * @returns {Promise<void>} Resolved once the action is durable and the forwarders enforce it. After `end`, no connection is left to confirm that.
    */
   async moderate(action, { participantID, policy } = {}) {
-    await this.#queueRequest('roster', { moderate: { action, participant_id: participantID, policy } });
+    await this.#requests.queueRequest({ moderate: { action, participant_id: participantID, policy } });
     while (this.#isEnforcing && !this.#hasEnded()) await new Promise((resolve) => this.addEventListener('change', resolve, { once: true }));
+    if (this.#isEnforcing && action !== 'end') {
+      throw new SignalingError({ code: 'outcome_unknown', message: `The action ${action} is stored, but the session ended before the forwarders confirmed it.` });
+    }
   }
 
   /**
@@ -226,6 +246,7 @@ export class MeetingSession extends EventTarget {
    * @param {TileRequest[]} requests
    */
   setTiles(requests) {
+    this.#tileRequests = requests;
     this.#media.setTiles(requests);
   }
 
@@ -289,7 +310,7 @@ export class MeetingSession extends EventTarget {
   /** @param {Error} error */
   #handleFailure(error) {
     const hasExpired = error instanceof SignalingError && error.code === 'session_ended' && this.#participantID !== '';
-    if (hasExpired && !this.#isLeaving && !this.#hasEnded() && this.#hasRecentContact()) this.#replaceSession();
+    if (hasExpired && !this.isLeaving && !this.#hasEnded() && this.#hasRecentContact()) this.#replaceSession(error);
     else this.#end(error);
   }
 
@@ -297,42 +318,24 @@ export class MeetingSession extends EventTarget {
     return Date.now() - this.#contactUnixMs < AUTOMATIC_REJOIN_TIMEOUT_MS;
   }
 
-  /** Joins again after the roster entry has expired, as it does during a long sleep or network outage. */
-  #replaceSession() {
+  /**
+   * Joins again after the roster entry has expired, as it does during a long sleep or network outage.
+   * @param {Error} cause
+   */
+  #replaceSession(cause) {
     this.#media.close();
-    this.#connection.close(createEndedError());
+    this.#connection.close(cause);
     this.#connection = this.#createConnection(this.#connection.listGatewayURLs());
     this.#media = this.#createMedia();
-    for (const [kind, track] of this.#localTracks) this.#media.setLocalTrack(kind, track).catch(reportError);
+    this.#media.setTiles(this.#tileRequests);
+    for (const [kind, track] of this.#publications.tracks) this.#media.setLocalTrack(kind, track).catch(reportError);
     this.#sessionID = this.#participantID = '';
     this.#sessionStartTime = -Infinity;
     this.#roster = new Roster();
     this.speaker = { current: 0, previous: 0 };
     this.#lastSpeakerMessage = undefined;
-    this.#shouldRaiseHand = this.#isHandRaised;
     this.#setState('reconnecting', null);
     this.#openConnection();
-  }
-
-  /**
-   * Sends the requests of one queue one at a time, because the gateway relays and applies them in the order of arrival.
-   * @param {'roster' | 'chat'} queueName
-   * @param {object} body
-   */
-  #queueRequest(queueName, body) {
-    /** @returns {Promise<ServerMessage>} */
-    const sendRequest = async () => {
-      const connection = this.#connection;
-      if (this.#hasEnded()) throw createEndedError();
-      return connection.sendRequest(body).catch((error) => {
-        // A roster request can be repeated in the next session. A chat message could then arrive twice.
-        if (connection === this.#connection || queueName === 'chat') throw error;
-        return sendRequest();
-      });
-    };
-    const response = this.#lastRequests[queueName].then(sendRequest);
-    this.#lastRequests[queueName] = response.catch(() => {});
-    return response;
   }
 
   /** @param {number} connectionSequence */
@@ -352,8 +355,9 @@ export class MeetingSession extends EventTarget {
       offer: this.#joinOffer,
     };
     if (!this.#participantID) {
-      const state = Object.fromEntries([...this.#localTracks].map(([kind, track]) => [kind, track !== null]));
-      return { ...join, state, lesson_id: this.#lessonID };
+      // In a rejoin, a source with a change in progress is left to that change, which has its own roster version.
+      const kinds = this.#lessonID ? this.#publications.listSettledKinds() : this.#publications.listActiveKinds();
+      return { ...join, state: Object.fromEntries(kinds.map((kind) => [kind, true])), lesson_id: this.#lessonID, roster_version: this.#seenVersion };
     }
     return {
       ...join,
@@ -378,12 +382,14 @@ export class MeetingSession extends EventTarget {
     this.lobby = message.lobby ?? this.lobby;
     if (message.bans) this.bans = message.bans.participants ?? [];
     if (message.joined || message.enforcement) this.#isEnforcing = message.enforcement?.pending ?? false;
+    if (!this.#participantID && this.#isHandRaised && this.#lessonID === message.joined?.lesson_id) {
+      this.#requests.queueRequest({ change: { hand: true, roster_version: this.#seenVersion } }).catch(() => {});
+    }
+    this.#seenVersion = Math.max(this.#seenVersion, this.#roster.version, message.joined?.roster_version ?? 0);
     if (this.self) this.#isHandRaised = Boolean(this.self.hand_order);
     this.#chat.handleMessage(message);
     if (message.joined) {
       this.#participantID = message.joined.participant_id;
-      if (this.#shouldRaiseHand && this.#lessonID === message.joined.lesson_id) this.setHand(true).catch(() => {});
-      this.#shouldRaiseHand = false;
       this.#lessonID = message.joined.lesson_id;
       this.#joinOffer = undefined;
       // The tiles may have changed since the join was sent.
@@ -400,9 +406,9 @@ export class MeetingSession extends EventTarget {
   /** Stops sending each source that the roster has turned off. The forwarder already discards it. */
   #stopDeniedSources() {
     const { self } = this;
-    if (!self || this.#pendingPublishCount > 0) return;
-    for (const kind of SOURCE_KINDS.filter((kind) => !self[kind] && this.#media.hasLocalTrack(kind))) {
-      this.#localTracks.set(kind, null);
+    if (!self || this.#hasEnded()) return;
+    for (const kind of this.#publications.listSettledKinds().filter((kind) => !self[kind])) {
+      this.#publications.tracks.set(kind, null);
       this.#media.setLocalTrack(kind, null).catch(reportError);
       this.dispatchEvent(new CustomEvent('unpublished', { detail: kind }));
     }
@@ -422,6 +428,8 @@ export class MeetingSession extends EventTarget {
 
   /** @param {SignalingError | null} error */
   #handleInterruption(error) {
+    // Only the next `joined` tells whether an action whose answer was lost is enforced.
+    this.#isEnforcing = true;
     if (this.#lessonID) this.#setState('reconnecting', error);
     else this.#setState(error ? 'refused' : 'joining', error);
   }
@@ -434,7 +442,7 @@ export class MeetingSession extends EventTarget {
   #end(error) {
     if (this.#hasEnded()) return;
     this.#media.close();
-    this.#connection.close(createEndedError());
+    this.#connection.close(error);
     this.#setState('ended', error);
   }
 
@@ -451,8 +459,4 @@ export class MeetingSession extends EventTarget {
   #dispatchChange() {
     this.dispatchEvent(new Event('change'));
   }
-}
-
-function createEndedError() {
-  return new SignalingError({ code: 'session_ended', message: 'The session has ended.' });
 }

@@ -57,6 +57,9 @@ export class Transport {
   #answerSDP = '';
   #appliedAnswerSDP = '';
   #negotiation = Promise.resolve();
+  #reportClosure = () => {};
+  /** @type {Promise<void>} The operations that a peer connection has pending at its closure never settle. */
+  #closure = new Promise((resolve) => (this.#reportClosure = resolve));
 
   /**
    * @param {number} videoSlotCount
@@ -78,7 +81,8 @@ export class Transport {
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
     if (!IS_FIREFOX) this.#stopScreenRepetition = startScreenRepetition(/** @type {RTCRtpSender} */ (this.#senders.get('screen')));
-    this.offerSDP = this.#createOffer();
+    /** Empty if the transport closes first. */
+    this.offerSDP = Promise.race([this.#createOffer(), this.#closure.then(() => '')]);
   }
 
   /**
@@ -187,8 +191,8 @@ export class Transport {
    */
   async setTrack(kind, track) {
     if (this.peerConnection.signalingState === 'closed') return;
-    await this.#senders.get(kind)?.replaceTrack(track);
-    if (kind === 'camera') await this.#camera.updateEncoding();
+    const update = this.#senders.get(kind)?.replaceTrack(track).then(() => (kind === 'camera' ? this.#camera.updateEncoding() : undefined));
+    await Promise.race([update, this.#closure]);
   }
 
   /** @param {number} layerCount */
@@ -228,6 +232,7 @@ export class Transport {
   }
 
   close() {
+    this.#reportClosure();
     this.#stopLipSync();
     this.#stopScreenRepetition?.();
     clearInterval(this.#uplinkProbeTimer);

@@ -1,7 +1,7 @@
 /** @import { ChatMessage } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
 
-import { MAX_CHAT_BYTES } from '../client/galemeet.js';
+import { MAX_CHAT_BYTES, SignalingError } from '../client/galemeet.js';
 import { cloneTemplate, findElement, handleClick, setText, setVisible } from './dom.js';
 import { describeError } from './errors.js';
 
@@ -9,6 +9,14 @@ import { describeError } from './errors.js';
 const MAX_SHOWN_MESSAGE_COUNT = 2000;
 /** A reader who is further than this from the end is not scrolled to a new message. */
 const FOLLOW_DISTANCE_PIXELS = 40;
+const UNKNOWN_OUTCOME_TEXT = 'This may not have been sent.';
+
+/**
+ * @typedef {object} SavedChat
+ * @property {string} draft
+ * @property {{text: string, chatID: string}[]} outbox chatID is empty unless the message may have been stored.
+ * @property {number} readUnixMs The time of the newest message that was shown.
+ */
 
 /** The chat panel. A message stays in its outbox until the gateway has stored it. */
 export class ChatPanel {
@@ -18,17 +26,27 @@ export class ChatPanel {
   #input = findElement('#chat-text', HTMLInputElement);
   /** @type {HTMLElement[]} Entries that the next render appends, so that a replay causes one layout. */
   #newEntries = [];
+  /** @type {Map<HTMLElement, {text: string, chatID: string, isSending: boolean}>} The message of each row of the outbox. */
+  #unsentMessages = new Map();
   #unreadCount = 0;
+  #newestUnixMs = 0;
+  #readUnixMs;
+  /** Only the reader's scrolling changes it. The log's height also changes with the outbox and the window. */
+  #isFollowing = true;
+  #lastScrollTop = 0;
   #session;
 
   /**
    * @param {MeetingSession} session
-   * @param {string[]} savedTexts The result of listUnsentTexts before a reload.
+   * @param {SavedChat} [saved] The result of getSavedChat before a reload.
    */
-  constructor(session, [draft = '', ...unconfirmedTexts]) {
+  constructor(session, { draft, outbox, readUnixMs } = { draft: '', outbox: [], readUnixMs: 0 }) {
     this.#session = session;
     this.#input.value = draft;
-    for (const text of unconfirmedTexts) renderOutboxRow(this.#addOutboxRow(text), 'This may not have been sent.');
+    this.#readUnixMs = readUnixMs;
+    for (const { text, chatID } of outbox) this.#markUnsent(this.#addOutboxRow(text), text, chatID, 'Not sent.');
+    this.#log.addEventListener('scroll', () => this.#observeScrolling());
+    new ResizeObserver(() => this.#followLog()).observe(this.#log);
     session.addEventListener('chat', (event) => this.#addMessage(/** @type {CustomEvent<ChatMessage>} */ (event).detail));
     session.addEventListener('chatgap', () => this.#newEntries.push(cloneTemplate('#chat-gap-template')));
     this.#input.addEventListener('input', () => this.#checkLength());
@@ -41,9 +59,16 @@ export class ChatPanel {
     });
   }
 
-  /** @returns {string[]} The draft, then the outbox. */
-  listUnsentTexts() {
-    return [this.#input.value, ...[...this.#outbox.querySelectorAll('.text')].map((element) => element.textContent ?? '')];
+  /** @returns {SavedChat} */
+  getSavedChat() {
+    return { draft: this.#input.value, outbox: this.#listOutbox().map(({ text, chatID }) => ({ text, chatID })), readUnixMs: this.#readUnixMs };
+  }
+
+  #listOutbox() {
+    const entries = [...this.#unsentMessages].map(([row, message]) => ({ row, ...message }));
+    const transmitted = entries.find(({ isSending }) => isSending);
+    if (transmitted) transmitted.chatID = this.#session.unconfirmedChatID;
+    return entries;
   }
 
   render() {
@@ -52,9 +77,10 @@ export class ChatPanel {
     this.#input.disabled = findElement('#chat-form button', HTMLButtonElement).disabled = isDisabled;
     this.#input.placeholder = isDisabled ? 'The chat is turned off' : 'Message everyone';
     if (this.#newEntries.length > 0) this.#appendEntries();
-    if (!this.#panel.hidden && this.#unreadCount > 0) {
+    if (!this.#panel.hidden) {
+      this.#readUnixMs = Math.max(this.#readUnixMs, this.#newestUnixMs);
+      if (this.#unreadCount > 0) this.#scrollToEnd();
       this.#unreadCount = 0;
-      this.#log.scrollTop = this.#log.scrollHeight;
     }
     setText('#chat .badge', this.#unreadCount > 0 ? String(this.#unreadCount) : '');
   }
@@ -71,8 +97,10 @@ export class ChatPanel {
   #addOutboxRow(text) {
     const row = cloneTemplate('#chat-outbox-template');
     setText('.text', text, row);
+    // Both buttons disappear with their click.
+    findElement('.choices', HTMLElement, row).addEventListener('click', () => (this.#input.disabled ? this.#log : this.#input).focus());
     handleClick('.resend', () => this.#sendRow(row, text), row);
-    handleClick('.discard', () => row.remove(), row);
+    handleClick('.discard', () => this.#removeRow(row), row);
     this.#outbox.append(row);
     return row;
   }
@@ -82,13 +110,35 @@ export class ChatPanel {
    * @param {string} text
    */
   async #sendRow(row, text) {
+    // The map keeps the order of sending.
+    this.#unsentMessages.delete(row);
+    this.#unsentMessages.set(row, { text, chatID: '', isSending: true });
     renderOutboxRow(row, '');
+    this.#scrollToEnd();
     try {
       await this.#session.sendChat(text);
-      row.remove();
+      this.#removeRow(row);
     } catch (error) {
-      renderOutboxRow(row, `Not sent. ${describeError(error)}`);
+      this.#markUnsent(row, text, error instanceof SignalingError ? error.chatID : '', `Not sent. ${describeError(error)}`);
     }
+  }
+
+  /**
+   * @param {HTMLElement} row
+   * @param {string} text
+   * @param {string} chatID Empty if the message was not stored, in which case the row shows refusalText.
+   * @param {string} refusalText
+   */
+  #markUnsent(row, text, chatID, refusalText) {
+    if (!row.isConnected) return;
+    this.#unsentMessages.set(row, { text, chatID, isSending: false });
+    renderOutboxRow(row, chatID ? UNKNOWN_OUTCOME_TEXT : refusalText);
+  }
+
+  /** @param {HTMLElement} row */
+  #removeRow(row) {
+    this.#unsentMessages.delete(row);
+    row.remove();
   }
 
   /** @param {ChatMessage} message */
@@ -98,18 +148,36 @@ export class ChatPanel {
     setText('time', new Date(message.unix_ms).toLocaleTimeString([], { timeStyle: 'short' }), element);
     setText('.text', message.text, element);
     this.#newEntries.push(element);
-    if (this.#panel.hidden) this.#unreadCount++;
+    this.#newestUnixMs = Math.max(this.#newestUnixMs, message.unix_ms);
+    if (this.#panel.hidden && message.unix_ms > this.#readUnixMs && message.participant_id !== this.#session.self?.id) this.#unreadCount++;
+    for (const { row, text, chatID } of this.#listOutbox()) if (chatID === message.id && text === message.text) this.#removeRow(row);
   }
 
   #appendEntries() {
     const log = this.#log;
-    const isFollowing = log.scrollHeight - log.scrollTop - log.clientHeight < FOLLOW_DISTANCE_PIXELS;
+    this.#observeScrolling();
     log.append(...this.#newEntries.splice(0));
     if (log.childElementCount > MAX_SHOWN_MESSAGE_COUNT) {
       while (log.childElementCount >= MAX_SHOWN_MESSAGE_COUNT) log.firstElementChild?.remove();
       log.prepend(cloneTemplate('#chat-gap-template'));
     }
-    if (isFollowing) log.scrollTop = log.scrollHeight;
+    this.#followLog();
+  }
+
+  #observeScrolling() {
+    const { scrollHeight, scrollTop, clientHeight } = this.#log;
+    if (scrollHeight - scrollTop - clientHeight < FOLLOW_DISTANCE_PIXELS) this.#isFollowing = true;
+    else if (scrollTop < this.#lastScrollTop) this.#isFollowing = false;
+    this.#lastScrollTop = scrollTop;
+  }
+
+  #followLog() {
+    if (this.#isFollowing) this.#scrollToEnd();
+  }
+
+  #scrollToEnd() {
+    this.#log.scrollTop = this.#log.scrollHeight;
+    this.#observeScrolling();
   }
 }
 

@@ -45,11 +45,11 @@ function showEnd(reason, rejoinLabel) {
  * @param {string} token
  * @param {LocalDevices} devices
  * @param {DevicePicker} picker
- * @param {SavedState['meeting']} saved
+ * @param {SavedState | null} saved
  */
 async function runMeeting(token, devices, picker, saved) {
   const slotLayers = getSlotLayers(getScreenLimits());
-  const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers, suspended: saved?.session });
+  const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers, suspended: saved?.meeting?.session });
   // The browser's console and the tests read the session's statistics.
   Object.assign(globalThis, { session });
   let isRenderPending = false;
@@ -61,7 +61,7 @@ async function runMeeting(token, devices, picker, saved) {
   };
   const teacherControls = new TeacherControls(session, requestRender);
   const stage = new Stage(session, devices, requestRender);
-  const chatPanel = new ChatPanel(session, saved?.chatTexts ?? []);
+  const chatPanel = new ChatPanel(session, saved?.chat);
   const views = [
     new Sound(session),
     stage,
@@ -79,12 +79,16 @@ async function runMeeting(token, devices, picker, saved) {
   };
   const endMeeting = () => {
     const preferences = devices.getPreferences();
-    suspendPage = () => ({ devices: preferences });
+    suspendPage = () => ({ devices: preferences, chat: chatPanel.getSavedChat() });
     for (const kind of SOURCE_KINDS) devices.stop(kind);
     for (const dialog of document.querySelectorAll('dialog')) dialog.close();
     showEnd(session.error ? describeError(session.error, 'The meeting could not continue in this browser.') : 'You left the meeting.', 'Join again');
   };
-  suspendPage = () => ({ devices: devices.getPreferences(), meeting: { chatTexts: chatPanel.listUnsentTexts(), session: session.suspend() } });
+  suspendPage = () => ({
+    devices: devices.getPreferences(),
+    chat: chatPanel.getSavedChat(),
+    meeting: session.isLeaving || session.state === 'ended' ? undefined : { session: session.suspend() },
+  });
   session.addEventListener('change', requestRender);
   devices.addEventListener('change', requestRender);
   showScreen('meeting');
@@ -121,11 +125,11 @@ async function runPage() {
   const canPublish = claims.role !== 'viewer';
   if (canPublish || saved?.meeting) devices.restorePreferences(saved?.devices);
   if (!saved?.meeting) {
-    suspendPage = () => ({ devices: devices.getPreferences() });
+    suspendPage = () => ({ devices: devices.getPreferences(), chat: saved?.chat });
     showScreen('device-check');
     await runDeviceCheck(devices, picker, canPublish);
   }
-  await runMeeting(token, devices, picker, saved?.meeting);
+  await runMeeting(token, devices, picker, saved);
 }
 
 await runPage();

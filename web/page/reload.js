@@ -1,12 +1,14 @@
 // Carries a participant's state across a reload of the page, in the tab's sessionStorage.
 
 /** @import { SuspendedSession } from '../client/session.js' */
+/** @import { SavedChat } from './chat.js' */
 /** @import { DevicePreferences } from './devices.js' */
 
 /**
  * @typedef {object} SavedState
  * @property {DevicePreferences} devices
- * @property {{session: SuspendedSession | null, chatTexts: string[]}} [meeting] Absent unless the participant was past the device check.
+ * @property {SavedChat} [chat]
+ * @property {{session: SuspendedSession | null}} [meeting] Absent unless the participant was past the device check.
  */
 
 const STORAGE_KEY = 'galemeet';
@@ -18,7 +20,11 @@ const AUTOMATIC_JOIN_TIMEOUT_MS = 60_000;
  * @param {SavedState} state
  */
 export function saveState(token, state) {
-  sessionStorage.setItem(STORAGE_KEY, JSON.stringify({ token, unixMs: Date.now(), ...state }));
+  try {
+    sessionStorage.setItem(STORAGE_KEY, JSON.stringify({ token, unixMs: Date.now(), ...state }));
+  } catch {
+    // Without sessionStorage, the next page starts with the device check.
+  }
 }
 
 /**
@@ -31,7 +37,7 @@ export function takeState(token) {
     const saved = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? 'null');
     sessionStorage.removeItem(STORAGE_KEY);
     if (saved?.token !== token) return null;
-    return { devices: saved.devices, meeting: Date.now() - saved.unixMs < AUTOMATIC_JOIN_TIMEOUT_MS ? saved.meeting : undefined };
+    return { devices: saved.devices, chat: saved.chat, meeting: Date.now() - saved.unixMs < AUTOMATIC_JOIN_TIMEOUT_MS ? saved.meeting : undefined };
   } catch {
     // A browser that blocks cookies also denies sessionStorage.
     return null;

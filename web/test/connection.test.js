@@ -124,3 +124,22 @@ test('a silent gateway and silent media lead to a gateway of another zone', (con
   assert.equal(sockets[1].url.host, 'c.example');
   connection.close(new Error('closed'));
 });
+
+test('a message whose fragments take 10 s keeps its WebSocket, and the gateway hears of the progress', (context) => {
+  const { connection, sockets, errors } = openConnection(context);
+  let nowMs = performance.now();
+  context.mock.method(performance, 'now', () => nowMs);
+  const [socket] = sockets;
+  socket.onopen();
+  const send = context.mock.method(socket, 'send');
+  const text = JSON.stringify({ padding: 'x'.repeat(100_000), waiting: { gateway_urls: ['https://other.example'] } });
+  for (let offset = 0; offset < 100_000; offset += 1000) {
+    socket.onmessage({ data: new TextEncoder().encode(text.slice(offset, offset + 1000)).buffer });
+    nowMs += 100;
+    context.mock.timers.tick(100);
+  }
+  socket.onmessage({ data: text.slice(100_000) });
+  assert.deepEqual([socket.url.search, errors, connection.listGatewayURLs()[1]], ['?fragments=1', [], 'https://other.example']);
+  assert.deepEqual(send.mock.calls.map((call) => call.arguments[0]), ['{}', '{}', '{}']);
+  connection.close(null);
+});

@@ -14,14 +14,15 @@ export function joinWithoutMedia(tokens) {
 
 // Runs in a page. `signaling` delays what the page sends, and cuts its WebSockets off.
 export function installSignalingFaults() {
-  const signaling = (globalThis.signaling = { isCut: false, delayMs: 0 });
+  const signaling = (globalThis.signaling = { isCut: false, isDownlinkCut: false, delayMs: 0 });
   globalThis.WebSocket = class extends WebSocket {
     // TCP delivers nothing after a lost message.
     #hasLostMessage = false;
+    #hasLostReply = false;
 
     constructor(...parameters) {
       super(...parameters);
-      this.addEventListener('message', (event) => (this.#hasLostMessage ||= signaling.isCut) && event.stopImmediatePropagation());
+      this.addEventListener('message', (event) => (this.#hasLostReply ||= (this.#hasLostMessage ||= signaling.isCut) || signaling.isDownlinkCut) && event.stopImmediatePropagation());
     }
     send(data) {
       if (signaling.delayMs > 0) setTimeout(() => super.send(data), signaling.delayMs);

@@ -1,0 +1,56 @@
+/** @import { SourceKind } from './sources.js' */
+
+import { SOURCE_KINDS } from './sources.js';
+
+/** @typedef {Partial<Record<SourceKind, number>>} SourceVersions */
+
+/** The tracks that the application publishes, and what the roster has not confirmed of them. */
+export class Publications {
+  /** @type {Map<SourceKind, MediaStreamTrack | null>} */
+  tracks = new Map();
+  /** While a count is not zero, the roster may lag behind that track. */
+  #pendingCounts = { microphone: 0, camera: 0, screen: 0 };
+  /** For each source that is on and unconfirmed, the roster version at which the participant chose that. */
+  #requestVersions;
+
+  /** @param {SourceVersions} [restoredVersions] The result of getRestorableVersions in an earlier page. */
+  constructor(restoredVersions) {
+    this.#requestVersions = { ...restoredVersions };
+  }
+
+  /**
+   * @param {SourceKind} kind
+   * @param {MediaStreamTrack | null} track
+   * @param {number} seenVersion
+   * @returns {object} The `change` to request. finishChange follows its outcome.
+   */
+  beginChange(kind, track, seenVersion) {
+    this.tracks.set(kind, track);
+    this.#pendingCounts[kind]++;
+    this.#requestVersions[kind] = track ? this.#requestVersions[kind] || seenVersion : undefined;
+    return { [kind]: track !== null, roster_version: this.#requestVersions[kind] };
+  }
+
+  /** @param {SourceKind} kind */
+  finishChange(kind) {
+    if (--this.#pendingCounts[kind] === 0) this.#requestVersions[kind] = undefined;
+  }
+
+  listActiveKinds() {
+    return SOURCE_KINDS.filter((kind) => this.tracks.get(kind));
+  }
+
+  /** Returns the active kinds that have no change in progress. */
+  listSettledKinds() {
+    return this.listActiveKinds().filter((kind) => this.#pendingCounts[kind] === 0);
+  }
+
+  /**
+   * @param {number} seenVersion
+   * @returns {SourceVersions} Dates the sources that the next page may restore. Sharing a screen always takes a new click.
+   */
+  getRestorableVersions(seenVersion) {
+    const getVersion = (/** @type {SourceKind} */ kind) => this.#requestVersions[kind] || (this.tracks.get(kind) ? seenVersion : undefined);
+    return { microphone: getVersion('microphone'), camera: getVersion('camera') };
+  }
+}

@@ -1,0 +1,37 @@
+/** @import { GatewayConnection } from './connection.js' */
+/** @import { RequestBody, ServerMessage } from './messages.js' */
+
+import { createEndedError } from './connection.js';
+
+/**
+ * Sends roster requests one at a time, and chat messages likewise, because the gateway applies them in the order of arrival.
+ * A request belongs to the session in which it was made. Only a `change` that was not applied continues in the next one.
+ */
+export class RequestQueues {
+  /** @type {Record<'roster' | 'chat', Promise<unknown>>} The last request of each queue. Muting never waits for the chat. */
+  #lastRequests = { roster: Promise.resolve(), chat: Promise.resolve() };
+  #getConnection;
+
+  /** @param {() => GatewayConnection | null} getConnection Returns that of the current session, or null after the end. */
+  constructor(getConnection) {
+    this.#getConnection = getConnection;
+  }
+
+  /** @param {RequestBody} body */
+  queueRequest(body) {
+    const queueName = body.chat ? 'chat' : 'roster';
+    const firstConnection = this.#getConnection();
+    /** @returns {Promise<ServerMessage>} */
+    const sendRequest = async () => {
+      const connection = this.#getConnection();
+      if (!connection || (connection !== firstConnection && !body.change)) throw createEndedError();
+      return connection.sendRequest(body).catch((error) => {
+        if (error.code !== 'session_ended' || connection === this.#getConnection()) throw error;
+        return sendRequest();
+      });
+    };
+    const response = this.#lastRequests[queueName].then(sendRequest);
+    this.#lastRequests[queueName] = response.catch(() => {});
+    return response;
+  }
+}
