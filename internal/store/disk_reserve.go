@@ -48,19 +48,30 @@ func (m *Member) getReserveBytes() int64 {
 	return information.Size()
 }
 
-// followDatabaseGrowth enlarges an existing reserve whenever the database has grown, until ctx ends.
+// followDatabaseGrowth enlarges an existing reserve whenever the database has grown, and
+// releases it for a snapshot, until ctx ends.
 func (m *Member) followDatabaseGrowth(ctx context.Context) {
 	for clock.Sleep(ctx, growthPollInterval) {
 		totalBytes, _ := m.GetSize()
-		if heldBytes := m.getReserveBytes(); heldBytes > 0 && heldBytes < totalBytes+logSpaceBytes {
+		if heldBytes := m.getReserveBytes(); heldBytes > 0 && (heldBytes < totalBytes+logSpaceBytes || m.isReceivingSnapshot()) {
 			_ = m.HoldDiskReserve() // The next maintenance pass logs an error that persists.
 		}
 	}
 }
 
+// isReceivingSnapshot reports whether etcd has the temporary file into which it receives the leader's database.
+// If that does not fit, etcd neither exits nor catches up.
+func (m *Member) isReceivingSnapshot() bool {
+	names, _ := fs.Glob(os.DirFS(m.etcd.Server.Cfg.SnapDir()), "tmp*") // The pattern is valid.
+	return len(names) > 0
+}
+
 // HoldDiskReserve makes the reserve follow the size of the database. It creates none unless as much space again, or
 // maxHeadroomBytes, stays free, so a member that has started on its reserve runs on the freed space. The member calls it periodically.
 func (m *Member) HoldDiskReserve() error {
+	if m.isReceivingSnapshot() {
+		return ReleaseDiskReserve(m.dataDirectory)
+	}
 	totalBytes, _ := m.GetSize()
 	neededBytes, heldBytes := totalBytes+logSpaceBytes, m.getReserveBytes()
 	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < neededBytes+min(neededBytes, maxHeadroomBytes) {

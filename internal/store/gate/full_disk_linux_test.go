@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
 )
 
@@ -94,4 +97,33 @@ func TestMembersRestartWhileAllDisksStayFull(t *testing.T) {
 	require.NoError(t, s.client.Retry(s.ctx, writeLargeValue))
 	s.writeKeys(20)
 	s.requireKeysOn(s.listMembers()...)
+}
+
+func TestReserveYieldsToIncomingSnapshot(t *testing.T) {
+	if os.Getenv(smallDiskVariable) == "" {
+		rerunInMountNamespace(t)
+		return
+	}
+	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
+	directory := dataDirectory(s.getDirectory(0))
+	hasReserve := func() bool {
+		information, err := os.Stat(directory.getPath("reserve"))
+		return err == nil && information.Size() > 0
+	}
+	require.Eventually(t, hasReserve, testTimeout, pollInterval)
+	// The leader sends a snapshot that needs a part of the reserve's space, and repeats it after each failure.
+	var fileSystem unix.Statfs_t
+	require.NoError(t, unix.Statfs(string(directory), &fileSystem))
+	require.NoError(t, os.WriteFile(directory.getPath("other-data"), make([]byte, int64(fileSystem.Bavail-2)*fileSystem.Bsize), fileMode))
+	snapshots := snap.New(zap.NewNop(), directory.getPath(memberDirectory, "snap"))
+	require.Eventually(t, func() bool {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		time.AfterFunc(retryInterval, func() {
+			_, err := writer.Write(make([]byte, 1<<20))
+			_ = writer.CloseWithError(err)
+		})
+		_, err := snapshots.SaveDBFrom(reader, 1)
+		return err == nil
+	}, 20*time.Second, pollInterval)
 }
