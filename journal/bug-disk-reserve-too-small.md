@@ -1,0 +1,13 @@
+# No member restarted after the store had filled its disks
+
+**Found by:** the model tester `operator`.
+
+**Symptom:** After an import had grown the store by 6 MB/s, every start failed with `no space left on device`.
+
+**Cause:** The reserve followed the database only every 30 to 60 s. Also, a restarted member created none unless twice its size was free, which 20 GiB do not give a database over 6.5 GiB.
+
+**Fix:** An existing reserve follows the database every 100 ms. A new one needs at most 1 GiB of free space beside it.
+
+**Cost:** Ten `stat` calls per second.
+
+**Test:** `TestDiskReserveFollowsGrowthBetweenMaintenancePasses`. The 1 GiB rule has no test.
