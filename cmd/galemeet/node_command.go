@@ -52,7 +52,9 @@ func newNodeCommand(role pki.Role, summary string, run runFunc) *cobra.Command {
 }
 
 func runNode(ctx context.Context, options nodeFlags, run runFunc) error {
-	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: options.logLevel}))
+	logWriter := node.GetStandardErrorWriter()
+	defer logWriter.Flush()
+	logger := slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: options.logLevel}))
 	slog.SetDefault(logger)
 	cluster, err := config.Load(*options.configPath)
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/galewood-learning/galemeet/internal/node"
 )
 
 // newEtcdLogger sends etcd's errors to logger. etcd warns about every slow request
@@ -52,6 +54,10 @@ func (c *etcdLogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 		}
 	}
 	c.logger.Log(context.Background(), convertLogLevel(entry.Level), entry.Message, attributes...)
+	if entry.Level >= zapcore.PanicLevel {
+		// etcd ends the process next.
+		node.GetStandardErrorWriter().Flush()
+	}
 	return nil
 }
 
