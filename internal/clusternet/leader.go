@@ -21,6 +21,9 @@ const (
 	leaderTimeout = time.Second
 )
 
+// ErrNotLeader is the answer of a global controller that does not lead.
+var ErrNotLeader = status.Error(codes.Unavailable, "this global controller is not the leader")
+
 // LeaderConnection is a grpc.ClientConnInterface that follows the global leader.
 //
 // A unary call tries each replica at most once, for at most leaderTimeout, and fails with
@@ -29,6 +32,8 @@ const (
 type LeaderConnection struct {
 	replicas    []*grpc.ClientConn
 	leaderIndex atomic.Int32
+	// followerAnswerTime is that of the last ErrNotLeader, or nil.
+	followerAnswerTime atomic.Pointer[time.Time]
 }
 
 // DialLeader returns a connection to whichever of controllers is the leader.
@@ -53,6 +58,7 @@ func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, r
 		attemptContext, cancel := context.WithTimeout(ctx, leaderTimeout)
 		err = c.replicas[index].Invoke(attemptContext, method, request, response, options...)
 		cancel()
+		c.recordAnswer(err)
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
 			if err == nil {
 				c.leaderIndex.Store(index)
@@ -84,7 +90,7 @@ func (c *LeaderConnection) NewStream(ctx context.Context, description *grpc.Stre
 		abandon()
 		return nil, err
 	}
-	return &leaderStream{ClientStream: stream, timer: timer, abandon: abandon}, nil
+	return &leaderStream{ClientStream: stream, connection: c, timer: timer, abandon: abandon}, nil
 }
 
 // Close closes the connections to all replicas.
@@ -96,6 +102,18 @@ func (c *LeaderConnection) Close() error {
 	return errors.Join(errs...)
 }
 
+// ReachesFollower reports whether a global controller has answered with ErrNotLeader within the time that a call needs to try all.
+func (c *LeaderConnection) ReachesFollower() bool {
+	answerTime := c.followerAnswerTime.Load()
+	return answerTime != nil && time.Since(*answerTime) < time.Duration(len(c.replicas))*leaderTimeout
+}
+
+func (c *LeaderConnection) recordAnswer(err error) {
+	if errors.Is(err, ErrNotLeader) {
+		c.followerAnswerTime.Store(new(time.Now()))
+	}
+}
+
 // skipReplica advances past index, unless a concurrent call already did.
 func (c *LeaderConnection) skipReplica(index int32) {
 	c.leaderIndex.CompareAndSwap(index, (index+1)%int32(len(c.replicas)))
@@ -103,8 +121,9 @@ func (c *LeaderConnection) skipReplica(index int32) {
 
 type leaderStream struct {
 	grpc.ClientStream
-	timer   *time.Timer
-	abandon func()
+	connection *LeaderConnection
+	timer      *time.Timer
+	abandon    func()
 }
 
 func (s *leaderStream) RecvMsg(message any) error {
@@ -112,6 +131,7 @@ func (s *leaderStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
 	s.timer.Stop()
 	if err != nil {
+		s.connection.recordAnswer(err)
 		s.abandon()
 	}
 	return err

@@ -38,10 +38,16 @@ type Callbacks struct {
 	OnUnavailable func(incarnations map[uint64]bool)
 	// OnSilent receives Effects.Silent.
 	OnSilent func(incarnations map[uint64]bool)
-	// OnAbandoned receives Effects.Abandoned.
+	// OnAbandoned receives Effects.Abandoned and Effects.Demoted.
 	OnAbandoned func(incarnations []uint64)
 	// OnExpired receives Effects.Expired.
 	OnExpired func(incarnations []uint64)
+	// OnProbeTargets receives Effects.ProbeTargets.
+	OnProbeTargets func(incarnations []uint64)
+	// OnResignation receives Effects.ResignationCause.
+	OnResignation func(cause error)
+	// ListDraining returns the argument of Machine.SetDraining.
+	ListDraining func() map[uint64]bool
 	// OnLoad receives the load reports of active nodes, in order for each node.
 	OnLoad func(loads []*clusterpb.NodeLoad)
 }
@@ -120,6 +126,8 @@ func (d *Driver) Run(ctx context.Context) error {
 	d.machine = NewMachine(clock.ReadBootTime(), config)
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	drainTicker := time.NewTicker(idleQueryInterval)
+	defer drainTicker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -129,6 +137,8 @@ func (d *Driver) Run(ctx context.Context) error {
 			d.handlePoll(ctx, clock.ReadBootTime(), queued)
 			continue
 		case <-ticker.C:
+		case <-drainTicker.C:
+			d.machine.SetDraining(d.callbacks.ListDraining())
 		case <-d.registryChanged:
 			d.machine.NotifyRegistryChange()
 		case result := <-d.storeResults:
@@ -159,6 +169,16 @@ func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
 	if len(effects.Abandoned) > 0 {
 		d.environment.Logger.Warn("fenced leases have not expired yet; moving their meetings", "incarnations", effects.Abandoned)
 		d.callbacks.OnAbandoned(effects.Abandoned)
+	}
+	if len(effects.Demoted) > 0 {
+		d.environment.Logger.Warn("gateways cannot reach the store or other nodes; moving their meetings", "incarnations", effects.Demoted)
+		d.callbacks.OnAbandoned(effects.Demoted)
+	}
+	if effects.ProbeTargets != nil {
+		d.callbacks.OnProbeTargets(effects.ProbeTargets)
+	}
+	if effects.ResignationCause != nil {
+		d.callbacks.OnResignation(effects.ResignationCause)
 	}
 	if len(effects.Expired) > 0 {
 		d.environment.Logger.Info("fenced leases expired", "incarnations", effects.Expired)

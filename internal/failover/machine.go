@@ -82,6 +82,9 @@ type Machine struct {
 	members     map[uint64]*memberState
 	unavailable map[uint64]bool
 	silent      map[uint64]bool
+	draining    map[uint64]bool
+	complaints  complaintState
+	isolation   isolationState
 	// quarantines is indexed by node name.
 	quarantines map[string]quarantine
 	round       uint64
@@ -105,6 +108,7 @@ func NewMachine(now time.Duration, config lease.Config) *Machine {
 	machine := &Machine{
 		nodeLeaseDuration: config.NodeLeaseDuration, zoneLeaseDuration: config.ZoneLeaseDuration, resumedAt: now, lastTickAt: now, nextReadAt: now,
 		members: map[uint64]*memberState{}, quarantines: map[string]quarantine{}, witnesses: newWitnessPool(now, config),
+		complaints: newComplaintState(),
 	}
 	for _, name := range config.ListZones() {
 		zone := &zoneState{name: name}
@@ -238,6 +242,7 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 		m.resumedAt = now
 	}
 	m.lastTickAt = now
+	m.updateIsolation(now)
 	var effects Effects
 	var fence *Fence
 	unavailable, silent := map[uint64]bool{}, map[uint64]bool{}
@@ -253,6 +258,11 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 		m.silent, effects.Silent = silent, silent
 	}
 	maps.Copy(unavailable, silent)
+	m.assessComplaints(now, unavailable, &effects)
+	if incarnations := m.listComplaintFences(now); len(incarnations) > 0 && fence == nil {
+		fence = &Fence{Incarnations: incarnations}
+	}
+	effects.ResignationCause = m.findResignationCause(now)
 	m.excludeQuarantined(now, unavailable)
 	if m.unavailable == nil || !maps.Equal(unavailable, m.unavailable) {
 		m.unavailable, effects.Unavailable = unavailable, unavailable

@@ -162,7 +162,7 @@ func TestComplaintsFenceOnlyANodeThatIsSingledOutPersistently(t *testing.T) {
 		"one brief":                  {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: brief}}, nil},
 		"one persistent":             {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}}, []uint64{4}},
 		"two brief":                  {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: brief}, {Reporter: 2, Suspect: 4, Duration: brief}}, []uint64{4}},
-		"reporter reaches nobody":    {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}, {Reporter: 1, Suspect: 5, Duration: brief}}, nil},
+		"reporter reaches nobody":    {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}, {Reporter: 1, Suspect: 5, Duration: brief}}, []uint64{1}},
 		"reporter names itself":      {[]lease.Complaint{{Reporter: 1, Suspect: 1, Duration: persistent}, {Reporter: 1, Suspect: 5, Duration: persistent}}, []uint64{1}},
 		"two suspects, one per 10 s": {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}, {Reporter: 2, Suspect: 5, Duration: persistent}}, []uint64{4}},
 	} {

@@ -2,7 +2,7 @@ package failover
 
 import "time"
 
-// A node that was fenced on complaints can register again at once, as the emptiest
+// A node that was fenced or demoted on complaints is soon the emptiest
 // of its zone. Its name gets no meetings for minQuarantine, which doubles up to
 // maxQuarantine each time that it is fenced again soon afterwards.
 const (
@@ -15,7 +15,17 @@ type quarantine struct {
 	duration, endsAt time.Duration
 }
 
+// SetDraining replaces the set of incarnations that take no meetings, and so can replace no other node.
+func (m *Machine) SetDraining(incarnations map[uint64]bool) { m.draining = incarnations }
+
+func (m *Machine) isQuarantined(now time.Duration, name string) bool {
+	return now < m.quarantines[name].endsAt
+}
+
 func (m *Machine) startQuarantine(now time.Duration, name string) {
+	if m.isQuarantined(now, name) {
+		return
+	}
 	duration := minQuarantine
 	if previous, exists := m.quarantines[name]; exists {
 		duration = min(2*previous.duration, maxQuarantine)
@@ -41,9 +51,9 @@ func (m *Machine) excludeQuarantined(now time.Duration, unavailable map[uint64]b
 	for _, member := range m.members {
 		switch {
 		case member.FencedVersion != 0 || unavailable[member.Incarnation]:
-		case now < m.quarantines[member.Name].endsAt:
+		case m.isQuarantined(now, member.Name):
 			quarantined = append(quarantined, member)
-		default:
+		case !m.draining[member.Incarnation]:
 			hasAlternative[member.IsGateway] = true
 		}
 	}

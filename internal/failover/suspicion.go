@@ -23,18 +23,6 @@ const (
 	// zoneStartupPeriod protects nodes that register before the other zones
 	// have heard from their controllers.
 	zoneStartupPeriod = 3 * time.Second
-
-	// A node that renews its lease is fenced after sharedComplaintDuration of
-	// complaints by several nodes, or singleComplaintDuration of complaints by one.
-	// Both exceed reportTimeout, after which a partition of the zone is known.
-	sharedComplaintDuration = 2 * time.Second
-	singleComplaintDuration = 3 * time.Second
-	// partitionSettlingPeriod follows a zone's unavailability and the leader's start
-	// or stall. Those explain complaints, which are ignored until it has passed.
-	partitionSettlingPeriod = 5 * time.Second
-	// complaintFenceInterval separates a zone's fences on complaints, so that an
-	// overload cannot fence one node after another.
-	complaintFenceInterval = 10 * time.Second
 )
 
 type suspicionState struct {
@@ -42,10 +30,8 @@ type suspicionState struct {
 	massEndsAt time.Duration
 	// fenceDelayEndsAt is massFenceDelay after the mass suspicion began.
 	fenceDelayEndsAt time.Duration
-	// complaintTarget is the last node chosen for a fence on complaints. No
-	// other is chosen before nextComplaintFenceAt.
-	complaintTarget      uint64
-	nextComplaintFenceAt time.Duration
+	// isDelayingFences is the last result of delaysFences.
+	isDelayingFences bool
 	// unavailableAt is when the zone was last unreachable or unable to grant.
 	unavailableAt time.Duration
 	// reachableAt is when a hold quorum of the zone's controllers last answered the leader.
@@ -83,13 +69,8 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 	if ended := zone.listEnded(overdue); len(ended) > 0 {
 		return &Fence{Incarnations: ended}
 	}
-	if zone.suspicion.delaysFences(now, len(late), len(zone.active)) {
-		return nil
-	}
-	if suspect := m.chooseComplaintTarget(now, zone); suspect != 0 && !slices.Contains(overdue, suspect) {
-		overdue = append(overdue, suspect)
-	}
-	if len(overdue) == 0 {
+	zone.suspicion.isDelayingFences = zone.suspicion.delaysFences(now, len(late), len(zone.active))
+	if zone.suspicion.isDelayingFences || len(overdue) == 0 {
 		return nil
 	}
 	return &Fence{Incarnations: overdue}
@@ -166,74 +147,11 @@ func (m *Machine) needsZoneFence(now time.Duration, zone *zoneState) bool {
 	}
 	quorum := lease.GetFenceQuorum(len(m.zoneVoters))
 	// A zone that keeps its lease but has lost the leader can neither admit anyone nor fail over.
-	isCutOff := now-max(zone.suspicion.reachableAt, m.resumedAt) > m.zoneLeaseDuration && countReports(now, m.zoneVoters, reportTimeout) >= quorum
+	isCutOff := now-max(zone.suspicion.reachableAt, m.resumedAt, m.isolation.lastIsolatedAt) > m.zoneLeaseDuration
 	if overdueCount < quorum && !isCutOff {
 		return false
 	}
 	return len(zone.pending) > 0 || now-m.members[zone.active[0]].knownSince >= zoneStartupPeriod
-}
-
-// chooseComplaintTarget returns the member of zone to fence although it renews
-// its lease, because other nodes cannot reach it, or zero.
-func (m *Machine) chooseComplaintTarget(now time.Duration, zone *zoneState) uint64 {
-	state := &zone.suspicion
-	sharedCounts := map[uint64]int{}
-	for _, complaint := range m.listCredibleComplaints(now) {
-		if !zone.isActive(complaint.Suspect) || complaint.Duration < sharedComplaintDuration {
-			continue
-		}
-		sharedCounts[complaint.Suspect]++
-		if sharedCounts[complaint.Suspect] < 2 && complaint.Duration < singleComplaintDuration {
-			continue
-		}
-		if now >= state.nextComplaintFenceAt {
-			state.complaintTarget, state.nextComplaintFenceAt = complaint.Suspect, now+complaintFenceInterval
-			if complaint.Reporter != complaint.Suspect {
-				m.startQuarantine(now, m.members[complaint.Suspect].Name)
-			}
-		}
-		if state.complaintTarget == complaint.Suspect {
-			return complaint.Suspect
-		}
-	}
-	return 0
-}
-
-// listCredibleComplaints returns the longest complaint of each reporter that is
-// active and names a single active suspect. A node that cannot reach several
-// others is probably the faulty one. A complaint of a node about itself, which
-// means that it cannot reach the leader, is always credible.
-func (m *Machine) listCredibleComplaints(now time.Duration) []lease.Complaint {
-	var complaints []lease.Complaint
-	for _, zone := range m.zones {
-		for _, controller := range zone.controllers {
-			if len(controller.report.Complaints) > 0 && controller.hasFreshReport(now) {
-				complaints = append(complaints, controller.report.Complaints...)
-			}
-		}
-	}
-	if len(complaints) == 0 {
-		return nil
-	}
-	complaints = slices.DeleteFunc(complaints, func(complaint lease.Complaint) bool {
-		return !m.isActive(complaint.Reporter) || !m.isActive(complaint.Suspect)
-	})
-	slices.SortFunc(complaints, func(a, b lease.Complaint) int {
-		return cmp.Or(cmp.Compare(a.Reporter, b.Reporter), cmp.Compare(a.Suspect, b.Suspect), cmp.Compare(b.Duration, a.Duration))
-	})
-	complaints = slices.CompactFunc(complaints, func(a, b lease.Complaint) bool { return a.Reporter == b.Reporter && a.Suspect == b.Suspect })
-	suspectCounts := map[uint64]int{}
-	for _, complaint := range complaints {
-		suspectCounts[complaint.Reporter]++
-	}
-	isSettled := func(incarnation uint64) bool {
-		zone := m.findZone(m.members[incarnation].Zone)
-		return zone != nil && now-max(zone.suspicion.unavailableAt, m.resumedAt) >= partitionSettlingPeriod
-	}
-	return slices.DeleteFunc(complaints, func(complaint lease.Complaint) bool {
-		isAmbiguous := suspectCounts[complaint.Reporter] > 1 && complaint.Reporter != complaint.Suspect
-		return isAmbiguous || !isSettled(complaint.Reporter) || !isSettled(complaint.Suspect)
-	})
 }
 
 func (m *Machine) isActive(incarnation uint64) bool {

@@ -82,6 +82,12 @@ type Effects struct {
 	// Abandoned lists, once each, the fenced incarnations whose expiry takes longer than a node
 	// lease. Their meetings should move, and assignments must keep them until they have expired.
 	Abandoned []uint64
+	// Demoted lists gateways of Unavailable that keep their leases, and whose meetings must get other owners.
+	Demoted []uint64
+	// ProbeTargets is nil if unchanged. Otherwise it lists all forwarders that every gateway must probe.
+	ProbeTargets []uint64
+	// ResignationCause, unless nil, says why the leader must transfer its leadership.
+	ResignationCause error
 	// Directory is nil if unchanged.
 	Directory *Directory
 }

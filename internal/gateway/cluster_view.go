@@ -8,6 +8,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/membership"
 )
 
@@ -25,6 +27,8 @@ const (
 type clusterView struct {
 	zone       string
 	membership *membership.Membership
+	forwarders *forwarderlink.Pool
+	refusals   *refusalPeriod
 
 	mutex sync.Mutex
 	// lastContactTime is that of the leader's last message. availableSince starts the
@@ -37,7 +41,12 @@ type clusterView struct {
 func (v *clusterView) holdsLease() bool       { return v.membership.HoldsLease() }
 func (v *clusterView) getIncarnation() uint64 { return v.membership.GetIncarnation() }
 
-func (v *clusterView) ReportSuspicion(incarnation uint64) { v.membership.ReportSuspicion(incarnation) }
+// ReportSuspicion omits a forwarder that is only slow. It never omits a suspect with lease.MediaSilenceFlag.
+func (v *clusterView) ReportSuspicion(suspect uint64) {
+	if !v.forwarders.IsAnswering(suspect &^ lease.UnenforcedFlag) {
+		v.membership.ReportSuspicion(suspect)
+	}
+}
 
 func (v *clusterView) GetAvailableSince(now time.Duration) time.Duration {
 	v.mutex.Lock()
@@ -45,7 +54,7 @@ func (v *clusterView) GetAvailableSince(now time.Duration) time.Duration {
 	if now-v.lastContactTime > leaderSilenceTimeout || !v.membership.HoldsLeaseAt(now) {
 		v.availableSince = now
 	}
-	return v.availableSince
+	return max(v.availableSince, v.refusals.getAvailableSince())
 }
 
 func (v *clusterView) noteLeaderContact() {
@@ -56,14 +65,10 @@ func (v *clusterView) noteLeaderContact() {
 	v.lastContactTime = now
 }
 
-// reportLeaderSilence names this gateway as a suspect if it has lost the global leader. That
-// travels through the zone controllers: if a leader works, it moves this gateway's meetings.
-func (v *clusterView) reportLeaderSilence(incarnation uint64) {
+func (v *clusterView) getLeaderSilence() time.Duration {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if clock.ReadBootTime()-v.lastContactTime > 2*leaderSilenceTimeout {
-		v.membership.ReportSuspicion(incarnation)
-	}
+	return clock.ReadBootTime() - v.lastContactTime
 }
 
 func (v *clusterView) GetGatewayURLs() (urls, zones []string) {

@@ -18,3 +18,6 @@ func computeConnectionLimits(configuredConnectionCount, openFileLimit int) conne
 	maxQueueLength := min(maxWaitingConnectionCount, share)
 	return connectionLimits{min(configuredConnectionCount, openFileLimit-share-maxQueueLength), maxQueueLength}
 }
+
+// getMaxExcessCount returns the part of maxQueueLength for WebSockets beyond maxConnectionCount whose join has not been read.
+func (l connectionLimits) getMaxExcessCount() int { return l.maxQueueLength / 4 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -70,6 +71,9 @@ type gateway struct {
 	service     *service
 	events      *eventlog.Worker
 
+	// storeProbeStartTime is the boot time at which the unanswered read of probeStore began, or zero.
+	storeProbeStartTime atomic.Int64
+
 	workers sync.WaitGroup
 	// stopWatch ends the current incarnation's watch. Only membership events use it.
 	stopWatch context.CancelFunc
@@ -88,7 +92,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		environment.Logger.Info("the limit of open files lowers gateway.max_connection_count", "max_connection_count", limits.maxConnectionCount)
 	}
 	node.GrowDescriptorTable(limits.maxConnectionCount + limits.maxQueueLength)
-	clientListener, err := listenPublicly(environment.Config, &options, limits.maxQueueLength, counters.observeShedConnection)
+	refusals := &refusalPeriod{}
+	clientListener, err := listenPublicly(environment.Config, &options, limits.maxQueueLength-limits.getMaxExcessCount(), func() {
+		counters.observeShedConnection()
+		refusals.recordRefusal(clock.ReadBootTime())
+	})
 	if err != nil {
 		return err
 	}
@@ -106,9 +114,10 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	committer := store.NewCommitter(storeClient, store.CommitterOptions{IsCongested: clientListener.gate.IsCongested})
 	defer committer.Close()
 
-	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, maxConnectionCount: limits.maxConnectionCount}
+	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}}
 	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(storeClient, committer, eventstore.GetOptions(environment.Config)))
 	g.store = storeClient
+	environment.SetReadinessCheck(g.checkStoreIsolation)
 	if g.events, err = eventlog.NewWorker(environment, eventstore.New(storeClient)); err != nil {
 		return err
 	}
@@ -123,8 +132,8 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		forwarders:  forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), environment.Logger),
 		metrics:     endpoint.metrics,
 		endpoint:    endpoint,
-		cluster:     &clusterView{zone: environment.Zone},
 	}
+	g.cluster = &clusterView{zone: environment.Zone, forwarders: g.forwarders, refusals: endpoint.refusals}
 	g.registry = newRegistry(&meeting.Services{
 		System:               system.Real{},
 		GatewayName:          environment.Name,
@@ -184,6 +193,8 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	g.workers.Go(func() { stopWork(publicServer.Serve(clientListener)) })
 	g.workers.Go(func() { stopWork(g.revocations.Follow(workContext, g.store)) })
 	g.workers.Go(func() { g.endpoint.hub.Run(workContext) })
+	g.workers.Go(func() { g.probeStore(workContext) })
+	g.workers.Go(func() { g.reportStoreIsolation(workContext) })
 	g.workers.Go(func() { g.runMaintenance(workContext) })
 	g.workers.Go(func() { g.events.Run(workContext, g.cluster.isOldestGateway) })
 
@@ -208,7 +219,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(signaling.Path, g.endpoint)
 	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(httpapi.Services{
-		Cluster: g.environment.Config, Keyring: g.router.keyring, CheckRevocation: g.revocations.CheckToken, PublicURL: g.options.PublicURL,
+		Cluster: g.environment.Config, Keyring: g.router.keyring, CheckRevocation: g.checkRevocation, PublicURL: g.options.PublicURL,
 		Admin: admin.NewClient(g.environment, g.store), Providers: providers, Logger: g.environment.Logger,
 	}))
 	mux.HandleFunc("POST /check-token", g.router.checkToken)

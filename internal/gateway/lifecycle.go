@@ -60,7 +60,8 @@ func (g *gateway) watchAssignments(ctx context.Context, incarnation uint64) {
 	for ctx.Err() == nil {
 		err := g.receiveAssignments(ctx, incarnation)
 		g.environment.Logger.Debug("assignment watch ended", "error", err)
-		g.cluster.reportLeaderSilence(incarnation)
+		g.forwarders.SetProbeTargets(nil, nil)
+		g.reportLeaderSilence(incarnation)
 		clock.Sleep(ctx, pollInterval)
 	}
 }
@@ -78,6 +79,7 @@ func (g *gateway) receiveAssignments(ctx context.Context, incarnation uint64) er
 
 func (g *gateway) applyUpdate(update *clusterpb.AssignmentUpdate) {
 	g.cluster.noteLeaderContact()
+	g.forwarders.SetProbeTargets(update.ProbeTargets, g.cluster.ReportSuspicion)
 	if update.Snapshot {
 		g.registry.verifyUnlisted(update.Assignments)
 	}

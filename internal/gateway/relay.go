@@ -17,6 +17,9 @@ import (
 // maxHeldMessageCount exceeds the repeats of a join within routeTimeout.
 const maxHeldMessageCount = 8
 
+// excessConnectionTimeout is the time for the join of a connection beyond the connection limit.
+const excessConnectionTimeout = time.Second
+
 var errTooManyMessages = &signaling.Error{Code: signaling.CodeRateLimited, Message: socket.ErrTooManyMessages.Error()}
 
 // relay passes one client's messages to its meeting. It keeps reading while a join looks
@@ -25,6 +28,7 @@ var errTooManyMessages = &signaling.Error{Code: signaling.CodeRateLimited, Messa
 type relay struct {
 	endpoint *signalEndpoint
 	client   *socket.Socket
+	slot     *slotHolder
 	openTime time.Duration
 	// idleTimer closes a connection that no meeting has taken.
 	idleTimer *time.Timer
@@ -44,7 +48,13 @@ type relay struct {
 // runRelay returns when the connection has ended.
 func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
 	r := &relay{endpoint: endpoint, client: client, openTime: clock.ReadBootTime()}
-	r.idleTimer = time.AfterFunc(meeting.UnjoinedTimeout, func() { client.Close(nil) })
+	var hasSlot bool
+	if r.slot, hasSlot = endpoint.slots.addConnection(client, func() { endpoint.closeSocket(client, errTooManyConnections) }); hasSlot {
+		r.idleTimer = time.AfterFunc(meeting.UnjoinedTimeout, func() { client.Close(nil) })
+	} else {
+		r.idleTimer = time.AfterFunc(excessConnectionTimeout, r.slot.evict)
+	}
+	defer r.slot.releaseSlot()
 	payload, err := client.Read()
 	for ; err == nil && !client.IsClosed(); payload, err = client.Read() {
 		r.handlePayload(payload)
@@ -98,10 +108,16 @@ func findSilentForwarder(payload []byte) uint64 {
 func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	var upstream proxy.Upstream
 	join, requestID, refusal := r.endpoint.router.parseJoin(payload)
+	if refusal == nil && !r.slot.acquireSlot(join.message.Join.Resume) {
+		if join.message.Join.Resume {
+			r.endpoint.refusals.recordRefusal(clock.ReadBootTime())
+		}
+		join, requestID, refusal = nil, 0, errTooManyConnections
+	}
 	if refusal == nil {
 		join.source = meeting.Source{GatewayName: r.endpoint.router.gatewayName, OpenTime: r.openTime}
 		join.silentForwarder = &r.silentForwarder
-		upstream, refusal = r.endpoint.router.attach(ctx, r.client, join)
+		upstream, refusal = r.endpoint.router.attach(ctx, r.slot, join)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

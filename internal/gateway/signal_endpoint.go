@@ -17,11 +17,12 @@ var (
 
 // signalEndpoint serves signaling.Path.
 type signalEndpoint struct {
-	hub                *socket.Hub
-	router             *router
-	metrics            *metrics
-	maxConnectionCount int
-	isDraining         atomic.Bool
+	hub        *socket.Hub
+	router     *router
+	metrics    *metrics
+	slots      *connectionSlots
+	refusals   *refusalPeriod
+	isDraining atomic.Bool
 }
 
 func (e *signalEndpoint) isServing() bool {
@@ -35,15 +36,12 @@ func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	// The state is checked after the hub has the socket, so closeAll cannot miss it.
-	switch {
-	case !e.isServing():
+	if !e.isServing() {
 		e.closeSocket(client, errNotServing)
-	case e.hub.GetCount() > e.maxConnectionCount:
-		e.closeSocket(client, errTooManyConnections)
-	default:
-		// Returning frees the request, and the stack that the TLS handshake has grown.
-		go runRelay(e, client)
+		return
 	}
+	// Returning frees the request, and the stack that the TLS handshake has grown.
+	go runRelay(e, client)
 }
 
 func (e *signalEndpoint) closeSocket(client *socket.Socket, refusal *signaling.Error) {

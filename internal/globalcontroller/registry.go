@@ -59,7 +59,7 @@ func (r *registry) register(request *clusterpb.RegisterNodeRequest) (uint64, err
 		// A repeated request must not revive an incarnation that has expired meanwhile.
 		if response.Responses[0].GetResponseTxn().Succeeded {
 			r.nodeKeys[registration.Incarnation] = key
-			r.leader.AddNode(registration)
+			r.leader.AddUnleasedNode(registration)
 		}
 	})
 	r.driver.NotifyRegistryChange()

@@ -19,7 +19,7 @@ import (
 
 const maxRequestIDBytes = 128
 
-var errNotLeader = status.Error(codes.Unavailable, "this global controller is not the leader")
+var errNotLeader = clusternet.ErrNotLeader
 
 // getTerm authorizes the caller and returns the current term.
 func (r *replica) getTerm(ctx context.Context, allowedRoles ...pki.Role) (*term, error) {
@@ -97,6 +97,10 @@ func (r *replica) RegisterNode(ctx context.Context, request *clusterpb.RegisterN
 	current, err := r.getTerm(ctx, role)
 	if err != nil {
 		return nil, err
+	}
+	if incarnation := request.LeasedIncarnation; incarnation != 0 {
+		current.update(func(time.Duration) { current.leader.ConfirmLease(incarnation) })
+		return &clusterpb.RegisterNodeResponse{Incarnation: incarnation}, nil
 	}
 	if err := core.ValidateRegistration(r.environment.Config, request.Node); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

@@ -56,6 +56,8 @@ type term struct {
 	// watchers holds the open assignment streams of each gateway incarnation.
 	watchers map[uint64]map[*watcher]struct{}
 	events   eventLog
+	// probeTargets is sent to every gateway. It is replaced, never modified.
+	probeTargets []*clusterpb.Node
 }
 
 // runTerm leads until ctx ends, the member loses leadership or a write fails, and returns the cause.
@@ -80,7 +82,10 @@ func (r *replica) runTerm(ctx context.Context) error {
 
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
+	watchdog := time.AfterFunc(termStallTimeout, func() { r.resignLeadership(errTermStalled) })
+	defer watchdog.Stop()
 	for {
+		watchdog.Reset(termStallTimeout)
 		current.update(func(now time.Duration) {
 			if !current.advanceRestoreHold(now) {
 				current.leader.AdvanceSchedules(time.Now())
@@ -114,9 +119,15 @@ func (t *term) start() error {
 		OnSilent: func(incarnations map[uint64]bool) {
 			t.update(func(time.Duration) { t.leader.SetSilent(incarnations) })
 		},
-		OnAbandoned: t.abandonNodes,
-		OnExpired:   t.expireNodes,
-		OnLoad:      t.applyLoads,
+		OnAbandoned:    t.abandonNodes,
+		OnExpired:      t.expireNodes,
+		OnProbeTargets: t.setProbeTargets,
+		OnResignation:  func(cause error) { t.tasks.Go(func() { t.replica.resignLeadership(cause) }) },
+		ListDraining: func() (incarnations map[uint64]bool) {
+			t.update(func(time.Duration) { incarnations = t.leader.ListDraining() })
+			return incarnations
+		},
+		OnLoad: t.applyLoads,
 	})
 	if err := t.replica.mirror.subscribe(t.ctx, t.epoch, t.restoreLeader); err != nil {
 		return err

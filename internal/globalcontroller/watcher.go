@@ -44,6 +44,10 @@ func (t *term) notifyWatchers(effects core.Effects) {
 	}
 }
 
+func (t *term) setProbeTargets(incarnations []uint64) {
+	t.update(func(time.Duration) { t.probeTargets = t.leader.ListRegistrations(incarnations) })
+}
+
 // streamAssignments sends a gateway's assignments until the stream or the term ends.
 func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerStreamingServer[clusterpb.AssignmentUpdate]) error {
 	current := &watcher{wakeups: make(chan struct{}, 1)}
@@ -65,7 +69,10 @@ func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerSt
 	defer heartbeats.Stop()
 	for {
 		var message *clusterpb.AssignmentUpdate
-		t.update(func(time.Duration) { message, current.pending = current.pending, &clusterpb.AssignmentUpdate{} })
+		t.update(func(time.Duration) {
+			message, current.pending = current.pending, &clusterpb.AssignmentUpdate{}
+			message.ProbeTargets = t.probeTargets
+		})
 		if message == nil {
 			return errNotLeader
 		}

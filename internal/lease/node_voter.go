@@ -106,6 +106,10 @@ func newNodeVoter(now time.Duration, index int, config Config) *nodeVoter {
 // handleRequest answers request with a grant of grantDuration, unless that is
 // zero, or with a fence notice.
 func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDuration time.Duration) (Message, bool) {
+	if request.Session == UnregisteredSession {
+		v.recordComplaints(now, request)
+		return Message{}, false
+	}
 	record := v.nodes[request.Session]
 	if record != nil && request.SentAt <= record.lastSentAt {
 		return Message{}, false

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -131,12 +132,19 @@ func (m *Membership) HoldsLeaseAt(now time.Duration) bool { return int64(now) < 
 // GetIncarnation returns the current incarnation, or zero while there is none.
 func (m *Membership) GetIncarnation() uint64 { return m.incarnation.Load() }
 
-// ReportSuspicion tells the global leader that this node cannot reach the node
-// with incarnation. Only a complaint that is repeated for seconds has an effect.
-// A node that cannot reach the global leader names its own incarnation.
-func (m *Membership) ReportSuspicion(incarnation uint64) {
+// ReportSuspicion tells the global leader that this node cannot reach suspect, an entry of
+// lease.Message.Suspects. Only a complaint that is repeated for seconds has an effect.
+// A gateway that cannot reach the global leader names its own incarnation.
+func (m *Membership) ReportSuspicion(suspect uint64) {
 	for index := range m.suspects {
-		if entry := &m.suspects[index]; entry.CompareAndSwap(0, incarnation) || entry.Load() == incarnation {
+		if entry := &m.suspects[index]; entry.CompareAndSwap(0, suspect) || entry.Load() == suspect {
+			return
+		}
+	}
+	// A node that reaches no other one has more suspects than a request has entries.
+	hasPriority := func(entry uint64) bool { return entry > lease.IncarnationMask || entry == m.GetIncarnation() }
+	for index := range m.suspects {
+		if entry := m.suspects[index].Load(); hasPriority(suspect) && !hasPriority(entry) && m.suspects[index].CompareAndSwap(entry, suspect) {
 			return
 		}
 	}
@@ -161,19 +169,24 @@ func (m *Membership) Run(ctx context.Context) error {
 	m.receiver = leasewire.NewReceiver(m.environment, socket)
 	m.requestSender, m.loadSender = leasewire.NewSender(m.environment, socket), leasewire.NewSender(m.environment, socket)
 	for {
-		incarnation, err := m.registerNode(ctx)
+		request := &clusterpb.RegisterNodeRequest{Node: proto.CloneOf(m.options.Registration.GetNode()), RequestId: rand.Text()}
+		request.Node.Version = m.environment.Version
+		incarnation, err := m.registerNode(ctx, request)
 		if incarnation == 0 {
 			return err
 		}
-		m.runSession(ctx, incarnation)
+		m.runSession(ctx, request, incarnation)
 	}
 }
 
 // registerNode returns a new incarnation. It returns zero and no error if ctx is canceled.
-func (m *Membership) registerNode(ctx context.Context) (uint64, error) {
+func (m *Membership) registerNode(ctx context.Context, request *clusterpb.RegisterNodeRequest) (uint64, error) {
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reporter.Go(func() { m.reportUnreachableLeader(ctx) })
 	client := clusterpb.NewGlobalControllerClient(m.environment.GlobalLeader)
-	request := &clusterpb.RegisterNodeRequest{Node: proto.CloneOf(m.options.Registration.GetNode()), RequestId: rand.Text()}
-	request.Node.Version = m.environment.Version
 	retryInterval, warningTime := minRegistrationRetryInterval, time.Now().Add(registrationWarningDelay)
 	for ctx.Err() == nil {
 		response, err := client.RegisterNode(ctx, request)
@@ -190,4 +203,14 @@ func (m *Membership) registerNode(ctx context.Context) (uint64, error) {
 		retryInterval = min(2*retryInterval, maxRegistrationRetryInterval)
 	}
 	return 0, nil
+}
+
+// reportUnreachableLeader complains through the zone controllers until ctx is canceled, which the end of a registration does.
+func (m *Membership) reportUnreachableLeader(ctx context.Context) {
+	complaint := lease.Message{Type: lease.NodeRequest, Zone: m.environment.Zone, Session: lease.UnregisteredSession, Suspects: []uint64{lease.LeaderSuspect}}
+	for clock.Sleep(ctx, maxRegistrationRetryInterval) {
+		if m.environment.GlobalLeader.ReachesFollower() {
+			m.requestSender.SendMessage(complaint, m.voterAddresses...)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
@@ -16,11 +17,16 @@ import (
 // LoadReportInterval is the interval between a node's load reports.
 const LoadReportInterval = 500 * time.Millisecond
 
+// firstLeaseReportTimeout bounds the delay of the first Acquired event. A load report has the same effect as the call.
+const firstLeaseReportTimeout = 250 * time.Millisecond
+
 // session is one incarnation. The goroutine of Run calls the node's callbacks, and
 // a second one renews the lease. They share no lock, so neither can delay the other.
 type session struct {
 	membership  *Membership
 	incarnation uint64
+	// registration is the answered request. It is nil once the first lease has been reported.
+	registration *clusterpb.RegisterNodeRequest
 	// holder belongs to the renewing goroutine.
 	holder *lease.WitnessedHolder
 	// permit is one that holder has not applied yet, or nil.
@@ -37,9 +43,9 @@ type session struct {
 }
 
 // runSession holds the lease of incarnation until it is fenced or ctx is canceled.
-func (m *Membership) runSession(ctx context.Context, incarnation uint64) {
+func (m *Membership) runSession(ctx context.Context, registration *clusterpb.RegisterNodeRequest, incarnation uint64) {
 	s := &session{
-		membership: m, incarnation: incarnation, stateChanged: make(chan struct{}, 1),
+		membership: m, incarnation: incarnation, registration: registration, stateChanged: make(chan struct{}, 1),
 		holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder(m.environment.Zone, incarnation, m.leaseDuration)},
 	}
 	m.incarnation.Store(incarnation)
@@ -75,7 +81,7 @@ func (s *session) announceChanges(ctx context.Context) {
 		case <-s.stateChanged:
 			// The expiry is zero before isFenced is set, so Expired comes first.
 			isFenced := s.isFenced.Load()
-			s.announceLease(s.membership.HoldsLease())
+			s.announceLease(ctx, s.membership.HoldsLease())
 			if isFenced {
 				return
 			}
@@ -83,14 +89,27 @@ func (s *session) announceChanges(ctx context.Context) {
 	}
 }
 
-func (s *session) announceLease(isHolding bool) {
+func (s *session) announceLease(ctx context.Context, isHolding bool) {
 	switch wasHolding := s.isHolding.Swap(isHolding); {
 	case isHolding && !wasHolding:
+		s.reportFirstLease(ctx)
 		s.emitEvent(Acquired)
 		s.sendLoadReport()
 	case !isHolding && wasHolding:
 		s.emitEvent(Expired)
 	}
+}
+
+// reportFirstLease lets the global leader place meetings on the node before that declares itself ready.
+func (s *session) reportFirstLease(ctx context.Context) {
+	if s.registration == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstLeaseReportTimeout)
+	defer cancel()
+	s.registration.LeasedIncarnation = s.incarnation
+	_, _ = clusterpb.NewGlobalControllerClient(s.membership.environment.GlobalLeader).RegisterNode(ctx, s.registration)
+	s.registration = nil
 }
 
 func (s *session) emitEvent(kind EventKind) {

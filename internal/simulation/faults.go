@@ -35,6 +35,10 @@ const (
 	FaultsWitnessLoss
 	// FaultsPowerLoss kills every process for 2 s.
 	FaultsPowerLoss
+	// FaultsRolePartition cuts one node or the leader off from one role, in one direction or both, for the whole fault period.
+	FaultsRolePartition
+	// FaultsTwoRolePartitions has two such faults at once.
+	FaultsTwoRolePartitions
 )
 
 // fault starts when it is called, and returns the function that ends it.
@@ -46,6 +50,10 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 	switch plan {
 	case FaultsRandom:
 		c.scheduleRandomFaults()
+	case FaultsRolePartition:
+		c.scheduleRolePartitions(1)
+	case FaultsTwoRolePartitions:
+		c.scheduleRolePartitions(2)
 	case FaultsForwarderCrash:
 		c.scheduleFault(start, faultPeriod/2, func(time.Duration) func() { return crashProcesses(c.findBusyForwarder().process) })
 	case FaultsZoneCrash:
@@ -103,7 +111,7 @@ func (c *cluster) scheduleFault(start, duration time.Duration, inject fault) {
 // scheduleRandomFaults draws a subset of the kinds for each seed, so that rare
 // combinations of a few kinds occur more often than under one uniform mix.
 func (c *cluster) scheduleRandomFaults() {
-	kinds := []fault{c.crashTargets, c.crashTargets, c.pauseTargets, c.isolateTargets, c.isolateTargets, c.degradeNetwork, c.stopStore, c.cutZoneFromStore, c.replaceLeader, c.drainNode}
+	kinds := []fault{c.crashTargets, c.crashTargets, c.pauseTargets, c.isolateTargets, c.isolateTargets, c.degradeNetwork, c.stopStore, c.cutZoneFromStore, c.replaceLeader, c.drainNode, c.partitionFromRole}
 	c.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	kinds = kinds[:2+c.random.IntN(len(kinds)-1)]
 	// The scales are below a node lease, around it, below a zone lease and beyond it.

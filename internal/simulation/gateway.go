@@ -28,9 +28,11 @@ func (n *node) advanceGateway() {
 	if s == nil {
 		return
 	}
+	s.probePeers()
 	n.cluster.callLeader(n.process, func(current *term, reply replyFunc) {
-		assignments := current.leader.ListOwnedAssignments(s.incarnation)
+		assignments, probeTargets := current.leader.ListOwnedAssignments(s.incarnation), current.probeTargets
 		reply(func() {
+			s.paths.leaderAnsweredAt, s.paths.probeTargets = n.readClock(), probeTargets
 			for _, assignment := range assignments {
 				s.applyAssignment(assignment)
 			}
@@ -86,8 +88,7 @@ func (m *ownedMeeting) commandForwarders() {
 	gateway, assignment := m.session.node, m.session.assignments[m.id]
 	c := gateway.cluster
 	for _, entry := range assignment.Forwarders {
-		forwarder := c.findNode(entry.Node)
-		c.network.call(gateway.process, forwarder.process, func(reply replyFunc) {
+		m.session.callForwarder(entry.Node, func(forwarder *node, reply replyFunc) {
 			if forwarder.session == nil || forwarder.session.incarnation != entry.Node.Incarnation || !forwarder.session.acceptAssignment(assignment) {
 				return
 			}

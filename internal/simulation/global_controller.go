@@ -32,6 +32,7 @@ type term struct {
 	// directory is nil before the first snapshot. waitingPolls are answered from it or a newer one.
 	directory    *failover.Directory
 	waitingPolls []waitingPoll
+	probeTargets []*clusterpb.Node
 }
 
 func newGlobalController(c *cluster, zone string) *globalController {
@@ -40,7 +41,10 @@ func newGlobalController(c *cluster, zone string) *globalController {
 		replica.term = nil
 		replica.runPeriodically(electionPollInterval, replica.startTermIfElected)
 		replica.runPeriodically(core.TickInterval, func() {
-			replica.term.update(func(now time.Duration) { replica.term.leader.AdvanceClock(now) })
+			replica.term.update(func(now time.Duration) {
+				replica.term.leader.AdvanceClock(now)
+				replica.term.failover.SetDraining(replica.term.leader.ListDraining())
+			})
 		})
 		replica.runPeriodically(failoverTickInterval, func() { replica.term.update(func(time.Duration) {}) })
 	})
@@ -153,7 +157,16 @@ func (t *term) applyFailoverEffects(now time.Duration, effects failover.Effects)
 	if effects.Silent != nil {
 		t.leader.SetSilent(effects.Silent)
 	}
-	t.leader.AbandonNodes(now, effects.Abandoned)
+	t.leader.AbandonNodes(now, append(effects.Abandoned, effects.Demoted...))
+	if effects.ProbeTargets != nil {
+		t.probeTargets = t.leader.ListRegistrations(effects.ProbeTargets)
+	}
+	if effects.ResignationCause != nil {
+		c.network.call(t.replica.process, c.store.process, func(reply replyFunc) {
+			c.store.transferLeadership(t.replica)
+			reply(func() { t.update(t.end) })
+		})
+	}
 	if len(effects.Expired) > 0 {
 		c.checker.recordExpired(effects.Expired)
 		t.leader.ExpireNodes(now, effects.Expired)
@@ -165,7 +178,7 @@ func (t *term) registerNode(description *clusterpb.Node, requestID uint64, respo
 	var isNew bool
 	t.commit(func() { registration, isNew = t.replica.cluster.store.registerNode(description, requestID) }, func(time.Duration) {
 		if isNew {
-			t.leader.AddNode(registration)
+			t.leader.AddUnleasedNode(registration)
 		}
 		t.failover.NotifyRegistryChange()
 		respond(registration.Incarnation)

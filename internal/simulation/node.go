@@ -7,7 +7,10 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
-const registrationInterval = 300 * time.Millisecond
+const (
+	registrationInterval = 300 * time.Millisecond
+	loadReportInterval   = 500 * time.Millisecond
+)
 
 // node is a forwarder or gateway process. It holds its lease as package membership does.
 type node struct {
@@ -31,7 +34,8 @@ type session struct {
 	holder      *lease.WitnessedHolder
 	// assignments has the newest assignment that the node has seen of each meeting.
 	assignments map[string]*clusterpb.Assignment
-	// ownedMeetings is used by gateways.
+	// ownedMeetings and paths are used by gateways.
+	paths         pathMonitor
 	ownedMeetings []*ownedMeeting
 }
 
@@ -42,6 +46,7 @@ func newNode(c *cluster, description *clusterpb.Node) *node {
 		n.witness, n.bootVersion = lease.NewWitness(n.readClock(), description.Name), c.store.version
 		n.runPeriodically(registrationInterval, n.registerIfNeeded)
 		n.runPeriodically(c.leaseConfig.GetNodeRenewalInterval(), n.renewLease)
+		n.runPeriodically(loadReportInterval, n.reportLoad)
 		if n.isGateway() {
 			n.runPeriodically(gatewayTickInterval, n.advanceGateway)
 		}
@@ -81,7 +86,7 @@ func (n *node) registerIfNeeded() {
 				if n.session == nil && n.requestID == requestID {
 					n.session = &session{
 						node: n, incarnation: incarnation, holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder(n.zone, incarnation, n.getLeaseDuration())},
-						assignments: map[string]*clusterpb.Assignment{},
+						assignments: map[string]*clusterpb.Assignment{}, paths: newPathMonitor(n.readClock()),
 					}
 					n.session.pollWitnesses()
 				}
@@ -95,10 +100,28 @@ func (n *node) renewLease() {
 		return
 	}
 	request := n.session.holder.BuildRequest(n.readClock())
+	if n.isGateway() {
+		request.Suspects = n.session.listSuspects(request.SentAt)
+	}
 	for _, voter := range lease.ListControllers(n.zone) {
 		n.cluster.requestLease(n.process, voter, request, n.handleLeaseResponse)
 	}
 	n.requestWitnessGrants(request.SentAt)
+}
+
+// reportLoad tells the leader, through one zone controller, that the node holds a lease. The model has no load figures.
+func (n *node) reportLoad() {
+	if !n.holdsLease() {
+		return
+	}
+	c, incarnation := n.cluster, n.session.incarnation
+	controller := c.controllers[chooseOne(c.random, lease.ListControllers(n.zone))]
+	c.network.sendDatagram(n.process, controller.process, func() {
+		for _, leader := range controller.supervisors {
+			current := leader.term
+			leader.reply(func() { current.update(func(time.Duration) { current.leader.ConfirmLease(incarnation) }) })
+		}
+	})
 }
 
 func (n *node) handleLeaseResponse(response lease.Message) {
@@ -110,6 +133,7 @@ func (n *node) handleLeaseResponse(response lease.Message) {
 		n.endSession()
 	} else if !wasHolding {
 		n.cluster.checker.checkNode(n)
+		n.reportLoad()
 	}
 }
 

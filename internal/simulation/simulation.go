@@ -55,6 +55,10 @@ type Result struct {
 	NodeFenceCount int
 	// ForwarderFenceCount is a part of NodeFenceCount.
 	ForwarderFenceCount int
+	// HealthyFenceCount is the part of NodeFenceCount that no partition from a role had as its target.
+	HealthyFenceCount int
+	// ServiceRecoveryTime is when a meeting was last without service, counted from the start of the fault period. Only the plans with role partitions set it.
+	ServiceRecoveryTime time.Duration
 	ZoneFenceCount      int
 	CommitteeCount      int
 	// LeaseLapseCount counts the renewals at which a running forwarder had lost its lease.
@@ -87,6 +91,8 @@ type cluster struct {
 	clients     []*client
 	checker     *checker
 	result      Result
+	// faultyProcesses has the targets of all partitions from a role.
+	faultyProcesses []*process
 	// faultEndedAt is the end of the latest fault, or zero while one lasts.
 	faultEndedAt time.Duration
 }

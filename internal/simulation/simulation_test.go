@@ -43,6 +43,8 @@ func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
 			total.FaultCount += result.FaultCount
 			total.NodeFenceCount += result.NodeFenceCount
 			total.ForwarderFenceCount += result.ForwarderFenceCount
+			total.HealthyFenceCount += result.HealthyFenceCount
+			total.ServiceRecoveryTime = max(total.ServiceRecoveryTime, result.ServiceRecoveryTime)
 			total.ZoneFenceCount += result.ZoneFenceCount
 			total.CommitteeCount += result.CommitteeCount
 			total.LeaseLapseCount += result.LeaseLapseCount
@@ -128,6 +130,18 @@ func TestZoneThatCanOnlySendIsFenced(t *testing.T) {
 
 func TestZoneThatLosesOnlyTheStoreIsFenced(t *testing.T) {
 	require.Positive(t, runSeeds(t, 1, Options{Faults: FaultsZoneLosesStore, HomeZoneCount: 3}).ZoneFenceCount)
+}
+
+func TestServiceReturnsDuringPartitionFromOneRole(t *testing.T) {
+	total := runSeeds(t, 16, Options{Faults: FaultsRolePartition})
+	require.Zero(t, total.HealthyFenceCount)
+	require.Less(t, total.ServiceRecoveryTime, 10*time.Second)
+}
+
+func TestServiceReturnsDuringTwoPartitionsFromRoles(t *testing.T) {
+	total := runSeeds(t, 8, Options{Faults: FaultsTwoRolePartitions, HomeZoneCount: 3})
+	require.Zero(t, total.HealthyFenceCount)
+	require.Less(t, total.ServiceRecoveryTime, 20*time.Second)
 }
 
 func TestSeedDeterminesTheRun(t *testing.T) {

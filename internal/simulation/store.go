@@ -66,6 +66,13 @@ func (s *store) electLeader() {
 	}
 }
 
+// transferLeadership elects the replica after from, if that one leads.
+func (s *store) transferLeadership(from *globalController) {
+	if c := s.cluster; c.leader == from {
+		c.leader = c.globals[(slices.Index(c.globals, from)+1)%len(c.globals)]
+	}
+}
+
 func (s *store) advanceVersion() uint64 {
 	s.version++
 	return s.version
@@ -106,6 +113,9 @@ func (s *store) commitFence(fence failover.Fence) {
 		if record.fencedVersion == 0 && slices.Contains(fence.Incarnations, record.registration.Incarnation) {
 			record.fencedVersion = version
 			s.cluster.result.NodeFenceCount++
+			if !slices.Contains(s.cluster.faultyProcesses, s.cluster.findNode(record.registration).process) {
+				s.cluster.result.HealthyFenceCount++
+			}
 			if record.registration.Role == clusterpb.NodeRole_NODE_ROLE_FORWARDER {
 				s.cluster.result.ForwarderFenceCount++
 			}

@@ -37,9 +37,9 @@ type link struct {
 	channels map[string]*channel
 	queue    []*clusterpb.Command
 	// abortStream is nil while no stream is open or being opened.
-	abortStream context.CancelCauseFunc
-	isConnected bool
-	lastUseTime time.Time
+	abortStream                 context.CancelCauseFunc
+	isConnected                 bool
+	lastUseTime, lastAnswerTime time.Time
 }
 
 type channel struct {
@@ -175,8 +175,12 @@ func (l *link) receiveEvents(stream clusterpb.Forwarder_ControlClient) error {
 		if err != nil {
 			return err
 		}
+		now := time.Now()
 		l.mutex.Lock()
 		for _, event := range batch.Events {
+			if event.RequestId != 0 {
+				l.lastAnswerTime = now
+			}
 			if receiver := l.channels[event.MeetingId]; receiver != nil {
 				receiver.handler.HandleForwarderEvent(l.forwarder.Incarnation, event)
 			}

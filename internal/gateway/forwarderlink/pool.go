@@ -31,12 +31,13 @@ type Pool struct {
 
 	mutex   sync.Mutex
 	links   map[uint64]*link
+	probes  map[uint64]context.CancelFunc
 	workers sync.WaitGroup
 }
 
 // NewPool returns a pool that connects with dial.
 func NewPool(dial func(address string) (*grpc.ClientConn, error), logger *slog.Logger) *Pool {
-	return &Pool{dial: dial, logger: logger, links: map[uint64]*link{}}
+	return &Pool{dial: dial, logger: logger, links: map[uint64]*link{}, probes: map[uint64]context.CancelFunc{}}
 }
 
 // Channel is one meeting's access to one forwarder.
@@ -78,6 +79,7 @@ func (p *Pool) CloseIdleLinks() {
 
 // Close closes all links. No channel may be opened afterwards.
 func (p *Pool) Close() {
+	p.SetProbeTargets(nil, nil)
 	p.mutex.Lock()
 	for _, l := range p.links {
 		l.cancel()

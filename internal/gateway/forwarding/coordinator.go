@@ -53,6 +53,8 @@ type Effects struct {
 	Stopped []uint64
 	// Suspects has forwarders that do not answer.
 	Suspects []uint64
+	// Unenforced has forwarders that are late with their confirmation of RequestEnforcement.
+	Unenforced []uint64
 	// Silent has forwarders from which most of the meeting's clients receive nothing.
 	Silent []uint64
 	// Unreachable has forwarders from which clients receive nothing, for ResolveMeetingRequest.SilentForwarder.
@@ -110,10 +112,10 @@ func (c *Coordinator) Flush(now time.Duration) Effects {
 	if !c.isClosing {
 		c.startMoves(now)
 		c.placeWaiting(now)
-		c.syncPublishers()
+		c.syncPublishers(now)
 		c.advanceHandOvers(now)
-		c.syncPublishers()
-		c.sendEnforcementRequests()
+		c.syncPublishers(now)
+		c.sendEnforcementRequests(now)
 		c.reportUnreachable(now)
 	}
 	c.closeForwarders(now)

@@ -1,7 +1,9 @@
 package forwarding
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
@@ -10,7 +12,7 @@ import (
 // the current members and sources, or has left the assignment.
 func (c *Coordinator) RequestEnforcement() {
 	for _, f := range c.forwarders {
-		f.enforcement = enforcementState{isPending: true}
+		f.enforcement = enforcementState{isPending: true, pendingSince: f.enforcement.pendingSince}
 	}
 }
 
@@ -22,16 +24,28 @@ func (c *Coordinator) IsEnforcing() bool {
 // enforcementState is one forwarder's part of RequestEnforcement.
 type enforcementState struct {
 	isPending bool
+	// pendingSince is the first Flush with isPending set after the forwarder's last answer, or zero.
+	pendingSince time.Duration
 	// requestID is zero until the request is sent. A forwarder executes the commands before it first.
 	requestID uint64
 }
 
 // sendEnforcementRequests waits while a stream's lost commands are being repeated by a roster sync.
-func (c *Coordinator) sendEnforcementRequests() {
+func (c *Coordinator) sendEnforcementRequests(now time.Duration) {
 	for _, f := range c.forwarders {
-		if f.enforcement == (enforcementState{isPending: true}) && c.recoveryDeadline == 0 && f.requestID == 0 && !f.isCloseSent {
+		if !f.enforcement.isPending {
+			continue
+		}
+		f.enforcement.pendingSince = cmp.Or(f.enforcement.pendingSince, now)
+		if f.enforcement.requestID == 0 && c.recoveryDeadline == 0 && f.requestID == 0 && !f.isCloseSent {
 			f.enforcement.requestID = c.sendRequest(f, c.buildSync(nil))
 		}
+	}
+}
+
+func (c *Coordinator) checkEnforcement(now time.Duration, f *forwarder) {
+	if since := f.enforcement.pendingSince; since != 0 && now-since >= suspicionTimeout && !f.isClosed {
+		c.effects.Unenforced = append(c.effects.Unenforced, f.incarnation)
 	}
 }
 

@@ -22,7 +22,7 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 	switch kind := event.Kind.(type) {
 	case *clusterpb.Event_TransportState:
 		if t := c.findTransport(f, kind.TransportState.Transport); t != nil {
-			t.hasKeys = kind.TransportState.Connected
+			t.recordConnection(kind.TransportState.Connected)
 			c.recordAssociation(now, t, kind.TransportState.Association)
 			if t.grant == nil && t.hasKeys && t.reportDeadline == 0 && t.findPredecessor() != nil {
 				// An earlier owner has begun this move.
@@ -56,7 +56,7 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 }
 
 func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clusterpb.Event) {
-	f.isSuspect = false
+	f.isSuspect, f.enforcement.pendingSince = false, 0
 	if t := c.requests[event.RequestId]; t != nil && t.forwarder == f {
 		c.handleAdmitAnswer(now, t, event)
 		return
@@ -64,6 +64,8 @@ func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clust
 	switch {
 	case event.RequestId == f.enforcement.requestID:
 		f.handleEnforcementAnswer(event)
+	case event.RequestId == f.syncRequestID:
+		f.syncRequestID = 0
 	case event.RequestId != f.requestID:
 	case event.GetRefusal() != nil:
 		f.isRefused = true

@@ -36,6 +36,9 @@ type forwarder struct {
 	// isRefused means that this request was refused, and is to be repeated.
 	isRefused   bool
 	enforcement enforcementState
+	// syncRequestID is not zero while a change of the assignment or the publishers is unanswered, since syncRequestTime.
+	syncRequestID   uint64
+	syncRequestTime time.Duration
 	// hasReported is set once this owner knows the forwarder's transports.
 	hasReported bool
 	// isSuspect is set while the forwarder does not answer. Admissions then avoid it.
@@ -101,7 +104,7 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 			forwarders[index] = f
 			c.sendRosterSync(now, f)
 		} else if !f.isCloseSent {
-			c.sendCommand(f, c.buildSync(nil))
+			c.sendSync(now, f)
 		}
 		if assigned.Abandoned && !f.isCloseSent {
 			f.hasReported = true
@@ -149,6 +152,16 @@ func (c *Coordinator) buildSync(roster *clusterpb.RosterIndexes) *clusterpb.Comm
 	return &clusterpb.Command{Kind: &clusterpb.Command_SyncMeeting{SyncMeeting: sync}}
 }
 
+// sendSync asks for an answer, unless one is outstanding or f has no peer. A forwarder that misses the change keeps
+// subscribing to its peers, and must be reported before it reports them.
+func (c *Coordinator) sendSync(now time.Duration, f *forwarder) {
+	if f.syncRequestID != 0 || len(c.forwarders) == 1 {
+		c.sendCommand(f, c.buildSync(nil))
+		return
+	}
+	f.syncRequestID, f.syncRequestTime = c.sendRequest(f, c.buildSync(nil)), now
+}
+
 // sendRosterSync makes f release every admission that is not an active one of a member, and report the rest.
 func (c *Coordinator) sendRosterSync(now time.Duration, f *forwarder) {
 	c.dropTransports(now, f, func(t *transport) bool { return t.state != stateActive })
@@ -159,7 +172,7 @@ func (c *Coordinator) sendRosterSync(now time.Duration, f *forwarder) {
 		}
 	}
 	f.requestID, f.requestTime, f.isRefused = c.sendRequest(f, c.buildSync(roster)), now, false
-	f.enforcement.requestID = 0
+	f.enforcement.requestID, f.syncRequestID = 0, 0
 	for _, t := range f.listTransports() {
 		c.sendSubscription(t, t.member.subscription)
 	}
@@ -211,7 +224,7 @@ func (c *Coordinator) finishRecovery(now time.Duration) {
 }
 
 func (c *Coordinator) sendClose(now time.Duration, f *forwarder) {
-	f.isCloseSent, f.isRefused, f.requestTime = true, false, now
+	f.isCloseSent, f.isRefused, f.requestTime, f.syncRequestID = true, false, now, 0
 	f.requestID = c.sendRequest(f, &clusterpb.Command{Kind: &clusterpb.Command_CloseMeeting{CloseMeeting: &clusterpb.CloseMeeting{}}})
 }
 
@@ -231,12 +244,13 @@ func (c *Coordinator) closeForwarders(now time.Duration) {
 
 // checkForwarder repeats a refused request, and reports a forwarder that does not answer.
 func (c *Coordinator) checkForwarder(now time.Duration, f *forwarder) {
+	c.checkEnforcement(now, f)
 	switch {
 	case f.isRefused && f.isCloseSent:
 		c.sendClose(now, f)
 	case f.isRefused:
 		c.sendRosterSync(now, f)
-	case f.requestID != 0 && now-f.requestTime >= suspicionTimeout:
+	case f.requestID != 0 && now-f.requestTime >= suspicionTimeout, f.syncRequestID != 0 && now-f.syncRequestTime >= suspicionTimeout:
 		f.isSuspect = true
 		c.effects.Suspects = append(c.effects.Suspects, f.incarnation)
 	case f.isSilent(now):

@@ -29,6 +29,8 @@ type member struct {
 	// lastLayerCounts has the last layer demand that the client was sent for each kind of source, or zero.
 	lastLayerCounts [signaling.SourceScreen + 1]uint8
 	adoption        adoptionState
+	// silentForwarder is the one of the client's last report of silence, until another transport connects.
+	silentForwarder *forwarder
 }
 
 type transportState uint8

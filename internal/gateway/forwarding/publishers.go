@@ -3,6 +3,7 @@ package forwarding
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,7 +60,7 @@ func (c *Coordinator) refreshPublishers() {
 	p.list, p.isStale = list, false
 }
 
-func (c *Coordinator) syncPublishers() {
+func (c *Coordinator) syncPublishers(now time.Duration) {
 	c.refreshPublishers()
 	if !c.publishers.isUnsent || c.recoveryDeadline != 0 {
 		return
@@ -67,7 +68,7 @@ func (c *Coordinator) syncPublishers() {
 	c.publishers.isUnsent = false
 	for _, f := range c.forwarders {
 		if !f.isCloseSent {
-			c.sendCommand(f, c.buildSync(nil))
+			c.sendSync(now, f)
 		}
 	}
 }

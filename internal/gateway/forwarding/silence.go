@@ -14,8 +14,15 @@ const (
 func (c *Coordinator) ReportSilence(now time.Duration, index uint32, transportID uint16) {
 	t := c.members[index].findTransport(func(t *transport) bool { return t.id == transportID && t.state == stateActive })
 	if t != nil {
-		t.silenceTime, t.forwarder.lastSilenceTime = now, now
+		t.silenceTime, t.forwarder.lastSilenceTime, t.member.silentForwarder = now, now, t.forwarder
 	}
+}
+
+func (t *transport) recordConnection(isConnected bool) {
+	if isConnected && !t.hasKeys {
+		t.member.silentForwarder = nil
+	}
+	t.hasKeys = isConnected
 }
 
 // reportUnreachable names each forwarder that is silent for most of its clients, or for one client and this gateway.
@@ -39,14 +46,20 @@ func (f *forwarder) hasSilenceReport(now time.Duration) bool {
 }
 
 func (f *forwarder) isSilent(now time.Duration) bool {
-	if !f.hasSilenceReport(now) {
+	if f.lastSilenceTime == 0 {
 		return false
 	}
 	silentCount := 0
 	for t := range f.transports {
-		if t.silenceTime != 0 && now-t.silenceTime <= silenceWindow {
+		// A client reports a silence once, and then replaces its transport. The silence lasts until a handshake completes.
+		if t.silenceTime != 0 && now-t.silenceTime <= silenceWindow || t.member.silentForwarder == f && t.member.isAwaitingHandshake() {
 			silentCount++
 		}
 	}
 	return 2*silentCount > len(f.transports)
+}
+
+func (m *member) isAwaitingHandshake() bool {
+	newest := m.findNewestTransport()
+	return m.isConnected && newest != nil && !newest.hasKeys
 }

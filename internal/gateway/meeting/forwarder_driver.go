@@ -9,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
@@ -124,9 +125,12 @@ func (d *forwarderDriver) performEffects(effects *forwarding.Effects) {
 	for _, incarnation := range effects.Suspects {
 		d.services.Cluster.ReportSuspicion(incarnation)
 	}
+	for _, incarnation := range effects.Unenforced {
+		d.services.Cluster.ReportSuspicion(incarnation | lease.UnenforcedFlag)
+	}
 	for _, incarnation := range effects.Silent {
 		if channel := d.channels[incarnation]; channel != nil && channel.ReportSilence() {
-			d.services.Cluster.ReportSuspicion(incarnation)
+			d.services.Cluster.ReportSuspicion(incarnation | lease.MediaSilenceFlag)
 		}
 	}
 	for _, incarnation := range effects.Unreachable {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 func assignLeavingForwarder(incarnation uint64) *clusterpb.AssignedForwarder {
@@ -105,7 +106,7 @@ func TestOnlyCorrelatedSilenceReportsForwarder(t *testing.T) {
 			student.notify(signaling.ClientMessage{ReportSilence: &student.transport})
 			c.advance(tickInterval)
 		}
-		require.Contains(t, c.suspects, uint64(1))
+		require.Contains(t, c.suspects, 1|lease.MediaSilenceFlag)
 	})
 }
 

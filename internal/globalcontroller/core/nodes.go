@@ -23,6 +23,8 @@ type node struct {
 	isTerminating bool
 	// isSuperseded is set once the same name registers again.
 	isSuperseded bool
+	// isAwaitingLease is set from a registration in this term until the node reports its first lease.
+	isAwaitingLease bool
 	// suspicion is nil unless clients do not reach a forwarder.
 	suspicion *suspicion
 	// isUnavailable and isDraining are derived by updateNodeState.
@@ -88,6 +90,43 @@ func (l *Leader) AddNode(registration *clusterpb.Node) {
 	l.updateNodeState(added)
 }
 
+// AddUnleasedNode is AddNode for a node that gets no meetings before ConfirmLease or its first load report.
+func (l *Leader) AddUnleasedNode(registration *clusterpb.Node) {
+	l.AddNode(registration)
+	added := l.nodes[registration.Incarnation]
+	added.isAwaitingLease = true
+	l.updateNodeState(added)
+}
+
+// ConfirmLease reports that incarnation has got a lease.
+func (l *Leader) ConfirmLease(incarnation uint64) {
+	if target := l.nodes[incarnation]; target != nil && target.isAwaitingLease {
+		target.isAwaitingLease = false
+		l.updateNodeState(target)
+	}
+}
+
+// ListRegistrations returns the registrations of the known ones of incarnations.
+func (l *Leader) ListRegistrations(incarnations []uint64) (registrations []*clusterpb.Node) {
+	for _, incarnation := range incarnations {
+		if target := l.nodes[incarnation]; target != nil {
+			registrations = append(registrations, target.registration)
+		}
+	}
+	return registrations
+}
+
+// ListDraining returns the incarnations that take no meetings for a reason that SetUnavailable does not cover.
+func (l *Leader) ListDraining() map[uint64]bool {
+	incarnations := map[uint64]bool{}
+	for incarnation, target := range l.nodes {
+		if target.isDraining || target.isSuperseded || target.isAwaitingLease {
+			incarnations[incarnation] = true
+		}
+	}
+	return incarnations
+}
+
 // findZoneOrPlaceholder returns an excluded zone for a stored name that the cluster file no longer has.
 func (l *Leader) findZoneOrPlaceholder(name string) *placement.Zone {
 	zone := l.fleet.FindZone(name)
@@ -101,7 +140,7 @@ func (l *Leader) findZoneOrPlaceholder(name string) *placement.Zone {
 func (l *Leader) updateNodeState(target *node) {
 	wasDraining := target.isDraining
 	registration := target.registration
-	target.isUnavailable = target.isSuperseded || l.unavailable[registration.Incarnation]
+	target.isUnavailable = target.isSuperseded || target.isAwaitingLease || l.unavailable[registration.Incarnation]
 	target.isDraining = target.isTerminating || target.isExcludedAsUnreachable() || l.drains[DrainTarget{NodeName: registration.Name}] ||
 		l.findZoneOrPlaceholder(registration.Zone).IsExcluded
 	if target.forwarder != nil {
@@ -168,6 +207,7 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 	if reporter == nil {
 		return
 	}
+	l.ConfirmLease(incarnation)
 	if load := report.GetForwarder(); load != nil && reporter.forwarder != nil {
 		l.fleet.ApplyReport(now, reporter.forwarder, now-age, load)
 		l.applyReachability(now, reporter, load)

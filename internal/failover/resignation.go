@@ -1,0 +1,60 @@
+package failover
+
+import (
+	"errors"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+// The values of Effects.ResignationCause.
+var (
+	errLeaderUnreachable      = errors.New("most gateways reach another global controller, but not the leader")
+	errControllersUnreachable = errors.New("the forwarders reach their zone controllers, but the leader does not")
+)
+
+// isolationState is the leader's evidence that the failed paths end at itself.
+type isolationState struct {
+	// lastIsolatedAt is when less than a fence quorum of all home zones' controllers last answered.
+	// A zone's silence before that may be the leader's fault.
+	lastIsolatedAt time.Duration
+	// lastConnectedAt is when a hold quorum of them last answered.
+	lastConnectedAt   time.Duration
+	nextResignationAt time.Duration
+}
+
+func (m *Machine) updateIsolation(now time.Duration) {
+	reportCount := countReports(now, m.zoneVoters, reportTimeout)
+	if reportCount < lease.GetFenceQuorum(len(m.zoneVoters)) {
+		m.isolation.lastIsolatedAt = now
+	}
+	if reportCount >= lease.GetHoldQuorum(len(m.zoneVoters)) {
+		m.isolation.lastConnectedAt = now
+	}
+}
+
+// findResignationCause returns nil unless another global controller is likely to serve better.
+func (m *Machine) findResignationCause(now time.Duration) (cause error) {
+	switch {
+	case now < m.isolation.nextResignationAt:
+		return nil
+	case m.complaints.leaderUnreachableFor >= sharedComplaintDuration:
+		cause = errLeaderUnreachable
+	case now-max(m.isolation.lastConnectedAt, m.resumedAt) > m.zoneLeaseDuration && m.areForwardersLeasedByControllers(now):
+		cause = errControllersUnreachable
+	default:
+		return nil
+	}
+	m.isolation.nextResignationAt = now + partitionSettlingPeriod
+	return cause
+}
+
+// areForwardersLeasedByControllers reports whether forwarders poll, and none needs a lease from witnesses.
+func (m *Machine) areForwardersLeasedByControllers(now time.Duration) bool {
+	for _, witness := range m.witnesses.witnesses {
+		if now-witness.receivedAt < reportTimeout {
+			return len(m.witnesses.holderSeenAt) == 0
+		}
+	}
+	return false
+}

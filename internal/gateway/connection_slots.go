@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"bytes"
+	"container/list"
+	"sync"
+	"sync/atomic"
+
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+// joinedField occurs in a server message only as its joined field, because JSON escapes the quotes in strings.
+var joinedField = []byte(`"joined":{`)
+
+// connectionSlots enforces the connection limit, and prefers members to newcomers. A connection beyond the limit
+// may send its join. If that is a resume, it gets the slot of a connection that has not joined. It is safe for concurrent use.
+type connectionSlots struct {
+	limits connectionLimits
+
+	mutex     sync.Mutex
+	usedCount int
+	// unjoined has the *slotHolder values with a slot and no acknowledged join, and excess those without a slot. The first is evicted first.
+	unjoined, excess list.List
+}
+
+// slotHolder is a client's connection, which notices the acknowledgement of its join.
+type slotHolder struct {
+	meeting.Connection
+	slots *connectionSlots
+	// evict closes the connection without blocking.
+	evict    func()
+	isJoined atomic.Bool
+
+	// slots.mutex guards the remaining fields. queue is the list that has element, or nil.
+	hasSlot bool
+	queue   *list.List
+	element *list.Element
+}
+
+// addConnection registers connection until the result's releaseSlot.
+func (s *connectionSlots) addConnection(connection meeting.Connection, evict func()) (holder *slotHolder, hasSlot bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	holder = &slotHolder{Connection: connection, slots: s, evict: evict}
+	if !holder.takeFreeSlot() {
+		if holder.moveToQueue(&s.excess); s.excess.Len() > s.limits.getMaxExcessCount() {
+			evictFirstHolder(&s.excess)
+		}
+	}
+	return holder, holder.hasSlot
+}
+
+// acquireSlot reports whether the connection may pass on a join.
+func (h *slotHolder) acquireSlot(isResume bool) bool {
+	s := h.slots
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if h.queue == &s.excess && !h.takeFreeSlot() && isResume && s.unjoined.Len() > 0 {
+		evictFirstHolder(&s.unjoined)
+		h.takeFreeSlot()
+	}
+	return h.hasSlot
+}
+
+func (h *slotHolder) releaseSlot() {
+	h.slots.mutex.Lock()
+	defer h.slots.mutex.Unlock()
+	h.removeFromSlots()
+}
+
+// Send implements meeting.Connection.
+func (h *slotHolder) Send(payload []byte) {
+	if !h.isJoined.Load() && bytes.Contains(payload, joinedField) {
+		h.isJoined.Store(true)
+		h.slots.mutex.Lock()
+		h.moveToQueue(nil)
+		h.slots.mutex.Unlock()
+	}
+	h.Connection.Send(payload)
+}
+
+// The remaining functions require slots.mutex.
+
+func (h *slotHolder) takeFreeSlot() bool {
+	if s := h.slots; s.usedCount < s.limits.maxConnectionCount {
+		s.usedCount++
+		h.hasSlot = true
+		h.moveToQueue(&s.unjoined)
+	}
+	return h.hasSlot
+}
+
+func (h *slotHolder) removeFromSlots() {
+	if h.moveToQueue(nil); h.hasSlot {
+		h.slots.usedCount--
+		h.hasSlot = false
+	}
+}
+
+func (h *slotHolder) moveToQueue(queue *list.List) {
+	if h.queue != nil {
+		h.queue.Remove(h.element)
+	}
+	if h.queue = queue; queue != nil {
+		h.element = queue.PushBack(h)
+	}
+}
+
+func evictFirstHolder(queue *list.List) {
+	holder, _ := queue.Front().Value.(*slotHolder)
+	holder.removeFromSlots()
+	holder.evict()
+}

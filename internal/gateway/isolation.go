@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+const (
+	storeProbeInterval = 500 * time.Millisecond
+	// storeSilenceTimeout lets the store client try each of three members.
+	storeSilenceTimeout = 3 * time.Second
+)
+
+var errStoreUnreachable = &signaling.Error{Code: signaling.CodeUnavailable, Message: "this gateway cannot read the store; use another one"}
+
+// reportLeaderSilence names this gateway as a suspect if it has lost the global leader. That travels through
+// the zone controllers: the leader moves this gateway's meetings, or resigns if most gateways have lost only it.
+func (g *gateway) reportLeaderSilence(incarnation uint64) {
+	if g.cluster.getLeaderSilence() <= 2*leaderSilenceTimeout {
+		return
+	}
+	g.cluster.ReportSuspicion(incarnation)
+	if g.environment.GlobalLeader.ReachesFollower() {
+		g.cluster.ReportSuspicion(lease.LeaderSuspect)
+	}
+}
+
+// probeStore repeats a linearizable read until ctx ends.
+func (g *gateway) probeStore(ctx context.Context) {
+	for clock.Sleep(ctx, storeProbeInterval) {
+		g.storeProbeStartTime.Store(int64(clock.ReadBootTime()))
+		// It retries until it succeeds or ctx ends.
+		_, _ = g.store.ReadGeneration(ctx)
+		g.storeProbeStartTime.Store(0)
+	}
+}
+
+// reportStoreIsolation complains for as long as checkStoreIsolation fails, until ctx ends.
+func (g *gateway) reportStoreIsolation(ctx context.Context) {
+	for clock.Sleep(ctx, storeProbeInterval) {
+		if g.checkStoreIsolation() != nil {
+			g.cluster.ReportSuspicion(lease.StoreSuspect)
+		}
+	}
+}
+
+// checkStoreIsolation returns an error if the gateway cannot read a store that may be serving others. Without a
+// quorum, the store has no leader, which could neither send heartbeats nor fence a gateway that misses them.
+func (g *gateway) checkStoreIsolation() error {
+	startTime := time.Duration(g.storeProbeStartTime.Load())
+	if startTime != 0 && clock.ReadBootTime()-startTime > storeSilenceTimeout &&
+		(g.cluster.getLeaderSilence() <= 2*leaderSilenceTimeout || !g.cluster.holdsLease()) {
+		return errStoreUnreachable
+	}
+	return nil
+}
+
+// checkRevocation refuses every API token while the gateway may be missing revocations.
+func (g *gateway) checkRevocation(caller *auth.Caller) error {
+	if err := g.revocations.CheckToken(caller); err != nil {
+		return err
+	}
+	return g.checkStoreIsolation()
+}

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// refusalPeriodGap without a refusal ends a period. It exceeds a client's retry interval.
+	refusalPeriodGap = 10 * time.Second
+	// maxExpiryDeferral ends the protection of disconnected members, because those who have left hold capacity.
+	maxExpiryDeferral = 2 * time.Minute
+)
+
+// refusalPeriod is the latest period in which the gateway refused connections that may have been resumes.
+// A member's timeout does not run during it. It is safe for concurrent use.
+type refusalPeriod struct {
+	mutex              sync.Mutex
+	startTime, endTime time.Duration
+}
+
+func (p *refusalPeriod) recordRefusal(now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now-p.endTime > refusalPeriodGap {
+		p.startTime = now
+	}
+	p.endTime = now
+}
+
+func (p *refusalPeriod) getAvailableSince() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(p.endTime, p.startTime+maxExpiryDeferral)
+}

@@ -1,0 +1,20 @@
+package lease
+
+// An entry of Message.Suspects is an incarnation, which is below 2^53, with at most one flag, or one of
+// the two values that name no node. A global leader that does not know a value ignores it.
+const (
+	// LeaderSuspect means that the reporter reaches a global controller, but not the one that leads.
+	LeaderSuspect uint64 = 1 << (63 - iota)
+	// StoreSuspect means that the reporter reaches the global leader, but cannot read the store.
+	StoreSuspect
+	// UnenforcedFlag marks a forwarder that has not confirmed a mute or a removal.
+	UnenforcedFlag
+	// MediaSilenceFlag marks a forwarder that the reporter reaches, but from which its clients receive nothing.
+	MediaSilenceFlag
+
+	// IncarnationMask selects the incarnation of an entry.
+	IncarnationMask = MediaSilenceFlag - 1
+)
+
+// UnregisteredSession is the Session of a NodeRequest that only carries the Suspects of a node without an incarnation.
+const UnregisteredSession = 0
