@@ -33,6 +33,9 @@ func (h *handler) authenticate(request *http.Request) (*auth.Caller, error) {
 func (r *apiRequest) authorize(scope auth.Scope) error {
 	switch {
 	case !r.caller.HasScope(scope) && (r.isChange() || !r.caller.HasScope(auth.ScopeRead)):
+		if !r.isChange() {
+			scope = auth.ScopeRead
+		}
 		return forbid("the operation needs a token from galemeet token --api --scope %s", scope)
 	case scope == auth.ScopeFleet && r.caller.MeetingIDPrefix != "":
 		return forbid("the operation concerns all meetings, and the token has a meeting ID prefix")
