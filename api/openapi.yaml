@@ -132,6 +132,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/LessonID"}]
     get:
       operationId: readAttendance
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
       tags: [meetings]
       summary: List the present members, and the sessions that ended within the retention time. 404 if there are none and the meeting is not running.
       responses:
@@ -142,6 +143,7 @@ paths:
               schema:
                 type: object
                 properties:
+                  next_page_token: {$ref: "#/components/schemas/NextPageToken"}
                   sessions:
                     type: array
                     items:
@@ -173,6 +175,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]
     get:
       operationId: readAudit
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
       tags: [meetings]
       summary: List the moderation actions, teacher tokens and schedule changes within the retention time.
       responses:
@@ -314,6 +317,7 @@ paths:
   /v1/audit:
     get:
       operationId: readFleetAudit
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
       tags: [fleet]
       summary: List the drains, revocations, replays and prunes within the retention time.
       responses:
@@ -388,7 +392,7 @@ components:
   parameters:
     MeetingID: {name: meeting_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     LessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: Select one lesson.}
-    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: "The most items of the page. Without it, a list of meetings or schedules is complete."}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: "The most items of the page. Without it, every list but the backlog is complete."}
     PageToken: {name: page_token, in: query, schema: {type: string}, description: The next_page_token of the previous page.}
   responses:
     Error:
@@ -503,6 +507,7 @@ components:
     Events:
       type: object
       properties:
+        next_page_token: {$ref: "#/components/schemas/NextPageToken"}
         events:
           type: array
           items:
@@ -513,7 +518,7 @@ components:
               kind: {enum: [joined, left, moderated, changed], description: Only audit logs have changed.}
               time: {type: string, format: date-time}
               meeting_id: {$ref: "#/components/schemas/ID"}
-              roster_version: {type: integer, description: Orders the events of a meeting. Absent for changed.}
+              roster_version: {type: integer, description: Orders the events of a meeting. The number after the last slash of id orders those of one version. Absent for changed.}
               lesson_id: {$ref: "#/components/schemas/LessonID"}
               participant_id: {$ref: "#/components/schemas/ID"}
               name: {type: string}

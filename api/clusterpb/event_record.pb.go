@@ -80,7 +80,9 @@ type EventBlock struct {
 	// In the archive, the meeting of all events. Empty in the queue.
 	MeetingId string `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	// An EventsRecord, compressed with DEFLATE.
-	Content       []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// In the queue, a time by which these and all earlier events had happened. Zero if it is not known.
+	QueuedUnixMs  int64 `protobuf:"varint,3,opt,name=queued_unix_ms,json=queuedUnixMs,proto3" json:"queued_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *EventBlock) GetContent() []byte {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *EventBlock) GetQueuedUnixMs() int64 {
+	if x != nil {
+		return x.QueuedUnixMs
+	}
+	return 0
 }
 
 // ArchiveRecord has one day's events of the meetings of one bucket.
@@ -404,12 +413,13 @@ const file_galemeet_cluster_v1_event_record_proto_rawDesc = "" +
 	"\x0eroster_version\x18\f \x01(\x04R\rrosterVersion\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\r \x01(\tR\tmeetingIdB\b\n" +
-	"\x06_index\"E\n" +
+	"\x06_index\"k\n" +
 	"\n" +
 	"EventBlock\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"g\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\x12$\n" +
+	"\x0equeued_unix_ms\x18\x03 \x01(\x03R\fqueuedUnixMs\"g\n" +
 	"\rArchiveRecord\x127\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.EventBlockR\x06blocks\x12\x1d\n" +
 	"\n" +

@@ -84,7 +84,7 @@ func newPruneCommand() *cobra.Command {
 		if *retention < minPruneRetention {
 			return nil, fmt.Errorf("--keep is %v; expected at least 1d", *retention)
 		}
-		recordCount, err := client.Prune(ctx, operatorCaller, time.Now().Add(-*retention))
+		recordCount, err := client.Prune(ctx, operatorCaller, *retention)
 		return map[string]int{"deleted_record_count": recordCount}, err
 	}, func(output io.Writer, result map[string]int) error {
 		_, err := fmt.Fprintf(output, "Deleted %d records\n", result["deleted_record_count"])

@@ -116,6 +116,7 @@ func (r *replica) serveWithMember(ctx context.Context, member *store.Member) err
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return client.Follow(ctx, store.ControlPrefix, r.mirror.applyControlUpdate) })
 	tasks.Go(func() error { return client.Follow(ctx, store.MemberCountPrefix, r.mirror.applyMemberCountUpdate) })
+	tasks.Go(func() error { return r.exchangeClocks(ctx) })
 	tasks.Go(func() error { return r.leadWhenElected(ctx) })
 	tasks.Go(func() error {
 		select {

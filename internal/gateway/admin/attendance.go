@@ -15,6 +15,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // Attendance is one session of a participant.
@@ -48,21 +49,18 @@ func (c *Client) ReadAttendance(ctx context.Context, meetingID string, lessonID 
 		return nil, err
 	}
 	sessions := []Attendance{}
-	type sessionKey struct {
-		participantID string
-		joinUnixMs    int64
-	}
-	hasEnded := map[sessionKey]bool{}
+	// hasLeft holds the members of records.state whose session ended in a later commit.
+	hasLeft := map[string]bool{}
 	for _, event := range records.events {
 		if event.Kind == roster.EventLeft {
-			hasEnded[sessionKey{event.ParticipantID, event.JoinUnixMs}] = true
+			hasLeft[event.ParticipantID] = store.GetRevision(event.RosterVersion) > store.GetRevision(records.state.Version)
 			// The two times may come from the clocks of two gateways.
 			leftAt := time.UnixMilli(max(event.UnixMs, event.JoinUnixMs)).UTC()
 			sessions = append(sessions, Attendance{event.ParticipantID, event.Name, event.Role, time.UnixMilli(event.JoinUnixMs).UTC(), leftAt, event.Detail, event.LessonID})
 		}
 	}
 	for _, member := range records.state.Participants {
-		if member.IsMember() && !hasEnded[sessionKey{member.ID, member.Session.JoinUnixMs}] {
+		if member.IsMember() && !hasLeft[member.ID] {
 			sessions = append(sessions, Attendance{ParticipantID: member.ID, Name: member.Name, Role: member.Role, JoinedAt: time.UnixMilli(member.Session.JoinUnixMs).UTC(), LessonID: records.state.Head.Lesson.ID})
 		}
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -23,13 +24,35 @@ type Change struct {
 
 // RecordChanges stores an audit record of each change. It precedes the changes, so that none can lack its record.
 func (c *Client) RecordChanges(ctx context.Context, caller *auth.Caller, changes ...Change) error {
+	return c.applyAudited(ctx, caller, func() error { return nil }, changes...)
+}
+
+// applyAudited records changes and calls apply. It deletes the records if the error of apply is a final refusal.
+func (c *Client) applyAudited(ctx context.Context, caller *auth.Caller, apply func() error, changes ...Change) error {
 	events := make([]eventstore.Event, len(changes))
 	for index, change := range changes {
 		events[index] = eventstore.Event{MeetingID: change.MeetingID, TokenID: caller.TokenID, Event: roster.Event{
 			Kind: eventstore.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "api/" + caller.ID, Detail: change.Action, ParticipantID: change.ParticipantID,
 		}}
 	}
-	return callStore(ctx, func(ctx context.Context) error { return c.events.AddChanges(ctx, events) })
+	var keys []string
+	err := callStore(ctx, func(ctx context.Context) (err error) {
+		keys, err = c.events.AddChanges(ctx, events)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err = apply(); hasErrorCode(err, signaling.CodeInvalidRequest) || hasErrorCode(err, CodeNotFound) {
+		// The caller must get the refusal even if its records remain.
+		_ = callStore(context.WithoutCancel(ctx), func(ctx context.Context) error { return c.events.DeleteChanges(ctx, keys) })
+	}
+	return err
+}
+
+func hasErrorCode(err error, code signaling.ErrorCode) bool {
+	refusal, isRefusal := errors.AsType[*signaling.Error](err)
+	return isRefusal && refusal.Code == code
 }
 
 // ReadAudit returns a meeting's moderation actions and changes within the retention time, in commit order.

@@ -20,7 +20,11 @@ import (
 const pruneInterval = 10 * time.Millisecond
 
 func (c *Client) recordFleetChange(ctx context.Context, caller *auth.Caller, action, target string) error {
-	return c.RecordChanges(ctx, caller, Change{MeetingID: eventstore.FleetID, Action: action + ":" + target})
+	return c.RecordChanges(ctx, caller, newFleetChange(action, target))
+}
+
+func newFleetChange(action, target string) Change {
+	return Change{MeetingID: eventstore.FleetID, Action: action + ":" + target}
 }
 
 // GetStatus returns the global leader's view of the fleet.
@@ -40,11 +44,10 @@ func (c *Client) SetDrain(ctx context.Context, caller *auth.Caller, target *clus
 	if !isDraining {
 		action = "un" + action
 	}
-	if err := c.recordFleetChange(ctx, caller, action, name); err != nil {
+	return c.applyAudited(ctx, caller, func() error {
+		_, err := callLeader(ctx, c.leader.SetDrain, &clusterpb.SetDrainRequest{Target: target, Draining: isDraining})
 		return err
-	}
-	_, err := callLeader(ctx, c.leader.SetDrain, &clusterpb.SetDrainRequest{Target: target, Draining: isDraining})
-	return err
+	}, newFleetChange(action, name))
 }
 
 // ListBacklog returns a page of the events that the webhook's receiver has not confirmed, and the number of all of them.
@@ -55,7 +58,14 @@ func (c *Client) ListBacklog(ctx context.Context, request PageRequest) (page Pag
 	}
 	var stored eventstore.QueuePage
 	err = callStore(ctx, func(ctx context.Context) (err error) {
-		stored, err = c.events.ReadBacklog(ctx, sequenceNumber)
+		// No gateway may be moving the outbox, and only the queue has sequence numbers.
+		nextKey, err := c.events.QueueOutbox(ctx, "")
+		for err == nil && nextKey != "" {
+			nextKey, err = c.events.QueueOutbox(ctx, nextKey)
+		}
+		if err == nil {
+			stored, err = c.events.ReadBacklog(ctx, sequenceNumber)
+		}
 		return err
 	})
 	page.Items = eventlog.DescribeEvents(stored.Events[:min(len(stored.Events), cmp.Or(request.Limit, MaxPageSize))])
@@ -80,9 +90,18 @@ func (c *Client) ReplayEvents(ctx context.Context, caller *auth.Caller, since ti
 	return backlogCount, err
 }
 
-// Prune deletes the archived days that ended before horizon, and the delivered webhook events before it.
+// Prune deletes the archived days that ended over retention ago, and the delivered webhook events of that age.
 // It returns the number of deleted records.
-func (c *Client) Prune(ctx context.Context, caller *auth.Caller, horizon time.Time) (recordCount int, err error) {
+func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.Duration) (recordCount int, err error) {
+	var horizon time.Time
+	err = callStore(ctx, func(ctx context.Context) error {
+		now, err := c.events.ConfirmTime(ctx, time.Now())
+		horizon = now.Add(-retention)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
 	if err := c.recordFleetChange(ctx, caller, "prune", horizon.UTC().Format(time.RFC3339)); err != nil {
 		return 0, err
 	}

@@ -3,6 +3,8 @@ package admin
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"sort"
 )
 
 // MaxPageSize is the most items of one page, and of one bulk request.
@@ -42,4 +44,27 @@ func collectPage[Item any](request PageRequest, readItems func(token string, lim
 			return page, err
 		}
 	}
+}
+
+// SelectPage serves request from items, which are sorted by getPosition. A token is a position and a number
+// of items that have it, so it stays valid when earlier items expire.
+func SelectPage[Item any](request PageRequest, items []Item, getPosition func(Item) int64) (Page[Item], error) {
+	findIndex := func(position int64) int {
+		return sort.Search(len(items), func(index int) bool { return getPosition(items[index]) >= position })
+	}
+	startIndex := 0
+	if request.Token != "" {
+		var position int64
+		var skippedCount uint32
+		if _, err := fmt.Sscanf(request.Token, "%d.%d", &position, &skippedCount); err != nil {
+			return Page[Item]{}, errInvalidPageToken
+		}
+		startIndex = min(findIndex(position)+int(skippedCount), findIndex(position+1))
+	}
+	endIndex := startIndex + request.Limit
+	if request.Limit == 0 || endIndex >= len(items) {
+		return Page[Item]{Items: items[startIndex:]}, nil
+	}
+	position := getPosition(items[endIndex])
+	return Page[Item]{items[startIndex:endIndex], fmt.Sprintf("%d.%d", position, endIndex-findIndex(position))}, nil
 }

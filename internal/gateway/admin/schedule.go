@@ -11,8 +11,12 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
+
+// maxYear is the last one that RFC 3339 can express.
+const maxYear = 9999
 
 // Schedule announces a lesson, which MeetingID and StartTime identify. Capacity is reserved, and overflow zones are started, before it begins.
 type Schedule struct {
@@ -27,6 +31,12 @@ type Schedule struct {
 func (s *Schedule) validate() error {
 	if s.StartTime.IsZero() {
 		return errors.New("start_time is missing")
+	}
+	if year := s.StartTime.UTC().Year(); year > maxYear {
+		return fmt.Errorf("start_time is in the year %d in UTC; expected at most %d", year, maxYear)
+	}
+	if _, err := s.StartTime.MarshalText(); err != nil {
+		return fmt.Errorf("start_time: %w", err)
 	}
 	if err := auth.ValidateID("meeting ID", s.MeetingID); err != nil {
 		return err
@@ -81,11 +91,32 @@ func (c *Client) DeleteSchedules(ctx context.Context, caller *auth.Caller, meeti
 }
 
 func (c *Client) sendSchedules(ctx context.Context, caller *auth.Caller, request *clusterpb.SetScheduleRequest, changes ...Change) error {
-	if err := c.RecordChanges(ctx, caller, changes...); err != nil {
-		return err
+	if len(changes) > 1 {
+		waitContext, cancel := context.WithTimeout(ctx, CallTimeout)
+		defer cancel()
+		if c.importSlot.Acquire(waitContext, 1) != nil {
+			return &signaling.Error{Code: signaling.CodeOverloaded, Message: "other imports of schedules are in progress"}
+		}
+		defer c.importSlot.Release(1)
 	}
-	_, err := callLeader(ctx, c.leader.SetSchedule, request)
-	return err
+	return c.applyAudited(ctx, caller, func() error {
+		// The leader takes a bounded number of writes at a time, also of one deletion.
+		for deadline := time.Now().Add(CallTimeout); ; {
+			_, err := callLeader(ctx, c.leader.SetSchedule, request)
+			if !hasErrorCode(err, signaling.CodeOverloaded) || time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
+				return err
+			}
+		}
+	}, changes...)
+}
+
+// restoreStartTime returns a time in UTC, unless only a western time zone can express it. Earlier releases stored such starts.
+func restoreStartTime(unixMs int64) time.Time {
+	startTime := time.UnixMilli(unixMs).UTC()
+	if startTime.Year() > maxYear {
+		return startTime.In(time.FixedZone("", -(24*60-1)*60))
+	}
+	return startTime
 }
 
 // ListSchedules returns the schedules in order of their start.
@@ -103,7 +134,7 @@ func (c *Client) ListSchedules(ctx context.Context, request PageRequest) (Page[S
 		response, err := callLeader(ctx, c.leader.ListSchedules, selection)
 		schedules := make([]Schedule, len(response.GetSchedules()))
 		for index, stored := range response.GetSchedules() {
-			schedules[index] = Schedule{stored.MeetingId, time.UnixMilli(stored.StartUnixMs).UTC(), stored.DeclaredSize, stored.OriginZone, roster.RestorePolicy(stored.Policy)}
+			schedules[index] = Schedule{stored.MeetingId, restoreStartTime(stored.StartUnixMs), stored.DeclaredSize, stored.OriginZone, roster.RestorePolicy(stored.Policy)}
 		}
 		return schedules, err
 	}, Schedule.getPageToken)

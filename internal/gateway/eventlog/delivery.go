@@ -72,7 +72,7 @@ func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
 	}
 	d.metrics.deliveredCount.Add(float64(eventCount))
 	d.pacer.recordSuccess()
-	return 0, d.events.ConfirmDelivery(ctx, page.SequenceNumber, eventCount)
+	return 0, d.events.ConfirmDelivery(ctx, page.Generation, page.SequenceNumber, eventCount)
 }
 
 // encodeBatch returns a body of at most maxBytes with the first eventCount of events. It has at least one.

@@ -9,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // Event is the public form of a stored event.
@@ -28,6 +29,8 @@ type Event struct {
 	Action        string           `json:"action,omitempty"`
 	ActorID       string           `json:"actor_id,omitempty"`
 	TokenID       string           `json:"token_id,omitempty"`
+	// Revision orders the events of all kinds.
+	Revision int64 `json:"-"`
 }
 
 // DescribeEvents returns the public form of stored, which is never nil.
@@ -46,6 +49,7 @@ func DescribeEvents(stored []eventstore.Event) []Event {
 			ActorID:       source.ActorID,
 			LessonID:      source.LessonID,
 			TokenID:       source.TokenID,
+			Revision:      store.GetRevision(source.RosterVersion),
 		}
 		switch source.Kind {
 		case eventstore.KindChanged:

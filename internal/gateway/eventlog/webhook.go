@@ -31,6 +31,7 @@ type webhook struct {
 func newWebhook(receiverURL, secretPath string) (*webhook, error) {
 	// A redirect is a failure: the events go only to the configured address.
 	client := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	client.Transport = http.DefaultTransport.(*http.Transport).Clone()
 	w := &webhook{url: receiverURL, secretPath: secretPath, client: client}
 	_, err := w.readSecret()
 	return w, err
@@ -49,6 +50,13 @@ func (w *webhook) readSecret() ([]byte, error) {
 	return secret, nil
 }
 
+// discardConnections makes the next request open a connection. HTTP/2 keeps one whose request
+// has timed out, although a firewall may be dropping all its packets.
+func (w *webhook) discardConnections() {
+	w.client.CloseIdleConnections()
+	w.client.Transport = w.client.Transport.(*http.Transport).Clone()
+}
+
 func (w *webhook) postBody(ctx context.Context, body []byte) error {
 	secret, err := w.readSecret()
 	if err != nil {
@@ -63,6 +71,9 @@ func (w *webhook) postBody(ctx context.Context, body []byte) error {
 	request.Header.Set(SignatureHeader, fmt.Sprintf("t=%d,v1=%x", unixSeconds, signature.Sum(nil)))
 	request.Header.Set("Content-Type", "application/json")
 	response, err := w.client.Do(request)
+	if err != nil {
+		w.discardConnections()
+	}
 	if failure := new(url.Error); errors.As(err, &failure) {
 		// The URL may hold a credential, and the error is logged.
 		return failure.Err

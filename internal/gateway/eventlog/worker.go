@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"sync"
 	"time"
@@ -35,8 +36,9 @@ type step func(context.Context) (time.Duration, error)
 
 // Worker does the background work on the events of all meetings.
 type Worker struct {
-	events    *eventstore.Store
-	retention time.Duration
+	events       *eventstore.Store
+	retention    time.Duration
+	readWallTime func() time.Time
 	// delivery is nil if no webhook is configured.
 	delivery                   *delivery
 	logger                     *slog.Logger
@@ -54,6 +56,7 @@ func NewWorker(environment *node.Environment, events *eventstore.Store) (*Worker
 	w := &Worker{
 		events:       events,
 		retention:    settings.EventRetention,
+		readWallTime: time.Now,
 		logger:       environment.Logger,
 		droppedCount: factory.NewCounter(prometheus.CounterOpts{Name: "webhook_dropped_events_total", Help: "Events that expired before their delivery."}),
 		failureCount: factory.NewCounter(prometheus.CounterOpts{Name: "event_maintenance_failures_total", Help: "Failed steps that read, archive, queue or delete events."}),
@@ -67,27 +70,27 @@ func NewWorker(environment *node.Environment, events *eventstore.Store) (*Worker
 	return w, err
 }
 
-// Run works whenever isResponsible is true, until ctx ends. If that holds on two gateways
-// at once, events are delivered twice.
-func (w *Worker) Run(ctx context.Context, isResponsible func() bool) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	for _, runStep := range []step{w.archiveLog, w.deleteArchive, w.queueOutbox, w.expireQueue} {
-		workers.Go(func() { w.repeatStep(ctx, isResponsible, runStep, func() {}) })
-	}
-	if w.delivery != nil {
-		workers.Go(func() { w.repeatStep(ctx, isResponsible, w.delivery.deliverBatch, w.delivery.metrics.clearBacklog) })
-	}
+// Run works whenever this gateway is elected, until ctx ends. Only the oldest gateway starts the
+// election, because in a release without one that gateway does the work.
+func (w *Worker) Run(ctx context.Context, isOldestGateway func() bool) {
+	(&election{events: w.events, mayCreateLease: isOldestGateway, holderID: rand.Text()}).runWhileElected(ctx, w.runSteps)
 }
 
-// repeatStep calls handleIdleness in place of runStep while another gateway is responsible.
-func (w *Worker) repeatStep(ctx context.Context, isResponsible func() bool, runStep step, handleIdleness func()) {
-	for pause := deliveryInterval; clock.Sleep(ctx, pause); {
-		if !isResponsible() {
-			handleIdleness()
-			pause = deliveryInterval
-			continue
-		}
+func (w *Worker) runSteps(ctx context.Context) {
+	steps := []step{w.archiveLog, w.deleteArchive, w.queueOutbox, w.expireQueue}
+	if w.delivery != nil {
+		steps = append(steps, w.delivery.deliverBatch)
+		defer w.delivery.metrics.clearBacklog()
+	}
+	var workers sync.WaitGroup
+	for _, runStep := range steps {
+		workers.Go(func() { w.repeatStep(ctx, runStep) })
+	}
+	workers.Wait()
+}
+
+func (w *Worker) repeatStep(ctx context.Context, runStep step) {
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 		var err error
 		if pause, err = runStep(stepContext); err != nil && ctx.Err() == nil {
@@ -106,7 +109,10 @@ func selectPause(hasMoreWork bool) time.Duration {
 }
 
 func (w *Worker) archiveLog(ctx context.Context) (_ time.Duration, err error) {
-	now := time.Now()
+	now, err := w.events.ConfirmTime(ctx, w.readWallTime())
+	if err != nil {
+		return maintenanceInterval, err
+	}
 	if w.logKey, err = w.events.ArchiveLog(ctx, w.logKey, now.Add(-w.retention), now); err != nil {
 		w.logKey = ""
 	}
@@ -114,13 +120,17 @@ func (w *Worker) archiveLog(ctx context.Context) (_ time.Duration, err error) {
 }
 
 func (w *Worker) deleteArchive(ctx context.Context) (time.Duration, error) {
+	now, err := w.events.ConfirmTime(ctx, w.readWallTime())
+	if err != nil {
+		return maintenanceInterval, err
+	}
 	// A day's records expire together. The delay keeps that away from the top of an hour.
-	deletedCount, err := w.events.DeleteArchive(ctx, time.Now().Add(-w.retention-20*time.Minute))
+	deletedCount, err := w.events.DeleteArchive(ctx, now.Add(-w.retention-20*time.Minute))
 	return selectPause(deletedCount > 0), err
 }
 
 func (w *Worker) queueOutbox(ctx context.Context) (time.Duration, error) {
-	now := time.Now()
+	now := w.readWallTime()
 	nextKey, err := w.events.QueueOutbox(ctx, w.outboxKey)
 	switch {
 	case err == nil && nextKey != "":
@@ -138,7 +148,10 @@ func (w *Worker) queueOutbox(ctx context.Context) (time.Duration, error) {
 }
 
 func (w *Worker) expireQueue(ctx context.Context) (time.Duration, error) {
-	now := time.Now()
+	now, err := w.events.ConfirmTime(ctx, w.readWallTime())
+	if err != nil {
+		return maintenanceInterval, err
+	}
 	isDeleted, droppedCount, err := w.events.ExpireQueue(ctx, now.Add(-min(w.retention, replayRetention)), now.Add(-max(w.retention, minBacklogRetention)))
 	if err == nil && droppedCount > 0 {
 		w.droppedCount.Add(float64(droppedCount))

@@ -55,7 +55,7 @@ func (r *limitedReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	}
 }
 
-func newTestWorker(t testing.TB, receiver *limitedReceiver) (*Worker, *store.Client, *prometheus.Registry) {
+func newTestWorker(t testing.TB, receiver http.Handler) (*Worker, *store.Client, *prometheus.Registry) {
 	server := httptest.NewServer(receiver)
 	t.Cleanup(server.Close)
 	environment := &node.Environment{Config: config.NewCluster(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
@@ -64,6 +64,7 @@ func newTestWorker(t testing.TB, receiver *limitedReceiver) (*Worker, *store.Cli
 	require.NoError(t, os.WriteFile(settings.WebhookSecretFile, []byte(strings.Repeat("s", minSecretBytes)), 0o600))
 
 	client := storetest.Connect(t, storetest.StartMember(t))
+	require.NoError(t, client.ReportClock(t.Context(), "global-1", time.Now()))
 	worker, err := NewWorker(environment, eventstore.New(client))
 	require.NoError(t, err)
 	return worker, client, environment.Metrics

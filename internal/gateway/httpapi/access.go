@@ -67,7 +67,9 @@ func (h *handler) logChange(request *apiRequest, err error) {
 		result = string(convertError(err).Code)
 	}
 	attributes := []any{"caller", request.caller.ID, "token_id", request.caller.TokenID, "operation", request.Pattern, "result", result}
-	if target := cmp.Or(request.meetingID, request.PathValue("node"), request.PathValue("zone")); auth.ValidateID("", target) == nil {
+	if request.target != "" {
+		attributes = append(attributes, "target", request.target)
+	} else if target := cmp.Or(request.meetingID, request.PathValue("node"), request.PathValue("zone")); auth.ValidateID("", target) == nil {
 		attributes = append(attributes, "target", target)
 	}
 	h.Logger.Info("API change", attributes...)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 )
 
 func (h *handler) getStatus(request *apiRequest) (any, error) {
@@ -22,12 +23,13 @@ func (h *handler) setDrain(request *apiRequest) (any, error) {
 }
 
 func (h *handler) readFleetAudit(request *apiRequest) (any, error) {
-	events, err := h.Admin.ReadFleetAudit(request.Context())
-	return map[string]any{"events": events}, err
+	return serveAuditPage(request, func() ([]eventlog.Event, error) { return h.Admin.ReadFleetAudit(request.Context()) })
 }
 
 func (h *handler) revokeToken(request *apiRequest) (any, error) {
 	tokenID, err := h.Admin.RevokeToken(request.Context(), request.caller, request.PathValue("token_id"))
+	// The path may hold the token itself, which must not be logged.
+	request.target = tokenID
 	return map[string]string{"token_id": tokenID}, err
 }
 
@@ -49,6 +51,7 @@ func (h *handler) replayEvents(request *apiRequest) (any, error) {
 	if err := request.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
+	request.target = body.Since.UTC().Format(time.RFC3339)
 	backlogCount, err := h.Admin.ReplayEvents(request.Context(), request.caller, body.Since)
 	return map[string]uint64{"backlog_count": backlogCount}, err
 }

@@ -61,7 +61,7 @@ type Services struct {
 
 type handler struct {
 	Services
-	requests chan struct{}
+	slots requestSlots
 }
 
 // apiRequest is an authenticated request.
@@ -70,6 +70,8 @@ type apiRequest struct {
 	caller *auth.Caller
 	// meetingID is the one in the path. An operation may set it to the one in its body, for the log.
 	meetingID string
+	// target is logged for an operation that concerns no single meeting, node or zone.
+	target string
 }
 
 type operation struct {
@@ -87,7 +89,7 @@ type document struct {
 
 // NewHandler returns the handler for the paths below PathPrefix.
 func NewHandler(services Services) http.Handler {
-	h := &handler{services, make(chan struct{}, maxConcurrentRequestCount)}
+	h := &handler{services, requestSlots{callerCounts: map[callerKey]int{}}}
 	mux := http.NewServeMux()
 	for pattern, selected := range h.listOperations() {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -106,7 +108,7 @@ func NewHandler(services Services) http.Handler {
 
 func (h *handler) runOperation(selected operation, httpRequest *http.Request) (_ any, err error) {
 	caller, err := h.authenticate(httpRequest)
-	request := &apiRequest{httpRequest, caller, httpRequest.PathValue("meeting_id")}
+	request := &apiRequest{Request: httpRequest, caller: caller, meetingID: httpRequest.PathValue("meeting_id")}
 	if caller != nil && request.isChange() {
 		defer func() { h.logChange(request, err) }()
 	}
@@ -116,13 +118,12 @@ func (h *handler) runOperation(selected operation, httpRequest *http.Request) (_
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case h.requests <- struct{}{}:
-		defer func() { <-h.requests }()
-		return selected.run(request)
-	default:
-		return nil, &signaling.Error{Code: signaling.CodeOverloaded, Message: fmt.Sprintf("the gateway serves at most %d API requests at once", maxConcurrentRequestCount)}
+	releaseSlot, err := h.slots.acquireSlot(caller)
+	if err != nil {
+		return nil, err
 	}
+	defer releaseSlot()
+	return selected.run(request)
 }
 
 // decodeBody reads one JSON object of at most maxBytes into target. An unknown field is an error.

@@ -10,6 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/web"
 )
 
@@ -66,7 +67,7 @@ type tokenRequest struct {
 }
 
 func (h *handler) issueToken(request *apiRequest) (any, error) {
-	var body tokenRequest
+	body := tokenRequest{LifetimeSeconds: defaultTokenLifetimeSeconds}
 	if err := request.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
@@ -77,13 +78,16 @@ func (h *handler) issueToken(request *apiRequest) (any, error) {
 	if time.Until(body.NotBefore) > maxTokenDelay {
 		return nil, admin.RejectInput(errors.New("not_before is more than a year ahead"))
 	}
+	if body.LifetimeSeconds == 0 {
+		return nil, admin.RejectInput(errors.New("lifetime_s is 0; expected at least 1"))
+	}
 	if body.LifetimeSeconds > maxTokenLifetimeSeconds {
 		return nil, admin.RejectInput(fmt.Errorf("lifetime_s is %d; the limit is %d", body.LifetimeSeconds, maxTokenLifetimeSeconds))
 	}
 	if body.Zone != "" && h.Cluster.FindZone(body.Zone) == nil {
 		return nil, admin.RejectInput(fmt.Errorf("zone %.40q is not in the cluster file", body.Zone))
 	}
-	expiresAt := time.Unix(max(time.Now().Unix(), body.NotBefore.Unix())+int64(cmp.Or(body.LifetimeSeconds, defaultTokenLifetimeSeconds)), 0).UTC()
+	expiresAt := time.Unix(max(time.Now().Unix(), body.NotBefore.Unix())+int64(body.LifetimeSeconds), 0).UTC()
 	token, err := h.Keyring.IssueToken(auth.Claims{
 		ParticipantID: body.ParticipantID,
 		MeetingID:     body.MeetingID,
@@ -133,8 +137,8 @@ func (h *handler) moderateMeeting(request *apiRequest) (any, error) {
 	return h.Admin.Moderate(request.Context(), request.caller.ID, request.meetingID, &moderate)
 }
 
-func (h *handler) readAttendance(request *apiRequest) ([]admin.Attendance, error) {
-	lessonID, err := request.parseLessonID()
+func (h *handler) readAttendance(request *apiRequest, otherNames ...string) ([]admin.Attendance, error) {
+	lessonID, err := request.parseLessonID(otherNames...)
 	if err != nil {
 		return nil, err
 	}
@@ -142,8 +146,8 @@ func (h *handler) readAttendance(request *apiRequest) ([]admin.Attendance, error
 }
 
 func (h *handler) listAttendance(request *apiRequest) (any, error) {
-	sessions, err := h.readAttendance(request)
-	return map[string]any{"sessions": sessions}, err
+	readSessions := func() ([]admin.Attendance, error) { return h.readAttendance(request, pageParameterNames...) }
+	return servePage(request, "sessions", readSessions, func(session admin.Attendance) int64 { return session.JoinedAt.UnixMilli() }, "lesson_id")
 }
 
 func (h *handler) exportAttendance(request *apiRequest) (any, error) {
@@ -157,8 +161,11 @@ func (h *handler) exportAttendance(request *apiRequest) (any, error) {
 }
 
 func (h *handler) readAudit(request *apiRequest) (any, error) {
-	events, err := h.Admin.ReadAudit(request.Context(), request.meetingID)
-	return map[string]any{"events": events}, err
+	return serveAuditPage(request, func() ([]eventlog.Event, error) { return h.Admin.ReadAudit(request.Context(), request.meetingID) })
+}
+
+func serveAuditPage(request *apiRequest, readEvents func() ([]eventlog.Event, error)) (any, error) {
+	return servePage(request, "events", readEvents, func(event eventlog.Event) int64 { return event.Revision })
 }
 
 func (h *handler) listSchedules(request *apiRequest) (any, error) {
@@ -177,6 +184,7 @@ func (h *handler) setSchedules(request *apiRequest) (any, error) {
 	if err := request.decodeBody(&body, maxBulkBodyBytes); err != nil {
 		return nil, err
 	}
+	request.target = fmt.Sprintf("%d schedules", len(body.Schedules))
 	for _, schedule := range body.Schedules {
 		if err := request.authorizeMeeting(schedule.MeetingID); err != nil {
 			return nil, err

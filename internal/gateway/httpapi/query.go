@@ -26,8 +26,11 @@ func (r *apiRequest) parseQuery(names ...string) (url.Values, error) {
 	return query, nil
 }
 
-func (r *apiRequest) parsePageRequest() (admin.PageRequest, error) {
-	query, err := r.parseQuery("limit", "page_token")
+var pageParameterNames = []string{"limit", "page_token"}
+
+// parsePageRequest also permits the parameters in otherNames.
+func (r *apiRequest) parsePageRequest(otherNames ...string) (admin.PageRequest, error) {
+	query, err := r.parseQuery(append(otherNames, pageParameterNames...)...)
 	page := admin.PageRequest{Token: query.Get("page_token"), MeetingIDPrefix: r.caller.MeetingIDPrefix}
 	if query.Has("limit") {
 		if page.Limit, err = strconv.Atoi(query.Get("limit")); err != nil || page.Limit < 1 || page.Limit > admin.MaxPageSize {
@@ -49,14 +52,28 @@ func (r *apiRequest) parseStartTime() (startTime time.Time, err error) {
 }
 
 // parseLessonID returns zero if the query has no lesson_id.
-func (r *apiRequest) parseLessonID() (lessonID int64, err error) {
-	query, err := r.parseQuery("lesson_id")
+func (r *apiRequest) parseLessonID(otherNames ...string) (lessonID int64, err error) {
+	query, err := r.parseQuery(append([]string{"lesson_id"}, otherNames...)...)
 	if query.Has("lesson_id") {
 		if lessonID, err = strconv.ParseInt(query.Get("lesson_id"), 10, 64); err != nil || lessonID < 1 {
 			return 0, admin.RejectInput(fmt.Errorf("lesson_id is %.40q; expected a positive integer", query.Get("lesson_id")))
 		}
 	}
 	return lessonID, err
+}
+
+// servePage returns the requested page of a list that is read as a whole. getPosition is that of admin.SelectPage.
+func servePage[Item any](request *apiRequest, name string, readItems func() ([]Item, error), getPosition func(Item) int64, otherNames ...string) (any, error) {
+	selection, err := request.parsePageRequest(otherNames...)
+	if err != nil {
+		return nil, err
+	}
+	items, err := readItems()
+	if err != nil {
+		return nil, err
+	}
+	page, err := admin.SelectPage(selection, items, getPosition)
+	return describePage(name, page), err
 }
 
 // describePage returns the response of a list whose items have name.

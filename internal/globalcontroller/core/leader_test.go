@@ -326,6 +326,7 @@ func TestScheduleStartsOverflowZoneAheadAndDeclaresSize(t *testing.T) {
 	start := time.Date(2030, 1, 7, 9, 0, 0, 0, time.UTC)
 	getSpareState := func(wallTime time.Time) string {
 		leader.AdvanceSchedules(wallTime)
+		leader.ExpireSchedules(wallTime)
 		leader.advance(time.Second)
 		return leader.GetStatus(false).Zones[2].State
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,7 +25,14 @@ const (
 	maxExpiredSchedulesPerScan = 100
 	// maxScheduleCount is about two school days.
 	maxScheduleCount = 250_000
+	// maxScheduleBatchSize is the most writes of one request. It waits while as many are in flight, and a
+	// request for one schedule while maxPendingScheduleCount are, so that assignments queue behind few.
+	maxScheduleBatchSize    = 1000
+	maxPendingScheduleCount = 3 * maxScheduleBatchSize
 )
+
+// ErrOverloaded means that the caller must repeat the request.
+var ErrOverloaded = errors.New("overloaded")
 
 // SetSchedule stores or removes schedules, and calls reply with the result. If one is invalid, it changes none.
 func (l *Leader) SetSchedule(wallTime time.Time, request *clusterpb.SetScheduleRequest, reply func(error)) {
@@ -33,6 +41,14 @@ func (l *Leader) SetSchedule(wallTime time.Time, request *clusterpb.SetScheduleR
 		reply(fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return
 	}
+	if count := len(l.schedules.pendingCounts); count >= maxPendingScheduleCount || count >= maxScheduleBatchSize && len(schedules) > 1 {
+		reply(fmt.Errorf("%w: %d schedules are being written", ErrOverloaded, count))
+		return
+	}
+	if excessCount := len(schedules) - maxScheduleBatchSize; excessCount > 0 && request.Remove {
+		// The last ones are the cheapest to remove from the sorted lists.
+		schedules, err = schedules[excessCount:], fmt.Errorf("%w: %d schedules remain to be deleted", ErrOverloaded, excessCount)
+	}
 	remainingCount := len(schedules)
 	if remainingCount == 0 {
 		reply(nil)
@@ -40,7 +56,7 @@ func (l *Leader) SetSchedule(wallTime time.Time, request *clusterpb.SetScheduleR
 	for _, schedule := range schedules {
 		l.writeSchedule(ScheduleChange{schedule, request.Remove}, func() {
 			if remainingCount--; remainingCount == 0 {
-				reply(nil)
+				reply(err)
 			}
 		})
 	}
@@ -123,8 +139,8 @@ func (l *Leader) ListSchedules(request *clusterpb.ListSchedulesRequest) []*clust
 	return page
 }
 
-// AdvanceSchedules turns the schedules that are due into demand, and deletes expired
-// ones. Call it before AdvanceClock. Nothing else in the Leader uses the wall clock.
+// AdvanceSchedules turns the schedules that are due into demand.
+// Call it before AdvanceClock. Nothing else in the Leader uses the wall clock.
 func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 	book := &l.schedules
 	if wallTime.Sub(book.scannedAt).Abs() < scheduleScanInterval {
@@ -142,8 +158,13 @@ func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 		l.fleet.FindZone(zone.Name).ScheduledMemberCount = memberCounts[zone.Name]
 	}
 	l.updateScheduledLessons()
+}
+
+// ExpireSchedules deletes some of the schedules that have expired by confirmedTime, which must not come from one clock alone.
+func (l *Leader) ExpireSchedules(confirmedTime time.Time) {
+	book := &l.schedules
 	// Schedules expire at the top of an hour, when the leader is busiest, so few are deleted per scan.
-	for _, schedule := range book.all[:min(book.all.findIndex(wallTime.Add(-scheduleLifetime).UnixMilli()), maxExpiredSchedulesPerScan)] {
+	for _, schedule := range book.all[:min(book.all.findIndex(confirmedTime.Add(-scheduleLifetime).UnixMilli()), maxExpiredSchedulesPerScan)] {
 		if book.pendingCounts[getScheduleID(schedule)] == 0 {
 			l.writeSchedule(ScheduleChange{schedule, true}, func() {})
 		}

@@ -69,6 +69,7 @@ func TestMeetingKeepsOneSchedulePerStart(t *testing.T) {
 		expectedDueSize, expectedNearestSize int
 	}{{monday.Add(-time.Hour), 0, 10}, {monday, 10, 10}, {monday.Add(time.Hour), 0, 10}, {tuesday.Add(-time.Hour), 0, 30}} {
 		leader.AdvanceSchedules(step.wallTime)
+		leader.ExpireSchedules(step.wallTime)
 		require.EqualValues(t, step.expectedDueSize, leader.schedules.findDue("math").GetDeclaredSize())
 		require.Equal(t, step.expectedDueSize, leader.fleet.FindZone("north").ScheduledMemberCount)
 		require.EqualValues(t, step.expectedNearestSize, leader.schedules.findNearest("math").GetDeclaredSize())

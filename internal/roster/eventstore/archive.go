@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 const (
@@ -47,7 +46,7 @@ func (s *Store) ArchiveLog(ctx context.Context, startKey string, horizon, wallTi
 		// The read of horizonKey makes the transaction fail if another one has moved the same records.
 		t.Get(horizonKey)
 		t.putNumber(horizonKey, uint64(horizon.UnixMilli()))
-		pairs, err := store.ReadPage(t.ctx, t.member, max(startKey, logPrefix), getLogHourPrefix(wallTime.Add(-archiveDelay)), maxStepRecordCount)
+		pairs, err := t.readPage(max(startKey, logPrefix), getLogHourPrefix(wallTime.Add(-archiveDelay)))
 		if err != nil {
 			return err
 		}
@@ -68,7 +67,7 @@ func (s *Store) ArchiveLog(ctx context.Context, startKey string, horizon, wallTi
 			nextKey = run.keys[len(run.keys)-1]
 		}
 		return nil
-	})
+	}, horizonKey)
 	return nextKey, err
 }
 
@@ -128,11 +127,12 @@ func (t *transaction) archiveRun(run *logRun, horizon time.Time) error {
 
 // DeleteArchive deletes a bounded number of the records of the days that ended before horizon, and returns how many.
 func (s *Store) DeleteArchive(ctx context.Context, horizon time.Time) (deletedCount int, err error) {
-	err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		pairs, err := store.ReadPage(ctx, member, archivePrefix, archivePrefix+horizon.UTC().Format(time.DateOnly), maxStepRecordCount, clientv3.WithKeysOnly())
-		if deletedCount = len(pairs); deletedCount > 0 {
-			_, err = member.Delete(ctx, string(pairs[0].Key), clientv3.WithRange(string(pairs[deletedCount-1].Key)+"\x00"))
+	err = s.runTransaction(ctx, func(t *transaction) error {
+		pairs, err := t.readPage(archivePrefix, archivePrefix+horizon.UTC().Format(time.DateOnly), clientv3.WithKeysOnly())
+		for _, pair := range pairs {
+			t.Del(string(pair.Key))
 		}
+		deletedCount = len(pairs)
 		return err
 	})
 	return deletedCount, err

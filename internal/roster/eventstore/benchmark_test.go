@@ -83,7 +83,7 @@ func BenchmarkCommitLatency(b *testing.B) {
 		var queueErr error
 		key, queueErr = s.QueueOutbox(ctx, key)
 		page, err := s.ReadBacklog(ctx, 0)
-		return queueErr == nil && err == nil && key != "" && s.ConfirmDelivery(ctx, page.SequenceNumber, len(page.Events)) == nil
+		return queueErr == nil && err == nil && key != "" && s.ConfirmDelivery(ctx, page.Generation, page.SequenceNumber, len(page.Events)) == nil
 	})
 }
 

@@ -84,7 +84,7 @@ func decodeCommit(pair *mvccpb.KeyValue) ([]Event, error) {
 	if err := store.DecodeRecord(pair.Value, record); err != nil {
 		return nil, fmt.Errorf("store key %q: %w", pair.Key, err)
 	}
-	// The commit's ID is an earlier version of the generation that wrote it. That of a change is no number.
+	// The commit's ID is an earlier version of the generation that wrote it. A change of an earlier release has none.
 	commitID, _ := strconv.ParseUint(string(pair.Key[bytes.LastIndexByte(pair.Key, '/')+1:]), 16, 64)
 	return restoreEvents(record, record.MeetingId, store.NewVersion(store.GetGeneration(commitID), pair.ModRevision)), nil
 }

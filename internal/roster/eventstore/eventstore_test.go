@@ -145,7 +145,8 @@ func TestArchiveKeepsEveryEventUntilItExpires(t *testing.T) {
 			})...)
 		}
 		s.flush()
-		require.NoError(t, s.AddChanges(t.Context(), []Event{{MeetingID: FleetID, TokenID: "token", Event: roster.Event{Kind: KindChanged, UnixMs: wallTime.UnixMilli()}}}))
+		_, err := s.AddChanges(t.Context(), []Event{{MeetingID: FleetID, TokenID: "token", Event: roster.Event{Kind: KindChanged, UnixMs: wallTime.UnixMilli()}}})
+		require.NoError(t, err)
 	}
 	expected := map[string][]Event{}
 	for _, meetingID := range meetingIDs {
@@ -248,14 +249,14 @@ func TestQueueKeepsEventsUntilDeliveredAndReplaysThem(t *testing.T) {
 	require.Zero(t, expire(getTime(eventCount), friday))
 
 	for _, sinceIndex := range []int{0, 2, 500, 501, 502, 777, 1400} {
-		require.NoError(t, s.ConfirmDelivery(t.Context(), uint64(eventCount-len(s.listBacklog())), len(s.listBacklog())-100))
+		require.NoError(t, s.ConfirmDelivery(t.Context(), store.FirstGeneration, uint64(eventCount-len(s.listBacklog())), len(s.listBacklog())-100))
 		backlogCount, err := s.Replay(t.Context(), getTime(sinceIndex))
 		require.NoError(t, err)
-		// maxQueueDisorder adds one event.
+		// replayLeadTime adds one event.
 		require.Equal(t, all[max(0, sinceIndex-1):], s.listBacklog())
 		require.EqualValues(t, eventCount-max(0, sinceIndex-1), backlogCount)
 	}
-	require.NoError(t, s.ConfirmDelivery(t.Context(), 1470, 50))
+	require.NoError(t, s.ConfirmDelivery(t.Context(), store.FirstGeneration, 1470, 50))
 	_, err := s.Replay(t.Context(), getTime(eventCount))
 	require.NoError(t, err)
 	require.Equal(t, all[1399:], s.listBacklog(), "neither a stale confirmation nor a replay skips an event")

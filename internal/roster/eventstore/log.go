@@ -71,21 +71,34 @@ func (o Options) AddRecords(meetingID string, commitID uint64, events []roster.E
 	}
 }
 
-// AddChanges logs events of KindChanged in one transaction.
-func (s *Store) AddChanges(ctx context.Context, changes []Event) error {
-	var operations []clientv3.Op
-	for index, change := range changes {
-		stored := convertEvent(&change.Event)
-		stored.Index, stored.TokenId = new(uint32(index)), change.TokenID
-		value, err := store.EncodeRecord(&clusterpb.EventsRecord{MeetingId: change.MeetingID, Events: []*clusterpb.EventsRecord_Event{stored}})
-		if err != nil {
-			return err
+// AddChanges logs events of KindChanged in one transaction, and returns their keys.
+func (s *Store) AddChanges(ctx context.Context, changes []Event) ([]string, error) {
+	changeID, keys := rand.Text()[:12], make([]string, len(changes))
+	return keys, s.runTransaction(ctx, func(t *transaction) error {
+		for index, change := range changes {
+			// Like a commit's ID, the last part gives the event's ID its generation.
+			key := fmt.Sprintf("%s%s/change-%s-%d/%x", getLogHourPrefix(time.UnixMilli(change.UnixMs)), change.MeetingID, changeID, index, store.NewVersion(t.getGeneration(), 0))
+			if index == 0 && t.Get(key) != "" {
+				return nil // An attempt with an unknown outcome has applied.
+			}
+			keys[index] = key
+			stored := convertEvent(&change.Event)
+			stored.Index, stored.TokenId = new(uint32(index)), change.TokenID
+			if err := t.putRecord(key, &clusterpb.EventsRecord{MeetingId: change.MeetingID, Events: []*clusterpb.EventsRecord_Event{stored}}); err != nil {
+				return err
+			}
 		}
-		operations = append(operations, clientv3.OpPut(getLogHourPrefix(time.UnixMilli(change.UnixMs))+change.MeetingID+"/change-"+rand.Text()[:12], value))
-	}
-	return s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		_, err := member.Txn(ctx).Then(operations...).Commit()
-		return err
+		return nil
+	})
+}
+
+// DeleteChanges deletes the events that AddChanges has just stored under keys.
+func (s *Store) DeleteChanges(ctx context.Context, keys []string) error {
+	return s.runTransaction(ctx, func(t *transaction) error {
+		for _, key := range keys {
+			t.Del(key)
+		}
+		return nil
 	})
 }
 
@@ -96,7 +109,7 @@ func (s *Store) ReadLog(ctx context.Context, meetingID string, wallTime time.Tim
 	err := s.runSnapshot(ctx, func(t *transaction) error {
 		horizon = time.UnixMilli(int64(t.getNumber(horizonKey)))
 		return nil
-	})
+	}, horizonKey)
 	if err == nil {
 		pairs, err = s.readRanges(ctx, listLogReads(meetingID, horizon, wallTime))
 	}

@@ -9,21 +9,16 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-const (
-	// queueRecordEventCount is part of the store's format: the sequence number of an event, divided by it, is the number of its record.
-	queueRecordEventCount = 500
-	// maxQueueDisorder is how much older than an event a later one of the queue is assumed to be, at most.
-	maxQueueDisorder = time.Minute
-)
+// queueRecordEventCount is part of the store's format: the sequence number of an event, divided by it, is the number of its record.
+const queueRecordEventCount = 500
 
 // QueuePage is consecutive events of the webhook's queue.
 type QueuePage struct {
 	Events []Event
-	// SequenceNumber is that of the first of Events.
-	SequenceNumber uint64
+	// Generation and SequenceNumber identify the first of Events.
+	Generation, SequenceNumber uint64
 	// BacklogCount is the number of all undelivered events.
 	BacklogCount uint64
 }
@@ -37,7 +32,7 @@ func (s *Store) QueueOutbox(ctx context.Context, startKey string) (nextKey strin
 	err = s.runTransaction(ctx, func(t *transaction) error {
 		// The read of queueEndKey makes the transaction fail if another one has moved the same records.
 		end := t.getNumber(queueEndKey)
-		pairs, err := store.ReadPage(t.ctx, t.member, max(startKey, outboxPrefix), clientv3.GetPrefixRangeEnd(outboxPrefix), maxStepRecordCount)
+		pairs, err := t.readPage(max(startKey, outboxPrefix), clientv3.GetPrefixRangeEnd(outboxPrefix))
 		if err != nil {
 			return err
 		}
@@ -56,7 +51,7 @@ func (s *Store) QueueOutbox(ctx context.Context, startKey string) (nextKey strin
 		}
 		sortEvents(events)
 		return t.appendToQueue(end, events)
-	})
+	}, queueEndKey)
 	return nextKey, err
 }
 
@@ -72,6 +67,10 @@ func (t *transaction) appendToQueue(end uint64, events []Event) error {
 			return err
 		}
 		record.Blocks = append(record.Blocks, block)
+		block.QueuedUnixMs = time.Now().UnixMilli()
+		for _, event := range events[:count] {
+			block.QueuedUnixMs = max(block.QueuedUnixMs, event.UnixMs)
+		}
 		if err := t.putRecord(getQueueKey(end), record); err != nil {
 			return err
 		}
@@ -101,59 +100,25 @@ func (t *transaction) readQueue(sequenceNumber uint64) ([]Event, error) {
 // ReadBacklog returns the first undelivered events whose sequence number is at least minSequenceNumber. It returns none at the queue's end.
 func (s *Store) ReadBacklog(ctx context.Context, minSequenceNumber uint64) (page QueuePage, err error) {
 	err = s.runSnapshot(ctx, func(t *transaction) (err error) {
-		t.Get(queueCursorKey, queueEndKey)
 		cursor, end := t.getNumber(queueCursorKey), t.getNumber(queueEndKey)
-		page = QueuePage{SequenceNumber: max(cursor, minSequenceNumber), BacklogCount: end - cursor}
+		page = QueuePage{Generation: t.getGeneration(), SequenceNumber: max(cursor, minSequenceNumber), BacklogCount: end - cursor}
 		if page.SequenceNumber < end {
 			page.Events, err = t.readQueue(page.SequenceNumber)
 		}
 		return err
-	})
+	}, queueCursorKey, queueEndKey)
 	return page, err
 }
 
 // ConfirmDelivery marks eventCount events from sequenceNumber as delivered, unless the first undelivered event is another one by now.
-func (s *Store) ConfirmDelivery(ctx context.Context, sequenceNumber uint64, eventCount int) error {
+// A restore assigns the sequence numbers again, so they identify an event only within one generation.
+func (s *Store) ConfirmDelivery(ctx context.Context, generation, sequenceNumber uint64, eventCount int) error {
 	return s.runTransaction(ctx, func(t *transaction) error {
-		if t.getNumber(queueCursorKey) == sequenceNumber {
+		if t.getGeneration() == generation && t.getNumber(queueCursorKey) == sequenceNumber {
 			t.putNumber(queueCursorKey, sequenceNumber+uint64(eventCount))
 		}
 		return nil
-	})
-}
-
-// Replay marks the queue's events from since onward as undelivered, and returns the size of the backlog.
-// The queue is only roughly in order of time, so it may include earlier events.
-func (s *Store) Replay(ctx context.Context, since time.Time) (backlogCount uint64, err error) {
-	var target uint64
-	err = s.runSnapshot(ctx, func(t *transaction) error {
-		low, high := t.getNumber(queueStartKey), t.getNumber(queueCursorKey)
-		for low < high {
-			middle := max(low, (low+high)/2/queueRecordEventCount*queueRecordEventCount)
-			events, err := t.readQueue(middle)
-			if err != nil {
-				return err
-			}
-			index := slices.IndexFunc(events, func(event Event) bool { return event.UnixMs >= since.Add(-maxQueueDisorder).UnixMilli() })
-			if index < 0 {
-				low = middle + uint64(len(events))
-			} else if high = min(high, middle+uint64(index)); middle == low {
-				break
-			}
-		}
-		target = high
-		return nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	err = s.runTransaction(ctx, func(t *transaction) error {
-		cursor := max(t.getNumber(queueStartKey), min(target, t.getNumber(queueCursorKey)))
-		t.putNumber(queueCursorKey, cursor)
-		backlogCount = t.getNumber(queueEndKey) - cursor
-		return nil
-	})
-	return backlogCount, err
+	}, queueCursorKey)
 }
 
 // ExpireQueue deletes the queue's oldest record if its events are delivered and before deliveredHorizon,
@@ -161,7 +126,6 @@ func (s *Store) Replay(ctx context.Context, since time.Time) (backlogCount uint6
 func (s *Store) ExpireQueue(ctx context.Context, deliveredHorizon, undeliveredHorizon time.Time) (isDeleted bool, droppedCount uint64, err error) {
 	err = s.runTransaction(ctx, func(t *transaction) error {
 		isDeleted, droppedCount = false, 0
-		t.Get(queueStartKey, queueCursorKey, queueEndKey)
 		start, cursor := t.getNumber(queueStartKey), t.getNumber(queueCursorKey)
 		if start == t.getNumber(queueEndKey) {
 			return nil
@@ -184,6 +148,6 @@ func (s *Store) ExpireQueue(ctx context.Context, deliveredHorizon, undeliveredHo
 			t.putNumber(queueCursorKey, end)
 		}
 		return nil
-	})
+	}, queueStartKey, queueCursorKey, queueEndKey)
 	return isDeleted, droppedCount, err
 }

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/protobuf/proto"
@@ -37,6 +38,8 @@ const (
 	queueStartKey  = "events/queue-start"
 	queueCursorKey = "events/queue-cursor"
 	queueEndKey    = "events/queue-end"
+	// workerLeaseKey names the gateway that does the background steps. It changes with each renewal.
+	workerLeaseKey = "events/worker"
 
 	// maxStepRecordCount and maxStepEventCount bound the time for which one step occupies the store.
 	maxStepRecordCount = 400
@@ -57,38 +60,60 @@ func getLogHourPrefix(wallTime time.Time) string {
 	return logPrefix + wallTime.UTC().Format("2006-01-02T15") + "/"
 }
 
-// transaction is an optimistic transaction. It commits only if no key that it has read has changed.
+// ConfirmTime is store.Client.ConfirmTime. The horizon of every deletion must derive from it.
+func (s *Store) ConfirmTime(ctx context.Context, wallTime time.Time) (time.Time, error) {
+	return s.client.ConfirmTime(ctx, wallTime)
+}
+
+// transaction is an optimistic transaction. It commits only if no key that it has read has changed,
+// and it always reads store.GenerationKey.
 type transaction struct {
 	concurrency.STM
 	ctx    context.Context
 	member *clientv3.Client
+	// readErr is the last failure of readPage.
+	readErr error
 }
 
-// runTransaction calls run until its transaction commits or ctx ends. It retries after an
-// unknown outcome, so run must be idempotent. An error of run discards its writes.
-func (s *Store) runTransaction(ctx context.Context, run func(*transaction) error) error {
-	return s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		return attemptTransaction(ctx, member, run)
-	})
-}
-
-// runSnapshot calls read, whose reads are all at one revision. Later writes do not make it fail.
-func (s *Store) runSnapshot(ctx context.Context, read func(*transaction) error) error {
-	return s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		// An error ends the transaction before it compares the keys that it has read.
-		err := attemptTransaction(ctx, member, func(t *transaction) error { return cmp.Or(read(t), errReadEnded) })
-		if errors.Is(err, errReadEnded) {
+// runTransaction calls run until its transaction commits or ctx ends. It retries after an unknown
+// outcome, so run must be idempotent. An error of run discards its writes, and is final unless it is that
+// of readPage. The first round trip fetches prefetchedKeys.
+func (s *Store) runTransaction(ctx context.Context, run func(*transaction) error, prefetchedKeys ...string) error {
+	var finalErr error
+	err := s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := concurrency.NewSTM(member, func(stm concurrency.STM) error {
+			t := &transaction{STM: stm, ctx: ctx, member: member}
+			err := run(t)
+			if t.readErr == nil {
+				finalErr = err
+			}
+			return err
+		}, concurrency.WithAbortContext(ctx), concurrency.WithIsolation(concurrency.Serializable), concurrency.WithPrefetch(append(prefetchedKeys, store.GenerationKey)...))
+		if finalErr != nil {
 			return nil
 		}
 		return err
 	})
+	return cmp.Or(err, finalErr)
 }
 
-func attemptTransaction(ctx context.Context, member *clientv3.Client, run func(*transaction) error) error {
-	_, err := concurrency.NewSTM(member, func(stm concurrency.STM) error { return run(&transaction{stm, ctx, member}) },
-		concurrency.WithAbortContext(ctx), concurrency.WithIsolation(concurrency.Serializable))
+// runSnapshot calls read, whose reads are all at one revision. Later writes do not make it fail.
+func (s *Store) runSnapshot(ctx context.Context, read func(*transaction) error, prefetchedKeys ...string) error {
+	// An error ends the transaction before it compares the keys that it has read.
+	err := s.runTransaction(ctx, func(t *transaction) error { return cmp.Or(read(t), errReadEnded) }, prefetchedKeys...)
+	if errors.Is(err, errReadEnded) {
+		return nil
+	}
 	return err
 }
+
+// readPage returns the records of one step from startKey up to, and excluding, endKey.
+func (t *transaction) readPage(startKey, endKey string, options ...clientv3.OpOption) (pairs []*mvccpb.KeyValue, _ error) {
+	pairs, t.readErr = store.ReadPage(t.ctx, t.member, startKey, endKey, maxStepRecordCount, options...)
+	return pairs, t.readErr
+}
+
+func (t *transaction) getGeneration() uint64 { return t.getNumber(store.GenerationKey) }
 
 // getNumber returns zero for an absent key.
 func (t *transaction) getNumber(key string) uint64 {

@@ -1,0 +1,80 @@
+package eventlog
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
+)
+
+const (
+	renewalInterval = 500 * time.Millisecond
+	// leaseDuration counts from the start of a renewal, and outlasts an election in the store.
+	leaseDuration = 4 * time.Second
+	// takeoverDelay counts from another gateway's first read of a renewal.
+	takeoverDelay = leaseDuration + time.Second
+	releasedValue = "released"
+)
+
+// election selects the one gateway that does the background work. Its lease is renewed by a write to the
+// store, so a gateway that cannot do the work cannot keep it.
+type election struct {
+	events *eventstore.Store
+	// mayCreateLease is true on the gateway that does the work while the store has no lease.
+	mayCreateLease func() bool
+	// holderID starts each value that this election writes.
+	holderID string
+	// observedValue has been stored since observationTime.
+	observedValue   string
+	observationTime time.Time
+}
+
+// runWhileElected calls work for each period in which it holds the lease, until ctx ends.
+// The context of work ends before another gateway can take over.
+func (e *election) runWhileElected(ctx context.Context, work func(context.Context)) {
+	for clock.Sleep(ctx, renewalInterval) {
+		if expiryTime, isHeld := e.renewLease(ctx, time.Now().Add(leaseDuration)); isHeld {
+			e.runTerm(ctx, expiryTime, work)
+		}
+	}
+}
+
+func (e *election) runTerm(ctx context.Context, expiryTime time.Time, work func(context.Context)) {
+	workContext, stopWork := context.WithCancel(ctx)
+	var worker sync.WaitGroup
+	worker.Go(func() { work(workContext) })
+	for isHeld := true; isHeld && clock.Sleep(ctx, min(renewalInterval, time.Until(expiryTime))); {
+		expiryTime, isHeld = e.renewLease(ctx, expiryTime)
+	}
+	stopWork()
+	worker.Wait()
+	releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewalInterval)
+	defer cancel()
+	// After a failure, the next holder waits for takeoverDelay.
+	_, _ = e.events.SwapWorkerLease(releaseContext, releasedValue, e.isOwnValue)
+}
+
+func (e *election) renewLease(ctx context.Context, deadline time.Time) (expiryTime time.Time, isHeld bool) {
+	expiryTime = time.Now().Add(leaseDuration)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	// An error means that the store is unavailable, which has its own alerts.
+	isHeld, _ = e.events.SwapWorkerLease(ctx, e.holderID+"/"+rand.Text(), e.isReplaceable)
+	return expiryTime, isHeld
+}
+
+func (e *election) isOwnValue(value string) bool { return strings.HasPrefix(value, e.holderID) }
+
+func (e *election) isReplaceable(value string) bool {
+	if value == "" {
+		return e.mayCreateLease()
+	}
+	if value != e.observedValue {
+		e.observedValue, e.observationTime = value, time.Now()
+	}
+	return e.isOwnValue(value) || value == releasedValue || time.Since(e.observationTime) >= takeoverDelay
+}

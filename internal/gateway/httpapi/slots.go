@@ -1,0 +1,47 @@
+package httpapi
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+)
+
+// callerSlotsPerFreeSlot lets a caller take four fifths of the slots that the others leave.
+const callerSlotsPerFreeSlot = 4
+
+var errNoSlot = &signaling.Error{
+	Code:    signaling.CodeOverloaded,
+	Message: fmt.Sprintf("the gateway serves at most %d API requests at once, and keeps a part of them for other callers", maxConcurrentRequestCount),
+}
+
+// callerKey is equal for all tokens of one caller. Schools may share an ID, but not a prefix.
+type callerKey struct{ id, meetingIDPrefix string }
+
+// requestSlots counts the requests in progress. It is safe for concurrent use.
+type requestSlots struct {
+	mutex        sync.Mutex
+	totalCount   int
+	callerCounts map[callerKey]int
+}
+
+// acquireSlot returns the function that releases the slot.
+func (s *requestSlots) acquireSlot(caller *auth.Caller) (func(), error) {
+	key := callerKey{caller.ID, caller.MeetingIDPrefix}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.callerCounts[key] >= callerSlotsPerFreeSlot*(maxConcurrentRequestCount-s.totalCount) {
+		return nil, errNoSlot
+	}
+	s.totalCount++
+	s.callerCounts[key]++
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.totalCount--
+		if s.callerCounts[key]--; s.callerCounts[key] == 0 {
+			delete(s.callerCounts, key)
+		}
+	}, nil
+}

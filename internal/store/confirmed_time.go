@@ -1,0 +1,43 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// clockPrefix holds each global controller's last reported wall time, as a decimal number of Unix milliseconds.
+const clockPrefix = "clocks/"
+
+// ReportClock stores the wall time of a global controller. It retries until ctx ends.
+func (c *Client) ReportClock(ctx context.Context, controllerName string, wallTime time.Time) error {
+	return c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Put(ctx, clockPrefix+controllerName, strconv.FormatInt(wallTime.UnixMilli(), 10))
+		return err
+	})
+}
+
+// ConfirmTime returns the latest time up to wallTime that two global controllers, or the only one, have reported
+// as past. Every deletion by age uses it, so that one machine's wrong clock deletes nothing.
+func (c *Client) ConfirmTime(ctx context.Context, wallTime time.Time) (time.Time, error) {
+	reports, err := c.Read(ctx, clockPrefix)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if len(reports.Entries) == 0 {
+		return time.Time{}, errors.New("no global controller has reported its clock yet")
+	}
+	unixMs := make([]int64, len(reports.Entries))
+	for index, report := range reports.Entries {
+		if unixMs[index], err = strconv.ParseInt(string(report.Value), 10, 64); err != nil {
+			return time.Time{}, fmt.Errorf("store key %q: %w", report.Key, err)
+		}
+	}
+	slices.Sort(unixMs)
+	return time.UnixMilli(min(wallTime.UnixMilli(), unixMs[max(0, len(unixMs)-2)])), nil
+}
