@@ -117,6 +117,12 @@ func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 			previous = other
 		}
 	}
+	// A forwarder of the first version cannot hold a successor, so the predecessor must stop before the handshake.
+	if slices.ContainsFunc(c.assignment.GetForwarders(), func(assigned *clusterpb.AssignedForwarder) bool {
+		return assigned.Node.Incarnation == t.forwarder.incarnation && assigned.Node.IsFirstVersion()
+	}) {
+		previous = nil
+	}
 	t.followsPredecessor = previous != nil && previous.id == m.lastTransportID
 	c.releaseTransports(m, func(other *transport) bool { return other != t && (other != previous || other.id == 0) })
 	if previous != nil && previous.state == stateActive {

@@ -103,6 +103,7 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 	if err != nil {
 		return roster.State{}, err
 	}
+	var chatGapVersion uint64
 	for _, entry := range snapshot.Entries {
 		_, suffix, _ := store.ParseRosterKey(entry.Key)
 		version := entry.Version
@@ -119,11 +120,14 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 			var headGeneration uint64
 			state.Head, headGeneration, err = decodeHead(entry.Value, version)
 			state.MayLackChat = headGeneration != generation
+		} else if suffix == store.ChatGapSuffix {
+			chatGapVersion = version
 		}
 		if err != nil {
 			return roster.State{}, fmt.Errorf("roster record of version %d: %w", version, err)
 		}
 	}
+	state.MayLackChat = state.MayLackChat || chatGapVersion > state.Head.Version
 	return state, nil
 }
 
