@@ -73,6 +73,8 @@ func convertError(err error) error {
 		return nil
 	case errors.Is(err, core.ErrNotFound):
 		return status.Error(codes.NotFound, err.Error())
+	case errors.Is(err, core.ErrOverloaded):
+		return status.Error(codes.ResourceExhausted, err.Error())
 	case errors.Is(err, core.ErrStaleEpoch):
 		return status.Error(codes.Aborted, err.Error())
 	default:
