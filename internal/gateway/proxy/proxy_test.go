@@ -122,6 +122,7 @@ func TestBroadcastBecomesOneFrame(t *testing.T) {
 		e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, connectionID, payload)
 	}
 	e.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, 0, []byte("other"))
-	require.Len(t, e.frames, 2)
-	require.Equal(t, []uint64{0, 1, 2}, e.frames[0].ConnectionIds)
+	frames := e.queue.buildBatches()[0].Frames
+	require.Len(t, frames, 2)
+	require.Equal(t, []uint64{0, 1, 2}, frames[0].ConnectionIds)
 }

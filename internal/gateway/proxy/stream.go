@@ -45,9 +45,8 @@ type endpoint struct {
 	missedHeartbeatCount atomic.Int32
 	wakeups              chan struct{}
 
-	mutex       sync.Mutex
-	frames      []*clusterpb.ProxyFrame
-	queuedBytes int
+	mutex sync.Mutex
+	queue frameQueue
 }
 
 // newEndpoint returns an endpoint that ends with ctx, or when nothing is received in time.
@@ -59,30 +58,33 @@ func newEndpoint(ctx context.Context, reportSilence func()) *endpoint {
 	return e
 }
 
-// queueFrame does not block. Consecutive messages with the same payload slice become one frame.
+// queueFrame does not block.
 func (e *endpoint) queueFrame(kind clusterpb.ProxyFrame_Kind, connectionID uint64, payload []byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if count := len(e.frames); count > 0 && kind == clusterpb.ProxyFrame_KIND_MESSAGE {
-		if last := e.frames[count-1]; last.Kind == kind && isSameSlice(last.Payload, payload) {
-			last.ConnectionIds = append(last.ConnectionIds, connectionID)
-			return
-		}
+	if kind != clusterpb.ProxyFrame_KIND_MESSAGE {
+		e.appendFrame(&clusterpb.ProxyFrame{Kind: kind, ConnectionIds: []uint64{connectionID}, Payload: payload})
+		return
 	}
-	e.appendFrame(&clusterpb.ProxyFrame{Kind: kind, ConnectionIds: []uint64{connectionID}, Payload: payload})
+	previousBytes := e.queue.byteCount
+	if e.queue.addMessage(connectionID, payload); e.queue.byteCount > previousBytes {
+		e.handleQueueGrowth()
+	}
 }
 
 // appendFrame requires e.mutex.
 func (e *endpoint) appendFrame(frame *clusterpb.ProxyFrame) {
-	if e.queuedBytes += len(frame.Payload); e.queuedBytes > maxQueuedBytes {
+	e.queue.addFrame(frame)
+	e.handleQueueGrowth()
+}
+
+func (e *endpoint) handleQueueGrowth() {
+	if e.queue.byteCount > maxQueuedBytes {
 		e.abort(errPeerSlow)
 		return
 	}
-	e.frames = append(e.frames, frame)
 	e.wakeSender()
 }
-
-func isSameSlice(a, b []byte) bool { return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] }
 
 func (e *endpoint) wakeSender() {
 	select {
@@ -128,11 +130,13 @@ func (e *endpoint) sendFrames(stream batchStream) error {
 		case <-e.wakeups:
 		}
 		e.mutex.Lock()
-		frames := e.frames
-		e.frames, e.queuedBytes = nil, 0
+		queue := e.queue
+		e.queue = frameQueue{}
 		e.mutex.Unlock()
-		if err := stream.Send(&clusterpb.ProxyBatch{Frames: frames}); err != nil {
-			return err
+		for _, batch := range queue.buildBatches() {
+			if err := stream.Send(batch); err != nil {
+				return err
+			}
 		}
 	}
 }
