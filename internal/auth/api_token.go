@@ -103,7 +103,8 @@ func GetTokenID(token string) string {
 
 // ParseAPITokenID returns the ID of text, which is an API token or already an ID. It does not verify a signature.
 func ParseAPITokenID(text string) (string, error) {
-	text = strings.TrimSpace(text)
+	// A token that was copied from wrapped text has line breaks, which base64 decoding ignores and GetTokenID does not.
+	text = strings.Join(strings.Fields(text), "")
 	if tokenID := strings.ToLower(text); tokenIDPattern.MatchString(tokenID) {
 		return tokenID, nil
 	}
