@@ -40,10 +40,12 @@ type RosterHeadRecord struct {
 	ScheduleStartUnixMs int64                  `protobuf:"varint,15,opt,name=schedule_start_unix_ms,json=scheduleStartUnixMs,proto3" json:"schedule_start_unix_ms,omitempty"`
 	ScheduleDigest      uint64                 `protobuf:"varint,16,opt,name=schedule_digest,json=scheduleDigest,proto3" json:"schedule_digest,omitempty"`
 	// The cluster generation that wrote the record. The first version, which stored no chat, wrote none.
-	Generation    uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
-	Stops         *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation     uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Stops          *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
+	TeacherAbsent  bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
+	LegacyRevision uint64              `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -202,6 +204,20 @@ func (x *RosterHeadRecord) GetStops() *StopVersionsRecord {
 	return nil
 }
 
+func (x *RosterHeadRecord) GetTeacherAbsent() bool {
+	if x != nil {
+		return x.TeacherAbsent
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetLegacyRevision() uint64 {
+	if x != nil {
+		return x.LegacyRevision
+	}
+	return 0
+}
+
 type StopVersionsRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Microphone    uint64                 `protobuf:"varint,1,opt,name=microphone,proto3" json:"microphone,omitempty"`
@@ -341,23 +357,28 @@ func (x *ChatRecord) GetFollowsGap() bool {
 
 // The participant ID is part of the key.
 type ParticipantRecord struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	Index         uint32                       `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Name          string                       `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Role          string                       `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
-	Microphone    bool                         `protobuf:"varint,4,opt,name=microphone,proto3" json:"microphone,omitempty"`
-	Camera        bool                         `protobuf:"varint,5,opt,name=camera,proto3" json:"camera,omitempty"`
-	Screen        bool                         `protobuf:"varint,6,opt,name=screen,proto3" json:"screen,omitempty"`
-	Permission    string                       `protobuf:"bytes,7,opt,name=permission,proto3" json:"permission,omitempty"`
-	HandOrder     uint32                       `protobuf:"varint,8,opt,name=hand_order,json=handOrder,proto3" json:"hand_order,omitempty"`
-	Admitted      bool                         `protobuf:"varint,9,opt,name=admitted,proto3" json:"admitted,omitempty"`
-	Banned        bool                         `protobuf:"varint,10,opt,name=banned,proto3" json:"banned,omitempty"`
-	Session       *ParticipantRecord_Session   `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
-	EndedSessions []*ParticipantRecord_Session `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
-	LessonNumber  uint32                       `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
-	Stops         *StopVersionsRecord          `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState       `protogen:"open.v1"`
+	Index           uint32                       `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name            string                       `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Role            string                       `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	Microphone      bool                         `protobuf:"varint,4,opt,name=microphone,proto3" json:"microphone,omitempty"`
+	Camera          bool                         `protobuf:"varint,5,opt,name=camera,proto3" json:"camera,omitempty"`
+	Screen          bool                         `protobuf:"varint,6,opt,name=screen,proto3" json:"screen,omitempty"`
+	Permission      string                       `protobuf:"bytes,7,opt,name=permission,proto3" json:"permission,omitempty"`
+	HandOrder       uint32                       `protobuf:"varint,8,opt,name=hand_order,json=handOrder,proto3" json:"hand_order,omitempty"`
+	Admitted        bool                         `protobuf:"varint,9,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Banned          bool                         `protobuf:"varint,10,opt,name=banned,proto3" json:"banned,omitempty"`
+	Session         *ParticipantRecord_Session   `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
+	EndedSessions   []*ParticipantRecord_Session `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	LessonNumber    uint32                       `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
+	Stops           *StopVersionsRecord          `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
+	LobbySessionId  string                       `protobuf:"bytes,15,opt,name=lobby_session_id,json=lobbySessionId,proto3" json:"lobby_session_id,omitempty"`
+	LobbyVersion    uint64                       `protobuf:"varint,16,opt,name=lobby_version,json=lobbyVersion,proto3" json:"lobby_version,omitempty"`
+	MuteAllVersion  uint64                       `protobuf:"varint,17,opt,name=mute_all_version,json=muteAllVersion,proto3" json:"mute_all_version,omitempty"`
+	BannedByTeacher bool                         `protobuf:"varint,18,opt,name=banned_by_teacher,json=bannedByTeacher,proto3" json:"banned_by_teacher,omitempty"`
+	MutedByTeacher  bool                         `protobuf:"varint,19,opt,name=muted_by_teacher,json=mutedByTeacher,proto3" json:"muted_by_teacher,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
@@ -488,6 +509,41 @@ func (x *ParticipantRecord) GetStops() *StopVersionsRecord {
 	return nil
 }
 
+func (x *ParticipantRecord) GetLobbySessionId() string {
+	if x != nil {
+		return x.LobbySessionId
+	}
+	return ""
+}
+
+func (x *ParticipantRecord) GetLobbyVersion() uint64 {
+	if x != nil {
+		return x.LobbyVersion
+	}
+	return 0
+}
+
+func (x *ParticipantRecord) GetMuteAllVersion() uint64 {
+	if x != nil {
+		return x.MuteAllVersion
+	}
+	return 0
+}
+
+func (x *ParticipantRecord) GetBannedByTeacher() bool {
+	if x != nil {
+		return x.BannedByTeacher
+	}
+	return false
+}
+
+func (x *ParticipantRecord) GetMutedByTeacher() bool {
+	if x != nil {
+		return x.MutedByTeacher
+	}
+	return false
+}
+
 type ChatRecord_Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -565,18 +621,23 @@ func (x *ChatRecord_Message) GetUnixMs() int64 {
 }
 
 type ParticipantRecord_Session struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Id                 string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	ConnectionSequence uint32                 `protobuf:"varint,2,opt,name=connection_sequence,json=connectionSequence,proto3" json:"connection_sequence,omitempty"`
-	JoinVersion        uint64                 `protobuf:"varint,3,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
-	JoinUnixMs         int64                  `protobuf:"varint,4,opt,name=join_unix_ms,json=joinUnixMs,proto3" json:"join_unix_ms,omitempty"`
-	LastRequestId      uint64                 `protobuf:"varint,5,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
-	LastRequestVersion uint64                 `protobuf:"varint,6,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"`
-	SlotLayers         []uint32               `protobuf:"varint,7,rep,packed,name=slot_layers,json=slotLayers,proto3" json:"slot_layers,omitempty"`
-	HasMedia           bool                   `protobuf:"varint,8,opt,name=has_media,json=hasMedia,proto3" json:"has_media,omitempty"`
-	EndReason          string                 `protobuf:"bytes,9,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Id                   string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ConnectionSequence   uint32                 `protobuf:"varint,2,opt,name=connection_sequence,json=connectionSequence,proto3" json:"connection_sequence,omitempty"`
+	JoinVersion          uint64                 `protobuf:"varint,3,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
+	JoinUnixMs           int64                  `protobuf:"varint,4,opt,name=join_unix_ms,json=joinUnixMs,proto3" json:"join_unix_ms,omitempty"`
+	LastRequestId        uint64                 `protobuf:"varint,5,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
+	LastRequestVersion   uint64                 `protobuf:"varint,6,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"`
+	SlotLayers           []uint32               `protobuf:"varint,7,rep,packed,name=slot_layers,json=slotLayers,proto3" json:"slot_layers,omitempty"`
+	HasMedia             bool                   `protobuf:"varint,8,opt,name=has_media,json=hasMedia,proto3" json:"has_media,omitempty"`
+	EndReason            string                 `protobuf:"bytes,9,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
+	RefusedRequestId     uint64                 `protobuf:"varint,10,opt,name=refused_request_id,json=refusedRequestId,proto3" json:"refused_request_id,omitempty"`
+	RefusalCode          string                 `protobuf:"bytes,11,opt,name=refusal_code,json=refusalCode,proto3" json:"refusal_code,omitempty"`
+	RefusalMessage       string                 `protobuf:"bytes,12,opt,name=refusal_message,json=refusalMessage,proto3" json:"refusal_message,omitempty"`
+	RefusedChatRequestId uint64                 `protobuf:"varint,13,opt,name=refused_chat_request_id,json=refusedChatRequestId,proto3" json:"refused_chat_request_id,omitempty"`
+	DeletedChatRequestId uint64                 `protobuf:"varint,14,opt,name=deleted_chat_request_id,json=deletedChatRequestId,proto3" json:"deleted_chat_request_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord_Session) Reset() {
@@ -672,11 +733,46 @@ func (x *ParticipantRecord_Session) GetEndReason() string {
 	return ""
 }
 
+func (x *ParticipantRecord_Session) GetRefusedRequestId() uint64 {
+	if x != nil {
+		return x.RefusedRequestId
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Session) GetRefusalCode() string {
+	if x != nil {
+		return x.RefusalCode
+	}
+	return ""
+}
+
+func (x *ParticipantRecord_Session) GetRefusalMessage() string {
+	if x != nil {
+		return x.RefusalMessage
+	}
+	return ""
+}
+
+func (x *ParticipantRecord_Session) GetRefusedChatRequestId() uint64 {
+	if x != nil {
+		return x.RefusedChatRequestId
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Session) GetDeletedChatRequestId() uint64 {
+	if x != nil {
+		return x.DeletedChatRequestId
+	}
+	return 0
+}
+
 var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xb4\x05\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x84\x06\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -699,7 +795,9 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x12 \x01(\x04R\n" +
 	"generation\x12=\n" +
-	"\x05stops\x18\x13 \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stopsJ\x04\b\x11\x10\x12\"\x92\x01\n" +
+	"\x05stops\x18\x13 \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stops\x12%\n" +
+	"\x0eteacher_absent\x18\x1e \x01(\bR\rteacherAbsent\x12'\n" +
+	"\x0flegacy_revision\x18\x1f \x01(\x04R\x0elegacyRevisionJ\x04\b\x11\x10\x12\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +
@@ -719,7 +817,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xe2\x06\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\x99\n" +
+	"\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -740,7 +839,12 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\asession\x18\v \x01(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\asession\x12U\n" +
 	"\x0eended_sessions\x18\f \x03(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\rendedSessions\x12#\n" +
 	"\rlesson_number\x18\r \x01(\rR\flessonNumber\x12=\n" +
-	"\x05stops\x18\x0e \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stops\x1a\xc6\x02\n" +
+	"\x05stops\x18\x0e \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stops\x12(\n" +
+	"\x10lobby_session_id\x18\x0f \x01(\tR\x0elobbySessionId\x12#\n" +
+	"\rlobby_version\x18\x10 \x01(\x04R\flobbyVersion\x12(\n" +
+	"\x10mute_all_version\x18\x11 \x01(\x04R\x0emuteAllVersion\x12*\n" +
+	"\x11banned_by_teacher\x18\x12 \x01(\bR\x0fbannedByTeacher\x12(\n" +
+	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x1a\xae\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -753,7 +857,13 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"slotLayers\x12\x1b\n" +
 	"\thas_media\x18\b \x01(\bR\bhasMedia\x12\x1d\n" +
 	"\n" +
-	"end_reason\x18\t \x01(\tR\tendReasonB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"end_reason\x18\t \x01(\tR\tendReason\x12,\n" +
+	"\x12refused_request_id\x18\n" +
+	" \x01(\x04R\x10refusedRequestId\x12!\n" +
+	"\frefusal_code\x18\v \x01(\tR\vrefusalCode\x12'\n" +
+	"\x0frefusal_message\x18\f \x01(\tR\x0erefusalMessage\x125\n" +
+	"\x17refused_chat_request_id\x18\r \x01(\x04R\x14refusedChatRequestId\x125\n" +
+	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestIdB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_roster_record_proto_rawDescOnce sync.Once

@@ -53,10 +53,10 @@ const (
 
 // CanSpeak reports whether the member may turn on its microphone.
 func (m *Member) CanSpeak(settings Settings) bool {
-	if m.Role == RoleTeacher || m.Permission == PermissionSpeak {
-		return true
+	if m.Permission != "" {
+		return m.Permission == PermissionSpeak
 	}
-	return m.Role == RoleStudent && m.Permission != PermissionMuted && !settings.MuteAll
+	return m.Role == RoleTeacher || m.Role == RoleStudent && !settings.MuteAll
 }
 
 // CanUseCamera reports whether the member may turn on its camera.
@@ -66,13 +66,13 @@ func (m *Member) CanUseCamera(settings Settings) bool {
 
 // CanShareScreen reports whether the member may share its screen.
 func (m *Member) CanShareScreen(settings Settings) bool {
-	return m.Role == RoleTeacher || !settings.ScreensDisabled && m.CanSpeak(settings)
+	return (m.Role == RoleTeacher || !settings.ScreensDisabled) && m.CanSpeak(settings)
 }
 
 // Action is the verb of a Moderate request.
 type Action string
 
-// Actions on the participant with Moderate.ParticipantID, who must not be a teacher.
+// Actions on the participant with Moderate.ParticipantID. Only the HTTP API can act on a teacher.
 const (
 	// ActionAdmit lets a participant pass the lobby and the lock.
 	ActionAdmit Action = "admit"

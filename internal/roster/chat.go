@@ -13,6 +13,8 @@ const (
 	MaxChatHistoryBytes = 256 << 10
 	// chatOverheadBytes is about the encoded size of a message without its participant ID, name and text.
 	chatOverheadBytes = 80
+	// chatMessageIDFormat takes the sender's member index and the request ID.
+	chatMessageIDFormat = "%d.%d"
 )
 
 var errChatDisabled = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher has turned the chat off"}
@@ -44,20 +46,49 @@ func (r *Roster) ListChat(afterVersion uint64) (batches []*ChatBatch, hasGap boo
 	return batches, len(batches) == len(all) && len(all) > 0 && all[0].PreviousVersion > afterVersion
 }
 
-// applyChat recognizes a retry by its own ID, because a refused message may be retried after a later one.
-func (d *draft) applyChat(sender *Participant, request *Request) *signaling.Error {
-	messageID := fmt.Sprintf("%d.%d", sender.Index, request.ID)
+func formatChatMessageID(memberIndex uint32, requestID uint64) string {
+	return fmt.Sprintf(chatMessageIDFormat, memberIndex, requestID)
+}
+
+// hasChatMessage recognizes a retry by its own ID, because a rate-limited message may be retried after a later one.
+func (d *draft) hasChatMessage(sender *Participant, requestID uint64) bool {
+	messageID := formatChatMessageID(sender.Index, requestID)
 	hasMessage := func(batch *ChatBatch) bool {
 		return slices.ContainsFunc(batch.Messages, func(message signaling.ChatMessage) bool { return message.ID == messageID })
 	}
+	return requestID == sender.Session.DeletedChatRequestID || hasMessage(&d.chat) || slices.ContainsFunc(d.roster.chat.batches, hasMessage)
+}
+
+func (d *draft) applyChat(sender *Participant, request *Request) *signaling.Error {
 	switch {
-	case hasMessage(&d.chat) || slices.ContainsFunc(d.roster.chat.batches, hasMessage):
+	case request.ID < sender.Session.DeletedChatRequestID:
+		return errOlderRequest
 	case d.head.Settings.ChatDisabled && !sender.isTeacher():
+		d.editRecord(sender.ID).Session.RefusedChatRequestID = request.ID
 		return errChatDisabled
-	default:
-		d.chat.Messages = append(d.chat.Messages, signaling.ChatMessage{ID: messageID, ParticipantID: sender.ID, Name: sender.Name, Text: request.Chat.Text, UnixMs: d.unixMs})
 	}
+	d.chat.Messages = append(d.chat.Messages, signaling.ChatMessage{
+		ID: formatChatMessageID(sender.Index, request.ID), ParticipantID: sender.ID, Name: sender.Name, Text: request.Chat.Text, UnixMs: d.unixMs,
+	})
 	return nil
+}
+
+// recordDeletedChat sets Session.DeletedChatRequestID for the batches below firstChatID.
+func (d *draft) recordDeletedChat(firstChatID uint64) {
+	for _, batch := range d.roster.chat.batches {
+		if batch.ID >= firstChatID {
+			return
+		}
+		for _, message := range batch.Messages {
+			var memberIndex uint32
+			var requestID uint64
+			_, err := fmt.Sscanf(message.ID, chatMessageIDFormat, &memberIndex, &requestID)
+			sender := d.findRecord(message.ParticipantID)
+			if err == nil && sender.IsMember() && sender.Index == memberIndex && requestID > sender.Session.DeletedChatRequestID {
+				d.editRecord(sender.ID).Session.DeletedChatRequestID = requestID
+			}
+		}
+	}
 }
 
 // addChatWrites sets Commit.Chat and Commit.FirstChatID.

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -11,8 +12,10 @@ const (
 	// maxBatchRecordCount ends a batch. One more request may write every member's record,
 	// and the sum must fit in one store transaction.
 	maxBatchRecordCount = 1024
-	// maxFormerRecordCount bounds the records of participants who left and are not banned.
-	maxFormerRecordCount = signaling.MaxMeetingSize
+	// maxFormerRecordCount bounds the records of absent participants who are neither banned nor muted.
+	// maxAdmissionRecordCount replaces it while the oldest has an admission or a wait of the running lesson.
+	maxFormerRecordCount    = signaling.MaxMeetingSize
+	maxAdmissionRecordCount = 4 * signaling.MaxMeetingSize
 )
 
 // Commit is one atomic write. It must apply only while the writer is the owner and the
@@ -55,6 +58,8 @@ const (
 type Update struct {
 	Outcomes []Outcome
 	Changes  []RecordChange
+	// HasModeration is set if the commit applied a moderation, whether or not its request still has an Outcome.
+	HasModeration bool
 }
 
 // RecordChange is one participant's record before and after a commit. Previous may be nil.
@@ -68,6 +73,8 @@ type pendingCommit struct {
 	outcomes   []Outcome
 	deadline   time.Duration
 	isInFlight bool
+	// expiringIDs has the members that the commit expires. unconfirmedIDs becomes presence.confirmedIDs. Both are sorted.
+	expiringIDs, unconfirmedIDs []string
 }
 
 // BeginCommit returns the next write, or nil if one is in flight or there is nothing to
@@ -89,10 +96,7 @@ func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	pending := &pendingCommit{}
 	d := newDraft(r, wallTime)
-	for len(r.presence.expiredIDs) > 0 && len(d.edited) < maxBatchRecordCount {
-		d.endSession(d.editRecord(r.presence.expiredIDs[0]), ReasonExpired)
-		r.presence.expiredIDs = r.presence.expiredIDs[1:]
-	}
+	d.expireMembers(pending)
 	d.applyLessonInput()
 	// The end of a lesson ends the batch, because only its commit makes the lesson's decisions void.
 	for len(r.queue) > 0 && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
@@ -106,11 +110,13 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		r.queue = nil
 	}
 	d.applyAbsencePolicy()
-	pending.commit = Commit{ExpectedVersion: r.version, Participants: d.edited, Events: d.events, MemberCount: d.memberCount}
+	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
+	d.addChatWrites(&pending.commit)
+	d.recordDeletedChat(pending.commit.FirstChatID)
+	pending.commit.Participants = d.edited
 	if len(d.edited) > 0 {
 		pending.commit.DeletedIDs = d.pruneRecords()
 	}
-	d.addChatWrites(&pending.commit)
 	// A request without a record, such as an operator's, still needs a version of its own.
 	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || (len(d.edited) > 0 && r.isHeadUnwritten) || r.chat.isGapUnwritten {
 		pending.commit.Head = &d.head
@@ -149,7 +155,8 @@ func failOutcomes(pending *pendingCommit, err *signaling.Error) Update {
 
 func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version uint64) Update {
 	commit := &pending.commit
-	update := Update{Outcomes: pending.outcomes}
+	update := Update{Outcomes: pending.outcomes, HasModeration: slices.ContainsFunc(commit.Events, func(event Event) bool { return event.Kind == EventModerated })}
+	r.presence.confirmedIDs = pending.unconfirmedIDs
 	if !commit.IsReadOnly() {
 		r.version = version
 	}
@@ -184,11 +191,16 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 // pruneRecords selects the oldest records of former members beyond maxFormerRecordCount.
 func (d *draft) pruneRecords() []string {
 	r := d.roster
-	excessCount := min(len(r.records)-r.memberCount-r.banCount-maxFormerRecordCount, maxBatchRecordCount)
+	formerCount := len(r.records) - r.memberCount - r.banCount - r.muteCount
+	excessCount := min(formerCount-maxFormerRecordCount, maxBatchRecordCount)
 	var deletedIDs []string
 	for element := r.history.Front(); element != nil && len(deletedIDs) < excessCount; element = element.Next() {
 		participant := element.Value.(*Participant)
-		if !participant.IsMember() && !participant.IsBanned && d.editedByID[participant.ID] == nil {
+		if !participant.IsMember() && !participant.IsBanned && participant.Permission != signaling.PermissionMuted && d.editedByID[participant.ID] == nil {
+			hasDecision := participant.IsAdmitted || participant.Permission != "" || participant.LobbyEntry.Version > d.head.Stops.Session
+			if hasDecision && formerCount-len(deletedIDs) <= maxAdmissionRecordCount {
+				break
+			}
 			deletedIDs = append(deletedIDs, participant.ID)
 			d.head.PrunedVersion = max(d.head.PrunedVersion, participant.Version)
 		}

@@ -21,6 +21,8 @@ type draft struct {
 	events                    []Event
 	chat                      ChatBatch
 	memberCount, teacherCount int
+	// hasTeacherLeft is set if the batch has ended a teacher's session.
+	hasTeacherLeft bool
 }
 
 func newDraft(r *Roster, wallTime time.Time) *draft {
@@ -53,6 +55,9 @@ func (d *draft) editRecord(participantID string) *Participant {
 		d.edited, d.editedByID[participantID] = append(d.edited, participant), participant
 	}
 	participant.moveToLesson(d.head.LessonNumber)
+	if !participant.IsMember() && participant.MuteAllVersion < d.head.Stops.Microphone {
+		revokeSpeakPermission(&participant.Member)
+	}
 	return participant
 }
 
@@ -104,13 +109,19 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	switch {
 	case request.ConnectionSequence < d.getConnectionSequence(participant):
 		return 0, errOlderConnection
-	case request.Chat != nil:
-		return 0, d.applyChat(participant, request)
-	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil):
+	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil && request.Chat == nil):
 		return session.JoinVersion, nil
 	case request.ID == session.LastRequestID:
 		return session.LastRequestVersion, nil
-	case request.ID < session.LastRequestID:
+	case request.ID == session.Refusal.RequestID:
+		return 0, &signaling.Error{Code: session.Refusal.Code, Message: session.Refusal.Message}
+	case request.ID == session.RefusedChatRequestID:
+		return 0, errChatDisabled
+	case d.hasChatMessage(participant, request.ID):
+		return 0, nil
+	case request.Chat != nil:
+		return 0, d.applyChat(participant, request)
+	case request.ID < max(session.LastRequestID, session.Refusal.RequestID):
 		return 0, errOlderRequest
 	}
 	return 0, d.applyMemberRequest(participant, request)
@@ -136,10 +147,11 @@ func (d *draft) applyMemberRequest(participant *Participant, request *Request) *
 	default:
 		err = d.applyModeration(request, participant.ID)
 	}
+	edited := d.editRecord(participant.ID)
 	if err != nil {
+		edited.Session.Refusal = Refusal{request.ID, err.Code, err.Message}
 		return err
 	}
-	edited := d.editRecord(participant.ID)
 	session := &edited.Session
 	if ended := edited.FindEndedSession(request.SessionID); ended != nil {
 		session = ended
@@ -154,6 +166,9 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if ended := participant.FindEndedSession(origin.SessionID); ended != nil {
 		return ended.EndReason.ToError()
 	}
+	if !join.ExpiresAt.IsZero() && d.unixMs >= join.ExpiresAt.UnixMilli() {
+		return ErrTokenExpired
+	}
 	if participant.hasRenewalOf(origin.SessionID) {
 		return ReasonReplaced.ToError()
 	}
@@ -161,8 +176,13 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 		return ReasonMeetingEnded.ToError()
 	}
 	policy := d.getStartPolicy()
-	if participant != nil && participant.IsBanned || slices.Contains(policy.BannedIDs, origin.ParticipantID) {
+	if participant.hasBanFor(join.Member.Role) || slices.Contains(policy.BannedIDs, origin.ParticipantID) {
 		return ReasonBanned.ToError()
+	}
+	if participant.hasLobbyEntry(origin.SessionID) {
+		if err := d.head.checkLobbyEntry(participant); err != nil {
+			return err
+		}
 	}
 	if err := d.checkRejoin(participant, origin.SessionID, join); err != nil {
 		return err
@@ -189,13 +209,23 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 
 func (d *draft) applyJoin(request *Request) *signaling.Error {
 	join := request.Join
-	if err := d.checkJoin(request.Origin, join); err != nil {
+	err := d.checkJoin(request.Origin, join)
+	if err == ErrWaiting {
+		d.addLobbyEntry(request)
+	}
+	if err != nil || join.IsLobbyOnly {
 		return err
 	}
 	if d.head.Lesson.ID == 0 {
 		d.startLesson()
 	}
 	participant := d.editRecord(request.ParticipantID)
+	if participant.hasLobbyEntry(request.SessionID) {
+		participant.LobbyEntry = LobbyEntry{}
+	}
+	if join.Member.Role == signaling.RoleTeacher {
+		participant.clearTeacherRestrictions()
+	}
 	handOrder, state := participant.HandOrder, d.getInitialState(participant, request.SessionID, join)
 	d.endSession(participant, ReasonReplaced)
 	participant.Member = signaling.Member{
@@ -265,9 +295,10 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	d.memberCount--
 	if participant.isTeacher() {
 		d.teacherCount--
+		d.hasTeacherLeft = true
 	}
 	ended := participant.Session
-	ended.EndReason, ended.SlotLayers = reason, nil
+	ended.EndReason, ended.SlotLayers, ended.Refusal = reason, nil, Refusal{}
 	sessions := append(participant.EndedSessions, ended)
 	participant.EndedSessions = sessions[max(0, len(sessions)-maxEndedSessionCount):]
 	participant.Session = Session{}

@@ -1,8 +1,6 @@
 package roster
 
 import (
-	"math"
-
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -11,6 +9,8 @@ import (
 type Lesson struct {
 	// ID is the start in Unix milliseconds. It is zero between lessons.
 	ID int64
+	// IsTeacherAbsent is set from the departure of the last teacher until a teacher joins.
+	IsTeacherAbsent bool
 	// ScheduleStartUnixMs and ScheduleDigest identify the last schedule whose policy was applied.
 	// ScheduleStartUnixMs stays until the next lesson starts.
 	ScheduleStartUnixMs int64
@@ -114,7 +114,7 @@ func (d *draft) closeLesson() {
 // endLesson writes no record of a former member: the higher LessonNumber makes its decisions void.
 func (d *draft) endLesson() {
 	d.head.Lesson, d.head.Settings = Lesson{ScheduleStartUnixMs: d.head.Lesson.ScheduleStartUnixMs}, signaling.Settings{}
-	d.head.LessonNumber++
+	d.head.LessonNumber, d.head.LegacyRevision = d.head.LessonNumber+1, 0
 }
 
 // clearVoidDecisions removes the decisions of earlier lessons from the records in memory.
@@ -127,27 +127,5 @@ func (r *Roster) clearVoidDecisions() {
 			r.countRecord(&cleared, 1)
 			element.Value = &cleared
 		}
-	}
-}
-
-// migrateHead gives a roster that was stored without a lesson one that started with its first join.
-func (r *Roster) migrateHead(participants []*Participant) {
-	if r.head.LessonNumber != 0 || r.head.Lesson.ID != 0 {
-		return
-	}
-	if r.head.IsEnded {
-		r.head.LessonNumber, r.head.Settings, r.isHeadUnwritten = 1, signaling.Settings{}, true
-		return
-	}
-	firstUnixMs := int64(math.MaxInt64)
-	for _, participant := range participants {
-		if len(participant.EndedSessions) > 0 {
-			firstUnixMs = min(firstUnixMs, participant.EndedSessions[0].JoinUnixMs)
-		} else if participant.IsMember() {
-			firstUnixMs = min(firstUnixMs, participant.Session.JoinUnixMs)
-		}
-	}
-	if firstUnixMs != math.MaxInt64 {
-		r.head.Lesson.ID, r.isHeadUnwritten = firstUnixMs, true
 	}
 }

@@ -13,7 +13,7 @@ const absenceActorID = "policy/teacher_absence"
 var participantActions = map[signaling.Action]func(*draft, *Participant){
 	signaling.ActionAdmit:           func(_ *draft, p *Participant) { p.IsAdmitted = true },
 	signaling.ActionMute:            func(_ *draft, p *Participant) { p.Permission = signaling.PermissionMuted },
-	signaling.ActionAllowToSpeak:    func(_ *draft, p *Participant) { p.Permission, p.HandOrder = signaling.PermissionSpeak, 0 },
+	signaling.ActionAllowToSpeak:    (*draft).allowToSpeak,
 	signaling.ActionResetPermission: func(_ *draft, p *Participant) { p.Permission = "" },
 	signaling.ActionStopVideo:       func(_ *draft, p *Participant) { p.Camera, p.Screen = false, false },
 	signaling.ActionLowerHand:       func(_ *draft, p *Participant) { p.HandOrder = 0 },
@@ -24,7 +24,7 @@ var participantActions = map[signaling.Action]func(*draft, *Participant){
 
 var meetingActions = map[signaling.Action]func(*draft, *Request){
 	signaling.ActionAdmitAll:          (*draft).admitAll,
-	signaling.ActionMuteAll:           func(d *draft, _ *Request) { d.head.Settings.MuteAll = true; d.restrictMembers(true) },
+	signaling.ActionMuteAll:           (*draft).muteAll,
 	signaling.ActionEnd:               func(d *draft, _ *Request) { d.closeLesson(); d.head.IsEnded = true },
 	signaling.ActionDisableCameras:    func(d *draft, _ *Request) { d.head.Settings.CamerasDisabled = true; d.restrictMembers(false) },
 	signaling.ActionEnableCameras:     func(d *draft, _ *Request) { d.head.Settings.CamerasDisabled = false },
@@ -72,6 +72,9 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	if moderate.Action == signaling.ActionBan && d.roster.banCount >= signaling.MaxMeetingSize {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("the lesson has reached its limit of %d bans", signaling.MaxMeetingSize)}
 	}
+	if moderate.Action == signaling.ActionMute && !target.IsMember() && d.roster.muteCount >= signaling.MaxMeetingSize {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("participant_id is no member, and the lesson has reached its limit of %d mutes", signaling.MaxMeetingSize)}
+	}
 	event := Event{Kind: EventModerated, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: moderate.ParticipantID, Detail: string(moderate.Action), ActorID: actorID}
 	if moderate.Action == signaling.ActionSetTeacherAbsence {
 		event.Detail += ":" + string(moderate.Policy)
@@ -79,6 +82,7 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	d.events = append(d.events, event)
 	if applyAction := participantActions[moderate.Action]; applyAction != nil {
 		participant := d.editRecord(moderate.ParticipantID)
+		participant.recordActor(moderate.Action, request.ParticipantID != "")
 		applyAction(d, participant)
 		participant.MemberState = restrictState(&participant.Member, d.head.Settings)
 	} else {
@@ -86,6 +90,51 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	}
 	d.recordStops(moderate)
 	return nil
+}
+
+// recordActor precedes action. The target's role may be unknown until it presents a token, so a ban or mute
+// records whether only teachers have imposed it.
+func (p *Participant) recordActor(action signaling.Action, isTeacher bool) {
+	switch action {
+	case signaling.ActionBan:
+		p.IsBannedByTeacher = isTeacher && (p.IsBannedByTeacher || !p.IsBanned)
+	case signaling.ActionMute:
+		p.IsMutedByTeacher = isTeacher && (p.IsMutedByTeacher || p.Permission != signaling.PermissionMuted)
+	default:
+	}
+}
+
+// hasBanFor reports whether a ban refuses the participant's token with role. p may be nil.
+func (p *Participant) hasBanFor(role signaling.Role) bool {
+	return p != nil && p.IsBanned && (role != signaling.RoleTeacher || !p.IsBannedByTeacher)
+}
+
+// clearTeacherRestrictions removes the ban and the mute that teachers have imposed on an edited participant.
+func (p *Participant) clearTeacherRestrictions() {
+	p.IsBanned = p.hasBanFor(signaling.RoleTeacher)
+	if p.Permission == signaling.PermissionMuted && p.IsMutedByTeacher {
+		p.Permission = ""
+	}
+}
+
+func (d *draft) allowToSpeak(participant *Participant) {
+	participant.Permission, participant.HandOrder, participant.MuteAllVersion = signaling.PermissionSpeak, 0, d.head.Stops.Microphone
+}
+
+// muteAll writes no further record of an absent participant: editRecord revokes its permission by MuteAllVersion.
+func (d *draft) muteAll(*Request) {
+	d.head.Settings.MuteAll = true
+	// Versions do not order the actions of one batch.
+	for _, participant := range d.edited {
+		revokeSpeakPermission(&participant.Member)
+	}
+	d.restrictMembers(true)
+}
+
+func revokeSpeakPermission(member *signaling.Member) {
+	if member.Permission == signaling.PermissionSpeak {
+		member.Permission = ""
+	}
 }
 
 // evictParticipant ends the session of an edited participant, who must then pass the lobby and the lock again.
@@ -115,19 +164,13 @@ func (r *Roster) ListBans() *signaling.Bans {
 	return bans
 }
 
-func (d *draft) admitAll(request *Request) {
-	for _, participantID := range request.LobbyIDs {
-		d.editRecord(participantID).IsAdmitted = true
-	}
-}
-
 // restrictMembers turns off the sources that the settings deny. It writes only the records
 // that it changes, which are few in a large meeting.
 func (d *draft) restrictMembers(revokesSpeak bool) {
 	for _, participant := range d.listMembers() {
 		member := participant.Member
-		if revokesSpeak && member.Permission == signaling.PermissionSpeak {
-			member.Permission = ""
+		if revokesSpeak {
+			revokeSpeakPermission(&member)
 		}
 		member.MemberState = restrictState(&member, d.head.Settings)
 		if member != participant.Member {
@@ -137,8 +180,11 @@ func (d *draft) restrictMembers(revokesSpeak bool) {
 }
 
 // applyAbsencePolicy runs after a batch, so that a teacher who replaces their session does not trigger it.
+// The policy applies once per absence, and again if it changes during one.
 func (d *draft) applyAbsencePolicy() {
-	if d.roster.teacherCount == 0 || d.teacherCount > 0 || d.memberCount == 0 {
+	lesson, committed := &d.head.Lesson, &d.roster.head
+	lesson.IsTeacherAbsent = lesson.ID != 0 && d.teacherCount == 0 && (lesson.IsTeacherAbsent || d.hasTeacherLeft)
+	if !lesson.IsTeacherAbsent || !d.hasTeacherLeft && d.head.Settings.TeacherAbsence == committed.Settings.TeacherAbsence {
 		return
 	}
 	actions := map[signaling.AbsencePolicy]signaling.Action{signaling.AbsenceMute: signaling.ActionMuteAll, signaling.AbsenceEnd: signaling.ActionEnd}

@@ -16,20 +16,25 @@ type presence struct {
 	disconnectTimes map[string]time.Duration
 	// expiredIDs is sorted, and is a subset of the keys of disconnectTimes.
 	expiredIDs []string
+	// confirmedIDs is sorted. Their timeouts had passed before the last applied commit began, so the store was available for all of that time.
+	confirmedIDs []string
 }
 
 func newPresence() presence {
 	return presence{sequences: map[string]uint32{}, disconnectTimes: map[string]time.Duration{}}
 }
 
-// Connect makes origin the member's connection, unless the session is not committed
-// or has a newer one. From then on, requests of older connections are refused.
+// Connect makes origin the member's connection, unless the session is not committed, has a newer one,
+// or expires in a commit that may still apply. From then on, requests of older connections are refused.
 func (r *Roster) Connect(origin Origin) *signaling.Error {
 	if !r.FindParticipant(origin.ParticipantID).HasSession(origin.SessionID) {
 		return ReasonExpired.ToError()
 	}
 	if origin.ConnectionSequence < r.presence.sequences[origin.ParticipantID] {
 		return errOlderConnection
+	}
+	if r.pending != nil && containsSorted(r.pending.expiringIDs, origin.ParticipantID) {
+		return errUnavailable
 	}
 	r.presence.sequences[origin.ParticipantID] = origin.ConnectionSequence
 	r.presence.stopTimer(origin.ParticipantID)
@@ -61,6 +66,26 @@ func (p *presence) stopTimer(participantID string) {
 	if index, isExpired := slices.BinarySearch(p.expiredIDs, participantID); isExpired {
 		p.expiredIDs = slices.Delete(p.expiredIDs, index, index+1)
 	}
+}
+
+func containsSorted(participantIDs []string, participantID string) bool {
+	_, isFound := slices.BinarySearch(participantIDs, participantID)
+	return isFound
+}
+
+// expireMembers ends the sessions in confirmedIDs, and leaves the other expired ones for pending to confirm. A commit
+// cannot be withdrawn, and the owner notices an outage of the store late, so it checks the store before it writes an expiry.
+func (d *draft) expireMembers(pending *pendingCommit) {
+	p := &d.roster.presence
+	for _, participantID := range p.expiredIDs {
+		if len(d.edited) < maxBatchRecordCount && containsSorted(p.confirmedIDs, participantID) {
+			d.endSession(d.editRecord(participantID), ReasonExpired)
+			pending.expiringIDs = append(pending.expiringIDs, participantID)
+		} else {
+			pending.unconfirmedIDs = append(pending.unconfirmedIDs, participantID)
+		}
+	}
+	p.confirmedIDs = nil
 }
 
 // selectExpired lists the members whose timeout started at latestStart or before.

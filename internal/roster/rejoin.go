@@ -9,7 +9,7 @@ var errStaleChange = &signaling.Error{Code: signaling.CodeForbidden, Message: "a
 // which is known before the commit.
 type StopVersions struct {
 	Microphone, Camera, Screen, Hand uint64
-	// Session is the last removal or ban.
+	// Session is the last removal or ban, or in the head the last signaling.ActionEnd.
 	Session uint64
 }
 
@@ -31,7 +31,7 @@ func (d *draft) recordStops(moderate *signaling.Moderate) {
 		stops.Screen = version
 	case signaling.ActionLowerHand, signaling.ActionAllowToSpeak:
 		stops.Hand = version
-	case signaling.ActionRemove, signaling.ActionBan:
+	case signaling.ActionRemove, signaling.ActionBan, signaling.ActionEnd:
 		stops.Session = version
 	case signaling.ActionResetPermission:
 		member, settings := &d.findRecord(moderate.ParticipantID).Member, d.head.Settings

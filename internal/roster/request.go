@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"time"
+
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -15,7 +17,7 @@ type Origin struct {
 // set. A request with none changes nothing, and succeeds if the session is in the roster.
 type Request struct {
 	Origin
-	// ID increases within a session. A request with the last applied ID gets its original outcome.
+	// ID increases within a session. A request with the last applied or refused ID gets its original outcome.
 	ID       uint64
 	Join     *Join
 	Leave    bool
@@ -38,6 +40,10 @@ type Join struct {
 	HasMedia   bool
 	// NeedsTeacher keeps the participant in the lobby while the roster has no teacher.
 	NeedsTeacher bool
+	// ExpiresAt, unless it is zero, is when the token stops starting sessions.
+	ExpiresAt time.Time
+	// IsLobbyOnly stores the LobbyEntry of a join that must wait, and adds no member otherwise. Member needs no index.
+	IsLobbyOnly bool
 	// LessonID and RosterVersion are those of signaling.Join.
 	LessonID      int64
 	RosterVersion uint64
@@ -56,9 +62,12 @@ type Outcome struct {
 // ErrWaiting is the Outcome.Err of a join that must wait in the lobby.
 var ErrWaiting = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the participant waits in the lobby"}
 
+// ErrTokenExpired refuses a new session. A session outlives the token that started it.
+var ErrTokenExpired = &signaling.Error{Code: signaling.CodeTokenExpired, Message: "the token has expired"}
+
 var (
 	errOlderConnection = &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the session has a newer connection"}
-	errOlderRequest    = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "a request with a higher request_id was already applied"}
+	errOlderRequest    = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "a request with a higher request_id was already answered"}
 	errCommitTimeout   = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the store did not confirm the commit in time"}
 	errUnavailable     = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable"}
 	errOverloaded      = &signaling.Error{Code: signaling.CodeOverloaded, Message: "too many roster requests are waiting for the store"}

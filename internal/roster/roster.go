@@ -39,7 +39,7 @@ type Roster struct {
 	history                   list.List
 	records                   map[string]*list.Element
 	memberCount, teacherCount int
-	banCount                  int
+	banCount, muteCount       int
 	lastIndex                 uint32
 	// handOnlyVersions has, for members whose last commit changed at most the hand, the version of their last other change.
 	handOnlyVersions map[string]uint64
@@ -77,7 +77,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 	r.chat = chatLog{batches: state.Chat, isGapUnwritten: state.MayLackChat && r.head.Lesson.ID != 0}
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {
-		r.putRecord(now, participant)
+		r.putRecord(now, r.head.migrateRecord(participant))
 	}
 	r.clearVoidDecisions()
 	return r
@@ -129,8 +129,8 @@ func (r *Roster) ReserveIndex() uint32 {
 
 // CheckJoin returns the error that a join of a new session would get from the committed
 // state, so that the caller can skip the admission. The commit checks again.
-func (r *Roster) CheckJoin(origin Origin, join *Join) *signaling.Error {
-	view := draft{roster: r, unixMs: r.lessonInput.unixMs, head: r.head, memberCount: r.memberCount, teacherCount: r.teacherCount}
+func (r *Roster) CheckJoin(wallTime time.Time, origin Origin, join *Join) *signaling.Error {
+	view := draft{roster: r, unixMs: wallTime.UnixMilli(), head: r.head, memberCount: r.memberCount, teacherCount: r.teacherCount}
 	return view.checkJoin(origin, join)
 }
 
@@ -213,5 +213,8 @@ func (r *Roster) countRecord(participant *Participant, increment int) {
 	}
 	if participant.IsBanned {
 		r.banCount += increment
+	}
+	if participant.Permission == signaling.PermissionMuted {
+		r.muteCount += increment
 	}
 }

@@ -247,11 +247,9 @@ func TestPrunedOrRestoredHistoryRequiresSnapshot(t *testing.T) {
 	oldVersion := w.GetVersion()
 	require.Nil(t, w.GetDelta(oldVersion-1<<40, false), "a version of an earlier generation")
 	require.Nil(t, w.GetDelta(oldVersion+1, false))
-	for index := range signaling.MaxMeetingSize + 10 {
-		participantID := fmt.Sprint("visitor-", index)
-		w.addMembers(signaling.RoleStudent, participantID)
-		w.requireCode("", w.makeRequest(participantID, roster.Request{Leave: true}))
-	}
+	w.addFormerMembers("visitor-", signaling.MaxMeetingSize+10)
+	w.moderateAsOperator(signaling.ActionEnd, "")
+	w.rejoinTeacher("second")
 	recentVersion := w.GetVersion()
 	w.takeOver()
 	require.Nil(t, w.FindParticipant("visitor-0"))

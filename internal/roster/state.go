@@ -34,6 +34,8 @@ type Head struct {
 	Lesson   Lesson
 	// LessonNumber counts the ends of lessons. Decisions in a record with a lower one are void.
 	LessonNumber uint32
+	// LegacyRevision, unless it is zero, is the store revision from which records without a LessonNumber are of this lesson.
+	LegacyRevision uint64
 	// ClosedLessonID is the last lesson that signaling.ActionEnd or a schedule has ended.
 	ClosedLessonID int64
 	// IndexLimit is at least every member index that was ever committed.
@@ -61,6 +63,11 @@ type Participant struct {
 	// IsAdmitted lets the participant pass the lobby and the lock.
 	IsAdmitted bool
 	IsBanned   bool
+	// IsBannedByTeacher and IsMutedByTeacher mark a ban and a mute that do not apply to a teacher's token.
+	IsBannedByTeacher, IsMutedByTeacher bool
+	// MuteAllVersion is Head.Stops.Microphone at the last signaling.ActionAllowToSpeak. A higher one revokes that permission.
+	MuteAllVersion uint64
+	LobbyEntry     LobbyEntry
 	// Stops has the actions on this participant.
 	Stops StopVersions
 	// LessonNumber is the Head.LessonNumber to which IsAdmitted, IsBanned and Permission belong.
@@ -80,11 +87,23 @@ type Session struct {
 	// The join does not count: a renewed one has a higher ID than the requests queued behind it.
 	LastRequestID      uint64
 	LastRequestVersion uint64
+	// Refusal is the last refused Change or Moderate.
+	Refusal Refusal
+	// RefusedChatRequestID is that of the last refused Chat, and DeletedChatRequestID the highest one
+	// of a message that the lesson's history no longer has.
+	RefusedChatRequestID, DeletedChatRequestID uint64
 	// SlotLayers and HasMedia let a new owner restore the member's reservation.
 	SlotLayers []uint32
 	HasMedia   bool
 	// EndReason is empty until the session ends.
 	EndReason EndReason
+}
+
+// Refusal is the final answer to a request that was not applied. Its retry gets the same one.
+type Refusal struct {
+	RequestID uint64
+	Code      signaling.ErrorCode
+	Message   string
 }
 
 // EndReason says why a session ended.
@@ -177,6 +196,9 @@ func (s *Session) setVersion(version uint64) {
 func (p *Participant) moveToLesson(lessonNumber uint32) {
 	if p.LessonNumber < lessonNumber {
 		p.IsAdmitted, p.IsBanned, p.Permission, p.LessonNumber = false, false, "", lessonNumber
+		if !p.IsMember() {
+			p.Role = ""
+		}
 	}
 }
 

@@ -9,7 +9,7 @@
  * @returns {boolean}
  */
 export function canPublish(member, kind, settings) {
-  if (member.role === 'teacher') return true;
+  if (member.role === 'teacher') return kind === 'camera' || member.permission !== 'muted';
   if ((kind === 'camera' && settings.cameras_disabled) || (kind === 'screen' && settings.screens_disabled)) return false;
   if (member.permission === 'speak') return true;
   return member.role === 'student' && (kind === 'camera' || (member.permission !== 'muted' && !settings.mute_all));

@@ -25,7 +25,7 @@ func (m *Meeting) submitRequest(client *Client, message *Message) {
 		Leave:    message.Leave != nil,
 		Change:   message.Change,
 		Moderate: message.Moderate,
-		LobbyIDs: m.lobby.selectAdmitted(message.Moderate),
+		LobbyIDs: m.selectAdmittedOnce(client, message),
 		Tag:      clientRequest{client},
 	})
 	if err != nil {
@@ -76,6 +76,9 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 			joining = append(joining, m.commitSession(change.Current))
 		}
 	}
+	if update.HasModeration && previousCount > 0 {
+		m.beginEnforcement()
+	}
 	// A teacher who ends the meeting gets the acknowledgement before the connection closes.
 	m.deliverOutcomes(update.Outcomes)
 	for client, reason := range sortClients(expelled) {
@@ -114,9 +117,6 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 	m.broadcast.sendToReceivers(nil)
 	for _, outcome := range outcomes {
 		request := outcome.Request
-		if outcome.Err == nil && request.Moderate != nil {
-			m.beginEnforcement()
-		}
 		switch tag := request.Tag.(type) {
 		case *session:
 			m.finishJoinRequest(tag, outcome.Err)
@@ -136,9 +136,6 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 			}
 		case operatorRequest:
 			tag.replies <- m.buildReply(tag.call, outcome)
-		}
-		if outcome.Err == nil && request.Moderate != nil && outcome.Version == m.roster.GetVersion() {
-			m.denyEntries(request.Moderate)
 		}
 	}
 }

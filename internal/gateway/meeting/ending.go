@@ -36,14 +36,17 @@ func (m *Meeting) checkEmptiness() {
 		m.ending.lastMemberTime = m.now
 		return
 	}
-	timeout := emptyTimeout
-	if m.roster.GetVersion() == 0 {
+	lessonTimeout, timeout := emptyTimeout, emptyTimeout
+	switch {
+	case m.roster.GetVersion() == 0:
 		timeout = unusedTimeout
-	} else if m.roster.HasLessonState() {
+	case m.roster.HasLessonState():
+		lessonTimeout, timeout = restrictedTimeout, restrictedTimeout
+	case m.roster.HasJoinRefusals():
 		timeout = restrictedTimeout
 	}
-	if m.roster.GetLesson().ID != 0 && m.now-m.ending.lastMemberTime >= timeout && m.now-m.ending.lastUseTime < timeout {
-		// Those who wait keep the meeting, whose deletion would otherwise end the lesson.
+	if m.roster.GetLesson().ID != 0 && m.now-m.ending.lastMemberTime >= lessonTimeout && m.now-m.ending.lastUseTime < timeout {
+		// Waiting joins and refusals keep the meeting, whose deletion would otherwise end the lesson.
 		m.roster.EndEmptyLesson()
 	}
 	if !m.ending.isEnding && m.now-m.ending.lastUseTime >= timeout && len(m.sessions.byKey) == 0 && m.roster.IsIdle() {

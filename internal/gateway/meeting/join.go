@@ -8,7 +8,7 @@ import (
 
 var (
 	// ErrTokenExpired refuses a new session. A session outlives the token that started it.
-	ErrTokenExpired = &signaling.Error{Code: signaling.CodeTokenExpired, Message: "the token has expired"}
+	ErrTokenExpired = roster.ErrTokenExpired
 	// ErrTooManyJoins sheds a join that the gateway cannot serve in time.
 	ErrTooManyJoins = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the gateway has too many joins in progress"}
 
@@ -90,7 +90,8 @@ func (m *Meeting) advanceJoin(s *session) {
 		return
 	}
 	join := client.join.Join
-	if !s.isCommitted && !s.isSubmitted && !m.prepareSession(s) {
+	isStoringLobbyEntry := s.isSubmitted && s.index == 0
+	if isStoringLobbyEntry || !s.isCommitted && !s.isSubmitted && !m.prepareSession(s) {
 		return
 	}
 	var grant *forwarding.Grant
@@ -107,10 +108,14 @@ func (m *Meeting) advanceJoin(s *session) {
 	case s.isCommitted:
 		m.acknowledgeJoin(client, grant)
 	case !s.isSubmitted:
-		err := m.roster.Submit(m.now, &roster.Request{Origin: client.origin, ID: client.join.RequestID, Join: describeJoin(s), Tag: s})
-		if s.isSubmitted = err == nil; err != nil {
-			m.refuseJoin(client, err)
-		}
+		m.submitJoin(s, describeJoin(s))
+	}
+}
+
+func (m *Meeting) submitJoin(s *session, join *roster.Join) {
+	err := m.roster.Submit(m.now, &roster.Request{Origin: s.client.origin, ID: s.client.join.RequestID, Join: join, Tag: s})
+	if s.isSubmitted = err == nil; err != nil {
+		m.refuseJoin(s.client, err)
 	}
 }
 
@@ -123,10 +128,12 @@ func (m *Meeting) prepareSession(s *session) bool {
 		return false
 	}
 	description := describeJoin(s)
-	err := m.roster.CheckJoin(s.client.origin, description)
-	if err == roster.ErrWaiting {
-		m.enterLobby(s)
-		return false
+	err := m.roster.CheckJoin(m.services.System.ReadWallClock(), s.client.origin, description)
+	if description.IsLobbyOnly = err == roster.ErrWaiting; description.IsLobbyOnly {
+		if err = m.lobby.checkEntry(s); err == nil && m.roster.HasLobbyEntry(s.client.origin) {
+			m.enterLobby(s)
+			return false
+		}
 	}
 	m.lobby.remove(s)
 	if err == nil && !s.isCounted {
@@ -136,6 +143,11 @@ func (m *Meeting) prepareSession(s *session) bool {
 	}
 	if err != nil {
 		m.refuseJoin(s.client, err)
+		return false
+	}
+	if description.IsLobbyOnly {
+		m.releaseIndex(s)
+		m.submitJoin(s, description)
 		return false
 	}
 	if s.index == 0 {
@@ -153,6 +165,7 @@ func describeJoin(s *session) *roster.Join {
 		SlotLayers:    join.SlotLayers,
 		HasMedia:      join.Offer != nil,
 		NeedsTeacher:  claims.Lobby,
+		ExpiresAt:     claims.ExpiresAt,
 		LessonID:      join.LessonID,
 		RosterVersion: join.RosterVersion,
 	}

@@ -13,8 +13,8 @@ const lobbyInterval = 200 * time.Millisecond
 
 var errLobbyFull = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the lobby is full"}
 
-// lobbyState has the joins that wait. It is not durable: a waiting client repeats its join
-// after a reconnection. The decisions about it are durable, in the roster.
+// lobbyState has the waiting joins that have a connection. A client repeats its join after a reconnection,
+// and the roster decides it from the stored roster.LobbyEntry.
 type lobbyState struct {
 	// sessions is in order of arrival, and byParticipant indexes it. Each has a client with a join.
 	sessions      []*session
@@ -23,22 +23,26 @@ type lobbyState struct {
 	nextTime      time.Duration
 }
 
+// checkEntry returns the error for a join that must wait and cannot.
+func (l *lobbyState) checkEntry(s *session) *signaling.Error {
+	switch other := l.byParticipant[s.key.participantID]; {
+	case other == nil && len(l.sessions) >= signaling.MaxMeetingSize:
+		return errLobbyFull
+	case other != nil && s.client.join.Join.LessonID != 0 && other.client.join.Join.LessonID == 0:
+		// An automatic rejoin does not displace a join that the participant has made since.
+		return roster.ReasonReplaced.ToError()
+	}
+	return nil
+}
+
+// enterLobby requires that checkEntry has returned nil.
 func (m *Meeting) enterLobby(s *session) {
 	l, client := &m.lobby, s.client
 	m.releaseIndex(s)
 	m.endJoinCount(s)
 	if other := l.byParticipant[s.key.participantID]; other != s {
-		if other != nil && client.join.Join.LessonID != 0 && other.client.join.Join.LessonID == 0 {
-			// An automatic rejoin does not displace a join that the participant has made since.
-			m.refuseJoin(client, roster.ReasonReplaced.ToError())
-			return
-		}
 		if other != nil {
 			m.refuseJoin(other.client, roster.ReasonReplaced.ToError())
-		}
-		if len(l.sessions) >= signaling.MaxMeetingSize {
-			m.refuseJoin(client, errLobbyFull)
-			return
 		}
 		if l.byParticipant == nil {
 			l.byParticipant = map[string]*session{}
@@ -58,25 +62,27 @@ func (l *lobbyState) remove(s *session) {
 	}
 }
 
-// reviewLobby continues or refuses the joins that no longer have to wait.
+// reviewLobby continues or refuses the joins that no longer have to wait, and restores the entries that the roster has lost.
 func (m *Meeting) reviewLobby() {
+	wallTime := m.services.System.ReadWallClock()
 	for _, s := range slices.Clone(m.lobby.sessions) {
-		if m.roster.CheckJoin(s.client.origin, describeJoin(s)) != roster.ErrWaiting {
+		if m.roster.CheckJoin(wallTime, s.client.origin, describeJoin(s)) != roster.ErrWaiting || !m.roster.HasLobbyEntry(s.client.origin) {
 			s.client.joinTime = m.now
 			m.advanceJoin(s)
 		}
 	}
 }
 
-// denyEntries refuses the waiting joins that a committed moderation excludes. Whoever
-// waited for a lesson that was ended must not enter the next one unasked.
-func (m *Meeting) denyEntries(moderate *signaling.Moderate) {
-	if s := m.lobby.byParticipant[moderate.ParticipantID]; s != nil && moderate.Action == signaling.ActionRemove {
-		m.refuseJoin(s.client, roster.ReasonRemoved.ToError())
+// selectAdmittedOnce is selectAdmitted for a member's request. A retry admits nobody who arrived after its first attempt.
+func (m *Meeting) selectAdmittedOnce(client *Client, message *Message) []string {
+	s := client.session
+	if s == nil || client.claims.Role != signaling.RoleTeacher {
+		return nil
 	}
-	for moderate.Action == signaling.ActionEnd && len(m.lobby.sessions) > 0 {
-		m.refuseJoin(m.lobby.sessions[len(m.lobby.sessions)-1].client, roster.ReasonMeetingEnded.ToError())
+	if s.admitAllRequestID != message.RequestID {
+		s.admitAllRequestID, s.admitAllIDs = message.RequestID, m.lobby.selectAdmitted(message.Moderate)
 	}
+	return s.admitAllIDs
 }
 
 // selectAdmitted returns roster.Request.LobbyIDs for moderate, which may be nil.

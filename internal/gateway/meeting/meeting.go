@@ -182,6 +182,7 @@ func (m *Meeting) tick() {
 	}
 	m.deliverOutcomes(m.roster.Tick(m.now, m.services.Cluster.GetAvailableSince(m.now)))
 	m.media.Tick(m.now)
+	m.reviewLobby()
 	m.checkEmptiness()
 }
 

@@ -77,7 +77,7 @@ func (p *participant) findLobby() *signaling.Lobby {
 func TestLobbyHoldsStudentsUntilTeacherArrives(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		student := c.newParticipant("a", signaling.RoleStudent)
-		student.claims.Lobby = true
+		student.claims.Lobby, student.claims.ExpiresAt = true, time.Now().Add(2*time.Hour)
 		answer := student.sendJoin()
 		require.Equal(t, &signaling.ServerMessage{RequestID: 1, Waiting: &signaling.Waiting{}}, answer, "the lobby reveals nothing")
 		c.advance(time.Hour)

@@ -21,6 +21,9 @@ type session struct {
 	isCounted bool
 	// client is nil while the session has no connection.
 	client *Client
+	// admitAllIDs is the lobby at the first attempt of the signaling.ActionAdmitAll with admitAllRequestID.
+	admitAllIDs       []string
+	admitAllRequestID uint64
 }
 
 type sessionTable struct {

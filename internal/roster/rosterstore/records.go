@@ -31,6 +31,8 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		ScheduleDigest:      head.Lesson.ScheduleDigest,
 		Generation:          generation,
 		Stops:               convertStops(head.Stops),
+		TeacherAbsent:       head.Lesson.IsTeacherAbsent,
+		LegacyRevision:      head.LegacyRevision,
 	}
 }
 
@@ -47,7 +49,13 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		LessonNumber:   record.LessonNumber,
 		ClosedLessonID: record.ClosedLessonId,
 		Stops:          restoreStops(record.Stops),
-		Lesson:         roster.Lesson{ID: record.LessonId, ScheduleStartUnixMs: record.ScheduleStartUnixMs, ScheduleDigest: record.ScheduleDigest},
+		LegacyRevision: record.LegacyRevision,
+		Lesson: roster.Lesson{
+			ID:                  record.LessonId,
+			IsTeacherAbsent:     record.TeacherAbsent,
+			ScheduleStartUnixMs: record.ScheduleStartUnixMs,
+			ScheduleDigest:      record.ScheduleDigest,
+		},
 		Settings: signaling.Settings{
 			MuteAll:         record.MuteAll,
 			Locked:          record.Locked,
@@ -99,6 +107,12 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		Banned:       participant.IsBanned,
 		LessonNumber: participant.LessonNumber,
 		Stops:        convertStops(participant.Stops),
+
+		LobbySessionId:  participant.LobbyEntry.SessionID,
+		LobbyVersion:    participant.LobbyEntry.Version,
+		MuteAllVersion:  participant.MuteAllVersion,
+		BannedByTeacher: participant.IsBannedByTeacher,
+		MutedByTeacher:  participant.IsMutedByTeacher,
 	}
 	if participant.IsMember() {
 		record.Session = convertSession(&participant.Session)
@@ -129,6 +143,11 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		IsBanned:     record.Banned,
 		Stops:        restoreStops(record.Stops),
 		LessonNumber: record.LessonNumber,
+
+		LobbyEntry:        roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion},
+		MuteAllVersion:    record.MuteAllVersion,
+		IsBannedByTeacher: record.BannedByTeacher,
+		IsMutedByTeacher:  record.MutedByTeacher,
 	}
 	for _, ended := range record.EndedSessions {
 		participant.EndedSessions = append(participant.EndedSessions, restoreSession(ended))
@@ -159,6 +178,12 @@ func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Sessio
 		SlotLayers:         session.SlotLayers,
 		HasMedia:           session.HasMedia,
 		EndReason:          string(session.EndReason),
+
+		RefusedRequestId:     session.Refusal.RequestID,
+		RefusalCode:          string(session.Refusal.Code),
+		RefusalMessage:       session.Refusal.Message,
+		RefusedChatRequestId: session.RefusedChatRequestID,
+		DeletedChatRequestId: session.DeletedChatRequestID,
 	}
 }
 
@@ -173,5 +198,9 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		SlotLayers:         record.GetSlotLayers(),
 		HasMedia:           record.GetHasMedia(),
 		EndReason:          roster.EndReason(record.GetEndReason()),
+
+		Refusal:              roster.Refusal{RequestID: record.GetRefusedRequestId(), Code: signaling.ErrorCode(record.GetRefusalCode()), Message: record.GetRefusalMessage()},
+		RefusedChatRequestID: record.GetRefusedChatRequestId(),
+		DeletedChatRequestID: record.GetDeletedChatRequestId(),
 	}
 }

@@ -1,0 +1,177 @@
+package meeting
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// addWaitingStudent returns a student whose join is in the lobby.
+func (c *fakeCluster) addWaitingStudent(participantID string) *participant {
+	student := c.newParticipant(participantID, signaling.RoleStudent)
+	require.NotNil(c.t, student.sendJoin().Waiting)
+	return student
+}
+
+// runLobby runs test against a lesson whose lobby has the student "waiting".
+func runLobby(t *testing.T, test func(t *testing.T, c *fakeCluster, teacher, waiting *participant)) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher := c.addTeacher()
+		teacher.moderate(signaling.ActionEnableLobby, "")
+		test(t, c, teacher, c.addWaitingStudent("waiting"))
+	})
+}
+
+// repeatRequestID sends message with the ID of the last request, and returns the answer.
+func (p *participant) repeatRequestID(message signaling.ClientMessage) *signaling.ServerMessage {
+	p.lastRequestID--
+	return p.request(message)
+}
+
+func (p *participant) setAbsencePolicy(policy signaling.AbsencePolicy) {
+	answer := p.request(signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionSetTeacherAbsence, Policy: policy}})
+	require.NotNil(p.cluster.t, answer.Acknowledgement)
+}
+
+func (c *fakeCluster) setStoreOutage(isStoreDown bool) {
+	c.update(func() { c.isStoreDown = isStoreDown })
+}
+
+var lobbyRefusals = map[signaling.ErrorCode]*signaling.Moderate{
+	signaling.CodeRemoved:      {Action: signaling.ActionRemove, ParticipantID: "waiting"},
+	signaling.CodeMeetingEnded: {Action: signaling.ActionEnd},
+}
+
+func TestRepeatedRequestIDWithModerationBodyHasNoEffect(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		teacher.moderate(signaling.ActionAdmit, "a")
+		student := c.addStudent("a")
+		first := student.request(signaling.ClientMessage{Change: &signaling.Change{Hand: new(true)}})
+		messageCount := len(teacher.receive().messages)
+		for _, moderate := range lobbyRefusals {
+			require.Equal(t, first, student.repeatRequestID(signaling.ClientMessage{Moderate: moderate}))
+			require.NotNil(t, waiting.findAnswer().Waiting)
+		}
+		require.Len(t, teacher.receive().messages, messageCount)
+	})
+}
+
+func TestLobbyRefusalAppliesAfterRequestTimeout(t *testing.T) {
+	for expectedCode, moderate := range lobbyRefusals {
+		runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+			c.setStoreOutage(true)
+			teacher.request(signaling.ClientMessage{Moderate: moderate})
+			c.advance(2 * roster.DefaultRequestTimeout)
+			require.Equal(t, signaling.CodeOutcomeUnknown, teacher.findErrorCode())
+			c.setStoreOutage(false)
+			c.advance(5 * time.Second)
+			require.Equal(t, expectedCode, waiting.findErrorCode())
+		})
+	}
+}
+
+func TestLobbyRefusalReachesDisconnectedJoinUnderNewOwner(t *testing.T) {
+	for expectedCode, moderate := range lobbyRefusals {
+		runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+			waiting.upstream.Detach()
+			teacher.moderate(moderate.Action, moderate.ParticipantID)
+			c.replaceOwner()
+			require.NotNil(t, teacher.rejoin().Joined)
+			teacher.moderate(signaling.ActionDisableLobby, "")
+			teacher.leave()
+			c.advance(restrictedTimeout / 2)
+			require.Zero(t, c.endCount)
+
+			waiting.sendJoin()
+			require.Equal(t, expectedCode, waiting.findErrorCode())
+			waiting.rejoin()
+			require.Equal(t, expectedCode, waiting.findErrorCode(), "a renewed session ID continues the same join")
+			waiting.join.SessionID = "second"
+			require.NotNil(t, waiting.sendJoin().Joined)
+		})
+	}
+}
+
+func TestDisconnectedWaitingJoinDoesNotReplaceLaterSession(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		waiting.upstream.Detach()
+		teacher.moderate(signaling.ActionAdmit, "waiting")
+		secondDevice := c.newParticipant("waiting", signaling.RoleStudent)
+		secondDevice.join.SessionID = "second"
+		require.NotNil(t, secondDevice.sendJoin().Joined)
+		waiting.sendJoin()
+		require.Equal(t, signaling.CodeSessionReplaced, waiting.findErrorCode())
+		require.Empty(t, secondDevice.findErrorCode())
+	})
+}
+
+func TestAdmitAllOmitsJoinThatEarlierRequestRemoves(t *testing.T) {
+	runLobby(t, func(t *testing.T, _ *fakeCluster, teacher, waiting *participant) {
+		teacher.lastRequestID++
+		teacher.notify(signaling.ClientMessage{RequestID: teacher.lastRequestID, Moderate: lobbyRefusals[signaling.CodeRemoved]})
+		teacher.moderate(signaling.ActionAdmitAll, "")
+		require.Equal(t, signaling.CodeRemoved, waiting.findErrorCode())
+		waiting.join.SessionID = "second"
+		require.NotNil(t, waiting.sendJoin().Waiting)
+	})
+}
+
+func TestRetryOfAdmitAllOmitsLaterArrivals(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		admitAll := signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}}
+		c.setStoreOutage(true)
+		c.owner.VerifyOwnership()
+		c.advance(stepDuration)
+		teacher.request(admitAll)
+		c.advance(2 * roster.DefaultRequestTimeout)
+		require.Equal(t, signaling.CodeUnavailable, teacher.findErrorCode())
+		c.setStoreOutage(false)
+		c.advance(5 * time.Second)
+		later := c.addWaitingStudent("later")
+		require.NotNil(t, teacher.repeatRequestID(admitAll).Acknowledgement)
+		require.NotNil(t, waiting.findAnswer().Joined)
+		require.NotNil(t, later.findAnswer().Waiting)
+	})
+}
+
+func TestWaitingJoinIsRefusedWhenItsTokenExpires(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		c.advance(time.Until(waiting.claims.ExpiresAt) - time.Second)
+		require.NotNil(t, waiting.findAnswer().Waiting)
+		c.advance(2 * time.Second)
+		require.Equal(t, signaling.CodeTokenExpired, waiting.findErrorCode())
+		require.Zero(t, teacher.findLobby().Count)
+	})
+}
+
+func TestAbsencePolicyEndRefusesLobby(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		teacher.moderate(signaling.ActionAdmit, "a")
+		c.addStudent("a")
+		teacher.setAbsencePolicy(signaling.AbsenceEnd)
+		teacher.leave()
+		require.Equal(t, signaling.CodeMeetingEnded, waiting.findErrorCode())
+	})
+}
+
+func TestEndedLessonRefusesRejoinAfterLaterEmptyLesson(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("a")
+		student.join.LessonID = student.findAnswer().Joined.LessonID
+		student.upstream.Detach()
+		teacher.moderate(signaling.ActionEnd, "")
+		emptyLessonID := teacher.rejoin().Joined.LessonID
+		teacher.leave()
+		c.advance(restrictedTimeout - time.Minute)
+		require.Zero(t, c.endCount)
+		require.Equal(t, signaling.CodeMeetingEnded, student.rejoin().Error.Code)
+		require.Greater(t, teacher.rejoin().Joined.LessonID, emptyLessonID, "a lesson without state still ends after emptyTimeout")
+		teacher.leave()
+		c.advance(restrictedTimeout + time.Second)
+		require.Equal(t, 1, c.endCount)
+	})
+}

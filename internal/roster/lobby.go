@@ -1,0 +1,73 @@
+package roster
+
+import "github.com/galewood-learning/galemeet/api/signaling"
+
+// LobbyEntry is a participant's last join that had to wait. It is stored, so that a removal or the end
+// of the lesson also refuses a join that had no connection at that time.
+type LobbyEntry struct {
+	// SessionID is empty if there is no such join, or if it has entered.
+	SessionID string
+	// Version dates the start of the wait, like the fields of StopVersions.
+	Version uint64
+}
+
+// hasLobbyEntry reports whether sessionID continues the stored wait. p may be nil.
+func (p *Participant) hasLobbyEntry(sessionID string) bool {
+	if p == nil || p.LobbyEntry.SessionID == "" {
+		return false
+	}
+	return sessionID == p.LobbyEntry.SessionID || signaling.IsRenewalOf(sessionID, p.LobbyEntry.SessionID)
+}
+
+// HasLobbyEntry reports whether the wait of origin's join is committed.
+func (r *Roster) HasLobbyEntry(origin Origin) bool {
+	return r.FindParticipant(origin.ParticipantID).hasLobbyEntry(origin.SessionID)
+}
+
+func (d *draft) addLobbyEntry(request *Request) {
+	if d.findRecord(request.ParticipantID).hasLobbyEntry(request.SessionID) {
+		return
+	}
+	participant := d.editRecord(request.ParticipantID)
+	participant.LobbyEntry = LobbyEntry{SessionID: request.SessionID, Version: d.roster.version + 1}
+	if !participant.IsMember() {
+		participant.Role = request.Join.Member.Role
+	}
+}
+
+// checkLobbyEntry returns the error that has ended the stored wait of participant, or nil.
+func (h *Head) checkLobbyEntry(participant *Participant) *signaling.Error {
+	startVersion, latest := participant.LobbyEntry.Version, participant.findLatestSession()
+	switch {
+	case startVersion == 0:
+	case participant.Stops.Session >= startVersion:
+		return ReasonRemoved.ToError()
+	case h.Stops.Session >= startVersion:
+		return ReasonMeetingEnded.ToError()
+	case latest != nil && (latest.JoinVersion == 0 || latest.JoinVersion >= startVersion):
+		return ReasonReplaced.ToError()
+	}
+	return nil
+}
+
+// admitAll omits the joins that were refused after the caller listed them.
+func (d *draft) admitAll(request *Request) {
+	for _, participantID := range request.LobbyIDs {
+		if participant := d.findRecord(participantID); participant == nil || d.head.checkLobbyEntry(participant) == nil {
+			d.editRecord(participantID).IsAdmitted = true
+		}
+	}
+}
+
+// HasJoinRefusals reports whether the end of a lesson or a removal from the lobby must still reach a client without a connection.
+func (r *Roster) HasJoinRefusals() bool {
+	if r.head.ClosedLessonID != 0 || r.head.Stops.Session != 0 {
+		return true
+	}
+	for _, element := range r.records {
+		if participant := element.Value.(*Participant); participant.LobbyEntry.Version != 0 && participant.Stops.Session != 0 {
+			return true
+		}
+	}
+	return false
+}
