@@ -29,6 +29,8 @@ type batchSocket struct {
 
 	outgoing headerBatch
 	segments []Message
+	// sendHeaders is sendmmsg. Tests replace it to inject errors.
+	sendHeaders func([]messageHeader) (int, unix.Errno)
 
 	receiveDropCount atomic.Uint64
 	sendDropCount    atomic.Uint64
@@ -41,6 +43,7 @@ func Listen(options Options) (Socket, error) {
 		return nil, errors.New("udp: Options.Address is not set")
 	}
 	socket := &batchSocket{ipv6: address.Addr().Is6(), usedHeaderCount: BatchSize}
+	socket.sendHeaders = func(headers []messageHeader) (int, unix.Errno) { return socket.callBatch(unix.SYS_SENDMMSG, headers) }
 	family := unix.AF_INET
 	if socket.ipv6 {
 		family = unix.AF_INET6
@@ -66,10 +69,11 @@ func Listen(options Options) (Socket, error) {
 func (s *batchSocket) setOptions(options Options) error {
 	setOption := func(level, name, value int) error { return unix.SetsockoptInt(s.descriptor, level, name, value) }
 	err := setOption(unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
-	// With the don't-fragment flag the kernel skips the generation of IP identifiers.
-	err = errors.Join(err, setOption(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO))
+	// With the don't-fragment flag the kernel skips the generation of IP identifiers. The mode PROBE sets it, but ignores the
+	// path MTU that the kernel caches per IP address: one client's small MTU would apply to all behind its NAT.
+	err = errors.Join(err, setOption(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE))
 	if s.ipv6 {
-		err = errors.Join(err, setOption(unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0))
+		err = errors.Join(err, setOption(unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0), setOption(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE))
 	}
 	if options.PacketInfo && s.ipv6 {
 		err = errors.Join(err, setOption(unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1))
@@ -157,10 +161,7 @@ func (s *batchSocket) Send(messages []Message) int {
 		if errno == unix.EINTR {
 			continue
 		}
-		if errno == unix.EIO {
-			// The route's device cannot checksum segments.
-			s.segmentation = false
-		}
+		// An error such as EIO means that this message's route cannot segment. It says nothing of the other routes.
 		if isSegmented(&messages[0]) && errno != unix.EAGAIN && s.sendSegmentsSeparately(messages[0]) {
 			acceptedCount++
 		} else {
@@ -184,7 +185,7 @@ func (s *batchSocket) sendBatch(messages []Message) (int, unix.Errno) {
 	if count == 0 {
 		return 0, unix.EINVAL
 	}
-	return s.callBatch(unix.SYS_SENDMMSG, s.outgoing.headers[:count])
+	return s.sendHeaders(s.outgoing.headers[:count])
 }
 
 func (s *batchSocket) sendSegmentsSeparately(message Message) bool {
