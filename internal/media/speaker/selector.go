@@ -75,7 +75,7 @@ type Selector struct {
 }
 
 // ObservePacket records an audio packet with its level in -dBov. It reports
-// whether the members of Loudest, or the last one of a full list, changed.
+// whether Loudest changed.
 func (s *Selector) ObservePacket(now time.Duration, sourceID uint32, level uint8, isTeacher bool) bool {
 	if level < noiseLevel {
 		s.addSound(now, sourceID, level, isTeacher)
@@ -157,9 +157,25 @@ func (s *Selector) updateLoudest(now time.Duration) (changed bool) {
 	changed = len(selected) != len(s.Loudest) ||
 		(len(selected) == LoudestCount && selected[LoudestCount-1].sourceID != s.Loudest[LoudestCount-1]) ||
 		slices.ContainsFunc(selected, func(t talker) bool { return !slices.Contains(s.Loudest, t.sourceID) })
+	if !changed && !s.isOrderOutdated(selected) {
+		return false
+	}
 	s.Loudest = s.Loudest[:0]
 	for _, current := range selected {
 		s.Loudest = append(s.Loudest, current.sourceID)
 	}
-	return changed
+	return true
+}
+
+// isOrderOutdated reports whether a member of selected, which has the members of Loudest, clearly outranks the one that
+// has its index there. A viewer with few audio slots hears a prefix of Loudest, so similar sources must not alternate in it.
+func (s *Selector) isOrderOutdated(selected []talker) bool {
+	for _, incumbent := range selected {
+		candidate := selected[slices.Index(s.Loudest, incumbent.sourceID)]
+		isLouder := candidate.tier >= incumbent.tier && candidate.power > incumbentPowerFactor*incumbent.power
+		if isLouder || candidate.tier == tierTeacher && incumbent.tier == tierOrdinary {
+			return true
+		}
+	}
+	return false
 }
