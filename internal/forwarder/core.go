@@ -42,12 +42,13 @@ type CoreOptions struct {
 	ReadCoreCount func() float64
 
 	// These are the fields of engine.Config.
-	Certificate       *dtls.Certificate
-	StartHandshake    dtls.StartFunc
-	Cores             []int
-	Providers         engine.ProviderExchange
-	OnOverload        func()
-	FindBridgedClient func(origin netip.AddrPort) (netip.Addr, bool)
+	Certificate        *dtls.Certificate
+	StartHandshake     dtls.StartFunc
+	Cores              []int
+	Providers          engine.ProviderExchange
+	OnOverload         func()
+	FindBridgedClient  func(origin netip.AddrPort) (netip.Addr, bool)
+	CloseBridgedClient func(origin netip.AddrPort)
 }
 
 // Core is a forwarder without I/O of its own: admission, the meetings, the relays and the event loops.
@@ -73,15 +74,16 @@ func NewCore(options CoreOptions) *Core {
 	})
 	c := &Core{relays: newRelaySocket(options.SendRelayDatagram, options.ClusterKey, options.Lease)}
 	loopConfig := engine.Config{
-		System:            options.System,
-		Host:              c.relays,
-		Certificate:       options.Certificate,
-		StartHandshake:    options.StartHandshake,
-		Egress:            overload.NewEgressLimiter(uint64(limitKbps)),
-		Cores:             options.Cores,
-		MaxPaddingShare:   settings.MaxPaddingShare,
-		OnOverload:        options.OnOverload,
-		FindBridgedClient: options.FindBridgedClient,
+		System:             options.System,
+		Host:               c.relays,
+		Certificate:        options.Certificate,
+		StartHandshake:     options.StartHandshake,
+		Egress:             overload.NewEgressLimiter(uint64(limitKbps)),
+		Cores:              options.Cores,
+		MaxPaddingShare:    settings.MaxPaddingShare,
+		OnOverload:         options.OnOverload,
+		FindBridgedClient:  options.FindBridgedClient,
+		CloseBridgedClient: options.CloseBridgedClient,
 	}
 	if !settings.DisableProviderGroups {
 		loopConfig.Providers = options.Providers

@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/media/burst"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
-	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
 
 const (
@@ -34,6 +34,7 @@ type audioReception struct {
 	expectedCount, lostCount uint32
 	// fractionLost is in units of 1/256. The publisher's Opus encoder adds in-band FEC while it is not zero.
 	fractionLost uint8
+	rateBucket   overload.Bucket
 }
 
 // observeAudio counts the losses before packet, and makes its timestamp follow real time. Chromium's
@@ -107,15 +108,11 @@ func (s *session) handleAudioNACK(packet rtcppacket.Packet) {
 }
 
 // repairReportedAudio answers the losses in a transport-wide feedback packet as it would a NACK, which Firefox does not send for audio.
-func (s *session) repairReportedAudio(feedback []byte) {
-	var parser twcc.Parser
-	if parser.Reset(feedback) != nil {
-		return
-	}
-	for status, ok := parser.Next(); ok; status, ok = parser.Next() {
-		for index := s.videoSlotCount; index < len(s.slots) && !status.IsReceived; index++ {
+func (s *session) repairReportedAudio(feedback []byte, newCount int) {
+	for transportSequence := range listNewLosses(feedback, newCount) {
+		for index := s.videoSlotCount; index < len(s.slots); index++ {
 			slot := &s.slots[index]
-			if sequence, isSent := slot.cursor.FindSentAudio(status.Sequence); isSent && slot.source != nil {
+			if sequence, isSent := slot.cursor.FindSentAudio(transportSequence); isSent && slot.source != nil {
 				// Feedback reports a packet only once, so the loss of a single repair would be final.
 				slot.sendAudioRepair(sequence)
 				slot.sendAudioRepair(sequence)

@@ -60,6 +60,8 @@ type Config struct {
 	Providers ProviderExchange
 	// FindBridgedClient, unless nil, is icetcp.Bridge.FindClient.
 	FindBridgedClient func(origin netip.AddrPort) (netip.Addr, bool)
+	// CloseBridgedClient, unless nil, is icetcp.Bridge.CloseClient.
+	CloseBridgedClient func(origin netip.AddrPort)
 	// OnOverload, unless nil, is called when a loop's statistics ask for relief. It must not block.
 	OnOverload func()
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"iter"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
@@ -16,7 +17,7 @@ const maxUnreportedRepairCount = 64
 
 // repairReportedVideo handles the packets that valid feedback reports as lost. A burst of uplink
 // loss takes both a NACK and the feedback, so the packets whose feedback is missing count too.
-func (s *session) repairReportedVideo(feedback []byte, hasLoss bool) {
+func (s *session) repairReportedVideo(feedback []byte, newCount int, hasLoss bool) {
 	first, count := twcc.ReadRange(feedback)
 	if !s.rtcp.hasFeedback {
 		s.rtcp.hasFeedback, s.rtcp.nextReportedSequence = true, first-maxUnreportedRepairCount
@@ -29,13 +30,22 @@ func (s *session) repairReportedVideo(feedback []byte, hasLoss bool) {
 	if int16(first-unreported) > 0 {
 		s.repairEnhancement(unreported, first-unreported, first-unreported <= maxUnreportedRepairCount || s.bandwidth.hasSpareCapacity)
 	}
-	var parser twcc.Parser
-	if !hasLoss || parser.Reset(feedback) != nil {
-		return
+	if hasLoss {
+		for sequence := range listNewLosses(feedback, newCount) {
+			s.repairEnhancement(sequence, 1, true)
+		}
 	}
-	for status, ok := parser.Next(); ok; status, ok = parser.Next() {
-		if !status.IsReceived && int16(status.Sequence-unreported) >= 0 {
-			s.repairEnhancement(status.Sequence, 1, true)
+}
+
+// listNewLosses yields the sequence numbers that the last newCount statuses of valid feedback report as lost.
+func listNewLosses(feedback []byte, newCount int) iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		var parser twcc.Parser
+		_ = parser.Reset(feedback)
+		for status, ok := parser.Next(); ok; status, ok = parser.Next() {
+			if !status.IsReceived && parser.GetRemainingCount() < newCount && !yield(status.Sequence) {
+				return
+			}
 		}
 	}
 }

@@ -93,7 +93,7 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 		readClock: config.System.ReadClock,
 		now:       now,
 		meetings:  map[relay.MeetingKey]*meeting{},
-		sessions:  newSessionIndex(),
+		sessions:  newSessionIndex(config.CloseBridgedClient),
 		ended:     make(chan struct{}),
 		governor:  overload.NewGovernor(now),
 	}

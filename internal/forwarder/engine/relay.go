@@ -197,15 +197,21 @@ func (s *stream) handleRepair(peer Peer, sequences []uint32) {
 // in one layer does not delay the viewers of the lower layers downstream. Independent layers
 // have no order from which downstream could tell a filtered packet from a lost one, so each is announced.
 func (s *stream) relayPacket(entry *packetlog.Packet) {
+	permittedCount := uint8(s.policer.GetPermittedLayer() + 1)
 	for _, link := range s.links {
-		if entry.Layer < link.layerCount || entry.Layer == packetlog.PaddingLayer || entry.IsIndependent {
+		if entry.Layer < min(link.layerCount, permittedCount) || entry.Layer == packetlog.PaddingLayer || entry.IsIndependent {
 			s.sendEntry(link.peer, entry, link.layerCount-1)
 		}
 	}
 }
 
-// sendEntry sends an entry, without its payload if its layer is above topLayer.
+// sendEntry sends an entry, without its payload if its layer is above topLayer or exceeds the source's rate limit.
 func (s *stream) sendEntry(peer Peer, entry *packetlog.Packet, topLayer uint8) {
+	permittedLayer := s.policer.GetPermittedLayer()
+	if permittedLayer == allocation.Suspended {
+		return
+	}
+	topLayer = min(topLayer, uint8(permittedLayer))
 	packet := &s.getLoop().relayScratch.outgoing.Packet
 	*packet = *entry
 	packet.CarriedLayer = min(entry.CarriedLayer, topLayer)

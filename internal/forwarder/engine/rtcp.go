@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
@@ -32,6 +33,7 @@ type rtcpState struct {
 	// nextReportedSequence follows the last packet that transport-wide feedback has covered, if hasFeedback.
 	nextReportedSequence uint16
 	hasFeedback          bool
+	workBucket           overload.Bucket
 }
 
 type rtcpSender struct {
@@ -78,7 +80,7 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 	s.noteActivity()
 	for len(compound) > 0 {
 		packet, remainder, ok := rtcppacket.SplitCompound(compound)
-		if !ok || !s.handleRTCPPacket(packet) {
+		if !ok || !s.allowRTCPPacket(packet) || !s.handleRTCPPacket(packet) {
 			return false
 		}
 		compound = remainder
@@ -89,16 +91,18 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 	switch packet.Kind {
 	case rtcppacket.KindTransportFeedback:
-		lostCount := s.bandwidth.controller.GetCounters().LostPackets
-		isValid := s.handleTransportFeedback(packet.Bytes)
-		hasLoss := s.bandwidth.controller.GetCounters().LostPackets != lostCount
-		if hasLoss && !s.config.Parameters.SendsAudioNack {
-			s.repairReportedAudio(packet.Bytes)
+		before := s.bandwidth.controller.GetCounters()
+		if !s.handleTransportFeedback(packet.Bytes) {
+			return false
 		}
-		if isValid {
-			s.repairReportedVideo(packet.Bytes, hasLoss)
+		// Only the last newCount statuses are of packets that were in flight.
+		after := s.bandwidth.controller.GetCounters()
+		lostCount := after.LostPackets - before.LostPackets
+		newCount := int(lostCount + after.ReceivedPackets - before.ReceivedPackets)
+		if lostCount > 0 && !s.config.Parameters.SendsAudioNack {
+			s.repairReportedAudio(packet.Bytes, newCount)
 		}
-		return isValid
+		s.repairReportedVideo(packet.Bytes, newCount, lostCount > 0)
 	case rtcppacket.KindNACK:
 		s.queueRetransmissions(packet)
 		s.handleAudioNACK(packet)

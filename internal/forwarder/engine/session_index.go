@@ -13,10 +13,15 @@ type sessionIndex struct {
 	localAddresses map[netip.AddrPort]netip.Addr
 	// rebindingBudget is the number of trial decryptions left in this maintenance interval.
 	rebindingBudget int
+	// closeBridgedClient is Config.CloseBridgedClient. With it, a session holds at most maxAddressCount TCP connections.
+	closeBridgedClient func(origin netip.AddrPort)
 }
 
-func newSessionIndex() sessionIndex {
-	return sessionIndex{byAddress: map[netip.AddrPort]*session{}, byFragment: map[string]*session{}, localAddresses: map[netip.AddrPort]netip.Addr{}}
+func newSessionIndex(closeBridgedClient func(netip.AddrPort)) sessionIndex {
+	return sessionIndex{
+		byAddress: map[netip.AddrPort]*session{}, byFragment: map[string]*session{}, localAddresses: map[netip.AddrPort]netip.Addr{},
+		closeBridgedClient: closeBridgedClient,
+	}
 }
 
 // recordLocalAddress makes the datagrams to remote leave from arrivalAddress.
@@ -31,6 +36,9 @@ func (i *sessionIndex) removeAddress(s *session, address netip.AddrPort) {
 	if i.byAddress[address] == s {
 		delete(i.byAddress, address)
 		delete(i.localAddresses, address)
+		if i.closeBridgedClient != nil {
+			i.closeBridgedClient(address)
+		}
 	}
 }
 

@@ -139,7 +139,12 @@ func (s *slot) isFirstTile() bool {
 func (s *slot) isStartDeferred() bool {
 	session := s.session
 	return s.cursor.GetLog() == nil && !s.isFirstTile() &&
-		(!session.loop.governor.AllowsStarts() || session.hasNarrowLink && session.mainSlot != nil && session.mainSlot.isYieldingLayer())
+		(!session.loop.governor.AllowsStarts() || session.hasNarrowLink && session.mainSlot != nil && session.mainSlot.isYieldingBandwidth())
+}
+
+// isYieldingBandwidth is isYieldingLayer, unless the source has stopped that layer. No keyframe is requested for such a downshift.
+func (s *slot) isYieldingBandwidth() bool {
+	return s.isYieldingLayer() && int(s.source.rates.TopLayer) > s.cursor.GetTargetLayer()
 }
 
 // isYieldingLayer reports whether the slot awaits a downshift that its link has not caused.

@@ -79,6 +79,9 @@ func (s *stream) updateForwarding() {
 	isForwarded := s.isRouted && (s.uplink == nil || s.uplink.session.isCommitted)
 	if isForwarded != s.isForwarded {
 		s.isForwarded, s.links = isForwarded, nil
+		if isForwarded && s.uplink != nil {
+			s.uplink.discardPackets()
+		}
 		if isForwarded {
 			s.source.addStream(s)
 		} else {

@@ -64,7 +64,9 @@ type uplink struct {
 	senderReport     rtcppacket.ClockMapping
 	senderReportTime time.Duration
 
-	audio audioReception
+	workBucket overload.Bucket
+	adopted    adoptedUplink
+	audio      audioReception
 }
 
 func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
@@ -149,13 +151,20 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 	} else if u.stream.source.audio {
 		expectedType = u.session.opusPayloadType
 	}
+	extendedSequence, isValid := u.getLog().ExtendSequence(sequence)
+	if header.PayloadType != expectedType || !u.allowPacket(extendedSequence) {
+		return false
+	}
+	if !isValid || u.session.config.Adopted != nil && !u.followsAdoption(header, extendedSequence, arrivalTime) {
+		return true
+	}
 	if !u.stream.source.audio {
 		payload = vp9.AddLayerIndexes(payload)
 	}
 	packet := packetlog.Packet{
 		Payload:      payload,
 		ArrivalTime:  arrivalTime,
-		Sequence:     u.getLog().ExtendSequence(sequence),
+		Sequence:     extendedSequence,
 		Timestamp:    header.Timestamp,
 		Marker:       header.Marker,
 		CarriedLayer: packetlog.TopLayer,
@@ -167,15 +176,21 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 	if len(payload) == 0 {
 		packet.Layer = packetlog.PaddingLayer
 	}
-	if header.PayloadType != expectedType {
-		return false
-	}
 	if u.stream.source.audio {
 		u.observeAudio(&packet)
+		u.limitAudioRate(&packet)
 	} else if u.merger != nil {
 		return u.mergePacket(&packet)
 	}
 	return u.stream.ingestPacket(&packet)
+}
+
+// discardPackets removes what the publisher has sent while its source was not forwarded.
+func (u *uplink) discardPackets() {
+	u.stream.log.DiscardPackets()
+	if u.merger != nil {
+		u.merger.DiscardPackets()
+	}
 }
 
 func (u *uplink) handleSenderReport(mapping rtcppacket.ClockMapping) {
@@ -206,7 +221,7 @@ func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 	}
 	hasRequests := u.needsKeyframe
 	for _, encoding := range u.session.publishing.uplinks {
-		if encoding.stream == u.stream {
+		if encoding.stream == u.stream && encoding.allowsRepairRequests() {
 			lost := encoding.getLog().AppendRepairRequests(encoding.lostSequences, now)
 			encoding.lostSequences = lost[:min(len(lost), maxNACKCount)]
 			hasRequests, hasPendingRepairs = hasRequests || len(lost) > 0, hasPendingRepairs || encoding.getLog().HasPendingRepairs()

@@ -67,8 +67,10 @@ func (m *Meter) AddPacket(arrivalTime time.Duration, layer, ipBytes int) {
 	now := max(arrivalTime, m.lastPacket)
 	gap := now - m.lastPacket
 	if !m.isStarted || gap > maxSampledGap {
-		m.isStarted, gap = true, 0
 		m.startInterval(now)
+	}
+	if !m.isStarted {
+		m.isStarted, gap = true, 0
 	}
 	if now-m.intervalStart >= meterInterval {
 		m.finishInterval(now)

@@ -18,7 +18,7 @@ func (c *Cursor) ReadCopy(now time.Duration, maxLayer int, output *Output) bool 
 	c.nextCopyIndex = max(c.nextCopyIndex, c.current.firstIndex, c.nextIndex-min(c.nextIndex, historyLength))
 	for ; c.nextCopyIndex < c.nextIndex; c.nextCopyIndex++ {
 		sent := c.history[c.nextCopyIndex%historyLength]
-		packet := c.log.FindPacket(c.log.ExtendSequence(sent.sequence))
+		packet := c.findSentPacket(&c.current, c.nextCopyIndex)
 		if packet == nil || int(packet.Layer) > maxLayer {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+	"github.com/galewood-learning/galemeet/internal/media/vp9"
 )
 
 // NoLayer is the target of a suspended cursor, and the layer of a cursor that forwards nothing.
@@ -281,6 +282,10 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)
 		}
 		c.dropLateLayers(keyframe.MaxTransferTime - c.measureQueueDelay(now, packet))
+		if packet.IsIndependent && (packet.PictureID+c.current.pictureIDOffset-c.lastPictureID)&vp9.PictureIDMask != 1 {
+			// The encodings of simulcast may have had different numbers of pictures.
+			c.startMapping(c.log, packet)
+		}
 	}
 	return c.measureQueueDelay(now, packet) <= maxQueueDelay || c.IsQueueing()
 }

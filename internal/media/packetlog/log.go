@@ -60,13 +60,17 @@ func NewLog(sourceID uint32, generation uint16, audio bool) *Log {
 func (l *Log) IsEmpty() bool { return l.entries == nil }
 
 // ExtendSequence returns the extended sequence number nearest to the newest packet whose low 16 bits are sequence.
-func (l *Log) ExtendSequence(sequence uint16) uint32 {
-	extended := l.head + int64(int16(sequence-uint16(l.head)))
-	if extended < 0 {
-		return uint32(sequence)
+// It returns false for a packet from before the wrap that precedes the log's first one.
+func (l *Log) ExtendSequence(sequence uint16) (extended uint32, isValid bool) {
+	if l.IsEmpty() {
+		return uint32(sequence), true
 	}
-	return uint32(extended)
+	nearest := l.head + int64(int16(sequence-uint16(l.head)))
+	return uint32(nearest), nearest >= 0
 }
+
+// DiscardPackets removes all entries. The log restarts at its next new packet, and accepts no late copy of a removed one.
+func (l *Log) DiscardPackets() { l.tail, l.keyframe, l.repairs = l.head, noKeyframe, l.repairs[:0] }
 
 // GetNextSequence returns the sequence number that follows the newest packet.
 func (l *Log) GetNextSequence() uint32 { return uint32(l.head) }
@@ -120,7 +124,7 @@ func (l *Log) findEntry(sequence int64) *Packet {
 // Payload records that its sequence number needs no repair.
 func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	sequence := int64(packet.Sequence)
-	if l.entries == nil || sequence-l.head > maxGapLength || l.audio && sequence-l.head > maxAudioGapLength {
+	if l.needsRestart(sequence) {
 		l.restartAt(packet)
 	}
 	firstMissing := l.head
@@ -153,15 +157,28 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	return entry
 }
 
+// CountGapEntries returns the number of missing entries that a packet with sequence would add before its own, unless it restarts the log.
+func (l *Log) CountGapEntries(sequence uint32) int {
+	if l.needsRestart(int64(sequence)) {
+		return 0
+	}
+	return int(max(int64(sequence)-l.head, 0))
+}
+
+func (l *Log) needsRestart(sequence int64) bool {
+	gapLength := sequence - l.head
+	return l.tail == l.head && gapLength >= 0 || gapLength > maxGapLength || l.audio && gapLength > maxAudioGapLength
+}
+
 func (l *Log) restartAt(packet *Packet) {
 	if l.entries == nil {
 		l.entries = make([]Packet, minCapacity)
 	}
-	l.head = int64(packet.Sequence)
+	first := int64(packet.Sequence)
 	if packet.Intra && !packet.IsKeyframeStart() {
-		l.head = max(0, l.head-leadingGapLength)
+		first = max(l.head, first-leadingGapLength)
 	}
-	l.tail, l.repairs = l.head, l.repairs[:0]
+	l.tail, l.head, l.repairs = first, first, l.repairs[:0]
 }
 
 func (l *Log) appendMissingEntry(now time.Duration) {

@@ -16,7 +16,7 @@ func (c *Cursor) MarkEnhancementLost(first, count uint16, repair func(sequence u
 		if sent.transportSequence-first >= count {
 			continue
 		}
-		if packet := c.log.FindPacket(c.log.ExtendSequence(sent.sequence)); packet == nil || packet.Layer > 0 {
+		if packet := c.findSentPacket(&c.current, index); packet == nil || packet.Layer > 0 {
 			sent.flags |= lostFlag
 			repair(uint16(index))
 		}

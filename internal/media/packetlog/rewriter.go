@@ -44,6 +44,7 @@ type Output struct {
 type mapping struct {
 	log             *Log
 	firstIndex      uint64
+	sent            sentRange
 	timestampOffset uint32
 	// The replay is the replayTicks of the log from replayStart on. Its first timestamp is replayLead later than the offset gives.
 	replayStart, replayTicks, replayLead uint32
@@ -153,6 +154,7 @@ func (r *rewriter) rewritePacket(packet *Packet, marker bool, output *Output) {
 			sent.flags = markerFlag
 		}
 		r.history[r.nextIndex%historyLength] = sent
+		r.current.sent.addPacket(r.nextIndex, packet.Sequence)
 	}
 	r.nextIndex++
 	r.lastArrivalTime, r.lastTimestamp = packet.ArrivalTime, packet.Timestamp
@@ -214,8 +216,8 @@ func (r *rewriter) ReadRetransmission(sequence uint16, output *Output) bool {
 	if sent.flags&countMask == maxRetransmissionCount {
 		return false
 	}
-	packet := source.log.FindPacket(source.log.ExtendSequence(sent.sequence))
-	if packet == nil || len(packet.Payload) == 0 {
+	packet := r.findSentPacket(source, index)
+	if packet == nil {
 		return false
 	}
 	sent.flags++

@@ -62,8 +62,11 @@ func (p *Parser) Reset(packet []byte) error {
 	return nil
 }
 
-// ReadRange returns the first sequence number and the number of statuses of feedback that Parser.Reset accepts.
+// ReadRange returns the first sequence number and the number of statuses that feedback declares, or zeros if its header is truncated.
 func ReadRange(packet []byte) (first, count uint16) {
+	if len(packet) < headerBytes {
+		return 0, 0
+	}
 	return binary.BigEndian.Uint16(packet[12:]), binary.BigEndian.Uint16(packet[14:])
 }
 

@@ -53,8 +53,9 @@ type Bridge struct {
 	listener      *net.TCPListener
 	loopAddresses []netip.AddrPort
 
-	// clients maps the netip.AddrPort of each local UDP socket to its client's netip.Addr.
+	// clients maps the netip.AddrPort of each local UDP socket to its client's *net.TCPConn.
 	clients sync.Map
+	pending pendingConnections
 
 	connectionCount, rejectedCount atomic.Int64
 }
@@ -65,7 +66,7 @@ func Listen(address netip.AddrPort, loopAddresses []netip.AddrPort) (*Bridge, er
 	if err != nil {
 		return nil, err
 	}
-	return &Bridge{listener: listener, loopAddresses: loopAddresses}, nil
+	return &Bridge{listener: listener, loopAddresses: loopAddresses, pending: pendingConnections{counts: map[netip.Addr]int{}}}, nil
 }
 
 // GetAddress returns the address of the listener.
@@ -82,8 +83,23 @@ func (b *Bridge) GetCounts() (connectionCount, rejectedCount int64) {
 // FindClient returns the address of the client whose datagrams reach a loop from origin, if the bridge carries them.
 func (b *Bridge) FindClient(origin netip.AddrPort) (address netip.Addr, isBridged bool) {
 	stored, _ := b.clients.Load(origin)
-	address, isBridged = stored.(netip.Addr)
-	return address, isBridged
+	if client, isOpen := stored.(*net.TCPConn); isOpen {
+		return getRemoteAddress(client), true
+	}
+	return netip.Addr{}, false
+}
+
+// CloseClient ends the connection whose datagrams reach a loop from origin, if there is one. It does not block.
+func (b *Bridge) CloseClient(origin netip.AddrPort) {
+	stored, _ := b.clients.Load(origin)
+	if client, isOpen := stored.(*net.TCPConn); isOpen {
+		_ = client.SetReadDeadline(time.Now())
+	}
+}
+
+func getRemoteAddress(client *net.TCPConn) netip.Addr {
+	remote, _ := client.RemoteAddr().(*net.TCPAddr)
+	return remote.AddrPort().Addr().Unmap()
 }
 
 // Run serves until ctx ends, then closes the listener and all connections.
@@ -114,6 +130,11 @@ func (b *Bridge) Run(ctx context.Context) {
 
 // serveConnection returns an error only if the connection never reached a loop.
 func (b *Bridge) serveConnection(client *net.TCPConn) error {
+	removePending, isWithinLimit := b.pending.addConnection(getRemoteAddress(client))
+	defer removePending()
+	if !isWithinLimit {
+		return fmt.Errorf("the client's address has %d unauthenticated connections", maxPendingCount)
+	}
 	reader, buffer := bufio.NewReader(client), make([]byte, maxDatagramBytes)
 	_ = client.SetReadDeadline(time.Now().Add(authenticationTimeout))
 	datagram, err := readFrame(reader, buffer)
@@ -136,14 +157,13 @@ func (b *Bridge) serveConnection(client *net.TCPConn) error {
 	defer downlink.Wait()
 	defer loop.Close()
 	origin, _ := loop.LocalAddr().(*net.UDPAddr)
-	remote, _ := client.RemoteAddr().(*net.TCPAddr)
 	key := netip.AddrPortFrom(origin.AddrPort().Addr().Unmap(), origin.AddrPort().Port())
-	b.clients.Store(key, remote.AddrPort().Addr().Unmap())
+	b.clients.Store(key, client)
 	defer b.clients.Delete(key)
 	defer client.Close()
 	downlink.Go(func() {
 		defer client.Close()
-		copyDownlink(client, loop)
+		copyDownlink(client, loop, removePending)
 	})
 	for err == nil {
 		// A failed write is equivalent to packet loss.
@@ -180,7 +200,7 @@ func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
 	return buffer[:length], err
 }
 
-func copyDownlink(client *net.TCPConn, loop *net.UDPConn) {
+func copyDownlink(client *net.TCPConn, loop *net.UDPConn, onDatagram func()) {
 	frame := make([]byte, lengthBytes+maxDatagramBytes)
 	for timeout := authenticationTimeout; ; timeout = idleTimeout {
 		deadline := time.Now().Add(timeout)
@@ -189,6 +209,7 @@ func copyDownlink(client *net.TCPConn, loop *net.UDPConn) {
 		if err != nil {
 			return
 		}
+		onDatagram()
 		binary.BigEndian.PutUint16(frame, uint16(length))
 		if _, err := client.Write(frame[:lengthBytes+length]); err != nil {
 			return
