@@ -65,6 +65,7 @@ type assessment struct {
 	now time.Duration
 	// gateways and forwarders are those that take meetings, in ascending order.
 	gateways, forwarders []*memberState
+	isLeaderUnreachable  bool
 	// isExplained marks the members that account for the failures of all their paths.
 	isExplained map[*memberState]bool
 }
@@ -85,7 +86,8 @@ func (m *Machine) assessComplaints(now time.Duration, unavailable map[uint64]boo
 		state.probeTargets, effects.ProbeTargets = targets, targets
 	}
 	for _, candidate := range a.rankCandidates() {
-		if a.assessCandidate(candidate) && candidate.IsGateway {
+		// A gateway that does not reach the leader gets no probe targets.
+		if !a.isLeaderUnreachable && a.assessCandidate(candidate) && candidate.IsGateway {
 			effects.Demoted = append(effects.Demoted, candidate.Incarnation)
 		}
 	}
@@ -131,12 +133,12 @@ func (a *assessment) classifyMembers(unavailable map[uint64]bool) {
 func (a *assessment) assessLeaderPaths() {
 	connectedCount := 0
 	for _, gateway := range a.gateways {
-		if !a.hasFailedPath(gateway, leaderPeer) {
+		if a.complaints.failedPeers[gateway][leaderPeer] != a.now {
 			connectedCount++
 		}
 	}
 	if len(a.leaderComplaints) > connectedCount {
-		a.complaints.leaderUnreachableFor = slices.Max(a.leaderComplaints)
+		a.isLeaderUnreachable, a.complaints.leaderUnreachableFor = true, slices.Max(a.leaderComplaints)
 		return
 	}
 	for _, path := range a.leaderPaths {
@@ -146,15 +148,11 @@ func (a *assessment) assessLeaderPaths() {
 	}
 }
 
-// hasFailedPath reports whether a current complaint concerns the path between member and peer.
-func (a *assessment) hasFailedPath(member *memberState, peer peerID) bool {
-	return a.complaints.failedPeers[member][peer] == a.now
-}
-
+// isUnreachableForMostGateways includes recent failures, because connections recover one by one after a partition.
 func (a *assessment) isUnreachableForMostGateways(member *memberState) bool {
 	failedCount := 0
 	for _, gateway := range a.gateways {
-		if a.hasFailedPath(member, gateway.getPeerID()) {
+		if _, hasFailed := a.complaints.failedPeers[member][gateway.getPeerID()]; hasFailed {
 			failedCount++
 		}
 	}

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -21,6 +22,9 @@ type scriptedCluster struct {
 	reports     [voterCount]lease.Report
 	expired     []uint64
 	unavailable map[uint64]bool
+
+	demoted, probeTargets []uint64
+	resignationCause      error
 }
 
 func newScriptedCluster() *scriptedCluster {
@@ -44,6 +48,10 @@ func (c *scriptedCluster) advanceClock(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.now += 10 * time.Millisecond {
 		effects := c.machine.AdvanceClock(c.now)
 		c.expired = append(c.expired, effects.Expired...)
+		c.demoted, c.resignationCause = append(c.demoted, effects.Demoted...), cmp.Or(c.resignationCause, effects.ResignationCause)
+		if effects.ProbeTargets != nil {
+			c.probeTargets = effects.ProbeTargets
+		}
 		if effects.Unavailable != nil {
 			c.unavailable = effects.Unavailable
 		}

@@ -49,11 +49,11 @@ func (m *Machine) findResignationCause(now time.Duration) (cause error) {
 	return cause
 }
 
-// areForwardersLeasedByControllers reports whether forwarders poll, and none needs a lease from witnesses.
+// areForwardersLeasedByControllers reports whether forwarders poll, and most need no lease from witnesses.
 func (m *Machine) areForwardersLeasedByControllers(now time.Duration) bool {
 	for _, witness := range m.witnesses.witnesses {
 		if now-witness.receivedAt < reportTimeout {
-			return len(m.witnesses.holderSeenAt) == 0
+			return 2*len(m.witnesses.holderSeenAt) < len(m.witnesses.witnesses)
 		}
 	}
 	return false

@@ -24,6 +24,7 @@ type meeting struct {
 	// otherForwarders lists the assignment's incarnations besides this one.
 	otherForwarders []uint64
 	transports      map[engine.SessionKey]*transport
+	connections     connectionTracker
 	// pendingKeys has at least the transports that are uncommitted or have a refused layout.
 	pendingKeys map[engine.SessionKey]struct{}
 	// loopIndexes lists the loops that serve the meeting. The first is the primary
@@ -43,6 +44,7 @@ func (m *meeting) listTransports() iter.Seq2[engine.SessionKey, *transport] {
 
 func (m *meeting) emitEvent(event *clusterpb.Event) {
 	event.MeetingId = m.id
+	m.connections.recordEvent(event)
 	m.events.Load().addEvent(event)
 }
 

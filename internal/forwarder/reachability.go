@@ -2,13 +2,17 @@ package forwarder
 
 import (
 	"errors"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 )
 
 const (
-	// contactTimeout is how long after its admission a client's first datagram is overdue. A client
+	// contactTimeout is how long after its admission a client's handshake is overdue. A client
 	// repeats its connectivity check several times within it.
 	contactTimeout = 2 * time.Second
 	// minUnansweredMemberCount keeps one client's firewall from counting as the forwarder's fault.
@@ -17,7 +21,48 @@ const (
 
 var errUnreachable = errors.New("no admitted client reaches the forwarder; check --public-address and the firewall")
 
-// reachability detects that clients cannot reach the forwarder. One datagram of any client refutes that.
+// connectionTracker knows which transports of a meeting are connected.
+type connectionTracker struct {
+	// changes maps an engine.SessionKey to its new state. The loops write it without the registry's mutex.
+	changes sync.Map
+	// connectTimes has, for each connected transport, the first load report after it connected.
+	connectTimes map[engine.SessionKey]time.Time
+}
+
+func (c *connectionTracker) recordEvent(event *clusterpb.Event) {
+	if state := event.GetTransportState(); state != nil {
+		c.changes.Store(convertToSessionKey(state.Transport), state.Connected)
+	}
+}
+
+// updateConnections applies the recorded events, and returns the value of MeetingLoad.ReconnectedMemberIndexes.
+func (m *meeting) updateConnections(now time.Time) (reconnectedIndexes []uint32) {
+	c := &m.connections
+	if c.connectTimes == nil {
+		c.connectTimes = map[engine.SessionKey]time.Time{}
+	}
+	for storedKey := range c.changes.Range {
+		key, _ := storedKey.(engine.SessionKey)
+		state, _ := c.changes.LoadAndDelete(key)
+		if isConnected, _ := state.(bool); !isConnected {
+			delete(c.connectTimes, key)
+		} else if c.connectTimes[key].IsZero() {
+			c.connectTimes[key] = now
+		}
+	}
+	for key, connectTime := range c.connectTimes {
+		if connected := m.transports[key]; connected == nil {
+			delete(c.connectTimes, key)
+		} else if key.TransportID > 1 && !connected.isAdopted && now.Sub(connectTime) < contactTimeout {
+			reconnectedIndexes = append(reconnectedIndexes, key.MemberIndex)
+		}
+	}
+	slices.Sort(reconnectedIndexes)
+	return reconnectedIndexes
+}
+
+// reachability detects that clients and the forwarder cannot exchange datagrams. One datagram of any client refutes
+// that, if a transport is connected. A forwarder that cannot send still receives the clients' connectivity checks.
 type reachability struct {
 	acceptedDatagramCount uint64
 	// contactTime is that of the last report before which a client's datagram arrived, or zero.
@@ -33,10 +78,17 @@ func (r *registry) reportReachability(now time.Time, report *clusterpb.Forwarder
 		statistics := loop.GetStatistics()
 		acceptedCount += statistics.ReceivedDatagrams - statistics.RejectedDatagrams
 	}
-	if acceptedCount != state.acceptedDatagramCount {
+	hasConnection := false
+	for _, load := range report.Meetings {
+		m := r.meetings[load.MeetingId]
+		load.ReconnectedMemberIndexes = m.updateConnections(now)
+		hasConnection = hasConnection || len(m.connections.connectTimes) > 0
+	}
+	if acceptedCount != state.acceptedDatagramCount && hasConnection {
 		*state = reachability{acceptedDatagramCount: acceptedCount, contactTime: now}
 		return
 	}
+	state.acceptedDatagramCount = acceptedCount
 	var unanswered []*clusterpb.MeetingLoad
 	memberCount := 0
 	for _, load := range report.Meetings {
@@ -47,6 +99,7 @@ func (r *registry) reportReachability(now time.Time, report *clusterpb.Forwarder
 			}
 		}
 		if memberCount += len(memberIndexes); len(memberIndexes) > 0 {
+			load.UnansweredMemberIndexes = slices.Sorted(maps.Keys(memberIndexes))
 			unanswered = append(unanswered, load)
 		}
 	}

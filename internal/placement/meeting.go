@@ -22,8 +22,10 @@ type Meeting struct {
 	load Load
 	// unservedKbps is the load of lost shares that have no replacement yet.
 	unservedKbps int64
-	moveCount    int
-	movedAt      time.Duration
+	// unreachedIncarnations has the forwarders that the members did not reach. They are avoided.
+	unreachedIncarnations []uint64
+	moveCount             int
+	movedAt               time.Duration
 
 	isListedAsGrowing, isRemoved bool
 }

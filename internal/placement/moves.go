@@ -101,8 +101,13 @@ func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
 				continue
 			}
 			for _, share := range slices.Clone(forwarder.shares) {
-				if !share.IsLeaving && forwarder.leavingKbps < maxLeavingKbps && f.moveShare(share, MoveReasonDrain, 1) {
+				switch {
+				case share.IsLeaving || forwarder.leavingKbps >= maxLeavingKbps:
+				case f.moveShare(share, MoveReasonDrain, 1):
 					moved = append(moved, share.Meeting)
+				default:
+					// The next attempt may use every forwarder.
+					share.Meeting.unreachedIncarnations = nil
 				}
 			}
 		}

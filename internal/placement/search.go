@@ -1,6 +1,9 @@
 package placement
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // maxArrivingShare of a forwarder's capacity may be moving to it when it accepts a move that can wait.
 const maxArrivingShare = 0.2
@@ -27,7 +30,7 @@ type search struct {
 	// meeting's leaving forwarders never qualify, and its others only if includesCurrent.
 	meeting         *Meeting
 	includesCurrent bool
-	// includesAvoided accepts a forwarder that was recently starved.
+	// includesAvoided accepts a forwarder that was recently starved, or that meeting's members did not reach.
 	includesAvoided bool
 	// accepts, unless nil, is a further condition.
 	accepts func(*Forwarder) bool
@@ -57,11 +60,15 @@ func (f *Fleet) getFreeKbps(forwarder *Forwarder, query *search) int64 {
 }
 
 func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
-	if !forwarder.IsActive() || f.getFreeKbps(forwarder, query) < query.kbps || f.now < forwarder.avoidedUntil && !query.includesAvoided {
+	if !forwarder.IsActive() || f.getFreeKbps(forwarder, query) < query.kbps || !query.includesAvoided && f.isAvoided(forwarder, query.meeting) {
 		return false
 	}
 	share := query.meeting.FindShare(forwarder.Incarnation)
 	return (share == nil || query.includesCurrent && !share.IsLeaving) && (query.accepts == nil || query.accepts(forwarder))
+}
+
+func (f *Fleet) isAvoided(forwarder *Forwarder, meeting *Meeting) bool {
+	return f.now < forwarder.avoidedUntil || slices.Contains(meeting.unreachedIncarnations, forwarder.Incarnation)
 }
 
 func (w *Forwarder) acceptsMoves() bool {

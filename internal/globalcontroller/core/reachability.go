@@ -5,18 +5,27 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
 // suspicionDuration is how long a forwarder counts as unreachable after its last unanswered
 // member, unless that is confirmed. It then gets meetings again, which test it.
 const suspicionDuration = 30 * time.Second
 
+// minReconnectedMemberCount keeps one member's change of network from confirming a suspicion.
+const minReconnectedMemberCount = 2
+
+type memberKey struct {
+	meetingID string
+	index     uint32
+}
+
 // suspicion is the leader's state of a forwarder that its clients do not reach. The clients may be at fault:
-// a whole class can be behind one firewall. It is confirmed once such a class has media on another forwarder.
+// a whole class can be behind one firewall. It is confirmed once those same members connect to another forwarder.
 type suspicion struct {
 	expiryTime time.Duration
-	// meetingIDs has the meetings whose members did not reach the forwarder.
-	meetingIDs map[string]bool
+	// unansweredMembers did not reach the forwarder. reconnectedMembers is the part of them that has reached another one.
+	unansweredMembers, reconnectedMembers map[memberKey]bool
 	// isConfirmable is false for a forwarder that clients have reached before. Its address is right, and its fault may pass.
 	isConfirmable, isConfirmed bool
 	// isExcluded drains the forwarder.
@@ -29,9 +38,20 @@ func (n *node) isExcludedAsUnreachable() bool { return n.suspicion != nil && n.s
 func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clusterpb.ForwarderLoad) {
 	for _, entry := range load.Meetings {
 		if entry.Unanswered {
-			l.suspectForwarder(now, reporter, entry.MeetingId).isConfirmable = load.NeverReached
-		} else if entry.MeasuredKbps > 0 {
-			l.confirmSuspicions(reporter, entry.MeetingId)
+			l.suspectForwarder(now, reporter, entry).isConfirmable = load.NeverReached
+		}
+		if !entry.Unanswered && len(entry.ReconnectedMemberIndexes) == 0 {
+			continue
+		}
+		switch target := l.meetings[entry.MeetingId]; {
+		case target == nil || target.isEnding:
+		case entry.Unanswered:
+			// The meeting also leaves a forwarder that cannot be excluded.
+			if l.fleet.LeaveUnreachedForwarder(now, target.placement, reporter.registration.Incarnation) {
+				l.commitMoves([]*placement.Meeting{target.placement})
+			}
+		case !target.placement.HasFailedToReach(reporter.registration.Incarnation):
+			l.confirmSuspicions(reporter, entry)
 		}
 	}
 	switch current := reporter.suspicion; {
@@ -47,20 +67,29 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 	}
 }
 
-func (l *Leader) suspectForwarder(now time.Duration, target *node, meetingID string) *suspicion {
+func (l *Leader) suspectForwarder(now time.Duration, target *node, entry *clusterpb.MeetingLoad) *suspicion {
 	if target.suspicion == nil {
-		target.suspicion = &suspicion{meetingIDs: map[string]bool{}}
+		target.suspicion = &suspicion{unansweredMembers: map[memberKey]bool{}, reconnectedMembers: map[memberKey]bool{}}
 		maps.DeleteFunc(l.suspects, func(suspect *node, _ bool) bool { return l.nodes[suspect.registration.Incarnation] == nil })
 		l.suspects[target] = true
 	}
-	target.suspicion.expiryTime, target.suspicion.meetingIDs[meetingID] = now+suspicionDuration, true
+	target.suspicion.expiryTime = now + suspicionDuration
+	for _, index := range entry.UnansweredMemberIndexes {
+		target.suspicion.unansweredMembers[memberKey{entry.MeetingId, index}] = true
+	}
 	return target.suspicion
 }
 
-// confirmSuspicions records that carrier sends media to the members of a meeting.
-func (l *Leader) confirmSuspicions(carrier *node, meetingID string) {
+// confirmSuspicions records the members of entry that have connected to carrier.
+func (l *Leader) confirmSuspicions(carrier *node, entry *clusterpb.MeetingLoad) {
 	for suspect := range l.suspects {
-		if current := suspect.suspicion; suspect != carrier && current.isConfirmable && current.meetingIDs[meetingID] {
+		current := suspect.suspicion
+		for _, index := range entry.ReconnectedMemberIndexes {
+			if key := (memberKey{entry.MeetingId, index}); suspect != carrier && current.unansweredMembers[key] {
+				current.reconnectedMembers[key] = true
+			}
+		}
+		if current.isConfirmable && len(current.reconnectedMembers) >= minReconnectedMemberCount {
 			current.isConfirmed = true
 			delete(l.suspects, suspect)
 		}

@@ -1,0 +1,48 @@
+package forwarding
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// tickWithoutAnswers returns the effects of a tick after duration in which no forwarder has answered.
+func (f *moveFixture) tickWithoutAnswers(duration time.Duration) Effects {
+	f.Flush(f.now)
+	f.now += duration
+	f.Tick(f.now)
+	return f.Flush(f.now)
+}
+
+func TestSilenceLastsUntilTheReplacementTransportsConnect(t *testing.T) {
+	f := newMoveFixture(true)
+	for _, index := range []uint32{speakerIndex, viewerIndex} {
+		f.ReportSilence(f.now, index, 1)
+	}
+	require.Empty(t, f.tickWithoutAnswers(2*silenceWindow).Silent, "the paths may have recovered")
+	for _, index := range []uint32{speakerIndex, viewerIndex} {
+		f.CloseTransport(index, 1)
+		f.openTransport(index, 2, nil)
+	}
+	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(2*silenceWindow).Silent)
+	f.reportConnected(1, viewerIndex, 2, true)
+	require.Empty(t, f.tickWithoutAnswers(0).Silent)
+}
+
+func TestUnconfirmedEnforcementIsReported(t *testing.T) {
+	f := newMoveFixture(true)
+	f.RequestEnforcement()
+	f.advanceTime(0)
+	require.Empty(t, f.tickWithoutAnswers(suspicionTimeout).Unenforced)
+	f.RequestEnforcement()
+	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(suspicionTimeout).Unenforced)
+}
+
+func TestForwarderThatMissesAChangeOfRelayedSourcesIsReported(t *testing.T) {
+	f := newMoveFixture(true)
+	f.setAssignment(assignForwarders(0, 1, 2))
+	require.Empty(t, f.tickWithoutAnswers(suspicionTimeout).Suspects)
+	f.CommitMember(Member{Index: speakerIndex, HasMedia: true})
+	require.Equal(t, []uint64{1, 2}, f.tickWithoutAnswers(suspicionTimeout).Suspects)
+}
