@@ -74,6 +74,8 @@ type Machine struct {
 	zoneVoters        []*controllerState
 	nodeLeaseDuration time.Duration
 	zoneLeaseDuration time.Duration
+	// removedZones have stored members, but are not in the configuration.
+	removedZones []*zoneState
 	// resumedAt is the start of the term or the end of the leader's last stall.
 	resumedAt, lastTickAt time.Duration
 	// version is that of the newest snapshot, or zero before the first.
@@ -161,6 +163,7 @@ func (m *Machine) CompleteStoreRequest(now time.Duration, snapshot Snapshot) {
 		membersByZone[record.Zone] = append(membersByZone[record.Zone], member)
 	}
 	m.members = members
+	m.trackRemovedZones(now, membersByZone)
 	for _, zone := range m.zones {
 		zone.replaceMembers(now, membersByZone[zone.name])
 		zone.fenceVersion = snapshot.ZoneFences[zone.name]
@@ -244,8 +247,8 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 	m.lastTickAt = now
 	m.updateIsolation(now)
 	var effects Effects
-	var fence *Fence
 	unavailable, silent := map[uint64]bool{}, map[uint64]bool{}
+	fence := m.assessRemovedZones(now, unavailable, &effects)
 	for _, zone := range m.zones {
 		effects.Expired = append(effects.Expired, m.collectExpired(now, zone)...)
 		effects.Abandoned = append(effects.Abandoned, m.collectAbandoned(now, zone)...)

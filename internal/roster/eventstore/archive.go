@@ -45,8 +45,12 @@ func (s *Store) ArchiveLog(ctx context.Context, startKey string, horizon, wallTi
 	err = s.runTransaction(ctx, func(t *transaction) error {
 		// The read of horizonKey makes the transaction fail if another one has moved the same records.
 		t.Get(horizonKey)
+		delay, err := t.selectArchiveDelay(wallTime)
+		if err != nil {
+			return err
+		}
 		t.putNumber(horizonKey, uint64(horizon.UnixMilli()))
-		pairs, err := t.readPage(max(startKey, logPrefix), getLogHourPrefix(wallTime.Add(-archiveDelay)))
+		pairs, err := t.readPage(max(startKey, logPrefix), getLogHourPrefix(wallTime.Add(-delay)))
 		if err != nil {
 			return err
 		}
@@ -67,7 +71,7 @@ func (s *Store) ArchiveLog(ctx context.Context, startKey string, horizon, wallTi
 			nextKey = run.keys[len(run.keys)-1]
 		}
 		return nil
-	}, horizonKey)
+	}, horizonKey, rollbackWindowEndKey)
 	return nextKey, err
 }
 

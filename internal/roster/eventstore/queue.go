@@ -27,7 +27,8 @@ func getQueueKey(sequenceNumber uint64) string {
 	return fmt.Sprintf("%s%012d", queuePrefix, sequenceNumber/queueRecordEventCount)
 }
 
-// QueueOutbox moves a bounded number of records from the outbox to the queue. startKey and nextKey are as for ArchiveLog.
+// QueueOutbox adds a bounded number of the outbox's records to the queue, and deletes those that are delivered.
+// startKey and nextKey are as for ArchiveLog.
 func (s *Store) QueueOutbox(ctx context.Context, startKey string) (nextKey string, err error) {
 	err = s.runTransaction(ctx, func(t *transaction) error {
 		// The read of queueEndKey makes the transaction fail if another one has moved the same records.
@@ -37,21 +38,32 @@ func (s *Store) QueueOutbox(ctx context.Context, startKey string) (nextKey strin
 			return err
 		}
 		var events []Event
+		var queuedKeys []string
+		retained := t.readRetainedOutbox()
 		nextKey = ""
 		for index, pair := range pairs {
-			decoded, err := decodeCommit(pair)
-			if err != nil {
-				return err
+			if _, isQueued := retained[string(pair.Key)]; !isQueued {
+				decoded, err := decodeCommit(pair)
+				if err != nil {
+					return err
+				}
+				events, queuedKeys = append(events, decoded...), append(queuedKeys, string(pair.Key))
 			}
-			t.Del(string(pair.Key))
-			if events = append(events, decoded...); len(events) >= maxStepEventCount || index == maxStepRecordCount-1 {
+			if len(events) >= maxStepEventCount || index == maxStepRecordCount-1 {
 				nextKey = string(pair.Key)
 				break
 			}
 		}
+		newEnd := end + uint64(len(events))
+		for _, key := range queuedKeys {
+			retained[key] = newEnd
+		}
+		if err := t.writeRetainedOutbox(retained, newEnd); err != nil {
+			return err
+		}
 		sortEvents(events)
 		return t.appendToQueue(end, events)
-	}, queueEndKey)
+	}, queueEndKey, retainedOutboxKey)
 	return nextKey, err
 }
 
