@@ -91,7 +91,7 @@ func (r *registry) CommitFence(ctx context.Context, fence failover.Fence) (failo
 		operations = append(operations, clientv3.OpDelete(getCommitteeKey(id)))
 	}
 	if committee := fence.Committee; committee != nil {
-		value, err := store.EncodeRecord(&clusterpb.CommitteeRecord{Id: committee.ID, Names: committee.Names})
+		value, err := encodeCommittee(&clusterpb.CommitteeRecord{Id: committee.ID, Names: committee.Names})
 		if err != nil {
 			return failover.Snapshot{}, err
 		}
@@ -169,6 +169,7 @@ func decodeSnapshot(version uint64, pairs []*mvccpb.KeyValue) (failover.Snapshot
 			})
 		}
 	}
+	slices.SortFunc(snapshot.Committees, func(a, b failover.Committee) int { return cmp.Compare(a.ID, b.ID) })
 	for index := range snapshot.Members {
 		member := &snapshot.Members[index]
 		if store.GetGeneration(member.Incarnation) < generation {

@@ -48,6 +48,8 @@ type replica struct {
 	metrics     *metrics
 	// term is nil unless this replica leads.
 	term atomic.Pointer[term]
+	// writeProbeErr is nil unless the last write of probeStoreWrites failed.
+	writeProbeErr atomic.Pointer[error]
 }
 
 // Run serves until ctx is canceled, then hands over leadership and returns nil.
@@ -117,6 +119,7 @@ func (r *replica) serveWithMember(ctx context.Context, member *store.Member) err
 	tasks.Go(func() error { return client.Follow(ctx, store.ControlPrefix, r.mirror.applyControlUpdate) })
 	tasks.Go(func() error { return client.Follow(ctx, store.MemberCountPrefix, r.mirror.applyMemberCountUpdate) })
 	tasks.Go(func() error { return r.exchangeClocks(ctx) })
+	tasks.Go(func() error { return r.probeStoreWrites(ctx) })
 	tasks.Go(func() error { return r.leadWhenElected(ctx) })
 	tasks.Go(func() error {
 		select {
@@ -136,6 +139,9 @@ func (r *replica) checkStore() error {
 		return errors.New("the store has no leader")
 	case r.member.HasAlarm():
 		return errors.New("the store has an alarm and refuses writes")
+	}
+	if err := r.writeProbeErr.Load(); err != nil {
+		return *err
 	}
 	return nil
 }

@@ -49,6 +49,11 @@ func callLeader[Response any](ctx context.Context, self *replica, allowedRoles [
 	if err != nil {
 		return nil, err
 	}
+	return callTerm(ctx, current, call)
+}
+
+// callTerm is callLeader for an authorized caller.
+func callTerm[Response any](ctx context.Context, current *term, call func(now time.Duration, leader *core.Leader, reply func(*Response, error))) (*Response, error) {
 	type outcome struct {
 		response *Response
 		err      error
@@ -59,6 +64,10 @@ func callLeader[Response any](ctx context.Context, self *replica, allowedRoles [
 	})
 	select {
 	case received := <-outcomes:
+		// An assignment needs no confirmation: its epochs reveal that it is stale, and callers repeat a refused request.
+		if _, isAssignment := any(received.response).(*clusterpb.AssignmentResponse); (!isAssignment || received.err != nil) && current.confirmLeadership(ctx) != nil {
+			return nil, errNotLeader
+		}
 		return received.response, convertError(received.err)
 	case <-current.ctx.Done():
 		return nil, errNotLeader
@@ -179,14 +188,14 @@ func (r *replica) RequestRelief(ctx context.Context, request *clusterpb.RequestR
 
 func (r *replica) SetDrain(ctx context.Context, request *clusterpb.SetDrainRequest) (*clusterpb.SetDrainResponse, error) {
 	target := core.DrainTarget{NodeName: request.Target.GetNodeName(), Zone: request.Target.GetZone()}
-	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.SetDrainResponse, error)) {
-		leader.SetDrain(target, request.Draining, func(err error) { reply(&clusterpb.SetDrainResponse{}, err) })
+	return callLeaderInOrder[clusterpb.SetDrainResponse](ctx, r, request.Ticket, []writeTarget{{drain: target}}, func(leader *core.Leader, reply func(error)) {
+		leader.SetDrain(target, request.Draining, reply)
 	})
 }
 
 func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetScheduleRequest) (*clusterpb.SetScheduleResponse, error) {
-	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.SetScheduleResponse, error)) {
-		leader.SetSchedule(time.Now(), request, func(err error) { reply(&clusterpb.SetScheduleResponse{}, err) })
+	return callLeaderInOrder[clusterpb.SetScheduleResponse](ctx, r, request.Ticket, listScheduleTargets(request), func(leader *core.Leader, reply func(error)) {
+		leader.SetSchedule(time.Now(), request, reply)
 	})
 }
 
@@ -207,7 +216,7 @@ func (r *replica) GetStatus(ctx context.Context, request *clusterpb.GetStatusReq
 	if err != nil {
 		return nil, err
 	}
-	if response := current.getStatus(request.IncludeMeetings); response != nil {
+	if response := current.getStatus(request.IncludeMeetings); response != nil && current.confirmLeadership(ctx) == nil {
 		return response, nil
 	}
 	return nil, errNotLeader

@@ -54,8 +54,9 @@ type term struct {
 	// nodeKeys maps each registered incarnation to its store key.
 	nodeKeys map[uint64]string
 	// watchers holds the open assignment streams of each gateway incarnation.
-	watchers map[uint64]map[*watcher]struct{}
-	events   eventLog
+	watchers   map[uint64]map[*watcher]struct{}
+	events     eventLog
+	writeOrder writeOrder
 	// probeTargets is sent to every gateway. It is replaced, never modified.
 	probeTargets []*clusterpb.Node
 }
@@ -111,6 +112,9 @@ func (t *term) start() error {
 		return fmt.Errorf("write the leader key: %w", err)
 	}
 	t.epoch, t.guards = result.Version, store.GuardVersion(store.LeaderKey, result.Version)
+	if err := (*registry)(t).migrateCommittees(); err != nil {
+		return fmt.Errorf("rewrite the committees: %w", err)
+	}
 	t.events.add(&clusterpb.ClusterEvent{Kind: eventLeaderElected, Subject: environment.Name})
 	t.driver = failover.NewDriver(environment, (*registry)(t), failover.Callbacks{
 		OnUnavailable: func(incarnations map[uint64]bool) {

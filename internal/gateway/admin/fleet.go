@@ -45,8 +45,8 @@ func (c *Client) SetDrain(ctx context.Context, caller *auth.Caller, target *clus
 		action = "un" + action
 	}
 	return c.applyAudited(ctx, caller, func() error {
-		_, err := callLeader(ctx, c.leader.SetDrain, &clusterpb.SetDrainRequest{Target: target, Draining: isDraining})
-		return err
+		request := &clusterpb.SetDrainRequest{Target: target, Draining: isDraining}
+		return callLeaderWithTicket(ctx, c.leader, c.leader.SetDrain, request, &request.Ticket)
 	}, newFleetChange(action, name))
 }
 

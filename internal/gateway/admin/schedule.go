@@ -102,7 +102,7 @@ func (c *Client) sendSchedules(ctx context.Context, caller *auth.Caller, request
 	return c.applyAudited(ctx, caller, func() error {
 		// The leader takes a bounded number of writes at a time, also of one deletion.
 		for deadline := time.Now().Add(CallTimeout); ; {
-			_, err := callLeader(ctx, c.leader.SetSchedule, request)
+			err := callLeaderWithTicket(ctx, c.leader, c.leader.SetSchedule, request, &request.Ticket)
 			if !hasErrorCode(err, signaling.CodeOverloaded) || time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
 				return err
 			}

@@ -58,3 +58,7 @@ func TestOnlyAcceptedScheduleIsAudited(t *testing.T) {
 	require.Len(t, events, 1)
 	require.Equal(t, "api/accepted", events[0].ActorID)
 }
+
+func (*scheduleLeader) GetWriteTicket(context.Context, *clusterpb.GetWriteTicketRequest, ...grpc.CallOption) (*clusterpb.WriteTicket, error) {
+	return &clusterpb.WriteTicket{}, nil
+}

@@ -1,0 +1,30 @@
+package admin
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+// callLeaderWithTicket is callLeader for a write. It fills ticket, a field of request, so that the leader
+// refuses a copy of the request that arrives after a later write to the same target.
+func callLeaderWithTicket[Request, Response any](ctx context.Context, leader clusterpb.GlobalControllerClient,
+	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request, ticket **clusterpb.WriteTicket,
+) error {
+	_, err := callLeader(ctx, func(ctx context.Context, request Request, options ...grpc.CallOption) (response Response, err error) {
+		for {
+			// A leader of an earlier release issues no tickets.
+			if *ticket, err = leader.GetWriteTicket(ctx, &clusterpb.GetWriteTicketRequest{}); err != nil && status.Code(err) != codes.Unimplemented {
+				return response, err
+			}
+			if response, err = method(ctx, request, options...); status.Code(err) != codes.Aborted {
+				return response, err
+			}
+		}
+	}, request)
+	return err
+}
