@@ -12,4 +12,4 @@
 
 **Cost:** bbolt's `Tx.Check` was rejected after reading it: on a file without a free list it panics in its own goroutine. Damage inside a string of a record that an earlier release wrote, or inside a value that is no record, is still not detected.
 
-**Test:** 6 bytes per record. A start reads the database once more, or twice without a leader; the time was not measured. A member that is killed between its copy and its first quorum needs room for a third copy.
+**Test:** 6 bytes per record. A start reads the database once more, or twice without a leader; the time was not measured. See also `bug-restore-needs-three-copies.md`.

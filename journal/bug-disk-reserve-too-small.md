@@ -6,8 +6,8 @@
 
 **Cause:** The reserve followed the database only every 30 to 60 s. Also, a restarted member created none unless twice its size was free, which 20 GiB do not give a database over 6.5 GiB.
 
-**Fix:** An existing reserve follows the database every 100 ms. A new one needs at most 1 GiB of free space beside it.
+**Fix:** An existing reserve follows the database every 100 ms. A new one needs only 80 MiB of free space beside it.
 
 **Cost:** Ten `stat` calls per second.
 
-**Test:** `TestDiskReserveFollowsGrowthBetweenMaintenancePasses`. The 1 GiB rule has no test.
+**Test:** `TestDiskReserveFollowsGrowthBetweenMaintenancePasses`. `TestRestartedMemberRecreatesReserveThatFitsLessThanTwice` shows the second cause, which the model tester `tester-operator` reproduced as `restart-drops-disk-reserve`.

@@ -20,8 +20,8 @@ const (
 	reserveFileName = "reserve"
 	// logSpaceBytes has two segments of a new write-ahead log, and two steps of the database's growth.
 	logSpaceBytes = 160 << 20
-	// maxHeadroomBytes bounds the space that must stay free beside a new reserve.
-	maxHeadroomBytes = 1 << 30
+	// minHeadroomBytes must stay free beside a new reserve: one log segment and one step of the database's growth.
+	minHeadroomBytes = logSpaceBytes / 2
 	// growthPollInterval is the interval at which etcd commits to the database file.
 	growthPollInterval = 100 * time.Millisecond
 )
@@ -32,6 +32,12 @@ func ReleaseDiskReserve(dataDirectory string) error {
 		return err
 	}
 	return nil
+}
+
+// HasRoomForCopy reports whether the disk of dataDirectory can take a database of databaseBytes and a new log.
+func HasRoomForCopy(dataDirectory string, databaseBytes int64) bool {
+	freeBytes, err := readFreeDiskBytes(dataDirectory)
+	return err != nil || freeBytes > databaseBytes+logSpaceBytes
 }
 
 // GetFreeDiskBytes returns the available space of the data directory's file system, including the reserve.
@@ -66,15 +72,15 @@ func (m *Member) isReceivingSnapshot() bool {
 	return len(names) > 0
 }
 
-// HoldDiskReserve makes the reserve follow the size of the database. It creates none unless as much space again, or
-// maxHeadroomBytes, stays free, so a member that has started on its reserve runs on the freed space. The member calls it periodically.
+// HoldDiskReserve makes the reserve follow the size of the database. It creates none unless minHeadroomBytes
+// stay free, so a member that has started on its reserve runs on the freed space. The member calls it periodically.
 func (m *Member) HoldDiskReserve() error {
 	if m.isReceivingSnapshot() {
 		return ReleaseDiskReserve(m.dataDirectory)
 	}
 	totalBytes, _ := m.GetSize()
 	neededBytes, heldBytes := totalBytes+logSpaceBytes, m.getReserveBytes()
-	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < neededBytes+min(neededBytes, maxHeadroomBytes) {
+	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < neededBytes+minHeadroomBytes {
 		return nil //nolint:nilerr // Only systems that are not for production lack the figure.
 	}
 	file, err := os.OpenFile(filepath.Join(m.dataDirectory, reserveFileName), os.O_WRONLY|os.O_CREATE, 0o600)

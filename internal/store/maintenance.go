@@ -35,9 +35,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 // of free pages unless this member leads or its disk lacks room for the copy. The member calls it periodically.
 func (m *Member) ReclaimSpace(ctx context.Context, minFreeBytes int64) error {
 	totalBytes, usedBytes := m.GetSize()
-	diskBytes, diskErr := readFreeDiskBytes(m.dataDirectory)
-	hasRoom := diskErr != nil || diskBytes > usedBytes+logSpaceBytes
-	if totalBytes-usedBytes > max(minFreeBytes, usedBytes) && !m.IsLeader() && hasRoom {
+	if totalBytes-usedBytes > max(minFreeBytes, usedBytes) && !m.IsLeader() && HasRoomForCopy(m.dataDirectory, usedBytes) {
 		if err := m.etcd.Server.Defragment(); err != nil {
 			return fmt.Errorf("defragment %d bytes with %d in use: %w", totalBytes, usedBytes, err)
 		}

@@ -90,7 +90,7 @@ func (s *Store) runTransaction(ctx context.Context, run func(*transaction) error
 			return err
 		}, concurrency.WithAbortContext(ctx), concurrency.WithIsolation(concurrency.Serializable), concurrency.WithPrefetch(append(prefetchedKeys, store.GenerationKey)...))
 		if finalErr != nil {
-			return nil
+			return nil //nolint:nilerr // finalErr is returned without a retry.
 		}
 		return err
 	})

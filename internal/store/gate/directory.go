@@ -146,7 +146,7 @@ func (d dataDirectory) readState() (state raftState, databasePath string, err er
 // createStagedDatabase empties the staging directory and lets write fill its database.
 func (d dataDirectory) createStagedDatabase(write func(*bufio.Writer) error) error {
 	path := d.getDatabasePath(stagingDirectory)
-	if err := errors.Join(d.removeStaging(), os.MkdirAll(filepath.Dir(path), directoryMode)); err != nil {
+	if err := errors.Join(d.removeStaging(), d.makeRoomForCopy(), os.MkdirAll(filepath.Dir(path), directoryMode)); err != nil {
 		return err
 	}
 	return writeSyncedFile(path, write)
@@ -256,6 +256,17 @@ func (d dataDirectory) completeInterruptedInstall() error {
 		}
 	}
 	return errors.Join(os.RemoveAll(d.getPath(replacedDirectory)), d.removeStaging())
+}
+
+// makeRoomForCopy deletes previousDirectory before the member has served, if the disk has no room for a further
+// copy and the member directory is intact. The member could otherwise neither start nor receive a snapshot.
+func (d dataDirectory) makeRoomForCopy() error {
+	path := d.getDatabasePath(memberDirectory)
+	if information, err := os.Stat(path); err == nil && fileutil.Exist(d.getPath(previousDirectory)) &&
+		!store.HasRoomForCopy(string(d), information.Size()) && verifyDatabase(path) == nil {
+		return os.RemoveAll(d.getPath(previousDirectory))
+	}
+	return nil
 }
 
 func (d dataDirectory) removeStaging() error { return os.RemoveAll(d.getPath(stagingDirectory)) }

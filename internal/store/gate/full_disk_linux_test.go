@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
 )
@@ -78,10 +79,7 @@ func TestMembersRestartWhileAllDisksStayFull(t *testing.T) {
 	}
 	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
 	for _, member := range s.listMembers() {
-		require.Eventually(t, func() bool {
-			information, err := os.Stat(filepath.Join(s.getDirectory(member), "reserve"))
-			return err == nil && information.Size() > 0
-		}, testTimeout, pollInterval)
+		s.waitForReserve(member)
 		require.ErrorIs(t, os.WriteFile(filepath.Join(s.getDirectory(member), "other-data"), make([]byte, 256<<20), fileMode), unix.ENOSPC)
 	}
 	writeLargeValue := func(ctx context.Context, etcd *clientv3.Client) error {
@@ -106,15 +104,9 @@ func TestReserveYieldsToIncomingSnapshot(t *testing.T) {
 	}
 	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
 	directory := dataDirectory(s.getDirectory(0))
-	hasReserve := func() bool {
-		information, err := os.Stat(directory.getPath("reserve"))
-		return err == nil && information.Size() > 0
-	}
-	require.Eventually(t, hasReserve, testTimeout, pollInterval)
+	s.waitForReserve(0)
 	// The leader sends a snapshot that needs a part of the reserve's space, and repeats it after each failure.
-	var fileSystem unix.Statfs_t
-	require.NoError(t, unix.Statfs(string(directory), &fileSystem))
-	require.NoError(t, os.WriteFile(directory.getPath("other-data"), make([]byte, int64(fileSystem.Bavail-2)*fileSystem.Bsize), fileMode))
+	s.limitFreeSpace(0, 64<<10)
 	snapshots := snap.New(zap.NewNop(), directory.getPath(memberDirectory, "snap"))
 	require.Eventually(t, func() bool {
 		reader, writer := io.Pipe()
@@ -126,4 +118,57 @@ func TestReserveYieldsToIncomingSnapshot(t *testing.T) {
 		_, err := snapshots.SaveDBFrom(reader, 1)
 		return err == nil
 	}, 20*time.Second, pollInterval)
+}
+
+func TestRestoreNeedsRoomForOnlyOneFurtherCopy(t *testing.T) {
+	if os.Getenv(smallDiskVariable) == "" {
+		rerunInMountNamespace(t)
+		return
+	}
+	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
+	path := s.writeBackup()
+	s.killMembers(s.listMembers()...)
+	for _, member := range s.listMembers() {
+		directory := dataDirectory(s.getDirectory(member))
+		require.NoError(t, directory.completeInterruptedInstall())
+		// A copy of this store is little more than its first log segment.
+		s.limitFreeSpace(member, wal.SegmentSizeBytes*3/2)
+	}
+	s.restoreBackup(0, path)
+	s.restoreBackup(0, path)
+	s.startMembers(startGated, s.listMembers()...)
+	s.requireKeysOn(s.listMembers()...)
+}
+
+// limitFreeSpace fills the small disk of member with another file until freeBytes remain.
+func (s *testStore) limitFreeSpace(member int, freeBytes int64) {
+	var fileSystem unix.Statfs_t
+	require.NoError(s.t, unix.Statfs(s.getDirectory(member), &fileSystem))
+	file, err := os.Create(filepath.Join(s.getDirectory(member), "other-data"))
+	require.NoError(s.t, err)
+	defer file.Close()
+	require.NoError(s.t, unix.Fallocate(int(file.Fd()), 0, 0, int64(fileSystem.Bavail)*fileSystem.Bsize-freeBytes))
+}
+
+func TestRestartedMemberRecreatesReserveThatFitsLessThanTwice(t *testing.T) {
+	if os.Getenv(smallDiskVariable) == "" {
+		rerunInMountNamespace(t)
+		return
+	}
+	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
+	s.limitFreeSpace(0, s.waitForReserve(0)*8/10)
+	s.killMembers(0)
+	s.startMembers(startGated, 0)
+	s.requireKeysOn(0)
+	s.waitForReserve(0)
+}
+
+func (s *testStore) waitForReserve(member int) (reserveBytes int64) {
+	for reserveBytes == 0 {
+		require.NoError(s.t, waitForPoll(s.ctx), "member %d has no reserve", member)
+		if information, err := os.Stat(filepath.Join(s.getDirectory(member), "reserve")); err == nil {
+			reserveBytes = information.Size()
+		}
+	}
+	return reserveBytes
 }

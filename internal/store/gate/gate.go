@@ -120,6 +120,9 @@ func (g *Gate) StartMember(ctx context.Context) (*store.Member, error) {
 	for {
 		mode, err := g.prepareDirectory(ctx, peers)
 		if err == nil {
+			err = g.directory.makeRoomForCopy()
+		}
+		if err == nil {
 			member, err := g.launchMember(mode)
 			if err != nil {
 				return nil, err
