@@ -2,6 +2,8 @@
 
 PACKAGES ?= ./...
 BINARY := $(CURDIR)/bin/galemeet
+# A node that a test starts exits at a panic instead of containing it.
+export GALEMEET_FATAL_PANICS := 1
 
 build:
 	CGO_ENABLED=0 go build -o $(BINARY) ./cmd/galemeet

@@ -28,6 +28,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -134,6 +135,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		endpoint:    endpoint,
 	}
 	g.cluster = &clusterView{zone: environment.Zone, forwarders: g.forwarders, refusals: endpoint.refusals}
+	onPanic := panics.NewHandler(environment.Logger, environment.Metrics)
 	g.registry = newRegistry(&meeting.Services{
 		System:               system.Real{},
 		GatewayName:          environment.Name,
@@ -144,6 +146,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		Cluster:              g.cluster,
 		Observer:             g.metrics,
 		Logger:               environment.Logger,
+		OnPanic:              onPanic,
 		PromptMessages:       meeting.NewPromptMessageLimiter(),
 		ChatBudget:           meeting.NewChatBudget(),
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
@@ -152,6 +155,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 	g.router = &router{
 		gatewayName: environment.Name,
 		keyring:     keyring,
+		onPanic:     onPanic,
 		cluster:     g.cluster,
 		registry:    g.registry,
 		resolver:    newResolver(g.leader),

@@ -74,7 +74,15 @@ func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
 	}
 }
 
+// containPanic, when deferred, closes the connection whose message has caused a panic.
+func (r *relay) containPanic() {
+	if r.endpoint.router.onPanic.ReportPanic(recover()) {
+		r.client.Close(nil)
+	}
+}
+
 func (r *relay) handlePayload(payload []byte) {
+	defer r.containPanic()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
@@ -106,6 +114,7 @@ func findSilentForwarder(payload []byte) uint64 {
 }
 
 func (r *relay) routeJoin(ctx context.Context, payload []byte) {
+	defer r.containPanic()
 	var upstream proxy.Upstream
 	join, requestID, refusal := r.endpoint.router.parseJoin(payload)
 	if refusal == nil && !r.slot.acquireSlot(join.message.Join.Resume) {

@@ -13,6 +13,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -38,6 +39,7 @@ type router struct {
 	registry    *registry
 	resolver    *resolver
 	proxies     *proxy.Pool
+	onPanic     panics.Handler
 }
 
 // joinRequest is the first message of a connection, with its verified token.
@@ -141,6 +143,7 @@ func attachLocally(owned *meeting.Meeting, connection meeting.Connection, join *
 // attachProxied implements proxy.AttachFunc. It verifies the token again, so that an owner
 // depends on no other gateway's checks.
 func (r *router) attachProxied(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) proxy.Upstream {
+	defer func() { r.onPanic.ReportPanic(recover()) }()
 	join, _, refusal := r.parseJoin(open.Payload)
 	if refusal != nil {
 		return nil

@@ -106,7 +106,8 @@ func (c *Client) Deliver(payload []byte) {
 		}
 		return
 	}
-	message, err := ParseMessage(payload)
+	message, err := &Message{}, ErrReconnect
+	m.services.OnPanic.RunTask(func() { message, err = ParseMessage(payload) })
 	m.queueTask(func() {
 		switch {
 		case c.isClosed:

@@ -25,16 +25,19 @@ type executor struct {
 	wakeTime time.Duration
 }
 
-// newExecutor returns an executor that calls flush after each batch of tasks, until it is stopped.
-func newExecutor(services *Services, flush func()) *executor {
+// newExecutor returns an executor that calls flush after each batch of tasks, until it is stopped,
+// and abort after a panic of either.
+func newExecutor(services *Services, flush, abort func()) *executor {
 	e := &executor{system: services.System}
 	e.tasks = serial.NewQueue(func(tasks []func()) {
 		e.now = services.ReadClock()
 		for _, task := range tasks {
-			task()
+			if !services.OnPanic.RunTask(task) {
+				abort()
+			}
 		}
-		if !e.isStopped {
-			flush()
+		if !e.isStopped && !services.OnPanic.RunTask(flush) {
+			abort()
 		}
 	})
 	e.tasks.StartTask = services.System.StartTask

@@ -87,7 +87,7 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 	}
 	m.setAssignment(assignment)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.executor = newExecutor(services, m.flush)
+	m.executor = newExecutor(services, m.flush, m.stopAfterPanic)
 	if isNew {
 		m.queueTask(func() { m.restoreState(roster.State{}) })
 	} else {

@@ -9,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/system"
 )
@@ -25,6 +26,8 @@ type Services struct {
 	Cluster       Cluster
 	Observer      Observer
 	Logger        *slog.Logger
+	// OnPanic records a panic that has ended a connection or stopped a meeting. With nil, a panic ends the process.
+	OnPanic panics.Handler
 	// PromptMessages limits the roster deltas that are sent at once although they could be deferred.
 	PromptMessages *rate.Limiter
 	// GetHeartbeatInterval returns the current heartbeat interval of this gateway's clients.
