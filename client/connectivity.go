@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
 
 const (
@@ -163,6 +164,10 @@ func (c *connectivityChecker) getNextCheckTime(state TransportState) time.Durati
 
 func (t *transport) runCheckTimers(now time.Duration) {
 	c, m := &t.checker, t.media
+	if t.nextRTCPIndex == srtp.MaxRTCPIndex {
+		m.failTransport(now, t, errRTCPIndexExhausted)
+		return
+	}
 	if m.pollDeadline(now, c.getNextCheckTime(t.state)) {
 		t.sendCheck(now)
 		m.scheduleTimer(c.getNextCheckTime(t.state))

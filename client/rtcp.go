@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -13,8 +14,14 @@ import (
 
 const rtcpHeaderBytes = 4
 
+var errRTCPIndexExhausted = errors.New("the transport has used all SRTCP indexes of its key")
+
 // sendRTCP encrypts compound in place, so it should have spare capacity.
 func (t *transport) sendRTCP(compound []byte) {
+	if t.nextRTCPIndex == srtp.MaxRTCPIndex {
+		// A further packet would repeat a nonce. runCheckTimers replaces the transport.
+		return
+	}
 	t.nextRTCPIndex++
 	t.media.host.SendDatagram(t.remote, t.outbound.SealRTCP(compound, t.nextRTCPIndex))
 }

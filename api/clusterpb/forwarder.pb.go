@@ -738,8 +738,10 @@ type TransportParameters struct {
 	RedPayloadType uint32 `protobuf:"varint,13,opt,name=red_payload_type,json=redPayloadType,proto3" json:"red_payload_type,omitempty"`
 	// The client requests lost audio packets. Otherwise its transport-wide feedback counts as the request.
 	SendsAudioNack bool `protobuf:"varint,14,opt,name=sends_audio_nack,json=sendsAudioNack,proto3" json:"sends_audio_nack,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An audio slot lacks the transport-wide sequence number, so feedback covers only video.
+	OmitsAudioFeedback bool `protobuf:"varint,15,opt,name=omits_audio_feedback,json=omitsAudioFeedback,proto3" json:"omits_audio_feedback,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TransportParameters) Reset() {
@@ -866,6 +868,13 @@ func (x *TransportParameters) GetRedPayloadType() uint32 {
 func (x *TransportParameters) GetSendsAudioNack() bool {
 	if x != nil {
 		return x.SendsAudioNack
+	}
+	return false
+}
+
+func (x *TransportParameters) GetOmitsAudioFeedback() bool {
+	if x != nil {
+		return x.OmitsAudioFeedback
 	}
 	return false
 }
@@ -2141,7 +2150,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\fis_successor\x18\b \x01(\bR\visSuccessor\x12\x17\n" +
 	"\ais_held\x18\x16 \x01(\bR\x06isHeld\x12!\n" +
 	"\fis_adoptable\x18\x14 \x01(\bR\visAdoptable\x12:\n" +
-	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadoptedJ\x04\b\x06\x10\a\"\xde\x05\n" +
+	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadoptedJ\x04\b\x06\x10\a\"\x90\x06\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -2157,7 +2166,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0euplink_streams\x18\v \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\ruplinkStreams\x12;\n" +
 	"\x1aplayout_delay_extension_id\x18\f \x01(\rR\x17playoutDelayExtensionId\x12(\n" +
 	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12(\n" +
-	"\x10sends_audio_nack\x18\x0e \x01(\bR\x0esendsAudioNack\"\x9f\x01\n" +
+	"\x10sends_audio_nack\x18\x0e \x01(\bR\x0esendsAudioNack\x120\n" +
+	"\x14omits_audio_feedback\x18\x0f \x01(\bR\x12omitsAudioFeedback\"\x9f\x01\n" +
 	"\vAssociation\x12\x17\n" +
 	"\x04keys\x18\x01 \x01(\fB\x03\x80\x01\x01R\x04keys\x12-\n" +
 	"\x12transport_sequence\x18\x02 \x01(\rR\x11transportSequence\x12H\n" +

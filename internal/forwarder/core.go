@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
@@ -48,6 +49,7 @@ type CoreOptions struct {
 	Providers          engine.ProviderExchange
 	OnOverload         func()
 	FindBridgedClient  func(origin netip.AddrPort) (netip.Addr, bool)
+	OnPanic            panics.Handler
 	CloseBridgedClient func(origin netip.AddrPort)
 }
 
@@ -83,6 +85,7 @@ func NewCore(options CoreOptions) *Core {
 		MaxPaddingShare:    settings.MaxPaddingShare,
 		OnOverload:         options.OnOverload,
 		FindBridgedClient:  options.FindBridgedClient,
+		OnPanic:            options.OnPanic,
 		CloseBridgedClient: options.CloseBridgedClient,
 	}
 	if !settings.DisableProviderGroups {

@@ -19,6 +19,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/system"
@@ -114,6 +115,7 @@ func newForwarder(
 		Cores:              engine.ListPermittedCores(),
 		Providers:          providers,
 		OnOverload:         f.handleOverload,
+		OnPanic:            panics.NewHandler(environment.Logger, environment.Metrics),
 		FindBridgedClient:  sockets.bridge.FindClient,
 		CloseBridgedClient: sockets.bridge.CloseClient,
 	})

@@ -199,9 +199,13 @@ func (s *slot) redirectToRTX(header *rtpheader.Header) uint64 {
 func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packetIndex uint64, slot *slot, isAudio bool) {
 	s := b.session
 	ids := s.extensionIDs
-	if isAudio {
+	switch {
+	case isAudio && s.omitsAudioFeedback:
+		ids.PlayoutDelay, ids.TransportSequence = 0, 0
+		s.bandwidth.controller.RecordControlPacket(b.now, len(datagram)+ipOverheadBytes)
+	case isAudio:
 		ids.PlayoutDelay, header.TransportSequence = 0, slot.recordAudioPacket(b.now, packetIndex, len(datagram))
-	} else {
+	default:
 		ids.AudioLevel, header.TransportSequence = 0, s.bandwidth.controller.RecordSentPacket(b.now, len(datagram)+ipOverheadBytes)
 	}
 	header.SequenceNumber = uint16(packetIndex)

@@ -16,6 +16,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/providergroup"
+	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
@@ -64,6 +65,8 @@ type Config struct {
 	CloseBridgedClient func(origin netip.AddrPort)
 	// OnOverload, unless nil, is called when a loop's statistics ask for relief. It must not block.
 	OnOverload func()
+	// OnPanic records a panic that has ended a session or a meeting. With nil, a panic ends the process.
+	OnPanic panics.Handler
 }
 
 // NewLoops returns one loop for each socket. The caller runs them and closes the sockets afterwards.
@@ -155,6 +158,7 @@ func (l *Loop) SyncMeeting(state MeetingState) {
 		if l.meetings[state.Key] == nil {
 			l.meetings[state.Key] = newMeeting(l)
 		}
+		defer l.meetings[state.Key].containPanic()
 		l.meetings[state.Key].applyState(state)
 	})
 }
@@ -176,6 +180,7 @@ func (l *Loop) CloseMeeting(key relay.MeetingKey, onClosed func()) {
 func (l *Loop) AddSession(meetingKey relay.MeetingKey, config SessionConfig) {
 	l.postTask(func() {
 		if meeting := l.meetings[meetingKey]; meeting != nil {
+			defer meeting.containPanic()
 			meeting.addSession(config)
 		}
 	})
@@ -237,6 +242,7 @@ func (l *Loop) postTask(task func()) {
 func (l *Loop) postSessionTask(meetingKey relay.MeetingKey, key SessionKey, task func(*session)) {
 	l.postTask(func() {
 		if meeting := l.meetings[meetingKey]; meeting != nil && meeting.sessions[key] != nil {
+			defer meeting.sessions[key].containPanic()
 			task(meeting.sessions[key])
 		}
 	})

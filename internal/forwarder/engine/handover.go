@@ -95,6 +95,7 @@ func (l *Loop) advanceHandOvers() {
 }
 
 func (s *session) advanceHandOver() {
+	defer s.containPanic()
 	if s.mainSlot == nil {
 		s.allocateLayers()
 	}

@@ -160,6 +160,7 @@ func (s *session) startHandshake() {
 }
 
 func (s *session) finishHandshake(result dtls.Result, err error) {
+	defer s.containPanic()
 	earlyDatagrams := s.connection.earlyDatagrams
 	s.connection.handshake, s.connection.handshakeInput, s.connection.earlyDatagrams = nil, nil, nil
 	s.loop.handshakes.endStep(s)

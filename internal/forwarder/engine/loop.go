@@ -156,8 +156,7 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		receivedCount += l.drainInbox()
 		l.prefetchReceivers(messages)
 		for index := range messages {
-			l.sessions.arrivalAddress = messages[index].Local
-			l.handleDatagram(messages[index].Payload, messages[index].Remote, l.now-messages[index].Age)
+			l.handleMessage(&messages[index])
 		}
 		receivedCount += len(messages)
 		l.counters.ReceivedDatagrams += uint64(len(messages))
@@ -166,6 +165,12 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		}
 	}
 	return receivedCount, nil
+}
+
+func (l *Loop) handleMessage(message *udp.Message) {
+	defer l.containDatagramPanic(message.Remote)
+	l.sessions.arrivalAddress = message.Local
+	l.handleDatagram(message.Payload, message.Remote, l.now-message.Age)
 }
 
 func (l *Loop) drainInbox() (messageCount int) {
@@ -179,7 +184,9 @@ func (l *Loop) drainInbox() (messageCount int) {
 	}
 	data := l.received.data
 	for _, message := range l.received.messages {
-		l.handleRelayBundle(message.sender, data[:message.length])
+		if !l.config.OnPanic.RunTask(func() { l.handleRelayBundle(message.sender, data[:message.length]) }) {
+			l.discardRelayedMeeting()
+		}
 		data = data[message.length:]
 	}
 	return len(l.received.messages)

@@ -10,6 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
 	"github.com/galewood-learning/galemeet/internal/media/speaker"
 	"github.com/galewood-learning/galemeet/internal/ordered"
+	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
 
 // speakerRepeatInterval bounds how long the gateway names the wrong speaker of a meeting on several loops.
@@ -32,6 +33,8 @@ type meeting struct {
 	speakerReportTime time.Duration
 	// clientBytes and relayBytes have not been added to state.Usage yet.
 	clientBytes, relayBytes uint64
+	// isDiscarded means that a panic has ended the meeting, and that its streams must not be polled.
+	isDiscarded bool
 }
 
 func newMeeting(loop *Loop) *meeting {
@@ -103,6 +106,7 @@ func (m *meeting) ensureStream(id relay.StreamID) *stream {
 }
 
 func (m *meeting) close() {
+	defer m.containPanic()
 	for _, stream := range m.listStreams() {
 		stream.setRoute(Peer{}, false)
 	}
@@ -113,10 +117,14 @@ func (m *meeting) close() {
 }
 
 func (m *meeting) runMaintenance() {
+	defer m.containPanic()
 	for _, session := range m.listSessions() {
 		session.checkSilence()
 		session.checkHandOver()
 		session.refreshAssociation()
+		if session.rtcp.nextIndex > srtp.MaxRTCPIndex {
+			session.abortTransport()
+		}
 	}
 	for _, stream := range m.listStreams() {
 		stream.expireLinks()

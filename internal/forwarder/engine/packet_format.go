@@ -9,6 +9,8 @@ import (
 type packetFormat struct {
 	extensionIDs                                    rtpheader.ExtensionIDs
 	vp9PayloadType, rtxPayloadType, opusPayloadType uint8
+	// omitsAudioFeedback means that audio packets have no transport-wide sequence number.
+	omitsAudioFeedback bool
 }
 
 func newPacketFormat(parameters *clusterpb.TransportParameters) packetFormat {
@@ -19,8 +21,9 @@ func newPacketFormat(parameters *clusterpb.TransportParameters) packetFormat {
 			PlayoutDelay:      uint8(parameters.PlayoutDelayExtensionId),
 			AudioLevel:        uint8(parameters.AudioLevelExtensionId),
 		},
-		vp9PayloadType:  uint8(parameters.Vp9PayloadType),
-		rtxPayloadType:  uint8(parameters.RtxPayloadType),
-		opusPayloadType: uint8(parameters.OpusPayloadType),
+		vp9PayloadType:     uint8(parameters.Vp9PayloadType),
+		rtxPayloadType:     uint8(parameters.RtxPayloadType),
+		opusPayloadType:    uint8(parameters.OpusPayloadType),
+		omitsAudioFeedback: parameters.OmitsAudioFeedback,
 	}
 }

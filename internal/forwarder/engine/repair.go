@@ -46,5 +46,8 @@ func (s *slot) handleKeyframeRequest(now time.Duration) {
 	s.retransmitFirstPackets()
 	if !s.cursor.IsSendingSlowly(now) {
 		s.abandonRepair(now)
+	} else if s.cursor.IsScreenUnchanged(now) && !s.cursor.HasBacklog() && s.session.rtxPayloadType != 0 {
+		// The viewer cannot detect the loss of the last packets. This one reveals the others.
+		s.session.queueRetransmission(retransmission{s, uint16(s.cursor.GetSentCount() - 1)})
 	}
 }

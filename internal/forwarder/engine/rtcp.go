@@ -151,6 +151,10 @@ func (s *session) queueRetransmission(request retransmission) bool {
 // appendRTCP appends the compound packet of this service, which may be empty.
 // Feedback that is due within the coalescing delay goes now and saves a service.
 func (s *session) appendRTCP(compound []byte) []byte {
+	if s.rtcp.nextIndex > srtp.MaxRTCPIndex {
+		// A further packet would repeat a nonce. The next maintenance ends the session.
+		return compound
+	}
 	now := s.loop.now
 	if p := s.publishing; p != nil && p.feedbackTime != 0 && p.feedbackTime <= now+s.loop.governor.GetCoalescingDelay() {
 		compound = p.appendFeedback(compound, s.loop)

@@ -12,6 +12,7 @@ const (
 // service sends what one session has ready: audio, retransmissions, as much
 // video as its pacer allows, RTCP and probes. It then schedules the next service.
 func (s *session) service(lateness time.Duration) {
+	defer s.containPanic()
 	if !s.isConnected() {
 		return
 	}

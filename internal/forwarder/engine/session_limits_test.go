@@ -123,3 +123,16 @@ func TestCloseBridgedConnectionsThatSessionDoesNotUse(t *testing.T) {
 	s.close()
 	require.Empty(t, openAddresses)
 }
+
+func TestEndSessionBeforeItsSRTCPIndexWraps(t *testing.T) {
+	const indexCount = 1 << 31
+	m := newWireMeeting(t, 1)
+	microphone := m.addPublisher(signaling.SourceMicrophone, 1)
+	s := microphone.client.getSession()
+	m.advanceTime(time.Second)
+	s.rtcp.nextIndex = indexCount - 2
+	microphone.encodings[0].nextIndex++
+	m.advanceTime(time.Second)
+	require.EqualValues(t, indexCount, s.rtcp.nextIndex, "two of the ten NACKs are sent")
+	require.False(t, microphone.client.isConnected)
+}

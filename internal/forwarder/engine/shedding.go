@@ -67,10 +67,15 @@ func (l *Loop) observeLateness(lateness time.Duration) {
 	}
 	for session := range l.listSessions {
 		if session.isConnected() {
-			session.allocateLayers()
-			session.requestKeyframes()
+			session.shedLayers()
 		}
 	}
+}
+
+func (s *session) shedLayers() {
+	defer s.containPanic()
+	s.allocateLayers()
+	s.requestKeyframes()
 }
 
 // limitTiles sets the MaxLayer of each tile to what the viewer requests, its source may send and the loop has time for.

@@ -38,20 +38,24 @@ func (p *streamPoller) pollStreams(now time.Duration) {
 	p.nextTime = now + streamPollInterval
 	remaining := p.streams[:0]
 	for _, stream := range p.streams {
-		var hasPendingRepairs bool
-		if stream.uplink != nil {
-			hasPendingRepairs = stream.uplink.sendRequests()
-		} else {
-			stream.sendUpstreamRequests()
-			hasPendingRepairs = stream.log.HasPendingRepairs()
-		}
-		stream.pollReorderDeadline()
-		stream.isPolled = hasPendingRepairs || stream.reorderDeadline != 0 || stream.isAwaitingAnswer() ||
-			stream.keyframes.GetPendingPriority(now) != keyframe.PriorityNone
-		if stream.isPolled {
+		if stream.isPolled = !stream.source.meeting.isDiscarded && stream.pollRequests(now); stream.isPolled {
 			remaining = append(remaining, stream)
 		}
 	}
 	clear(p.streams[len(remaining):])
 	p.streams = remaining
+}
+
+// pollRequests reports whether the stream needs another poll.
+func (s *stream) pollRequests(now time.Duration) bool {
+	defer s.source.meeting.containPanic()
+	var hasPendingRepairs bool
+	if s.uplink != nil {
+		hasPendingRepairs = s.uplink.sendRequests()
+	} else {
+		s.sendUpstreamRequests()
+		hasPendingRepairs = s.log.HasPendingRepairs()
+	}
+	s.pollReorderDeadline()
+	return hasPendingRepairs || s.reorderDeadline != 0 || s.isAwaitingAnswer() || s.keyframes.GetPendingPriority(now) != keyframe.PriorityNone
 }

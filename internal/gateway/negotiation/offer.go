@@ -112,6 +112,7 @@ func (o *Offer) addSlot(s *section) error {
 	if *count == limit {
 		return fmt.Errorf("the limit is %d recvonly sections of this kind", limit)
 	}
+	o.Parameters.OmitsAudioFeedback = o.Parameters.OmitsAudioFeedback || !s.isVideo && s.transportSequenceID == 0
 	s.slot = int(*count)
 	*count++
 	return nil

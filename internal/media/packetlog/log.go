@@ -70,7 +70,12 @@ func (l *Log) ExtendSequence(sequence uint16) (extended uint32, isValid bool) {
 }
 
 // DiscardPackets removes all entries. The log restarts at its next new packet, and accepts no late copy of a removed one.
-func (l *Log) DiscardPackets() { l.tail, l.keyframe, l.repairs = l.head, noKeyframe, l.repairs[:0] }
+func (l *Log) DiscardPackets() {
+	l.tail, l.keyframe, l.repairs = l.head, noKeyframe, l.repairs[:0]
+	if l.screen != nil {
+		*l.screen = screenPictures{}
+	}
+}
 
 // GetNextSequence returns the sequence number that follows the newest packet.
 func (l *Log) GetNextSequence() uint32 { return uint32(l.head) }
@@ -147,6 +152,9 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	}
 	if l.screen != nil && len(payload) > 0 {
 		l.screen.addPacket(entry)
+	}
+	if l.screen != nil && sequence == l.head-1 {
+		l.screen.scheduleTailRequests(now, entry)
 	}
 	if entry.Layer == 0 {
 		l.replayBytes += len(payload)

@@ -95,8 +95,13 @@ func (l *Log) AppendRepairRequests(sequences []uint32, now time.Duration) []uint
 		remaining = append(remaining, pending)
 	}
 	l.repairs = remaining
+	if l.screen != nil && l.screen.pollTailRequest(now) {
+		sequences = append(sequences, l.GetNextSequence())
+	}
 	return sequences
 }
 
 // HasPendingRepairs reports whether AppendRepairRequests may have more to request.
-func (l *Log) HasPendingRepairs() bool { return len(l.repairs) > 0 }
+func (l *Log) HasPendingRepairs() bool {
+	return len(l.repairs) > 0 || l.screen != nil && l.screen.tailRequestCount > 0
+}

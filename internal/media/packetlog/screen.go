@@ -26,6 +26,10 @@ const (
 	maxScreenPictureInterval = 2 * time.Second
 	// slowPictureHoldTime covers the link's queue and the return of such a request.
 	slowPictureHoldTime = time.Second
+	// screenSilenceTimeout is the time without a picture from which a viewer's request counts again: a whole picture may have been lost.
+	screenSilenceTimeout = 10 * time.Second
+	// tailLossTimeout is the pause within a picture after which its next packet is requested. No later one may reveal its loss.
+	tailLossTimeout = 200 * time.Millisecond
 )
 
 // screenPictures measures the pictures of a screen since its latest keyframe.
@@ -37,6 +41,9 @@ type screenPictures struct {
 	maxPacketCount, maxBytes int
 	// isLayered means that viewers may need keyframes to switch layers.
 	isLayered bool
+	// If the newest packet does not end its frame, the next one is requested from tailRequestTime on, tailRequestCount more times.
+	tailRequestTime  time.Duration
+	tailRequestCount int
 }
 
 // NewScreenLog is NewLog for a shared screen.
@@ -56,6 +63,22 @@ func (s *screenPictures) addPacket(packet *Packet) {
 	s.maxPacketCount, s.maxBytes, s.isLayered = max(s.maxPacketCount, s.packetCount), max(s.maxBytes, s.bytes), s.isLayered || packet.Layer > 0
 }
 
+// scheduleTailRequests follows the arrival of the log's newest packet.
+func (s *screenPictures) scheduleTailRequests(now time.Duration, newest *Packet) {
+	if s.tailRequestCount = 0; !newest.EndOfFrame && len(newest.Payload) > 0 {
+		s.tailRequestTime, s.tailRequestCount = now+tailLossTimeout, maxRequestCount
+	}
+}
+
+// pollTailRequest reports whether the packet after the newest must be requested now, and records it as requested.
+func (s *screenPictures) pollTailRequest(now time.Duration) bool {
+	if s.tailRequestCount == 0 || now < s.tailRequestTime {
+		return false
+	}
+	s.tailRequestTime, s.tailRequestCount = now+tailLossTimeout, s.tailRequestCount-1
+	return true
+}
+
 // AllowsKeyframeRequest is false while the latest keyframe of a screen is too recent for its size. Every viewer pays for each one.
 func (l *Log) AllowsKeyframeRequest(now time.Duration) bool {
 	start := l.FindKeyframe()
@@ -71,7 +94,12 @@ func (c *Cursor) IsQueueing() bool { return c.log != nil && c.log.screen != nil 
 // IsSendingSlowly reports whether a viewer's request for a keyframe can be explained by its wait for a picture. A browser
 // asks after some time without one, also while a large one is on its way or the sender skips pictures to make up for it.
 func (c *Cursor) IsSendingSlowly(now time.Duration) bool {
-	return c.IsQueueing() && (now < c.slowPictureEnd || now-c.pictureTime > maxScreenPictureInterval)
+	return c.IsQueueing() && (now < c.slowPictureEnd || c.IsScreenUnchanged(now) && now-c.pictureTime < screenSilenceTimeout)
+}
+
+// IsScreenUnchanged reports whether a queueing cursor has begun no picture for maxScreenPictureInterval.
+func (c *Cursor) IsScreenUnchanged(now time.Duration) bool {
+	return c.IsQueueing() && now-c.pictureTime > maxScreenPictureInterval
 }
 
 // NoteRepair records a retransmission, which prolongs the transfer of a queueing cursor's picture.
@@ -85,7 +113,7 @@ func (c *Cursor) manageQueue(now time.Duration, packet *Packet) *Packet {
 		}
 		return packet
 	}
-	if c.IsSendingSlowly(now) && now >= c.slowPictureEnd {
+	if c.IsScreenUnchanged(now) && now >= c.slowPictureEnd {
 		c.slowPictureEnd = now + slowPictureHoldTime
 	}
 	c.pictureTime = now

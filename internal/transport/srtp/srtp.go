@@ -17,6 +17,8 @@ const (
 	TagBytes = aesgcm.TagBytes
 	// RTCPOverheadBytes is the size that SealRTCP adds to a packet.
 	RTCPOverheadBytes = TagBytes + 4
+	// MaxRTCPIndex is the last SRTCP index that one key may use for an SSRC.
+	MaxRTCPIndex = encryptedFlag - 1
 	// MasterKeyBytes is the size of an encoded MasterKey.
 	MasterKeyBytes = keyBytes + saltBytes
 
