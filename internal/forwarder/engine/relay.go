@@ -48,6 +48,10 @@ func (l *Loop) handleRelayMessage(sender Peer, encoded []byte) {
 	}
 	stream := meeting.streams[message.Stream]
 	if stream == nil || !stream.isForwarded {
+		// A forwarder that has missed the end of the stream would take silence for a failure of this one.
+		if message.Kind == relay.KindSubscribe && message.Subscription.LayerCount > 0 && sender.Incarnation != 0 {
+			meeting.sendRelayMessage(relay.KindInactive, message.Stream, sender)
+		}
 		return
 	}
 	switch message.Kind {
@@ -64,10 +68,14 @@ func (s *stream) handleUpstreamMessage(sender Peer, message *relay.Message) {
 	if sender != s.upstream || s.subscription.last.LayerCount == 0 {
 		return
 	}
+	if message.Kind == relay.KindInactive && s.isAwaitingAnswer() {
+		// Upstream may be about to learn of a new stream, so the subscription is still repeated quickly.
+		return
+	}
 	s.subscription.answerTime = s.getLoop().now
 	if message.Kind == relay.KindStatus {
 		s.clockMapping = message.ClockMapping
-	} else if !s.ingestPacket(&message.Packet) {
+	} else if message.Kind == relay.KindMedia && !s.ingestPacket(&message.Packet) {
 		s.getLoop().counters.RejectedDatagrams++
 	}
 }

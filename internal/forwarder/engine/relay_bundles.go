@@ -23,11 +23,14 @@ type relayBundle struct {
 
 // sendRelayMessage queues the loop's outgoing scratch message, whose body the caller has set.
 func (s *stream) sendRelayMessage(kind relay.Kind, peer Peer) {
-	meeting := s.source.meeting
-	loop, scratch := meeting.loop, &meeting.loop.relayScratch
-	scratch.outgoing.Kind, scratch.outgoing.Meeting, scratch.outgoing.Stream = kind, meeting.state.Key, s.id
+	s.source.meeting.sendRelayMessage(kind, s.id, peer)
+}
+
+func (m *meeting) sendRelayMessage(kind relay.Kind, streamID relay.StreamID, peer Peer) {
+	loop, scratch := m.loop, &m.loop.relayScratch
+	scratch.outgoing.Kind, scratch.outgoing.Meeting, scratch.outgoing.Stream = kind, m.state.Key, streamID
 	scratch.encoded = scratch.outgoing.Append(scratch.encoded[:0], loop.now)
-	bundle := scratch.ensureBundle(meeting, peer)
+	bundle := scratch.ensureBundle(m, peer)
 	if len(bundle.content) > 0 && len(bundle.content)+relay.LengthBytes+len(scratch.encoded) > relay.MaxBundleBytes {
 		loop.sendBundle(bundle)
 	}

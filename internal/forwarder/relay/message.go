@@ -28,6 +28,8 @@ const (
 	KindStatus
 	// KindRepair travels upstream and requests missing entries.
 	KindRepair
+	// KindInactive answers KindSubscribe for a stream that the sender does not forward. It has no body.
+	KindInactive
 )
 
 // MaxRepairCount bounds the sequence numbers of one KindRepair message.
@@ -151,6 +153,7 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 		for m.Sequences = m.Sequences[:0]; len(body) >= 4; body = body[4:] {
 			m.Sequences = append(m.Sequences, order.Uint32(body))
 		}
+	case m.Kind == KindInactive:
 	default:
 		return ErrMalformed
 	}
