@@ -147,6 +147,12 @@ func (c *Coordinator) Tick(now time.Duration) {
 // Close releases the meeting on all forwarders. The coordinator must have no members.
 func (c *Coordinator) Close() { c.isClosing = true }
 
+// CancelClose starts the meeting again on the forwarders that are not leaving.
+func (c *Coordinator) CancelClose(now time.Duration) {
+	c.isClosing = false
+	c.SetAssignment(now, c.assignment)
+}
+
 // IsClosed reports whether every forwarder has confirmed Close.
 func (c *Coordinator) IsClosed() bool {
 	for _, f := range c.forwarders {

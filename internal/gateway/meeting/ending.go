@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -22,10 +23,10 @@ type endingState struct {
 	lastUseTime time.Duration
 	// lastMemberTime is when it last had a member. Students who wait do not prolong a lesson.
 	lastMemberTime time.Duration
-	// isEnding is never cleared. A call of EndMeeting that timed out may still delete the
+	// isEnding is never cleared after hasCalled is set. A call of EndMeeting that timed out may still delete the
 	// roster, so no join may be committed after the first call.
-	isEnding     bool
-	isCallActive bool
+	isEnding                bool
+	hasCalled, isCallActive bool
 }
 
 func (m *Meeting) checkEmptiness() {
@@ -49,11 +50,22 @@ func (m *Meeting) checkEmptiness() {
 		// Waiting joins and refusals keep the meeting, whose deletion would otherwise end the lesson.
 		m.roster.EndEmptyLesson()
 	}
-	if !m.ending.isEnding && m.now-m.ending.lastUseTime >= timeout && len(m.sessions.byKey) == 0 && m.roster.IsIdle() {
+	if slices.ContainsFunc(m.assignment.Forwarders, (*clusterpb.AssignedForwarder).GetAbandoned) {
+		// That forwarder may neither confirm its stop nor expire for a minute, in which the meeting must admit joins.
+		m.cancelEnding()
+	} else if !m.ending.isEnding && m.now-m.ending.lastUseTime >= timeout && len(m.sessions.byKey) == 0 && m.roster.IsIdle() {
 		m.ending.isEnding = true
 		m.isRejecting.Store(true)
 		m.closeClients()
 		m.media.Close()
+	}
+}
+
+func (m *Meeting) cancelEnding() {
+	if m.ending.isEnding && !m.ending.hasCalled {
+		m.ending.isEnding = false
+		m.isRejecting.Store(false)
+		m.media.CancelClose(m.now)
 	}
 }
 
@@ -62,7 +74,7 @@ func (m *Meeting) requestEnd() {
 	if m.ending.isCallActive || !m.media.IsClosed() {
 		return
 	}
-	m.ending.isCallActive = true
+	m.ending.hasCalled, m.ending.isCallActive = true, true
 	request := &clusterpb.EndMeetingRequest{MeetingId: m.id, OwnerEpoch: m.ownerEpoch, Epoch: m.assignment.Epoch}
 	m.services.System.StartTask(func() {
 		ctx, cancel := context.WithTimeout(m.ctx, leaderCallTimeout)
