@@ -89,10 +89,10 @@ func (c *gatewayConnection) scheduleReconnection(now, earliestTime time.Duration
 // keepGateway cancels the step to the next gateway of the following scheduleReconnection.
 func (c *gatewayConnection) keepGateway() { c.gatewayIndex += len(c.gatewayURLs) - 1 }
 
-// avoidZone makes the following scheduleReconnection select the next gateway that is known to be in another zone, if there is one.
+// avoidZone makes the following scheduleReconnection skip the next gateways that are known to be in zone, unless all are.
 func (c *gatewayConnection) avoidZone(zone string) {
 	for offset := range len(c.gatewayURLs) - 1 {
-		if other := c.findGatewayZone(c.gatewayIndex + offset + 1); other != "" && other != zone {
+		if zone == "" || c.findGatewayZone(c.gatewayIndex+offset+1) != zone {
 			c.gatewayIndex += offset
 			return
 		}

@@ -85,6 +85,9 @@ func (v *clusterView) setGateways(gateways []*clusterpb.Node) {
 			zoneURLs = append(zoneURLs, gateway.PublicUrl)
 		case gateway.Zone != v.zone && len(otherZoneURLs) < maxOtherZoneURLCount:
 			otherZoneURLs, otherZones = append(otherZoneURLs, gateway.PublicUrl), append(otherZones, gateway.Zone)
+		case gateway.Zone != v.zone && otherZones[0] == otherZones[1]:
+			// Two different zones survive the loss of any other one.
+			otherZoneURLs[1], otherZones[1] = gateway.PublicUrl, gateway.Zone
 		}
 	}
 	v.mutex.Lock()
