@@ -142,8 +142,11 @@ type ResolveMeetingRequest struct {
 	// A forwarder from which a member receives nothing. If the leader does not reach
 	// its zone either, it first moves the meeting out of that zone.
 	SilentForwarder uint64 `protobuf:"varint,7,opt,name=silent_forwarder,json=silentForwarder,proto3" json:"silent_forwarder,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The member that reports silent_forwarder. The leader waits for a majority of that forwarder's members.
+	// It is empty in the call of an owner, which has counted them.
+	SilentParticipantId string `protobuf:"bytes,12,opt,name=silent_participant_id,json=silentParticipantId,proto3" json:"silent_participant_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ResolveMeetingRequest) Reset() {
@@ -223,6 +226,13 @@ func (x *ResolveMeetingRequest) GetSilentForwarder() uint64 {
 		return x.SilentForwarder
 	}
 	return 0
+}
+
+func (x *ResolveMeetingRequest) GetSilentParticipantId() string {
+	if x != nil {
+		return x.SilentParticipantId
+	}
+	return ""
 }
 
 type ExtendAssignmentRequest struct {
@@ -2146,7 +2156,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12-\n" +
 	"\x12leased_incarnation\x18\x03 \x01(\x04R\x11leasedIncarnation\"8\n" +
 	"\x14RegisterNodeResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x9a\x02\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xce\x02\n" +
 	"\x15ResolveMeetingRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12/\n" +
@@ -2158,7 +2168,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"pinnedZone\x12\x1f\n" +
 	"\vlookup_only\x18\x06 \x01(\bR\n" +
 	"lookupOnly\x12)\n" +
-	"\x10silent_forwarder\x18\a \x01(\x04R\x0fsilentForwarder\"\xb7\x02\n" +
+	"\x10silent_forwarder\x18\a \x01(\x04R\x0fsilentForwarder\x122\n" +
+	"\x15silent_participant_id\x18\f \x01(\tR\x13silentParticipantId\"\xb7\x02\n" +
 	"\x17ExtendAssignmentRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +

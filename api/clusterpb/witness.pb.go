@@ -151,9 +151,11 @@ func (x *PollWitnessesResponse) GetIsWitness() bool {
 
 // CommitteeRecord is the stored form of failover.Committee.
 type CommitteeRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Names []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// The IP address of each witness, by name. Releases up to 476af7e store none.
+	Hosts         map[string]string `protobuf:"bytes,10,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *CommitteeRecord) GetId() uint64 {
 func (x *CommitteeRecord) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *CommitteeRecord) GetHosts() map[string]string {
+	if x != nil {
+		return x.Hosts
 	}
 	return nil
 }
@@ -271,10 +280,16 @@ const file_galemeet_cluster_v1_witness_proto_rawDesc = "" +
 	"is_witness\x18\x04 \x01(\bR\tisWitness\x1a7\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"7\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb8\x01\n" +
 	"\x0fCommitteeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names2z\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12E\n" +
+	"\x05hosts\x18\n" +
+	" \x03(\v2/.galemeet.cluster.v1.CommitteeRecord.HostsEntryR\x05hosts\x1a8\n" +
+	"\n" +
+	"HostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012z\n" +
 	"\x10WitnessDirectory\x12f\n" +
 	"\rPollWitnesses\x12).galemeet.cluster.v1.PollWitnessesRequest\x1a*.galemeet.cluster.v1.PollWitnessesResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
@@ -290,26 +305,28 @@ func file_galemeet_cluster_v1_witness_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_witness_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_galemeet_cluster_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_galemeet_cluster_v1_witness_proto_goTypes = []any{
 	(*PollWitnessesRequest)(nil),          // 0: galemeet.cluster.v1.PollWitnessesRequest
 	(*PollWitnessesResponse)(nil),         // 1: galemeet.cluster.v1.PollWitnessesResponse
 	(*CommitteeRecord)(nil),               // 2: galemeet.cluster.v1.CommitteeRecord
 	(*PollWitnessesResponse_Witness)(nil), // 3: galemeet.cluster.v1.PollWitnessesResponse.Witness
-	(*VoterReport)(nil),                   // 4: galemeet.cluster.v1.VoterReport
-	(*FenceView)(nil),                     // 5: galemeet.cluster.v1.FenceView
+	nil,                                   // 4: galemeet.cluster.v1.CommitteeRecord.HostsEntry
+	(*VoterReport)(nil),                   // 5: galemeet.cluster.v1.VoterReport
+	(*FenceView)(nil),                     // 6: galemeet.cluster.v1.FenceView
 }
 var file_galemeet_cluster_v1_witness_proto_depIdxs = []int32{
-	4, // 0: galemeet.cluster.v1.PollWitnessesRequest.report:type_name -> galemeet.cluster.v1.VoterReport
+	5, // 0: galemeet.cluster.v1.PollWitnessesRequest.report:type_name -> galemeet.cluster.v1.VoterReport
 	3, // 1: galemeet.cluster.v1.PollWitnessesResponse.witnesses:type_name -> galemeet.cluster.v1.PollWitnessesResponse.Witness
-	5, // 2: galemeet.cluster.v1.PollWitnessesResponse.view:type_name -> galemeet.cluster.v1.FenceView
-	0, // 3: galemeet.cluster.v1.WitnessDirectory.PollWitnesses:input_type -> galemeet.cluster.v1.PollWitnessesRequest
-	1, // 4: galemeet.cluster.v1.WitnessDirectory.PollWitnesses:output_type -> galemeet.cluster.v1.PollWitnessesResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: galemeet.cluster.v1.PollWitnessesResponse.view:type_name -> galemeet.cluster.v1.FenceView
+	4, // 3: galemeet.cluster.v1.CommitteeRecord.hosts:type_name -> galemeet.cluster.v1.CommitteeRecord.HostsEntry
+	0, // 4: galemeet.cluster.v1.WitnessDirectory.PollWitnesses:input_type -> galemeet.cluster.v1.PollWitnessesRequest
+	1, // 5: galemeet.cluster.v1.WitnessDirectory.PollWitnesses:output_type -> galemeet.cluster.v1.PollWitnessesResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_witness_proto_init() }
@@ -324,7 +341,7 @@ func file_galemeet_cluster_v1_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_witness_proto_rawDesc), len(file_galemeet_cluster_v1_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

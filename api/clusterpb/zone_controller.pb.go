@@ -91,8 +91,10 @@ type SuperviseRequest struct {
 	View *FenceView `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
 	// Names the boot during which a linearizable read began that view includes.
 	RecoveredBootId uint64 `protobuf:"fixed64,3,opt,name=recovered_boot_id,json=recoveredBootId,proto3" json:"recovered_boot_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The leader's lease.Config.FormatSharedSettings, in the first request. The controller refuses other settings than its own.
+	LeaseSettings string `protobuf:"bytes,4,opt,name=lease_settings,json=leaseSettings,proto3" json:"lease_settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SuperviseRequest) Reset() {
@@ -144,6 +146,13 @@ func (x *SuperviseRequest) GetRecoveredBootId() uint64 {
 		return x.RecoveredBootId
 	}
 	return 0
+}
+
+func (x *SuperviseRequest) GetLeaseSettings() string {
+	if x != nil {
+		return x.LeaseSettings
+	}
+	return ""
 }
 
 // SuperviseResponse has a report, loads, or both.
@@ -782,11 +791,12 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"zoneFences\x1a=\n" +
 	"\x0fZoneFencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
 	"\x10SuperviseRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x122\n" +
 	"\x04view\x18\x02 \x01(\v2\x1e.galemeet.cluster.v1.FenceViewR\x04view\x12*\n" +
-	"\x11recovered_boot_id\x18\x03 \x01(\x06R\x0frecoveredBootId\"\x98\x01\n" +
+	"\x11recovered_boot_id\x18\x03 \x01(\x06R\x0frecoveredBootId\x12%\n" +
+	"\x0elease_settings\x18\x04 \x01(\tR\rleaseSettings\"\x98\x01\n" +
 	"\x11SuperviseResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .galemeet.cluster.v1.VoterReportR\x06report\x123\n" +

@@ -49,7 +49,7 @@ func (m *Machine) buildDirectory() *Directory {
 	for _, member := range m.members {
 		if !member.IsGateway && member.FencedVersion == 0 {
 			directory.names[member.Incarnation] = member.Name
-			if member.Incarnation > newest[member.Name].Incarnation {
+			if member.Incarnation > newest[member.Name].Incarnation && m.witnesses.getCurrentCommittee().isSeatedHost(member.Name, getHost(member.Member)) {
 				newest[member.Name] = member.Member
 			}
 		}

@@ -119,9 +119,9 @@ func (d *Driver) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("dial zone controller %s: %w", address, err)
 		}
-		link := newControllerLink(id, connection, d.responses)
+		link := newControllerLink(id, connection, config.FormatSharedSettings(), d.responses)
 		d.links[id] = link
-		d.tasks.Go(func() { link.run(ctx) })
+		d.tasks.Go(func() { link.run(ctx, d.environment.Logger) })
 	}
 	d.machine = NewMachine(clock.ReadBootTime(), config)
 	ticker := time.NewTicker(tickInterval)

@@ -2,10 +2,13 @@ package failover
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -16,17 +19,22 @@ import (
 // reopenInterval follows a failed stream. gRPC paces the connection attempts.
 const reopenInterval = 20 * time.Millisecond
 
+// refusalInterval follows a controller's refusal of the leader's settings.
+const refusalInterval = time.Second
+
 // controllerLink keeps a Supervise stream open to one zone controller.
 type controllerLink struct {
 	id         lease.ControllerID
 	connection *grpc.ClientConn
+	// leaseSettings is clusterpb.SuperviseRequest.LeaseSettings.
+	leaseSettings string
 	// queries holds the newest unsent query, which supersedes all earlier ones.
 	queries   chan Query
 	responses chan<- controllerResponse
 }
 
-func newControllerLink(id lease.ControllerID, connection *grpc.ClientConn, responses chan<- controllerResponse) *controllerLink {
-	return &controllerLink{id: id, connection: connection, queries: make(chan Query, 1), responses: responses}
+func newControllerLink(id lease.ControllerID, connection *grpc.ClientConn, leaseSettings string, responses chan<- controllerResponse) *controllerLink {
+	return &controllerLink{id: id, connection: connection, leaseSettings: leaseSettings, queries: make(chan Query, 1), responses: responses}
 }
 
 // sendQuery never blocks. Only one goroutine may call it.
@@ -39,11 +47,14 @@ func (l *controllerLink) sendQuery(query Query) {
 }
 
 // run closes the connection when ctx is canceled.
-func (l *controllerLink) run(ctx context.Context) {
+func (l *controllerLink) run(ctx context.Context, logger *slog.Logger) {
 	defer l.connection.Close()
 	for {
 		// The Machine treats a controller without reports as unreachable, whatever the cause.
-		_ = l.runStream(ctx)
+		if err := l.runStream(ctx); status.Code(err) == codes.FailedPrecondition {
+			logger.Error("a zone controller refuses the leader", "controller_zone", l.id.Zone, "controller_index", l.id.Index, "error", err)
+			clock.Sleep(ctx, refusalInterval)
+		}
 		if !clock.Sleep(ctx, reopenInterval) {
 			return
 		}
@@ -70,12 +81,13 @@ func (l *controllerLink) runStream(ctx context.Context) error {
 }
 
 func (l *controllerLink) writeQueries(ctx context.Context, stream clusterpb.ZoneController_SuperviseClient) error {
-	for {
+	for leaseSettings := l.leaseSettings; ; leaseSettings = "" {
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			// The error of readResponses has the cause.
+			return nil
 		case query := <-l.queries:
-			request := &clusterpb.SuperviseRequest{Round: query.Round, RecoveredBootId: query.RecoveredBootID}
+			request := &clusterpb.SuperviseRequest{Round: query.Round, RecoveredBootId: query.RecoveredBootID, LeaseSettings: leaseSettings}
 			if query.View != nil {
 				request.View = leasewire.EncodeView(*query.View)
 			}

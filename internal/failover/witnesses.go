@@ -24,6 +24,13 @@ type Committee struct {
 	ID uint64
 	// Names is sorted. It is empty while there are too few forwarders.
 	Names []string
+	// Hosts has the IP address of each name. A process at another address does not know that witness's grants.
+	Hosts map[string]string
+}
+
+// isSeatedHost reports whether the witness with name runs at host. A committee of an earlier release has no Hosts.
+func (c Committee) isSeatedHost(name string, host netip.Addr) bool {
+	return len(c.Hosts) == 0 || c.Hosts[name] == host.String()
 }
 
 // CommitteeChange is a write to the stored committees.
@@ -83,11 +90,13 @@ func (p *witnessPool) replaceCommittees(now time.Duration, committees []Committe
 	p.committees, p.supersededAt = committees, supersededAt
 }
 
-func (p *witnessPool) getCurrentNames() []string {
+func (p *witnessPool) getCurrentNames() []string { return p.getCurrentCommittee().Names }
+
+func (p *witnessPool) getCurrentCommittee() Committee {
 	if len(p.committees) == 0 {
-		return nil
+		return Committee{}
 	}
-	return p.committees[len(p.committees)-1].Names
+	return p.committees[len(p.committees)-1]
 }
 
 // isRetired reports whether every permit that names committee has expired.
@@ -145,17 +154,17 @@ func (p *witnessPool) hasFreeSeat(member Member) bool {
 // A forwarder is stored only after it has polled with a view, so it can confirm the next fence at once.
 func (p *witnessPool) planChange(now time.Duration, version uint64) *CommitteeChange {
 	maps.DeleteFunc(p.holderSeenAt, func(_ uint64, seenAt time.Duration) bool { return now-seenAt >= reportTimeout })
-	var names []string
+	hosts := map[string]string{}
 	for name := range p.seats {
 		if witness := p.witnesses[name]; now-witness.receivedAt >= reportTimeout {
 			delete(p.seats, name)
 			p.seatsChangedAt = now
 		} else if witness.poll.Report.ViewVersion != 0 {
-			names = append(names, name)
+			hosts[name] = witness.host.String()
 		}
 	}
-	if slices.Sort(names); len(names) < minCommitteeSize {
-		names = nil
+	if len(hosts) < minCommitteeSize {
+		hosts = nil
 	}
 	var change CommitteeChange
 	for _, committee := range p.committees {
@@ -163,8 +172,8 @@ func (p *witnessPool) planChange(now time.Duration, version uint64) *CommitteeCh
 			change.RetiredCommitteeIDs = append(change.RetiredCommitteeIDs, committee.ID)
 		}
 	}
-	if now-p.seatsChangedAt >= committeeSettlingPeriod && !slices.Equal(names, p.getCurrentNames()) {
-		change.Committee = &Committee{ID: version, Names: names}
+	if now-p.seatsChangedAt >= committeeSettlingPeriod && !maps.Equal(hosts, p.getCurrentCommittee().Hosts) {
+		change.Committee = &Committee{ID: version, Names: slices.Sorted(maps.Keys(hosts)), Hosts: hosts}
 	} else if len(change.RetiredCommitteeIDs) == 0 {
 		return nil
 	}
@@ -203,7 +212,7 @@ func (p *witnessPool) hasFenceQuorums(now time.Duration, member Member, matches 
 			if name == member.Name {
 				continue
 			}
-			if witnessCount++; matches(p.witnesses[name]) {
+			if witnessCount++; matches(p.witnesses[name]) && committee.isSeatedHost(name, p.witnesses[name].host) {
 				matchCount++
 			}
 		}

@@ -20,3 +20,24 @@ func TestOnlyTheSameMachineEndsTheWaitForWitnesses(t *testing.T) {
 		require.Equal(t, isExpected, pool.isExpired(startTime, fenced, startTime), "the name registered again from %s", relayAddress)
 	}
 }
+
+func TestSecondMachineWithTheNameOfAWitnessConfirmsNoFence(t *testing.T) {
+	fenced := Member{Incarnation: 1, Name: holderName, FencedVersion: 2}
+	for relayAddress, isExpected := range map[string]bool{"10.0.0.1:7300": true, "10.0.0.9:7300": false} {
+		pool := newWitnessPool(startTime, lease.Config{OutageDuration: time.Minute, HomeZones: []string{votingZone}})
+		now := startTime + committeeSettlingPeriod
+		recordPoll := func(pollTime time.Duration, name, address string, version uint64) {
+			report := lease.WitnessReport{Report: lease.Report{ViewVersion: version}}
+			pool.recordPoll(pollTime, Member{Zone: votingZone, Name: name, RelayAddress: address}, Poll{Incarnation: version, Report: report})
+		}
+		for _, pollTime := range []time.Duration{startTime, now} {
+			for name, address := range map[string]string{"a": "10.0.0.1:7300", "b": "10.0.0.2:7300", "c": "10.0.0.3:7300"} {
+				recordPoll(pollTime, name, address, 1)
+			}
+		}
+		pool.replaceCommittees(now, []Committee{*pool.planChange(now, 1).Committee})
+
+		recordPoll(now, "a", relayAddress, 3)
+		require.Equal(t, isExpected, pool.isExpired(now, fenced, now), "the confirmation came from %s", relayAddress)
+	}
+}

@@ -91,7 +91,7 @@ func (r *registry) CommitFence(ctx context.Context, fence failover.Fence) (failo
 		operations = append(operations, clientv3.OpDelete(getCommitteeKey(id)))
 	}
 	if committee := fence.Committee; committee != nil {
-		value, err := encodeCommittee(&clusterpb.CommitteeRecord{Id: committee.ID, Names: committee.Names})
+		value, err := encodeCommittee(&clusterpb.CommitteeRecord{Id: committee.ID, Names: committee.Names, Hosts: committee.Hosts})
 		if err != nil {
 			return failover.Snapshot{}, err
 		}
@@ -156,7 +156,7 @@ func decodeSnapshot(version uint64, pairs []*mvccpb.KeyValue) (failover.Snapshot
 			if err := store.DecodeRecord(pair.Value, &record); err != nil {
 				return failover.Snapshot{}, fmt.Errorf("store key %q: %w", key, err)
 			}
-			snapshot.Committees = append(snapshot.Committees, failover.Committee{ID: record.Id, Names: record.Names})
+			snapshot.Committees = append(snapshot.Committees, failover.Committee{ID: record.Id, Names: record.Names, Hosts: record.Hosts})
 		} else {
 			registration, err := decodeNode(pair.Value, pair.ModRevision)
 			if err != nil {

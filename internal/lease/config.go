@@ -13,6 +13,7 @@
 package lease
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -67,6 +68,12 @@ func (c Config) GetNodeRenewalInterval() time.Duration {
 // GetMaxNodeLeaseDuration returns the longest node lease that a voter grants.
 func (c Config) GetMaxNodeLeaseDuration() time.Duration {
 	return max(c.NodeLeaseDuration, c.GatewayLeaseDuration)
+}
+
+// FormatSharedSettings returns the values on which a leader and its voters must agree. Releases compare the results, so the format is fixed.
+func (c Config) FormatSharedSettings() string {
+	return fmt.Sprintf("node_duration=%v gateway_duration=%v zone_duration=%v outage_duration=%v home_zones=%v",
+		c.NodeLeaseDuration, c.GetMaxNodeLeaseDuration(), c.ZoneLeaseDuration, c.OutageDuration, c.HomeZones)
 }
 
 // ListZones returns the home zones followed by the overflow zones.

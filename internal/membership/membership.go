@@ -6,9 +6,12 @@ package membership
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	mathrand "math/rand/v2"
+	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -161,6 +164,15 @@ func (m *Membership) RequestLoadReport() {
 // Run keeps the node registered and leased until ctx is canceled, and then
 // returns nil. It fails if the global leader rejects the registration.
 func (m *Membership) Run(ctx context.Context) error {
+	if runtime.GOOS == "linux" {
+		// The leader takes a registration for proof that the previous process with that name and address has ended.
+		identity := sha256.Sum256(fmt.Append(nil, m.voterAddresses, m.environment.Identity))
+		lock, err := net.Listen("unix", fmt.Sprintf("@galemeet-%x", identity))
+		if err != nil {
+			return fmt.Errorf("lock the name %q at %v, which fails if such a %s already runs: %w", m.environment.Name, m.environment.Address, m.environment.Role, err)
+		}
+		defer lock.Close()
+	}
 	socket, err := m.environment.Network.ListenPolled(0)
 	if err != nil {
 		return fmt.Errorf("open the lease socket: %w", err)

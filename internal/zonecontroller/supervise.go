@@ -1,6 +1,9 @@
 package zonecontroller
 
 import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
@@ -35,6 +38,13 @@ func (c *zoneController) Supervise(stream clusterpb.ZoneController_SuperviseServ
 	if err := clusternet.RequireCallerRole(stream.Context(), pki.RoleGlobalController); err != nil {
 		return err
 	}
+	firstQuery, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if own, other := c.environment.Config.GetLeaseConfig().FormatSharedSettings(), firstQuery.LeaseSettings; other != "" && other != own {
+		return status.Errorf(codes.FailedPrecondition, "the cluster files differ: the leader has %s, and the zone controller has %s", other, own)
+	}
 	leader := &supervisor{wakeup: make(chan struct{}, 1)}
 	c.mutex.Lock()
 	c.supervisors[leader] = true
@@ -46,7 +56,7 @@ func (c *zoneController) Supervise(stream clusterpb.ZoneController_SuperviseServ
 	}()
 	// The receiver ends when this handler returns, which cancels the stream.
 	receiveErrors := make(chan error, 1)
-	go func() { receiveErrors <- c.receiveQueries(stream, leader) }()
+	go func() { receiveErrors <- c.receiveQueries(stream, leader, firstQuery) }()
 	for {
 		select {
 		case err := <-receiveErrors:
@@ -59,12 +69,8 @@ func (c *zoneController) Supervise(stream clusterpb.ZoneController_SuperviseServ
 	}
 }
 
-func (c *zoneController) receiveQueries(stream clusterpb.ZoneController_SuperviseServer, leader *supervisor) error {
-	for {
-		request, err := stream.Recv()
-		if err != nil {
-			return err
-		}
+func (c *zoneController) receiveQueries(stream clusterpb.ZoneController_SuperviseServer, leader *supervisor, request *clusterpb.SuperviseRequest) (err error) {
+	for ; err == nil; request, err = stream.Recv() {
 		c.mutex.Lock()
 		if request.GetView() != nil {
 			c.leases.ApplyView(clock.ReadBootTime(), leasewire.DecodeView(request.GetView()), request.GetRecoveredBootId())
@@ -73,6 +79,7 @@ func (c *zoneController) receiveQueries(stream clusterpb.ZoneController_Supervis
 		c.mutex.Unlock()
 		leader.wakeSender()
 	}
+	return err
 }
 
 func (c *zoneController) buildResponse(leader *supervisor) *clusterpb.SuperviseResponse {
