@@ -51,10 +51,6 @@ func (m *Machine) findResignationCause(now time.Duration) (cause error) {
 
 // areForwardersLeasedByControllers reports whether forwarders poll, and most need no lease from witnesses.
 func (m *Machine) areForwardersLeasedByControllers(now time.Duration) bool {
-	for _, witness := range m.witnesses.witnesses {
-		if now-witness.receivedAt < reportTimeout {
-			return 2*len(m.witnesses.holderSeenAt) < len(m.witnesses.witnesses)
-		}
-	}
-	return false
+	pool := m.witnesses
+	return now-pool.lastPollAt < reportTimeout && 2*len(pool.holderSeenAt) < len(pool.witnesses)
 }

@@ -61,6 +61,8 @@ type witnessPool struct {
 	// seats holds the forwarders that are to form the committee, with their latest incarnation.
 	seats          map[string]Member
 	seatsChangedAt time.Duration
+	// pollsResumedAt is the first poll after the latest reportTimeout without any.
+	lastPollAt, pollsResumedAt time.Duration
 	// committees is the stored list, oldest first. supersededAt, by ID, is when this leader first saw a newer one.
 	committees   []Committee
 	supersededAt map[uint64]time.Duration
@@ -110,6 +112,10 @@ func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (i
 	if poll.Incarnation < p.witnesses[member.Name].poll.Incarnation {
 		return false
 	}
+	if now-p.lastPollAt >= reportTimeout {
+		p.pollsResumedAt = now
+	}
+	p.lastPollAt = now
 	p.witnesses[member.Name] = witnessState{poll, now, getHost(member)}
 	for _, incarnation := range poll.Report.Holders {
 		p.holderSeenAt[incarnation] = now
@@ -172,7 +178,13 @@ func (p *witnessPool) planChange(now time.Duration, version uint64) *CommitteeCh
 			change.RetiredCommitteeIDs = append(change.RetiredCommitteeIDs, committee.ID)
 		}
 	}
-	if now-p.seatsChangedAt >= committeeSettlingPeriod && !maps.Equal(hosts, p.getCurrentCommittee().Hosts) {
+	current := p.getCurrentCommittee()
+	isChangeDue := !maps.Equal(hosts, current.Hosts)
+	if len(hosts) < len(current.Names) {
+		// If no forwarder polls, the leader is probably the one that is cut off.
+		isChangeDue = now-p.lastPollAt < reportTimeout && now-p.pollsResumedAt >= partitionSettlingPeriod
+	}
+	if isChangeDue && now-p.seatsChangedAt >= committeeSettlingPeriod {
 		change.Committee = &Committee{ID: version, Names: slices.Sorted(maps.Keys(hosts)), Hosts: hosts}
 	} else if len(change.RetiredCommitteeIDs) == 0 {
 		return nil

@@ -41,3 +41,25 @@ func TestSecondMachineWithTheNameOfAWitnessConfirmsNoFence(t *testing.T) {
 		require.Equal(t, isExpected, pool.isExpired(now, fenced, now), "the confirmation came from %s", relayAddress)
 	}
 }
+
+func TestIsolatedLeaderKeepsTheCommittee(t *testing.T) {
+	pool, now := newWitnessPool(startTime, lease.Config{OutageDuration: time.Minute, HomeZones: []string{votingZone}}), startTime
+	runPolls := func(duration time.Duration, names ...string) {
+		for end := now + duration; now < end; now += WitnessPollTimeout {
+			for _, name := range names {
+				report := lease.WitnessReport{Report: lease.Report{ViewVersion: 1}}
+				pool.recordPoll(now, Member{Zone: votingZone, Name: name, RelayAddress: "10.0.0." + name + ":7300"}, Poll{Report: report})
+			}
+			if change := pool.planChange(now, uint64(now)); change != nil {
+				pool.replaceCommittees(now, []Committee{*change.Committee})
+			}
+		}
+	}
+	names := []string{"1", "2", "3", "4"}
+	runPolls(3*time.Second, names...)
+	runPolls(7 * time.Second)
+	runPolls(4*time.Second, names[:3]...)
+	require.Equal(t, names, pool.getCurrentNames(), "connections recover one by one")
+	runPolls(2*time.Second, names[:3]...)
+	require.Equal(t, names[:3], pool.getCurrentNames())
+}
