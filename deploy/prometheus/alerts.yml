@@ -8,14 +8,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No global controller leads. Joins and failovers have stopped; running media continues.
-          action: Restore a majority of the global controllers.
+          action: Start the global controllers. Restarted ones wait for all 3, or for 4 of 5.
 
       - alert: GalemeetZoneWithoutQuorum
-        expr: sum by (zone) (up{job="galemeet", role="zone-controller"}) < 2
+        expr: >-
+          sum by (zone) (up{job="galemeet", role="zone-controller"}) < 2
+          unless on (zone) (galemeet_global_zone_running == 0 and on (zone) galemeet_global_zone_kbps{kind="present"} == 0)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Zone {{ $labels.zone }} has fewer than 2 zone controllers, so its nodes cannot hold leases.
+          summary: Zone {{ $labels.zone }} has fewer than 2 zone controllers, so it gets no new meetings.
           action: Restart its zone controllers. They need no disk.
 
       - alert: GalemeetNoGateway
@@ -81,7 +83,9 @@ groups:
           action: Read the leader's log for the command's error.
 
       - alert: GalemeetControllerDown
-        expr: up{job="galemeet", role=~"global-controller|zone-controller"} == 0
+        expr: >-
+          up{job="galemeet", role=~"global-controller|zone-controller"} == 0
+          unless on (zone) (galemeet_global_zone_running == 0 and on (zone) galemeet_global_zone_kbps{kind="present"} == 0)
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -97,7 +101,7 @@ groups:
           action: Lower gateway.event_retention, or repair the webhook's receiver if GalemeetWebhookBacklog fires too.
 
       - alert: GalemeetStoreDiskLow
-        expr: galemeet_store_disk_free_bytes + galemeet_store_file_bytes < 2.5 * galemeet_store_quota_bytes
+        expr: galemeet_store_disk_free_bytes + galemeet_store_file_bytes < 2 * galemeet_store_quota_bytes + 2^30
         for: 10m
         labels: {severity: warning}
         annotations:

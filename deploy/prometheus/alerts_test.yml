@@ -86,3 +86,23 @@ tests:
             exp_annotations:
               summary: Clients cannot reach forwarder f1 in zone north.
               action: Correct its --public-address or the firewall, and restart it.
+
+  - name: a stopped overflow zone raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'galemeet_global_leader', values: 1x40}
+      - {series: 'up{job="galemeet", role="zone-controller", zone="spare", instance="a"}', values: 0x40}
+      - {series: 'galemeet_global_zone_running{zone="spare"}', values: 0x40}
+      - {series: 'galemeet_global_zone_kbps{zone="spare", kind="present"}', values: 0x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 35m, exp_samples: []}
+
+  - name: an empty store on a formatted disk of 20 GiB raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'galemeet_global_leader', values: 1x40}
+      - {series: 'galemeet_store_file_bytes', values: 1e6x40}
+      - {series: 'galemeet_store_quota_bytes', values: 8589934592x40}
+      - {series: 'galemeet_store_disk_free_bytes', values: 19.3e9x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 35m, exp_samples: []}

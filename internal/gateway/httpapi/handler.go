@@ -10,8 +10,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -31,6 +33,8 @@ const (
 	maxBodyBytes = 64 << 10
 	// maxBulkBodyBytes fits admin.MaxPageSize schedules with short policies.
 	maxBulkBodyBytes = 1 << 20
+	// bodyTimeout replaces the short one of the server once the caller is known. It fits maxBulkBodyBytes at 200 kbps.
+	bodyTimeout = 45 * time.Second
 	// maxConcurrentRequestCount keeps the API from taking the capacity that joins need.
 	maxConcurrentRequestCount = 128
 	// minCompressedBytes spares small responses the compressor's allocation.
@@ -93,7 +97,7 @@ func NewHandler(services Services) http.Handler {
 	mux := http.NewServeMux()
 	for pattern, selected := range h.listOperations() {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			result, err := h.runOperation(selected, request)
+			result, err := h.runOperation(selected, writer, request)
 			writeResponse(writer, request, result, err)
 		})
 	}
@@ -106,7 +110,7 @@ func NewHandler(services Services) http.Handler {
 	return mux
 }
 
-func (h *handler) runOperation(selected operation, httpRequest *http.Request) (_ any, err error) {
+func (h *handler) runOperation(selected operation, writer http.ResponseWriter, httpRequest *http.Request) (_ any, err error) {
 	caller, err := h.authenticate(httpRequest)
 	request := &apiRequest{Request: httpRequest, caller: caller, meetingID: httpRequest.PathValue("meeting_id")}
 	if caller != nil && request.isChange() {
@@ -123,6 +127,8 @@ func (h *handler) runOperation(selected operation, httpRequest *http.Request) (_
 		return nil, err
 	}
 	defer releaseSlot()
+	// After an error, the connection has ended or has no timeout.
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
 	return selected.run(request)
 }
 
@@ -135,7 +141,10 @@ func (r *apiRequest) decodeBody(target any, maxBytes int64) error {
 		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
 			return nil
 		}
-		err = errors.New("data follows the JSON object")
+		err = errors.Join(errors.New("data follows the JSON object"), err)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return &signaling.Error{Code: signaling.CodeUnavailable, Message: fmt.Sprintf("the request body did not arrive within %v", bodyTimeout)}
 	}
 	// The library's message names Go types.
 	if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch && mismatch.Field != "" {

@@ -6,8 +6,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -65,4 +67,12 @@ func TestAPIMatchesItsDescription(t *testing.T) {
 	}
 	require.Equal(t, expectedActions, actions)
 	require.Empty(t, pageToken)
+}
+
+func TestBodyThatArrivesTooSlowlyCanBeRetried(t *testing.T) {
+	server, recorder := startTestServer(t), httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodPost, "/v1/schedules", iotest.ErrReader(os.ErrDeadlineExceeded))
+	request.Header.Set("Authorization", "Bearer "+server.issueAPIToken(t, auth.Caller{ID: "portal", Scopes: allScopes}))
+	server.ServeHTTP(recorder, request)
+	require.Equal(t, http.StatusServiceUnavailable, recorder.Code)
 }
