@@ -43,7 +43,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore FILE --name NAME --data-directory DIRECTORY",
 		Short: "Replace the store with a backup",
 		Long: "Replace the store with the backup in FILE. Every write after the backup is lost.\n" +
-			"Stop all global controllers, run this on one of them as its user, and start them all. The others copy the restored store.\n" +
+			"Stop all global controllers, run this on one of them as its user, and start them all, that one first. The others copy the restored store.\n" +
 			"Forwarders and gateways are fenced and register again.\n" +
 			"All earlier API tokens are revoked, because the backup lacks the later revocations. Issue new ones with galemeet token --api.",
 		Args: cobra.ExactArgs(1),

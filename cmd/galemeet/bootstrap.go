@@ -16,7 +16,7 @@ func newBootstrapCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bootstrap",
 		Short: "Create the empty store of a new cluster",
-		Long: "Let the running global controllers of a new cluster create an empty store. It changes nothing if one of them has a store.\n" +
+		Long: "Let the running global controllers of a new cluster create an empty store. It changes nothing if one of them has a store, even an unreadable one.\n" +
 			"Run it once, and never from a unit file. If a cluster has lost its disks, mount them again or run galemeet restore.",
 		Args: cobra.NoArgs,
 	}
