@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -57,7 +58,9 @@ func main() {
 		stop()
 	})
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "galemeet:", err)
+		if _, isLogged := errors.AsType[loggedError](err); !isLogged {
+			fmt.Fprintln(os.Stderr, "galemeet:", err)
+		}
 		os.Exit(1)
 	}
 }

@@ -51,11 +51,22 @@ func newNodeCommand(role pki.Role, summary string, run runFunc) *cobra.Command {
 	return command
 }
 
-func runNode(ctx context.Context, options nodeFlags, run runFunc) error {
+// loggedError is an error that the node's log already has.
+type loggedError struct{ error }
+
+func (e loggedError) Unwrap() error { return e.error }
+
+func runNode(ctx context.Context, options nodeFlags, run runFunc) (err error) {
 	logWriter := node.GetStandardErrorWriter()
 	defer logWriter.Flush()
 	logger := slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: options.logLevel}))
 	slog.SetDefault(logger)
+	defer func() {
+		if err != nil {
+			logger.Error("node stops", "node", options.identity.Name, "error", err)
+			err = loggedError{err}
+		}
+	}()
 	cluster, err := config.Load(*options.configPath)
 	if err != nil {
 		return err
