@@ -22,6 +22,8 @@ const (
 	speechLevel = 50
 	// dominantScore is the least score of a new dominant speaker: about 100 ms of speech at -35 dBov.
 	dominantScore = 10
+	// minSpeechDuration is the least sound of a new dominant speaker. A cough or a dropped pen is shorter, and can have any score.
+	minSpeechDuration = smoothingTime
 	// incumbentScoreFactor is how much higher a score must be to replace the dominant speaker.
 	incumbentScoreFactor = 1.4
 	// dominantPowerFactor, 6 dB, replaces it for a source with a higher score. Otherwise a steady
@@ -51,6 +53,8 @@ type talker struct {
 	updateTime   time.Duration
 	// soundEndTime and priorityEndTime are holdTime after the last sound, and after a teacher's last speech.
 	soundEndTime, priorityEndTime time.Duration
+	// speechDuration sums the sound that can reach dominantScore, since the last pause of holdTime in it. speechEndTime is holdTime after that sound.
+	speechDuration, speechEndTime time.Duration
 	// tier and rank are the results of the last ranking.
 	tier int
 	rank float64
@@ -104,6 +108,12 @@ func (s *Selector) addSound(now time.Duration, sourceID uint32, level uint8, isT
 	current.score += weight * float64(noiseLevel-level)
 	current.power += weight * math.Exp(-float64(level)*math.Ln10/10)
 	current.soundEndTime = now + holdTime
+	if level < noiseLevel-dominantScore {
+		if now > current.speechEndTime {
+			current.speechDuration = 0
+		}
+		current.speechDuration, current.speechEndTime = current.speechDuration+packetDuration, now+holdTime
+	}
 	if isTeacher && level <= speechLevel {
 		if now >= current.priorityEndTime {
 			s.nextRankingTime = now
@@ -124,10 +134,11 @@ func (s *Selector) updateDominant() {
 			incumbent = current
 		}
 	}
-	if best.score > dominantScore && (best.score > incumbentScoreFactor*incumbent.score || best.power > dominantPowerFactor*incumbent.power) {
+	isSustained := best.speechDuration >= minSpeechDuration
+	if isSustained && best.score > dominantScore && (best.score > incumbentScoreFactor*incumbent.score || best.power > dominantPowerFactor*incumbent.power) {
 		s.Dominant = best.sourceID
 	}
-	s.IsUndisputed = best.score > max(dominantScore, incumbentScoreFactor*secondScore)
+	s.IsUndisputed = isSustained && best.score > max(dominantScore, incumbentScoreFactor*secondScore)
 }
 
 func (s *Selector) rankTalkers(now time.Duration) {

@@ -84,3 +84,14 @@ func TestDominantSpeakerIsUndisputedOnlyIfAnyIncumbentWouldYield(t *testing.T) {
 	require.Equal(t, uint32(1), meeting.Dominant)
 	require.False(t, meeting.IsUndisputed)
 }
+
+func TestShortNoiseDuringPauseDoesNotReplaceDominantSpeaker(t *testing.T) {
+	var meeting conversation
+	for range 3 {
+		meeting.sendAudio(time.Second, 25, 60)
+		meeting.sendAudio(600*time.Millisecond, 0, 60)
+		meeting.sendAudio(220*time.Millisecond, 0, 25)
+		meeting.sendAudio(200*time.Millisecond, 0, 60)
+		require.Equal(t, uint32(1), meeting.Dominant)
+	}
+}
