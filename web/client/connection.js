@@ -22,6 +22,8 @@ const MAX_CONNECT_TIMEOUT_MS = 3 * CONNECT_TIMEOUT_MS;
 /** TCP first repeats a handshake after this time (RFC 6298). */
 const INITIAL_RETRANSMISSION_TIMEOUT_MS = 1000;
 const LIVENESS_INTERVAL_MS = 100;
+/** A browser runs the timers of a hidden page that plays no sound only this often. */
+const HIDDEN_TIMER_INTERVAL_MS = 1000;
 const MAX_RECONNECT_DELAY_MS = 3000;
 /** The mean delay after a new session's WebSocket fails to open. It doubles with each failure. */
 const UNOPENED_RETRY_INTERVAL_MS = 400;
@@ -53,6 +55,7 @@ export function createEndedError() {
  * @typedef {object} ConnectionListener
  * @property {(connectionSequence: number) => object} createJoin Returns the join message of a new WebSocket.
  * @property {() => string | undefined} findSilentZone Returns the zone of a forwarder whose media has stopped.
+ * @property {(gatewayURL: string, timeoutMs: number) => Promise<boolean>} [probeGateway] Precedes a WebSocket to a gateway whose last one did not open.
  * @property {(message: ServerMessage) => void} onMessage
  * @property {(error: SignalingError | null) => void} onInterrupted The connection will be retried.
  * @property {(error: SignalingError) => void} onFailed The connection will not be retried.
@@ -77,6 +80,10 @@ export class GatewayConnection {
   #gatewayZones = new Map();
   /** @type {WebSocket | null} */
   #socket = null;
+  /** @type {Set<string>} The gateways whose last WebSocket has not opened. */
+  #unopenedURLs = new Set();
+  /** @type {Promise<boolean> | undefined} The probe whose success opens the next WebSocket. */
+  #probe;
   #isJoined = false;
   #hasJoined = false;
   /** True from a resume until its answer or sendWhileResuming. */
@@ -91,6 +98,8 @@ export class GatewayConnection {
   #openTimeMs = 0;
   #joinTimeMs = 0;
   #livenessTimer = 0;
+  /** When #remainingSilenceMs last changed. */
+  #livenessTimeMs = 0;
   #reconnectTimer = 0;
   #lastRequestID = 0;
   /** Zero when the next join is a new request. */
@@ -203,15 +212,29 @@ export class GatewayConnection {
   }
 
   #connect() {
-    const url = new URL(SIGNALING_PATH, this.#gatewayURLs[this.#gatewayIndex]);
+    const gatewayURL = this.#gatewayURLs[this.#gatewayIndex];
+    const probe = (this.#probe = this.#unopenedURLs.has(gatewayURL) ? this.#listener.probeGateway?.(gatewayURL, this.#connectTimeoutMs) : undefined);
+    if (!probe) this.#openSocket(gatewayURL);
+    probe?.then((isReachable) => {
+      if (probe !== this.#probe) return;
+      if (isReachable) this.#openSocket(gatewayURL);
+      else this.#handleUnopenedSocket();
+    });
+  }
+
+  /** @param {string} gatewayURL */
+  #openSocket(gatewayURL) {
+    this.#unopenedURLs.add(gatewayURL);
+    const url = new URL(SIGNALING_PATH, gatewayURL);
     url.protocol = url.protocol.replace('http', 'ws');
     const socket = new WebSocket(url, SUBPROTOCOL);
     this.#socket = socket;
-    this.#remainingSilenceMs = this.#connectTimeoutMs;
+    this.#setRemainingSilence(this.#connectTimeoutMs);
     this.#heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
     this.#openTimeMs = performance.now();
     socket.onopen = () => {
       this.#roundTripMs = Math.min((performance.now() - this.#openTimeMs) / HANDSHAKE_ROUND_TRIP_COUNT, MAX_ROUND_TRIP_MS);
+      this.#unopenedURLs.delete(gatewayURL);
       this.#connectTimeoutMs = CONNECT_TIMEOUT_MS;
       this.#remainingSilenceMs = Math.max(this.#remainingSilenceMs, this.#getSilenceTimeoutMs());
       socket.onclose = () => this.#reconnect(null);
@@ -244,7 +267,7 @@ export class GatewayConnection {
         this.#handleMessage(JSON.parse(text));
       } else {
         prefix += decoder.decode(data);
-        this.#remainingSilenceMs = this.#getSilenceTimeoutMs();
+        this.#setRemainingSilence(this.#getSilenceTimeoutMs());
       }
     };
   }
@@ -273,7 +296,7 @@ export class GatewayConnection {
   /** @param {ServerMessage} message */
   #handleMessage(message) {
     this.#heartbeatIntervalMs = message.heartbeat_interval_ms ?? this.#heartbeatIntervalMs;
-    this.#remainingSilenceMs = this.#getSilenceTimeoutMs();
+    this.#setRemainingSilence(this.#getSilenceTimeoutMs());
     const requestID = message.request_id ?? 0;
     if (message.error) {
       this.#handleError(requestID, new SignalingError(message.error));
@@ -338,8 +361,15 @@ export class GatewayConnection {
     return this.#isJoined ? performance.now() - this.#joinTimeMs : 0;
   }
 
+  /** @param {number} durationMs */
+  #setRemainingSilence(durationMs) {
+    this.#remainingSilenceMs = durationMs;
+    this.#livenessTimeMs = performance.now();
+  }
+
   #checkLiveness() {
-    this.#remainingSilenceMs -= LIVENESS_INTERVAL_MS;
+    const elapsedMs = globalThis.document?.hidden ? Math.min(performance.now() - this.#livenessTimeMs, HIDDEN_TIMER_INTERVAL_MS) : LIVENESS_INTERVAL_MS;
+    this.#setRemainingSilence(this.#remainingSilenceMs - elapsedMs);
     if (!this.#socket || this.#remainingSilenceMs >= 0) return;
     if (this.#socket.readyState === WebSocket.CONNECTING) {
       this.#connectTimeoutMs = Math.min(this.#connectTimeoutMs + CONNECT_TIMEOUT_MS, MAX_CONNECT_TIMEOUT_MS);
@@ -378,6 +408,7 @@ export class GatewayConnection {
       this.#socket.close();
     }
     this.#socket = null;
+    this.#probe = undefined;
     this.#isJoined = this.#isResuming = false;
   }
 }

@@ -6,6 +6,7 @@ import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
 import { SlotHistory } from './slot_history.js';
 import { assignSlots, getSourceKind } from './sources.js';
 import { IS_FIREFOX, Transport } from './transport.js';
+import { VoiceActivity } from './voice_activity.js';
 
 /** A slot's change of source has no event, so it is polled. */
 const POLL_INTERVAL_MS = 30;
@@ -39,6 +40,7 @@ export class MediaConnection {
   /** The loudest other members. Its tracks change with the transport. */
   audioStream = new MediaStream();
   estimateKbps = 0;
+  voiceActivity = new VoiceActivity();
   /** @type {Set<number>} */
   suspendedSourceIDs = new Set();
   /** @type {Tile[]} */
@@ -273,6 +275,7 @@ export class MediaConnection {
     const report = await transport.peerConnection.getStats().catch(() => null);
     if (!report || transport !== this.transport || transport.isFenced) return;
     const statistics = [.../** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values()];
+    if (this.voiceActivity.observeStatistics(statistics, (trackID) => transport.findAudioSourceID(trackID))) queueMicrotask(this.#listener.onChange);
     if (monitor.observeAddressChange(statistics)) this.#handleAddressChange();
     const canReplace = this.#listener.getJoinedDurationMs() > RESUMED_PATH_TIMEOUT_MS;
     const action = monitor.observe(statistics, canReplace);

@@ -11,16 +11,21 @@ export class RequestQueues {
   /** @type {Record<'roster' | 'chat', Promise<unknown>>} The last request of each queue. Muting never waits for the chat. */
   #lastRequests = { roster: Promise.resolve(), chat: Promise.resolve() };
   #getConnection;
+  #isRejoining;
 
-  /** @param {() => GatewayConnection | null} getConnection Returns that of the current session, or null after the end. */
-  constructor(getConnection) {
+  /**
+   * @param {() => GatewayConnection | null} getConnection Returns that of the current session, or null after the end.
+   * @param {() => boolean} isRejoining True between two sessions. The next one may be in another lesson.
+   */
+  constructor(getConnection, isRejoining) {
+    this.#isRejoining = isRejoining;
     this.#getConnection = getConnection;
   }
 
   /** @param {RequestBody} body */
   queueRequest(body) {
     const queueName = body.chat ? 'chat' : 'roster';
-    const firstConnection = this.#getConnection();
+    const firstConnection = this.#isRejoining() ? null : this.#getConnection();
     /** @returns {Promise<ServerMessage>} */
     const sendRequest = async () => {
       const connection = this.#getConnection();

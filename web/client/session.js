@@ -5,10 +5,14 @@
 
 import { ChatReceiver } from './chat.js';
 import { GatewayConnection, SignalingError } from './connection.js';
+import { probeGateway } from './gateway_probe.js';
 import { MediaConnection } from './media.js';
 import { Publications } from './publications.js';
 import { RequestQueues } from './requests.js';
 import { Roster } from './roster.js';
+import { getSourceID } from './sources.js';
+import { IS_FIREFOX } from './transport.js';
+import { OWN_SOURCE_ID } from './voice_activity.js';
 
 /**
  * @typedef {object} SessionOptions
@@ -23,6 +27,7 @@ import { Roster } from './roster.js';
  * @property {string} sessionID
  * @property {string} participantID
  * @property {number} lessonID
+ * @property {string[]} gatewayURLs
  * @property {number} seenVersion
  * @property {SourceVersions} sourceVersions
  * @property {number} lastTransportID
@@ -93,14 +98,14 @@ export class MeetingSession extends EventTarget {
   #publications;
   /** @type {TileRequest[]} */
   #tileRequests = [];
-  #requests = new RequestQueues(() => (this.#hasEnded() ? null : this.#connection));
+  #requests = new RequestQueues(() => (this.#hasEnded() ? null : this.#connection), () => this.#lessonID !== 0 && !this.#participantID);
 
   /** @param {SessionOptions} options */
   constructor(options) {
     super();
     const { suspended } = options;
     this.#options = { ...options, slotLayers: options.slotLayers ?? DEFAULT_SLOT_LAYERS };
-    this.#connection = this.#createConnection(options.gatewayURLs, suspended?.counters);
+    this.#connection = this.#createConnection([...new Set([...(suspended?.gatewayURLs ?? []), ...options.gatewayURLs])], suspended?.counters);
     this.#media = this.#createMedia();
     this.#publications = new Publications(suspended?.sourceVersions);
     if (!suspended) return;
@@ -137,6 +142,13 @@ export class MeetingSession extends EventTarget {
   /** The forwarder's estimate of the downlink, or zero. */
   get estimateKbps() {
     return this.#media.estimateKbps;
+  }
+
+  /** `speaker.current` while that member is audible, else zero. */
+  get audibleSpeakerIndex() {
+    const { current: index } = this.speaker;
+    const isAudible = this.#media.voiceActivity.isActive(index === this.self?.index ? OWN_SOURCE_ID : getSourceID({ index }, 'microphone'));
+    return isAudible ? index : 0;
   }
 
   get isMediaConnected() {
@@ -185,6 +197,7 @@ export class MeetingSession extends EventTarget {
       sessionID: this.#sessionID,
       participantID: this.#participantID,
       lessonID: this.#lessonID,
+      gatewayURLs: this.#connection.listGatewayURLs(),
       seenVersion: this.#seenVersion,
       sourceVersions: this.#publications.getRestorableVersions(this.#seenVersion),
       lastTransportID: this.#media.lastTransportID,
@@ -279,6 +292,7 @@ export class MeetingSession extends EventTarget {
     return new GatewayConnection(gatewayURLs, {
       createJoin: (connectionSequence) => this.#createJoin(connectionSequence),
       findSilentZone: () => this.#media.findSilentForwarder()?.zone,
+      probeGateway: IS_FIREFOX ? probeGateway : undefined,
       onMessage: (message) => this.#handleMessage(message),
       onInterrupted: (error) => this.#handleInterruption(error),
       onFailed: (error) => this.#handleFailure(error),

@@ -4,6 +4,7 @@
 
 import { allowMixedExtensions, listPendingCandidates, replaceForwarder, replaceSSRCs } from './adoption.js';
 import { CameraEncoder, createCameraEncodings } from './camera.js';
+import { FrameGate } from './frame_gate.js';
 import { startScreenRepetition } from './screen.js';
 import { SOURCE_KINDS } from './sources.js';
 import { startLipSync } from './synchronization.js';
@@ -47,6 +48,7 @@ export class Transport {
   #senders = new Map();
   #audioReceivers;
   #videoReceivers;
+  #frameGates;
   #stopLipSync;
   #stopScreenRepetition;
   #hasConnected = false;
@@ -79,6 +81,7 @@ export class Transport {
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
     this.#audioTracks = this.#audioReceivers.map(({ track }) => frame?.exportAudioTrack(track) ?? track);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
+    this.#frameGates = this.#videoReceivers.map(() => new FrameGate());
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
     if (!IS_FIREFOX) this.#stopScreenRepetition = startScreenRepetition(/** @type {RTCRtpSender} */ (this.#senders.get('screen')));
     /** Empty if the transport closes first. */
@@ -216,6 +219,11 @@ export class Transport {
     if (prober.limits !== previousLimits) await this.#renegotiate(limitSendRate(this.#answerSDP, prober.limits));
   }
 
+  /** @param {string | undefined} trackID That of an audio slot's receiver. */
+  findAudioSourceID(trackID) {
+    return this.#audioReceivers.find(({ track }) => track.id === trackID)?.getContributingSources()[0]?.source;
+  }
+
   getAudioTracks() {
     return this.#audioTracks;
   }
@@ -228,7 +236,9 @@ export class Transport {
   getVideoTrack(slot, sourceID) {
     const receiver = this.#videoReceivers[slot];
     // The list is ordered from the newest frame to the oldest.
-    return receiver.getContributingSources()[0]?.source === sourceID ? receiver.track : null;
+    const [newest] = receiver.getContributingSources();
+    const shownID = IS_FIREFOX ? this.#frameGates[slot].findShownSource(newest, performance.now()) : newest?.source;
+    return shownID === sourceID ? receiver.track : null;
   }
 
   close() {

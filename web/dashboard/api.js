@@ -20,7 +20,7 @@ export class APIError extends Error {
    */
   constructor(message, statusCode) {
     super(message);
-    this.isUnauthorized = statusCode === 401;
+    this.isUnauthorized = statusCode === 401 || statusCode === 403;
   }
 }
 

@@ -55,7 +55,7 @@ export class Inspector {
     setVisible('#link', true);
     this.#estimate.render(participant.estimate_kbps, formatRate, (peak) => `peak ${formatRate(peak)}`);
     renderRows('#tiles', participant.tiles.map((tile) => [
-      `${tile.participant_id || 'a member that left'}, ${tile.kind}`, LAYER_NAMES[tile.requested_layer], describeForwardedLayer(tile),
+      `${tile.participant_id || 'a member that left'}, ${tile.kind}`, describeLayer(tile, tile.requested_layer), describeForwardedLayer(tile),
     ]));
   }
 }
@@ -82,10 +82,18 @@ function describeConnections({ id, name, role, gateway, forwarder, connected }) 
 
 /**
  * @param {Tile} tile
+ * @param {number} layer
+ */
+function describeLayer(tile, layer) {
+  return tile.kind === 'screen' ? 'full (single layer)' : LAYER_NAMES[layer];
+}
+
+/**
+ * @param {Tile} tile
  * @returns {Cell}
  */
 function describeForwardedLayer(tile) {
   if (tile.suspended) return { text: 'paused for bandwidth', severity: 'bad' };
   if (tile.forwarded_layer === null) return 'not reported yet';
-  return { text: LAYER_NAMES[tile.forwarded_layer], severity: tile.forwarded_layer < tile.requested_layer ? 'warning' : 'good' };
+  return { text: describeLayer(tile, tile.forwarded_layer), severity: tile.kind !== 'screen' && tile.forwarded_layer < tile.requested_layer ? 'warning' : 'good' };
 }

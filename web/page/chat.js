@@ -88,7 +88,8 @@ export class ChatPanel {
   /** @returns {boolean} False if the draft is too long, which is shown. */
   #checkLength() {
     const text = this.#input.value;
-    const excessCount = text.length - new TextEncoder().encodeInto(text, new Uint8Array(MAX_CHAT_BYTES)).read;
+    const { read: fittingLength } = new TextEncoder().encodeInto(text, new Uint8Array(MAX_CHAT_BYTES));
+    const excessCount = fittingLength < text.length ? countGraphemesAfter(text, fittingLength) : 0;
     setText('#chat-problem', excessCount > 0 ? `This message is too long. Remove ${excessCount} of its characters, or send it in parts.` : '');
     return excessCount === 0;
   }
@@ -179,6 +180,16 @@ export class ChatPanel {
     this.#log.scrollTop = this.#log.scrollHeight;
     this.#observeScrolling();
   }
+}
+
+/**
+ * @param {string} text
+ * @param {number} offset In UTF-16 code units. A grapheme that it divides is counted.
+ */
+function countGraphemesAfter(text, offset) {
+  let graphemeCount = 0;
+  for (const { index, segment } of new Intl.Segmenter().segment(text)) if (index + segment.length > offset) graphemeCount++;
+  return graphemeCount;
 }
 
 /**

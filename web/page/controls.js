@@ -13,6 +13,7 @@ export class Controls {
   #session;
   #devices;
   #requestRender;
+  #hasPublishingRole;
   #openPanelName = '';
 
   /**
@@ -20,8 +21,10 @@ export class Controls {
    * @param {LocalDevices} devices
    * @param {DevicePicker} picker
    * @param {() => void} requestRender
+   * @param {boolean} hasPublishingRole Decides on the device buttons until the participant is a member.
    */
-  constructor(session, devices, picker, requestRender) {
+  constructor(session, devices, picker, requestRender, hasPublishingRole) {
+    this.#hasPublishingRole = hasPublishingRole;
     this.#session = session;
     this.#devices = devices;
     this.#requestRender = requestRender;
@@ -45,7 +48,7 @@ export class Controls {
     const { self, settings, members, lobby } = this.#session;
     for (const kind of SOURCE_KINDS) {
       const isOn = this.#devices.tracks[kind] !== null;
-      const isPermitted = self !== undefined && canPublish(self, kind, settings);
+      const isPermitted = self ? canPublish(self, kind, settings) : this.#hasPublishingRole && kind !== 'screen';
       const isSupported = kind !== 'screen' || 'getDisplayMedia' in navigator.mediaDevices;
       setVisible(`#${kind}`, isSupported && (isOn || isPermitted || self?.role === 'student'));
       renderDeviceButton(`#${kind}`, isOn, this.#devices.isStarting(kind));

@@ -116,6 +116,11 @@ export function showNotice(text) {
   noticeTimer = setTimeout(() => setText('#notice', ''), Math.max(NOTICE_DURATION_MS, text.length * READING_TIME_PER_CHARACTER_MS));
 }
 
+/** @param {string} text Is removed if it is still the notice. */
+export function withdrawNotice(text) {
+  if (findElement('#notice', Element).textContent === text) setText('#notice', '');
+}
+
 /**
  * @param {HTMLMediaElement} element
  * @param {MediaStreamTrack | null} track
@@ -155,7 +160,12 @@ export class KeyedList {
    */
   render(items, updateElement) {
     const elements = new Map(items.map((item) => [this.#getKey(item), this.#elements.get(this.#getKey(item)) ?? this.#createElement(item)]));
-    for (const [key, element] of this.#elements) if (!elements.has(key)) element.remove();
+    for (const [, element] of [...this.#elements].filter(([key]) => !elements.has(key))) {
+      // The focus would fall to the page's body.
+      const heading = element.contains(document.activeElement) && element.closest('aside, main')?.querySelector('[tabindex="-1"]');
+      if (heading instanceof HTMLElement) heading.focus({ preventScroll: true });
+      element.remove();
+    }
     this.#elements = elements;
     const focusedElement = document.activeElement;
     let nextElement = this.#container.firstElementChild;

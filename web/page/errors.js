@@ -22,6 +22,18 @@ const TEXTS_BY_CODE = {
 };
 
 /**
+ * @param {Error | null} error The cause of a session's end.
+ * @param {boolean} wasWaiting The participant was in the lobby.
+ * @returns {{text: string, canRejoin: boolean}}
+ */
+export function describeEnd(error, wasWaiting) {
+  const code = error instanceof SignalingError ? error.code : '';
+  if (code === 'removed' && wasWaiting) return { text: 'A teacher did not admit you to the meeting.', canRejoin: true };
+  const text = error ? describeError(error, 'The meeting could not continue in this browser.') : 'You left the meeting.';
+  return { text, canRejoin: code !== 'token_expired' && code !== 'invalid_token' };
+}
+
+/**
  * @param {unknown} error
  * @param {string} [defaultText]
  */

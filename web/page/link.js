@@ -31,6 +31,6 @@ export async function findLinkProblem(token, claims) {
     .then((body) => body?.error, () => null);
   if (!refusal) return null;
   if (refusal.code !== 'token_not_yet_valid') return { text: describeError(new SignalingError(refusal)), isFinal: true };
-  const startText = new Date(Number(claims.nbf) * 1000).toLocaleString([], { dateStyle: 'full', timeStyle: 'short' });
+  const startText = new Date(Number(claims.nbf) * 1000).toLocaleString([], { dateStyle: 'full', timeStyle: Number(claims.nbf) % 60 === 0 ? 'short' : 'medium' });
   return { text: `This meeting link works from ${startText}.`, isFinal: false };
 }

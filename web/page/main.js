@@ -10,7 +10,7 @@ import { runDeviceCheck } from './device_check.js';
 import { DevicePicker } from './device_picker.js';
 import { LocalDevices } from './devices.js';
 import { findElement, handleClick, ignoreMisplacedClicks, setText, setVisible } from './dom.js';
-import { describeError } from './errors.js';
+import { describeEnd } from './errors.js';
 import { getSlotLayers } from './layout.js';
 import { decodeClaims, findLinkProblem } from './link.js';
 import { TeacherControls } from './moderation.js';
@@ -46,12 +46,15 @@ function showEnd(reason, rejoinLabel) {
  * @param {LocalDevices} devices
  * @param {DevicePicker} picker
  * @param {SavedState | null} saved
+ * @param {boolean} canPublish
  */
-async function runMeeting(token, devices, picker, saved) {
+async function runMeeting(token, devices, picker, saved, canPublish) {
   const slotLayers = getSlotLayers(getScreenLimits());
   const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers, suspended: saved?.meeting?.session });
   // The browser's console and the tests read the session's statistics.
   Object.assign(globalThis, { session });
+  let isWaiting = false;
+  session.addEventListener('change', () => (isWaiting = session.state === 'waiting' || (isWaiting && !session.self)));
   let isRenderPending = false;
   const requestRender = () => {
     if (isRenderPending) return;
@@ -67,7 +70,7 @@ async function runMeeting(token, devices, picker, saved) {
     stage,
     new PeoplePanel(session, stage, (memberID) => teacherControls.openMemberActions(memberID)),
     chatPanel,
-    new Controls(session, devices, picker, requestRender),
+    new Controls(session, devices, picker, requestRender, canPublish),
     teacherControls,
   ];
   const render = () => {
@@ -82,7 +85,8 @@ async function runMeeting(token, devices, picker, saved) {
     suspendPage = () => ({ devices: preferences, chat: chatPanel.getSavedChat() });
     for (const kind of SOURCE_KINDS) devices.stop(kind);
     for (const dialog of document.querySelectorAll('dialog')) dialog.close();
-    showEnd(session.error ? describeError(session.error, 'The meeting could not continue in this browser.') : 'You left the meeting.', 'Join again');
+    const { text, canRejoin } = describeEnd(session.error, isWaiting);
+    showEnd(text, canRejoin ? 'Join again' : '');
   };
   suspendPage = () => ({
     devices: devices.getPreferences(),
@@ -116,6 +120,8 @@ async function runPage() {
   // A running session outlives its token.
   const problem = saved?.meeting ? null : await findLinkProblem(token, claims);
   if (problem) return showEnd(problem.text, problem.isFinal ? '' : 'Try again');
+  // A browser refuses it in a private window, or without a trusted certificate.
+  navigator.serviceWorker?.register('/service_worker.js').catch(() => {});
   document.title = `${claims.meeting} · galemeet`;
   setText('#join-title', claims.meeting);
   setText('#meeting-title', claims.meeting);
@@ -129,7 +135,7 @@ async function runPage() {
     showScreen('device-check');
     await runDeviceCheck(devices, picker, canPublish);
   }
-  await runMeeting(token, devices, picker, saved);
+  await runMeeting(token, devices, picker, saved, canPublish);
 }
 
 await runPage();

@@ -12,6 +12,11 @@ const MAX_ROW_COUNT = 100;
 const ROLE_TEXTS = { teacher: 'Teacher', student: '', viewer: 'View only' };
 const PERMISSION_TEXTS = { speak: 'May speak', muted: 'Muted by the teacher' };
 
+/** @param {string} name Loses its case, diacritics, apostrophes, dashes and white space. */
+function normalizeName(name) {
+  return name.toLowerCase().normalize('NFKD').replaceAll(/[\p{Diacritic}\p{Dash}\s'‘’]/gu, '');
+}
+
 /** The roster panel. Raised hands come first, in the order of their raising. */
 export class PeoplePanel {
   #panel = findElement('#people-panel', HTMLElement);
@@ -39,9 +44,9 @@ export class PeoplePanel {
     if (this.#panel.hidden) return;
     const { members } = this.#session;
     const handQueue = members.filter((member) => member.hand_order).sort((first, second) => Number(first.hand_order) - Number(second.hand_order));
-    const query = this.#search.value.trim().toLowerCase();
+    const query = normalizeName(this.#search.value);
     const ordered = handQueue.concat(members.filter((member) => !member.hand_order));
-    const matches = query ? ordered.filter((member) => getDisplayName(member).toLowerCase().includes(query)) : ordered;
+    const matches = query ? ordered.filter((member) => normalizeName(getDisplayName(member)).includes(query)) : ordered;
     setText('#people-title', `People (${members.length})`);
     setText('#people-overflow', matches.length > MAX_ROW_COUNT ? `${matches.length - MAX_ROW_COUNT} more. Search to find them.` : '');
     this.#rows.render(matches.slice(0, MAX_ROW_COUNT), (row, member) => this.#updateRow(row, member, handQueue.indexOf(member) + 1));

@@ -3,7 +3,7 @@
 /** @import { LocalDevices } from './devices.js' */
 
 import { SOURCE_KINDS } from '../client/sources.js';
-import { showNotice } from './dom.js';
+import { showNotice, withdrawNotice } from './dom.js';
 import { describeError } from './errors.js';
 
 /**
@@ -26,6 +26,11 @@ export function publishDevices(session, devices) {
   };
   publishChanges();
   devices.addEventListener('change', publishChanges);
+  let problems = { ...devices.problems };
+  devices.addEventListener('change', () => {
+    for (const kind of SOURCE_KINDS.filter((kind) => problems[kind] !== devices.problems[kind])) withdrawNotice(problems[kind]);
+    problems = { ...devices.problems };
+  });
   devices.addEventListener('problem', (event) => showNotice(/** @type {CustomEvent<string>} */ (event).detail));
   session.addEventListener('unpublished', (event) => {
     const kind = /** @type {CustomEvent<SourceKind>} */ (event).detail;

@@ -20,6 +20,8 @@ export class Stage {
   #limits = getScreenLimits();
   #container = findElement('#tiles', HTMLElement);
   #tiles = new KeyedList(this.#container, (/** @type {StageTile} */ tile) => String(tile.sourceID), (tile) => this.#createTile(tile));
+  /** @type {number[]} The other members who shared a screen at the last render. */
+  #sharingIndexes = [];
   #session;
   #devices;
   #requestRender;
@@ -50,6 +52,7 @@ export class Stage {
   }
 
   render() {
+    this.#showNewScreens();
     const layout = computeLayout(this.#session, this.#view, this.#limits);
     this.#view.pageIndex = layout.pageIndex;
     const tiles = layout.main ? [layout.main, ...layout.others] : layout.others;
@@ -64,11 +67,20 @@ export class Stage {
     this.#renderHiddenSpeaker(tiles);
   }
 
+  /** The gallery has the screens on its first page. */
+  #showNewScreens() {
+    const { members, self } = this.#session;
+    const sharingIndexes = members.filter((member) => member.screen && member !== self).map(({ index }) => index);
+    const hasAutomaticMainTile = this.#view.mode === 'speaker' && !this.#view.pinnedSourceID;
+    if (!hasAutomaticMainTile && sharingIndexes.some((index) => !this.#sharingIndexes.includes(index))) this.#view.pageIndex = 0;
+    this.#sharingIndexes = sharingIndexes;
+  }
+
   /** @param {StageTile[]} tiles */
   #renderHiddenSpeaker(tiles) {
-    const { members, self, speaker } = this.#session;
-    const isShown = speaker.current === self?.index || tiles.some((tile) => tile.kind === 'camera' && tile.member.index === speaker.current);
-    const member = isShown ? undefined : members.find(({ index, microphone }) => index === speaker.current && microphone);
+    const { members, self, audibleSpeakerIndex } = this.#session;
+    const isShown = audibleSpeakerIndex === self?.index || tiles.some((tile) => tile.kind === 'camera' && tile.member.index === audibleSpeakerIndex);
+    const member = isShown ? undefined : members.find(({ index, microphone }) => index === audibleSpeakerIndex && microphone);
     setVisible('#hidden-speaker', member !== undefined);
     setText('#hidden-speaker .name', member ? getDisplayName(member) : '');
   }
@@ -113,7 +125,7 @@ export class Stage {
     element.dataset.kind = kind;
     element.classList.toggle('main', isMain);
     element.classList.toggle('self', isSelf);
-    element.classList.toggle('speaking', kind === 'camera' && Boolean(member.microphone) && member.index === session.speaker.current);
+    element.classList.toggle('speaking', kind === 'camera' && Boolean(member.microphone) && member.index === session.audibleSpeakerIndex);
     attachTrack(findElement('video', HTMLVideoElement, element), track);
     renderAvatar(findElement('.avatar', HTMLElement, element), member);
     setVisible('.placeholder', !track || isSuspended, element);

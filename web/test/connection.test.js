@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { GatewayConnection } from '../client/connection.js';
 
 /** Opens a connection with mock timers and mock WebSockets. */
-function openConnection(context, silentZone) {
+function openConnection(context, silentZone, probeGateway) {
   context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
   const sockets = [];
   const errors = [];
@@ -15,7 +15,7 @@ function openConnection(context, silentZone) {
     send() {}
     close() {}
   };
-  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), findSilentZone: () => silentZone, onMessage() {}, onInterrupted: (error) => errors.push(error) });
+  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), findSilentZone: () => silentZone, probeGateway, onMessage() {}, onInterrupted: (error) => errors.push(error) });
   connection.open();
   return { connection, sockets, errors };
 }
@@ -141,5 +141,32 @@ test('a message whose fragments take 10 s keeps its WebSocket, and the gateway h
   socket.onmessage({ data: text.slice(100_000) });
   assert.deepEqual([socket.url.search, errors, connection.listGatewayURLs()[1]], ['?fragments=1', [], 'https://other.example']);
   assert.deepEqual(send.mock.calls.map((call) => call.arguments[0]), ['{}', '{}', '{}']);
+  connection.close(null);
+});
+
+test('a hidden page notices a silent gateway although its timers run once per second', (context) => {
+  const { connection, sockets, errors } = openConnection(context);
+  globalThis.document = { hidden: true };
+  context.after(() => delete globalThis.document);
+  let nowMs = 0;
+  context.mock.method(performance, 'now', () => nowMs);
+  sockets[0].onclose();
+  while (sockets.length === 1) context.mock.timers.tick(100);
+  sockets[1].onopen();
+  sockets[1].onmessage({ data: '{}' });
+  while (errors.length === 1) {
+    nowMs += 1000;
+    context.mock.timers.tick(100);
+  }
+  assert.equal(nowMs, 3000);
+  connection.close(null);
+});
+
+test('a gateway whose WebSocket failed gets the next one only after a successful probe', async (context) => {
+  const results = [false, false, true];
+  const { connection, sockets } = openConnection(context, undefined, async () => results.shift());
+  sockets[0].onclose();
+  while (sockets.length === 1) await context.mock.timers.tick(100);
+  assert.deepEqual(results, []);
   connection.close(null);
 });

@@ -29,6 +29,14 @@ function waitForText(page, selector, pattern) {
   }).catch((error) => Promise.reject(new Error(`${error.message}; the last text was ${JSON.stringify(text)}`)));
 }
 
+async function mockResponses(page, bodies) {
+  await page.setRequestInterception(true);
+  page.on('request', (request) => {
+    const body = bodies[new URL(request.url()).pathname];
+    return body ? request.respond({ body: JSON.stringify(body) }) : request.continue();
+  });
+}
+
 test('the join rate spans several polls and restarts with a new leader', () => {
   const meter = new RateMeter();
   const rates = [0, 0, 600, 600, 600, 600].map((count, second) => meter.measureRate(1000 * second, count, 1));
@@ -96,18 +104,26 @@ test('the dashboard shows a browser in an assembly of synthetic viewers', async 
     await Promise.all([page.waitForSelector('#fleet', { visible: true }), page.keyboard.press('Enter')]);
   });
 
+  await context.test('a token without the scope is refused, with the least scope that suffices', async () => {
+    const page = await openPage(browser, `${cluster.gateway_urls[0]}/dashboard.html#token=${cluster.runCommand('token', '--api', 'portal', '--scope', 'meetings')}`);
+    await waitForText(page, '#connection', /Token refused.*--scope read/);
+    await page.waitForSelector('#sign-in', { visible: true });
+  });
+
+  await context.test('a screen is not shown as degraded', async () => {
+    const participant = { id: 'viewer', role: 'viewer', estimate_kbps: 3000, tiles: [{ participant_id: 'teacher', kind: 'screen', requested_layer: 2, forwarded_layer: 0 }] };
+    const page = await openPage(browser, cluster.dashboard_link, (newPage) => mockResponses(newPage, { '/v1/meetings/biology/participants/viewer': participant }));
+    await page.locator('#meeting-id').fill('biology');
+    await page.type('#participant-id', 'viewer');
+    await waitForText(page, '#tiles', /teacher, screen\s+full.*\s+full/);
+  });
+
   await context.test('2,400 forwarders, an overflow zone and provider groups add few elements', async () => {
     const bodies = {
       '/v1/status': createFleetStatus(),
       '/v1/provider-groups': { groups: [{ name: 'AS64500', congested_viewer_count: 120, limited_viewer_count: 9800, fair_share_kbps: 380 }] },
     };
-    const page = await openPage(browser, cluster.dashboard_link, async (newPage) => {
-      await newPage.setRequestInterception(true);
-      newPage.on('request', (request) => {
-        const body = bodies[new URL(request.url()).pathname];
-        return body ? request.respond({ body: JSON.stringify(body) }) : request.continue();
-      });
-    });
+    const page = await openPage(browser, cluster.dashboard_link, (newPage) => mockResponses(newPage, bodies));
     await waitForText(page, '#load', /on 2,400 forwarders/);
     await waitForText(page, '.zone', /overflow-1\s+overflow\s+starting/);
     await waitForText(page, '#providers', /AS64500\s+120\s+9,800\s+380 kbit\/s/);

@@ -128,10 +128,17 @@ test('a reload follows the committed roster', async (context) => {
     assert.deepEqual(await listTexts(student, '#chat-outbox .text'), ['lost']);
   });
 
+  await context.test('a reload during an unanswered leave shows the device check', async () => {
+    await setFaults(student, { isCut: true });
+    await student.click('#leave');
+    await student.reload();
+    await student.waitForSelector('#join', { visible: true });
+  });
+
   await context.test('a student in the lobby waits through another gateway when the first one fails', async () => {
     await sendModeration(teacher, 'enable_lobby');
     const waiting = await joinAs('waiting', 'viewer', 'waiting');
-    process.kill(cluster.processes.find(({ role, address }) => role === 'gateway' && address === new URL(cluster.gateway_urls[0]).hostname).pid, 'SIGKILL');
+    cluster.killFirstGateway();
     await sendModeration(teacher, 'admit', 'waiting');
     await waitForState(waiting, 'joined');
   });

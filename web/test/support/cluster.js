@@ -19,7 +19,8 @@ export async function startCluster(context, extraArguments = []) {
     exited.then(([code]) => Promise.reject(new Error(`galemeet dev exited with code ${code}`))),
   ]);
   const summary = JSON.parse(line);
-  const killForwarder = (address) => process.kill(summary.processes.find((node) => node.address === address).pid, 'SIGKILL');
+  const killNode = (address) => process.kill(summary.processes.find((node) => node.address === address).pid, 'SIGKILL');
+  const killFirstGateway = () => killNode(new URL(summary.gateway_urls[0]).hostname);
   const runWhilePaused = async (role, action) => {
     const signalNodes = (signal) => summary.processes.filter((node) => node.role === role).forEach(({ pid }) => process.kill(pid, signal));
     signalNodes('SIGSTOP');
@@ -38,7 +39,7 @@ export async function startCluster(context, extraArguments = []) {
       return commandExited;
     });
   };
-  return { ...summary, ...createOperator(summary.config, summary.gateway_urls[0]), stop, startCommand, killForwarder, runWhilePaused };
+  return { ...summary, ...createOperator(summary.config, summary.gateway_urls[0]), stop, startCommand, killForwarder: killNode, killFirstGateway, runWhilePaused };
 }
 
 export function createOperator(configPath, gatewayURL) {
