@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	// contactTimeout is how long after its admission a client's handshake is overdue. A client
+	// contactTimeout is how long after its admission a client's first datagram is overdue. A client
 	// repeats its connectivity check several times within it.
 	contactTimeout = 2 * time.Second
+	// firstConnectionTimeout is how long clients' datagrams may arrive while no transport is connected.
+	// It covers two handshakes at a round trip of 1 s.
+	firstConnectionTimeout = 10 * time.Second
 	// minUnansweredMemberCount keeps one client's firewall from counting as the forwarder's fault.
 	minUnansweredMemberCount = 2
 )
@@ -67,7 +70,9 @@ type reachability struct {
 	acceptedDatagramCount uint64
 	// contactTime is that of the last report before which a client's datagram arrived, or zero.
 	contactTime   time.Time
-	isUnreachable bool
+	// unconnectedSince is when the forwarder began to have minUnansweredMemberCount members and no connection, or zero.
+	unconnectedSince time.Time
+	hasEverConnected, isUnreachable bool
 }
 
 // reportReachability completes report, whose meetings are those of the registry.
@@ -85,31 +90,45 @@ func (r *registry) reportReachability(now time.Time, report *clusterpb.Forwarder
 		hasConnection = hasConnection || len(m.connections.connectTimes) > 0
 	}
 	if acceptedCount != state.acceptedDatagramCount && hasConnection {
-		*state = reachability{acceptedDatagramCount: acceptedCount, contactTime: now}
+		*state = reachability{acceptedDatagramCount: acceptedCount, contactTime: now, hasEverConnected: true}
 		return
 	}
-	state.acceptedDatagramCount = acceptedCount
-	var unanswered []*clusterpb.MeetingLoad
-	memberCount := 0
+	if acceptedCount != state.acceptedDatagramCount {
+		state.acceptedDatagramCount, state.contactTime = acceptedCount, now
+	}
+	unanswered, memberCount := r.listMembersAdmittedBetween(time.Time{}, now, report)
+	if hasConnection || memberCount < minUnansweredMemberCount {
+		state.unconnectedSince = time.Time{}
+	} else if state.unconnectedSince.IsZero() {
+		state.unconnectedSince = now
+	}
+	if state.unconnectedSince.IsZero() || now.Sub(state.unconnectedSince) < firstConnectionTimeout {
+		unanswered, memberCount = r.listMembersAdmittedBetween(state.contactTime, now.Add(-contactTimeout), report)
+	}
+	if memberCount >= minUnansweredMemberCount {
+		state.isUnreachable = true
+		for load, memberIndexes := range unanswered {
+			load.Unanswered, load.UnansweredMemberIndexes = true, memberIndexes
+		}
+	}
+	report.Unreachable, report.NeverReached = state.isUnreachable, state.isUnreachable && !state.hasEverConnected
+}
+
+// listMembersAdmittedBetween returns, for each meeting of report, the members with a committed transport of (startTime, endTime].
+func (r *registry) listMembersAdmittedBetween(startTime, endTime time.Time, report *clusterpb.ForwarderLoad) (members map[*clusterpb.MeetingLoad][]uint32, memberCount int) {
+	members = map[*clusterpb.MeetingLoad][]uint32{}
 	for _, load := range report.Meetings {
 		memberIndexes := map[uint32]bool{}
 		for key, admitted := range r.meetings[load.MeetingId].transports {
-			if admitted.parameters != nil && admitted.isCommitted && admitted.admitTime.After(state.contactTime) && now.Sub(admitted.admitTime) >= contactTimeout {
+			if admitted.parameters != nil && admitted.isCommitted && admitted.admitTime.After(startTime) && !admitted.admitTime.After(endTime) {
 				memberIndexes[key.MemberIndex] = true
 			}
 		}
 		if memberCount += len(memberIndexes); len(memberIndexes) > 0 {
-			load.UnansweredMemberIndexes = slices.Sorted(maps.Keys(memberIndexes))
-			unanswered = append(unanswered, load)
+			members[load] = slices.Sorted(maps.Keys(memberIndexes))
 		}
 	}
-	if memberCount >= minUnansweredMemberCount {
-		state.isUnreachable = true
-		for _, load := range unanswered {
-			load.Unanswered = true
-		}
-	}
-	report.Unreachable, report.NeverReached = state.isUnreachable, state.isUnreachable && state.contactTime.IsZero()
+	return members, memberCount
 }
 
 func (r *registry) checkReachability() error {

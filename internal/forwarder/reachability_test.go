@@ -29,6 +29,8 @@ func TestConnectivityChecksWithoutAHandshakeDoNotShowReachability(t *testing.T) 
 	}
 	waitUntil(t, "both checks have arrived", func() bool { return f.registry.loops[0].GetStatistics().ReceivedDatagrams == 2 })
 	reportTime := time.Now().Add(contactTimeout)
+	require.False(t, f.registry.collectLoad(reportTime).Unreachable, "the round trips may be long")
+	reportTime = reportTime.Add(firstConnectionTimeout)
 	report := f.registry.collectLoad(reportTime)
 	require.True(t, report.Unreachable)
 	require.Equal(t, []uint32{1, 2}, report.Meetings[0].UnansweredMemberIndexes)
