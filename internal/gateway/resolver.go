@@ -59,7 +59,7 @@ func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.Resolv
 		key += "/lookup"
 	}
 	if request.SilentForwarder != 0 {
-		key += "/silent/" + strconv.FormatUint(request.SilentForwarder, 10)
+		key += "/silent/" + strconv.FormatUint(request.SilentForwarder, 10) + "/" + request.SilentParticipantId
 	}
 	select {
 	case result := <-r.calls.DoChan(key, func() (any, error) { return r.callLeader(request) }):

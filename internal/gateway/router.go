@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
@@ -23,6 +25,8 @@ const (
 	routeTimeout = 2500 * time.Millisecond
 	// routeRetryInterval is the most that a failover is prolonged by polling.
 	routeRetryInterval = 50 * time.Millisecond
+	// ownerCheckInterval separates the lookups of a join that reports silence and that its owner has not answered.
+	ownerCheckInterval = 200 * time.Millisecond
 )
 
 var (
@@ -52,6 +56,8 @@ type joinRequest struct {
 	isExpired bool
 	// silentForwarder is the one that the client has reported while its join waits, or zero.
 	silentForwarder *atomic.Uint64
+	// silenceReports paces the lookups with the client's report, which other members' joins cannot share.
+	silenceReports rate.Sometimes
 }
 
 // parseJoin returns the request's ID also with an error.
@@ -67,7 +73,7 @@ func (r *router) parseJoin(payload []byte) (*joinRequest, uint64, *signaling.Err
 	if refusal != nil && refusal.Code != signaling.CodeTokenExpired {
 		return nil, message.RequestID, refusal
 	}
-	return &joinRequest{message: message, payload: payload, claims: claims, isExpired: refusal != nil}, message.RequestID, nil
+	return &joinRequest{message: message, payload: payload, claims: claims, isExpired: refusal != nil, silenceReports: rate.Sometimes{Interval: ownerCheckInterval}}, message.RequestID, nil
 }
 
 // attach gives connection to the meeting of join. It tries until ctx ends.
@@ -104,15 +110,7 @@ func (r *router) attemptAttach(ctx context.Context, connection meeting.Connectio
 	meetingID := join.claims.MeetingID
 	owned, owner := r.registry.findMeeting(meetingID), knownOwner
 	if owned == nil && (owner == nil || !isFirst) {
-		assignment, err := r.resolver.resolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{
-			MeetingId:          meetingID,
-			GatewayIncarnation: r.cluster.getIncarnation(),
-			DeclaredSize:       join.claims.DeclaredSize,
-			SlotLayers:         join.message.Join.SlotLayers,
-			PinnedZone:         join.claims.PinnedZone,
-			LookupOnly:         join.message.Join.Resume || join.isExpired,
-			SilentForwarder:    cmp.Or(join.silentForwarder.Load(), join.message.Join.SilentForwarder),
-		})
+		assignment, err := r.resolver.resolveMeeting(ctx, r.buildResolveRequest(join))
 		if err == nil {
 			owned, owner = r.registry.applyAssignment(assignment), assignment.Owner
 		} else if owner == nil || ctx.Err() != nil || errors.Is(err, errMeetingNotFound) || errors.As(err, new(*signaling.Error)) {
@@ -126,11 +124,48 @@ func (r *router) attemptAttach(ctx context.Context, connection meeting.Connectio
 		// An earlier incarnation of this gateway is still to be replaced.
 		return nil, errNotAttached
 	}
-	upstream, err := r.proxies.Open(ctx, owner, connection, join.payload, clock.ReadBootTime()-join.source.OpenTime)
+	openContext, cancelOpen := context.WithCancel(ctx)
+	defer cancelOpen()
+	defer time.AfterFunc(ownerCheckInterval, func() {
+		r.waitForNewOwner(openContext, join, owner)
+		cancelOpen()
+	}).Stop()
+	upstream, err := r.proxies.Open(openContext, owner, connection, join.payload, clock.ReadBootTime()-join.source.OpenTime)
 	if err == nil {
 		r.resolver.setRoute(meetingID, owner)
 	}
 	return upstream, err
+}
+
+func (r *router) buildResolveRequest(join *joinRequest) *clusterpb.ResolveMeetingRequest {
+	request := &clusterpb.ResolveMeetingRequest{
+		MeetingId:          join.claims.MeetingID,
+		GatewayIncarnation: r.cluster.getIncarnation(),
+		DeclaredSize:       join.claims.DeclaredSize,
+		SlotLayers:         join.message.Join.SlotLayers,
+		PinnedZone:         join.claims.PinnedZone,
+		LookupOnly:         join.message.Join.Resume || join.isExpired,
+	}
+	if forwarder := join.getSilentForwarder(); forwarder != 0 {
+		join.silenceReports.Do(func() { request.SilentForwarder, request.SilentParticipantId = forwarder, join.claims.ParticipantID })
+	}
+	return request
+}
+
+func (j *joinRequest) getSilentForwarder() uint64 {
+	return cmp.Or(j.silentForwarder.Load(), j.message.Join.SilentForwarder)
+}
+
+// waitForNewOwner returns when ctx ends, or when owner has been replaced together with the silent forwarder of join.
+func (r *router) waitForNewOwner(ctx context.Context, join *joinRequest, owner *clusterpb.Node) {
+	for isWaiting := true; isWaiting; isWaiting = clock.Sleep(ctx, ownerCheckInterval) {
+		if join.getSilentForwarder() == 0 {
+			continue
+		}
+		if assignment, err := r.resolver.resolveMeeting(ctx, r.buildResolveRequest(join)); err == nil && assignment.Owner.Incarnation != owner.Incarnation {
+			return
+		}
+	}
 }
 
 func attachLocally(owned *meeting.Meeting, connection meeting.Connection, join *joinRequest) (proxy.Upstream, error) {

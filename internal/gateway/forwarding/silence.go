@@ -25,7 +25,7 @@ func (t *transport) recordConnection(isConnected bool) {
 	t.hasKeys = isConnected
 }
 
-// reportUnreachable names each forwarder that is silent for most of its clients, or for one client and this gateway.
+// reportUnreachable names each forwarder that is silent for most of its clients.
 func (c *Coordinator) reportUnreachable(now time.Duration) {
 	for _, f := range c.forwarders {
 		if f.isCloseSent || !f.hasSilenceReport(now) {
@@ -33,7 +33,7 @@ func (c *Coordinator) reportUnreachable(now time.Duration) {
 		}
 		if now >= f.nextSilenceCheckTime {
 			f.nextSilenceCheckTime = now + silenceCheckInterval
-			if f.isSuspect || f.isSilent(now) {
+			if f.isSilent(now) {
 				c.effects.Unreachable = append(c.effects.Unreachable, f.incarnation)
 			}
 		}

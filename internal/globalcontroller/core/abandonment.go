@@ -15,12 +15,43 @@ import (
 // SetSilent replaces the set of unavailable incarnations whose zone does not answer.
 func (l *Leader) SetSilent(incarnations map[uint64]bool) { l.silent = incarnations }
 
-// handleSilenceReport moves target off all silent nodes if a member receives nothing from one of them.
-// Without such a report, the zone may only be cut off from the others, and a move would interrupt its media.
-func (l *Leader) handleSilenceReport(now time.Duration, target *meeting, forwarderIncarnation uint64) {
-	if l.silent[forwarderIncarnation] && target.placement.FindShare(forwarderIncarnation) != nil {
+// silenceReportLifetime outlasts a held resume, after which the client repeats its report.
+const silenceReportLifetime = 3 * time.Second
+
+// handleSilenceReport moves target off all silent nodes once most of their members receive nothing from them. Otherwise the
+// zone may only be cut off from the others, and a move would separate the members who cannot be told from the rest.
+// participantID is empty if the caller has counted that majority.
+func (l *Leader) handleSilenceReport(now time.Duration, target *meeting, forwarderIncarnation uint64, participantID string) {
+	if !l.silent[forwarderIncarnation] || target.placement.FindShare(forwarderIncarnation) == nil {
+		return
+	}
+	if participantID == "" || 2*target.recordSilenceReport(now, participantID) > l.countMembersOnSilentNodes(target) {
+		target.silenceReportTimes = nil
 		l.abandonMeetingNodes(now, target, l.silent)
 	}
+}
+
+// recordSilenceReport returns the number of participants with a current report.
+func (m *meeting) recordSilenceReport(now time.Duration, participantID string) int {
+	if m.silenceReportTimes == nil {
+		m.silenceReportTimes = map[string]time.Duration{}
+	}
+	m.silenceReportTimes[participantID] = now
+	if now >= m.nextReportExpiryTime {
+		m.nextReportExpiryTime = now + TickInterval
+		maps.DeleteFunc(m.silenceReportTimes, func(_ string, reportTime time.Duration) bool { return now-reportTime > silenceReportLifetime })
+	}
+	return len(m.silenceReportTimes)
+}
+
+func (l *Leader) countMembersOnSilentNodes(target *meeting) int {
+	memberCount := target.placement.GetMemberCount()
+	for _, share := range target.placement.Shares {
+		if !l.silent[share.Forwarder.Incarnation] {
+			memberCount -= share.GetReportedMemberCount()
+		}
+	}
+	return memberCount
 }
 
 // AbandonNodes moves all meetings off unavailable incarnations that are fenced and have not expired.

@@ -1,7 +1,9 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +68,22 @@ func TestAbandonedForwarderStaysThroughAnElectionUntilItStops(t *testing.T) {
 
 	f.confirmStopped(f.assignments["math"], f.oldForwarder)
 	require.Equal(t, []uint64{f.newForwarder}, listIncarnations(f.assignments["math"]))
+}
+
+func TestMinorityOfSilenceReportsMovesNoMeeting(t *testing.T) {
+	f := newZoneLossFixture(t)
+	f.SetSilent(f.north)
+	reportSilence := func(index int) {
+		request := &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: fmt.Sprint(index)}
+		f.ResolveMeeting(f.now, request, new(answer).receive)
+	}
+	reportSilence(19)
+	f.now += time.Minute
+	for index := range 30 {
+		reportSilence(index % 10)
+	}
+	require.Zero(t, f.commitAll(), "10 of the 20 members have a current report")
+	reportSilence(10)
+	require.Equal(t, 1, f.commitAll())
+	f.requireAbandoned()
 }

@@ -19,6 +19,9 @@ type meeting struct {
 	owner        *node
 	// abandoned has the incarnations of the leaving shares whose forwarders do not answer.
 	abandoned []uint64
+	// silenceReportTimes has the last report of each participant about a forwarder of a silent zone.
+	silenceReportTimes   map[string]time.Duration
+	nextReportExpiryTime time.Duration
 
 	// committed is nil until the first write commits. It is never modified.
 	committed *clusterpb.Assignment

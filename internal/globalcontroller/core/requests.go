@@ -57,7 +57,7 @@ func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMee
 	case existing != nil && existing.isEnding:
 		existing.deferredCalls = append(existing.deferredCalls, func(now time.Duration) { l.ResolveMeeting(now, request, reply) })
 	case existing != nil:
-		l.handleSilenceReport(now, existing, request.SilentForwarder)
+		l.handleSilenceReport(now, existing, request.SilentForwarder, request.SilentParticipantId)
 		existing.replyWhenCommitted(reply)
 	case request.LookupOnly:
 		reply(nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound))

@@ -123,7 +123,7 @@ func (c *connection) routeJoin(join *meeting.Message, deadline time.Duration) {
 	c.entry.resolveMeeting(&clusterpb.ResolveMeetingRequest{
 		MeetingId: claims.MeetingID, GatewayIncarnation: c.entry.registration.Incarnation, DeclaredSize: claims.DeclaredSize,
 		SlotLayers: join.Join.SlotLayers, PinnedZone: claims.PinnedZone, LookupOnly: join.Join.Resume,
-		SilentForwarder: cmp.Or(c.silentForwarder, join.Join.SilentForwarder),
+		SilentForwarder: cmp.Or(c.silentForwarder, join.Join.SilentForwarder), SilentParticipantId: claims.ParticipantID,
 	}, func(response *clusterpb.AssignmentResponse, err error) {
 		switch owner := c.nodes[response.GetAssignment().GetOwner().GetIncarnation()]; {
 		case c.isClosed || owner != nil && c.attach(owner.gateway.applyAssignment(response.GetAssignment()), claims, join):

@@ -102,6 +102,9 @@ func (g *gateway) applyAssignment(assignment *clusterpb.Assignment) *ownedMeetin
 // resolveMeeting asks the leader, once for concurrent requests about one meeting.
 func (g *gateway) resolveMeeting(request *clusterpb.ResolveMeetingRequest, handleReply core.Reply) {
 	key := fmt.Sprint(request.MeetingId, request.LookupOnly, request.SilentForwarder)
+	if request.SilentForwarder != 0 {
+		key += "/" + request.SilentParticipantId
+	}
 	if g.resolutions[key] = append(g.resolutions[key], handleReply); len(g.resolutions[key]) > 1 {
 		return
 	}
