@@ -69,9 +69,9 @@ func (m *meeting) updateConnections(now time.Time) (reconnectedIndexes []uint32)
 type reachability struct {
 	acceptedDatagramCount uint64
 	// contactTime is that of the last report before which a client's datagram arrived, or zero.
-	contactTime   time.Time
+	contactTime time.Time
 	// unconnectedSince is when the forwarder began to have minUnansweredMemberCount members and no connection, or zero.
-	unconnectedSince time.Time
+	unconnectedSince                time.Time
 	hasEverConnected, isUnreachable bool
 }
 
