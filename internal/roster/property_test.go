@@ -44,6 +44,16 @@ func (m *faultModel) submitNewRequest(t *rapid.T) {
 	require.Nil(t, m.Submit(m.now, request))
 }
 
+// replaceOwner gives each join a new index, as the new owner does for a retry: a reserved index is not durable.
+func (m *faultModel) replaceOwner(*rapid.T) {
+	m.takeOver()
+	for _, request := range m.requests {
+		if request.Join != nil {
+			request.Join.Member.Index = m.ReserveIndex()
+		}
+	}
+}
+
 func (m *faultModel) attemptCommit(t *rapid.T) {
 	commit, ownerEpoch := m.BeginCommit(time.Unix(0, 0)), m.ownerEpoch
 	if commit == nil {
@@ -98,7 +108,7 @@ func TestRosterMatchesStoreAndDeltasUnderFaults(t *testing.T) {
 				m.attemptCommit(t)
 			},
 			"retry":     func(t *rapid.T) { require.Nil(t, m.Submit(m.now, rapid.SampledFrom(m.requests).Draw(t, "request"))) },
-			"take over": func(*rapid.T) { m.takeOver() },
+			"take over": m.replaceOwner,
 			"apply late": func(t *rapid.T) {
 				if len(m.delayed) > 0 {
 					m.delayed[rapid.IntRange(0, len(m.delayed)-1).Draw(t, "attempt")]()
