@@ -381,8 +381,11 @@ type ScheduledLesson struct {
 	Policy      *LessonPolicy          `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The start of the meeting's preceding stored schedule, or zero. It tells a further lesson from a moved one.
 	PreviousStartUnixMs int64 `protobuf:"varint,3,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The adjacent stored schedules, with only start_unix_ms and policy. The running lesson may belong to one of them.
+	Previous      *ScheduledLesson `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Next          *ScheduledLesson `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduledLesson) Reset() {
@@ -434,6 +437,20 @@ func (x *ScheduledLesson) GetPreviousStartUnixMs() int64 {
 		return x.PreviousStartUnixMs
 	}
 	return 0
+}
+
+func (x *ScheduledLesson) GetPrevious() *ScheduledLesson {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *ScheduledLesson) GetNext() *ScheduledLesson {
+	if x != nil {
+		return x.Next
+	}
+	return nil
 }
 
 // LessonPolicy is signaling.LessonPolicy.
@@ -1081,11 +1098,13 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
 	"isCreation\x126\n" +
 	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12O\n" +
-	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"\xa5\x01\n" +
+	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"\xa1\x02\n" +
 	"\x0fScheduledLesson\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x129\n" +
 	"\x06policy\x18\x02 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x123\n" +
-	"\x16previous_start_unix_ms\x18\x03 \x01(\x03R\x13previousStartUnixMs\"\xcc\x02\n" +
+	"\x16previous_start_unix_ms\x18\x03 \x01(\x03R\x13previousStartUnixMs\x12@\n" +
+	"\bprevious\x18\x04 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\bprevious\x128\n" +
+	"\x04next\x18\x05 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x04next\"\xcc\x02\n" +
 	"\fLessonPolicy\x12\x19\n" +
 	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +
@@ -1187,13 +1206,15 @@ var file_galemeet_cluster_v1_common_proto_depIdxs = []int32{
 	6,  // 3: galemeet.cluster.v1.Assignment.reserve:type_name -> galemeet.cluster.v1.Reserve
 	4,  // 4: galemeet.cluster.v1.Assignment.scheduled_lesson:type_name -> galemeet.cluster.v1.ScheduledLesson
 	5,  // 5: galemeet.cluster.v1.ScheduledLesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	2,  // 6: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
-	10, // 7: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 6: galemeet.cluster.v1.ScheduledLesson.previous:type_name -> galemeet.cluster.v1.ScheduledLesson
+	4,  // 7: galemeet.cluster.v1.ScheduledLesson.next:type_name -> galemeet.cluster.v1.ScheduledLesson
+	2,  // 8: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
+	10, // 9: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_common_proto_init() }

@@ -40,12 +40,17 @@ type RosterHeadRecord struct {
 	ScheduleStartUnixMs int64                  `protobuf:"varint,15,opt,name=schedule_start_unix_ms,json=scheduleStartUnixMs,proto3" json:"schedule_start_unix_ms,omitempty"`
 	ScheduleDigest      uint64                 `protobuf:"varint,16,opt,name=schedule_digest,json=scheduleDigest,proto3" json:"schedule_digest,omitempty"`
 	// The cluster generation that wrote the record. The first version, which stored no chat, wrote none.
-	Generation     uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
-	Stops          *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
-	TeacherAbsent  bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
-	LegacyRevision uint64              `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Generation          uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Stops               *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
+	TeacherAbsent       bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
+	LegacyRevision      uint64              `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
+	ScheduleBound       bool                `protobuf:"varint,33,opt,name=schedule_bound,json=scheduleBound,proto3" json:"schedule_bound,omitempty"`
+	PreviousStartUnixMs int64               `protobuf:"varint,34,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
+	NextStartUnixMs     int64               `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
+	NeedsTeacher        bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
+	ActionDigests       []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -218,6 +223,41 @@ func (x *RosterHeadRecord) GetLegacyRevision() uint64 {
 	return 0
 }
 
+func (x *RosterHeadRecord) GetScheduleBound() bool {
+	if x != nil {
+		return x.ScheduleBound
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetPreviousStartUnixMs() int64 {
+	if x != nil {
+		return x.PreviousStartUnixMs
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetNextStartUnixMs() int64 {
+	if x != nil {
+		return x.NextStartUnixMs
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetNeedsTeacher() bool {
+	if x != nil {
+		return x.NeedsTeacher
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetActionDigests() []byte {
+	if x != nil {
+		return x.ActionDigests
+	}
+	return nil
+}
+
 type StopVersionsRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Microphone    uint64                 `protobuf:"varint,1,opt,name=microphone,proto3" json:"microphone,omitempty"`
@@ -357,28 +397,29 @@ func (x *ChatRecord) GetFollowsGap() bool {
 
 // The participant ID is part of the key.
 type ParticipantRecord struct {
-	state           protoimpl.MessageState       `protogen:"open.v1"`
-	Index           uint32                       `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Name            string                       `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Role            string                       `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
-	Microphone      bool                         `protobuf:"varint,4,opt,name=microphone,proto3" json:"microphone,omitempty"`
-	Camera          bool                         `protobuf:"varint,5,opt,name=camera,proto3" json:"camera,omitempty"`
-	Screen          bool                         `protobuf:"varint,6,opt,name=screen,proto3" json:"screen,omitempty"`
-	Permission      string                       `protobuf:"bytes,7,opt,name=permission,proto3" json:"permission,omitempty"`
-	HandOrder       uint32                       `protobuf:"varint,8,opt,name=hand_order,json=handOrder,proto3" json:"hand_order,omitempty"`
-	Admitted        bool                         `protobuf:"varint,9,opt,name=admitted,proto3" json:"admitted,omitempty"`
-	Banned          bool                         `protobuf:"varint,10,opt,name=banned,proto3" json:"banned,omitempty"`
-	Session         *ParticipantRecord_Session   `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
-	EndedSessions   []*ParticipantRecord_Session `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
-	LessonNumber    uint32                       `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
-	Stops           *StopVersionsRecord          `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
-	LobbySessionId  string                       `protobuf:"bytes,15,opt,name=lobby_session_id,json=lobbySessionId,proto3" json:"lobby_session_id,omitempty"`
-	LobbyVersion    uint64                       `protobuf:"varint,16,opt,name=lobby_version,json=lobbyVersion,proto3" json:"lobby_version,omitempty"`
-	MuteAllVersion  uint64                       `protobuf:"varint,17,opt,name=mute_all_version,json=muteAllVersion,proto3" json:"mute_all_version,omitempty"`
-	BannedByTeacher bool                         `protobuf:"varint,18,opt,name=banned_by_teacher,json=bannedByTeacher,proto3" json:"banned_by_teacher,omitempty"`
-	MutedByTeacher  bool                         `protobuf:"varint,19,opt,name=muted_by_teacher,json=mutedByTeacher,proto3" json:"muted_by_teacher,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                    protoimpl.MessageState       `protogen:"open.v1"`
+	Index                    uint32                       `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name                     string                       `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Role                     string                       `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	Microphone               bool                         `protobuf:"varint,4,opt,name=microphone,proto3" json:"microphone,omitempty"`
+	Camera                   bool                         `protobuf:"varint,5,opt,name=camera,proto3" json:"camera,omitempty"`
+	Screen                   bool                         `protobuf:"varint,6,opt,name=screen,proto3" json:"screen,omitempty"`
+	Permission               string                       `protobuf:"bytes,7,opt,name=permission,proto3" json:"permission,omitempty"`
+	HandOrder                uint32                       `protobuf:"varint,8,opt,name=hand_order,json=handOrder,proto3" json:"hand_order,omitempty"`
+	Admitted                 bool                         `protobuf:"varint,9,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Banned                   bool                         `protobuf:"varint,10,opt,name=banned,proto3" json:"banned,omitempty"`
+	Session                  *ParticipantRecord_Session   `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
+	EndedSessions            []*ParticipantRecord_Session `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	LessonNumber             uint32                       `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
+	Stops                    *StopVersionsRecord          `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
+	LobbySessionId           string                       `protobuf:"bytes,15,opt,name=lobby_session_id,json=lobbySessionId,proto3" json:"lobby_session_id,omitempty"`
+	LobbyVersion             uint64                       `protobuf:"varint,16,opt,name=lobby_version,json=lobbyVersion,proto3" json:"lobby_version,omitempty"`
+	MuteAllVersion           uint64                       `protobuf:"varint,17,opt,name=mute_all_version,json=muteAllVersion,proto3" json:"mute_all_version,omitempty"`
+	BannedByTeacher          bool                         `protobuf:"varint,18,opt,name=banned_by_teacher,json=bannedByTeacher,proto3" json:"banned_by_teacher,omitempty"`
+	MutedByTeacher           bool                         `protobuf:"varint,19,opt,name=muted_by_teacher,json=mutedByTeacher,proto3" json:"muted_by_teacher,omitempty"`
+	LobbyScheduleStartUnixMs int64                        `protobuf:"varint,20,opt,name=lobby_schedule_start_unix_ms,json=lobbyScheduleStartUnixMs,proto3" json:"lobby_schedule_start_unix_ms,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
@@ -542,6 +583,13 @@ func (x *ParticipantRecord) GetMutedByTeacher() bool {
 		return x.MutedByTeacher
 	}
 	return false
+}
+
+func (x *ParticipantRecord) GetLobbyScheduleStartUnixMs() int64 {
+	if x != nil {
+		return x.LobbyScheduleStartUnixMs
+	}
+	return 0
 }
 
 type ChatRecord_Message struct {
@@ -772,7 +820,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x84\x06\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xd9\a\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -797,7 +845,12 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"generation\x12=\n" +
 	"\x05stops\x18\x13 \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stops\x12%\n" +
 	"\x0eteacher_absent\x18\x1e \x01(\bR\rteacherAbsent\x12'\n" +
-	"\x0flegacy_revision\x18\x1f \x01(\x04R\x0elegacyRevisionJ\x04\b\x11\x10\x12\"\x92\x01\n" +
+	"\x0flegacy_revision\x18\x1f \x01(\x04R\x0elegacyRevision\x12%\n" +
+	"\x0eschedule_bound\x18! \x01(\bR\rscheduleBound\x123\n" +
+	"\x16previous_start_unix_ms\x18\" \x01(\x03R\x13previousStartUnixMs\x12+\n" +
+	"\x12next_start_unix_ms\x18# \x01(\x03R\x0fnextStartUnixMs\x12#\n" +
+	"\rneeds_teacher\x18$ \x01(\bR\fneedsTeacher\x12%\n" +
+	"\x0eaction_digests\x18% \x01(\fR\ractionDigestsJ\x04\b\x11\x10\x12\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +
@@ -817,7 +870,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\x99\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xd9\n" +
 	"\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
@@ -844,7 +897,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\rlobby_version\x18\x10 \x01(\x04R\flobbyVersion\x12(\n" +
 	"\x10mute_all_version\x18\x11 \x01(\x04R\x0emuteAllVersion\x12*\n" +
 	"\x11banned_by_teacher\x18\x12 \x01(\bR\x0fbannedByTeacher\x12(\n" +
-	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x1a\xae\x04\n" +
+	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x12>\n" +
+	"\x1clobby_schedule_start_unix_ms\x18\x14 \x01(\x03R\x18lobbyScheduleStartUnixMs\x1a\xae\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +

@@ -81,8 +81,8 @@ type pendingCommit struct {
 // do. After StatusUnknown it returns the same write again: once that has applied or its
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
-	r.lessonInput.unixMs = wallTime.UnixMilli()
-	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.chat.isGapUnwritten || r.hasLessonChange()) {
+	r.lessonInput.setWallTime(wallTime.UnixMilli())
+	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.isHeadUnwritten || r.chat.isGapUnwritten || r.hasLessonChange()) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -101,8 +101,12 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	// The end of a lesson ends the batch, because only its commit makes the lesson's decisions void.
 	for len(r.queue) > 0 && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
 		queued := r.queue[0]
-		r.queue = r.queue[1:]
 		version, err := d.applyRequest(queued.request)
+		if err == errStartsNextLesson {
+			d.startNextLesson(d.matchSchedules().next)
+			break
+		}
+		r.queue = r.queue[1:]
 		pending.outcomes = append(pending.outcomes, Outcome{Request: queued.request, Version: version, Err: err})
 		pending.deadline = cmp.Or(pending.deadline, queued.deadline)
 	}
@@ -118,7 +122,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		pending.commit.DeletedIDs = d.pruneRecords()
 	}
 	// A request without a record, such as an operator's, still needs a version of its own.
-	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || (len(d.edited) > 0 && r.isHeadUnwritten) || r.chat.isGapUnwritten {
+	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || r.isHeadUnwritten || r.chat.isGapUnwritten {
 		pending.commit.Head = &d.head
 	}
 	return pending

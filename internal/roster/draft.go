@@ -175,8 +175,7 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if join.LessonID != 0 && join.LessonID <= d.head.ClosedLessonID {
 		return ReasonMeetingEnded.ToError()
 	}
-	policy := d.getStartPolicy()
-	if participant.hasBanFor(join.Member.Role) || slices.Contains(policy.BannedIDs, origin.ParticipantID) {
+	if participant.hasBanFor(join.Member.Role) || slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) {
 		return ReasonBanned.ToError()
 	}
 	if participant.hasLobbyEntry(origin.SessionID) {
@@ -190,21 +189,7 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if !participant.IsMember() && d.memberCount >= d.roster.options.MaxMemberCount {
 		return errFull
 	}
-	switch {
-	case join.Member.Role == signaling.RoleTeacher:
-		return nil
-	case d.head.IsEnded && (!policy.OpenWithoutTeacher || d.roster.lessonInput.schedule.startUnixMs == d.head.Lesson.ScheduleStartUnixMs):
-		return ErrWaiting
-	case participant != nil && participant.IsAdmitted:
-		return nil
-	case d.head.Settings.Locked || policy.Locked:
-		return errLocked
-	case d.head.Settings.Lobby || policy.Lobby || d.isNextLessonImminent():
-		return ErrWaiting
-	case d.teacherCount == 0 && (join.NeedsTeacher || d.roster.lessonInput.schedule.needsTeacher()):
-		return ErrWaiting
-	}
-	return nil
+	return d.checkAdmission(participant, origin.SessionID, join)
 }
 
 func (d *draft) applyJoin(request *Request) *signaling.Error {

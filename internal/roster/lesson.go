@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"cmp"
+
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -15,16 +17,35 @@ type Lesson struct {
 	// ScheduleStartUnixMs stays until the next lesson starts.
 	ScheduleStartUnixMs int64
 	ScheduleDigest      uint64
+	// IsScheduleBound is set once that schedule was matched with the running lesson, however early the lesson began.
+	IsScheduleBound bool
+	// PreviousStartUnixMs and NextStartUnixMs are the starts of the adjacent schedules when the lesson began, or zero.
+	// They announce other lessons, also after its own schedule is deleted. NextStartUnixMs stays like ScheduleStartUnixMs.
+	PreviousStartUnixMs, NextStartUnixMs int64
+	// NeedsTeacher is set if an applied policy was not open without a teacher.
+	NeedsTeacher bool
+	// ActionDigests has the concatenated digests of the last policy's actions, so that an edit applies only new ones.
+	ActionDigests string
 }
 
 // lessonInput is what the caller has reported for the next commits.
 type lessonInput struct {
-	// schedule is nil if the meeting has none.
-	schedule *schedule
+	// schedule is the nearest one, or nil if the meeting has none. schedules has it and its neighbors, by ascending start.
+	schedule  *schedule
+	schedules []*schedule
+	// previousStartUnixMs is the start of the schedule before the nearest, or zero. A leader of an earlier release sends no neighbors.
+	previousStartUnixMs int64
 	// unixMs is the wall time of the last BeginCommit.
 	unixMs int64
 	// isEndRequested holds for one commit.
 	isEndRequested bool
+}
+
+func (input *lessonInput) setWallTime(unixMs int64) {
+	input.unixMs = unixMs
+	for _, s := range input.schedules {
+		s.seenUnixMs = cmp.Or(s.seenUnixMs, unixMs)
+	}
 }
 
 // GetLesson returns the committed lesson, whose ID is zero between lessons.
@@ -49,32 +70,35 @@ func (r *Roster) EndEmptyLesson() { r.lessonInput.isEndRequested = true }
 
 func (r *Roster) hasLessonChange() bool {
 	input, lesson := &r.lessonInput, &r.head.Lesson
-	return input.isEndRequested || lesson.ID != 0 && input.schedule.isDue(lesson, r.memberCount-r.teacherCount, input.unixMs)
+	match := r.matchSchedules(*lesson, input.unixMs)
+	return input.isEndRequested || match.next.hasStarted(input.unixMs) || match.own.isUnapplied(lesson)
+}
+
+func (d *draft) matchSchedules() scheduleMatch {
+	return d.roster.matchSchedules(d.head.Lesson, d.unixMs)
 }
 
 func (d *draft) applyLessonInput() {
 	input, lesson := &d.roster.lessonInput, &d.head.Lesson
 	isEndRequested := input.isEndRequested
 	input.isEndRequested = false
-	switch {
+	switch match := d.matchSchedules(); {
 	case lesson.ID == 0:
 	case isEndRequested && d.memberCount == 0:
 		// The end of the lobby must not admit those who wait in it.
 		d.head.IsEnded = d.head.Settings.Lobby
 		d.endLesson()
-	case !input.schedule.isDue(lesson, d.memberCount-d.teacherCount, d.unixMs):
-	case d.teacherCount == 0 && (input.schedule.startUnixMs != lesson.ScheduleStartUnixMs || input.schedule.isAfter(lesson)):
-		d.closeLesson()
-	case input.schedule.isAfter(lesson):
-		d.startNextLesson()
-	default:
-		d.applyPolicy(input.schedule)
+	case match.next.hasStarted(d.unixMs):
+		d.startNextLesson(match.next)
+	case match.own.isUnapplied(lesson):
+		lesson.IsScheduleBound = true
+		d.applyPolicy(match.own)
 	}
 }
 
 // startNextLesson replaces the running lesson. The teachers keep their sessions, and get a new row
-// of attendance. Everybody else needs a valid token and the new lesson's admission.
-func (d *draft) startNextLesson() {
+// of attendance. Everybody else needs a valid token and the new lesson's admission. Without a teacher, the next join starts it.
+func (d *draft) startNextLesson(next *schedule) {
 	var teacherIDs []string
 	for _, member := range d.listMembers() {
 		if member.isTeacher() {
@@ -85,6 +109,9 @@ func (d *draft) startNextLesson() {
 		}
 	}
 	d.endLesson()
+	if len(teacherIDs) == 0 {
+		return
+	}
 	d.head.Lesson = Lesson{ID: max(d.unixMs, d.roster.head.Lesson.ID+1)}
 	for _, teacherID := range teacherIDs {
 		teacher := d.editRecord(teacherID)
@@ -92,14 +119,27 @@ func (d *draft) startNextLesson() {
 		teacher.IsAdmitted, teacher.Session.JoinUnixMs = true, max(d.unixMs, teacher.Session.JoinUnixMs+1)
 		d.logSessionEvent(EventJoined, teacher, "")
 	}
-	d.applyPolicy(d.roster.lessonInput.schedule)
+	d.bindSchedule(next)
 }
 
 func (d *draft) startLesson() {
 	d.head.Lesson, d.head.IsEnded = Lesson{ID: max(d.unixMs, d.head.ClosedLessonID+1)}, false
 	if schedule := d.roster.lessonInput.schedule; schedule != nil {
-		d.applyPolicy(schedule)
+		d.bindSchedule(schedule)
 	}
+}
+
+// bindSchedule gives a new lesson its schedule.
+func (d *draft) bindSchedule(own *schedule) {
+	lesson := &d.head.Lesson
+	for _, s := range d.roster.lessonInput.schedules {
+		if s.startUnixMs < own.startUnixMs {
+			lesson.PreviousStartUnixMs = s.startUnixMs
+		} else if s != own {
+			lesson.NextStartUnixMs = cmp.Or(lesson.NextStartUnixMs, s.startUnixMs)
+		}
+	}
+	d.applyPolicy(own)
 }
 
 // closeLesson ends the lesson for all, including those who would replace an expired session.
@@ -113,7 +153,8 @@ func (d *draft) closeLesson() {
 
 // endLesson writes no record of a former member: the higher LessonNumber makes its decisions void.
 func (d *draft) endLesson() {
-	d.head.Lesson, d.head.Settings = Lesson{ScheduleStartUnixMs: d.head.Lesson.ScheduleStartUnixMs}, signaling.Settings{}
+	d.head.Lesson = Lesson{ScheduleStartUnixMs: d.head.Lesson.ScheduleStartUnixMs, NextStartUnixMs: d.head.Lesson.NextStartUnixMs}
+	d.head.Settings = signaling.Settings{}
 	d.head.LessonNumber, d.head.LegacyRevision = d.head.LessonNumber+1, 0
 }
 

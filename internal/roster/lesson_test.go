@@ -135,43 +135,19 @@ func TestOpenLessonNeedsNoTeacherUntilItIsEnded(t *testing.T) {
 	w.requireCode("", w.makeRejoin("a", "1"))
 	w.moderateAsOperator(signaling.ActionEnd, "")
 	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("a", "2")).Err)
-	w.setSchedule(time.Hour, open)
-	w.requireCode("", w.makeRejoin("a", "2"))
-}
-
-func TestLaterScheduleEndsLessonWithoutTeacher(t *testing.T) {
-	for _, testCase := range []struct {
-		leavingIDs []string
-		offset     time.Duration
-		isEnded    bool
-	}{
-		{[]string{"teacher", "a"}, 20 * time.Minute, false},
-		{[]string{"teacher", "a"}, 10 * time.Minute, true},
-		{[]string{"teacher"}, 10 * time.Minute, false},
-		{[]string{"teacher"}, 0, true},
-		{nil, 0, false},
-	} {
-		w := newWriter(t, roster.Options{})
-		w.setSchedule(-10*time.Minute, signaling.LessonPolicy{})
-		w.addMembers(signaling.RoleTeacher, "teacher")
-		w.addMembers(signaling.RoleStudent, "a")
-		for _, participantID := range testCase.leavingIDs {
-			w.requireCode("", w.makeRequest(participantID, roster.Request{Leave: true}))
-		}
-		w.setSchedule(testCase.offset, signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true}})
-		require.Equal(t, testCase.isEnded, w.GetLesson().ID == 0, testCase)
-		require.Equal(t, testCase.leavingIDs == nil, w.GetSettings().Lobby, testCase)
-		if testCase.isEnded {
-			w.rejoinTeacher("second")
-			require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("a", "second")).Err)
-		}
+	for _, offset := range []time.Duration{2 * time.Minute, time.Hour} {
+		w.setSchedule(offset, open)
+		w.requireWaiting(w.makeRejoin("a", "2"))
 	}
+	w.advanceWallTime(45 * time.Minute)
+	w.requireCode("", w.makeRejoin("a", "2"))
 }
 
 // startNextSchedule announces a lesson that starts after delay, and commits at that time.
 func (w *writer) startNextSchedule(delay time.Duration, previousStartUnixMs int64, policy signaling.LessonPolicy) {
 	startTime := time.Unix(1000, 0).Add(delay)
 	w.SetSchedule(&clusterpb.ScheduledLesson{StartUnixMs: startTime.UnixMilli(), PreviousStartUnixMs: previousStartUnixMs, Policy: roster.ConvertPolicy(policy)})
+	w.commitPending()
 	if commit := w.BeginCommit(startTime); commit != nil {
 		status, version := w.store.Apply(w.ownerEpoch, commit)
 		w.FinishCommit(w.now, status, version)

@@ -1,6 +1,10 @@
 package roster
 
-import "github.com/galewood-learning/galemeet/api/signaling"
+import (
+	"cmp"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
 
 // LobbyEntry is a participant's last join that had to wait. It is stored, so that a removal or the end
 // of the lesson also refuses a join that had no connection at that time.
@@ -9,6 +13,18 @@ type LobbyEntry struct {
 	SessionID string
 	// Version dates the start of the wait, like the fields of StopVersions.
 	Version uint64
+	// ScheduleStartUnixMs, unless it is zero, is the start of the schedule that required a teacher at that time.
+	ScheduleStartUnixMs int64
+}
+
+// needsTeacher reports whether the join still waits for a teacher, although current is nil or open without one.
+// Its schedule may have been deleted only to be added with another start.
+func (e LobbyEntry) needsTeacher(current *schedule, unixMs int64) bool {
+	if e.ScheduleStartUnixMs == 0 || current == nil {
+		return e.ScheduleStartUnixMs != 0
+	}
+	isAboutToStart := current.startUnixMs >= e.ScheduleStartUnixMs-earlyArrivalMs && unixMs >= current.startUnixMs-earlyArrivalMs
+	return current.startUnixMs != e.ScheduleStartUnixMs && !isAboutToStart
 }
 
 // hasLobbyEntry reports whether sessionID continues the stored wait. p may be nil.
@@ -30,6 +46,10 @@ func (d *draft) addLobbyEntry(request *Request) {
 	}
 	participant := d.editRecord(request.ParticipantID)
 	participant.LobbyEntry = LobbyEntry{SessionID: request.SessionID, Version: d.roster.version + 1}
+	match := d.matchSchedules()
+	if s := cmp.Or(match.next, match.own, d.roster.lessonInput.schedule); s.needsTeacher() {
+		participant.LobbyEntry.ScheduleStartUnixMs = s.startUnixMs
+	}
 	if !participant.IsMember() {
 		participant.Role = request.Join.Member.Role
 	}

@@ -131,7 +131,10 @@ func (r *Roster) ReserveIndex() uint32 {
 // state, so that the caller can skip the admission. The commit checks again.
 func (r *Roster) CheckJoin(wallTime time.Time, origin Origin, join *Join) *signaling.Error {
 	view := draft{roster: r, unixMs: wallTime.UnixMilli(), head: r.head, memberCount: r.memberCount, teacherCount: r.teacherCount}
-	return view.checkJoin(origin, join)
+	if err := view.checkJoin(origin, join); err != errStartsNextLesson {
+		return err
+	}
+	return nil
 }
 
 // Submit queues request for the next commit. If it returns an error, there is no Outcome.

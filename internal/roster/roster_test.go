@@ -21,10 +21,12 @@ type writer struct {
 	ownerEpoch    uint64
 	now           time.Duration
 	lastRequestID uint64
+	// wallTime is that of the commits.
+	wallTime time.Time
 }
 
 func newWriter(t require.TestingT, options roster.Options) *writer {
-	w := &writer{t: t, store: rostertest.NewStore(), options: options}
+	w := &writer{t: t, store: rostertest.NewStore(), options: options, wallTime: time.Unix(1000, 0)}
 	w.takeOver()
 	return w
 }
@@ -51,7 +53,7 @@ func (w *writer) makeJoin(participantID string, role signaling.Role) *roster.Req
 }
 
 func (w *writer) commitPending() (outcomes []roster.Outcome) {
-	for commit := w.BeginCommit(time.Unix(1000, 0)); commit != nil; commit = w.BeginCommit(time.Unix(1000, 0)) {
+	for commit := w.BeginCommit(w.wallTime); commit != nil; commit = w.BeginCommit(w.wallTime) {
 		status, version := w.store.Apply(w.ownerEpoch, commit)
 		outcomes = append(outcomes, w.FinishCommit(w.now, status, version).Outcomes...)
 	}

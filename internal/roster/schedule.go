@@ -1,32 +1,31 @@
 package roster
 
 import (
+	"encoding/binary"
 	"fmt"
 	"hash/fnv"
-	"time"
+	"slices"
+	"strings"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 )
 
-const (
-	// scheduleActorID is the Event.ActorID of the actions of a schedule's policy.
-	scheduleActorID = "policy/schedule"
-	// earlyArrivalMs is how long before a schedule's start a participant counts as arriving for its lesson.
-	earlyArrivalMs = int64(15 * time.Minute / time.Millisecond)
-	// preparationMs is how long before its schedule's start a teacher can open a lesson.
-	preparationMs = int64(time.Hour / time.Millisecond)
-)
+// scheduleActorID is the Event.ActorID of the actions of a schedule's policy.
+const scheduleActorID = "policy/schedule"
+
+// absencePolicies is in the order of increasing restriction.
+var absencePolicies = []signaling.AbsencePolicy{"", signaling.AbsenceContinue, signaling.AbsenceMute, signaling.AbsenceEnd}
 
 // schedule is a portal's announcement of a lesson.
 type schedule struct {
 	startUnixMs int64
-	// previousStartUnixMs is the start of the preceding stored schedule, or zero.
-	previousStartUnixMs int64
-	policy              signaling.LessonPolicy
+	policy      signaling.LessonPolicy
 	// digest changes with the start and with the policy.
 	digest uint64
+	// seenUnixMs is the wall time of this owner's first BeginCommit with this start, or zero.
+	seenUnixMs int64
 }
 
 // ValidatePolicy returns an error that names the first invalid field of policy.
@@ -66,52 +65,41 @@ func RestorePolicy(record *clusterpb.LessonPolicy) signaling.LessonPolicy {
 	}
 }
 
-// SetSchedule reports the meeting's nearest schedule, or nil. It returns true if that has changed.
-func (r *Roster) SetSchedule(scheduled *clusterpb.ScheduledLesson) bool {
-	previous := r.lessonInput.schedule
-	if scheduled == nil {
-		r.lessonInput.schedule = nil
-		return previous != nil
+// SetSchedule reports the meeting's nearest schedule with its neighbors, or nil.
+func (r *Roster) SetSchedule(nearest *clusterpb.ScheduledLesson) {
+	input := &r.lessonInput
+	var schedules []*schedule
+	for _, scheduled := range []*clusterpb.ScheduledLesson{nearest.GetPrevious(), nearest, nearest.GetNext()} {
+		if scheduled == nil {
+			continue
+		}
+		current := &schedule{startUnixMs: scheduled.StartUnixMs, policy: RestorePolicy(scheduled.Policy)}
+		current.digest = computeDigest(current.startUnixMs, current.policy.OpenWithoutTeacher, listPolicyActions(&current.policy))
+		if known := input.findSchedule(current.startUnixMs); known != nil {
+			current.seenUnixMs = known.seenUnixMs
+		}
+		schedules = append(schedules, current)
 	}
-	current := &schedule{startUnixMs: scheduled.StartUnixMs, previousStartUnixMs: scheduled.PreviousStartUnixMs, policy: RestorePolicy(scheduled.Policy)}
+	input.schedules, input.previousStartUnixMs = schedules, nearest.GetPreviousStartUnixMs()
+	input.schedule = input.findSchedule(nearest.GetStartUnixMs())
+}
+
+func computeDigest(values ...any) uint64 {
 	hash := fnv.New64a()
 	// A hash's Write never fails.
-	_, _ = fmt.Fprint(hash, current.startUnixMs, current.policy.OpenWithoutTeacher, listPolicyActions(&current.policy))
-	current.digest, r.lessonInput.schedule = hash.Sum64(), current
-	return previous == nil || previous.digest != current.digest || previous.previousStartUnixMs != current.previousStartUnixMs
+	_, _ = fmt.Fprint(hash, values...)
+	return hash.Sum64()
 }
 
 // needsTeacher reports whether newcomers wait while no teacher is present. s may be nil.
 func (s *schedule) needsTeacher() bool { return s != nil && !s.policy.OpenWithoutTeacher }
 
-// isDue reports whether s must change the running lesson: s is an edit of that lesson's
-// schedule, or its time has come. studentCount includes the viewers. s may be nil.
-func (s *schedule) isDue(lesson *Lesson, studentCount int, unixMs int64) bool {
-	if s == nil {
-		return false
-	}
-	hasTimeCome := unixMs >= s.startUnixMs || studentCount == 0 && unixMs >= s.startUnixMs-earlyArrivalMs
-	if s.isAfter(lesson) {
-		return hasTimeCome
-	}
-	isOfEarlierLesson := s.startUnixMs < min(lesson.ScheduleStartUnixMs, lesson.ID-earlyArrivalMs)
-	return s.digest != lesson.ScheduleDigest && !isOfEarlierLesson && (hasTimeCome || s.startUnixMs == lesson.ScheduleStartUnixMs)
-}
+// hasStarted reports whether the start of s has come. s may be nil.
+func (s *schedule) hasStarted(unixMs int64) bool { return s != nil && unixMs >= s.startUnixMs }
 
-// isAfter reports whether s announces a later lesson than the running one. The running lesson's
-// own schedule may have been added or moved since its start.
-func (s *schedule) isAfter(lesson *Lesson) bool {
-	if s.startUnixMs == lesson.ScheduleStartUnixMs {
-		return lesson.ID < s.startUnixMs-preparationMs
-	}
-	isOwnScheduleStored := lesson.ScheduleStartUnixMs != 0 && s.previousStartUnixMs >= lesson.ScheduleStartUnixMs
-	return isOwnScheduleStored || lesson.ID < s.startUnixMs-earlyArrivalMs
-}
-
-// isNextLessonImminent reports whether a newcomer must wait, because it may have come for the lesson after the running one.
-func (d *draft) isNextLessonImminent() bool {
-	s := d.roster.lessonInput.schedule
-	return d.head.Lesson.ID != 0 && s.needsTeacher() && s.isAfter(&d.head.Lesson) && d.unixMs >= s.startUnixMs-earlyArrivalMs
+// isUnapplied reports whether s differs from the last schedule that lesson has applied. s may be nil.
+func (s *schedule) isUnapplied(lesson *Lesson) bool {
+	return s != nil && s.digest != lesson.ScheduleDigest
 }
 
 // getStartPolicy returns the policy that the next join would apply by starting a lesson.
@@ -122,13 +110,21 @@ func (d *draft) getStartPolicy() signaling.LessonPolicy {
 	return signaling.LessonPolicy{}
 }
 
-// applyPolicy adds the restrictions of a schedule to the lesson. It lifts none.
+// applyPolicy adds the restrictions that the last applied policy lacked. It lifts none, and repeats none that a teacher has lifted.
 func (d *draft) applyPolicy(s *schedule) {
-	d.head.Lesson.ScheduleStartUnixMs, d.head.Lesson.ScheduleDigest = s.startUnixMs, s.digest
+	lesson := &d.head.Lesson
+	var actionDigests []byte
 	for _, moderate := range listPolicyActions(&s.policy) {
-		// A valid policy is refused only beyond the limit of bans.
-		_ = d.applyModeration(&Request{Moderate: &moderate}, scheduleActorID)
+		digest := binary.BigEndian.AppendUint64(nil, computeDigest(moderate.Action, "/", moderate.ParticipantID, moderate.Policy))
+		actionDigests = append(actionDigests, digest...)
+		isWeaker := moderate.Policy != "" && slices.Index(absencePolicies, moderate.Policy) < slices.Index(absencePolicies, d.head.Settings.TeacherAbsence)
+		if !isWeaker && !strings.Contains(lesson.ActionDigests, string(digest)) {
+			// A valid policy is refused only beyond the limit of bans.
+			_ = d.applyModeration(&Request{Moderate: &moderate}, scheduleActorID)
+		}
 	}
+	lesson.ScheduleStartUnixMs, lesson.ScheduleDigest, lesson.ActionDigests = s.startUnixMs, s.digest, string(actionDigests)
+	lesson.NeedsTeacher = lesson.NeedsTeacher || s.needsTeacher()
 }
 
 func listPolicyActions(policy *signaling.LessonPolicy) []signaling.Moderate {

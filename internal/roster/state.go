@@ -36,7 +36,7 @@ type Head struct {
 	LessonNumber uint32
 	// LegacyRevision, unless it is zero, is the store revision from which records without a LessonNumber are of this lesson.
 	LegacyRevision uint64
-	// ClosedLessonID is the last lesson that signaling.ActionEnd or a schedule has ended.
+	// ClosedLessonID is the last lesson that signaling.ActionEnd has ended.
 	ClosedLessonID int64
 	// IndexLimit is at least every member index that was ever committed.
 	IndexLimit uint32

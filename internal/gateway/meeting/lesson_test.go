@@ -69,13 +69,16 @@ func TestEndRefusesThoseWhoWait(t *testing.T) {
 	})
 }
 
-func TestScheduleInAssignmentHoldsStudentsUntilItIsRemoved(t *testing.T) {
+func TestScheduleInAssignmentHoldsNewcomersUntilItIsRemoved(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(time.Hour).UnixMilli()})
 		c.replaceOwner()
 		student := c.newParticipant("a", signaling.RoleStudent)
 		require.NotNil(t, student.sendJoin().Waiting)
 		c.setSchedule(nil)
+		require.NotNil(t, student.findAnswer().Waiting, "the deletion may be half of a move")
+		c.addStudent("newcomer")
+		c.addTeacher()
 		require.NotNil(t, student.findAnswer().Joined)
 	})
 }

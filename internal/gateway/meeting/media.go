@@ -27,9 +27,8 @@ func (m *Meeting) applyAssignment(assignment *clusterpb.Assignment) {
 		m.announceAssignment()
 		m.forwarders.updateChannels(m.assignment)
 		m.media.SetAssignment(m.now, m.assignment)
-		if m.roster.SetSchedule(m.scheduledLesson) {
-			m.reviewLobby()
-		}
+		m.roster.SetSchedule(m.scheduledLesson)
+		m.reviewLobby()
 	}
 }
 

@@ -14,29 +14,49 @@ const maxLessonUpdatesPerScan = 200
 
 // buildScheduledLesson returns the value for the meeting's assignment, which spares its first join a read of the store.
 func (l *Leader) buildScheduledLesson(meetingID string) *clusterpb.ScheduledLesson {
-	if schedule := l.schedules.findNearest(meetingID); schedule != nil {
-		return &clusterpb.ScheduledLesson{StartUnixMs: schedule.StartUnixMs, Policy: schedule.Policy, PreviousStartUnixMs: l.schedules.findPreviousStart(schedule)}
+	previous, nearest, next := l.schedules.findAdjacent(meetingID)
+	lesson := describeSchedule(nearest)
+	if lesson != nil {
+		lesson.PreviousStartUnixMs, lesson.Previous, lesson.Next = previous.GetStartUnixMs(), describeSchedule(previous), describeSchedule(next)
 	}
-	return nil
+	return lesson
 }
 
-// findPreviousStart returns the start of the same meeting's schedule before schedule, which may be nil, or zero.
-func (b *scheduleBook) findPreviousStart(schedule *clusterpb.Schedule) int64 {
-	list := b.byMeetingID[schedule.GetMeetingId()]
-	if index := list.findIndex(schedule.GetStartUnixMs()); index > 0 {
-		return list[index-1].StartUnixMs
+// describeSchedule returns the start and the policy of schedule, or nil for nil.
+func describeSchedule(schedule *clusterpb.Schedule) *clusterpb.ScheduledLesson {
+	if schedule == nil {
+		return nil
 	}
-	return 0
+	return &clusterpb.ScheduledLesson{StartUnixMs: schedule.StartUnixMs, Policy: schedule.Policy}
 }
 
-// hasStaleLesson reports whether the newest assignment of target, which may be nil, lacks the nearest schedule.
+// isSameSchedule reports whether written is what describeSchedule returns for schedule. Both may be nil.
+func isSameSchedule(written *clusterpb.ScheduledLesson, schedule *clusterpb.Schedule) bool {
+	return written.GetStartUnixMs() == schedule.GetStartUnixMs() && (written.GetPolicy() == schedule.GetPolicy() || proto.Equal(written.GetPolicy(), schedule.GetPolicy()))
+}
+
+// findAdjacent returns the meeting's nearest schedule and its neighbors. Each may be nil.
+func (b *scheduleBook) findAdjacent(meetingID string) (previous, nearest, next *clusterpb.Schedule) {
+	list, nearest := b.byMeetingID[meetingID], b.findNearest(meetingID)
+	index := list.findIndex(nearest.GetStartUnixMs())
+	if index > 0 {
+		previous = list[index-1]
+	}
+	if index+1 < len(list) {
+		next = list[index+1]
+	}
+	return previous, nearest, next
+}
+
+// hasStaleLesson reports whether the newest assignment of target, which may be nil, lacks the nearest schedule or a neighbor.
 func (l *Leader) hasStaleLesson(target *meeting) bool {
 	if target == nil || target.isEnding || target.isDirty {
 		return false
 	}
-	written, nearest := cmp.Or(target.inFlight, target.committed).GetScheduledLesson(), l.schedules.findNearest(target.id)
-	return written.GetStartUnixMs() != nearest.GetStartUnixMs() || written.GetPreviousStartUnixMs() != l.schedules.findPreviousStart(nearest) ||
-		written.GetPolicy() != nearest.GetPolicy() && !proto.Equal(written.GetPolicy(), nearest.GetPolicy())
+	written := cmp.Or(target.inFlight, target.committed).GetScheduledLesson()
+	previous, nearest, next := l.schedules.findAdjacent(target.id)
+	return written.GetPreviousStartUnixMs() != previous.GetStartUnixMs() ||
+		!isSameSchedule(written, nearest) || !isSameSchedule(written.GetPrevious(), previous) || !isSameSchedule(written.GetNext(), next)
 }
 
 func (l *Leader) updateScheduledLesson(meetingID string) {

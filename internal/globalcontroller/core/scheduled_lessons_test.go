@@ -28,10 +28,15 @@ func TestAssignmentFollowsNearestSchedule(t *testing.T) {
 	sendRequest(&clusterpb.SetScheduleRequest{Schedules: []*clusterpb.Schedule{first, second}})
 	created := leader.createMeeting("math", 1)
 	require.Equal(t, first.StartUnixMs, created.ScheduledLesson.StartUnixMs)
+	require.Equal(t, second.StartUnixMs, created.ScheduledLesson.GetNext().GetStartUnixMs())
 	getLessonAt(monday.Add(20 * time.Minute))
 	require.Equal(t, created.Epoch, leader.assignments["math"].Epoch)
 	require.Equal(t, second.StartUnixMs, getLessonAt(monday.Add(40*time.Minute)).StartUnixMs)
 	require.Equal(t, first.StartUnixMs, leader.assignments["math"].ScheduledLesson.PreviousStartUnixMs)
+	editedFirst := newSchedule(monday)
+	editedFirst.Policy = &clusterpb.LessonPolicy{ChatDisabled: true}
+	sendRequest(&clusterpb.SetScheduleRequest{Schedule: editedFirst})
+	require.True(t, leader.assignments["math"].ScheduledLesson.GetPrevious().GetPolicy().GetChatDisabled(), "the running lesson's edit reaches its owner")
 	sendRequest(&clusterpb.SetScheduleRequest{Schedule: first, Remove: true})
 	require.Zero(t, leader.assignments["math"].ScheduledLesson.PreviousStartUnixMs)
 

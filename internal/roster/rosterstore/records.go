@@ -33,6 +33,11 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		Stops:               convertStops(head.Stops),
 		TeacherAbsent:       head.Lesson.IsTeacherAbsent,
 		LegacyRevision:      head.LegacyRevision,
+		ScheduleBound:       head.Lesson.IsScheduleBound,
+		PreviousStartUnixMs: head.Lesson.PreviousStartUnixMs,
+		NextStartUnixMs:     head.Lesson.NextStartUnixMs,
+		NeedsTeacher:        head.Lesson.NeedsTeacher,
+		ActionDigests:       []byte(head.Lesson.ActionDigests),
 	}
 }
 
@@ -55,6 +60,11 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 			IsTeacherAbsent:     record.TeacherAbsent,
 			ScheduleStartUnixMs: record.ScheduleStartUnixMs,
 			ScheduleDigest:      record.ScheduleDigest,
+			IsScheduleBound:     record.ScheduleBound,
+			PreviousStartUnixMs: record.PreviousStartUnixMs,
+			NextStartUnixMs:     record.NextStartUnixMs,
+			NeedsTeacher:        record.NeedsTeacher,
+			ActionDigests:       string(record.ActionDigests),
 		},
 		Settings: signaling.Settings{
 			MuteAll:         record.MuteAll,
@@ -108,11 +118,12 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		LessonNumber: participant.LessonNumber,
 		Stops:        convertStops(participant.Stops),
 
-		LobbySessionId:  participant.LobbyEntry.SessionID,
-		LobbyVersion:    participant.LobbyEntry.Version,
-		MuteAllVersion:  participant.MuteAllVersion,
-		BannedByTeacher: participant.IsBannedByTeacher,
-		MutedByTeacher:  participant.IsMutedByTeacher,
+		LobbySessionId:           participant.LobbyEntry.SessionID,
+		LobbyVersion:             participant.LobbyEntry.Version,
+		LobbyScheduleStartUnixMs: participant.LobbyEntry.ScheduleStartUnixMs,
+		MuteAllVersion:           participant.MuteAllVersion,
+		BannedByTeacher:          participant.IsBannedByTeacher,
+		MutedByTeacher:           participant.IsMutedByTeacher,
 	}
 	if participant.IsMember() {
 		record.Session = convertSession(&participant.Session)
@@ -144,7 +155,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		Stops:        restoreStops(record.Stops),
 		LessonNumber: record.LessonNumber,
 
-		LobbyEntry:        roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion},
+		LobbyEntry:        roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, ScheduleStartUnixMs: record.LobbyScheduleStartUnixMs},
 		MuteAllVersion:    record.MuteAllVersion,
 		IsBannedByTeacher: record.BannedByTeacher,
 		IsMutedByTeacher:  record.MutedByTeacher,

@@ -1,0 +1,104 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// earlyArrivalMs is how long before a schedule's start a participant counts as arriving for its lesson.
+	// It is also the largest move of a schedule that keeps its lesson.
+	earlyArrivalMs = int64(15 * time.Minute / time.Millisecond)
+	// preparationMs is how long before its schedule's start a teacher can open a lesson.
+	preparationMs = int64(time.Hour / time.Millisecond)
+	// moveTimeoutMs is the time that a portal has to delete the old start of a running lesson after it has added the new one.
+	moveTimeoutMs = int64(10 * time.Second / time.Millisecond)
+)
+
+// scheduleMatch relates the stored schedules to the running lesson. It is zero between lessons.
+type scheduleMatch struct {
+	// own is the lesson's schedule, which may have been moved or added since the lesson began, or nil.
+	own *schedule
+	// next is the schedule of the lesson that replaces it, or nil. It is set once that one has started,
+	// or is the nearest and starts within earlyArrivalMs.
+	next *schedule
+}
+
+// getBoundStart returns the start of the lesson's schedule, or zero. A lesson that began long before
+// the nearest schedule has that one's policy, but is another lesson.
+func (l *Lesson) getBoundStart() int64 {
+	if l.ID != 0 && !l.IsScheduleBound && l.ID < l.ScheduleStartUnixMs-preparationMs {
+		return 0
+	}
+	return l.ScheduleStartUnixMs
+}
+
+// isEarlierStart and isLaterStart report whether a schedule with startUnixMs announces another lesson than l.
+func (l *Lesson) isEarlierStart(startUnixMs int64) bool {
+	return startUnixMs <= l.PreviousStartUnixMs || startUnixMs < min(l.ID, cmp.Or(l.getBoundStart(), l.ID))-earlyArrivalMs
+}
+
+func (l *Lesson) isLaterStart(startUnixMs int64) bool {
+	return l.NextStartUnixMs != 0 && startUnixMs >= l.NextStartUnixMs || startUnixMs > max(l.ID, l.getBoundStart())+earlyArrivalMs
+}
+
+func (r *Roster) matchSchedules(lesson Lesson, unixMs int64) (match scheduleMatch) {
+	input := &r.lessonInput
+	if lesson.ID == 0 {
+		return match
+	}
+	if r.isHeadUnwritten && lesson.ScheduleStartUnixMs == 0 {
+		lesson.ScheduleStartUnixMs, lesson.IsScheduleBound = input.findMigratedStart(lesson.ID, unixMs), true
+	}
+	ownUnixMs := lesson.getBoundStart()
+	isStored := ownUnixMs != 0 && (input.findSchedule(ownUnixMs) != nil || input.previousStartUnixMs == ownUnixMs)
+	if !isStored {
+		ownUnixMs = input.findMovedStart(&lesson)
+	}
+	match.own = input.findSchedule(ownUnixMs)
+	for _, s := range input.schedules {
+		hasMoveTimedOut := unixMs >= cmp.Or(s.seenUnixMs, unixMs)+moveTimeoutMs
+		isLater := lesson.isLaterStart(s.startUnixMs) || ownUnixMs != 0 && s.startUnixMs > ownUnixMs && hasMoveTimedOut
+		isImminent := s == input.schedule && s.startUnixMs-earlyArrivalMs <= unixMs
+		if isLater && (s.hasStarted(unixMs) || match.next == nil && isImminent) {
+			match.next = s
+		}
+	}
+	return match
+}
+
+// findSchedule returns the schedule with startUnixMs, or nil.
+func (input *lessonInput) findSchedule(startUnixMs int64) *schedule {
+	if index := slices.IndexFunc(input.schedules, func(s *schedule) bool { return s.startUnixMs == startUnixMs }); index >= 0 {
+		return input.schedules[index]
+	}
+	return nil
+}
+
+// isNearer reports whether s starts nearer to referenceUnixMs than earlierUnixMs, which is zero for no schedule.
+func (s *schedule) isNearer(earlierUnixMs, referenceUnixMs int64) bool {
+	return earlierUnixMs == 0 || s.startUnixMs-referenceUnixMs < referenceUnixMs-earlierUnixMs
+}
+
+// findMovedStart returns the start of the nearest schedule that announces no other lesson than lesson, or zero.
+func (input *lessonInput) findMovedStart(lesson *Lesson) (startUnixMs int64) {
+	referenceUnixMs := cmp.Or(lesson.getBoundStart(), lesson.ID)
+	for _, s := range input.schedules {
+		if s.isNearer(startUnixMs, referenceUnixMs) && !lesson.isEarlierStart(s.startUnixMs) && !lesson.isLaterStart(s.startUnixMs) {
+			startUnixMs = s.startUnixMs
+		}
+	}
+	return startUnixMs
+}
+
+// findMigratedStart returns the start to which a lesson of the first release is bound, or zero. That release has
+// not replaced the lesson at any start before unixMs, so it is the last of those, unless the lesson began nearer to the next.
+func (input *lessonInput) findMigratedStart(lessonID, unixMs int64) (startUnixMs int64) {
+	for _, s := range input.schedules {
+		if s.hasStarted(unixMs) || s.startUnixMs-lessonID <= preparationMs && s.isNearer(startUnixMs, lessonID) {
+			startUnixMs = s.startUnixMs
+		}
+	}
+	return startUnixMs
+}
