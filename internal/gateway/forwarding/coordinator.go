@@ -31,6 +31,8 @@ type Coordinator struct {
 	extension  extensionState
 	publishers publisherState
 	moves      moveState
+	// startTime is when this owner took over the meeting.
+	startTime time.Duration
 	// recoveryDeadline is not zero while a new owner waits for the forwarders' transports.
 	recoveryDeadline time.Duration
 	isClosing        bool
@@ -91,6 +93,7 @@ func New(now time.Duration, assignment *clusterpb.Assignment, members []Member) 
 	c := &Coordinator{
 		// An answer to an earlier coordinator of this meeting must not match a request of this one.
 		lastRequestID: uint64(now),
+		startTime:     now,
 		members:       make(map[uint32]*member, len(members)),
 		requests:      map[uint64]*transport{},
 		expiring:      map[*transport]struct{}{},

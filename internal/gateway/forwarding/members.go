@@ -233,6 +233,12 @@ func (c *Coordinator) recoverTransport(m *member, id uint16, f *forwarder) *tran
 	m.transports = append(m.transports, t)
 	m.lastTransportID, m.HasMedia = max(m.lastTransportID, id), m.HasMedia || id != 0
 	f.attachTransport(t)
+	for _, other := range m.transports {
+		if other.state == stateActive && other.releaseTime == 0 && other != m.findNewestTransport() {
+			// The earlier owner has left a move unfinished.
+			c.expireTransport(c.startTime, other)
+		}
+	}
 	c.updatePublisher(m)
 	return t
 }
