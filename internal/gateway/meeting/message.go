@@ -43,6 +43,7 @@ type Message struct {
 // ParseMessage decodes payload and checks every limit that does not depend on the meeting.
 // With an error, the message is still returned for its RequestID.
 func ParseMessage(payload []byte) (*Message, *signaling.Error) {
+	defer acquireParseSlot(len(payload))()
 	message := &Message{}
 	err := json.Unmarshal(payload, &message.ClientMessage)
 	if err == nil {

@@ -151,6 +151,8 @@ func (e *endpoint) receiveFrames(stream batchStream, handleFrame func(*clusterpb
 		for _, frame := range batch.Frames {
 			for _, connectionID := range frame.ConnectionIds {
 				handleFrame(frame, connectionID)
+				// Heartbeats that wait behind this batch are no silence of the peer.
+				e.missedHeartbeatCount.Store(0)
 			}
 		}
 	}
