@@ -1,6 +1,7 @@
 package globalcontroller
 
 import (
+	"math"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -9,9 +10,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// maxRestoreHoldZoneLeaseCount ends the hold if a zone can be neither reached nor
-// fenced, which would otherwise keep all other zones out of service.
-const maxRestoreHoldZoneLeaseCount = 3
+// restoreWarningInterval separates the log entries about nodes that can be neither reached nor fenced.
+const restoreWarningInterval = 10 * time.Second
 
 // restoreHold keeps the first leader of a restored store from publishing any
 // assignment while a node of an earlier generation may still send. A meeting may
@@ -27,14 +27,15 @@ type restoreHold struct {
 	margin time.Duration
 	endsAt time.Duration
 	// permitsEndAt covers the leases from witnesses whose committee was stored after the backup.
-	permitsEndAt time.Duration
+	permitsEndAt  time.Duration
+	nextWarningAt time.Duration
 }
 
 // newRestoreHold returns nil if all nodes belong to generation.
 func newRestoreHold(now time.Duration, settings config.Lease, generation uint64, nodes []*clusterpb.Node) *restoreHold {
 	hold := &restoreHold{
 		unexpired: map[uint64]bool{}, margin: 2 * max(settings.NodeDuration, settings.GatewayDuration),
-		endsAt: now + maxRestoreHoldZoneLeaseCount*settings.ZoneDuration, permitsEndAt: now + lease.AddDriftMargin(settings.OutageDuration),
+		endsAt: math.MaxInt64, permitsEndAt: now + lease.AddDriftMargin(settings.OutageDuration),
 	}
 	for _, registration := range nodes {
 		if store.GetGeneration(registration.Incarnation) < generation {
@@ -60,11 +61,16 @@ func (h *restoreHold) addExpired(now time.Duration, incarnations []uint64) {
 // advanceRestoreHold ends the hold when it is due, and reports whether it continues.
 func (t *term) advanceRestoreHold(now time.Duration) bool {
 	hold := t.restoreHold.Load()
-	if hold == nil || now < max(hold.endsAt, hold.permitsEndAt) {
-		return hold != nil
+	if hold == nil {
+		return false
 	}
-	if len(hold.unexpired) > 0 {
-		t.replica.environment.Logger.Warn("serving the restored store although nodes of an earlier generation could not be fenced", "node_count", len(hold.unexpired))
+	if len(hold.unexpired) > 0 && now >= max(hold.permitsEndAt+restoreWarningInterval, hold.nextWarningAt) {
+		hold.nextWarningAt = now + restoreWarningInterval
+		t.replica.environment.Logger.Warn("the restored store cannot fence nodes of an earlier generation; start their zone's controllers, "+
+			"or stop that zone and remove it from the cluster file", "node_count", len(hold.unexpired))
+	}
+	if now < max(hold.endsAt, hold.permitsEndAt) {
+		return true
 	}
 	t.leader.ExpireNodes(now, hold.expired)
 	t.restoreHold.Store(nil)

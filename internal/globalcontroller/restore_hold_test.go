@@ -20,7 +20,7 @@ func TestRestoreHoldOutlastsEveryLeaseOfTheEarlierGeneration(t *testing.T) {
 
 	hold := newRestoreHold(0, settings, 2, nodes)
 	hold.addExpired(time.Second, []uint64{first, current})
-	require.Greater(t, hold.endsAt, 2*settings.ZoneDuration, "a zone that is cut off needs a zone fence")
+	require.Greater(t, hold.endsAt, 24*time.Hour, "a zone that is cut off needs a zone fence")
 	hold.addExpired(2*time.Second, []uint64{second})
 	require.Greater(t, hold.endsAt, 2*time.Second+settings.GatewayDuration)
 	require.Less(t, hold.endsAt, settings.ZoneDuration)
