@@ -92,6 +92,8 @@ type Forwarder struct {
 	Incarnation uint64
 	// IsUnavailable keeps new load off a forwarder that may have failed.
 	IsUnavailable bool
+	// MayHandOver lets a drain move the meetings of an unavailable forwarder, which may have lost only its zone controllers.
+	MayHandOver bool
 	// IsDraining keeps new load off the forwarder and moves its meetings.
 	IsDraining bool
 

@@ -97,7 +97,7 @@ func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
 	var moved []*Meeting
 	for _, zone := range f.zones {
 		for _, forwarder := range zone.forwarders {
-			if forwarder.IsUnavailable || forwarder.IsActive() {
+			if forwarder.IsActive() || forwarder.IsUnavailable && !forwarder.MayHandOver {
 				continue
 			}
 			for _, share := range slices.Clone(forwarder.shares) {

@@ -13,7 +13,11 @@ import (
 // abandoned forwarder stays in the assignment as a leaving one, so it is not stale if it still sends.
 
 // SetSilent replaces the set of unavailable incarnations whose zone does not answer.
-func (l *Leader) SetSilent(incarnations map[uint64]bool) { l.silent = incarnations }
+func (l *Leader) SetSilent(incarnations map[uint64]bool) {
+	previous := l.silent
+	l.silent = incarnations
+	l.updateNodeStates(previous, incarnations)
+}
 
 // silenceReportLifetime outlasts a held resume, after which the client repeats its report.
 const silenceReportLifetime = 3 * time.Second

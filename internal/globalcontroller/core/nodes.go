@@ -145,6 +145,7 @@ func (l *Leader) updateNodeState(target *node) {
 		l.findZoneOrPlaceholder(registration.Zone).IsExcluded
 	if target.forwarder != nil {
 		target.forwarder.IsUnavailable, target.forwarder.IsDraining = target.isUnavailable, target.isDraining
+		target.forwarder.MayHandOver = target.isDraining && !target.isSuperseded && !l.silent[registration.Incarnation]
 	} else if wasDraining != target.isDraining {
 		l.effects.AreGatewaysChanged = true
 	}
@@ -154,7 +155,11 @@ func (l *Leader) updateNodeState(target *node) {
 func (l *Leader) SetUnavailable(incarnations map[uint64]bool) {
 	previous := l.unavailable
 	l.unavailable = incarnations
-	for _, changed := range []map[uint64]bool{previous, incarnations} {
+	l.updateNodeStates(previous, incarnations)
+}
+
+func (l *Leader) updateNodeStates(incarnationSets ...map[uint64]bool) {
+	for _, changed := range incarnationSets {
 		for incarnation := range changed {
 			if target := l.nodes[incarnation]; target != nil {
 				l.updateNodeState(target)
