@@ -39,6 +39,10 @@ const (
 	FaultsRolePartition
 	// FaultsTwoRolePartitions has two such faults at once.
 	FaultsTwoRolePartitions
+	// FaultsShortStall pauses one forwarder for 280 ms.
+	FaultsShortStall
+	// FaultsMixedMassPause pauses two forwarders and the gateways of one zone for 2 s.
+	FaultsMixedMassPause
 )
 
 // fault starts when it is called, and returns the function that ends it.
@@ -54,6 +58,12 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 		c.scheduleRolePartitions(1)
 	case FaultsTwoRolePartitions:
 		c.scheduleRolePartitions(2)
+	case FaultsShortStall:
+		c.Schedule(start, func() { c.nodes[0].pausedUntil = start + 280*time.Millisecond })
+	case FaultsMixedMassPause:
+		for _, member := range c.nodes[forwardersPerZone-2 : forwardersPerZone+gatewaysPerZone] {
+			c.Schedule(start, func() { member.pausedUntil = start + 2*time.Second })
+		}
 	case FaultsForwarderCrash:
 		c.scheduleFault(start, faultPeriod/2, func(time.Duration) func() { return crashProcesses(c.findBusyForwarder().process) })
 	case FaultsZoneCrash:

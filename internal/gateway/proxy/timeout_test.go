@@ -2,11 +2,15 @@ package proxy
 
 import (
 	"context"
+	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
@@ -36,5 +40,26 @@ func TestTimeoutAfterOwnersFirstMessageClosesConnection(t *testing.T) {
 		require.NoError(t, err, "an error makes the relay refuse a join that the owner has acknowledged")
 		require.Contains(t, <-client, `close {"error":{"code":"outcome_unknown"`)
 		require.Equal(t, "detach", <-owner.upstream)
+	})
+}
+
+// batchSource is a stream that delivers the batches of the channel.
+type batchSource chan *clusterpb.ProxyBatch
+
+func (s batchSource) Send(*clusterpb.ProxyBatch) error { return nil }
+
+func (s batchSource) Recv() (*clusterpb.ProxyBatch, error) {
+	if len(s) == 0 {
+		return nil, io.EOF
+	}
+	return <-s, nil
+}
+
+func TestTimeSpentOnABatchIsNoSilenceOfThePeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, stream := newEndpoint(t.Context(), func() {}), make(batchSource, 1)
+		stream <- &clusterpb.ProxyBatch{Frames: slices.Repeat([]*clusterpb.ProxyFrame{{ConnectionIds: []uint64{1}}}, 5000)}
+		require.ErrorIs(t, e.receiveFrames(stream, func(*clusterpb.ProxyFrame, uint64) { time.Sleep(time.Millisecond) }), io.EOF)
+		require.NoError(t, context.Cause(e.ctx))
 	})
 }
