@@ -49,6 +49,7 @@ type RosterHeadRecord struct {
 	NextStartUnixMs     int64               `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
 	NeedsTeacher        bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
 	ActionDigests       []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
+	Continuation        uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -256,6 +257,13 @@ func (x *RosterHeadRecord) GetActionDigests() []byte {
 		return x.ActionDigests
 	}
 	return nil
+}
+
+func (x *RosterHeadRecord) GetContinuation() uint32 {
+	if x != nil {
+		return x.Continuation
+	}
+	return 0
 }
 
 type StopVersionsRecord struct {
@@ -820,7 +828,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xd9\a\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xfd\a\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -850,7 +858,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x16previous_start_unix_ms\x18\" \x01(\x03R\x13previousStartUnixMs\x12+\n" +
 	"\x12next_start_unix_ms\x18# \x01(\x03R\x0fnextStartUnixMs\x12#\n" +
 	"\rneeds_teacher\x18$ \x01(\bR\fneedsTeacher\x12%\n" +
-	"\x0eaction_digests\x18% \x01(\fR\ractionDigestsJ\x04\b\x11\x10\x12\"\x92\x01\n" +
+	"\x0eaction_digests\x18% \x01(\fR\ractionDigests\x12\"\n" +
+	"\fcontinuation\x182 \x01(\rR\fcontinuationJ\x04\b\x11\x10\x12\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +

@@ -73,6 +73,9 @@ type pendingCommit struct {
 	outcomes   []Outcome
 	deadline   time.Duration
 	isInFlight bool
+	// isContinuation is set if an earlier commit has left its action unfinished.
+	isContinuation bool
+	unadmittedIDs  []string
 	// expiringIDs has the members that the commit expires. unconfirmedIDs becomes presence.confirmedIDs. Both are sorted.
 	expiringIDs, unconfirmedIDs []string
 }
@@ -82,7 +85,7 @@ type pendingCommit struct {
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 	r.lessonInput.setWallTime(wallTime.UnixMilli())
-	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.isHeadUnwritten || r.chat.isGapUnwritten || r.hasLessonChange()) {
+	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.isHeadUnwritten || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasUnfinishedAction()) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -94,12 +97,16 @@ func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 }
 
 func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
-	pending := &pendingCommit{}
+	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction()}
 	d := newDraft(r, wallTime)
-	d.expireMembers(pending)
-	d.applyLessonInput()
+	if pending.isContinuation {
+		d.continueAction()
+	} else {
+		d.expireMembers(pending)
+		d.applyLessonInput()
+	}
 	// The end of a lesson ends the batch, because only its commit makes the lesson's decisions void.
-	for len(r.queue) > 0 && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
+	for !pending.isContinuation && len(r.queue) > 0 && !d.isFull() && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
 		queued := r.queue[0]
 		version, err := d.applyRequest(queued.request)
 		if err == errStartsNextLesson {
@@ -113,7 +120,10 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	if len(r.queue) == 0 {
 		r.queue = nil
 	}
-	d.applyAbsencePolicy()
+	if d.head.Continuation != continueClosing {
+		d.applyAbsencePolicy()
+	}
+	pending.unadmittedIDs = d.unadmittedIDs
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)
 	d.recordDeletedChat(pending.commit.FirstChatID)
@@ -189,6 +199,8 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 			last.RosterVersion = cmp.Or(last.RosterVersion, r.version)
 		}
 	}
+	r.unadmittedIDs = pending.unadmittedIDs
+	r.holdAcknowledgements(&update, pending)
 	return update
 }
 

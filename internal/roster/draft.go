@@ -12,6 +12,11 @@ const indexBlockSize = 64
 
 // draft is the committed roster with the uncommitted changes of one batch.
 type draft struct {
+	// byteCount estimates the stored size of edited and of the sessions' events.
+	byteCount int
+	// unadmittedIDs becomes Roster.unadmittedIDs.
+	unadmittedIDs []string
+
 	roster *Roster
 	unixMs int64
 	head   Head
@@ -53,6 +58,7 @@ func (d *draft) editRecord(participantID string) *Participant {
 			participant = cloneRecord(committed)
 		}
 		d.edited, d.editedByID[participantID] = append(d.edited, participant), participant
+		d.byteCount += participant.estimateRecordBytes()
 	}
 	participant.moveToLesson(d.head.LessonNumber)
 	if !participant.IsMember() && participant.MuteAllVersion < d.head.Stops.Microphone {
@@ -291,6 +297,7 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 }
 
 func (d *draft) logSessionEvent(kind EventKind, participant *Participant, reason EndReason) {
+	d.byteCount += participant.estimateEventBytes()
 	d.events = append(d.events, Event{
 		Kind:          kind,
 		UnixMs:        d.unixMs,

@@ -100,13 +100,23 @@ func (d *draft) applyLessonInput() {
 // of attendance. Everybody else needs a valid token and the new lesson's admission. Without a teacher, the next join starts it.
 func (d *draft) startNextLesson(next *schedule) {
 	var teacherIDs []string
+	teacherBytes := 0
 	for _, member := range d.listMembers() {
-		if member.isTeacher() {
-			d.logSessionEvent(EventLeft, member, ReasonMeetingEnded)
-			teacherIDs = append(teacherIDs, member.ID)
+		// Teachers beyond one commit, who are many hundreds, join again like the others.
+		if byteCount := member.estimateRecordBytes() + 2*member.estimateEventBytes(); member.isTeacher() && teacherBytes+byteCount <= maxDraftBytes {
+			teacherIDs, teacherBytes = append(teacherIDs, member.ID), teacherBytes+byteCount
+		} else if d.isFull() {
+			return // The next commit finds the same schedule due.
 		} else {
 			d.endSession(d.editRecord(member.ID), ReasonNextLesson)
 		}
+	}
+	if d.byteCount+teacherBytes > maxDraftBytes {
+		d.byteCount = maxDraftBytes
+		return
+	}
+	for _, teacherID := range teacherIDs {
+		d.logSessionEvent(EventLeft, d.findRecord(teacherID), ReasonMeetingEnded)
 	}
 	d.endLesson()
 	if len(teacherIDs) == 0 {
@@ -145,8 +155,16 @@ func (d *draft) bindSchedule(own *schedule) {
 // closeLesson ends the lesson for all, including those who would replace an expired session.
 func (d *draft) closeLesson() {
 	d.head.ClosedLessonID = max(d.head.ClosedLessonID, d.head.Lesson.ID)
-	for _, participant := range d.listMembers() {
-		d.endSession(d.editRecord(participant.ID), ReasonMeetingEnded)
+	// The teachers are last, so that their connections are open for the acknowledgement.
+	for _, endsTeachers := range []bool{false, true} {
+		for _, participant := range d.listMembers() {
+			if d.continueIfFull(continueClosing) {
+				return
+			}
+			if endsTeachers || !participant.isTeacher() {
+				d.endSession(d.editRecord(participant.ID), ReasonMeetingEnded)
+			}
+		}
 	}
 	d.endLesson()
 }

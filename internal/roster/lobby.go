@@ -72,7 +72,11 @@ func (h *Head) checkLobbyEntry(participant *Participant) *signaling.Error {
 
 // admitAll omits the joins that were refused after the caller listed them.
 func (d *draft) admitAll(request *Request) {
-	for _, participantID := range request.LobbyIDs {
+	for index, participantID := range request.LobbyIDs {
+		if d.isFull() {
+			d.unadmittedIDs = request.LobbyIDs[index:]
+			return
+		}
 		if participant := d.findRecord(participantID); participant == nil || d.head.checkLobbyEntry(participant) == nil {
 			d.editRecord(participantID).IsAdmitted = true
 		}

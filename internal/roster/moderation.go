@@ -167,13 +167,17 @@ func (r *Roster) ListBans() *signaling.Bans {
 // restrictMembers turns off the sources that the settings deny. It writes only the records
 // that it changes, which are few in a large meeting.
 func (d *draft) restrictMembers(revokesSpeak bool) {
+	continuation := continueRestriction
+	if revokesSpeak {
+		continuation = continueMuteAll
+	}
 	for _, participant := range d.listMembers() {
 		member := participant.Member
 		if revokesSpeak {
 			revokeSpeakPermission(&member)
 		}
 		member.MemberState = restrictState(&member, d.head.Settings)
-		if member != participant.Member {
+		if member != participant.Member && !d.continueIfFull(continuation) {
 			d.editRecord(member.ID).Member = member
 		}
 	}

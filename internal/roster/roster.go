@@ -52,6 +52,11 @@ type Roster struct {
 	queue    []queuedRequest
 	// pending is the commit that is in flight or has an unknown outcome.
 	pending *pendingCommit
+	// unadmittedIDs is the rest of an admit_all. It is not stored: under a new owner, they still wait.
+	unadmittedIDs []string
+	// heldOutcomes wait for the end of a Continuation, until heldDeadline.
+	heldOutcomes []Outcome
+	heldDeadline time.Duration
 }
 
 type queuedRequest struct {
@@ -100,7 +105,9 @@ func (r *Roster) GetSettings() signaling.Settings { return r.head.Settings }
 func (r *Roster) GetMemberCount() int { return r.memberCount }
 
 // IsIdle reports whether no request is waiting and no commit can still apply.
-func (r *Roster) IsIdle() bool { return r.pending == nil && len(r.queue) == 0 }
+func (r *Roster) IsIdle() bool {
+	return r.pending == nil && len(r.queue) == 0 && !r.hasUnfinishedAction()
+}
 
 // FindParticipant returns the committed record of participantID, or nil.
 func (r *Roster) FindParticipant(participantID string) *Participant {
@@ -156,6 +163,9 @@ func (r *Roster) Cancel(isCanceled func(*Request) bool) {
 // timeout, because the member could not reconnect then.
 func (r *Roster) Tick(now, availableSince time.Duration) []Outcome {
 	var outcomes []Outcome
+	for ; len(r.heldOutcomes) > 0 && now >= r.heldDeadline; r.heldOutcomes = r.heldOutcomes[1:] {
+		outcomes = append(outcomes, Outcome{Request: r.heldOutcomes[0].Request, Err: errCommitTimeout})
+	}
 	if r.pending != nil && now >= r.pending.deadline {
 		for _, outcome := range r.pending.outcomes {
 			outcomes = append(outcomes, Outcome{Request: outcome.Request, Err: errCommitTimeout})

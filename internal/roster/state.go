@@ -43,7 +43,8 @@ type Head struct {
 	// LastHandOrder is at least every Member.HandOrder.
 	LastHandOrder uint32
 	// IsEnded makes students and viewers wait until a teacher starts the next lesson.
-	IsEnded bool
+	IsEnded      bool
+	Continuation Continuation
 	// Stops has the actions on all participants but the teachers.
 	Stops StopVersions
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.

@@ -32,6 +32,7 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		Generation:          generation,
 		Stops:               convertStops(head.Stops),
 		TeacherAbsent:       head.Lesson.IsTeacherAbsent,
+		Continuation:        uint32(head.Continuation),
 		LegacyRevision:      head.LegacyRevision,
 		ScheduleBound:       head.Lesson.IsScheduleBound,
 		PreviousStartUnixMs: head.Lesson.PreviousStartUnixMs,
@@ -54,6 +55,7 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		LessonNumber:   record.LessonNumber,
 		ClosedLessonID: record.ClosedLessonId,
 		Stops:          restoreStops(record.Stops),
+		Continuation:   roster.Continuation(record.Continuation),
 		LegacyRevision: record.LegacyRevision,
 		Lesson: roster.Lesson{
 			ID:                  record.LessonId,
