@@ -386,7 +386,7 @@ export class GatewayConnection {
    * @param {string | undefined} zone
    */
   #avoidZone(zone) {
-    const offset = this.listGatewayURLs().slice(1).findIndex((url) => (this.#gatewayZones.get(url) ?? zone) !== zone);
+    const offset = this.listGatewayURLs().slice(1).findIndex((url) => this.#gatewayZones.get(url) !== zone);
     if (zone && offset > 0) this.#gatewayIndex += offset;
   }
 

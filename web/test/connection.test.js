@@ -170,3 +170,13 @@ test('a gateway whose WebSocket failed gets the next one only after a successful
   assert.deepEqual(results, []);
   connection.close(null);
 });
+
+test('the configured gateway is tried again when every announced zone is silent', (context) => {
+  const { connection, sockets } = openConnection(context, 'north');
+  sockets[0].readyState = 1;
+  sockets[0].onopen();
+  sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://a.example', 'https://b.example'], gateway_zones: ['north', 'south'] } }) });
+  while (sockets.length < 5) context.mock.timers.tick(100);
+  assert.ok(sockets.slice(1).some(({ url }) => url.host === 'gateway.example'));
+  connection.close(null);
+});
