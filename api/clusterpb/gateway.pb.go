@@ -135,8 +135,10 @@ type ProxyFrame struct {
 	GatewayName string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
 	// KIND_OPEN: the time since the client connected.
 	ConnectionAgeMs uint32 `protobuf:"varint,5,opt,name=connection_age_ms,json=connectionAgeMs,proto3" json:"connection_age_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// KIND_CLOSE from the caller after a timeout: the time since the client was last heard.
+	SilenceMs     uint32 `protobuf:"varint,10,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProxyFrame) Reset() {
@@ -200,6 +202,13 @@ func (x *ProxyFrame) GetGatewayName() string {
 func (x *ProxyFrame) GetConnectionAgeMs() uint32 {
 	if x != nil {
 		return x.ConnectionAgeMs
+	}
+	return 0
+}
+
+func (x *ProxyFrame) GetSilenceMs() uint32 {
+	if x != nil {
+		return x.SilenceMs
 	}
 	return 0
 }
@@ -310,14 +319,17 @@ const file_galemeet_cluster_v1_gateway_proto_rawDesc = "" +
 	"!galemeet/cluster/v1/gateway.proto\x12\x13galemeet.cluster.v1\"E\n" +
 	"\n" +
 	"ProxyBatch\x127\n" +
-	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\"\xb1\x02\n" +
+	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\"\xd0\x02\n" +
 	"\n" +
 	"ProxyFrame\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.galemeet.cluster.v1.ProxyFrame.KindR\x04kind\x12%\n" +
 	"\x0econnection_ids\x18\x02 \x03(\x04R\rconnectionIds\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12!\n" +
 	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12*\n" +
-	"\x11connection_age_ms\x18\x05 \x01(\rR\x0fconnectionAgeMs\"Y\n" +
+	"\x11connection_age_ms\x18\x05 \x01(\rR\x0fconnectionAgeMs\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\n" +
+	" \x01(\rR\tsilenceMs\"Y\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_MESSAGE\x10\x00\x12\r\n" +
 	"\tKIND_OPEN\x10\x01\x12\x0f\n" +

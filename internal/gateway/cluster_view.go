@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -105,12 +106,9 @@ func (v *clusterView) hasSuccessor() bool {
 		slices.ContainsFunc(v.gateways, func(gateway *clusterpb.Node) bool { return gateway.Incarnation != incarnation })
 }
 
-// isOldestGateway selects one gateway for the cluster's background work. Two may briefly
-// both consider themselves the oldest, so that work must be safe to repeat.
-func (v *clusterView) isOldestGateway() bool {
-	incarnation := v.getIncarnation()
+// isEventWorkerElected is false while the oldest gateway is of a release in which that one does the background work on events.
+func (v *clusterView) isEventWorkerElected() bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return len(v.gateways) > 0 && v.holdsLease() &&
-		!slices.ContainsFunc(v.gateways, func(gateway *clusterpb.Node) bool { return gateway.Incarnation < incarnation })
+	return len(v.gateways) > 0 && slices.MinFunc(v.gateways, func(a, b *clusterpb.Node) int { return cmp.Compare(a.Incarnation, b.Incarnation) }).ElectsEventWorker
 }

@@ -182,6 +182,8 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 			Zone:           g.environment.Zone,
 			ControlAddress: controlListener.Addr().String(),
 			PublicUrl:      g.options.PublicURL,
+
+			ElectsEventWorker: true,
 		}},
 		CollectLoad: g.collectLoad,
 		OnEvent:     func(event membership.Event) { g.handleMembershipEvent(workContext, event) },
@@ -200,7 +202,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	g.workers.Go(func() { g.probeStore(workContext) })
 	g.workers.Go(func() { g.reportStoreIsolation(workContext) })
 	g.workers.Go(func() { g.runMaintenance(workContext) })
-	g.workers.Go(func() { g.events.Run(workContext, g.cluster.isOldestGateway) })
+	g.workers.Go(func() { g.events.Run(workContext, g.cluster.isEventWorkerElected) })
 
 	var failure error
 	select {

@@ -70,7 +70,11 @@ func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
 	if r.cancelJoin != nil {
 		r.cancelJoin()
 	} else if r.upstream != nil {
-		r.upstream.Detach()
+		if silence := client.GetSilence(); silence > 0 {
+			r.upstream.DetachAfterSilence(silence)
+		} else {
+			r.upstream.Detach()
+		}
 	}
 }
 

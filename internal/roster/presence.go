@@ -14,6 +14,8 @@ type presence struct {
 	sequences map[string]uint32
 	// disconnectTimes has the members without a connection.
 	disconnectTimes map[string]time.Duration
+	// silences has, for some of them, the time for which their connection had been silent.
+	silences map[string]time.Duration
 	// expiredIDs is sorted, and is a subset of the keys of disconnectTimes.
 	expiredIDs []string
 	// confirmedIDs is sorted. Their timeouts had passed before the last applied commit began, so the store was available for all of that time.
@@ -21,7 +23,7 @@ type presence struct {
 }
 
 func newPresence() presence {
-	return presence{sequences: map[string]uint32{}, disconnectTimes: map[string]time.Duration{}}
+	return presence{sequences: map[string]uint32{}, disconnectTimes: map[string]time.Duration{}, silences: map[string]time.Duration{}}
 }
 
 // Connect makes origin the member's connection, unless the session is not committed, has a newer one,
@@ -43,11 +45,20 @@ func (r *Roster) Connect(origin Origin) *signaling.Error {
 
 // Disconnect starts the member's timeout, if origin is its connection.
 func (r *Roster) Disconnect(now time.Duration, origin Origin) {
-	isCurrent := r.FindParticipant(origin.ParticipantID).HasSession(origin.SessionID) &&
-		r.presence.sequences[origin.ParticipantID] == origin.ConnectionSequence
-	if _, isDisconnected := r.presence.disconnectTimes[origin.ParticipantID]; isCurrent && !isDisconnected {
+	if _, isDisconnected := r.presence.disconnectTimes[origin.ParticipantID]; r.isCurrentConnection(origin) && !isDisconnected {
 		r.presence.disconnectTimes[origin.ParticipantID] = now
 	}
+}
+
+// ReportSilence precedes Disconnect. If the member then expires, its attendance ends earlier by silence.
+func (r *Roster) ReportSilence(origin Origin, silence time.Duration) {
+	if r.isCurrentConnection(origin) {
+		r.presence.silences[origin.ParticipantID] = silence
+	}
+}
+
+func (r *Roster) isCurrentConnection(origin Origin) bool {
+	return r.FindParticipant(origin.ParticipantID).HasSession(origin.SessionID) && r.presence.sequences[origin.ParticipantID] == origin.ConnectionSequence
 }
 
 func (p *presence) addMember(now time.Duration, participantID string, connectionSequence uint32) {
@@ -63,6 +74,7 @@ func (p *presence) removeMember(participantID string) {
 
 func (p *presence) stopTimer(participantID string) {
 	delete(p.disconnectTimes, participantID)
+	delete(p.silences, participantID)
 	if index, isExpired := slices.BinarySearch(p.expiredIDs, participantID); isExpired {
 		p.expiredIDs = slices.Delete(p.expiredIDs, index, index+1)
 	}
@@ -79,7 +91,11 @@ func (d *draft) expireMembers(pending *pendingCommit) {
 	p := &d.roster.presence
 	for _, participantID := range p.expiredIDs {
 		if len(d.edited) < maxBatchRecordCount && containsSorted(p.confirmedIDs, participantID) {
+			eventIndex := len(d.events)
 			d.endSession(d.editRecord(participantID), ReasonExpired)
+			if len(d.events) > eventIndex {
+				d.events[eventIndex].UnixMs -= p.silences[participantID].Milliseconds()
+			}
 			pending.expiringIDs = append(pending.expiringIDs, participantID)
 		} else {
 			pending.unconfirmedIDs = append(pending.unconfirmedIDs, participantID)

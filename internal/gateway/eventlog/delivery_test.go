@@ -85,18 +85,18 @@ func TestRetryUsesNewConnection(t *testing.T) {
 }
 
 // startGatewayWorker runs a copy of worker that posts to the path name, and returns the function that stops it.
-func startGatewayWorker(t *testing.T, original *Worker, name string, isOldest bool) func() {
+func startGatewayWorker(t *testing.T, original *Worker, name string, isEligible bool) func() {
 	worker, sender, receiver := *original, *original.delivery, *original.delivery.webhook
 	worker.delivery, sender.webhook, receiver.url, receiver.client = &sender, &receiver, receiver.url+"/"+name, new(*receiver.client)
 	ctx, cancel := context.WithCancel(t.Context())
 	var runner sync.WaitGroup
-	runner.Go(func() { worker.Run(ctx, func() bool { return isOldest }) })
+	runner.Go(func() { worker.Run(ctx, func() bool { return isEligible }) })
 	t.Cleanup(runner.Wait)
 	return func() { cancel(); runner.Wait() }
 }
 
 func TestExactlyOneGatewayDelivers(t *testing.T) {
-	requestCounts := map[string]*atomic.Int32{"first": {}, "drained": {}, "newest": {}}
+	requestCounts := map[string]*atomic.Int32{"first": {}, "drained": {}, "beside-earlier-release": {}, "newest": {}}
 	worker, client, _ := newTestWorker(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		requestCounts[strings.TrimPrefix(request.URL.Path, "/")].Add(1)
 		writer.WriteHeader(http.StatusInternalServerError)
@@ -113,8 +113,10 @@ func TestExactlyOneGatewayDelivers(t *testing.T) {
 	stopDrained()
 	stopFirst()
 
+	startGatewayWorker(t, worker, "beside-earlier-release", false)
+	assert.Never(t, func() bool { return requestCounts["beside-earlier-release"].Load() > 0 }, 4*renewalInterval, 10*time.Millisecond)
 	applyOperations(t, client, clientv3.OpPut("events/worker", "crashed/1"))
-	startGatewayWorker(t, worker, "newest", false)
+	startGatewayWorker(t, worker, "newest", true)
 	waitForRequests("newest", 1)
 }
 

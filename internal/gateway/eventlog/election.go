@@ -23,9 +23,8 @@ const (
 // election selects the one gateway that does the background work. Its lease is renewed by a write to the
 // store, so a gateway that cannot do the work cannot keep it.
 type election struct {
-	events *eventstore.Store
-	// mayCreateLease is true on the gateway that does the work while the store has no lease.
-	mayCreateLease func() bool
+	events     *eventstore.Store
+	isEligible func() bool
 	// holderID starts each value that this election writes.
 	holderID string
 	// observedValue has been stored since observationTime.
@@ -70,11 +69,11 @@ func (e *election) renewLease(ctx context.Context, deadline time.Time) (expiryTi
 func (e *election) isOwnValue(value string) bool { return strings.HasPrefix(value, e.holderID) }
 
 func (e *election) isReplaceable(value string) bool {
-	if value == "" {
-		return e.mayCreateLease()
+	if !e.isEligible() {
+		return false
 	}
 	if value != e.observedValue {
 		e.observedValue, e.observationTime = value, time.Now()
 	}
-	return e.isOwnValue(value) || value == releasedValue || time.Since(e.observationTime) >= takeoverDelay
+	return e.isOwnValue(value) || value == "" || value == releasedValue || time.Since(e.observationTime) >= takeoverDelay
 }

@@ -70,10 +70,9 @@ func NewWorker(environment *node.Environment, events *eventstore.Store) (*Worker
 	return w, err
 }
 
-// Run works whenever this gateway is elected, until ctx ends. Only the oldest gateway starts the
-// election, because in a release without one that gateway does the work.
-func (w *Worker) Run(ctx context.Context, isOldestGateway func() bool) {
-	(&election{events: w.events, mayCreateLease: isOldestGateway, holderID: rand.Text()}).runWhileElected(ctx, w.runSteps)
+// Run works whenever this gateway is elected, until ctx ends. It holds the lease only while isEligible is true.
+func (w *Worker) Run(ctx context.Context, isEligible func() bool) {
+	(&election{events: w.events, isEligible: isEligible, holderID: rand.Text()}).runWhileElected(ctx, w.runSteps)
 }
 
 func (w *Worker) runSteps(ctx context.Context) {

@@ -122,8 +122,16 @@ func (c *Client) Deliver(payload []byte) {
 }
 
 // Detach reports that the connection has ended.
-func (c *Client) Detach() {
-	c.meeting.queueTask(func() { c.meeting.removeClient(c) })
+func (c *Client) Detach() { c.DetachAfterSilence(0) }
+
+// DetachAfterSilence reports that the connection has ended, and that its client was last heard silence ago.
+func (c *Client) DetachAfterSilence(silence time.Duration) {
+	c.meeting.queueTask(func() {
+		if c.isJoined {
+			c.meeting.roster.ReportSilence(c.origin, silence)
+		}
+		c.meeting.removeClient(c)
+	})
 }
 
 // updateKey is equal for clients that get the same roster update.

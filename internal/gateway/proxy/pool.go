@@ -28,6 +28,8 @@ var (
 type Upstream interface {
 	Deliver(payload []byte)
 	Detach()
+	// DetachAfterSilence is Detach for a connection whose client was last heard silence ago.
+	DetachAfterSilence(silence time.Duration)
 }
 
 // Pool has a gateway's streams to owner gateways. It is safe for concurrent use.
@@ -59,6 +61,9 @@ type link struct {
 }
 
 type remoteClient struct {
+	// silence is the argument of DetachAfterSilence.
+	silence time.Duration
+
 	link       *link
 	id         uint64
 	connection meeting.Connection
@@ -224,9 +229,12 @@ func (c *remoteClient) Deliver(payload []byte) {
 	c.link.queueFrame(clusterpb.ProxyFrame_KIND_MESSAGE, c.id, payload)
 }
 
-func (c *remoteClient) Detach() {
+func (c *remoteClient) Detach() { c.DetachAfterSilence(0) }
+
+func (c *remoteClient) DetachAfterSilence(silence time.Duration) {
 	c.link.tableMutex.Lock()
 	defer c.link.tableMutex.Unlock()
+	c.silence = silence
 	c.removeFromLink()
 }
 
@@ -234,6 +242,8 @@ func (c *remoteClient) Detach() {
 func (c *remoteClient) removeFromLink() {
 	if c.link.clients[c.id] != nil {
 		delete(c.link.clients, c.id)
-		c.link.queueFrame(clusterpb.ProxyFrame_KIND_CLOSE, c.id, nil)
+		c.link.mutex.Lock()
+		defer c.link.mutex.Unlock()
+		c.link.appendFrame(&clusterpb.ProxyFrame{Kind: clusterpb.ProxyFrame_KIND_CLOSE, ConnectionIds: []uint64{c.id}, SilenceMs: uint32(c.silence.Milliseconds())})
 	}
 }

@@ -27,6 +27,13 @@ func (r recorder) Close(payload []byte)   { r <- "close " + string(payload) }
 func (r recorder) Deliver(payload []byte) { r <- string(payload) }
 func (r recorder) Detach()                { r <- "detach" }
 
+func (r recorder) DetachAfterSilence(silence time.Duration) {
+	if silence > 0 {
+		r <- silence.String()
+	}
+	r.Detach()
+}
+
 type fakeOwner struct {
 	clusterpb.UnimplementedGatewayServer
 	// isSilent makes a stream exchange nothing, like a paused process.
@@ -88,6 +95,15 @@ func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
 		require.Equal(t, []string{"answer", "close reason"}, []string{<-first, <-second})
 		firstUpstream.Detach()
 		require.Equal(t, "detach", <-owner.upstream)
+	})
+}
+
+func TestOwnerLearnsSilenceOfLostClient(t *testing.T) {
+	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
+		upstream, err := pool.Open(t.Context(), ownerNode, newRecorder(), []byte("owned"), 0)
+		require.NoError(t, err)
+		upstream.DetachAfterSilence(18 * time.Second)
+		require.Equal(t, "18s", <-owner.upstream)
 	})
 }
 

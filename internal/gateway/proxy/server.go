@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
@@ -57,7 +58,7 @@ func (s *server) handleFrame(frame *clusterpb.ProxyFrame, connectionID uint64) {
 	case frame.Kind == clusterpb.ProxyFrame_KIND_MESSAGE:
 		upstream.Deliver(frame.Payload)
 	case frame.Kind == clusterpb.ProxyFrame_KIND_CLOSE:
-		upstream.Detach()
+		upstream.DetachAfterSilence(time.Duration(frame.SilenceMs) * time.Millisecond)
 	}
 }
 

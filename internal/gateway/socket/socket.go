@@ -42,6 +42,8 @@ type Socket struct {
 	progressCount atomic.Uint32
 	// lastSendTime is a time.Duration of the hub's clock, in the resolution of its sweeps.
 	lastSendTime atomic.Int64
+	// lastReceiveTime is like lastSendTime. silence is its age when a ping failed.
+	lastReceiveTime, silence atomic.Int64
 	// The remaining fields are guarded by hub.mutex.
 	index                        int
 	heartbeatDelay, nextPingTime time.Duration
@@ -58,6 +60,7 @@ type outboundItem struct {
 func (s *Socket) Read() ([]byte, error) {
 	for {
 		_, payload, err := s.connection.Read(context.Background())
+		s.lastReceiveTime.Store(s.hub.sweepTime.Load())
 		if err == nil && !s.limiter.AllowN(time.Now(), 1+len(payload)/messageUnitBytes) {
 			return nil, ErrTooManyMessages
 		}
@@ -90,6 +93,9 @@ func (s *Socket) Close(lastPayload []byte) {
 
 // IsClosed reports whether Send discards its messages.
 func (s *Socket) IsClosed() bool { return s.isClosed.Load() }
+
+// GetSilence returns for how long the client had been silent when a timeout closed the socket, or else zero.
+func (s *Socket) GetSilence() time.Duration { return time.Duration(s.silence.Load()) }
 
 // abort closes the connection at once, and discards its backlog.
 func (s *Socket) abort() {
@@ -130,7 +136,12 @@ func (s *Socket) ping(timeout time.Duration) {
 	progressCount := s.progressCount.Load()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	if s.connection.Ping(ctx) != nil && s.progressCount.Load() == progressCount {
+	if s.connection.Ping(ctx) == nil {
+		s.lastReceiveTime.Store(s.hub.sweepTime.Load())
+	} else if s.progressCount.Load() == progressCount {
+		if ctx.Err() != nil {
+			s.silence.Store(s.hub.sweepTime.Load() - s.lastReceiveTime.Load())
+		}
 		s.abort()
 	}
 }
