@@ -26,7 +26,7 @@ func (u *uplink) followsAdoption(header *rtpheader.Header, sequence uint32, arri
 	switch {
 	case u.stream.source.audio:
 		return !u.getLog().IsEmpty() || a.detectLiveAudio(header, arrivalTime)
-	case header.SSRC != u.ssrc:
+	case header.SSRC != u.ssrc || u.rtxSSRC == 0 && a.hasPacket:
 		return a.hasPacket && sequence > a.firstSequence
 	case !a.hasPacket || sequence < a.firstSequence:
 		a.firstSequence, a.hasPacket = sequence, true
