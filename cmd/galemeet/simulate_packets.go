@@ -37,7 +37,7 @@ func (o *simulateOptions) runPackets(ctx context.Context, seed uint64) (result *
 	if result, err = simulator.RunPackets(ctx, run.Options, directory); err != nil {
 		return nil, "", err
 	}
-	if result.Passed || o.Scenario == nil && result.IsValid && run.CountViolations(result) == 0 {
+	if result.Passed {
 		return result, "", nil
 	}
 	causes := result.Invalidities

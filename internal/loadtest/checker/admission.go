@@ -64,7 +64,7 @@ func (c *Checker) checkEvictions(session *history.Session) {
 
 // checkRehomingRefusals runs the rest of check 8. Reserve remains, whatever the load, while at most
 // one of three or more forwarders is lost. Otherwise it remains while some forwarder runs, is no active
-// fault's target and is not loaded. Once a forwarder is lost, that one must not be busy either.
+// fault's target and is not loaded.
 func (c *Checker) checkRehomingRefusals(summary *score.Summary) {
 	for _, refusal := range c.capacityRefusals {
 		if refusal.Operation != history.OperationRehome && refusal.Operation != history.OperationResume {
@@ -85,8 +85,7 @@ func (c *Checker) checkRehomingRefusals(summary *score.Summary) {
 				}
 				return fault.Active.Overlaps(period) && slices.Contains(fault.Nodes, load.Name)
 			})
-			isFull := load.IsLoaded(period) || lostCount > 0 && load.IsBusy(period)
-			return !isTarget && !isFull && load.IsRunning(scenario.Interval{Start: refusal.Start - time.Second, End: refusal.Start - time.Second})
+			return !isTarget && !load.IsLoaded(period) && load.IsRunning(scenario.Interval{Start: refusal.Start - time.Second, End: refusal.Start - time.Second})
 		}); index >= 0 {
 			c.reportViolation(CheckExplicitAnswer, refusal.End, describeSession(refusal.session), "the %s was refused for capacity while forwarder %s had reserve", refusal.Operation, summary.Forwarders[index].Name)
 		}

@@ -59,6 +59,8 @@ type Result struct {
 	Examples []Violation `json:"examples,omitempty"`
 	// TypeCounts has the number of violations of each Violation.Type.
 	TypeCounts map[string]int `json:"type_counts,omitempty"`
+	// ExplainedCounts has the number of freezes that each cause keeps from being violations of CheckBaseLayer.
+	ExplainedCounts map[string]int `json:"explained_counts,omitempty"`
 }
 
 // Violation describes one violation.

@@ -416,10 +416,12 @@ func TestMissingAnswerIsReported(t *testing.T) {
 			refuseAtHalfLoad(f)
 			f.InjectFault(0, historytest.SecondForwarder.Name)
 		}},
-		{name: "re-homing is refused while cameras that are off hold the only survivor's egress", sections: killAt19s, edit: func(f *fixture) { refuseWithLayouts(f, 80) }},
+		{name: "re-homing is refused while cameras that are off hold the only survivor's egress", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve",
+			edit: func(f *fixture) { refuseWithLayouts(f, 80) }},
 		{name: "re-homing is refused while every camera would fill 60% of the only survivor's egress", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve",
 			edit: func(f *fixture) { refuseWithLayouts(f, 60) }},
-		{name: "re-homing is refused while cameras that are off hold the only survivor's CPU", sections: killAt19s, edit: func(f *fixture) { refuseAtCPUTime(f, time.Second/4, 24) }},
+		{name: "re-homing is refused while cameras that are off hold the only survivor's CPU", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve",
+			edit: func(f *fixture) { refuseAtCPUTime(f, time.Second/4, 24) }},
 		{name: "re-homing is refused while the only survivor has CPU for every camera", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve",
 			edit: func(f *fixture) { refuseAtCPUTime(f, time.Second/4, 8) }},
 		{name: "re-homing is refused while the only survivor is nearly idle", sections: killAt19s, check: CheckExplicitAnswer, message: "had reserve", edit: func(f *fixture) {
@@ -497,6 +499,15 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 		loadForwarder(f, historytest.FirstForwarder, 15)
 		f.DropPictures(viewer, 1, makePeriod(startSeconds, 16))
 	}
+	const gatewayPause = "faults: [{at_s: %d, type: pause, target: gateway_with_most_meetings, duration_s: 22}]"
+	freezeWithoutGateway := func(f *fixture) {
+		f.InjectFault(0, "north-gateway-1")
+		freeze(f)
+	}
+	freezeAfterQueueDrop := func(f *fixture, endSeconds float64) {
+		dropInQueue(f, 1, makePeriod(20, 21))
+		f.DropPictures(viewer, 1, makePeriod(21, endSeconds))
+	}
 	const narrowLink = "link_changes: [{type: step, at_s: 0, downlink_kbps: 3000}]"
 	freezeAtKeyframe := func(transferMilliseconds uint32) func(*fixture) {
 		return func(f *fixture) {
@@ -565,6 +576,17 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 			stall.SchedulingDelays.Add(300 * time.Millisecond)
 			f.Run.GeneratorSamples = append(f.Run.GeneratorSamples, stall)
 		}},
+		{name: "generator loop of other sessions stalls", check: CheckBaseLayer, message: "no fault or move", edit: func(f *fixture) {
+			freeze(f)
+			stall := history.GeneratorSample{At: 21 * time.Second}
+			f.Run.GeneratorFileNames = map[int]string{len(f.Run.GeneratorSamples): "other-loop"}
+			stall.SchedulingDelays.Add(300 * time.Millisecond)
+			f.Run.GeneratorSamples = append(f.Run.GeneratorSamples, stall)
+		}},
+		{name: "unchanged tile freezes while a gateway is paused", sections: fmt.Sprintf(gatewayPause, 16), check: CheckBaseLayer, message: "no fault or move", edit: freezeWithoutGateway},
+		{name: "tile was subscribed just before a gateway paused", sections: fmt.Sprintf(gatewayPause, 1), edit: freezeWithoutGateway},
+		{name: "freeze ends within 2 s of a queue drop", edit: func(f *fixture) { freezeAfterQueueDrop(f, 22.5) }},
+		{name: "freeze lasts over 2 s after a queue drop", check: CheckBaseLayer, message: "no fault or move", edit: func(f *fixture) { freezeAfterQueueDrop(f, 23.5) }},
 		{name: "access link lost packets", edit: func(f *fixture) {
 			freeze(f)
 			loadForwarder(f, historytest.FirstForwarder, 20)

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -103,7 +104,8 @@ func (c *Checker) checkBaseLayers(summary *score.Summary) {
 	for _, load := range summary.Forwarders {
 		loads[load.Name] = load
 	}
-	unaffectedCount := 0
+	unaffectedCount, explainedCounts := 0, maps.Clone(summary.ExplainedFreezeCounts)
+	c.getResult(CheckBaseLayer).ExplainedCounts = explainedCounts
 	for _, freeze := range summary.UnexplainedFreezes {
 		onset := scenario.Interval{Start: freeze.Start - time.Second, End: min(freeze.End, freeze.Start+time.Second)}
 		subject, milliseconds := describeSession(freeze.Session), freeze.GetDuration().Milliseconds()
@@ -111,7 +113,8 @@ func (c *Checker) checkBaseLayers(summary *score.Summary) {
 		switch index := slices.IndexFunc(freeze.Forwarders, func(name string) bool { return loads[name] != nil && loads[name].IsLoaded(onset) }); {
 		case index >= 0:
 			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links while forwarder %s was loaded", freeze.Source, milliseconds, freeze.Forwarders[index])
-		case freeze.HasIndirectCause:
+		case freeze.IndirectCause != "":
+			explainedCounts[freeze.IndirectCause]++
 		case freeze.IsSuspended:
 			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the reference tile of session %d was suspended for %d ms on unimpaired links, with no fault or move, on forwarders %v", freeze.Source, milliseconds, freeze.Forwarders)
 		default:

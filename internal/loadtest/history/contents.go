@@ -27,6 +27,8 @@ type Session struct {
 	// Audio has the received audio frames of each source.
 	Audio         map[SessionID][]AudioFrame
 	ReceivedBytes ReceivedBytes
+	// FileName is the history file of the generator loop that ran the session. The Reader sets it.
+	FileName string
 }
 
 // Meeting holds the records of one meeting.
@@ -46,6 +48,8 @@ type Run struct {
 	EgressSamples     []EgressSample
 	SharedLinkSamples []SharedLinkSample
 	GeneratorSamples  []GeneratorSample
+	// GeneratorFileNames maps an index of GeneratorSamples to the history file of its loop.
+	GeneratorFileNames map[int]string
 	// MachineDelays has the scheduling delays of GeneratorSamples for each generator machine.
 	MachineDelays  map[string]*Histogram
 	OverflowEvents []OverflowEvent

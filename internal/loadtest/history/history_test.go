@@ -211,8 +211,8 @@ func FuzzDecodeRecords(f *testing.F) {
 		f.Add([]byte{kind, 0, 1, 2, 1, 0, 0, 0, 0, 0, 0, 0})
 	}
 	f.Fuzz(func(_ *testing.T, records []byte) {
-		_ = new(Reader).decodeRecords(records, &Run{}, nil)
-		_ = new(Reader).decodeRecords(records, nil, NewMeeting(plan.Meetings[0]))
+		_ = new(Reader).decodeRecords("", records, &Run{}, nil)
+		_ = new(Reader).decodeRecords("", records, nil, NewMeeting(plan.Meetings[0]))
 	})
 }
 

@@ -100,10 +100,13 @@ func (r *Reader) indexFile(path string) error {
 
 // ReadRun returns the records that belong to no meeting.
 func (r *Reader) ReadRun() (*Run, error) {
-	run := &Run{IsFormat1: r.isFormat1}
+	run := &Run{IsFormat1: r.isFormat1, GeneratorFileNames: map[int]string{}}
 	return run, r.readShard(runShard, func(fileName string, records []byte) error {
 		firstIndex := len(run.GeneratorSamples)
-		err := r.decodeRecords(records, run, nil)
+		err := r.decodeRecords(fileName, records, run, nil)
+		for index := firstIndex; index < len(run.GeneratorSamples); index++ {
+			run.GeneratorFileNames[index] = fileName
+		}
 		if machine, _, isFound := strings.Cut(filepath.Base(fileName), WorkerNameSeparator); isFound {
 			run.addMachineDelays(machine, run.GeneratorSamples[firstIndex:])
 		}
@@ -114,7 +117,7 @@ func (r *Reader) ReadRun() (*Run, error) {
 // ReadMeeting returns the records of one meeting of r.Plan, from all files.
 func (r *Reader) ReadMeeting(planned *scenario.Meeting) (*Meeting, error) {
 	meeting := NewMeeting(planned)
-	return meeting, r.readShard(uint32(planned.Index), func(_ string, records []byte) error { return r.decodeRecords(records, nil, meeting) })
+	return meeting, r.readShard(uint32(planned.Index), func(fileName string, records []byte) error { return r.decodeRecords(fileName, records, nil, meeting) })
 }
 
 func (r *Reader) readShard(shard uint32, decode func(fileName string, records []byte) error) error {
@@ -136,7 +139,7 @@ func (r *Reader) readShard(shard uint32, decode func(fileName string, records []
 }
 
 // decodeRecords adds the records of one block to run or to meeting; the other one is nil.
-func (r *Reader) decodeRecords(records []byte, run *Run, meeting *Meeting) error {
+func (r *Reader) decodeRecords(fileName string, records []byte, run *Run, meeting *Meeting) error {
 	c := &codec{buffer: records, isDecoding: true, isFormat1: r.isFormat1}
 	for len(c.buffer) > 0 {
 		kind := c.codeVarint(0)
@@ -162,6 +165,7 @@ func (r *Reader) decodeRecords(records []byte, run *Run, meeting *Meeting) error
 			}
 			entry.codeFields(c)
 			entry.addToSession(session)
+			session.FileName = fileName
 		}
 	}
 	return c.err

@@ -157,6 +157,12 @@ func (r *Report) writeBrowserRows(columns io.Writer) {
 
 func (r *Report) writeViolations(text *bytes.Buffer) {
 	for _, check := range r.Checks {
+		if len(check.ExplainedCounts) > 0 {
+			fmt.Fprintf(text, "\nFREEZES THAT CHECK %d DOES NOT COUNT\n", check.Check)
+		}
+		for _, cause := range slices.Sorted(maps.Keys(check.ExplainedCounts)) {
+			fmt.Fprintf(text, "  %d with cause: %s\n", check.ExplainedCounts[cause], cause)
+		}
 		if check.ViolationCount == 0 {
 			continue
 		}

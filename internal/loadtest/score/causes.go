@@ -11,7 +11,7 @@ import (
 const (
 	// congestedQueueDelay is the delay in an access link's queue, or of a generator loop, that explains a freeze.
 	congestedQueueDelay = 100 * time.Millisecond
-	// maxLossFreeze is the longest freeze that random loss or an oversized keyframe explains.
+	// maxLossFreeze is the longest freeze that random loss, an oversized keyframe or a past queue explains.
 	maxLossFreeze = 2 * time.Second
 	// hiddenOnset is how long before a scored freeze its cause can lie, because an exclusion may hide the gap's start.
 	hiddenOnset = changeExclusion + time.Second
@@ -24,10 +24,9 @@ type UnexplainedFreeze struct {
 	Session history.SessionID
 	// Forwarders names those of the viewer and of the source.
 	Forwarders []string
-	// HasIndirectCause means that a fault, the feedback's links, an earlier or later impairment of the media's
-	// links, a keyframe that they cannot carry or a late generator can have caused the freeze.
-	// It then breaks the overload promise only if one of its forwarders was loaded.
-	HasIndirectCause bool
+	// IndirectCause names a possible cause other than server load, or is empty.
+	// With such a cause, the freeze breaks the overload promise only if one of its forwarders was loaded.
+	IndirectCause string
 	// IsSuspended means that the forwarder announced the tile's suspension.
 	IsSuspended bool
 	// IsSourceFaulted means that a target of an earlier fault served the source, even if the tile
@@ -35,7 +34,8 @@ type UnexplainedFreeze struct {
 	IsSourceFaulted bool
 }
 
-func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
+// listUnexplainedFreezes adds each of the other freezes to explainedCounts, under the name of its cause.
+func (v *viewer) listUnexplainedFreezes(freezes []Freeze, explainedCounts map[string]int) []UnexplainedFreeze {
 	var unexplained []UnexplainedFreeze
 	for _, freeze := range freezes {
 		// The promise covers admitted viewers. A slow admission is not a lost base layer.
@@ -43,8 +43,8 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			continue
 		}
 		source := v.meeting.findViewer(freeze.Source)
-		if v.isExplainedByLinks(v, source, source, freeze.Interval) || v.isExplainedBySubscription(source, freeze) || v.isLostInFlight(source, freeze.Interval) ||
-			slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }) {
+		if cause := v.findDirectCause(source, freeze); cause != "" {
+			explainedCounts[cause]++
 			continue
 		}
 		var forwarders []string
@@ -58,37 +58,75 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze) []UnexplainedFreeze {
 			IsSourceFaulted: slices.ContainsFunc(v.meeting.Faults, func(fault Fault) bool {
 				return fault.Type != scenario.FaultDelayLoadReports && fault.At <= freeze.Start && source.isServedByTarget(fault, makeInterval(fault.At, freeze.End))
 			}),
-			HasIndirectCause: v.isExplainedByLinks(source, v, source, freeze.Interval) || v.isExplainedByFault(source, freeze.Start) ||
-				v.isExplainedByLinks(v, source, source, makeInterval(v.findGapStart(freeze), freeze.End)) ||
-				v.isDisturbedInFlight(source, freeze.Start) || v.hasOversizedKeyframe(source, freeze.Interval) ||
-				v.isDisplacedByRecoveredTile(freeze) || v.isDisplacedByUnheardSpeaker(freeze) ||
-				v.meeting.generatorStalls.Overlaps(makeInterval(freeze.Start, freeze.Start+renderDeadline)),
+			IndirectCause: v.findIndirectCause(source, freeze),
 		})
 	}
 	return unexplained
 }
 
-// isExplainedByLinks reports whether a queue on receiver's downlink or sender's uplink, or a random
-// loss there at the start of a short freeze, can have frozen the tile of source. Most home links lose
-// a packet every few seconds.
-func (v *viewer) isExplainedByLinks(receiver, sender, source *viewer, freeze interval) bool {
-	hasSample := func(period interval, matches func(history.LinkCounters) bool) bool {
-		return slices.ContainsFunc(receiver.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Downlink) }) ||
-			slices.ContainsFunc(sender.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Uplink) })
+// findDirectCause returns the name of a cause that explains freeze at any server load, or "".
+func (v *viewer) findDirectCause(source *viewer, freeze Freeze) string {
+	switch {
+	case v.isExplainedByLinks(v, source, source, freeze.Interval):
+		return "media link"
+	case v.isLostInFlight(source, freeze.Interval):
+		return "forwarder lost in flight"
+	case slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }):
+		return "planned move"
 	}
-	earliestStart := freeze.Start - hiddenOnset
-	if hasSample(makeInterval(earliestStart, freeze.End), func(counters history.LinkCounters) bool {
-		return counters.DroppedPacketCount > 0 || counters.MaxQueueDelay >= congestedQueueDelay
-	}) {
+	return ""
+}
+
+// findIndirectCause returns the name of a cause that explains freeze unless a forwarder was loaded, or "".
+func (v *viewer) findIndirectCause(source *viewer, freeze Freeze) string {
+	gap, onset := makeInterval(v.findGapStart(freeze), freeze.End), makeInterval(freeze.Start, freeze.Start+renderDeadline)
+	switch {
+	case v.isExplainedByLinks(source, v, source, freeze.Interval):
+		return "feedback link"
+	case v.isExplainedByLinks(v, source, source, gap),
+		gap.Start < freeze.Start && freeze.GetDuration() <= maxLossFreeze && hasLinkSample(v, source, makeInterval(gap.Start-hiddenOnset, freeze.Start), isCongested):
+		return "media link during an exclusion"
+	case v.isExplainedByFault(source, freeze):
+		return "fault"
+	case v.isExplainedBySubscription(source, freeze):
+		return "client's subscription"
+	case v.isDisturbedInFlight(source, freeze.Start):
+		return "link change in flight"
+	case v.hasOversizedKeyframe(source, freeze.Interval):
+		return "oversized keyframe"
+	case v.isDisplacedByRecoveredTile(freeze), v.isDisplacedByUnheardSpeaker(freeze):
+		return "displaced tile"
+	case v.meeting.generatorStalls[v.FileName].Overlaps(onset), v.meeting.generatorStalls[source.FileName].Overlaps(onset):
+		return "generator stall"
+	}
+	return ""
+}
+
+// hasLinkSample reports whether a sample of receiver's downlink or sender's uplink within period matches.
+func hasLinkSample(receiver, sender *viewer, period interval, matches func(history.LinkCounters) bool) bool {
+	return slices.ContainsFunc(receiver.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Downlink) }) ||
+		slices.ContainsFunc(sender.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(period) && matches(sample.Uplink) })
+}
+
+func isCongested(counters history.LinkCounters) bool {
+	return counters.DroppedPacketCount > 0 || counters.MaxQueueDelay >= congestedQueueDelay
+}
+
+// isExplainedByLinks reports whether a queue on receiver's downlink or sender's uplink within maxLossFreeze of the
+// freeze's end, or a random loss there at the start of a short freeze, can have frozen the tile of source.
+// Most home links lose a packet every few seconds.
+func (v *viewer) isExplainedByLinks(receiver, sender, source *viewer, freeze interval) bool {
+	if hasLinkSample(receiver, sender, makeInterval(freeze.End-maxLossFreeze, freeze.End), isCongested) {
 		return true
 	}
+	earliestStart := freeze.Start - hiddenOnset
 	onset := makeInterval(earliestStart, freeze.Start+renderDeadline)
 	for _, current := range v.pictures[source.ID].selectCaptured(makeInterval(earliestStart, freeze.Start+1)) {
 		if current.isRendered {
 			onset.Start = current.capturedAt
 		}
 	}
-	return freeze.GetDuration() <= maxLossFreeze && hasSample(onset, func(counters history.LinkCounters) bool { return counters.LostPacketCount > 0 })
+	return freeze.GetDuration() <= maxLossFreeze && hasLinkSample(receiver, sender, onset, func(counters history.LinkCounters) bool { return counters.LostPacketCount > 0 })
 }
 
 // getFirstDeadline returns the deadline of the first picture that a freeze from start lacks.
@@ -150,24 +188,36 @@ func (v *viewer) isExplainedBySubscription(source *viewer, freeze Freeze) bool {
 	})
 }
 
-// isExplainedByFault reports whether a freeze that starts at a time can be the result of a fault on
-// the viewer's media path or in the control plane. A throttle is server load, and explains nothing.
-func (v *viewer) isExplainedByFault(source *viewer, start time.Duration) bool {
+// isExplainedByFault reports whether freeze can be the result of a fault on the viewer's media path, or of one in
+// the control plane on which the tile depended. A throttle is server load, and explains nothing.
+func (v *viewer) isExplainedByFault(source *viewer, freeze Freeze) bool {
 	return slices.ContainsFunc(v.meeting.Faults, func(fault Fault) bool {
-		isLoad := fault.Type == scenario.FaultCPUThrottle && !fault.HasControlTarget || fault.Type == scenario.FaultDelayLoadReports
-		return !isLoad && (fault.HasControlTarget || v.hasOnMediaPath(fault)) &&
-			makeInterval(fault.At-renderDeadline-v.getPropagation(source, start), fault.Active.End+changeExclusion).Contains(start)
+		period := makeInterval(fault.At-renderDeadline-v.getPropagation(source, freeze.Start), fault.Active.End+changeExclusion)
+		return !fault.isLoad() && period.Contains(freeze.Start) && (v.hasOnMediaPath(fault) || fault.HasControlTarget && v.needsControlPlane(freeze, fault))
 	})
 }
 
-// listGeneratorStalls returns the seconds in which a generator loop ran late enough to freeze a tile.
-func listGeneratorStalls(run *history.Run) intervals {
-	var stalls []interval
+func (f Fault) isLoad() bool {
+	return f.Type == scenario.FaultCPUThrottle && !f.HasControlTarget || f.Type == scenario.FaultDelayLoadReports
+}
+
+// needsControlPlane reports whether controlFault can have delayed the frozen tile's subscription, or the failover
+// of a forwarder on its path. Any other tile must render without the control plane.
+func (v *viewer) needsControlPlane(freeze Freeze, controlFault Fault) bool {
+	period := makeInterval(controlFault.At, freeze.End)
+	return slices.ContainsFunc(v.findSpans(freeze.Start), func(s *span) bool {
+		return s.source.ID == freeze.Source && s.getChangeTime()+changeExclusion > controlFault.At
+	}) || slices.ContainsFunc(v.faults, func(fault Fault) bool { return !fault.isLoad() && fault.Active.Overlaps(period) })
+}
+
+// listGeneratorStalls returns, by history file, the seconds in which a generator loop ran late enough to freeze a tile.
+func listGeneratorStalls(run *history.Run) map[string]intervals {
+	stalls := map[string]intervals{}
 	for index := range run.GeneratorSamples {
-		sample := &run.GeneratorSamples[index]
+		sample, fileName := &run.GeneratorSamples[index], run.GeneratorFileNames[index]
 		if delay := sample.SchedulingDelays.GetPercentile(100); delay >= congestedQueueDelay {
-			stalls = append(stalls, makeInterval(sample.At-time.Second-delay, sample.At))
+			stalls[fileName] = scenario.MergeIntervals(append(stalls[fileName], makeInterval(sample.At-time.Second-delay, sample.At))...)
 		}
 	}
-	return scenario.MergeIntervals(stalls...)
+	return stalls
 }

@@ -13,11 +13,6 @@ import (
 const (
 	// loadedShare is the share of its egress limit or of its cores at which a forwarder counts as loaded.
 	loadedShare = 0.9
-	// busyEgressShare and busyCPUShare are the shares from which its base layers, with every camera on, can have
-	// filled it. The rest is for keyframes, repairs and relays, and the CPU's also for polling and the estimate's error.
-	busyEgressShare, busyCPUShare = 0.75, 0.5
-	// viewerOverheadKbps is the rate of thumbnails that takes as much CPU time as a viewer's fixed cost.
-	viewerOverheadKbps = 620
 	// balanceSecondCount is the end of the run over which forwarders' loads are compared.
 	balanceSecondCount = 10
 )
@@ -29,17 +24,12 @@ type ForwarderLoad struct {
 	EgressKbps Series
 	CPUCores   Series
 	// The flags have one entry for each second.
-	isRunning, isBusy, isLoaded []bool
+	isRunning, isLoaded []bool
 }
 
 // IsLoaded reports whether the forwarder was near or beyond a limit at any time of period.
 func (l *ForwarderLoad) IsLoaded(period scenario.Interval) bool {
 	return containsSecond(l.isLoaded, period)
-}
-
-// IsBusy reports whether the forwarder was loaded at any time of period, or would have been full with every camera on.
-func (l *ForwarderLoad) IsBusy(period scenario.Interval) bool {
-	return containsSecond(l.isBusy, period) || l.IsLoaded(period)
 }
 
 // IsRunning reports whether the forwarder's process existed at any time of period.
@@ -83,8 +73,6 @@ func (t *Tally) addLoad(v *viewer) {
 	for _, transport := range v.transports {
 		name := v.meeting.forwarders[transport.Forwarder].Name
 		layout := v.Participant.Layout
-		ensureSeries(t.baseKbps, name, s.GetSecondCount()).addInterval(transport.Interval, time.Second, s.audioKbps+float64(1+layout.ThumbnailCount)*s.videoKbps[0])
-		ensureSeries(t.overheadKbps, name, s.GetSecondCount()).addInterval(transport.Interval, time.Second, viewerOverheadKbps)
 		if v.Participant.Meeting.Group.MediaMode != scenario.MediaFull {
 			reservedKbps := s.audioKbps + s.videoKbps[layout.MainMaxLayer] + float64(layout.ThumbnailCount)*s.videoKbps[0]
 			ensureSeries(t.nominalKbps, name, s.GetSecondCount()).addInterval(transport.Interval, time.Second, reservedKbps)
@@ -105,7 +93,7 @@ func (t *Tally) buildForwarderLoads() []*ForwarderLoad {
 	loads := map[string]*ForwarderLoad{}
 	ensureLoad := func(name string) *ForwarderLoad {
 		if loads[name] == nil {
-			loads[name] = &ForwarderLoad{name, "", make(Series, secondCount), make(Series, secondCount), make([]bool, secondCount), make([]bool, secondCount), make([]bool, secondCount)}
+			loads[name] = &ForwarderLoad{name, "", make(Series, secondCount), make(Series, secondCount), make([]bool, secondCount), make([]bool, secondCount)}
 		}
 		return loads[name]
 	}
@@ -154,16 +142,11 @@ func (t *Tally) markLoadedSeconds(loads []*ForwarderLoad) {
 	}
 	for _, load := range loads {
 		referenceKbps := ensureSeries(t.referenceKbps, load.Name, len(allCores))
-		baseKbps, overheadKbps := ensureSeries(t.baseKbps, load.Name, len(allCores)), ensureSeries(t.overheadKbps, load.Name, len(allCores))
 		for second, egressKbps := range load.EgressKbps {
-			reachesShare := func(egressShare, kbps, cpuShare, cpuFactor float64) bool {
-				return limitKbps > 0 && kbps >= egressShare*limitKbps || allCoreCount > 0 &&
-					(allCores[second] >= cpuShare*allCoreCount || ownCoreCount > 0 && cpuFactor*load.CPUCores[second] >= cpuShare*ownCoreCount)
-			}
 			// The reference reveals a forwarder that stays far below its limit by withholding media.
-			load.isLoaded[second] = load.isLoaded[second] || reachesShare(loadedShare, max(egressKbps, referenceKbps[second]), loadedShare, 1)
-			cameraFactor := (baseKbps[second] + overheadKbps[second]) / max(egressKbps+overheadKbps[second], 1)
-			load.isBusy[second] = reachesShare(busyEgressShare, baseKbps[second], busyCPUShare, max(cameraFactor, 1))
+			isEgressLoaded := limitKbps > 0 && max(egressKbps, referenceKbps[second]) >= loadedShare*limitKbps
+			isCPULoaded := allCoreCount > 0 && (allCores[second] >= loadedShare*allCoreCount || ownCoreCount > 0 && load.CPUCores[second] >= loadedShare*ownCoreCount)
+			load.isLoaded[second] = load.isLoaded[second] || isEgressLoaded || isCPULoaded
 		}
 		for _, fault := range s.Faults {
 			if fault.Type == scenario.FaultCPUThrottle && slices.Contains(fault.Nodes, load.Name) {

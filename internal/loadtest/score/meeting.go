@@ -90,7 +90,7 @@ func (t *Tally) addSession(v *viewer) {
 		t.addDisruptions(v, &session)
 		t.addRepair(v)
 		t.addFeedbackRate(v)
-		t.UnexplainedFreezes = append(t.UnexplainedFreezes, v.listUnexplainedFreezes(freezes)...)
+		t.UnexplainedFreezes = append(t.UnexplainedFreezes, v.listUnexplainedFreezes(freezes, t.explainedFreezeCounts)...)
 		for _, freeze := range freezes {
 			if freeze.IsMain {
 				t.getSeries(SeriesFrozenMainTiles).addInterval(freeze.Interval, time.Second, 1)

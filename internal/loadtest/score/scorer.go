@@ -70,7 +70,7 @@ type Scorer struct {
 	screenKbps float64
 	// sharedLinks has one entry for each provider; it is nil where there is no shared link.
 	sharedLinks     []*sharedLink
-	generatorStalls intervals
+	generatorStalls map[string]intervals
 	// browserMicrophones has the join time of each meeting's publishing browsers.
 	browserMicrophones map[*scenario.Meeting][]time.Duration
 }

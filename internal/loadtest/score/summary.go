@@ -34,6 +34,8 @@ type Summary struct {
 	Series             map[SeriesName]Series
 	Forwarders         []*ForwarderLoad
 	SharedLinks        []SharedLinkSeries
+	// ExplainedFreezeCounts has the number of freezes that UnexplainedFreezes omits, by the name of the cause.
+	ExplainedFreezeCounts map[string]int
 }
 
 // Cohort is the sessions that have one link class, provider, meeting group or layout.
@@ -58,7 +60,7 @@ func (s *Scorer) Summarize(tallies ...*Tally) *Summary {
 	t.completeSharedShifts()
 	summary := &Summary{
 		Samples: t.samples, Sessions: t.Sessions, Shifts: t.Shifts, UnexplainedFreezes: t.UnexplainedFreezes,
-		Series: t.series, Cohorts: t.summarizeCohorts(), Forwarders: t.buildForwarderLoads(),
+		Series: t.series, Cohorts: t.summarizeCohorts(), Forwarders: t.buildForwarderLoads(), ExplainedFreezeCounts: t.explainedFreezeCounts,
 	}
 	for _, link := range s.sharedLinks {
 		if link != nil {

@@ -38,9 +38,8 @@ type Tally struct {
 	// nominalKbps is each forwarder's reservations of sessions without continuous media, and
 	// referenceKbps the reference allocations of its other sessions.
 	nominalKbps, referenceKbps map[string]Series
-	// baseKbps is the audio and base layers of each forwarder's viewers, with a camera on in every tile of their layouts.
-	// overheadKbps is viewerOverheadKbps for each of them.
-	baseKbps, overheadKbps map[string]Series
+	// explainedFreezeCounts is keyed by the name of the cause.
+	explainedFreezeCounts map[string]int
 	// sharedUsages is keyed by the provider's index.
 	sharedUsages map[int]*sharedUsage
 }
@@ -52,7 +51,7 @@ func (s *Scorer) NewTally() *Tally {
 	return &Tally{
 		scorer: s, samples: map[string][]float64{}, ratios: map[string]ratio{}, sums: map[string]float64{}, maxima: map[string]float64{},
 		series: map[SeriesName]Series{}, nominalKbps: map[string]Series{}, referenceKbps: map[string]Series{},
-		baseKbps: map[string]Series{}, overheadKbps: map[string]Series{}, sharedUsages: map[int]*sharedUsage{},
+		explainedFreezeCounts: map[string]int{}, sharedUsages: map[int]*sharedUsage{},
 	}
 }
 
@@ -114,8 +113,9 @@ func (t *Tally) merge(other *Tally) {
 	}
 	mergeSeries(t.series, other.series)
 	mergeSeries(t.nominalKbps, other.nominalKbps)
-	mergeSeries(t.baseKbps, other.baseKbps)
-	mergeSeries(t.overheadKbps, other.overheadKbps)
+	for cause, count := range other.explainedFreezeCounts {
+		t.explainedFreezeCounts[cause] += count
+	}
 	mergeSeries(t.referenceKbps, other.referenceKbps)
 	for provider, usage := range other.sharedUsages {
 		t.ensureSharedUsage(provider).merge(usage)

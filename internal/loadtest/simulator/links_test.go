@@ -5,7 +5,6 @@
 package simulator_test
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"strings"
@@ -32,13 +31,15 @@ const (
 	sharedCriteria = "min_shared_link_utilization: 0.8, max_shared_link_drop_share: 0.01, max_shared_link_throughput_variation: 0.05"
 )
 
-// linkCase is a scenario. Only its criteria decide, because several cases lie outside the promises.
+// linkCase is a scenario. It must keep every promise and meet its criteria.
 type linkCase struct {
 	name string
 	// workload defaults to classGroups, durationS to 60 and forwarderCount to 1.
 	workload                  string
 	durationS, forwarderCount int
 	linkChanges, criteria     string
+	// knownBug names an open bug that breaks a promise, with a report that matches failurePattern. The criteria still apply.
+	knownBug, failurePattern string
 }
 
 func (c linkCase) run(t *testing.T, options simulator.Options) *report.Report {
@@ -52,17 +53,14 @@ func requireCriteria(t *testing.T, cases []linkCase) {
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			result, table := c.run(t, simulator.Options{}), &bytes.Buffer{}
-			require.NoError(t, result.WriteTable(table))
+			result := c.run(t, simulator.Options{})
 			for _, criterion := range result.Criteria {
 				t.Logf("%s %.4g", criterion.Metric, result.Metrics[criterion.Metric])
 				if !criterion.Passed {
 					t.Errorf("%s is not met", criterion.Name)
 				}
 			}
-			if t.Failed() {
-				t.Log(table)
-			}
+			runWithKnownBug(t, c.knownBug, c.failurePattern, func(t *testing.T) { requirePassedReport(t, result) })
 		})
 	}
 }
@@ -148,6 +146,7 @@ func TestRFC8867(t *testing.T) {
 		{
 			name: "variable-capacity-two-flows", workload: buildPairs(2, 1, path+"100000"), durationS: 125, criteria: usable,
 			linkChanges: fmt.Sprintf(curve, "[[25, 2000], [25.1, 1000], [50, 1000], [50.1, 1750], [75, 1750], [75.1, 500], [100, 500], [100.1, 1000]]"),
+			knownBug:    "shared-link-late-downshift", failurePattern: "PROMISE 10 BROKEN",
 		},
 		{name: "congested-feedback", workload: buildPairs(1, 1, path+"2000"), linkChanges: "{type: step, at_s: 20, uplink_kbps: 12}", criteria: "min_aggregate_enhancement_ratio: 0.9"},
 		{name: "competing-flows", workload: buildPairs(3, 40, path+"100000"), durationS: 120, linkChanges: fmt.Sprintf(curve, "[[0, 1167], [1, 1167]]"), criteria: usable},

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/galewood-learning/galemeet/internal/budget"
-	"github.com/galewood-learning/galemeet/internal/loadtest/report"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
@@ -98,13 +97,4 @@ func DrawRandomOverload(seed uint64) (RandomOverload, error) {
 	var err error
 	drawn.Scenario, err = scenario.Parse(scenario.Source{FileName: "random overload", Text: text.String()})
 	return drawn, err
-}
-
-// CountViolations returns the safety violations of result, without the freezes of the faulted viewers if ExceedsReserve.
-func (r RandomOverload) CountViolations(result *report.Report) int {
-	count := result.Metrics["safety_violation_count"]
-	if r.ExceedsReserve {
-		count -= result.Metrics["overload_base_layer_freeze_count"] - result.Metrics["unaffected_base_layer_freeze_count"]
-	}
-	return int(count)
 }

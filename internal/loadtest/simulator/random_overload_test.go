@@ -5,7 +5,6 @@
 package simulator_test
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 
@@ -26,9 +25,8 @@ func TestRandomOverloadKeepsBaseLayers(t *testing.T) {
 		count++
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			result, table := runPackets(t, drawn.Options, t.TempDir()), &bytes.Buffer{}
-			require.NoError(t, result.WriteTable(table))
-			require.Zero(t, drawn.CountViolations(result), "%s\n%s", result.Description, table)
+			result := runPackets(t, drawn.Options, t.TempDir())
+			requirePassedReport(t, result)
 			require.Greater(t, result.Metrics["admitted_session_count"], 50.0)
 		})
 	}

@@ -1,0 +1,60 @@
+//go:build !race
+
+package simulator_test
+
+import (
+	"bytes"
+	"cmp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/loadtest/report"
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
+)
+
+// regressionCase is a scenario that shows one bug.
+type regressionCase struct {
+	name string
+	// scenario is YAML without the field name.
+	scenario string
+	// options may set every field but Scenario and Seed.
+	options simulator.Options
+	// seedCount is the number of consecutive seeds from -seed that must all pass. The default is 1.
+	seedCount uint64
+	// knownBug names an open bug. Some seed must then fail, with a report that matches failurePattern. The seeds
+	// after that one do not run, so a high seedCount makes the case robust and costs no time.
+	knownBug, failurePattern string
+}
+
+func runRegressionCases(t *testing.T, cases []regressionCase) {
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			runWithKnownBug(t, c.knownBug, c.failurePattern, func(t *testing.T) {
+				for offset := range cmp.Or(c.seedCount, 1) {
+					c.options.Seed, c.options.Scenario = *seed+offset, parseScenario(t, "name: "+c.name+"\n"+c.scenario)
+					requirePassedReport(t, runPackets(t, c.options, t.TempDir()))
+				}
+			})
+		})
+	}
+}
+
+// runWithKnownBug runs body, which is expected to fail unless bugName is empty.
+func runWithKnownBug(t *testing.T, bugName, failurePattern string, body func(t *testing.T)) {
+	if bugName == "" {
+		body(t)
+	} else {
+		knownbug.ExpectFailure(t, bugName, failurePattern, body)
+	}
+}
+
+// requirePassedReport requires that result breaks no promise and meets every criterion.
+func requirePassedReport(t *testing.T, result *report.Report) {
+	t.Helper()
+	table := &bytes.Buffer{}
+	require.NoError(t, result.WriteTable(table))
+	require.True(t, result.Passed, "%s\n%s", result.Description, table)
+}
