@@ -68,6 +68,8 @@ type assessment struct {
 	isLeaderUnreachable  bool
 	// isExplained marks the members that account for the failures of all their paths.
 	isExplained map[*memberState]bool
+	// faultyPeers has the candidates among them, which the rate limit may have spared so far.
+	faultyPeers []peerID
 }
 
 // assessComplaints sets effects.Demoted and effects.ProbeTargets, and schedules fences. unavailable has no quarantines yet.
@@ -228,7 +230,7 @@ func (a *assessment) assessCandidate(candidate *memberState) bool {
 	if len(paths) == 0 || !a.hasReplacement(candidate, paths) {
 		return false
 	}
-	a.isExplained[candidate] = true
+	a.isExplained[candidate], a.faultyPeers = true, append(a.faultyPeers, candidate.getPeerID())
 	paths = slices.DeleteFunc(paths, func(path failedPath) bool { return path.duration < sharedComplaintDuration })
 	isDue := len(paths) > 1 || len(paths) == 1 && paths[0].duration >= singleComplaintDuration
 	if !isDue || !a.reserveAction(candidate) {
@@ -253,7 +255,7 @@ func (a *assessment) hasReplacement(candidate *memberState, paths []failedPath) 
 	return slices.ContainsFunc(others, func(other *memberState) bool {
 		for peer := range state.failedPeers[other] {
 			isCoveredByReference := peer.isGateway && !other.IsGateway
-			if peer != candidate.getPeerID() && !isCoveredByReference && !a.isQuarantined(a.now, peer.name) {
+			if peer != candidate.getPeerID() && !isCoveredByReference && !slices.Contains(a.faultyPeers, peer) && !a.isQuarantined(a.now, peer.name) {
 				return false
 			}
 		}

@@ -75,6 +75,8 @@ func TestLeaderActsOnTheNodeThatFailedPathsHaveInCommon(t *testing.T) {
 			map[uint64][]uint64{1: {4 | lease.UnenforcedFlag}}, func(reporter, suspect uint64) bool { return reporter == 1 && suspect == 4 }, nil, []uint64{1}},
 		"both at once": {
 			map[uint64][]uint64{1: {5}, 2: {4}}, func(reporter, suspect uint64) bool { return reporter == 1 || suspect == 4 }, []uint64{4}, []uint64{1}},
+		"two forwarders and a gateway": {
+			map[uint64][]uint64{1: {6}, 2: {4, 5}}, func(reporter, suspect uint64) bool { return reporter == 1 || suspect <= 5 }, []uint64{4, 5}, []uint64{1}},
 		"no gateway reaches any forwarder": {map[uint64][]uint64{1: {4, 5}, 2: {6}}, isAlwaysBlocked, nil, nil},
 		"the same with pending mutes":      {map[uint64][]uint64{1: {4 | lease.UnenforcedFlag, 5 | lease.UnenforcedFlag, 6}}, isAlwaysBlocked, []uint64{4, 5}, nil},
 		"unreachable gateway":              {map[uint64][]uint64{1: {2}}, isAlwaysBlocked, nil, []uint64{2}},

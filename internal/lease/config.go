@@ -73,7 +73,7 @@ func (c Config) GetMaxNodeLeaseDuration() time.Duration {
 // FormatSharedSettings returns the values on which a leader and its voters must agree. Releases compare the results, so the format is fixed.
 func (c Config) FormatSharedSettings() string {
 	return fmt.Sprintf("node_duration=%v gateway_duration=%v zone_duration=%v outage_duration=%v home_zones=%v",
-		c.NodeLeaseDuration, c.GetMaxNodeLeaseDuration(), c.ZoneLeaseDuration, c.OutageDuration, c.HomeZones)
+		c.NodeLeaseDuration, c.GetMaxNodeLeaseDuration(), c.ZoneLeaseDuration, c.OutageDuration, slices.Sorted(slices.Values(c.HomeZones)))
 }
 
 // ListZones returns the home zones followed by the overflow zones.

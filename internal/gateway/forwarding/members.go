@@ -235,8 +235,8 @@ func (c *Coordinator) recoverTransport(m *member, id uint16, f *forwarder) *tran
 	f.attachTransport(t)
 	for _, other := range m.transports {
 		if other.state == stateActive && other.releaseTime == 0 && other != m.findNewestTransport() {
-			// The earlier owner has left a move unfinished.
-			c.expireTransport(c.startTime, other)
+			// The earlier owner has left a move unfinished. Its failover has used up the rest of handoverTimeout.
+			other.releaseTime, c.expiring[other] = c.startTime+recoveryTimeout, struct{}{}
 		}
 	}
 	c.updatePublisher(m)
