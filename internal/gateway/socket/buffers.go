@@ -36,7 +36,8 @@ func (w smallBufferWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		buffers.Reader = bufio.NewReaderSize(connection, readBufferBytes)
 	}
 	w.output.connection = connection
-	return newFrameLimiter(connection), bufio.NewReadWriter(buffers.Reader, bufio.NewWriterSize(w.output, writeBufferBytes)), nil
+	buffered, _ := buffers.Peek(buffers.Reader.Buffered()) // It does not read.
+	return newFrameLimiter(connection, buffered), bufio.NewReadWriter(buffers.Reader, bufio.NewWriterSize(w.output, writeBufferBytes)), nil
 }
 
 var batchBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxBatchBytes) }}

@@ -20,31 +20,37 @@ type frameLimiter struct {
 	isExceeded bool
 }
 
-func newFrameLimiter(connection net.Conn) *frameLimiter {
-	return &frameLimiter{Conn: connection, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
+// newFrameLimiter takes the bytes that were already read from connection, which the WebSocket library reads first.
+func newFrameLimiter(connection net.Conn, buffered []byte) *frameLimiter {
+	l := &frameLimiter{Conn: connection, limiter: rate.NewLimiter(messagesPerSecond, messageBurst)}
+	l.countFrames(buffered)
+	return l
 }
 
-func (l *frameLimiter) Read(buffer []byte) (int, error) {
-	const finalBit, controlBit = 0x80, 0x08
+func (l *frameLimiter) Read(buffer []byte) (byteCount int, err error) {
+	if !l.isExceeded {
+		byteCount, err = l.Conn.Read(buffer)
+		l.countFrames(buffer[:byteCount])
+	}
 	if l.isExceeded {
 		return 0, ErrTooManyMessages
 	}
-	byteCount, err := l.Conn.Read(buffer)
-	for received := buffer[:byteCount]; len(received) > 0; {
+	return byteCount, err
+}
+
+func (l *frameLimiter) countFrames(received []byte) {
+	const finalBit, controlBit = 0x80, 0x08
+	for len(received) > 0 && !l.isExceeded {
 		if skippedBytes := min(l.payloadBytes, uint64(len(received))); skippedBytes > 0 {
 			received, l.payloadBytes = received[skippedBytes:], l.payloadBytes-skippedBytes
 			continue
 		}
 		l.header, received = append(l.header, received[0]), received[1:]
 		if payloadBytes, isComplete := parsePayloadLength(l.header); isComplete {
-			if l.header[0]&(finalBit|controlBit) != finalBit && !l.limiter.Allow() {
-				l.isExceeded = true
-				return 0, ErrTooManyMessages
-			}
+			l.isExceeded = l.header[0]&(finalBit|controlBit) != finalBit && !l.limiter.Allow()
 			l.header, l.payloadBytes = l.header[:0], payloadBytes
 		}
 	}
-	return byteCount, err
 }
 
 // parsePayloadLength assumes a masked frame, because the library closes the connection on any other.
