@@ -6,7 +6,7 @@
 
 **Cause.** The action visited only members.
 
-**Fix.** A permission stores the version of the last `mute_all` before it, and is void under a later one.
+**Fix.** The permission in an absent participant's record is void if that record is older than the last `mute_all`.
 
 **Rejected without a trial.** Rewriting the absent participants' records would enlarge one commit without a bound.
 

@@ -49,6 +49,7 @@ type RosterHeadRecord struct {
 	NextStartUnixMs     int64               `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
 	NeedsTeacher        bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
 	ActionDigests       []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
+	EmptySinceUnixMs    int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
 	Continuation        uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -259,6 +260,13 @@ func (x *RosterHeadRecord) GetActionDigests() []byte {
 	return nil
 }
 
+func (x *RosterHeadRecord) GetEmptySinceUnixMs() int64 {
+	if x != nil {
+		return x.EmptySinceUnixMs
+	}
+	return 0
+}
+
 func (x *RosterHeadRecord) GetContinuation() uint32 {
 	if x != nil {
 		return x.Continuation
@@ -422,7 +430,6 @@ type ParticipantRecord struct {
 	Stops                    *StopVersionsRecord          `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
 	LobbySessionId           string                       `protobuf:"bytes,15,opt,name=lobby_session_id,json=lobbySessionId,proto3" json:"lobby_session_id,omitempty"`
 	LobbyVersion             uint64                       `protobuf:"varint,16,opt,name=lobby_version,json=lobbyVersion,proto3" json:"lobby_version,omitempty"`
-	MuteAllVersion           uint64                       `protobuf:"varint,17,opt,name=mute_all_version,json=muteAllVersion,proto3" json:"mute_all_version,omitempty"`
 	BannedByTeacher          bool                         `protobuf:"varint,18,opt,name=banned_by_teacher,json=bannedByTeacher,proto3" json:"banned_by_teacher,omitempty"`
 	MutedByTeacher           bool                         `protobuf:"varint,19,opt,name=muted_by_teacher,json=mutedByTeacher,proto3" json:"muted_by_teacher,omitempty"`
 	LobbyScheduleStartUnixMs int64                        `protobuf:"varint,20,opt,name=lobby_schedule_start_unix_ms,json=lobbyScheduleStartUnixMs,proto3" json:"lobby_schedule_start_unix_ms,omitempty"`
@@ -568,13 +575,6 @@ func (x *ParticipantRecord) GetLobbySessionId() string {
 func (x *ParticipantRecord) GetLobbyVersion() uint64 {
 	if x != nil {
 		return x.LobbyVersion
-	}
-	return 0
-}
-
-func (x *ParticipantRecord) GetMuteAllVersion() uint64 {
-	if x != nil {
-		return x.MuteAllVersion
 	}
 	return 0
 }
@@ -828,7 +828,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xfd\a\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xac\b\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -858,7 +858,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x16previous_start_unix_ms\x18\" \x01(\x03R\x13previousStartUnixMs\x12+\n" +
 	"\x12next_start_unix_ms\x18# \x01(\x03R\x0fnextStartUnixMs\x12#\n" +
 	"\rneeds_teacher\x18$ \x01(\bR\fneedsTeacher\x12%\n" +
-	"\x0eaction_digests\x18% \x01(\fR\ractionDigests\x12\"\n" +
+	"\x0eaction_digests\x18% \x01(\fR\ractionDigests\x12-\n" +
+	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12\"\n" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuationJ\x04\b\x11\x10\x12\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
@@ -879,7 +880,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xd9\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xb5\n" +
 	"\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
@@ -903,8 +904,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\rlesson_number\x18\r \x01(\rR\flessonNumber\x12=\n" +
 	"\x05stops\x18\x0e \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stops\x12(\n" +
 	"\x10lobby_session_id\x18\x0f \x01(\tR\x0elobbySessionId\x12#\n" +
-	"\rlobby_version\x18\x10 \x01(\x04R\flobbyVersion\x12(\n" +
-	"\x10mute_all_version\x18\x11 \x01(\x04R\x0emuteAllVersion\x12*\n" +
+	"\rlobby_version\x18\x10 \x01(\x04R\flobbyVersion\x12*\n" +
 	"\x11banned_by_teacher\x18\x12 \x01(\bR\x0fbannedByTeacher\x12(\n" +
 	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x12>\n" +
 	"\x1clobby_schedule_start_unix_ms\x18\x14 \x01(\x03R\x18lobbyScheduleStartUnixMs\x1a\xae\x04\n" +
@@ -926,7 +926,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\frefusal_code\x18\v \x01(\tR\vrefusalCode\x12'\n" +
 	"\x0frefusal_message\x18\f \x01(\tR\x0erefusalMessage\x125\n" +
 	"\x17refused_chat_request_id\x18\r \x01(\x04R\x14refusedChatRequestId\x125\n" +
-	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestIdB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestIdJ\x04\b\x11\x10\x12B5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_roster_record_proto_rawDescOnce sync.Once

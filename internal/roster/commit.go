@@ -123,6 +123,11 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	if d.head.Continuation != continueClosing {
 		d.applyAbsencePolicy()
 	}
+	if d.memberCount > 0 {
+		d.head.EmptySinceUnixMs = 0
+	} else if slices.ContainsFunc(d.events, func(event Event) bool { return event.Kind == EventLeft }) {
+		d.head.EmptySinceUnixMs = d.unixMs
+	}
 	pending.unadmittedIDs = d.unadmittedIDs
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)

@@ -56,14 +56,14 @@ func (d *draft) editRecord(participantID string) *Participant {
 		participant = &Participant{Member: signaling.Member{ID: participantID}}
 		if committed := d.roster.FindParticipant(participantID); committed != nil {
 			participant = cloneRecord(committed)
+			if !committed.IsMember() && getRevision(committed.Version) < getRevision(d.head.Stops.Microphone) {
+				revokeSpeakPermission(&participant.Member)
+			}
 		}
 		d.edited, d.editedByID[participantID] = append(d.edited, participant), participant
 		d.byteCount += participant.estimateRecordBytes()
 	}
 	participant.moveToLesson(d.head.LessonNumber)
-	if !participant.IsMember() && participant.MuteAllVersion < d.head.Stops.Microphone {
-		revokeSpeakPermission(&participant.Member)
-	}
 	return participant
 }
 

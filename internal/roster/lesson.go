@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -62,6 +63,18 @@ func (r *Roster) HasLessonState() bool {
 		}
 	}
 	return false
+}
+
+// GetEmptyDuration returns the time from the last member's departure to wallTime, or zero if that is unknown.
+// hasLobbyEntry is set if a join may have waited during that time.
+func (r *Roster) GetEmptyDuration(wallTime time.Time) (duration time.Duration, hasLobbyEntry bool) {
+	if r.head.EmptySinceUnixMs == 0 {
+		return 0, false
+	}
+	for _, element := range r.records {
+		hasLobbyEntry = hasLobbyEntry || element.Value.(*Participant).LobbyEntry.Version != 0
+	}
+	return max(wallTime.Sub(time.UnixMilli(r.head.EmptySinceUnixMs)), 0), hasLobbyEntry
 }
 
 // EndEmptyLesson makes the next commit end the lesson if it has no member. The caller repeats

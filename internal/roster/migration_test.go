@@ -33,3 +33,13 @@ func TestBanWithoutLessonNumberHoldsUntilRunningLessonEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestPermissionFromEarlierReleaseOutlivesEarlierMuteAll(t *testing.T) {
+	w := startClass(t)
+	w.moderate(signaling.ActionMuteAll, "")
+	allowed := &roster.Participant{Member: signaling.Member{ID: "allowed", Permission: signaling.PermissionSpeak}}
+	w.store.Apply(w.ownerEpoch, &roster.Commit{ExpectedVersion: w.GetVersion(), Participants: []*roster.Participant{allowed}})
+	w.takeOver()
+	w.addMembers(signaling.RoleStudent, "allowed")
+	w.requireCode("", w.makeUnmute("allowed"))
+}

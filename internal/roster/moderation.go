@@ -13,7 +13,7 @@ const absenceActorID = "policy/teacher_absence"
 var participantActions = map[signaling.Action]func(*draft, *Participant){
 	signaling.ActionAdmit:           func(_ *draft, p *Participant) { p.IsAdmitted = true },
 	signaling.ActionMute:            func(_ *draft, p *Participant) { p.Permission = signaling.PermissionMuted },
-	signaling.ActionAllowToSpeak:    (*draft).allowToSpeak,
+	signaling.ActionAllowToSpeak:    func(_ *draft, p *Participant) { p.Permission, p.HandOrder = signaling.PermissionSpeak, 0 },
 	signaling.ActionResetPermission: func(_ *draft, p *Participant) { p.Permission = "" },
 	signaling.ActionStopVideo:       func(_ *draft, p *Participant) { p.Camera, p.Screen = false, false },
 	signaling.ActionLowerHand:       func(_ *draft, p *Participant) { p.HandOrder = 0 },
@@ -117,11 +117,7 @@ func (p *Participant) clearTeacherRestrictions() {
 	}
 }
 
-func (d *draft) allowToSpeak(participant *Participant) {
-	participant.Permission, participant.HandOrder, participant.MuteAllVersion = signaling.PermissionSpeak, 0, d.head.Stops.Microphone
-}
-
-// muteAll writes no further record of an absent participant: editRecord revokes its permission by MuteAllVersion.
+// muteAll writes no further record of an absent participant: editRecord revokes the permission of a record that predates it.
 func (d *draft) muteAll(*Request) {
 	d.head.Settings.MuteAll = true
 	// Versions do not order the actions of one batch.

@@ -43,8 +43,10 @@ type Head struct {
 	// LastHandOrder is at least every Member.HandOrder.
 	LastHandOrder uint32
 	// IsEnded makes students and viewers wait until a teacher starts the next lesson.
-	IsEnded      bool
-	Continuation Continuation
+	IsEnded bool
+	// EmptySinceUnixMs is when the last member left. It is zero while there is one.
+	EmptySinceUnixMs int64
+	Continuation     Continuation
 	// Stops has the actions on all participants but the teachers.
 	Stops StopVersions
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.
@@ -66,9 +68,7 @@ type Participant struct {
 	IsBanned   bool
 	// IsBannedByTeacher and IsMutedByTeacher mark a ban and a mute that do not apply to a teacher's token.
 	IsBannedByTeacher, IsMutedByTeacher bool
-	// MuteAllVersion is Head.Stops.Microphone at the last signaling.ActionAllowToSpeak. A higher one revokes that permission.
-	MuteAllVersion uint64
-	LobbyEntry     LobbyEntry
+	LobbyEntry                          LobbyEntry
 	// Stops has the actions on this participant.
 	Stops StopVersions
 	// LessonNumber is the Head.LessonNumber to which IsAdmitted, IsBanned and Permission belong.

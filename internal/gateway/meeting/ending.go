@@ -23,10 +23,24 @@ type endingState struct {
 	lastUseTime time.Duration
 	// lastMemberTime is when it last had a member. Students who wait do not prolong a lesson.
 	lastMemberTime time.Duration
+	// earliestEndTime lets clients reach a new owner, also if its wall clock is ahead of the previous one's.
+	earliestEndTime time.Duration
 	// isEnding is never cleared after hasCalled is set. A call of EndMeeting that timed out may still delete the
 	// roster, so no join may be committed after the first call.
 	isEnding                bool
 	hasCalled, isCallActive bool
+}
+
+// restoreTimeouts continues the timeouts of the previous owner. The end of a wait is not stored, so it counts as now.
+func (m *Meeting) restoreTimeouts() {
+	emptyDuration, hasLobbyEntry := m.roster.GetEmptyDuration(m.services.System.ReadWallClock())
+	m.ending.lastUseTime, m.ending.lastMemberTime = m.now, m.now-min(emptyDuration, restrictedTimeout)
+	if !hasLobbyEntry {
+		m.ending.lastUseTime = m.ending.lastMemberTime
+	}
+	if emptyDuration > 0 {
+		m.ending.earliestEndTime = m.now + emptyTimeout
+	}
 }
 
 func (m *Meeting) checkEmptiness() {
@@ -39,6 +53,8 @@ func (m *Meeting) checkEmptiness() {
 	}
 	lessonTimeout, timeout := emptyTimeout, emptyTimeout
 	switch {
+	case m.now < m.ending.earliestEndTime:
+		return
 	case m.roster.GetVersion() == 0:
 		timeout = unusedTimeout
 	case m.roster.HasLessonState():

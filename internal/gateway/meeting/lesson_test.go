@@ -122,3 +122,31 @@ func TestNextLessonStartsUnderTeacherWhoStays(t *testing.T) {
 		require.NotNil(t, previous.rejoin().Joined)
 	})
 }
+
+func TestNewOwnerContinuesTimeoutOfEmptyMeeting(t *testing.T) {
+	for _, action := range []signaling.Action{signaling.ActionLock, signaling.ActionEnd} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			teacher := c.addTeacher()
+			if teacher.moderate(action, ""); action != signaling.ActionEnd {
+				teacher.leave()
+			}
+			c.advance(restrictedTimeout / 2)
+			c.replaceOwner()
+			c.advance(restrictedTimeout/2 - 2*time.Second)
+			require.Zero(t, c.endCount)
+			c.advance(3 * time.Second)
+			require.Equal(t, 1, c.endCount)
+		})
+	}
+}
+
+func TestNewOwnerKeepsEndForJoinThatWaited(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		c.addTeacher().moderate(signaling.ActionEnd, "")
+		student := c.addWaitingStudent("a")
+		c.advance(2 * restrictedTimeout)
+		c.replaceOwner()
+		c.advance(time.Minute)
+		require.NotNil(t, student.sendJoin().Waiting)
+	})
+}

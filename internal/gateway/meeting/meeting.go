@@ -164,7 +164,7 @@ func (m *Meeting) restoreState(state roster.State) {
 		// The previous owner may have committed a moderation that no forwarder has confirmed.
 		m.beginEnforcement()
 	}
-	m.ending.lastUseTime, m.ending.lastMemberTime = m.now, m.now
+	m.restoreTimeouts()
 	m.roster.SetSchedule(m.scheduledLesson)
 	for client := range sortClients(m.unjoined) {
 		if client.join != nil {

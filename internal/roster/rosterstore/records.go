@@ -34,6 +34,7 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		TeacherAbsent:       head.Lesson.IsTeacherAbsent,
 		Continuation:        uint32(head.Continuation),
 		LegacyRevision:      head.LegacyRevision,
+		EmptySinceUnixMs:    head.EmptySinceUnixMs,
 		ScheduleBound:       head.Lesson.IsScheduleBound,
 		PreviousStartUnixMs: head.Lesson.PreviousStartUnixMs,
 		NextStartUnixMs:     head.Lesson.NextStartUnixMs,
@@ -47,16 +48,17 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 	record := &clusterpb.RosterHeadRecord{}
 	err := store.DecodeRecord(value, record)
 	return roster.Head{
-		IndexLimit:     record.IndexLimit,
-		LastHandOrder:  record.LastHandOrder,
-		IsEnded:        record.Ended,
-		PrunedVersion:  record.PrunedVersion,
-		Version:        version,
-		LessonNumber:   record.LessonNumber,
-		ClosedLessonID: record.ClosedLessonId,
-		Stops:          restoreStops(record.Stops),
-		Continuation:   roster.Continuation(record.Continuation),
-		LegacyRevision: record.LegacyRevision,
+		IndexLimit:       record.IndexLimit,
+		LastHandOrder:    record.LastHandOrder,
+		IsEnded:          record.Ended,
+		PrunedVersion:    record.PrunedVersion,
+		Version:          version,
+		LessonNumber:     record.LessonNumber,
+		ClosedLessonID:   record.ClosedLessonId,
+		Stops:            restoreStops(record.Stops),
+		Continuation:     roster.Continuation(record.Continuation),
+		LegacyRevision:   record.LegacyRevision,
+		EmptySinceUnixMs: record.EmptySinceUnixMs,
 		Lesson: roster.Lesson{
 			ID:                  record.LessonId,
 			IsTeacherAbsent:     record.TeacherAbsent,
@@ -123,7 +125,6 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		LobbySessionId:           participant.LobbyEntry.SessionID,
 		LobbyVersion:             participant.LobbyEntry.Version,
 		LobbyScheduleStartUnixMs: participant.LobbyEntry.ScheduleStartUnixMs,
-		MuteAllVersion:           participant.MuteAllVersion,
 		BannedByTeacher:          participant.IsBannedByTeacher,
 		MutedByTeacher:           participant.IsMutedByTeacher,
 	}
@@ -158,7 +159,6 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		LessonNumber: record.LessonNumber,
 
 		LobbyEntry:        roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, ScheduleStartUnixMs: record.LobbyScheduleStartUnixMs},
-		MuteAllVersion:    record.MuteAllVersion,
 		IsBannedByTeacher: record.BannedByTeacher,
 		IsMutedByTeacher:  record.MutedByTeacher,
 	}
