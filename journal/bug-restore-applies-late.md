@@ -12,4 +12,4 @@
 
 **Cost:** Rejected on paper: requiring all five members for a start, which breaks a promise; and a new Raft cluster ID per restore, which earlier releases refuse.
 
-**Test:** After a restore, each other member copies the database twice. Not measured.
+**Test:** After a restore, each other member copies the database twice. Not measured. The model tester `tester-operator` then found that a simultaneous start of five members discarded 2 of 11 restores, so four stopped members now wait 5 s for the fifth (`TestFourStoppedMembersWaitForFifthThatMayHoldRestore`).

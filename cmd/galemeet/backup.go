@@ -72,7 +72,7 @@ func newRestoreCommand() *cobra.Command {
 		if options.KeepsAPITokens {
 			tokenStep = "API tokens that were revoked after the backup are valid again; repeat galemeet token revoke for each"
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "restored as generation %d; start all global controllers\n%s\n", generation, tokenStep)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "restored as generation %d; start all global controllers, this one first\n%s\n", generation, tokenStep)
 		return err
 	}
 	return command

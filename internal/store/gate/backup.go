@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -63,7 +64,7 @@ func WriteOfflineBackup(directoryPath, path string) error {
 
 // writeVerifiedBackup lets writeDatabase fill a temporary file, because bbolt cannot open a database inside a backup.
 func writeVerifiedBackup(path string, writeDatabase func(io.Writer) error) error {
-	databasePath := path + ".database.partial"
+	databasePath := generatePartialPath(path)
 	defer os.Remove(databasePath)
 	if err := writeSyncedFile(databasePath, func(file *bufio.Writer) error { return writeDatabase(file) }); err != nil {
 		return err
@@ -86,8 +87,11 @@ func copyDatabaseToBackup(databasePath, path string) error {
 	})
 }
 
+// generatePartialPath returns the path of a temporary file beside path that no overlapping backup uses.
+func generatePartialPath(path string) string { return path + "." + rand.Text()[:8] + ".partial" }
+
 func writeBackupFile(path string, writeDatabase func(io.Writer) error) error {
-	partialPath := path + ".partial"
+	partialPath := generatePartialPath(path)
 	defer os.Remove(partialPath)
 	err := writeSyncedFile(partialPath, func(file *bufio.Writer) error {
 		digest := sha256.New()

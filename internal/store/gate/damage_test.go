@@ -3,6 +3,7 @@ package gate
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -153,4 +154,19 @@ func TestOfflineBackupReadsIntactDatabaseWithoutLog(t *testing.T) {
 	s.restoreBackup(1, path)
 	s.startMembers(startGated, 0, 1, 2)
 	s.requireKeysOn(0, 1, 2)
+}
+
+func TestOverlappingBackupsToOnePathLeaveValidFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, writeBackupFile(path, func(database io.Writer) error {
+		require.NoError(t, writeBackupFile(path, func(database io.Writer) error {
+			_, err := io.WriteString(database, "inner database")
+			return err
+		}))
+		_, err := io.WriteString(database, "outer")
+		return err
+	}))
+	backup, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, extractDatabase(io.Discard, bytes.NewReader(backup), int64(len(backup))))
 }

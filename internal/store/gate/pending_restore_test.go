@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -84,4 +85,13 @@ func TestReplacedDataIsKeptUntilItsReplacementServes(t *testing.T) {
 		_, err := os.Stat(previousPath)
 		return os.IsNotExist(err)
 	}, testTimeout, pollInterval)
+}
+
+func TestFourStoppedMembersWaitForFifthThatMayHoldRestore(t *testing.T) {
+	s := startTestStore(t, 5)
+	s.killMembers(s.listMembers()...)
+	startTime := time.Now()
+	s.startMembers(startGated, 1, 2, 3, 4)
+	s.writeKeys(1)
+	require.GreaterOrEqual(t, time.Since(startTime), absentMemberTimeout)
 }

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ const (
 	statusTimeout = 5 * time.Second
 	// transferIdleTimeout abandons a source that has stopped sending.
 	transferIdleTimeout = 15 * time.Second
+	// absentMemberTimeout is how long stopped members that could start wait for the last one, which may hold a restore.
+	absentMemberTimeout = 5 * time.Second
 )
 
 // prepareDirectory makes one attempt to bring the data directory up to date, and
@@ -44,6 +47,10 @@ func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartM
 	}
 	choice, err := decide(&clusterpb.GetLogStatusRequest{})
 	if choice.action == actionCopyHighestLog && len(others) < len(peers) {
+		g.absentMemberDeadline = cmp.Or(g.absentMemberDeadline, time.Now().Add(absentMemberTimeout))
+		if time.Now().Before(g.absentMemberDeadline) && !slices.ContainsFunc(others, func(status memberStatus) bool { return status.isRunning }) {
+			return 0, fmt.Errorf("one global controller does not answer, and the others wait %v for it", absentMemberTimeout)
+		}
 		// A member that does not answer may be a paused leader that still counts
 		// this member's lost acknowledgements. The running members must leave its
 		// term before their positions are final.
