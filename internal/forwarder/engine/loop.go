@@ -71,6 +71,9 @@ type Loop struct {
 	providerGroups providerGroups
 	// egressResumeTime is when the egress limit and the lease allow the next service.
 	egressResumeTime time.Duration
+	// keyframeDrainTime is when the loop will have sent the keyframes so far to all their subscribers.
+	keyframeDrainTime    time.Duration
+	nextDelayedAudioTime time.Duration
 	// isBound is true while the goroutine of Run is locked to a thread on the loop's own core.
 	isBound bool
 
@@ -213,7 +216,9 @@ func (l *Loop) serviceDueSessions() bool {
 		}
 		session.service(lateness - toleratedLateness)
 	}
-	l.observeLateness(l.wheel.measureLateness(l.now))
+	lateness := l.wheel.measureLateness(l.now)
+	l.observeLateness(lateness)
+	l.sendDelayedAudio(lateness)
 	return l.now >= l.egressResumeTime
 }
 

@@ -89,7 +89,8 @@ func (s *session) limitTiles(tiles []allocation.Tile) {
 			slot.cursor.Pause()
 		}
 		subscriptions[index] = overload.Subscription{
-			RequestedLayer: slot.maxLayer, PermittedLayer: min(slot.maxLayer, source.permittedLayer), ForwardedLayer: int8(slot.cursor.GetLayer()),
+			RequestedLayer: slot.maxLayer, PermittedLayer: min(slot.maxLayer, source.permittedLayer, source.fanOutLimit.getMaxLayer(slot)),
+			ForwardedLayer: int8(slot.cursor.GetLayer()),
 		}
 		if s.loop.isDenied() {
 			subscriptions[index].PermittedLayer = min(subscriptions[index].PermittedLayer, 0)

@@ -27,6 +27,7 @@ type source struct {
 	// permittedLayer and isBursting come from the policer of the active stream.
 	permittedLayer int8
 	isBursting     bool
+	fanOutLimit    fanOutLimit
 
 	// layerCount is the demand of this loop's subscribers. It may fall from demandHoldEnd on.
 	layerCount    int
@@ -105,8 +106,12 @@ func (s *source) refreshRates() {
 		s.rates.TopLayer = allocation.Suspended
 	}
 	if s.rates.TopLayer != previousTopLayer || s.permittedLayer != previousPermittedLayer || s.isBursting != wasBursting {
-		for _, slot := range s.subscribers {
-			slot.session.nextAllocationTime = 0
-		}
+		s.reallocateSubscribers()
+	}
+}
+
+func (s *source) reallocateSubscribers() {
+	for _, slot := range s.subscribers {
+		slot.session.nextAllocationTime = 0
 	}
 }

@@ -132,6 +132,7 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 	if entry.IsKeyframeStart() && entry == s.log.FindKeyframe() {
 		s.keyframes.ObserveKeyframe(now)
 		s.source.refreshRates()
+		s.source.limitFanOut()
 		s.isReceivingKeyframe = true
 		s.keyframeSizes.StartKeyframe()
 		s.meter.ObserveKeyframe()

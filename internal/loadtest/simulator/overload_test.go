@@ -21,7 +21,7 @@ pass_criteria: {max_refused_session_share: 0, min_timely_audio_share: 0.99, min_
 func TestLoadedForwarderKeepsBaseLayers(t *testing.T) {
 	t.Parallel()
 	runRegressionCases(t, []regressionCase{
-		{name: "keyframe-fan-out-and-video", scenario: fmt.Sprintf(keyframeFanOutScenario, 62, 18), seedCount: 3, knownBug: "keyframe-fan-out", failurePattern: "PROMISE 9 BROKEN"},
-		{name: "keyframe-fan-out-and-audio", scenario: fmt.Sprintf(keyframeFanOutScenario, 75, 11), seedCount: 3, knownBug: "keyframe-fan-out", failurePattern: "missing_audio"},
+		{name: "keyframe-fan-out-and-video", scenario: fmt.Sprintf(keyframeFanOutScenario, 62, 18), seedCount: 3},
+		{name: "keyframe-fan-out-and-audio", scenario: fmt.Sprintf(keyframeFanOutScenario, 75, 11), seedCount: 3},
 	})
 }

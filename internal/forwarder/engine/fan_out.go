@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
+)
+
+// One keyframe for all subscribers of a source is a burst that the mean rates of the ledger do not show. It occupies
+// the loop or the egress as it occupies a viewer's link, so the same limit of keyframe.MaxTransferTime applies.
+
+// maxAudioLateness is how long audio waits for the video of other sessions while the egress limit delays the services.
+const maxAudioLateness = 40 * time.Millisecond
+
+// fanOutLimit is the part of a source's layers that its subscribers may get until its next keyframe. The zero value permits all.
+type fanOutLimit struct {
+	// Each subscriber lacks the top droppedLayerCount layers. One with a subscriberIndex below raisedCount lacks one fewer.
+	droppedLayerCount int8
+	raisedCount       int
+}
+
+func (f fanOutLimit) getMaxLayer(subscriber *slot) int8 {
+	if subscriber.subscriberIndex < f.raisedCount {
+		return packetlog.TopLayer - f.droppedLayerCount + 1
+	}
+	return packetlog.TopLayer - f.droppedLayerCount
+}
+
+// computeFanOutLimit grants the base layers, and then each enhancement layer in turn while the sum of the
+// subscribers' rates.KeyframeKbps is within limitKbps. It also returns that sum.
+func computeFanOutLimit(subscribers []*slot, rates *allocation.Rates, limitKbps int) (limit fanOutLimit, totalKbps int) {
+	totalKbps = len(subscribers) * int(rates.KeyframeKbps[0])
+	for layer := int8(1); layer <= packetlog.TopLayer; layer++ {
+		stepKbps := max(int(rates.KeyframeKbps[layer])-int(rates.KeyframeKbps[layer-1]), 0)
+		for index, subscriber := range subscribers {
+			if subscriber.maxLayer < layer || stepKbps == 0 {
+				continue
+			}
+			if totalKbps+stepKbps > limitKbps {
+				return fanOutLimit{packetlog.TopLayer - layer + 1, index}, totalKbps
+			}
+			totalKbps += stepKbps
+		}
+	}
+	return fanOutLimit{}, totalKbps
+}
+
+// limitFanOut runs at the first packet of a keyframe, before any subscriber selects its layers.
+// The keyframe gets the time that the earlier keyframes of the loop leave.
+func (s *source) limitFanOut() {
+	loop := s.meeting.loop
+	loopKbps := float64(cmp.Or(loop.expectedKbps.Load(), idleLoopKbps))
+	kbpsPerNanosecond := min(loopKbps, cmp.Or(loop.computeEgressKbps(), loopKbps)) / float64(keyframe.MaxTransferTime)
+	startTime := max(loop.keyframeDrainTime, loop.now)
+	limit, totalKbps := computeFanOutLimit(s.subscribers, &s.rates, int(kbpsPerNanosecond*float64(loop.now+keyframe.MaxTransferTime-startTime)))
+	loop.keyframeDrainTime = min(startTime+time.Duration(float64(totalKbps)/kbpsPerNanosecond), loop.now+keyframe.MaxTransferTime)
+	if limit != s.fanOutLimit {
+		s.fanOutLimit = limit
+		s.reallocateSubscribers()
+	}
+}
+
+// sendDelayedAudio sends the audio of the sessions whose services wait for the egress limit. The loop has spare time then.
+func (l *Loop) sendDelayedAudio(lateness time.Duration) {
+	if lateness < maxAudioLateness || l.now >= l.egressResumeTime || l.now < l.nextDelayedAudioTime {
+		return
+	}
+	l.nextDelayedAudioTime = l.now + maxAudioLateness
+	for session := range l.listSessions {
+		if session.readySlots>>session.videoSlotCount != 0 && session.isConnected() {
+			session.sendAudio()
+		}
+	}
+}
+
+func (s *session) sendAudio() {
+	defer s.containPanic()
+	builder := &s.loop.builder
+	builder.startBurst(s, s.loop.now)
+	s.collectAudio(builder)
+	builder.sendBurst()
+}
