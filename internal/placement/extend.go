@@ -34,6 +34,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 	case !slices.ContainsFunc(meeting.Shares, func(s *Share) bool { return !s.IsLeaving && !canRelay(s.Forwarder) }) && allot(0, canRelay):
 	case isRehoming && f.cancelMove(meeting):
 	case isRehoming || meeting.isLarge() || meeting.IsMoving() || !slices.ContainsFunc(meeting.Shares, isFull) || !allot(meeting.load.Present, (*Forwarder).acceptsMoves):
+		f.recordRefusal()
 		return ErrNoCapacity
 	case f.isRebalancing():
 		for _, share := range meeting.Shares[:len(meeting.Shares)-1] {

@@ -130,6 +130,9 @@ type Fleet struct {
 	memberCost       costEstimator
 	history          growthHistory
 	reserve          budget.Reserve
+	// Until refusalExpiresAt, the latest refusal shows that the overflow zones need at least refusalShortfallKbps.
+	refusalShortfallKbps int64
+	refusalExpiresAt     time.Duration
 	// The fleet last had completeCount active forwarders at completeAt. failedAt is the latest failover.
 	completeCount             int
 	now, completeAt, failedAt time.Duration

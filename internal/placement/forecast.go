@@ -17,6 +17,8 @@ const (
 	noiseDeviationCount = 2
 	// accelerationFactor allows for a storm whose rate is still rising.
 	accelerationFactor = 1.6
+	// refusalDemandTime is how long a refusal counts as demand. It exceeds the longest retry interval.
+	refusalDemandTime = 15 * time.Second
 )
 
 type demandSample struct {
@@ -58,26 +60,46 @@ type Forecast struct {
 	ZoneKbps int64
 }
 
-// ForecastOverflow projects each home zone's demand over lookahead, the time that
+// recordRefusal notes that demand exceeds the overflow capacity that runs now, whatever the admitted load is.
+func (f *Fleet) recordRefusal() {
+	f.refusalShortfallKbps, f.refusalExpiresAt = 1, f.now+refusalDemandTime
+	for _, zone := range f.zones {
+		if zone.IsOverflow {
+			f.refusalShortfallKbps += f.GetUsableKbps(zone)
+		}
+	}
+}
+
+// ForecastOverflow projects each zone's demand over lookahead, the time that
 // an overflow zone needs to start.
 func (f *Fleet) ForecastOverflow(now, lookahead time.Duration) Forecast {
 	var forecast Forecast
-	var homeZoneCount int64
+	// Meetings that originate in an overflow zone need it only for what the home zones' free capacity cannot take.
+	var homeZoneCount, overflowOriginKbps, freeKbps, retentionFreeKbps int64
 	memberKbps := f.memberCost.estimateMemberKbps(0, 0)
 	for _, zone := range f.zones {
+		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead, f.estimateClassKbps())
 		if zone.IsOverflow {
+			overflowOriginKbps += projectedKbps
 			continue
 		}
-		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead, f.estimateClassKbps())
 		projectedKbps = max(projectedKbps, zone.demandKbps+int64(float64(zone.ScheduledMemberCount)*memberKbps))
 		forecast.ShortfallKbps += max(0, projectedKbps-usableKbps)
-		forecast.RetentionKbps += max(0, projectedKbps-scaleKbps(usableKbps, comfortableShareOfUsable*comfortableShareOfUsable))
+		retentionLimitKbps := scaleKbps(usableKbps, comfortableShareOfUsable*comfortableShareOfUsable)
+		forecast.RetentionKbps += max(0, projectedKbps-retentionLimitKbps)
+		freeKbps += max(0, usableKbps-projectedKbps)
+		retentionFreeKbps += max(0, retentionLimitKbps-projectedKbps)
 		if usableKbps > 0 {
 			forecast.ZoneKbps += usableKbps
 			homeZoneCount++
 		}
 	}
 	forecast.ZoneKbps /= max(homeZoneCount, 1)
+	forecast.ShortfallKbps += max(0, overflowOriginKbps-freeKbps)
+	forecast.RetentionKbps += max(0, overflowOriginKbps-retentionFreeKbps)
+	if now < f.refusalExpiresAt {
+		forecast.ShortfallKbps, forecast.RetentionKbps = max(forecast.ShortfallKbps, f.refusalShortfallKbps), max(forecast.RetentionKbps, f.refusalShortfallKbps)
+	}
 	return forecast
 }
 

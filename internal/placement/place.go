@@ -64,6 +64,9 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	if f.sumFreeKbps(zones, request) < request.FirstMemberKbps ||
 		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, getReservedKbps) && !f.allotLoad(zonePreference{zones}, fallback) {
 		f.RemoveMeeting(meeting)
+		if !request.IsPinned {
+			f.recordRefusal()
+		}
 		return nil, ErrNoCapacity
 	}
 	f.history.addMeeting(now)
