@@ -9,4 +9,5 @@ action=$1
 grep -v '^[[:space:]]*\(#\|$\)' "$GALEMEET_ZONE.hosts" >/dev/null ||
   { echo "$GALEMEET_ZONE.hosts lists no node" >&2; exit 1; }
 tr -d '\r' <"$GALEMEET_ZONE.hosts" | awk -v action="$action" 'NF && $1 !~ /^#/ { print $1, "systemctl", action, "galemeet@" $2 }' |
-  xargs -L 1 -P 64 ssh -n -o BatchMode=yes -o ConnectTimeout=10
+  # xargs reads no further host after status 255, which ssh returns for an unreachable one.
+  xargs -L 1 -P 64 sh -c 'ssh -n -o BatchMode=yes -o ConnectTimeout=10 -o ServerAliveInterval=3 "$@" || { echo "failed: $*" >&2; exit 1; }' sh

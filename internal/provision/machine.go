@@ -28,6 +28,7 @@ const (
 type State string
 
 // The states, in their usual order. Only StateRunning and StateStarting take meetings.
+// StateStarting stays stored until the start command has succeeded, so that a new leader repeats it.
 const (
 	StateStopped  State = "stopped"
 	StateStarting State = "starting"
@@ -88,6 +89,8 @@ type Machine struct {
 	zones       []*zone
 	idleTimeout time.Duration
 	effects     Effects
+	// hasObserved is false until the first AdvanceClock.
+	hasObserved bool
 }
 
 type zone struct {
@@ -98,16 +101,17 @@ type zone struct {
 	isActionRunning bool
 	// isActionDone is true once the action of the current state has succeeded.
 	isActionDone bool
-	failureCount int
-	// nextActionAt delays a retry. In StateStopped, it delays the next start.
-	nextActionAt time.Duration
+	// isStartComplete is true if the latest start of this term has succeeded, and no stop has followed.
+	isStartComplete bool
+	failureCount    int
+	// nextActionAt delays a retry, and nextStartAt the next start of a zone that failed to start.
+	nextActionAt, nextStartAt time.Duration
 	// expectedUntil is when a started zone stops counting at its expected capacity.
 	expectedUntil time.Duration
 	// abandonAt is when a zone with no forwarder is stopped.
 	abandonAt time.Duration
 	adoptAt   time.Duration
 	neededAt  time.Duration
-	hasFailed bool
 }
 
 // NewMachine resumes from the stored states.
@@ -123,8 +127,15 @@ func NewMachine(now time.Duration, zones []ZoneOptions, idleTimeout time.Duratio
 	return machine
 }
 
-// GetState returns the latest decided state of a zone, stored or not.
-func (m *Machine) GetState(zoneName string) State { return m.findZone(zoneName).State }
+// GetState returns the latest decided state of a zone, stored or not. A starting zone runs from its first forwarder.
+func (m *Machine) GetState(zoneName string) State { return m.findZone(zoneName).getEffectiveState() }
+
+func (z *zone) getEffectiveState() State {
+	if z.State == StateStarting && z.observation.HasForwarders {
+		return StateRunning
+	}
+	return z.State
+}
 
 // GetLookahead returns how far ahead demand must be projected.
 func (m *Machine) GetLookahead() time.Duration {
@@ -141,11 +152,16 @@ func (m *Machine) AdvanceClock(now time.Duration, demand Demand, observe func(zo
 	var supplyKbps int64
 	for _, zone := range m.zones {
 		zone.observation = observe(zone.Name)
+		if !m.hasObserved && zone.observation.HasForwarders {
+			// The previous leader may have just stopped the zone.
+			zone.adoptAt = now + adoptionDelay
+		}
 		if !zone.isCommitPending {
 			m.advanceZone(now, zone)
 		}
 		supplyKbps += zone.getSupplyKbps(now, demand)
 	}
+	m.hasObserved = true
 	if demand.ShortfallKbps > supplyKbps {
 		m.addZone(now)
 	}
@@ -165,9 +181,12 @@ func (m *Machine) CompleteAction(now time.Duration, action Action, err error) {
 	switch {
 	case action.IsStart && zone.State != StateStarting:
 	case err == nil:
-		zone.isActionDone, zone.abandonAt = true, now+zone.BootTime+abandonmentTime
+		zone.isActionDone, zone.isStartComplete, zone.abandonAt = true, action.IsStart, now+zone.BootTime+abandonmentTime
 	case action.IsStart:
 		zone.failureCount, zone.nextActionAt = zone.failureCount+1, now+startRetryInterval
+		if zone.failureCount >= maxStartAttemptCount {
+			zone.expectedUntil, zone.nextActionAt, zone.nextStartAt = now, now+failureCooldown, now+failureCooldown
+		}
 	default:
 		zone.nextActionAt = now + stopRetryInterval
 	}
@@ -185,7 +204,7 @@ func (m *Machine) findZone(name string) *zone {
 func (m *Machine) advanceZone(now time.Duration, zone *zone) {
 	switch zone.State {
 	case StateStopped:
-		// The zone was started by an operator, or by a command that outlived its leader.
+		// The zone was started by an operator, or its machines booted after a stop.
 		if zone.observation.HasForwarders && now >= zone.adoptAt {
 			m.setState(now, zone, StateRunning)
 		}
@@ -207,12 +226,22 @@ func (m *Machine) advanceZone(now time.Duration, zone *zone) {
 }
 
 func (m *Machine) advanceStart(now time.Duration, zone *zone) {
+	if zone.observation.HasForwarders {
+		zone.abandonAt = max(zone.abandonAt, now+abandonmentTime)
+	}
 	switch {
-	case zone.observation.HasForwarders:
+	case zone.isActionDone && zone.observation.HasForwarders:
 		m.setState(now, zone, StateRunning)
-	case zone.failureCount >= maxStartAttemptCount || zone.isActionDone && now >= zone.abandonAt:
-		zone.hasFailed = true
+	case zone.isActionDone && now >= zone.abandonAt:
+		zone.nextStartAt = now + failureCooldown
 		m.setState(now, zone, StateDraining)
+	case zone.hasFailedToStart():
+		// The command may have failed for one host only, so the others get their boot time.
+		if now >= zone.abandonAt {
+			m.setState(now, zone, StateDraining)
+		}
+	case zone.observation.IsDisabled && zone.observation.HasForwarders:
+		// A repeated start would restart the nodes that the operator stops after the drain.
 	default:
 		m.requestAction(now, zone, true)
 	}
@@ -225,14 +254,11 @@ func (m *Machine) advanceStop(now time.Duration, zone *zone) {
 	}
 	m.setState(now, zone, StateStopped)
 	zone.adoptAt = now + adoptionDelay
-	if zone.hasFailed {
-		zone.nextActionAt = now + failureCooldown
-	}
 }
 
 func (m *Machine) requestAction(now time.Duration, zone *zone, isStart bool) {
 	if !zone.isActionRunning && !zone.isActionDone && now >= zone.nextActionAt {
-		zone.isActionRunning = true
+		zone.isActionRunning, zone.isStartComplete = true, false
 		m.effects.Actions = append(m.effects.Actions, Action{Zone: zone.Name, IsStart: isStart})
 	}
 }
@@ -245,7 +271,12 @@ func (m *Machine) setState(now time.Duration, zone *zone, state State) {
 }
 
 func (z *zone) expectStart(now time.Duration) {
-	z.expectedUntil, z.hasFailed = now+z.BootTime+RegistrationTime+lateStartMargin, false
+	z.abandonAt = now + z.BootTime + RegistrationTime
+	z.expectedUntil = z.abandonAt + lateStartMargin
+}
+
+func (z *zone) hasFailedToStart() bool {
+	return z.getEffectiveState() == StateStarting && z.failureCount >= maxStartAttemptCount && !z.isActionDone
 }
 
 // getSupplyKbps returns the capacity that the zone has or will soon have.
@@ -260,8 +291,14 @@ func (z *zone) getSupplyKbps(now time.Duration, demand Demand) int64 {
 	}
 }
 
-// addZone returns a draining zone to service, or else starts a stopped one.
+// addZone returns a draining zone to service, or else starts one that does not run. It also repeats
+// the start of each running zone that may be incomplete, without expecting capacity from that.
 func (m *Machine) addZone(now time.Duration) {
+	for _, zone := range m.zones {
+		if zone.State == StateRunning && zone.isSelectable() && !zone.isStartComplete {
+			m.setState(now, zone, StateStarting)
+		}
+	}
 	for _, zone := range m.zones {
 		if zone.State == StateDraining && zone.isSelectable() && zone.observation.HasForwarders {
 			m.setState(now, zone, StateRunning)
@@ -270,7 +307,8 @@ func (m *Machine) addZone(now time.Duration) {
 		}
 	}
 	for _, zone := range m.zones {
-		if zone.State == StateStopped && zone.isSelectable() && now >= zone.nextActionAt {
+		isInactive := zone.State == StateStopped || zone.State == StateStopping || zone.hasFailedToStart()
+		if isInactive && !zone.isActionRunning && zone.isSelectable() && now >= zone.nextStartAt {
 			m.setState(now, zone, StateStarting)
 			zone.expectStart(now)
 			return
@@ -283,7 +321,8 @@ func (z *zone) isSelectable() bool { return !z.isCommitPending && !z.observation
 func (m *Machine) drainIdleZones(now time.Duration, demand Demand, supplyKbps int64) {
 	for index := len(m.zones) - 1; index >= 0; index-- {
 		zone := m.zones[index]
-		if zone.State != StateRunning {
+		if zone.getEffectiveState() != StateRunning {
+			zone.neededAt = now
 			continue
 		}
 		remainingKbps := supplyKbps - zone.getSupplyKbps(now, demand)

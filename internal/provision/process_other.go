@@ -2,7 +2,10 @@
 
 package provision
 
-import "os/exec"
+import (
+	"os/exec"
+	"time"
+)
 
-// killProcessGroupOnCancel keeps the default, which ends only the command itself.
-func killProcessGroupOnCancel(*exec.Cmd) {}
+// runSupervised has no process groups here, so a cancellation ends only the command itself.
+func runSupervised(command *exec.Cmd, _ time.Duration) error { return command.Run() }

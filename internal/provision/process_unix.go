@@ -3,13 +3,65 @@
 package provision
 
 import (
+	"fmt"
+	"io"
+	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
+	"time"
 )
 
-// killProcessGroupOnCancel ends a command's children with it, so that a script that
-// timed out cannot start a zone later.
-func killProcessGroupOnCancel(command *exec.Cmd) {
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+// watchdogName is the argv[0] with which this program runs as a command's watchdog. argv[1] is the timeout.
+const watchdogName = "galemeet-command-watchdog"
+
+func init() {
+	if len(os.Args) == 2 && os.Args[0] == watchdogName {
+		if timeout, err := time.ParseDuration(os.Args[1]); err == nil {
+			runWatchdog(timeout)
+		}
+		os.Exit(1)
+	}
+}
+
+// runWatchdog kills the process group that it leads when its parent's exit closes the
+// standard input, or after timeout, which a paused parent cannot enforce.
+func runWatchdog(timeout time.Duration) {
+	killGroup := func() { _ = syscall.Kill(-os.Getpid(), syscall.SIGKILL) }
+	time.AfterFunc(timeout, killGroup)
+	_, _ = io.Copy(io.Discard, os.Stdin)
+	killGroup()
+}
+
+// runSupervised runs command in the process group of a watchdog, so that neither it nor its children can
+// change a zone after a cancellation, the timeout or the end of this process. A parent-death signal would miss the children.
+func runSupervised(command *exec.Cmd, timeout time.Duration) error {
+	watchdog, err := startWatchdog(timeout)
+	if err != nil {
+		return fmt.Errorf("start the command's watchdog: %w", err)
+	}
+	defer func() {
+		// Processes that a finished command left in the background keep running.
+		_ = watchdog.Process.Kill()
+		_ = watchdog.Wait()
+	}()
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: watchdog.Process.Pid}
+	command.Cancel = func() error { return syscall.Kill(-watchdog.Process.Pid, syscall.SIGKILL) }
+	return command.Run()
+}
+
+func startWatchdog(timeout time.Duration) (watchdog *exec.Cmd, err error) {
+	// This path stays valid after an upgrade has replaced the file.
+	path := "/proc/self/exe"
+	if runtime.GOOS != "linux" {
+		if path, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	watchdog = &exec.Cmd{Path: path, Args: []string{watchdogName, timeout.String()}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true}}
+	// watchdog holds the pipe open until Wait.
+	if _, err := watchdog.StdinPipe(); err != nil {
+		return nil, err
+	}
+	return watchdog, watchdog.Start()
 }

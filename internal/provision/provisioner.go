@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/config"
@@ -26,6 +27,8 @@ const (
 	// maxOutputBytes is how much of a failed command's last output its error quotes.
 	maxOutputBytes = 1024
 )
+
+var interpreterPattern = regexp.MustCompile(`^#![ \t]*(/[^ \t\n]+)`)
 
 // Provisioner starts and stops the machines and processes of overflow zones. Both
 // methods must be idempotent and must return when ctx ends. StartZone may return
@@ -52,9 +55,25 @@ func (p CommandProvisioner) CheckCommands() error {
 				// filepath.Join would remove the "./" that keeps LookPath from searching PATH.
 				program = cmp.Or(p.Cluster.Directory, ".") + string(filepath.Separator) + program
 			}
-			if _, err := exec.LookPath(program); err != nil {
+			if err := checkProgram(program); err != nil {
 				return fmt.Errorf("%s of zone %q cannot run: %w", []string{"start_command", "stop_command"}[index], zone.Name, err)
 			}
+		}
+	}
+	return nil
+}
+
+// checkProgram returns an error if program, or the interpreter that its "#!" line names, is not executable.
+func checkProgram(program string) error {
+	path, err := exec.LookPath(program)
+	if err != nil {
+		return err
+	}
+	// A binary runs without read permission, so a read error is no reason to refuse it.
+	content, _ := os.ReadFile(path)
+	if match := interpreterPattern.FindSubmatch(content); match != nil {
+		if _, err := exec.LookPath(string(match[1])); err != nil {
+			return fmt.Errorf("%s needs the interpreter %q: %w", program, match[1], err)
 		}
 	}
 	return nil
@@ -82,8 +101,7 @@ func (p CommandProvisioner) runCommand(ctx context.Context, zoneName string, sel
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir, command.Env = p.Cluster.Directory, append(os.Environ(), "GALEMEET_ZONE="+zoneName)
 	command.Stdout, command.Stderr, command.WaitDelay = &output, &output, outputWaitDelay
-	killProcessGroupOnCancel(command)
-	err := command.Run()
+	err := runSupervised(command, timeout)
 	if command.ProcessState != nil && command.ProcessState.Success() {
 		return nil
 	}
