@@ -265,6 +265,8 @@ type Assignment struct {
 	// May be empty during a failover for which no capacity is left.
 	Forwarders []*AssignedForwarder `protobuf:"bytes,6,rep,name=forwarders,proto3" json:"forwarders,omitempty"`
 	OriginZone string               `protobuf:"bytes,7,opt,name=origin_zone,json=originZone,proto3" json:"origin_zone,omitempty"`
+	// The meeting may start only in origin_zone.
+	IsPinned bool `protobuf:"varint,17,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// Expected member count, or zero if none was declared.
 	DeclaredSize uint32 `protobuf:"varint,8,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
 	// The commit of this epoch created the meeting, with an empty roster.
@@ -354,6 +356,13 @@ func (x *Assignment) GetOriginZone() string {
 		return x.OriginZone
 	}
 	return ""
+}
+
+func (x *Assignment) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
 }
 
 func (x *Assignment) GetDeclaredSize() uint32 {
@@ -1089,7 +1098,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
 	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12.\n" +
-	"\x13elects_event_worker\x18) \x01(\bR\x11electsEventWorker\"\xdf\x03\n" +
+	"\x13elects_event_worker\x18) \x01(\bR\x11electsEventWorker\"\xfc\x03\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1103,7 +1112,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"forwarders\x18\x06 \x03(\v2&.galemeet.cluster.v1.AssignedForwarderR\n" +
 	"forwarders\x12\x1f\n" +
 	"\vorigin_zone\x18\a \x01(\tR\n" +
-	"originZone\x12#\n" +
+	"originZone\x12\x1b\n" +
+	"\tis_pinned\x18\x11 \x01(\bR\bisPinned\x12#\n" +
 	"\rdeclared_size\x18\b \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
 	"isCreation\x126\n" +

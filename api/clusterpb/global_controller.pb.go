@@ -246,8 +246,10 @@ type ExtendAssignmentRequest struct {
 	// Members that no forwarder of the assignment has admitted, and their cost.
 	WaitingMemberCount uint32 `protobuf:"varint,6,opt,name=waiting_member_count,json=waitingMemberCount,proto3" json:"waiting_member_count,omitempty"`
 	RequiredKbps       uint64 `protobuf:"varint,7,opt,name=required_kbps,json=requiredKbps,proto3" json:"required_kbps,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The forwarders have capacity, but a large meeting has reached its share of each. A refusal refuses no member.
+	IsOptional    bool `protobuf:"varint,8,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExtendAssignmentRequest) Reset() {
@@ -327,6 +329,13 @@ func (x *ExtendAssignmentRequest) GetRequiredKbps() uint64 {
 		return x.RequiredKbps
 	}
 	return 0
+}
+
+func (x *ExtendAssignmentRequest) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
 }
 
 type ConfirmStoppedRequest struct {
@@ -1110,7 +1119,9 @@ type Schedule struct {
 	OriginZone string        `protobuf:"bytes,4,opt,name=origin_zone,json=originZone,proto3" json:"origin_zone,omitempty"`
 	Policy     *LessonPolicy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The leader sets it. If false, the store key has only the meeting ID.
-	KeyHasStart   bool `protobuf:"varint,6,opt,name=key_has_start,json=keyHasStart,proto3" json:"key_has_start,omitempty"`
+	KeyHasStart bool `protobuf:"varint,6,opt,name=key_has_start,json=keyHasStart,proto3" json:"key_has_start,omitempty"`
+	// The meeting ID prefix of the API token that wrote it. Schedules with the same one share a quota.
+	CallerPrefix  string `protobuf:"bytes,7,opt,name=caller_prefix,json=callerPrefix,proto3" json:"caller_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1196,13 @@ func (x *Schedule) GetKeyHasStart() bool {
 		return x.KeyHasStart
 	}
 	return false
+}
+
+func (x *Schedule) GetCallerPrefix() string {
+	if x != nil {
+		return x.CallerPrefix
+	}
+	return ""
 }
 
 type SetScheduleRequest struct {
@@ -2169,7 +2187,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vlookup_only\x18\x06 \x01(\bR\n" +
 	"lookupOnly\x12)\n" +
 	"\x10silent_forwarder\x18\a \x01(\x04R\x0fsilentForwarder\x122\n" +
-	"\x15silent_participant_id\x18\f \x01(\tR\x13silentParticipantId\"\xb7\x02\n" +
+	"\x15silent_participant_id\x18\f \x01(\tR\x13silentParticipantId\"\xd8\x02\n" +
 	"\x17ExtendAssignmentRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -2179,7 +2197,9 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x0fadmission_class\x18\x04 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12!\n" +
 	"\fmember_count\x18\x05 \x01(\rR\vmemberCount\x120\n" +
 	"\x14waiting_member_count\x18\x06 \x01(\rR\x12waitingMemberCount\x12#\n" +
-	"\rrequired_kbps\x18\a \x01(\x04R\frequiredKbps\"\xa2\x01\n" +
+	"\rrequired_kbps\x18\a \x01(\x04R\frequiredKbps\x12\x1f\n" +
+	"\vis_optional\x18\b \x01(\bR\n" +
+	"isOptional\"\xa2\x01\n" +
 	"\x15ConfirmStoppedRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1f\n" +
@@ -2226,7 +2246,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
 	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
-	"\x10SetDrainResponse\"\xf2\x01\n" +
+	"\x10SetDrainResponse\"\x97\x02\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -2235,7 +2255,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vorigin_zone\x18\x04 \x01(\tR\n" +
 	"originZone\x129\n" +
 	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12\"\n" +
-	"\rkey_has_start\x18\x06 \x01(\bR\vkeyHasStart\"\xde\x01\n" +
+	"\rkey_has_start\x18\x06 \x01(\bR\vkeyHasStart\x12#\n" +
+	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\"\xde\x01\n" +
 	"\x12SetScheduleRequest\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12;\n" +

@@ -1,5 +1,7 @@
 package placement
 
+import "github.com/galewood-learning/galemeet/internal/budget"
+
 const (
 	// defaultMemberKbps is a speaker view with one thumbnail. It applies until the first join.
 	defaultMemberKbps = 1500
@@ -8,6 +10,9 @@ const (
 	// priorMemberCount is the weight, in members, of a broader mean against reported members.
 	priorMemberCount = 5
 )
+
+// pageMemberKbps is the meeting page on a laptop (web/page/layout.js): a speaker and 15 thumbnails.
+var pageMemberKbps = budget.ComputeViewerCost(append([]uint32{2}, make([]uint32, 15)...)).Full.Kbps
 
 // costEstimator estimates the cost of a member whose layout no report covers.
 type costEstimator struct {
@@ -31,6 +36,12 @@ func (c *costEstimator) estimateMemberKbps(reportedKbps int64, reportedMemberCou
 	}
 	fleetKbps = blendMean(c.reportedKbps, c.reportedMemberCount, fleetKbps)
 	return blendMean(reportedKbps, reportedMemberCount, fleetKbps)
+}
+
+// estimateScheduledMemberKbps blends the reported cost per member with one class on the meeting page, so
+// that neither an idle fleet nor a few members with small layouts shrink the reservations of all schedules.
+func (c *costEstimator) estimateScheduledMemberKbps() float64 {
+	return float64(c.reportedKbps+largeMeetingMemberCount*pageMemberKbps) / float64(c.reportedMemberCount+largeMeetingMemberCount)
 }
 
 func blendMean(sumKbps int64, memberCount int, priorKbps float64) float64 {

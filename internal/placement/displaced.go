@@ -29,7 +29,8 @@ func (f *Fleet) loseShare(share *Share) {
 // replaceLostShares allots a meeting's unserved load, using the reserves if it must. It reports whether it changed the meeting's shares.
 func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 	isReplaced := meeting.unservedKbps > 0 &&
-		(f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1) || f.allotDisplacedLoad(meeting, meeting.unservedKbps, unboundedUtilization))
+		(f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1) || f.allotDisplacedLoad(meeting, meeting.unservedKbps, unboundedUtilization) ||
+			f.allotStandby(meeting, meeting.unservedKbps))
 	if isReplaced {
 		// A failover counts as a move, so that the rebalancing after it selects other meetings.
 		meeting.unservedKbps, meeting.moveCount, meeting.movedAt = 0, meeting.moveCount+1, f.now
@@ -39,6 +40,20 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 	}
 	f.updateLoad(meeting)
 	return isReplaced
+}
+
+// allotStandby gives admitted members a standby forwarder after all active ones have failed them.
+func (f *Fleet) allotStandby(meeting *Meeting, kbps int64) bool {
+	isStandby := func(forwarder *Forwarder) bool { return forwarder.IsStandby }
+	query := search{
+		kbps: kbps, fitHorizon: getPresentKbps, rankHorizon: getPresentKbps, maxUtilization: unboundedUtilization,
+		meeting: meeting, includesAvoided: true, includesStandby: true, accepts: isStandby,
+	}
+	isAllotted := f.cancelMove(meeting, isStandby) || f.allotLoad(zonePreference{f.zones}, query)
+	if isAllotted {
+		meeting.nextDrainAt = f.now + urgentMoveCooldown
+	}
+	return isAllotted
 }
 
 // allotDisplacedLoad finds free capacity for members who must leave their forwarder, with a margin if possible, else up to maxUtilization.

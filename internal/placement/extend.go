@@ -32,7 +32,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 	meeting.resetAllotments(getPresentKbps)
 	switch {
 	case !slices.ContainsFunc(meeting.Shares, func(s *Share) bool { return !s.IsLeaving && !canRelay(s.Forwarder) }) && allot(0, canRelay):
-	case isRehoming && f.cancelMove(meeting):
+	case isRehoming && (f.cancelMove(meeting, (*Forwarder).IsActive) || f.allotStandby(meeting, requiredKbps)):
 	case isRehoming || meeting.isLarge() || meeting.IsMoving() || !slices.ContainsFunc(meeting.Shares, isFull) || !allot(meeting.load.Present, (*Forwarder).acceptsMoves):
 		f.recordRefusal()
 		return ErrNoCapacity
@@ -44,6 +44,19 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 	meeting.unservedKbps = 0
 	f.updateLoad(meeting)
 	return nil
+}
+
+// ExtendInOriginZone adds a forwarder for the first member of a pinned meeting, and reports whether one has memberKbps free.
+func (f *Fleet) ExtendInOriginZone(now time.Duration, meeting *Meeting, memberKbps int64) bool {
+	f.now = now
+	query := search{kbps: memberKbps, fitHorizon: getPresentKbps, rankHorizon: getExpectedKbps, maxUtilization: f.getUsableShare(), meeting: meeting, includesAvoided: true}
+	forwarder := f.findInZones([]*Zone{meeting.originZone}, &query)
+	if forwarder != nil {
+		meeting.resetAllotments(getPresentKbps)
+		f.attachShare(meeting, forwarder, max(memberKbps, meeting.load.Reserved))
+		f.updateLoad(meeting)
+	}
+	return forwarder != nil
 }
 
 // hasRelayCapacity reports whether the forwarder can take one more relay of meeting. A forwarder cannot refuse a relay, and
@@ -59,11 +72,11 @@ func (f *Fleet) hasRelayCapacity(forwarder *Forwarder, meeting *Meeting) bool {
 	return relayKbps <= capacityKbps*f.options.FailoverReserve/2 || meeting.isLarge() || float64(meeting.load.Present) >= capacityKbps*maxSpreadUtilization
 }
 
-// cancelMove returns a meeting's leaving shares on active forwarders to service, and
+// cancelMove returns a meeting's leaving shares on accepted forwarders to service, and
 // reports whether there was one.
-func (f *Fleet) cancelMove(meeting *Meeting) (isCanceled bool) {
+func (f *Fleet) cancelMove(meeting *Meeting, accepts func(*Forwarder) bool) (isCanceled bool) {
 	for _, share := range meeting.Shares {
-		if share.IsLeaving && share.Forwarder.IsActive() {
+		if share.IsLeaving && accepts(share.Forwarder) {
 			share.IsLeaving, isCanceled = false, true
 			share.Forwarder.leavingKbps -= share.reportedKbps
 			meeting.movedAt = f.now

@@ -77,8 +77,9 @@ type Zone struct {
 	IsOverflow bool
 	// IsExcluded keeps new load out of the zone and drains its forwarders.
 	IsExcluded bool
-	// ScheduledMemberCount is the size of the announced meetings that are about to start here.
-	ScheduledMemberCount int
+	// ScheduledMemberCount counts the announced members who are about to join here. OverQuotaMemberCount
+	// of them start overflow zones, but refuse no other meeting.
+	ScheduledMemberCount, OverQuotaMemberCount int
 
 	forwarders []*Forwarder
 	// demandKbps is the imminent load of the meetings that originate here, wherever they run.
@@ -96,6 +97,8 @@ type Forwarder struct {
 	MayHandOver bool
 	// IsDraining keeps new load off the forwarder and moves its meetings.
 	IsDraining bool
+	// IsStandby marks a draining forwarder that keeps running. Its drain uses no reserve, and it takes members that fit nowhere else.
+	IsStandby bool
 
 	zone         *Zone
 	capacityKbps int64
@@ -130,6 +133,9 @@ type Fleet struct {
 	memberCost       costEstimator
 	history          growthHistory
 	reserve          budget.Reserve
+	// pastBaseShares has the last two samples of reserve.BaseShare, which sets the unit of load reports.
+	pastBaseShares        [2]float64
+	nextBaseShareSampleAt time.Duration
 	// Until refusalExpiresAt, the latest refusal shows that the overflow zones need at least refusalShortfallKbps.
 	refusalShortfallKbps int64
 	refusalExpiresAt     time.Duration

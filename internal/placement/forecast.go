@@ -76,7 +76,7 @@ func (f *Fleet) ForecastOverflow(now, lookahead time.Duration) Forecast {
 	var forecast Forecast
 	// Meetings that originate in an overflow zone need it only for what the home zones' free capacity cannot take.
 	var homeZoneCount, overflowOriginKbps, freeKbps, retentionFreeKbps int64
-	memberKbps := f.memberCost.estimateMemberKbps(0, 0)
+	memberKbps := f.memberCost.estimateScheduledMemberKbps()
 	for _, zone := range f.zones {
 		usableKbps, projectedKbps := f.GetUsableKbps(zone), zone.projectDemandKbps(now, lookahead, f.estimateClassKbps())
 		if zone.IsOverflow {
@@ -101,6 +101,11 @@ func (f *Fleet) ForecastOverflow(now, lookahead time.Duration) Forecast {
 		forecast.ShortfallKbps, forecast.RetentionKbps = max(forecast.ShortfallKbps, f.refusalShortfallKbps), max(forecast.RetentionKbps, f.refusalShortfallKbps)
 	}
 	return forecast
+}
+
+// CountSchedulableMembers returns how many scheduled members the usable capacity of all zones holds.
+func (f *Fleet) CountSchedulableMembers() int {
+	return int(f.getUsableShare() * float64(SummarizeZones(f.zones...).CapacityKbps) / f.memberCost.estimateScheduledMemberKbps())
 }
 
 // GetUsableKbps returns the capacity of the zone's active forwarders that joins may fill.

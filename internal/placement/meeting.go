@@ -26,6 +26,8 @@ type Meeting struct {
 	unreachedIncarnations []uint64
 	moveCount             int
 	movedAt               time.Duration
+	// nextDrainAt lets members who needed a standby forwarder arrive there.
+	nextDrainAt time.Duration
 
 	isListedAsGrowing, isRemoved bool
 }
@@ -47,6 +49,12 @@ type Share struct {
 
 // GetMemberCount returns the size of the meeting's roster.
 func (m *Meeting) GetMemberCount() int { return m.growth.MemberCount }
+
+// PredictMemberCount returns the members that the meeting's imminent load covers.
+func (f *Fleet) PredictMemberCount(meeting *Meeting) int {
+	imminentCount, _ := meeting.growth.predictJoins(f.now, &f.history)
+	return meeting.growth.MemberCount + int(imminentCount)
+}
 
 // GetZoneName returns the zone that carries most of the meeting's allotment, or
 // the origin zone if no forwarder does.

@@ -95,15 +95,21 @@ func (c *sustainedCondition) update(now time.Duration, isTrue bool) bool {
 func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
 	f.now = now
 	var moved []*Meeting
+	standbyUtilization := f.computeDrainUtilization()
 	for _, zone := range f.zones {
 		for _, forwarder := range zone.forwarders {
 			if forwarder.IsActive() || forwarder.IsUnavailable && !forwarder.MayHandOver {
 				continue
 			}
+			maxUtilization := 1.0
+			if forwarder.IsStandby {
+				maxUtilization = standbyUtilization
+			}
 			for _, share := range slices.Clone(forwarder.shares) {
 				switch {
 				case share.IsLeaving || forwarder.leavingKbps >= maxLeavingKbps:
-				case f.moveShare(share, MoveReasonDrain, 1):
+				case forwarder.IsStandby && now < share.Meeting.nextDrainAt:
+				case f.moveShare(share, MoveReasonDrain, maxUtilization):
 					moved = append(moved, share.Meeting)
 				default:
 					// The next attempt may use every forwarder.

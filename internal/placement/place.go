@@ -140,7 +140,7 @@ func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
 	freeKbps := f.getUsableShare() * float64(summary.CapacityKbps)
 	for _, zone := range zones {
 		if !request.IsScheduled {
-			freeKbps -= float64(zone.ScheduledMemberCount) * f.memberCost.estimateMemberKbps(0, 0)
+			freeKbps -= float64(zone.ScheduledMemberCount-zone.OverQuotaMemberCount) * f.memberCost.estimateScheduledMemberKbps()
 		}
 	}
 	if request.IsPinned && request.OriginZone.IsOverflow {

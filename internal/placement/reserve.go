@@ -32,9 +32,24 @@ func (f *Fleet) UpdateReserve() budget.Reserve {
 		}
 		return kbps > permittedKbps
 	}) - 100
+	if summary.ForwarderCount == 0 {
+		// The meetings that remain on draining forwarders keep their usual limits.
+		extraPercent = 0
+	}
 	// When one of three forwarders fails, joins must not take the base reserve that is now needed.
 	f.reserve = budget.Reserve{BaseShare: max(baseShare, f.reserve.BaseShare), ExtraShare: float64(extraPercent) / 100}
+	if f.now >= f.nextBaseShareSampleAt {
+		f.pastBaseShares, f.nextBaseShareSampleAt = [2]float64{f.pastBaseShares[1], f.reserve.BaseShare}, f.now+sustainedTime
+	}
 	return f.reserve
+}
+
+// computeDrainUtilization returns the reported utilization at which the active forwarders keep their base
+// reserve. A drain raises that reserve, and for some seconds the reports still assume the previous one.
+func (f *Fleet) computeDrainUtilization() float64 {
+	summary := SummarizeZones(f.zones...)
+	baseShare := budget.ComputeBaseReserve(summary.ForwarderCount, summary.LargestCapacityKbps, summary.CapacityKbps)
+	return min(1, (1-baseShare)/(1-min(f.pastBaseShares[0], f.pastBaseShares[1])))
 }
 
 // isOverfull reports whether the forwarder's members use a part of the reserve.

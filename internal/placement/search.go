@@ -32,6 +32,8 @@ type search struct {
 	includesCurrent bool
 	// includesAvoided accepts a forwarder that was recently starved, or that meeting's members did not reach.
 	includesAvoided bool
+	// includesStandby accepts a forwarder with IsStandby.
+	includesStandby bool
 	// accepts, unless nil, is a further condition.
 	accepts func(*Forwarder) bool
 	// spreadUtilization, unless zero, limits the meeting's own allotment on each forwarder.
@@ -60,7 +62,8 @@ func (f *Fleet) getFreeKbps(forwarder *Forwarder, query *search) int64 {
 }
 
 func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
-	if !forwarder.IsActive() || f.getFreeKbps(forwarder, query) < query.kbps || !query.includesAvoided && f.isAvoided(forwarder, query.meeting) {
+	isUsable := forwarder.IsActive() || query.includesStandby && forwarder.IsStandby
+	if !isUsable || f.getFreeKbps(forwarder, query) < query.kbps || !query.includesAvoided && f.isAvoided(forwarder, query.meeting) {
 		return false
 	}
 	share := query.meeting.FindShare(forwarder.Incarnation)

@@ -68,7 +68,7 @@ func (c *Client) SetSchedules(ctx context.Context, caller *auth.Caller, schedule
 		indexes[schedule.getPageToken()] = index
 		request.Schedules = append(request.Schedules, &clusterpb.Schedule{
 			MeetingId: schedule.MeetingID, StartUnixMs: schedule.StartTime.UnixMilli(), DeclaredSize: schedule.DeclaredSize,
-			OriginZone: schedule.Zone, Policy: roster.ConvertPolicy(schedule.Policy),
+			OriginZone: schedule.Zone, Policy: roster.ConvertPolicy(schedule.Policy), CallerPrefix: caller.MeetingIDPrefix,
 		})
 		changes = append(changes, Change{MeetingID: schedule.MeetingID, Action: "set_schedule:" + schedule.StartTime.UTC().Format(time.RFC3339)})
 	}

@@ -24,6 +24,8 @@ const (
 	smallMeetingSize = 40
 	// handoverTimeout releases a transport that its client was told to replace and has not closed.
 	handoverTimeout = 4 * time.Second
+	// maxReplacementCount offers renew handoverTimeout. With more, one client could block a drain.
+	maxReplacementCount = 3
 
 	classCount = clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING + 1
 )
@@ -65,8 +67,10 @@ type admission struct {
 }
 
 type extensionState struct {
-	isInFlight bool
-	class      clusterpb.AdmissionClass
+	isInFlight, isOptional bool
+	// spreadRetryTime delays the next optional extension.
+	spreadRetryTime time.Duration
+	class           clusterpb.AdmissionClass
 	// Until retryTimes[class], an admission of that class that needs an extension gets
 	// refusals[class], or waits if that is nil.
 	retryTimes [classCount]time.Duration
@@ -136,7 +140,12 @@ func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 }
 
 func (c *Coordinator) expireTransport(now time.Duration, t *transport) {
-	t.releaseTime = now + handoverTimeout
+	if t.releaseTime == 0 {
+		t.replacementCount = 0
+	}
+	if t.replacementCount <= maxReplacementCount {
+		t.releaseTime = now + handoverTimeout
+	}
 	c.expiring[t] = struct{}{}
 }
 
@@ -149,11 +158,18 @@ func (c *Coordinator) startAdmission(now time.Duration, m *member, request Reque
 	}
 	m.transports = append(m.transports, t)
 	c.waiting = append(c.waiting, t)
-	// A client that is trying to move keeps its old transport, however long that takes.
+	m.countReplacement(1)
+	// A client that is trying to move keeps its old transport, however long the forwarders refuse it.
 	if old := m.findNewestTransport(); old != nil && old.releaseTime != 0 {
 		c.expireTransport(now, old)
 	}
 	return t
+}
+
+func (m *member) countReplacement(increment int) {
+	for _, t := range m.transports {
+		t.replacementCount += increment
+	}
 }
 
 func (c *Coordinator) classifyAdmission(m *member) clusterpb.AdmissionClass {
@@ -182,7 +198,7 @@ func (c *Coordinator) restartAdmission(now time.Duration, t *transport) {
 func (c *Coordinator) placeWaiting(now time.Duration) {
 	waiting := c.waiting
 	c.waiting = nil
-	var unplaced []*transport
+	var unplaced, spreading []*transport
 	for _, t := range waiting {
 		if t.state == stateWaiting && t.isMoveCancelled() {
 			c.releaseTransport(t)
@@ -193,6 +209,9 @@ func (c *Coordinator) placeWaiting(now time.Duration) {
 		f, areAllFull := c.selectForwarder(now, t)
 		isExtensionPaused := now < c.extension.retryTimes[t.class]
 		switch {
+		case f != nil && c.needsSpread(now, t, f):
+			c.waiting, spreading = append(c.waiting, t), append(spreading, t)
+			c.wakeAt(now + unavailableInterval)
 		case f != nil && now < t.deadline:
 			c.sendAdmit(t, f)
 		case areAllFull && isExtensionPaused && c.extension.refusals[t.class] != nil:
@@ -210,7 +229,10 @@ func (c *Coordinator) placeWaiting(now time.Duration) {
 		}
 	}
 	if len(unplaced) > 0 && !c.extension.isInFlight {
-		c.requestExtension(unplaced)
+		c.requestExtension(unplaced, false)
+	}
+	if len(spreading) > 0 && !c.extension.isInFlight {
+		c.requestExtension(spreading, true)
 	}
 }
 
@@ -305,6 +327,9 @@ func (c *Coordinator) forgetRefusals() {
 
 func (c *Coordinator) failAdmission(t *transport, err *signaling.Error) {
 	c.releaseTransport(t)
+	if err.Code != signaling.CodeInvalidRequest {
+		t.member.countReplacement(-1)
+	}
 	if t.isAdopted {
 		// An offer gets the refusal and its retry interval to the client.
 		t.member.discardAssociation()
@@ -319,24 +344,27 @@ func (c *Coordinator) failAdmission(t *transport, err *signaling.Error) {
 }
 
 // requestExtension asks for capacity for the highest class among unplaced.
-func (c *Coordinator) requestExtension(unplaced []*transport) {
+func (c *Coordinator) requestExtension(unplaced []*transport, isOptional bool) {
 	request := &clusterpb.ExtendAssignmentRequest{
 		MeetingId:   c.assignment.MeetingId,
 		Epoch:       c.assignment.Epoch,
 		OwnerEpoch:  c.assignment.OwnerEpoch,
 		MemberCount: uint32(len(c.members)),
+		IsOptional:  isOptional,
 	}
 	for _, t := range unplaced {
 		request.AdmissionClass = max(request.AdmissionClass, t.class)
 	}
 	for _, t := range unplaced {
 		if t.class == request.AdmissionClass {
-			t.extensionCount++
+			if !isOptional {
+				t.extensionCount++
+			}
 			request.WaitingMemberCount++
 			request.RequiredKbps += uint64(t.member.costKbps)
 		}
 	}
-	c.extension.isInFlight, c.extension.class = true, request.AdmissionClass
+	c.extension.isInFlight, c.extension.isOptional, c.extension.class = true, isOptional, request.AdmissionClass
 	c.effects.Extension = request
 }
 
@@ -345,6 +373,12 @@ func (c *Coordinator) requestExtension(unplaced []*transport) {
 func (c *Coordinator) HandleExtension(now time.Duration, isAnswered bool, refusal *clusterpb.Refusal) {
 	extension := &c.extension
 	extension.isInFlight = false
+	if extension.isOptional {
+		if refusal != nil || !isAnswered {
+			extension.spreadRetryTime = now + spreadRetryInterval
+		}
+		return
+	}
 	for class := range extension.class + 1 {
 		if refusal != nil {
 			extension.retryTimes[class], extension.refusals[class] = now+refusalInterval, ConvertRefusal(refusal)

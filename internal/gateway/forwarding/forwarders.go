@@ -23,9 +23,9 @@ const (
 )
 
 type forwarder struct {
-	incarnation  uint64
-	isLeaving    bool
-	reservedKbps int64
+	incarnation                uint64
+	isLeaving                  bool
+	reservedKbps, capacityKbps int64
 	// admittedKbps is the cost of transports.
 	admittedKbps int64
 	transports   map[*transport]struct{}
@@ -110,7 +110,7 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 			f.hasReported = true
 			c.sendClose(now, f)
 		}
-		f.reservedKbps = int64(assigned.ReservedKbps)
+		f.reservedKbps, f.capacityKbps = int64(assigned.ReservedKbps), int64(assigned.Node.CapacityKbps)
 		c.setLeaving(f, assigned.Leaving)
 	}
 	c.publishers.isUnsent = false

@@ -70,6 +70,8 @@ type transport struct {
 	silenceTime time.Duration
 	// releaseTime is when a replaced or leaving transport is released unasked.
 	releaseTime time.Duration
+	// replacementCount counts the offers since releaseTime was set, without those that the server could not serve.
+	replacementCount int
 	// The forwarder's last reports are repeated for a client that resumes.
 	viewerStatus    *clusterpb.ViewerStatus
 	layerDemands    []signaling.LayerDemand

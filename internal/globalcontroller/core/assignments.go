@@ -14,6 +14,7 @@ import (
 type meeting struct {
 	id           string
 	originZone   string
+	isPinned     bool
 	declaredSize uint32
 	placement    *placement.Meeting
 	owner        *node
@@ -39,7 +40,7 @@ type meeting struct {
 
 func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance placement.Attendance) {
 	restored := &meeting{
-		id: assignment.MeetingId, originZone: assignment.OriginZone, declaredSize: assignment.DeclaredSize,
+		id: assignment.MeetingId, originZone: assignment.OriginZone, isPinned: assignment.IsPinned, declaredSize: assignment.DeclaredSize,
 		placement: l.fleet.RestoreMeeting(assignment, l.findZoneOrPlaceholder(assignment.OriginZone), attendance), committed: assignment,
 	}
 	for _, forwarder := range assignment.Forwarders {
@@ -102,7 +103,7 @@ func (l *Leader) writeAssignment(target *meeting) {
 func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 	assignment := &clusterpb.Assignment{
 		MeetingId: target.id, Zone: target.placement.GetZoneName(), Owner: target.owner.registration,
-		OriginZone: target.originZone, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
+		OriginZone: target.originZone, IsPinned: target.isPinned, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
 		Reserve:         l.reserve,
 		ScheduledLesson: l.buildScheduledLesson(target.id),
 	}

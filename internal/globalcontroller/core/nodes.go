@@ -8,6 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/placement"
+	"github.com/galewood-learning/galemeet/internal/provision"
 )
 
 type nodeIdentity struct {
@@ -145,10 +146,21 @@ func (l *Leader) updateNodeState(target *node) {
 		l.findZoneOrPlaceholder(registration.Zone).IsExcluded
 	if target.forwarder != nil {
 		target.forwarder.IsUnavailable, target.forwarder.IsDraining = target.isUnavailable, target.isDraining
+		target.forwarder.IsStandby = l.isStandby(target)
 		target.forwarder.MayHandOver = target.isDraining && !target.isSuperseded && !l.silent[registration.Incarnation]
 	} else if wasDraining != target.isDraining {
 		l.effects.AreGatewaysChanged = true
 	}
+}
+
+// isStandby reports whether target is drained although it is healthy and keeps running.
+func (l *Leader) isStandby(target *node) bool {
+	zone := l.cluster.FindZone(target.registration.Zone)
+	if zone == nil || !target.isDraining || target.isUnavailable || target.isTerminating || target.isExcludedAsUnreachable() {
+		return false
+	}
+	state := l.getZoneState(zone)
+	return state != provision.StateStopping && state != provision.StateStopped
 }
 
 // SetUnavailable replaces the set of incarnations that get no new meetings.

@@ -108,7 +108,7 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 		// The forwarders may have registered since the last AdvanceClock.
 		l.reserve = l.buildReserve()
 	}
-	created := &meeting{id: request.MeetingId, originZone: originZone, declaredSize: declaredSize, placement: placed}
+	created := &meeting{id: request.MeetingId, originZone: originZone, isPinned: request.PinnedZone != "", declaredSize: declaredSize, placement: placed}
 	l.meetings[created.id] = created
 	created.setOwner(owner)
 	l.commitMeeting(created, reply)
@@ -165,6 +165,22 @@ func (l *Leader) ExtendAssignment(now time.Duration, request *clusterpb.ExtendAs
 	}
 	if target.inFlight != nil || target.committed.Epoch != request.Epoch || target.committed.OwnerEpoch != request.OwnerEpoch {
 		target.replyWhenCommitted(reply)
+		return
+	}
+	if request.IsOptional {
+		if l.fleet.SpreadMeeting(now, target.placement, int64(request.RequiredKbps)) {
+			l.commitMeeting(target, reply)
+		} else {
+			reply(l.newRefusalResponse(now, &signaling.Error{Code: signaling.CodeUnavailable, Message: "no other forwarder has free capacity"}), nil)
+		}
+		return
+	}
+	if target.isPinned && request.AdmissionClass == clusterpb.AdmissionClass_ADMISSION_CLASS_NEW_MEETING {
+		if l.fleet.ExtendInOriginZone(now, target.placement, int64(request.RequiredKbps)/int64(max(request.WaitingMemberCount, 1))) {
+			l.commitMeeting(target, reply)
+		} else {
+			reply(l.newRefusalResponse(now, errPinnedZoneFull), nil)
+		}
 		return
 	}
 	isRehoming := request.AdmissionClass == clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING

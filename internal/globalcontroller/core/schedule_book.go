@@ -47,8 +47,9 @@ func (list scheduleList) findIndex(startUnixMs int64) int {
 
 // scheduleBook holds the committed schedules.
 type scheduleBook struct {
-	all         scheduleList
-	byMeetingID map[string]scheduleList
+	all                  scheduleList
+	byMeetingID          map[string]scheduleList
+	countsByCallerPrefix map[string]int
 	// pendingCounts holds the writes in flight.
 	pendingCounts map[scheduleID]int
 	// keyedByMeetingID holds the schedules whose store key has no start. They keep that key during the term.
@@ -63,9 +64,11 @@ func newScheduleBook(schedules []*clusterpb.Schedule) scheduleBook {
 	book := scheduleBook{
 		all:         slices.SortedFunc(slices.Values(schedules), compareSchedules),
 		byMeetingID: map[string]scheduleList{}, pendingCounts: map[scheduleID]int{}, keyedByMeetingID: map[scheduleID]bool{},
+		countsByCallerPrefix: map[string]int{},
 	}
 	for _, schedule := range book.all {
 		book.byMeetingID[schedule.MeetingId] = append(book.byMeetingID[schedule.MeetingId], schedule)
+		book.countsByCallerPrefix[schedule.CallerPrefix]++
 		if !schedule.KeyHasStart {
 			book.keyedByMeetingID[getScheduleID(schedule)] = true
 		}
@@ -75,6 +78,12 @@ func newScheduleBook(schedules []*clusterpb.Schedule) scheduleBook {
 
 func (b *scheduleBook) apply(change ScheduleChange) {
 	meetingID := change.Schedule.MeetingId
+	if index, isFound := slices.BinarySearchFunc(b.byMeetingID[meetingID], change.Schedule, compareSchedules); isFound {
+		b.countsByCallerPrefix[b.byMeetingID[meetingID][index].CallerPrefix]--
+	}
+	if !change.IsRemoved {
+		b.countsByCallerPrefix[change.Schedule.CallerPrefix]++
+	}
 	b.all, b.byMeetingID[meetingID] = b.all.apply(change), b.byMeetingID[meetingID].apply(change)
 	if len(b.byMeetingID[meetingID]) == 0 {
 		delete(b.byMeetingID, meetingID)

@@ -83,8 +83,8 @@ func (l *Leader) selectSchedules(wallTime time.Time, request *clusterpb.SetSched
 			newCount++
 		}
 	}
-	if newCount > 0 && len(l.schedules.all)+newCount > maxScheduleCount {
-		return nil, fmt.Errorf("%d schedules are stored, and the limit is %d", len(l.schedules.all), maxScheduleCount)
+	if newCount > 0 {
+		return schedules, l.schedules.checkQuota(schedules[0].CallerPrefix, newCount)
 	}
 	return schedules, nil
 }
@@ -148,15 +148,7 @@ func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 	}
 	book.scannedAt, book.wallTime = wallTime, wallTime
 	book.firstDueUnixMs, book.lastDueUnixMs = wallTime.Add(-scheduleReservationTime).UnixMilli(), wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
-	memberCounts := map[string]int{}
-	for _, schedule := range book.all[book.all.findIndex(book.firstDueUnixMs):book.all.findIndex(book.lastDueUnixMs+1)] {
-		if l.meetings[schedule.MeetingId] == nil && book.findDue(schedule.MeetingId) == schedule {
-			memberCounts[schedule.OriginZone] += int(schedule.DeclaredSize)
-		}
-	}
-	for _, zone := range l.cluster.Zones {
-		l.fleet.FindZone(zone.Name).ScheduledMemberCount = memberCounts[zone.Name]
-	}
+	l.reserveDueSchedules()
 	l.updateScheduledLessons()
 }
 

@@ -1,0 +1,57 @@
+package forwarding
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	assemblyViewerCount  = 200
+	assemblyCapacityKbps = 300_000
+)
+
+func assignAssembly(incarnations ...uint64) *clusterpb.Assignment {
+	assignment := assignForwarders(0, incarnations...)
+	for _, assigned := range assignment.Forwarders {
+		assigned.Node.CapacityKbps, assigned.ReservedKbps = assemblyCapacityKbps, assemblyCapacityKbps/10
+	}
+	return assignment
+}
+
+func TestViewersWhoEnterTogetherSpreadOverForwarders(t *testing.T) {
+	for name, test := range map[string]struct {
+		answerExtension func(*moveFixture)
+		expectedCounts  []int
+	}{
+		// 131 viewers are 60% of a forwarder.
+		"extension": {func(f *moveFixture) {
+			f.SetAssignment(f.now, assignAssembly(1, 2))
+			f.HandleExtension(f.now, true, nil)
+		}, []int{131, 69}},
+		"refusal": {func(f *moveFixture) {
+			f.HandleExtension(f.now, true, &clusterpb.Refusal{Code: string(signaling.CodeOverloaded)})
+		}, []int{assemblyViewerCount}},
+		"no answer": {func(f *moveFixture) { f.advanceTime(time.Second) }, []int{assemblyViewerCount}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &moveFixture{now: time.Hour, Coordinator: New(time.Hour, assignAssembly(1), nil)}
+			for index := range uint32(assemblyViewerCount) {
+				f.AddMember(Member{Index: index, SlotLayers: []uint32{2}})
+				_, _ = f.Acquire(f.now, index, Request{})
+			}
+			require.True(t, f.Flush(f.now).Extension.GetIsOptional())
+			test.answerExtension(f)
+			f.advanceTime(0)
+			var counts []int
+			for _, assigned := range f.forwarders {
+				counts = append(counts, len(assigned.transports))
+			}
+			require.Equal(t, test.expectedCounts, counts)
+		})
+	}
+}

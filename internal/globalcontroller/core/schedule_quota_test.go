@@ -1,0 +1,29 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+func TestRestrictedCallerCannotFillScheduleLimit(t *testing.T) {
+	stored := listMinutelySchedules("school-a.math", maxScheduleCount/2)
+	for _, schedule := range stored {
+		schedule.CallerPrefix = "school-a."
+	}
+	leader := newScheduleLeader(t, stored...)
+	addSchedule := func(callerPrefix string) error {
+		schedule := newSchedule(callerPrefix+"art", monday, 30)
+		schedule.CallerPrefix = callerPrefix
+		_, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: schedule})
+		return err
+	}
+	require.ErrorContains(t, addSchedule("school-a."), "quota")
+	_, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: newSchedule("school-a.math", monday, 0), Remove: true})
+	require.NoError(t, err)
+	require.NoError(t, addSchedule("school-a."))
+	require.NoError(t, addSchedule("school-b."))
+	require.NoError(t, addSchedule("school-a."), "a replacement needs no quota")
+}

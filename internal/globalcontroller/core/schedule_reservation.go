@@ -1,0 +1,72 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+// computeQuota returns how much of a shared resource a prefix-restricted caller may take, if the other
+// callers leave availableCount. Some always remains, whatever the number of callers.
+func computeQuota(availableCount int) int { return availableCount / 2 }
+
+// checkQuota returns an error if the caller with callerPrefix may not add newCount schedules.
+func (b *scheduleBook) checkQuota(callerPrefix string, newCount int) error {
+	ownCount := b.countsByCallerPrefix[callerPrefix]
+	if quota := computeQuota(maxScheduleCount - len(b.all) + ownCount); callerPrefix != "" && ownCount+newCount > quota {
+		return fmt.Errorf("%d schedules are stored for the meeting prefix %q, and its quota is %d", ownCount, callerPrefix, quota)
+	}
+	if len(b.all)+newCount > maxScheduleCount {
+		return fmt.Errorf("%d schedules are stored, and the limit is %d", len(b.all), maxScheduleCount)
+	}
+	return nil
+}
+
+// countAwaitedMembers returns the members of a due schedule that its meeting's load does not cover yet.
+// The class has come once its start has passed and most of it is present.
+func (l *Leader) countAwaitedMembers(schedule *clusterpb.Schedule) int {
+	target, declaredSize := l.meetings[schedule.MeetingId], int(schedule.DeclaredSize)
+	switch {
+	case target == nil:
+		return declaredSize
+	case l.schedules.wallTime.UnixMilli() >= schedule.StartUnixMs && 2*target.placement.GetMemberCount() > declaredSize:
+		return 0
+	default:
+		return max(0, declaredSize-l.fleet.PredictMemberCount(target.placement))
+	}
+}
+
+// reserveDueSchedules sets each zone's scheduled members, and the part of them that exceeds their callers' quotas.
+func (l *Leader) reserveDueSchedules() {
+	type reservationKey struct{ zone, callerPrefix string }
+	book, memberCounts, callerTotals := &l.schedules, map[reservationKey]int{}, map[string]int{}
+	for _, schedule := range book.all[book.all.findIndex(book.firstDueUnixMs):book.all.findIndex(book.lastDueUnixMs+1)] {
+		if count := l.countAwaitedMembers(schedule); count > 0 && book.findDue(schedule.MeetingId) == schedule {
+			memberCounts[reservationKey{schedule.OriginZone, schedule.CallerPrefix}] += count
+			callerTotals[schedule.CallerPrefix] += count
+		}
+	}
+	// Smaller callers go first, so that a large one does not reduce their quotas.
+	prefixes := slices.SortedFunc(maps.Keys(callerTotals), func(a, b string) int {
+		return cmp.Or(cmp.Compare(callerTotals[a], callerTotals[b]), cmp.Compare(a, b))
+	})
+	availableCount, excessCounts := l.fleet.CountSchedulableMembers(), map[string]int{}
+	for _, prefix := range prefixes {
+		if prefix != "" {
+			excessCounts[prefix] = max(0, callerTotals[prefix]-computeQuota(availableCount))
+		}
+		availableCount = max(0, availableCount-callerTotals[prefix]+excessCounts[prefix])
+	}
+	for _, configured := range l.cluster.Zones {
+		zone := l.fleet.FindZone(configured.Name)
+		zone.ScheduledMemberCount, zone.OverQuotaMemberCount = 0, 0
+		for _, prefix := range prefixes {
+			count := memberCounts[reservationKey{zone.Name, prefix}]
+			zone.ScheduledMemberCount += count
+			zone.OverQuotaMemberCount += count * excessCounts[prefix] / callerTotals[prefix]
+		}
+	}
+}

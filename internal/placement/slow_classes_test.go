@@ -1,0 +1,25 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+)
+
+func TestSlowlyFillingClassesKeepCapacityForTheirLastMembers(t *testing.T) {
+	knownbug.ExpectFailure(t, "running-classes-refused", "the admitted classes exceed the capacity", func(t *testing.T) {
+		fleet := newTestFleet(1)
+		// Every 3 s, an undeclared class tries to open and each admitted one gets a member.
+		for range 2 * initialMemberCount {
+			_, _ = fleet.PlaceMeeting(fleet.now, newRequest(fleet, 0))
+			for _, meeting := range fleet.meetings {
+				fleet.SetMemberCount(fleet.now, meeting, min(meeting.GetMemberCount()+1, initialMemberCount))
+			}
+			runMoves(fleet, 3*time.Second)
+		}
+		require.LessOrEqual(t, fleet.forwarders[1].load.Present, int64(forwarderKbps), "the admitted classes exceed the capacity")
+	})
+}
