@@ -96,7 +96,7 @@ func (m *Machine) assessComplaints(now time.Duration, unavailable map[uint64]boo
 	for _, path := range a.paths {
 		if path.isUnenforced && path.duration >= enforcementTimeout {
 			a.scheduleFence(path.suspect)
-			a.startQuarantine(now, path.suspect.Name)
+			a.startQuarantine(now, path.suspect)
 		}
 	}
 }
@@ -236,7 +236,7 @@ func (a *assessment) assessCandidate(candidate *memberState) bool {
 	if !isDue || !a.reserveAction(candidate) {
 		return false
 	}
-	if a.startQuarantine(a.now, candidate.Name); !candidate.IsGateway {
+	if a.startQuarantine(a.now, candidate); !candidate.IsGateway {
 		a.scheduleFence(candidate)
 	}
 	return true

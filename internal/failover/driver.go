@@ -36,6 +36,8 @@ type Registry interface {
 type Callbacks struct {
 	// OnUnavailable receives Effects.Unavailable.
 	OnUnavailable func(incarnations map[uint64]bool)
+	// OnQuarantined receives Effects.QuarantinedNames.
+	OnQuarantined func(names map[string]bool)
 	// OnSilent receives Effects.Silent.
 	OnSilent func(incarnations map[uint64]bool)
 	// OnAbandoned receives Effects.Abandoned and Effects.Demoted.
@@ -162,6 +164,9 @@ func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
 	}
 	if effects.Unavailable != nil {
 		d.callbacks.OnUnavailable(effects.Unavailable)
+	}
+	if effects.QuarantinedNames != nil {
+		d.callbacks.OnQuarantined(effects.QuarantinedNames)
 	}
 	if effects.Silent != nil {
 		d.callbacks.OnSilent(effects.Silent)

@@ -88,9 +88,10 @@ type Machine struct {
 	complaints  complaintState
 	isolation   isolationState
 	// quarantines is indexed by node name.
-	quarantines map[string]quarantine
-	round       uint64
-	witnesses   *witnessPool
+	quarantines      map[string]quarantine
+	quarantinedNames map[string]bool
+	round            uint64
+	witnesses        *witnessPool
 	// snapshotRequestedAt is the start of the latest request that returned the snapshot.
 	snapshotRequestedAt time.Duration
 	isDirectoryStale    bool
@@ -266,7 +267,9 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 		fence = &Fence{Incarnations: incarnations}
 	}
 	effects.ResignationCause = m.findResignationCause(now)
-	m.excludeQuarantined(now, unavailable)
+	if names := m.excludeQuarantined(now, unavailable); !maps.Equal(names, m.quarantinedNames) {
+		m.quarantinedNames, effects.QuarantinedNames = names, names
+	}
 	if m.unavailable == nil || !maps.Equal(unavailable, m.unavailable) {
 		m.unavailable, effects.Unavailable = unavailable, unavailable
 	}

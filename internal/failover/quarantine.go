@@ -13,6 +13,7 @@ const (
 // quarantine is not stored: a new leader gives the node another chance.
 type quarantine struct {
 	duration, endsAt time.Duration
+	isGateway        bool
 }
 
 // SetDraining replaces the set of incarnations that take no meetings, and so can replace no other node.
@@ -22,7 +23,8 @@ func (m *Machine) isQuarantined(now time.Duration, name string) bool {
 	return now < m.quarantines[name].endsAt
 }
 
-func (m *Machine) startQuarantine(now time.Duration, name string) {
+func (m *Machine) startQuarantine(now time.Duration, member *memberState) {
+	name := member.Name
 	if m.isQuarantined(now, name) {
 		return
 	}
@@ -30,12 +32,12 @@ func (m *Machine) startQuarantine(now time.Duration, name string) {
 	if previous, exists := m.quarantines[name]; exists {
 		duration = min(2*previous.duration, maxQuarantine)
 	}
-	m.quarantines[name] = quarantine{duration: duration, endsAt: now + duration}
+	m.quarantines[name] = quarantine{duration: duration, endsAt: now + duration, isGateway: member.IsGateway}
 }
 
 // excludeQuarantined adds the quarantined members to unavailable, unless no
-// other member of their role is available.
-func (m *Machine) excludeQuarantined(now time.Duration, unavailable map[uint64]bool) {
+// other member of their role is available. It returns the names that it excludes, registered or not.
+func (m *Machine) excludeQuarantined(now time.Duration, unavailable map[uint64]bool) map[string]bool {
 	hasQuarantine := false
 	for name, entry := range m.quarantines {
 		if now > entry.endsAt+maxQuarantine {
@@ -43,8 +45,9 @@ func (m *Machine) excludeQuarantined(now time.Duration, unavailable map[uint64]b
 		}
 		hasQuarantine = hasQuarantine || now < entry.endsAt
 	}
+	names := map[string]bool{}
 	if !hasQuarantine {
-		return
+		return names
 	}
 	var quarantined []*memberState
 	hasAlternative := map[bool]bool{}
@@ -57,9 +60,15 @@ func (m *Machine) excludeQuarantined(now time.Duration, unavailable map[uint64]b
 			hasAlternative[member.IsGateway] = true
 		}
 	}
+	for name, entry := range m.quarantines {
+		if now < entry.endsAt && hasAlternative[entry.isGateway] {
+			names[name] = true
+		}
+	}
 	for _, member := range quarantined {
-		if hasAlternative[member.IsGateway] {
+		if names[member.Name] {
 			unavailable[member.Incarnation] = true
 		}
 	}
+	return names
 }

@@ -76,6 +76,8 @@ type Effects struct {
 	// Unavailable is nil if unchanged. Otherwise it is the complete set of
 	// incarnations that must get no new meetings. The caller must not modify it.
 	Unavailable map[uint64]bool
+	// QuarantinedNames is nil if unchanged. Otherwise it has the names whose next incarnations are unavailable too.
+	QuarantinedNames map[string]bool
 	// Silent is nil if unchanged. Otherwise it is the part of Unavailable whose zone's controllers do
 	// not answer. Only clients can tell whether that zone is lost or cut off and still forwarding.
 	Silent map[uint64]bool

@@ -120,6 +120,9 @@ func (t *term) start() error {
 		OnUnavailable: func(incarnations map[uint64]bool) {
 			t.update(func(time.Duration) { t.leader.SetUnavailable(incarnations) })
 		},
+		OnQuarantined: func(names map[string]bool) {
+			t.update(func(time.Duration) { t.leader.SetQuarantinedNames(names) })
+		},
 		OnSilent: func(incarnations map[uint64]bool) {
 			t.update(func(time.Duration) { t.leader.SetSilent(incarnations) })
 		},

@@ -154,6 +154,9 @@ func (t *term) applyFailoverEffects(now time.Duration, effects failover.Effects)
 	if effects.Unavailable != nil {
 		t.leader.SetUnavailable(effects.Unavailable)
 	}
+	if effects.QuarantinedNames != nil {
+		t.leader.SetQuarantinedNames(effects.QuarantinedNames)
+	}
 	if effects.Silent != nil {
 		t.leader.SetSilent(effects.Silent)
 	}

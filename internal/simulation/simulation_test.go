@@ -144,6 +144,13 @@ func TestServiceReturnsDuringTwoPartitionsFromRoles(t *testing.T) {
 	require.Less(t, total.ServiceRecoveryTime, 20*time.Second)
 }
 
+// In this seed, the fenced forwarder has a new lease before the failover machine has read its registration.
+func TestQuarantineCoversAnIncarnationFromItsRegistration(t *testing.T) {
+	result, err := Run(Options{Seed: 2148, Faults: FaultsRolePartition, ClockDrift: lease.MaxClockDrift})
+	require.NoError(t, err)
+	require.Equal(t, 1, result.NodeFenceCount)
+}
+
 func TestSeedDeterminesTheRun(t *testing.T) {
 	first, err := Run(Options{Seed: 7, HomeZoneCount: 2})
 	require.NoError(t, err)

@@ -67,6 +67,7 @@ type Leader struct {
 	schedules        scheduleBook
 	unavailable      map[uint64]bool
 	silent           map[uint64]bool
+	quarantinedNames map[string]bool
 	// suspects holds the forwarders with an unconfirmed suspicion.
 	suspects map[*node]bool
 

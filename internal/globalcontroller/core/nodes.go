@@ -141,7 +141,7 @@ func (l *Leader) findZoneOrPlaceholder(name string) *placement.Zone {
 func (l *Leader) updateNodeState(target *node) {
 	wasDraining := target.isDraining
 	registration := target.registration
-	target.isUnavailable = target.isSuperseded || target.isAwaitingLease || l.unavailable[registration.Incarnation]
+	target.isUnavailable = target.isSuperseded || target.isAwaitingLease || l.unavailable[registration.Incarnation] || l.quarantinedNames[registration.Name]
 	target.isDraining = target.isTerminating || target.isExcludedAsUnreachable() || l.drains[DrainTarget{NodeName: registration.Name}] ||
 		l.findZoneOrPlaceholder(registration.Zone).IsExcluded
 	if target.forwarder != nil {
@@ -168,6 +168,12 @@ func (l *Leader) SetUnavailable(incarnations map[uint64]bool) {
 	previous := l.unavailable
 	l.unavailable = incarnations
 	l.updateNodeStates(previous, incarnations)
+}
+
+// SetQuarantinedNames replaces the set of node names whose present and future incarnations get no new meetings.
+func (l *Leader) SetQuarantinedNames(names map[string]bool) {
+	l.quarantinedNames = names
+	l.updateExclusions()
 }
 
 func (l *Leader) updateNodeStates(incarnationSets ...map[uint64]bool) {
