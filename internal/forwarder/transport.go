@@ -108,6 +108,7 @@ func (r *registry) startSession(m *meeting, key engine.SessionKey, added *transp
 		Parameters:          added.parameters,
 		InitialEstimateKbps: int(admit.InitialEstimateKbps),
 		IsSuccessor:         admit.IsSuccessor,
+		IsJoin:              admit.AdmissionClass != clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING,
 		IsHeld:              admit.IsHeld,
 		IsAdoptable:         admit.IsAdoptable,
 		Adopted:             admit.Adopted,

@@ -144,6 +144,8 @@ type SessionConfig struct {
 	InitialEstimateKbps int
 	// IsSuccessor is Admit.is_successor, and IsHeld is Admit.is_held.
 	IsSuccessor, IsHeld bool
+	// IsJoin means that the member was not in the roster when the transport was admitted.
+	IsJoin bool
 	// IsAdoptable is Admit.is_adoptable, and Adopted is Admit.adopted.
 	IsAdoptable bool
 	Adopted     *clusterpb.Association

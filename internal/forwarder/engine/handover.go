@@ -53,6 +53,11 @@ func (s *session) startSuccession() {
 	}
 }
 
+// getReplayStartTime returns the earliest arrival time of a packet at which a slot may start.
+func (s *session) getReplayStartTime() time.Duration {
+	return max(s.viewing.successionTime, s.viewing.admissionTime)
+}
+
 // setHandOverTime makes every tile stop before its next keyframe or, with zero, continue.
 func (s *session) setHandOverTime(handOverTime time.Duration) {
 	s.viewing.handOverTime = handOverTime
@@ -131,7 +136,7 @@ func (s *session) finishHandOver() {
 	s.viewing.isHandedOver = true
 	// A slot stores its position when it releases its source.
 	s.applySubscriptions()
-	report := &clusterpb.HandedOver{Transport: s.config.Key.ConvertToProto(), MaxReplayAgeMs: uint64((s.loop.now - s.viewing.successionTime).Milliseconds())}
+	report := &clusterpb.HandedOver{Transport: s.config.Key.ConvertToProto(), MaxReplayAgeMs: uint64((s.loop.now - s.getReplayStartTime()).Milliseconds())}
 	for _, stored := range s.viewing.positions {
 		report.Positions = append(report.Positions, &clusterpb.SourcePosition{SourceId: stored.sourceID, Position: uint64(stored.position)})
 	}
@@ -168,7 +173,7 @@ func (s *slot) seekAudio(now time.Duration, log *packetlog.Log) {
 	if s.cursor.GetLog() == log {
 		return
 	}
-	if newest := log.FindPacket(log.GetNextSequence() - 1); newest != nil && newest.ArrivalTime >= s.session.viewing.successionTime {
+	if newest := log.FindPacket(log.GetNextSequence() - 1); newest != nil && newest.ArrivalTime >= s.session.getReplayStartTime() {
 		s.cursor.SeekNewest(now, log)
 	}
 }
@@ -181,7 +186,7 @@ func (s *slot) hasEarlierPictures(now time.Duration, log *packetlog.Log) bool {
 	}
 	start := earlier.FindKeyframe()
 	return start != nil && earlier.GetPosition(start) > s.cursor.GetPosition() && now-start.ArrivalTime <= maxMainReplayAge &&
-		start.ArrivalTime >= s.session.viewing.successionTime
+		start.ArrivalTime >= s.session.getReplayStartTime()
 }
 
 // seekKeyframe starts the slot at the newest keyframe of log, unless the previous session may have sent that.
@@ -190,7 +195,8 @@ func (s *slot) seekKeyframe(now time.Duration, log *packetlog.Log) {
 	if start == nil || session.viewing.isHeld || session.viewing.handOverTime != 0 || start.ArrivalTime < session.viewing.successionTime {
 		return
 	}
-	if s.cursor.GetLog() == log && s.needsBacklog(start) {
+	// A screen is exempt, because a new keyframe of it delays the first picture by seconds (journal/bug-replay-from-source-off.md).
+	if !s.source.isScreen && log.HasReplayBefore(session.viewing.admissionTime) || s.cursor.GetLog() == log && s.needsBacklog(start) {
 		return
 	}
 	isResuming := now < session.viewing.resumptionEndTime

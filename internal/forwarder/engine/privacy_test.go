@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func runForEachSourceKind(t *testing.T, test func(t *testing.T, m *wireMeeting, source *wireSource, addViewer func(loopIndex int) *wireClient)) {
@@ -44,4 +45,35 @@ func TestForwardNothingSentWhileSourceWasOff(t *testing.T) {
 		source.setEnabled(true)
 		requireStartAt(t, source, m.now, local, relayed)
 	})
+}
+
+func TestForwardNothingSentBeforeAdmission(t *testing.T) {
+	runForEachSourceKind(t, func(t *testing.T, m *wireMeeting, source *wireSource, addViewer func(int) *wireClient) {
+		m.advanceTime(500 * time.Millisecond)
+		checkViewers := func(t *testing.T) { requireStartAt(t, source, m.now, addViewer(0), addViewer(1)) }
+		if signaling.SourceID(source.id).GetKind() == signaling.SourceScreen {
+			knownbug.ExpectFailure(t, "screen-replay-before-admission", "is not greater than or equal to", checkViewers)
+		} else {
+			checkViewers(t)
+		}
+	})
+}
+
+func TestReplayPictureThatIsStillOnScreen(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	screen := m.addPublisher(signaling.SourceScreen, 1)
+	screen.isPaused = true
+	m.advanceTime(2 * time.Second)
+	requireStartAt(t, screen, 0, m.addViewer(0, 0, screen))
+	require.Zero(t, screen.keyframeRequestCount)
+}
+
+func TestLimitKeyframesOfConsecutiveJoins(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	camera := m.addPublisher(signaling.SourceCamera, 1)
+	for range 40 {
+		m.advanceTime(250 * time.Millisecond)
+		m.addViewer(0, 0, camera)
+	}
+	require.LessOrEqual(t, camera.keyframeRequestCount, 21)
 }

@@ -94,6 +94,9 @@ func (s *session) isWatching() bool {
 
 func (s *session) commit() {
 	s.isCommitted = true
+	if s.config.IsJoin || s.config.Key.TransportID == 1 {
+		s.viewing.admissionTime = s.loop.now
+	}
 	for _, uplink := range s.getUplinks() {
 		uplink.stream.updateForwarding()
 	}

@@ -40,6 +40,9 @@ type viewing struct {
 	screenWindow congestion.TransferWindow
 	positions    []sourcePosition
 	status       reportedStatus
+	// admissionTime is when the member's first transport was committed. No earlier camera picture or audio is replayed.
+	// It is zero on later transports, whose successionTime or whose publishers' transports are newer.
+	admissionTime time.Duration
 	succession
 }
 

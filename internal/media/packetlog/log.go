@@ -77,6 +77,19 @@ func (l *Log) DiscardPackets() {
 	}
 }
 
+// HasReplayBefore reports whether a replay from FindKeyframe, which is not nil, would show a picture that arrived
+// before startTime.
+func (l *Log) HasReplayBefore(startTime time.Duration) bool {
+	start := l.FindKeyframe()
+	// The first packet may be a repair, which arrives after the following ones.
+	for sequence := l.keyframe; sequence < l.head && start.ArrivalTime < startTime+retentionTime; sequence++ {
+		if entry := l.findEntry(sequence); entry.ArrivalTime < startTime && len(entry.Payload) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // GetNextSequence returns the sequence number that follows the newest packet.
 func (l *Log) GetNextSequence() uint32 { return uint32(l.head) }
 
