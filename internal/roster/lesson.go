@@ -58,7 +58,7 @@ func (r *Roster) HasLessonState() bool {
 		return true
 	}
 	for _, element := range r.records {
-		if participant := element.Value.(*Participant); participant.Permission != "" || r.restrictsRejoin(participant) {
+		if element.Value.(*Participant).Permission != "" {
 			return true
 		}
 	}

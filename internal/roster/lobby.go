@@ -83,13 +83,13 @@ func (d *draft) admitAll(request *Request) {
 	}
 }
 
-// HasJoinRefusals reports whether the end of a lesson or a removal from the lobby must still reach a client without a connection.
+// HasJoinRefusals reports whether the end of a lesson, a removal or a stopped source must still reach a client without a connection.
 func (r *Roster) HasJoinRefusals() bool {
 	if r.head.ClosedLessonID != 0 || r.head.Stops.Session != 0 {
 		return true
 	}
 	for _, element := range r.records {
-		if participant := element.Value.(*Participant); participant.LobbyEntry.Version != 0 && participant.Stops.Session != 0 {
+		if participant := element.Value.(*Participant); participant.LobbyEntry.Version != 0 && participant.Stops.Session != 0 || r.restrictsRejoin(participant) {
 			return true
 		}
 	}

@@ -87,12 +87,13 @@ func TestRenewedJoinKeepsStoppedSourcesOff(t *testing.T) {
 	require.True(t, w.FindParticipant("student").Camera)
 }
 
-func TestUnseenStopIsLessonState(t *testing.T) {
+func TestUnseenStopKeepsMeetingButNotLesson(t *testing.T) {
 	w := startPublishingPair(t)
 	w.expireStudent()
-	require.False(t, w.HasLessonState())
+	require.False(t, w.HasJoinRefusals())
 	w.applyTeacherActions(signaling.ActionStopVideo)
-	require.True(t, w.HasLessonState())
+	require.True(t, w.HasJoinRefusals())
+	require.False(t, w.HasLessonState(), "a stop keeps the meeting, but does not prolong the lesson")
 }
 
 func TestChangeCannotUndoUnseenModeration(t *testing.T) {

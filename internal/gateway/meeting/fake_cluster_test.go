@@ -51,6 +51,8 @@ type fakeCluster struct {
 	isRestored      bool
 	isLeaderDeposed bool
 	availableSince  time.Duration
+	// dropsCommitResults makes the store apply each commit but report roster.StatusUnknown.
+	dropsCommitResults bool
 	// spareForwarder is what ExtendAssignment adds. If it is zero, the call is refused.
 	spareForwarder                 uint64
 	extensionCount, endCount       int
@@ -169,6 +171,9 @@ func (c *fakeCluster) Commit(_ string, ownerEpoch uint64, commit *roster.Commit,
 		c.update(func() {
 			if !c.isStoreDown {
 				status, version = c.store.Apply(ownerEpoch, commit)
+			}
+			if c.dropsCommitResults {
+				status, version = roster.StatusUnknown, 0
 			}
 		})
 		handleResult(status, version)

@@ -1,0 +1,265 @@
+package meeting
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+)
+
+// sessionStatus is one of these constants, or the error code that ended the session or refused its join.
+type sessionStatus = signaling.ErrorCode
+
+const (
+	statusAbsent  sessionStatus = "absent"
+	statusPending sessionStatus = "pending"
+	statusWaiting sessionStatus = "waiting"
+	statusJoined  sessionStatus = "joined"
+)
+
+var absencePoliciesByStrictness = []signaling.AbsencePolicy{"", signaling.AbsenceMute, signaling.AbsenceEnd}
+
+type modelSchedule struct {
+	startTime time.Time
+	policy    signaling.LessonPolicy
+}
+
+// modelLesson is the state that the next lesson does not inherit.
+type modelLesson struct {
+	isRunning, hadTeacher bool
+	// needsTeacher is set if any version of the lesson's schedule lacked open_without_teacher.
+	needsTeacher           bool
+	id                     int64
+	schedule               *modelSchedule
+	settings               signaling.Settings
+	admittedIDs, bannedIDs map[string]bool
+	permissions            map[string]signaling.Permission
+	chat                   []string
+	emptySince             time.Time
+}
+
+// meetingModel is a sequential specification of docs/lessons.md and docs/protocol.md. It calls no product logic.
+type meetingModel struct {
+	modelLesson
+	// wasEnded is set from an end until a teacher joins, the next period starts or the meeting is deleted.
+	wasEnded bool
+	// endedSchedule is that of the last lesson that was ended, or nil.
+	endedSchedule *modelSchedule
+	// nearest is the schedule to which a new lesson is bound, or nil.
+	nearest  *modelSchedule
+	members  map[string]*signaling.Member
+	statuses map[string]sessionStatus
+}
+
+func (m *meetingModel) resetLesson() {
+	m.modelLesson = modelLesson{admittedIDs: map[string]bool{}, bannedIDs: map[string]bool{}, permissions: map[string]signaling.Permission{}}
+}
+
+func (m *meetingModel) startLesson() {
+	m.resetLesson()
+	m.isRunning, m.schedule = true, m.nearest
+	if m.schedule != nil {
+		m.applyPolicyEdit(signaling.LessonPolicy{})
+	}
+}
+
+// startNextPeriod applies the start time of m.nearest.
+func (m *meetingModel) startNextPeriod() {
+	m.wasEnded = m.wasEnded && m.endedSchedule == m.nearest
+	if m.schedule == m.nearest {
+		return
+	}
+	for id, member := range m.members {
+		if member.Role != signaling.RoleTeacher {
+			delete(m.members, id)
+			m.statuses[id] = signaling.CodeSessionEnded
+		}
+	}
+	if m.resetLesson(); len(m.members) > 0 {
+		m.startLesson()
+		m.hadTeacher = true
+	}
+}
+
+// applyPolicyEdit adds the restrictions that the lesson's schedule has and previous lacks.
+func (m *meetingModel) applyPolicyEdit(previous signaling.LessonPolicy) {
+	policy := m.schedule.policy
+	m.needsTeacher = m.needsTeacher || !policy.OpenWithoutTeacher
+	for action, isAdded := range map[signaling.Action]bool{
+		signaling.ActionMuteAll:        policy.MuteAll && !previous.MuteAll,
+		signaling.ActionLock:           policy.Locked && !previous.Locked,
+		signaling.ActionEnableLobby:    policy.Lobby && !previous.Lobby,
+		signaling.ActionDisableChat:    policy.ChatDisabled && !previous.ChatDisabled,
+		signaling.ActionDisableCameras: policy.CamerasDisabled && !previous.CamerasDisabled,
+		signaling.ActionDisableScreens: policy.ScreensDisabled && !previous.ScreensDisabled,
+	} {
+		if isAdded {
+			m.applyModeration(signaling.Moderate{Action: action})
+		}
+	}
+	for _, id := range policy.BannedIDs {
+		if !slices.Contains(previous.BannedIDs, id) {
+			m.applyModeration(signaling.Moderate{Action: signaling.ActionBan, ParticipantID: id})
+		}
+	}
+	getStrictness := func(s signaling.Settings) int { return slices.Index(absencePoliciesByStrictness, s.TeacherAbsence) }
+	if policy.TeacherAbsence != previous.TeacherAbsence && getStrictness(policy.Settings) > max(0, getStrictness(m.settings)) {
+		m.applyModeration(signaling.Moderate{Action: signaling.ActionSetTeacherAbsence, Policy: policy.TeacherAbsence})
+	}
+}
+
+func (m *meetingModel) hasTeacher() bool {
+	for _, member := range m.members {
+		if member.Role == signaling.RoleTeacher {
+			return true
+		}
+	}
+	return false
+}
+
+// getEmptyTimeout returns the time without a member after which the lesson ends.
+func (m *meetingModel) getEmptyTimeout() time.Duration {
+	if m.settings == (signaling.Settings{}) && len(m.bannedIDs)+len(m.permissions)+len(m.chat) == 0 {
+		return 10 * time.Second
+	}
+	return 10 * time.Minute
+}
+
+// listJoinOutcomes returns the statuses that the documents allow for a new or waiting join with an unexpired token.
+func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
+	if !m.isRunning {
+		started := meetingModel{wasEnded: m.wasEnded, nearest: m.nearest, statuses: map[string]sessionStatus{}}
+		started.startLesson()
+		started.statuses = m.statuses
+		outcomes := started.listJoinOutcomes(claims)
+		if m.statuses[claims.ParticipantID] == statusWaiting {
+			outcomes = append(outcomes, statusWaiting)
+		}
+		return outcomes
+	}
+	id := claims.ParticipantID
+	isWaiting := m.statuses[id] == statusWaiting
+	mustWait := !m.hasTeacher() && (claims.Lobby || m.wasEnded || (m.needsTeacher && !m.hadTeacher))
+	mayWait := mustWait || (!m.hasTeacher() && (m.needsTeacher || isWaiting))
+	switch {
+	case m.bannedIDs[id]:
+		return []sessionStatus{signaling.CodeBanned}
+	case claims.Role == signaling.RoleTeacher || m.admittedIDs[id]:
+		return []sessionStatus{statusJoined}
+	case m.settings.Locked && (isWaiting || mayWait):
+		return []sessionStatus{signaling.CodeLocked, statusWaiting}
+	case m.settings.Locked:
+		return []sessionStatus{signaling.CodeLocked}
+	case m.settings.Lobby || mustWait:
+		return []sessionStatus{statusWaiting}
+	case mayWait:
+		return []sessionStatus{statusWaiting, statusJoined}
+	}
+	return []sessionStatus{statusJoined}
+}
+
+func (m *meetingModel) addMember(claims auth.Claims, state signaling.MemberState) {
+	if !m.isRunning {
+		m.startLesson()
+	}
+	id := claims.ParticipantID
+	m.members[id], m.admittedIDs[id] = &signaling.Member{ID: id, Role: claims.Role, MemberState: state}, true
+	if claims.Role == signaling.RoleTeacher {
+		m.hadTeacher, m.wasEnded = true, false
+	}
+}
+
+// endSession ends the session or the wait of participantID, if it has one.
+func (m *meetingModel) endSession(participantID string, status sessionStatus) {
+	if m.statuses[participantID] == statusJoined || m.statuses[participantID] == statusWaiting {
+		m.statuses[participantID] = status
+	}
+	hadTeacher := m.hasTeacher()
+	if delete(m.members, participantID); hadTeacher {
+		m.applyAbsencePolicy()
+	}
+}
+
+func (m *meetingModel) applyAbsencePolicy() {
+	switch {
+	case !m.hadTeacher || m.hasTeacher():
+	case m.settings.TeacherAbsence == signaling.AbsenceMute:
+		m.applyModeration(signaling.Moderate{Action: signaling.ActionMuteAll})
+	case m.settings.TeacherAbsence == signaling.AbsenceEnd:
+		m.applyModeration(signaling.Moderate{Action: signaling.ActionEnd})
+	}
+}
+
+// restrictSources returns state without the sources that member must not publish.
+func (m *meetingModel) restrictSources(member *signaling.Member, state signaling.MemberState) signaling.MemberState {
+	permission, isTeacher := m.permissions[member.ID], member.Role == signaling.RoleTeacher
+	canPublish := member.Role != signaling.RoleViewer || permission == signaling.PermissionSpeak
+	canSpeak := permission == signaling.PermissionSpeak || (permission == "" && canPublish && (isTeacher || !m.settings.MuteAll))
+	return signaling.MemberState{
+		Microphone: state.Microphone && canSpeak,
+		Camera:     state.Camera && canPublish && (isTeacher || !m.settings.CamerasDisabled),
+		Screen:     state.Screen && canSpeak && (isTeacher || !m.settings.ScreensDisabled),
+	}
+}
+
+func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
+	id, action := moderate.ParticipantID, moderate.Action
+	switch action {
+	case signaling.ActionMute:
+		m.permissions[id] = signaling.PermissionMuted
+	case signaling.ActionAllowToSpeak:
+		m.permissions[id] = signaling.PermissionSpeak
+	case signaling.ActionResetPermission:
+		delete(m.permissions, id)
+	case signaling.ActionMuteAll, signaling.ActionUnmuteAll:
+		m.settings.MuteAll = action == signaling.ActionMuteAll
+		for id, permission := range m.permissions {
+			if m.settings.MuteAll && permission == signaling.PermissionSpeak {
+				delete(m.permissions, id)
+			}
+		}
+	case signaling.ActionStopVideo:
+		if member := m.members[id]; member != nil {
+			member.Camera, member.Screen = false, false
+		}
+	case signaling.ActionDisableCameras, signaling.ActionEnableCameras:
+		m.settings.CamerasDisabled = action == signaling.ActionDisableCameras
+	case signaling.ActionDisableScreens, signaling.ActionEnableScreens:
+		m.settings.ScreensDisabled = action == signaling.ActionDisableScreens
+	case signaling.ActionDisableChat, signaling.ActionEnableChat:
+		m.settings.ChatDisabled = action == signaling.ActionDisableChat
+	case signaling.ActionEnableLobby, signaling.ActionDisableLobby:
+		m.settings.Lobby = action == signaling.ActionEnableLobby
+	case signaling.ActionLock, signaling.ActionUnlock:
+		m.settings.Locked = action == signaling.ActionLock
+	case signaling.ActionAdmit:
+		m.admittedIDs[id] = true
+	case signaling.ActionAdmitAll:
+		for id, status := range m.statuses {
+			m.admittedIDs[id] = m.admittedIDs[id] || status == statusWaiting
+		}
+	case signaling.ActionRemove:
+		delete(m.admittedIDs, id)
+		m.endSession(id, signaling.CodeRemoved)
+	case signaling.ActionBan:
+		m.bannedIDs[id] = true
+		delete(m.admittedIDs, id)
+		m.endSession(id, signaling.CodeBanned)
+	case signaling.ActionUnban:
+		delete(m.bannedIDs, id)
+	case signaling.ActionSetTeacherAbsence:
+		if moderate.Policy != m.settings.TeacherAbsence {
+			m.settings.TeacherAbsence = moderate.Policy
+			m.applyAbsencePolicy()
+		}
+	case signaling.ActionEnd:
+		m.wasEnded, m.endedSchedule = true, m.schedule
+		m.resetLesson()
+		for id := range m.statuses {
+			m.endSession(id, signaling.CodeMeetingEnded)
+		}
+	default:
+		panic("the model lacks action " + action)
+	}
+}
