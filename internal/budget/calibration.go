@@ -16,6 +16,8 @@ const (
 	// while the process gets the CPU for less than starvedCPUShare of its loops' busy time.
 	saturatedUtilization = 0.75
 	starvedCPUShare      = 0.7
+	// stallRecoveryTime is how long a single stall can keep a loop shedding and its smoothed utilization high.
+	stallRecoveryTime = time.Second
 	// RecoveryTime is how long a starved forwarder needs to count on all its cores again. Once it is relieved, it cannot see the cause.
 	RecoveryTime = 30 * time.Second
 )
@@ -38,6 +40,8 @@ type LoopSample struct {
 	Utilization float64
 	// IsShedding means that the loop withholds enhancement layers.
 	IsShedding bool
+	// MayHaveStalled means that the loop has not itself measured a lack of CPU time beyond a single stall.
+	MayHaveStalled bool
 }
 
 // ComputeUsedCores returns the share of a core with costFactor that the loop's work and its polling take.
@@ -64,6 +68,9 @@ type processor struct {
 	// coreCount is the CPU time per second that the loops may use. The host has recently withheld deniedShare of it.
 	coreCount, deniedShare float64
 	isStarved              bool
+	// lacksCPUTime describes the last Sample. shortageDuration sums the consecutive such samples after the first.
+	lacksCPUTime     bool
+	shortageDuration time.Duration
 }
 
 func newProcessor(options Options) processor {
@@ -79,20 +86,26 @@ func (p *processor) computeReferenceCores(calibrated calibration) float64 {
 // Calibrate corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in it.
 func (p *processor) Calibrate(sample Sample) {
 	var workCores, expectedCores, busyCores float64
-	var isShedding, isSaturated bool
+	var isShedding, isSaturated, isConfirmed bool
 	for _, loop := range sample.Loops {
 		workCores, busyCores = workCores+loop.WorkCores, busyCores+loop.Utilization
 		expectedCores += loop.ComputeUsedCores(p.base.costFactor)
 		isShedding = isShedding || loop.IsShedding
+		isConfirmed = isConfirmed || !loop.MayHaveStalled
 		isSaturated = isSaturated || loop.IsShedding && loop.Utilization > saturatedUtilization
 	}
 	loopCount, usedCores := float64(len(sample.Loops)), sample.UsedCores
 	p.coreCount = min(sample.CoreCount, loopCount)
 	p.deniedShare = max(min(p.deniedShare-float64(sample.Duration)/float64(RecoveryTime), 1-usedCores/p.coreCount), 0)
+	if p.shortageDuration += sample.Duration; !p.lacksCPUTime {
+		p.shortageDuration = 0
+	}
 	// A loop that waits for its own quota is merely full.
-	p.isStarved = isSaturated && usedCores < starvedCPUShare*min(busyCores, p.coreCount)
-	if p.isStarved {
+	p.lacksCPUTime = isSaturated && usedCores < starvedCPUShare*min(busyCores, p.coreCount)
+	if p.isStarved = p.lacksCPUTime && (isConfirmed || p.shortageDuration >= stallRecoveryTime); p.isStarved {
 		p.deniedShare = max(1-loopCount*usedCores/busyCores/p.coreCount, 0)
+	}
+	if p.lacksCPUTime {
 		return
 	}
 	load := min(p.base.costFactor*workCores, usedCores) / p.coreCount

@@ -34,7 +34,7 @@ func (w *workMeter) measureWork(interval, cpuTime time.Duration, loops []*engine
 	}
 	for index, loop := range loops {
 		current, previous, measured := loop.GetStatistics(), &w.snapshots[index], &w.sample.Loops[index]
-		measured.Utilization, measured.IsShedding = current.Utilization, current.Shedding
+		measured.Utilization, measured.IsShedding, measured.MayHaveStalled = current.Utilization, current.Shedding, !current.HasCPUShortage
 		if current.GrantedCores > 0 {
 			// The other figures are means over a longer time than the denial has lasted.
 			w.sample.UsedCores, measured.Utilization, measured.IsShedding = current.GrantedCores, 1, true

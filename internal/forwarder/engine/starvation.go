@@ -20,6 +20,8 @@ const (
 	// In a denied window, the process gets under deniedCPUShare of a core per late loop. In the first
 	// one, the lateness also grows by deniedTimeShare of the time.
 	deniedCPUShare, deniedTimeShare = 0.6, 0.25
+	// quotaPeriod is the default period of Linux's CPU bandwidth control, which stops a process once in each period.
+	quotaPeriod = 100 * time.Millisecond
 	// reliefLateness keeps the short interruptions of a busy host from moving meetings.
 	reliefLateness = 60 * time.Millisecond
 	// denialDuration is how long a loop sends only base layers.
@@ -40,6 +42,10 @@ type cpuReading struct{ time, cpuTime, lateness time.Duration }
 type denialDetector struct {
 	// reading starts the current window. It is zero while the loop is punctual.
 	reading cpuReading
+	// lastRoundTime is the end of the latest round, and longestRoundDuration covers the rounds of the current window.
+	lastRoundTime, longestRoundDuration time.Duration
+	// lastShortageTime is the end of the latest window that lacked CPU time. lastSustainedShortageTime leaves out single stalls.
+	lastShortageTime, lastSustainedShortageTime time.Duration
 	// isLate tells the other loops that this one wants a whole core.
 	isLate atomic.Bool
 	// The last denial began at startTime, and its last denied window ended at lastTime. Both are zero before the first.
@@ -54,6 +60,16 @@ func (d *denialDetector) endWindow() {
 		d.reading = cpuReading{}
 		d.isLate.Store(false)
 	}
+}
+
+// recordShortage takes a window from startTime to now that lacked CPU time, and reports whether a single stall explains it.
+// The loop then has its core back, and the keyframes and moves of a denial would only delay its recovery.
+func (d *denialDetector) recordShortage(startTime, now, longestRoundDuration time.Duration) (isSingleStall bool) {
+	isSingleStall = float64(longestRoundDuration) >= (1-deniedCPUShare)*float64(now-startTime) && startTime-d.lastShortageTime > quotaPeriod
+	if d.lastShortageTime = now; !isSingleStall {
+		d.lastSustainedShortageTime = now
+	}
+	return isSingleStall
 }
 
 // isDenied reports whether the host has just begun to withhold the CPU time that the loop needs.
@@ -71,15 +87,16 @@ func (l *Loop) detectDenial(lateness time.Duration) (hasBegun bool) {
 		d.endWindow()
 		return false
 	}
-	previous := d.reading
+	previous, longestRoundDuration := d.reading, max(d.longestRoundDuration, l.now-d.lastRoundTime)
+	d.lastRoundTime, d.longestRoundDuration = l.now, longestRoundDuration
 	if previous.time != 0 && l.now-previous.time < denialWindow {
 		return false
 	}
-	d.reading = cpuReading{l.now, l.config.System.ReadProcessCPUTime(), lateness}
+	d.reading, d.longestRoundDuration = cpuReading{l.now, l.config.System.ReadProcessCPUTime(), lateness}, 0
 	d.isLate.Store(true)
 	elapsed := float64(l.now - previous.time)
 	usedCores := float64(d.reading.cpuTime-previous.cpuTime) / elapsed
-	if previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops() {
+	if previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops() || d.recordShortage(previous.time, l.now, longestRoundDuration) {
 		return false
 	}
 	isConfirmed := l.isDenied() && max(lateness, previous.lateness) > reliefLateness

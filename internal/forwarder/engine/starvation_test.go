@@ -85,3 +85,23 @@ func TestLoopThatBaseLayersRelieveAsksForMovesWhenDenialsRepeat(t *testing.T) {
 	}
 	require.NotZero(t, s.reliefTime)
 }
+
+func TestStallOfLateLoopIsNoDenial(t *testing.T) {
+	s := newThrottledSocket()
+	s.pauseProcess(60 * time.Millisecond)
+	s.runFor(70*time.Millisecond, nil)
+	require.NotZero(t, s.loop.denial.reading.time, "a window has started")
+	s.pauseProcess(60 * time.Millisecond)
+	s.runFor(500*time.Millisecond, nil)
+	require.Zero(t, s.loop.denial.startTime)
+}
+
+func TestPausesOfCPUQuotaAreDenial(t *testing.T) {
+	s := newThrottledSocket()
+	s.datagramCost *= 2
+	for range 4 {
+		s.pauseProcess(70 * time.Millisecond)
+		s.runFor(100*time.Millisecond, nil)
+	}
+	require.NotZero(t, s.reliefTime)
+}

@@ -38,6 +38,8 @@ type Statistics struct {
 	NeedsRelief bool
 	// GrantedCores, unless zero, is the CPU time per second that the process has just got while the loop lacked it.
 	GrantedCores float64
+	// HasCPUShortage reports that the loop has lacked CPU time within denialDuration, and not only in a single stall.
+	HasCPUShortage bool
 }
 
 // GetStatistics returns the latest snapshot. The caller must not modify it.
@@ -46,13 +48,14 @@ func (l *Loop) GetStatistics() *Statistics { return l.statistics.Load() }
 func (l *Loop) publishStatistics() {
 	socket := l.socket.GetStatistics()
 	l.statistics.Store(&Statistics{
-		Counters:     l.counters,
-		Time:         l.now,
-		SocketDrops:  socket.ReceiveDropCount + socket.SendDropCount,
-		SessionCount: len(l.sessions.byFragment),
-		Utilization:  l.governor.GetUtilization(),
-		Shedding:     l.governor.IsShedding(),
-		GrantedCores: l.getGrantedCores(),
-		NeedsRelief:  l.governor.NeedsRelief(),
+		Counters:       l.counters,
+		Time:           l.now,
+		SocketDrops:    socket.ReceiveDropCount + socket.SendDropCount,
+		SessionCount:   len(l.sessions.byFragment),
+		Utilization:    l.governor.GetUtilization(),
+		Shedding:       l.governor.IsShedding(),
+		GrantedCores:   l.getGrantedCores(),
+		NeedsRelief:    l.governor.NeedsRelief(),
+		HasCPUShortage: l.now-l.denial.lastSustainedShortageTime < denialDuration,
 	})
 }
