@@ -125,7 +125,7 @@ func (v *viewer) measureFirstFrame() (duration time.Duration, isMeasured bool) {
 		start = max(v.Start, camera[slices.IndexFunc(camera, func(period interval) bool { return period.Contains(s.Start) })].Start)
 	}
 	if renderedAt := v.mainPictures.findFirstRendered(0); renderedAt != Never {
-		return max(0, renderedAt-start), true
+		return max(0, renderedAt-start-v.listTimeWithoutSource(makeInterval(s.Start, renderedAt)).GetDuration()), true
 	}
 	return Never, v.getMainTime().GetDuration() >= JoinDeadline
 }

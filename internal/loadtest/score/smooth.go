@@ -194,13 +194,20 @@ func (v *viewer) findFirstMainSpan() *span {
 	return nil
 }
 
-// getFirstPictureDeadline returns the time by which the main tile must have rendered.
+// getFirstPictureDeadline returns the time by which the main tile must have rendered. Time without a source does not count.
 func (v *viewer) getFirstPictureDeadline() time.Duration {
 	s := v.findFirstMainSpan()
 	if s == nil {
 		return Never
 	}
-	return max(v.Attempts[0].Start, s.reference[0].Start) + JoinDeadline
+	start := max(v.Attempts[0].Start, s.reference[0].Start)
+	deadline := start + JoinDeadline
+	for _, pause := range v.listTimeWithoutSource(makeInterval(start, Never)) {
+		if pause.Start < deadline {
+			deadline += pause.GetDuration()
+		}
+	}
+	return deadline
 }
 
 // isAdmittedOnTime reports whether the join was acknowledged within its deadline, retries included.

@@ -1,0 +1,27 @@
+package score
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/history/historytest"
+)
+
+func TestFirstPictureDeadlinePausesWithoutSource(t *testing.T) {
+	for firstPictureSeconds, isLate := range map[float64]bool{21: false, 25: true} {
+		f := historytest.Synthesize(t, historytest.Class)
+		for _, source := range f.Meetings[0].Sessions {
+			if camera := source.Participant.Camera; len(camera) > 0 {
+				source.Participant.Camera = intervals{makeInterval(camera[0].Start, 2*time.Second), makeInterval(20*time.Second, camera[0].End)}
+				f.DropPictures(viewerID, source.ID, makePeriod(0, firstPictureSeconds))
+			}
+		}
+		if reasons := summarize(f).Sessions[viewerID].Reasons; isLate {
+			require.Contains(t, reasons, ReasonLateFirstPicture)
+		} else {
+			require.Empty(t, reasons)
+		}
+	}
+}
