@@ -64,7 +64,7 @@ func (l *Loop) flushBatch() {
 	} else {
 		l.counters.UnleasedMessages += uint64(len(batch.messages))
 	}
-	l.now = l.readClock()
+	l.advanceClock()
 	l.egressResumeTime = l.config.Egress.ChargeBytes(l.now, batch.ipBytes)
 	batch.messages, batch.data, batch.ipBytes = batch.messages[:0], batch.data[:0], 0
 }

@@ -154,7 +154,7 @@ func (l *Loop) receiveInput() (receivedCount int, err error) {
 		if err != nil {
 			return 0, err
 		}
-		l.now = l.readClock()
+		l.advanceClock()
 		// The inbox comes first: a client's first datagram may closely follow the task that adds its session.
 		receivedCount += l.drainInbox()
 		l.prefetchReceivers(messages)

@@ -42,8 +42,8 @@ type cpuReading struct{ time, cpuTime, lateness time.Duration }
 type denialDetector struct {
 	// reading starts the current window. It is zero while the loop is punctual.
 	reading cpuReading
-	// lastRoundTime is the end of the latest round, and longestRoundDuration covers the rounds of the current window.
-	lastRoundTime, longestRoundDuration time.Duration
+	// longestClockStep is the longest time between two clock readings in the current window.
+	longestClockStep, lastClockTime time.Duration
 	// lastShortageTime is the end of the latest window that lacked CPU time. lastSustainedShortageTime leaves out single stalls.
 	lastShortageTime, lastSustainedShortageTime time.Duration
 	// isLate tells the other loops that this one wants a whole core.
@@ -62,10 +62,16 @@ func (d *denialDetector) endWindow() {
 	}
 }
 
+// advanceClock follows each system call.
+func (l *Loop) advanceClock() {
+	l.now = l.readClock()
+	l.denial.longestClockStep, l.denial.lastClockTime = max(l.denial.longestClockStep, l.now-l.denial.lastClockTime), l.now
+}
+
 // recordShortage takes a window from startTime to now that lacked CPU time, and reports whether a single stall explains it.
 // The loop then has its core back, and the keyframes and moves of a denial would only delay its recovery.
-func (d *denialDetector) recordShortage(startTime, now, longestRoundDuration time.Duration) (isSingleStall bool) {
-	isSingleStall = float64(longestRoundDuration) >= (1-deniedCPUShare)*float64(now-startTime) && startTime-d.lastShortageTime > quotaPeriod
+func (d *denialDetector) recordShortage(startTime, now, longestClockStep time.Duration) (isSingleStall bool) {
+	isSingleStall = float64(longestClockStep) >= (1-deniedCPUShare)*float64(now-startTime) && startTime-d.lastShortageTime > quotaPeriod
 	if d.lastShortageTime = now; !isSingleStall {
 		d.lastSustainedShortageTime = now
 	}
@@ -87,16 +93,16 @@ func (l *Loop) detectDenial(lateness time.Duration) (hasBegun bool) {
 		d.endWindow()
 		return false
 	}
-	previous, longestRoundDuration := d.reading, max(d.longestRoundDuration, l.now-d.lastRoundTime)
-	d.lastRoundTime, d.longestRoundDuration = l.now, longestRoundDuration
+	previous := d.reading
 	if previous.time != 0 && l.now-previous.time < denialWindow {
 		return false
 	}
-	d.reading, d.longestRoundDuration = cpuReading{l.now, l.config.System.ReadProcessCPUTime(), lateness}, 0
+	longestClockStep := d.longestClockStep
+	d.reading, d.longestClockStep = cpuReading{l.now, l.config.System.ReadProcessCPUTime(), lateness}, 0
 	d.isLate.Store(true)
 	elapsed := float64(l.now - previous.time)
 	usedCores := float64(d.reading.cpuTime-previous.cpuTime) / elapsed
-	if previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops() || d.recordShortage(previous.time, l.now, longestRoundDuration) {
+	if previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops() || d.recordShortage(previous.time, l.now, longestClockStep) {
 		return false
 	}
 	isConfirmed := l.isDenied() && max(lateness, previous.lateness) > reliefLateness
