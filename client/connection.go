@@ -155,8 +155,11 @@ func (c *gatewayConnection) followHandshakes() bool {
 // and another in which TCP repairs a lost segment.
 func (c *gatewayConnection) getRetransmissionAllowance() time.Duration { return 2 * c.roundTripTime }
 
+// getHandshakeDeadline also allows the time that a replacement would need to get as far, which covers TCP's backoff.
 func (c *gatewayConnection) getHandshakeDeadline() time.Duration {
-	return c.progressTime + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout) + c.getRetransmissionAllowance()
+	const handshakeCount = 3
+	replacementTime := min(c.progressTime-c.openTime, handshakeCount*c.roundTripTime) + c.roundTripTime
+	return c.progressTime + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout) + max(c.getRetransmissionAllowance(), replacementTime)
 }
 
 // mergeGatewayURLs lists current, then announced from a random index, then the configured URLs, without
