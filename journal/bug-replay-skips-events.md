@@ -6,7 +6,7 @@
 
 **Cause.** The binary search assumed that the queue is in order of event time within a minute. A retried commit keeps its time from before the outage.
 
-**Fix.** Each block of the queue stores when it was queued, which bounds the times of all earlier events. The search uses that, then decodes at most 32 records to find the first event. A block of an earlier release has no such time and counts as possibly matching, so a replay can repeat more than it was asked for, but not less.
+**Fix.** Each block of the queue stores when it was queued, which bounds the times of all earlier events. The search uses that, then decodes at most 32 records to find the first event. bug-replay-after-upgrade.md covers the blocks of earlier releases.
 
 **Rejected.** A running maximum of the event times: one event from a clock that is ahead would disable the search for good. A linear scan: three days are about 29,000 records.
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
@@ -47,8 +46,7 @@ type Client struct {
 	store       *store.Client
 	rosters     *rosterstore.Store
 	events      *eventstore.Store
-	// importSlot admits one request with several schedules at a time, so that an import occupies a small part of the store.
-	importSlot *semaphore.Weighted
+	importSlot  *importSlot
 }
 
 // NewClient returns a client that reaches the store through storeClient.
@@ -56,7 +54,7 @@ func NewClient(environment *node.Environment, storeClient *store.Client) *Client
 	return &Client{
 		environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
 		store: storeClient, rosters: rosterstore.New(storeClient, nil, eventstore.Options{}), events: eventstore.New(storeClient),
-		importSlot: semaphore.NewWeighted(1),
+		importSlot: newImportSlot(),
 	}
 }
 

@@ -92,12 +92,11 @@ func (c *Client) DeleteSchedules(ctx context.Context, caller *auth.Caller, meeti
 
 func (c *Client) sendSchedules(ctx context.Context, caller *auth.Caller, request *clusterpb.SetScheduleRequest, changes ...Change) error {
 	if len(changes) > 1 {
-		waitContext, cancel := context.WithTimeout(ctx, CallTimeout)
-		defer cancel()
-		if c.importSlot.Acquire(waitContext, 1) != nil {
-			return &signaling.Error{Code: signaling.CodeOverloaded, Message: "other imports of schedules are in progress"}
+		releaseSlot, err := c.importSlot.acquireSlot(ctx, caller)
+		if err != nil {
+			return err
 		}
-		defer c.importSlot.Release(1)
+		defer releaseSlot()
 	}
 	return c.applyAudited(ctx, caller, func() error {
 		// The leader takes a bounded number of writes at a time, also of one deletion.

@@ -1,6 +1,7 @@
 package eventstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -57,20 +58,27 @@ func (s *Store) findReplayStart(ctx context.Context, start, end uint64, sinceUni
 		}
 		return record
 	}
-	// The events' own times are in no order. A block's time bounds those of all earlier blocks too.
-	recordCount := int(end/queueRecordEventCount-start/queueRecordEventCount) + 1
-	index := sort.Search(recordCount, func(index int) bool {
-		return slices.ContainsFunc(readRecord(index).Blocks, func(block *clusterpb.EventBlock) bool {
-			return block.QueuedUnixMs == 0 || block.QueuedUnixMs >= sinceUnixMs
-		})
-	})
-	for endIndex := min(index+maxReplayScanCount, recordCount); index < endIndex; index++ {
-		record := readRecord(index)
+	// findMatch returns the offset of the record's first event from sinceUnixMs onward, or -1.
+	findMatch := func(record *clusterpb.QueueRecord) int {
 		events, decodeErr := decodeBlocks(record.Blocks, "")
-		if decodeErr != nil {
-			return 0, decodeErr
+		err = cmp.Or(err, decodeErr)
+		return slices.IndexFunc(events, func(event Event) bool { return event.UnixMs >= sinceUnixMs })
+	}
+	// The events' own times are in no order. A block's time bounds those of all earlier blocks too.
+	recordCount, lookbackCount := int(end/queueRecordEventCount-start/queueRecordEventCount)+1, 0
+	index := sort.Search(recordCount, func(index int) bool {
+		record := readRecord(index)
+		if slices.ContainsFunc(record.Blocks, func(block *clusterpb.EventBlock) bool { return block.QueuedUnixMs == 0 }) {
+			// An earlier release wrote it. Delayed commits can mislead the search, so the scan starts before its result.
+			lookbackCount = maxReplayScanCount - 1
+			return findMatch(record) >= 0
 		}
-		if offset := slices.IndexFunc(events, func(event Event) bool { return event.UnixMs >= sinceUnixMs }); offset >= 0 {
+		return slices.ContainsFunc(record.Blocks, func(block *clusterpb.EventBlock) bool { return block.QueuedUnixMs >= sinceUnixMs })
+	})
+	endIndex := min(index+maxReplayScanCount, recordCount)
+	for index = max(0, index-lookbackCount); index < endIndex; index++ {
+		record := readRecord(index)
+		if offset := findMatch(record); offset >= 0 {
 			return min(end, record.FirstSequenceNumber+uint64(offset)), err
 		}
 	}

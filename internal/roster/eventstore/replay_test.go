@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
@@ -68,6 +69,24 @@ func TestReplayFindsItsStartInLongQueue(t *testing.T) {
 	s.addDelivered(20_100, now)
 	s.addDelivered(1200, now.Add(time.Hour))
 	require.EqualValues(t, 1200, s.replay(now.Add(time.Hour)))
+}
+
+func TestReplayFindsItsStartAmongBlocksOfEarlierRelease(t *testing.T) {
+	s, now := startTestStore(t, Options{HasOutbox: true}), time.Now()
+	s.addDelivered(20_100, now.Add(-time.Hour))
+	s.addDelivered(20, now)
+	s.addDelivered(3000, now.Add(-10*time.Minute))
+	records, err := s.client.Read(t.Context(), queuePrefix)
+	require.NoError(t, err)
+	for _, entry := range records.Entries {
+		record := &clusterpb.QueueRecord{}
+		require.NoError(t, store.DecodeRecord(entry.Value, record))
+		for _, block := range record.Blocks {
+			block.QueuedUnixMs = 0
+		}
+		require.NoError(t, s.runTransaction(t.Context(), func(t *transaction) error { return t.putRecord(entry.Key, record) }))
+	}
+	require.EqualValues(t, 3020, s.replay(now))
 }
 
 // A restore repeats the revisions, so only the generation tells two changes apart.
