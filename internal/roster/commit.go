@@ -110,7 +110,10 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		queued := r.queue[0]
 		version, err := d.applyRequest(queued.request)
 		if err == errStartsNextLesson {
-			d.startNextLesson(d.matchSchedules().next)
+			// The end of a lesson discards the chat of its own commit.
+			if len(pending.outcomes) == 0 {
+				d.startNextLesson(d.matchSchedules().next)
+			}
 			break
 		}
 		r.queue = r.queue[1:]

@@ -96,6 +96,9 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		if request.Moderate == nil {
 			return 0, nil
 		}
+		if d.isRequestForNextLesson(request) {
+			return 0, errStartsNextLesson
+		}
 		return 0, d.applyModeration(request, "api/"+request.OperatorID)
 	}
 	participant := d.findRecord(request.ParticipantID)
@@ -125,6 +128,8 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		return 0, errChatDisabled
 	case d.hasChatMessage(participant, request.ID):
 		return 0, nil
+	case d.isRequestForNextLesson(request):
+		return 0, errStartsNextLesson
 	case request.Chat != nil:
 		return 0, d.applyChat(participant, request)
 	case request.ID < max(session.LastRequestID, session.Refusal.RequestID):
@@ -181,7 +186,9 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if join.LessonID != 0 && join.LessonID <= d.head.ClosedLessonID {
 		return ReasonMeetingEnded.ToError()
 	}
-	if participant.hasBanFor(join.Member.Role) || slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) {
+	// A ban of the running lesson does not refuse a join for the next one.
+	isBanned := participant.hasBanFor(join.Member.Role) && !d.matchSchedules().isLessonOver(&d.head.Lesson, d.countStudents())
+	if isBanned || slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) {
 		return ReasonBanned.ToError()
 	}
 	if participant.hasLobbyEntry(origin.SessionID) {
@@ -240,6 +247,8 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	d.memberCount++
 	if participant.isTeacher() {
 		d.teacherCount++
+	} else {
+		d.head.Lesson.LastEviction, d.head.Lesson.LastEvictedID = "", ""
 	}
 	if participant.Index > d.head.IndexLimit {
 		d.head.IndexLimit = participant.Index + indexBlockSize

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -14,8 +15,11 @@ type Lesson struct {
 	ID int64
 	// IsTeacherAbsent is set from the departure of the last teacher until a teacher joins.
 	IsTeacherAbsent bool
+	// LastEviction and LastEvictedID are set from the removal or ban of the only student or viewer until one joins.
+	LastEviction  EndReason
+	LastEvictedID string
 	// ScheduleStartUnixMs and ScheduleDigest identify the last schedule whose policy was applied.
-	// ScheduleStartUnixMs stays until the next lesson starts.
+	// ScheduleStartUnixMs stays until the next lesson starts, if the lesson was bound to it.
 	ScheduleStartUnixMs int64
 	ScheduleDigest      uint64
 	// IsScheduleBound is set once that schedule was matched with the running lesson, however early the lesson began.
@@ -84,7 +88,7 @@ func (r *Roster) EndEmptyLesson() { r.lessonInput.isEndRequested = true }
 func (r *Roster) hasLessonChange() bool {
 	input, lesson := &r.lessonInput, &r.head.Lesson
 	match := r.matchSchedules(*lesson, input.unixMs)
-	return input.isEndRequested || match.next.hasStarted(input.unixMs) || match.own.isUnapplied(lesson)
+	return input.isEndRequested || match.isNextDue(lesson, r.memberCount, input.unixMs) || match.own.isUnapplied(lesson)
 }
 
 func (d *draft) matchSchedules() scheduleMatch {
@@ -98,14 +102,19 @@ func (d *draft) applyLessonInput() {
 	switch match := d.matchSchedules(); {
 	case lesson.ID == 0:
 	case isEndRequested && d.memberCount == 0:
-		// The end of the lobby must not admit those who wait in it.
-		d.head.IsEnded = d.head.Settings.Lobby
+		if d.head.Settings.Lobby {
+			d.head.LobbyEndVersion = d.roster.version + 1
+		}
 		d.endLesson()
-	case match.next.hasStarted(d.unixMs):
+	case match.isNextDue(lesson, d.memberCount, d.unixMs):
 		d.startNextLesson(match.next)
 	case match.own.isUnapplied(lesson):
 		lesson.IsScheduleBound = true
-		d.applyPolicy(match.own)
+		if start := match.own.startUnixMs; start == lesson.PreviousStartUnixMs || start == lesson.NextStartUnixMs {
+			d.bindSchedule(match.own)
+		} else {
+			d.applyPolicy(match.own)
+		}
 	}
 }
 
@@ -146,15 +155,34 @@ func (d *draft) startNextLesson(next *schedule) {
 }
 
 func (d *draft) startLesson() {
+	if d.isLaterLessonOpen() {
+		d.head.LobbyEndVersion = 0
+	}
 	d.head.Lesson, d.head.IsEnded = Lesson{ID: max(d.unixMs, d.head.ClosedLessonID+1)}, false
 	if schedule := d.roster.lessonInput.schedule; schedule != nil {
+		// The policy is the initial state, so its mute_all precedes the permissions that were given for this lesson.
+		speakers := d.editAbsentSpeakers()
 		d.bindSchedule(schedule)
+		for _, speaker := range speakers {
+			speaker.Permission = signaling.PermissionSpeak
+		}
 	}
+}
+
+// editAbsentSpeakers returns the records with a valid signaling.PermissionSpeak for writing. It runs between lessons.
+func (d *draft) editAbsentSpeakers() []*Participant {
+	for element := d.roster.history.Front(); element != nil && !d.isFull(); element = element.Next() {
+		if participant := element.Value.(*Participant); participant.Permission == signaling.PermissionSpeak {
+			d.editRecord(participant.ID)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(d.edited), func(p *Participant) bool { return p.Permission != signaling.PermissionSpeak })
 }
 
 // bindSchedule gives a new lesson its schedule.
 func (d *draft) bindSchedule(own *schedule) {
 	lesson := &d.head.Lesson
+	lesson.PreviousStartUnixMs, lesson.NextStartUnixMs = 0, 0
 	for _, s := range d.roster.lessonInput.schedules {
 		if s.startUnixMs < own.startUnixMs {
 			lesson.PreviousStartUnixMs = s.startUnixMs
@@ -184,7 +212,7 @@ func (d *draft) closeLesson() {
 
 // endLesson writes no record of a former member: the higher LessonNumber makes its decisions void.
 func (d *draft) endLesson() {
-	d.head.Lesson = Lesson{ScheduleStartUnixMs: d.head.Lesson.ScheduleStartUnixMs, NextStartUnixMs: d.head.Lesson.NextStartUnixMs}
+	d.head.Lesson = Lesson{ScheduleStartUnixMs: d.head.Lesson.getBoundStart(), NextStartUnixMs: d.head.Lesson.NextStartUnixMs}
 	d.head.Settings = signaling.Settings{}
 	d.head.LessonNumber, d.head.LegacyRevision = d.head.LessonNumber+1, 0
 }

@@ -17,13 +17,17 @@ type LobbyEntry struct {
 	ScheduleStartUnixMs int64
 }
 
-// needsTeacher reports whether the join still waits for a teacher, although current is nil or open without one.
+// isWaitingForTeacher reports whether the join of e still waits for a teacher, although current is nil or open without one.
 // Its schedule may have been deleted only to be added with another start.
-func (e LobbyEntry) needsTeacher(current *schedule, unixMs int64) bool {
+func (d *draft) isWaitingForTeacher(e LobbyEntry, current *schedule) bool {
+	if e.Version < d.head.LobbyEndVersion && !d.isLaterLessonOpen() {
+		return true
+	}
 	if e.ScheduleStartUnixMs == 0 || current == nil {
 		return e.ScheduleStartUnixMs != 0
 	}
-	isAboutToStart := current.startUnixMs >= e.ScheduleStartUnixMs-earlyArrivalMs && unixMs >= current.startUnixMs-earlyArrivalMs
+	mayBeMoved := d.roster.lessonInput.findSchedule(e.ScheduleStartUnixMs) == nil
+	isAboutToStart := (!mayBeMoved || current.startUnixMs >= e.ScheduleStartUnixMs-earlyArrivalMs) && d.unixMs >= current.startUnixMs-earlyArrivalMs
 	return current.startUnixMs != e.ScheduleStartUnixMs && !isAboutToStart
 }
 
@@ -85,7 +89,7 @@ func (d *draft) admitAll(request *Request) {
 
 // HasJoinRefusals reports whether the end of a lesson, a removal or a stopped source must still reach a client without a connection.
 func (r *Roster) HasJoinRefusals() bool {
-	if r.head.ClosedLessonID != 0 || r.head.Stops.Session != 0 {
+	if r.head.ClosedLessonID != 0 || r.head.Stops.Session != 0 || r.head.LobbyEndVersion != 0 {
 		return true
 	}
 	for _, element := range r.records {

@@ -135,6 +135,9 @@ func revokeSpeakPermission(member *signaling.Member) {
 
 // evictParticipant ends the session of an edited participant, who must then pass the lobby and the lock again.
 func (d *draft) evictParticipant(participant *Participant, reason EndReason) {
+	if participant.IsMember() && !participant.isTeacher() && d.countStudents() == 1 || reason == ReasonBanned && participant.ID == d.head.Lesson.LastEvictedID {
+		d.head.Lesson.LastEviction, d.head.Lesson.LastEvictedID = reason, participant.ID
+	}
 	d.endSession(participant, reason)
 	participant.IsAdmitted = false
 }

@@ -117,7 +117,8 @@ func (d *draft) isLaterSession(participant *Participant, latest *Session, seenVe
 	case seenVersion>>generationShift != latest.JoinVersion>>generationShift:
 		// A restore of the store renumbers the versions, and can revive an earlier session, which has no connection.
 		_, isDisconnected := d.roster.presence.disconnectTimes[participant.ID]
-		return participant.IsMember() && !isDisconnected
+		isLaterRevision := latest.JoinVersion > seenVersion && getRevision(latest.JoinVersion) > getRevision(seenVersion)
+		return isLaterRevision || participant.IsMember() && !isDisconnected
 	}
 	return latest.JoinVersion > seenVersion
 }

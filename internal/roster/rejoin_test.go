@@ -140,3 +140,19 @@ func TestEndedSessionReportsItsLastRequest(t *testing.T) {
 	outcomes := w.commitPending()
 	require.Equal(t, &signaling.AppliedRequest{RequestID: leave.ID, RosterVersion: outcomes[0].Version}, outcomes[1].Err.LastRequest)
 }
+
+func TestRejoinAfterRestoreReplacesOnlyEarlierSession(t *testing.T) {
+	for expectedCode, revisionOffset := range map[signaling.ErrorCode]uint64{signaling.CodeSessionReplaced: 0, "": 100} {
+		w := startPublishingPair(t)
+		seenVersion := w.GetVersion() + revisionOffset
+		w.expireStudent()
+		w.requireCode("", w.makeStudentJoin("phone"))
+		const generationIncrement = 1 << 40
+		restored := *w.FindParticipant("student")
+		restored.Session.JoinVersion += generationIncrement
+		w.store.SetVersion(w.GetVersion() + generationIncrement)
+		w.store.Apply(w.ownerEpoch, &roster.Commit{ExpectedVersion: w.GetVersion(), Participants: []*roster.Participant{&restored}})
+		w.takeOver()
+		w.requireCode(expectedCode, w.makeAutomaticRejoin("laptop", seenVersion))
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
@@ -23,6 +24,8 @@ type writer struct {
 	lastRequestID uint64
 	// wallTime is that of the commits.
 	wallTime time.Time
+	// nearest is the result of storeSchedules, which each new owner gets.
+	nearest *clusterpb.ScheduledLesson
 }
 
 func newWriter(t require.TestingT, options roster.Options) *writer {
@@ -35,6 +38,7 @@ func (w *writer) takeOver() {
 	w.ownerEpoch = w.store.AdvanceEpoch(true)
 	state, _ := w.store.ReadState()
 	w.Roster = roster.New(state, w.options, w.now)
+	w.SetSchedule(w.nearest)
 }
 
 func makeOrigin(participantID string) roster.Origin {

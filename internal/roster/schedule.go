@@ -97,9 +97,10 @@ func (s *schedule) needsTeacher() bool { return s != nil && !s.policy.OpenWithou
 // hasStarted reports whether the start of s has come. s may be nil.
 func (s *schedule) hasStarted(unixMs int64) bool { return s != nil && unixMs >= s.startUnixMs }
 
-// isUnapplied reports whether s differs from the last schedule that lesson has applied. s may be nil.
+// isUnapplied reports whether s differs from the last schedule that lesson has applied, or was applied
+// by a release that stored no Lesson.ActionDigests. s may be nil.
 func (s *schedule) isUnapplied(lesson *Lesson) bool {
-	return s != nil && s.digest != lesson.ScheduleDigest
+	return s != nil && (s.digest != lesson.ScheduleDigest || lesson.ActionDigests == "" && len(listPolicyActions(&s.policy)) > 0)
 }
 
 // getStartPolicy returns the policy that the next join would apply by starting a lesson.
@@ -118,7 +119,7 @@ func (d *draft) applyPolicy(s *schedule) {
 		digest := binary.BigEndian.AppendUint64(nil, computeDigest(moderate.Action, "/", moderate.ParticipantID, moderate.Policy))
 		actionDigests = append(actionDigests, digest...)
 		isWeaker := moderate.Policy != "" && slices.Index(absencePolicies, moderate.Policy) < slices.Index(absencePolicies, d.head.Settings.TeacherAbsence)
-		if !isWeaker && !strings.Contains(lesson.ActionDigests, string(digest)) {
+		if s.digest != lesson.ScheduleDigest && !isWeaker && !strings.Contains(lesson.ActionDigests, string(digest)) {
 			// A valid policy is refused only beyond the limit of bans.
 			_ = d.applyModeration(&Request{Moderate: &moderate}, scheduleActorID)
 		}

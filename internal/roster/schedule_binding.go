@@ -36,7 +36,7 @@ func (l *Lesson) getBoundStart() int64 {
 
 // isEarlierStart and isLaterStart report whether a schedule with startUnixMs announces another lesson than l.
 func (l *Lesson) isEarlierStart(startUnixMs int64) bool {
-	return startUnixMs <= l.PreviousStartUnixMs || startUnixMs < min(l.ID, cmp.Or(l.getBoundStart(), l.ID))-earlyArrivalMs
+	return startUnixMs <= l.PreviousStartUnixMs || l.ScheduleStartUnixMs != 0 && startUnixMs < min(l.ID, cmp.Or(l.getBoundStart(), l.ID))-earlyArrivalMs
 }
 
 func (l *Lesson) isLaterStart(startUnixMs int64) bool {
@@ -53,12 +53,20 @@ func (r *Roster) matchSchedules(lesson Lesson, unixMs int64) (match scheduleMatc
 	}
 	ownUnixMs := lesson.getBoundStart()
 	isStored := ownUnixMs != 0 && (input.findSchedule(ownUnixMs) != nil || input.previousStartUnixMs == ownUnixMs)
-	if !isStored {
-		ownUnixMs = input.findMovedStart(&lesson)
+	switch {
+	case !isStored:
+		if unixMs < lesson.ID+moveTimeoutMs {
+			// The lesson may have begun between the two calls of a move.
+			lesson.PreviousStartUnixMs, lesson.NextStartUnixMs = 0, 0
+		}
+		ownUnixMs = input.findMovedStart(&lesson, cmp.Or(ownUnixMs, lesson.ID))
+	case unixMs < ownUnixMs:
+		// The lesson would have been bound to a nearer schedule, had that been stored when it began.
+		ownUnixMs = cmp.Or(input.findMovedStart(&lesson, lesson.ID), ownUnixMs)
 	}
 	match.own = input.findSchedule(ownUnixMs)
 	for _, s := range input.schedules {
-		hasMoveTimedOut := unixMs >= cmp.Or(s.seenUnixMs, unixMs)+moveTimeoutMs
+		hasMoveTimedOut := s.hasMoveTimedOut(unixMs) && (match.own == nil || match.own.hasMoveTimedOut(unixMs))
 		isLater := lesson.isLaterStart(s.startUnixMs) || ownUnixMs != 0 && s.startUnixMs > ownUnixMs && hasMoveTimedOut
 		isImminent := s == input.schedule && s.startUnixMs-earlyArrivalMs <= unixMs
 		if isLater && (s.hasStarted(unixMs) || match.next == nil && isImminent) {
@@ -66,6 +74,11 @@ func (r *Roster) matchSchedules(lesson Lesson, unixMs int64) (match scheduleMatc
 		}
 	}
 	return match
+}
+
+// hasMoveTimedOut reports whether a portal that added s for a move would have deleted the old start.
+func (s *schedule) hasMoveTimedOut(unixMs int64) bool {
+	return unixMs >= cmp.Or(s.seenUnixMs, unixMs)+moveTimeoutMs
 }
 
 // findSchedule returns the schedule with startUnixMs, or nil.
@@ -81,9 +94,8 @@ func (s *schedule) isNearer(earlierUnixMs, referenceUnixMs int64) bool {
 	return earlierUnixMs == 0 || s.startUnixMs-referenceUnixMs < referenceUnixMs-earlierUnixMs
 }
 
-// findMovedStart returns the start of the nearest schedule that announces no other lesson than lesson, or zero.
-func (input *lessonInput) findMovedStart(lesson *Lesson) (startUnixMs int64) {
-	referenceUnixMs := cmp.Or(lesson.getBoundStart(), lesson.ID)
+// findMovedStart returns the start nearest to referenceUnixMs that announces no other lesson than lesson, or zero.
+func (input *lessonInput) findMovedStart(lesson *Lesson, referenceUnixMs int64) (startUnixMs int64) {
 	for _, s := range input.schedules {
 		if s.isNearer(startUnixMs, referenceUnixMs) && !lesson.isEarlierStart(s.startUnixMs) && !lesson.isLaterStart(s.startUnixMs) {
 			startUnixMs = s.startUnixMs

@@ -14,6 +14,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
+// moveTimeout is the documented time between the two calls of a move.
+const moveTimeout = 10 * time.Second
+
 var (
 	openPolicy  = signaling.LessonPolicy{OpenWithoutTeacher: true}
 	lobbyPolicy = signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true}}
@@ -37,8 +40,8 @@ func (w *writer) storeSchedules(schedules scheduleSet) {
 		}
 		previous = current
 	}
+	w.nearest = nearest
 	w.takeOver()
-	w.SetSchedule(nearest)
 	w.commitPending()
 }
 
@@ -77,6 +80,7 @@ func TestSmallMoveKeepsLessonInEitherOrder(t *testing.T) {
 			w := startScheduledClass(t, steps[0])
 			w.moderateAsOperator(signaling.ActionBan, "banned")
 			w.leaveMeeting("teacher")
+			w.advanceWallTime(moveTimeout)
 			for _, schedules := range steps[1:] {
 				w.storeSchedules(schedules)
 			}
@@ -90,6 +94,7 @@ func TestSmallMoveKeepsLessonInEitherOrder(t *testing.T) {
 
 func TestDeletionDoesNotBindLessonToNextShortPeriod(t *testing.T) {
 	w := startScheduledClass(t, scheduleSet{0: {}, 10: lobbyPolicy})
+	w.advanceWallTime(moveTimeout)
 	w.storeSchedules(scheduleSet{10: lobbyPolicy})
 	require.False(t, w.GetSettings().Lobby)
 	w.advanceWallTime(10 * time.Minute)
@@ -183,7 +188,7 @@ func TestNextTeacherStartsLessonEarlyInEmptyMeeting(t *testing.T) {
 	w := startClassBeforeNextLesson(t, lobbyPolicy)
 	w.moderateAsOperator(signaling.ActionMuteAll, "")
 	w.leaveMeeting("a", "teacher")
-	require.True(t, w.GetSettings().MuteAll)
+	require.Zero(t, w.GetLesson().ID)
 	w.addMembers(signaling.RoleTeacher, "next-teacher")
 	require.Equal(t, lobbyPolicy.Settings, w.GetSettings())
 }

@@ -150,3 +150,16 @@ func TestNewOwnerKeepsEndForJoinThatWaited(t *testing.T) {
 		require.NotNil(t, student.sendJoin().Waiting)
 	})
 }
+
+func TestLobbyOfExpiredLessonHoldsOnlyItsOwnJoins(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		teacher.leave()
+		c.advance(restrictedTimeout + time.Second)
+		c.replaceOwner()
+		c.advance(2 * emptyTimeout)
+		c.addStudent("newcomer")
+		require.NotNil(t, waiting.sendJoin().Waiting)
+		teacher.rejoin()
+		require.NotNil(t, waiting.findAnswer().Joined)
+	})
+}

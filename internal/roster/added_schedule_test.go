@@ -1,0 +1,81 @@
+package roster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+func TestScheduleAddedBeforeBoundOneBindsLesson(t *testing.T) {
+	w := startScheduledClass(t, scheduleSet{50: {}})
+	w.advanceWallTime(time.Minute)
+	w.storeSchedules(scheduleSet{2: lobbyPolicy, 50: {}})
+	require.True(t, w.GetSettings().Lobby)
+	w.advanceWallTime(48 * time.Minute)
+	require.True(t, w.FindParticipant("a").IsMember())
+	w.advanceWallTime(time.Minute)
+	require.False(t, w.FindParticipant("a").IsMember())
+}
+
+func TestFirstScheduleWithPastStartBindsLesson(t *testing.T) {
+	w := startScheduledClass(t, scheduleSet{})
+	w.storeSchedules(scheduleSet{-16: lobbyPolicy})
+	require.True(t, w.GetSettings().Lobby)
+}
+
+func TestOpenLessonAddedAfterEndAdmitsStudents(t *testing.T) {
+	for _, nearestMinute := range []int{-5, 50, 1440} {
+		w := startScheduledClass(t, scheduleSet{nearestMinute: {}})
+		w.moderate(signaling.ActionEnd, "")
+		w.storeSchedules(scheduleSet{1: openPolicy, nearestMinute: {}})
+		w.advanceWallTime(time.Minute)
+		w.requireCode("", w.makeRejoin("b", "1"))
+	}
+}
+
+func TestAddedOpenLessonAdmitsWaitingStudent(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	w.storeSchedules(scheduleSet{45: {}})
+	w.requireWaiting(w.makeRejoin("a", "1"))
+	w.storeSchedules(scheduleSet{0: openPolicy, 45: {}})
+	w.requireCode("", w.makeRejoin("a", "1"))
+}
+
+func TestLessonThatBeginsDuringMoveFollowsNewStart(t *testing.T) {
+	for _, newMinute := range []int{-2, 2} {
+		w := startScheduledClass(t, scheduleSet{0: {}, newMinute: {}})
+		w.storeSchedules(scheduleSet{newMinute: {}})
+		w.advanceWallTime(5 * time.Minute)
+		w.storeSchedules(scheduleSet{newMinute: lobbyPolicy})
+		require.True(t, w.FindParticipant("a").IsMember())
+		require.True(t, w.GetSettings().Lobby)
+	}
+}
+
+func TestEditAfterUpgradeRepeatsNoRestriction(t *testing.T) {
+	policy := signaling.LessonPolicy{BannedIDs: []string{"unbanned"}}
+	w := startScheduledClass(t, scheduleSet{0: policy})
+	w.moderate(signaling.ActionUnban, "unbanned")
+	state, _ := w.store.ReadState()
+	state.Head.Lesson.ActionDigests = ""
+	w.store.Apply(w.ownerEpoch, &roster.Commit{ExpectedVersion: state.Version, Head: &state.Head})
+	w.storeSchedules(scheduleSet{0: policy})
+	w.storeSchedules(scheduleSet{0: {BannedIDs: []string{"unbanned", "added"}}})
+	require.Equal(t, []signaling.LobbyParticipant{{ID: "added"}}, w.ListBans().Participants)
+}
+
+func TestStartPolicyKeepsPermissionGivenBeforeLesson(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	w.storeSchedules(scheduleSet{0: {Settings: signaling.Settings{MuteAll: true}}})
+	w.moderateAsOperator(signaling.ActionAllowToSpeak, "revoked")
+	w.moderateAsOperator(signaling.ActionMuteAll, "")
+	w.moderateAsOperator(signaling.ActionAllowToSpeak, "a")
+	w.addMembers(signaling.RoleTeacher, "teacher")
+	w.addMembers(signaling.RoleStudent, "a", "revoked")
+	w.requireCode("", w.makeUnmute("a"))
+	w.requireCode(signaling.CodeForbidden, w.makeUnmute("revoked"))
+}

@@ -1,0 +1,43 @@
+package roster
+
+import "github.com/galewood-learning/galemeet/api/signaling"
+
+// A lesson whose students and viewers have gone is over once the next one is imminent. If teachers stay, the
+// replacement waits for the first request that belongs to the next lesson: a leave or an end must add no attendance to it.
+
+// errStartsNextLesson is no Outcome: the request stays in the queue until a commit has started the next lesson.
+var errStartsNextLesson = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the request starts the next scheduled lesson"}
+
+// isLessonOver reports whether the running lesson, with studentCount students and viewers, is to be replaced by m.next.
+func (m scheduleMatch) isLessonOver(lesson *Lesson, studentCount int) bool {
+	return m.next != nil && studentCount == 0 && lesson.LastEviction == ""
+}
+
+// isNextDue reports whether m.next replaces the running lesson without a request.
+func (m scheduleMatch) isNextDue(lesson *Lesson, memberCount int, unixMs int64) bool {
+	return m.next.hasStarted(unixMs) || m.isLessonOver(lesson, memberCount)
+}
+
+func (d *draft) countStudents() int { return d.memberCount - d.teacherCount }
+
+// isRequestForNextLesson reports whether request, which is no join, would be void before it reached a student.
+func (d *draft) isRequestForNextLesson(request *Request) bool {
+	isDecision := request.Chat != nil || request.Moderate != nil && request.Moderate.Action != signaling.ActionEnd
+	return isDecision && d.matchSchedules().isLessonOver(&d.head.Lesson, d.countStudents())
+}
+
+// isJoinForNextLesson reports whether join starts the lesson of next before its time. participant may be nil.
+func (d *draft) isJoinForNextLesson(next *schedule, participant *Participant, join *Join) bool {
+	isTeacher, eviction := join.Member.Role == signaling.RoleTeacher, d.head.Lesson.LastEviction
+	switch {
+	case d.countStudents() > 0 || participant != nil && participant.IsAdmitted:
+		return false
+	case eviction == "":
+		return true
+	case participant != nil && participant.ID == d.head.Lesson.LastEvictedID:
+		return false
+	case d.memberCount == 0:
+		return isTeacher || !next.needsTeacher()
+	}
+	return !isTeacher && eviction != ReasonBanned
+}

@@ -1,0 +1,85 @@
+package roster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func (w *writer) countChatBatches() int {
+	batches, _ := w.ListChat(0)
+	return len(batches)
+}
+
+func TestEarlyClassInheritsNothingFromClassThatHasGone(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		w := startClassBeforeNextLesson(t, signaling.LessonPolicy{BannedIDs: []string{"banned"}})
+		w.requireCode("", w.makeChat("a", "first class"))
+		w.moderate(signaling.ActionBan, "other")
+		w.setAbsencePolicy(signaling.AbsenceEnd)
+		if isRemoved {
+			w.moderate(signaling.ActionRemove, "a")
+		} else {
+			w.leaveMeeting("a")
+		}
+		w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
+		w.addMembers(signaling.RoleStudent, "early")
+		require.Zero(t, w.countChatBatches())
+		w.leaveMeeting("teacher")
+		w.advanceWallTime(2 * time.Minute)
+		require.True(t, w.FindParticipant("early").IsMember())
+	}
+}
+
+func TestDecisionAfterClassHasLeftBelongsToNextLesson(t *testing.T) {
+	for name, sendRequest := range map[string]func(*writer){
+		"teacher":  func(w *writer) { w.moderate(signaling.ActionBan, "banned") },
+		"operator": func(w *writer) { w.moderateAsOperator(signaling.ActionBan, "banned") },
+		"chat":     func(w *writer) { w.requireCode("", w.makeChat("teacher", "second class")) },
+	} {
+		w := startClassBeforeNextLesson(t, signaling.LessonPolicy{})
+		w.requireCode("", w.makeChat("a", "first class"))
+		w.leaveMeeting("a")
+		sendRequest(w)
+		w.advanceWallTime(2 * time.Minute)
+		require.Equal(t, 1, w.countChatBatches()+len(w.ListBans().Participants), name)
+	}
+}
+
+func TestEndAfterClassHasLeftStartsNoLesson(t *testing.T) {
+	w := startClassBeforeNextLesson(t, openPolicy)
+	lessonID := w.GetLesson().ID
+	w.leaveMeeting("a")
+	w.moderate(signaling.ActionEnd, "")
+	for _, event := range w.store.ListEvents() {
+		require.Equal(t, lessonID, event.LessonID)
+	}
+	w.addMembers(signaling.RoleStudent, "early")
+}
+
+func TestEmptyLessonEndsBeforeNextStart(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{})
+	w.requireCode("", w.makeChat("a", "first class"))
+	w.leaveMeeting("a", "teacher")
+	require.Zero(t, w.GetLesson().ID)
+	w.rejoinTeacher("second")
+	w.moderateAsOperator(signaling.ActionBan, "banned")
+	w.addMembers(signaling.RoleStudent, "early")
+	w.advanceWallTime(2 * time.Minute)
+	require.True(t, w.HasBans())
+}
+
+func TestBanOfLastStudentOutlastsLaterRequestsAndEmptyMeeting(t *testing.T) {
+	w := startClassBeforeNextLesson(t, openPolicy)
+	w.moderate(signaling.ActionBan, "a")
+	w.storeSchedules(scheduleSet{0: openPolicy, 60: openPolicy})
+	w.moderate(signaling.ActionMuteAll, "")
+	w.requireCode("", w.makeChat("teacher", "text"))
+	w.leaveMeeting("teacher")
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("a", "second"))
+	w.addMembers(signaling.RoleTeacher, "next-teacher")
+	require.Zero(t, w.GetSettings())
+}
