@@ -5,9 +5,8 @@ const CACHE_NAME = 'galemeet';
 const PAGE_PATH = '/';
 const GATEWAY_TIMEOUT_MS = 3000;
 
-/** @param {Request | string} request */
-async function fetchPage(request) {
-  const response = await fetch(request);
+/** @param {Response} response Only a page that the browser loads has its files in the HTTP cache. */
+function storePage(response) {
   const copy = response.clone();
   // Without storage, the page only lacks its fallback.
   if (response.ok) caches.open(CACHE_NAME).then((cache) => cache.put(PAGE_PATH, copy)).catch(() => {});
@@ -16,14 +15,14 @@ async function fetchPage(request) {
 
 /** @param {Request} request */
 async function loadPage(request) {
-  const response = fetchPage(request);
+  const response = fetch(request);
   const stored = await caches.match(PAGE_PATH).catch(() => undefined);
   if (!stored) return response;
   const timeout = new Promise((resolve) => setTimeout(resolve, GATEWAY_TIMEOUT_MS, stored));
   return Promise.race([response.then((fresh) => (fresh.status >= 500 ? stored : fresh), () => stored), timeout]);
 }
 
-addEventListener('install', (/** @type {any} */ event) => event.waitUntil(fetchPage(PAGE_PATH)));
+addEventListener('install', (/** @type {any} */ event) => event.waitUntil(fetch(PAGE_PATH).then(storePage)));
 addEventListener('fetch', (/** @type {any} */ event) => {
-  if (event.request.mode === 'navigate' && new URL(event.request.url).pathname === PAGE_PATH) event.respondWith(loadPage(event.request));
+  if (event.request.mode === 'navigate' && new URL(event.request.url).pathname === PAGE_PATH) event.respondWith(loadPage(event.request).then(storePage));
 });

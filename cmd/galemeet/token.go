@@ -131,7 +131,13 @@ func newRevokeCommand(configPath *string) *cobra.Command {
 	command := &cobra.Command{Use: "revoke (TOKEN | TOKEN_ID)", Short: "Revoke one API token on every gateway", Args: cobra.ExactArgs(1)}
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
-		tokenID, err := client.RevokeToken(ctx, operatorCaller, arguments[0])
+		tokenID, err := client.RevokeToken(ctx, operatorCaller, arguments[0], func() (*auth.Keyring, error) {
+			cluster, err := config.Load(*configPath)
+			if err != nil {
+				return nil, err
+			}
+			return auth.LoadClusterKeyring(cluster.ResolvePath(cluster.SecretsDirectory))
+		})
 		return map[string]string{"token_id": tokenID}, err
 	}, func(output io.Writer, result map[string]string) error {
 		_, err := fmt.Fprintf(output, "Revoked token %s\n", result["token_id"])

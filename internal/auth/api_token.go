@@ -101,8 +101,9 @@ func GetTokenID(token string) string {
 	return hex.EncodeToString(digest[:tokenIDBytes])
 }
 
-// ParseAPITokenID returns the ID of text, which is an API token or already an ID. It does not verify a signature.
-func ParseAPITokenID(text string) (string, error) {
+// ParseAPITokenID returns the ID of text, which is an API token or already an ID.
+// It calls loadKeyring only for a token, whose signature shows a typing error.
+func ParseAPITokenID(text string, loadKeyring func() (*Keyring, error)) (string, error) {
 	// A token that was copied from wrapped text has line breaks, which base64 decoding ignores and GetTokenID does not.
 	text = strings.Join(strings.Fields(text), "")
 	if tokenID := strings.ToLower(text); tokenIDPattern.MatchString(tokenID) {
@@ -114,6 +115,13 @@ func ParseAPITokenID(text string) (string, error) {
 	}
 	if !slices.Contains(content.Audience, apiAudience) {
 		return "", errors.New("only an API token can be revoked; ban the participant of a meeting token")
+	}
+	keyring, err := loadKeyring()
+	if err == nil {
+		_, err = keyring.parsePayload(text, apiAudience, time.Now())
+	}
+	if err != nil {
+		return "", fmt.Errorf("cannot verify the API token (if it is an exact copy, pass its ID %s): %w", GetTokenID(text), err)
 	}
 	return GetTokenID(text), nil
 }

@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,8 +14,23 @@ func TestWrappedAPITokenHasSameID(t *testing.T) {
 	token, err := keyring.IssueAPIToken(Caller{ID: "portal"}, time.Now().Add(time.Hour))
 	require.NoError(t, err)
 	for _, separator := range []string{"\n", "\r\n", "\n    ", " "} {
-		tokenID, err := ParseAPITokenID(token[:80] + separator + token[80:])
+		tokenID, err := ParseAPITokenID(token[:80]+separator+token[80:], func() (*Keyring, error) { return keyring, nil })
 		require.NoError(t, err)
 		require.Equal(t, GetTokenID(token), tokenID)
 	}
+}
+
+func TestMistypedAPITokenHasNoID(t *testing.T) {
+	keyring := createKeyring(t, oldKeyLine)
+	token, err := keyring.IssueAPIToken(Caller{ID: "aaaaaaaa"}, time.Now().Add(-time.Hour))
+	require.NoError(t, err)
+	loadKeyring := func() (*Keyring, error) { return keyring, nil }
+	// YWFh and YWFi encode aaa and aab, so the payload stays valid JSON.
+	_, err = ParseAPITokenID(strings.Replace(token, "YWFh", "YWFi", 1), loadKeyring)
+	require.ErrorContains(t, err, "signature is invalid")
+
+	tokenID, err := ParseAPITokenID(token, loadKeyring)
+	require.NoError(t, err, "an expired token can be revoked")
+	_, err = ParseAPITokenID(tokenID, func() (*Keyring, error) { return nil, os.ErrNotExist })
+	require.NoError(t, err, "an ID needs no keyring")
 }

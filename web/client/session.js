@@ -164,7 +164,7 @@ export class MeetingSession extends EventTarget {
   async join() {
     if (this.state !== 'idle') throw new Error(`join() needs the state idle, but it is ${this.state}`);
     this.#setState('joining', null);
-    if (this.#options.suspended) {
+    if (this.#options.suspended?.lessonID) {
       // The change that suspend() sent may have been lost.
       this.#requests.queueRequest(STOP_SOURCES_REQUEST).catch(() => {});
       for (const [kind, track] of this.#publications.tracks) this.publish(kind, track).catch(() => {});
@@ -188,9 +188,9 @@ export class MeetingSession extends EventTarget {
    * @returns {SuspendedSession | null} Null if there is no session to resume.
    */
   suspend() {
-    const canContinue = this.#lessonID !== 0 && !this.isLeaving && !this.#hasEnded();
+    const canContinue = (this.#lessonID !== 0 || this.#sessionID !== '') && !this.isLeaving && !this.#hasEnded();
     // The others would see a frozen picture until then.
-    if (canContinue) this.#connection.sendRequest(STOP_SOURCES_REQUEST).catch(() => {});
+    if (canContinue && this.#lessonID) this.#connection.sendRequest(STOP_SOURCES_REQUEST).catch(() => {});
     this.#end(null);
     if (!canContinue) return null;
     return {

@@ -37,7 +37,10 @@ export function takeState(token) {
     const saved = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? 'null');
     sessionStorage.removeItem(STORAGE_KEY);
     if (saved?.token !== token) return null;
-    return { devices: saved.devices, chat: saved.chat, meeting: Date.now() - saved.unixMs < AUTOMATIC_JOIN_TIMEOUT_MS ? saved.meeting : undefined };
+    // The page of the previous release saved only the texts of its outbox.
+    const outbox = saved.meeting?.chatTexts?.map((/** @type {string} */ text) => ({ text, chatID: '' }));
+    const chat = outbox ? { draft: '', outbox, readUnixMs: 0 } : saved.chat;
+    return { devices: saved.devices, chat, meeting: Date.now() - saved.unixMs < AUTOMATIC_JOIN_TIMEOUT_MS ? saved.meeting : undefined };
   } catch {
     // A browser that blocks cookies also denies sessionStorage.
     return null;

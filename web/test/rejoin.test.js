@@ -138,8 +138,14 @@ test('a reload follows the committed roster', async (context) => {
   await context.test('a student in the lobby waits through another gateway when the first one fails', async () => {
     await sendModeration(teacher, 'enable_lobby');
     const waiting = await joinAs('waiting', 'viewer', 'waiting');
+    const reloading = await joinAs('reloading', 'viewer', 'waiting');
+    await reloading.waitForFunction(async () => (await navigator.serviceWorker.getRegistration())?.active && caches.match('/'), { polling: 100 });
     cluster.killFirstGateway();
     await sendModeration(teacher, 'admit', 'waiting');
     await waitForState(waiting, 'joined');
+    await reloading.reload();
+    await waitForState(reloading, 'waiting');
+    await sendModeration(teacher, 'admit', 'reloading');
+    await waitForState(reloading, 'joined');
   });
 });

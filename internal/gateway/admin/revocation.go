@@ -16,8 +16,8 @@ import (
 )
 
 // RevokeToken makes every gateway refuse an API token, which tokenOrID is or names, and returns its ID.
-func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, tokenOrID string) (string, error) {
-	tokenID, err := auth.ParseAPITokenID(tokenOrID)
+func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, tokenOrID string, loadKeyring func() (*auth.Keyring, error)) (string, error) {
+	tokenID, err := auth.ParseAPITokenID(tokenOrID, loadKeyring)
 	if err != nil {
 		return "", RejectInput(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 )
 
@@ -27,7 +28,7 @@ func (h *handler) readFleetAudit(request *apiRequest) (any, error) {
 }
 
 func (h *handler) revokeToken(request *apiRequest) (any, error) {
-	tokenID, err := h.Admin.RevokeToken(request.Context(), request.caller, request.PathValue("token_id"))
+	tokenID, err := h.Admin.RevokeToken(request.Context(), request.caller, request.PathValue("token_id"), func() (*auth.Keyring, error) { return h.Keyring, nil })
 	// The path may hold the token itself, which must not be logged.
 	request.target = tokenID
 	return map[string]string{"token_id": tokenID}, err

@@ -192,6 +192,9 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		return
 	}
 	participant := m.roster.FindParticipant(s.key.participantID)
+	if s.takeoverRequestID == 0 && participant.Session.JoinVersion <= m.loadedVersion {
+		s.takeoverRequestID = request.RequestID
+	}
 	reply := &signaling.ServerMessage{
 		RequestID:  request.RequestID,
 		Assignment: describeAssignment(m.assignment),

@@ -81,6 +81,13 @@ func (m *Meeting) selectAdmittedOnce(client *Client, message *Message) []string 
 	}
 	if s.admitAllRequestID != message.RequestID {
 		s.admitAllRequestID, s.admitAllIDs = message.RequestID, m.lobby.selectAdmitted(message.Moderate)
+		if message.RequestID < s.takeoverRequestID {
+			// The teacher has seen only the lobby of a previous owner.
+			s.admitAllIDs = slices.DeleteFunc(s.admitAllIDs, func(participantID string) bool {
+				participant := m.roster.FindParticipant(participantID)
+				return participant == nil || participant.LobbyEntry.Version > m.loadedVersion
+			})
+		}
 	}
 	return s.admitAllIDs
 }

@@ -175,3 +175,20 @@ func TestEndedLessonRefusesRejoinAfterLaterEmptyLesson(t *testing.T) {
 		require.Equal(t, 1, c.endCount)
 	})
 }
+
+func TestRetryOfAdmitAllAtNewOwnerOmitsLaterArrivals(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		teacher.lastRequestID++
+		lostRequest := signaling.ClientMessage{RequestID: teacher.lastRequestID, Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}}
+		c.replaceOwner()
+		require.NotNil(t, waiting.sendJoin().Waiting)
+		later := c.addWaitingStudent("later")
+		teacher.resume()
+		teacher.notify(lostRequest)
+		c.advance(stepDuration)
+		require.NotNil(t, waiting.findAnswer().Joined)
+		require.NotNil(t, later.findAnswer().Waiting)
+		teacher.moderate(signaling.ActionAdmitAll, "")
+		require.NotNil(t, later.findAnswer().Joined)
+	})
+}

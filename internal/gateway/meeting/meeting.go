@@ -46,6 +46,8 @@ type Meeting struct {
 	assignment *clusterpb.Assignment
 	// scheduledLesson is nil if the meeting has no schedule.
 	scheduledLesson *clusterpb.ScheduledLesson
+	// loadedVersion is the roster version that the previous owners have committed.
+	loadedVersion uint64
 	// These parts are nil until the roster is loaded.
 	roster     *roster.Roster
 	media      *forwarding.Coordinator
@@ -148,7 +150,7 @@ func (m *Meeting) loadRoster() {
 }
 
 func (m *Meeting) restoreState(state roster.State) {
-	m.roster = roster.New(state, m.services.RosterOptions, m.now)
+	m.roster, m.loadedVersion = roster.New(state, m.services.RosterOptions, m.now), state.Version
 	var members []forwarding.Member
 	for participant := range m.roster.ListMembers() {
 		m.sessions.add(&session{key: getSessionKey(participant), index: participant.Index, isCommitted: true})

@@ -24,6 +24,8 @@ type session struct {
 	// admitAllIDs is the lobby at the first attempt of the signaling.ActionAdmitAll with admitAllRequestID.
 	admitAllIDs       []string
 	admitAllRequestID uint64
+	// takeoverRequestID is that of the first join at this owner, if a previous one committed the session, else zero.
+	takeoverRequestID uint64
 }
 
 type sessionTable struct {
