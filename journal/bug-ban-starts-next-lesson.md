@@ -6,10 +6,12 @@
 
 **Cause.** The next lesson started early as soon as no student was present.
 
-**Fix.** Only a newcomer's join starts it early: in an empty meeting, or beside teachers if that lifts no restriction and deletes no chat.
+**Fix.** The head records the removal or ban of the only student, and then only a newcomer starts the next lesson early.
+
+**Failed attempt.** Any chat or restriction blocked the early start, which caused [early-class-reads-previous-chat](bug-early-class-reads-previous-chat.md).
 
 **Rejected without a trial.** An exception for bans alone would let a muted student leave and return unmuted, and would keep the false attendance row before an `end`.
 
-**Cost.** In more cases, early students wait until the scheduled start, or until the teacher admits them. Not measured.
+**Cost.** After such a ban, early students wait until the scheduled start, or until the teacher admits them. Not measured.
 
 **Test.** `TestBanOfOnlyStudentHoldsUntilNextStart`, `TestOnlyNewcomerStartsNextLessonEarly`, `TestNextTeacherStartsLessonEarlyInEmptyMeeting`.
