@@ -37,15 +37,20 @@ type modelLesson struct {
 	permissions            map[string]signaling.Permission
 	chat                   []string
 	emptySince             time.Time
+	// evictedID is the only student or viewer, from its removal or ban until one joins. evictionStatus is its status.
+	evictedID      string
+	evictionStatus sessionStatus
 }
 
 // meetingModel is a sequential specification of docs/lessons.md and docs/protocol.md. It calls no product logic.
 type meetingModel struct {
 	modelLesson
-	// wasEnded is set from an end until a teacher joins, the next period starts or the meeting is deleted.
+	// wasEnded is set from an end until a lesson or the next period starts, or the meeting is deleted.
 	wasEnded bool
 	// endedSchedule is that of the last lesson that was ended, or nil.
 	endedSchedule *modelSchedule
+	// isNearestImminent is set during the 15 minutes before the start of the next period.
+	isNearestImminent bool
 	// nearest is the schedule to which a new lesson is bound, or nil.
 	nearest  *modelSchedule
 	members  map[string]*signaling.Member
@@ -66,10 +71,53 @@ func (m *meetingModel) startLesson() {
 
 // startNextPeriod applies the start time of m.nearest.
 func (m *meetingModel) startNextPeriod() {
-	m.wasEnded = m.wasEnded && m.endedSchedule == m.nearest
-	if m.schedule == m.nearest {
-		return
+	m.wasEnded, m.isNearestImminent = m.wasEnded && m.endedSchedule == m.nearest, false
+	if m.schedule != m.nearest {
+		m.replaceLesson()
 	}
+}
+
+func (m *meetingModel) isNextImminent() bool {
+	return m.isNearestImminent && m.isRunning && m.schedule != m.nearest
+}
+
+func (m *meetingModel) countStudents() (studentCount int) {
+	for _, member := range m.members {
+		if member.Role != signaling.RoleTeacher {
+			studentCount++
+		}
+	}
+	return studentCount
+}
+
+// replaceFinishedLesson precedes an event that belongs to the next lesson if the students have gone.
+func (m *meetingModel) replaceFinishedLesson() {
+	if m.isNextImminent() && m.countStudents() == 0 && m.evictedID == "" {
+		m.replaceLesson()
+	}
+}
+
+func (m *meetingModel) prepareModeration(moderate signaling.Moderate) {
+	if moderate.Action != signaling.ActionEnd {
+		m.replaceFinishedLesson()
+	}
+}
+
+// prepareJoin starts the next lesson early if claims are those of a newcomer who has come for it.
+func (m *meetingModel) prepareJoin(claims auth.Claims) {
+	id, isTeacher := claims.ParticipantID, claims.Role == signaling.RoleTeacher
+	switch {
+	case !m.isNextImminent() || m.admittedIDs[id]:
+	case m.evictedID == "":
+		m.replaceFinishedLesson()
+	case m.evictedID == id || m.bannedIDs[id]:
+	case len(m.members) == 0 && (isTeacher || m.nearest.policy.OpenWithoutTeacher),
+		len(m.members) > 0 && !isTeacher && m.evictionStatus == signaling.CodeRemoved:
+		m.replaceLesson()
+	}
+}
+
+func (m *meetingModel) replaceLesson() {
 	for id, member := range m.members {
 		if member.Role != signaling.RoleTeacher {
 			delete(m.members, id)
@@ -78,7 +126,9 @@ func (m *meetingModel) startNextPeriod() {
 	}
 	if m.resetLesson(); len(m.members) > 0 {
 		m.startLesson()
-		m.hadTeacher = true
+		for id := range m.members {
+			m.hadTeacher, m.admittedIDs[id] = true, true
+		}
 	}
 }
 
@@ -129,7 +179,8 @@ func (m *meetingModel) getEmptyTimeout() time.Duration {
 // listJoinOutcomes returns the statuses that the documents allow for a new or waiting join with an unexpired token.
 func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 	if !m.isRunning {
-		started := meetingModel{wasEnded: m.wasEnded, nearest: m.nearest, statuses: map[string]sessionStatus{}}
+		isNextOpen := m.isNearestImminent && m.endedSchedule != m.nearest && m.nearest.policy.OpenWithoutTeacher
+		started := meetingModel{wasEnded: m.wasEnded && !isNextOpen, nearest: m.nearest, statuses: map[string]sessionStatus{}}
 		started.startLesson()
 		started.statuses = m.statuses
 		outcomes := started.listJoinOutcomes(claims)
@@ -147,6 +198,8 @@ func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 		return []sessionStatus{signaling.CodeBanned}
 	case claims.Role == signaling.RoleTeacher || m.admittedIDs[id]:
 		return []sessionStatus{statusJoined}
+	case m.isNextImminent() && (m.settings.Locked || !m.nearest.policy.OpenWithoutTeacher):
+		return []sessionStatus{statusWaiting}
 	case m.settings.Locked && (isWaiting || mayWait):
 		return []sessionStatus{signaling.CodeLocked, statusWaiting}
 	case m.settings.Locked:
@@ -165,9 +218,20 @@ func (m *meetingModel) addMember(claims auth.Claims, state signaling.MemberState
 	}
 	id := claims.ParticipantID
 	m.members[id], m.admittedIDs[id] = &signaling.Member{ID: id, Role: claims.Role, MemberState: state}, true
-	if claims.Role == signaling.RoleTeacher {
-		m.hadTeacher, m.wasEnded = true, false
+	if m.wasEnded = false; claims.Role == signaling.RoleTeacher {
+		m.hadTeacher = true
+	} else {
+		m.evictedID = ""
 	}
+}
+
+func (m *meetingModel) evictParticipant(id string, status sessionStatus) {
+	isOnlyStudent := m.members[id] != nil && m.members[id].Role != signaling.RoleTeacher && m.countStudents() == 1
+	if isOnlyStudent || (id == m.evictedID && status == signaling.CodeBanned) {
+		m.evictedID, m.evictionStatus = id, status
+	}
+	delete(m.admittedIDs, id)
+	m.endSession(id, status)
 }
 
 // endSession ends the session or the wait of participantID, if it has one.
@@ -240,12 +304,10 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 			m.admittedIDs[id] = m.admittedIDs[id] || status == statusWaiting
 		}
 	case signaling.ActionRemove:
-		delete(m.admittedIDs, id)
-		m.endSession(id, signaling.CodeRemoved)
+		m.evictParticipant(id, signaling.CodeRemoved)
 	case signaling.ActionBan:
 		m.bannedIDs[id] = true
-		delete(m.admittedIDs, id)
-		m.endSession(id, signaling.CodeBanned)
+		m.evictParticipant(id, signaling.CodeBanned)
 	case signaling.ActionUnban:
 		delete(m.bannedIDs, id)
 	case signaling.ActionSetTeacherAbsence:

@@ -99,19 +99,29 @@ func (r *modelRun) chooseState() signaling.MemberState {
 
 func (r *modelRun) runRandomOperation() {
 	client, percentile := chooseElement(r.random, r.clients), r.random.IntN(100)
+	// No step may cross the start of the next period, or that of the 15 minutes before it.
+	minRemaining := 18 * time.Minute
+	if r.model.isNearestImminent {
+		minRemaining = 3 * time.Minute
+	}
 	switch {
-	case r.previous != nil && (percentile < 5 || time.Until(r.model.nearest.startTime) < 17*time.Minute):
+	case r.previous != nil && (percentile < 5 || time.Until(r.model.nearest.startTime) < minRemaining):
 		r.startNextPeriod()
+	case r.model.isNextImminent() && client.status == statusJoined && client.claims.Role != signaling.RoleTeacher:
+		r.endStudentSession(client)
+	case r.previous == nil && r.model.nearest != nil && len(r.model.chat) > 0 && percentile < 20:
+		r.announceNextPeriod()
 	case percentile < 2:
 		r.advanceIdle(11 * time.Minute)
-	case percentile < 3 && r.model.nearest != nil:
+	case percentile < 4 && r.model.nearest != nil:
 		r.announceNextPeriod()
 	case percentile < 5 && r.model.nearest != nil:
 		r.moveSchedule()
 	case percentile < 12 && r.model.nearest != nil:
 		r.editSchedule()
 	case percentile < 20 && r.model.isRunning:
-		r.moderateAsOperator()
+		moderate, _ := r.chooseModeration(nil)
+		r.moderateAsOperator(moderate)
 	case percentile < 45 && r.clients[percentile%2].status == statusJoined:
 		r.moderateAsMember(r.clients[percentile%2])
 	case percentile < 50 || client.status != statusJoined:
@@ -157,6 +167,15 @@ func (r *modelRun) endSession(client *modelClient) {
 	r.model.endSession(client.claims.ParticipantID, statusAbsent)
 }
 
+// endStudentSession has equal probabilities for a departure, a removal and a ban.
+func (r *modelRun) endStudentSession(client *modelClient) {
+	if action := chooseElement(r.random, []signaling.Action{"", signaling.ActionRemove, signaling.ActionBan}); action == "" {
+		r.endSession(client)
+	} else {
+		r.moderateAsOperator(signaling.Moderate{Action: action, ParticipantID: client.claims.ParticipantID})
+	}
+}
+
 // checkRequest sends message, and expects an acknowledgement if isAllowed is set, or else forbidden.
 func (r *modelRun) checkRequest(client *modelClient, message signaling.ClientMessage, isAllowed bool) {
 	if code := r.sendRequest(client, message); isAllowed {
@@ -187,6 +206,7 @@ func (r *modelRun) disconnectOtherClient(sender *modelClient) {
 func (r *modelRun) sendChatMessage(client *modelClient) {
 	text, isAllowed := fmt.Sprint("text-", len(r.trace)), client.claims.Role == signaling.RoleTeacher || !r.model.settings.ChatDisabled
 	r.disconnectOtherClient(client)
+	r.model.replaceFinishedLesson()
 	if r.checkRequest(client, signaling.ClientMessage{Chat: &signaling.Chat{Text: text}}, isAllowed); isAllowed {
 		r.model.chat = append(r.model.chat, text)
 	}
@@ -213,14 +233,15 @@ func (r *modelRun) moderateAsMember(client *modelClient) {
 		// The answer depends on whether the roster still has the role of the absent teacher.
 		return
 	}
+	r.model.prepareModeration(moderate)
 	isAllowed := client.claims.Role == signaling.RoleTeacher && !targetsTeacher
 	if r.checkRequest(client, signaling.ClientMessage{Moderate: &moderate}, isAllowed); isAllowed {
 		r.model.applyModeration(moderate)
 	}
 }
 
-func (r *modelRun) moderateAsOperator() {
-	moderate, _ := r.chooseModeration(nil)
+func (r *modelRun) moderateAsOperator(moderate signaling.Moderate) {
+	r.model.prepareModeration(moderate)
 	r.appendTrace("operator sends %+v", moderate)
 	require.Nil(r.t, r.owner.RunCall(&Call{CallerID: "operator", Moderate: &moderate}).Error)
 	r.model.applyModeration(moderate)
@@ -246,13 +267,14 @@ func (r *modelRun) moveSchedule() {
 	r.assignSchedules(nil, moved, nil)
 }
 
-// announceNextPeriod adds a schedule, and advances to 20 minutes before its start, when it is the nearest.
+// announceNextPeriod adds a schedule, and advances to 14 or 20 minutes before its start, when it is the nearest.
 func (r *modelRun) announceNextPeriod() {
 	delay := max(time.Until(r.model.nearest.startTime.Add(20*time.Minute)), 11*time.Minute)
-	next := &modelSchedule{time.Now().Add(delay + 20*time.Minute), r.choosePolicy()}
+	remaining := chooseElement(r.random, []time.Duration{14 * time.Minute, 20 * time.Minute})
+	next := &modelSchedule{time.Now().Add(delay + remaining), r.choosePolicy()}
 	r.assignSchedules(nil, r.model.nearest, next)
 	r.runStep(func() { r.advanceIdle(delay) })
-	r.previous, r.model.nearest = r.model.nearest, next
+	r.previous, r.model.nearest, r.model.isNearestImminent = r.model.nearest, next, remaining < 15*time.Minute
 	r.assignSchedules(r.previous, next, nil)
 }
 
@@ -298,6 +320,14 @@ func (r *modelRun) runStep(runOperation func()) {
 
 // checkJoins compares each client's status with the model, and applies the outcomes of joins to it.
 func (r *modelRun) checkJoins(stepStartTime time.Time) {
+	if len(r.model.members) == 0 {
+		r.model.replaceFinishedLesson()
+	}
+	for _, client := range r.clients {
+		if status := r.model.statuses[client.claims.ParticipantID]; (status == statusPending || status == statusWaiting) && client.status != signaling.CodeTokenExpired {
+			r.model.prepareJoin(client.claims)
+		}
+	}
 	for _, client := range r.clients {
 		id := client.claims.ParticipantID
 		status := r.model.statuses[id]
