@@ -145,7 +145,7 @@ func (e *Engine) PublishAudio(now time.Duration, frame AudioFrame) error {
 
 // computeMaxKeyframeBytes returns the payload that the uplink carries in keyframe.MaxTransferTime beside the audio.
 func (s *sender) computeMaxKeyframeBytes(now time.Duration) int {
-	videoKbps, payloadBytes := s.controller.EstimateKbps(), s.transport.media.config.MaxPayloadBytes
+	videoKbps, payloadBytes := s.controller.GetProvenKbps(), s.transport.media.config.MaxPayloadBytes
 	if s.audio.isActive(now) {
 		videoKbps -= s.audioKbps
 	}

@@ -145,6 +145,7 @@ func (s *sender) sendQueuedPackets(now time.Duration) {
 		s.pacingDeadline = s.controller.GetNextSendTime(now)
 		s.transport.media.scheduleTimer(s.pacingDeadline)
 	} else if stream != nil {
+		s.sendCopies(now, stream)
 		s.sendProbe(now, stream)
 	}
 }
@@ -159,7 +160,11 @@ func (s *sender) sendProbe(now time.Duration, stream *videoStream) {
 
 func (s *sender) retransmitPacket(now time.Duration, stream *videoStream, sequence uint16) {
 	packet := stream.findSentPacket(sequence)
-	if packet == nil || now < packet.nextRetransmissionTime || !s.controller.AllowRetransmission(now, len(packet.payload)+uplinkOverheadBytes) {
+	if packet == nil {
+		return
+	}
+	s.controller.ObserveRepair(now, now-packet.sendTime)
+	if now < packet.nextRetransmissionTime || !s.controller.AllowRetransmission(now, len(packet.payload)+uplinkOverheadBytes) {
 		return
 	}
 	// As in a browser, a request within a round trip of the last retransmission cannot have seen it.

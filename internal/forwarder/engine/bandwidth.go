@@ -118,6 +118,13 @@ func (s *session) allocateLayers() {
 		reserveSilentSources(tiles, audioKbps, &limits)
 	}
 	result := s.bandwidth.member.Allocate(controller, now, tiles, audioKbps, limits)
+	if controller.RaiseDefaultEstimate(now, result.BaseDemandKbps) {
+		// The repetition has the same demand, so it does not recurse.
+		s.allocateLayers()
+		return
+	}
+	backlogBytes := s.sumBacklogBytes()
+	drainDelay := controller.ProjectDelay(now, backlogBytes, audioKbps)
 
 	s.bandwidth.baseKbps, s.burstInterval = result.BaseKbps, controller.GetBurstInterval()
 	s.mainSlot = nil
@@ -128,7 +135,11 @@ func (s *session) allocateLayers() {
 		}
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
-		switch controller.ObserveTile(now, slot.cursor.MeasureBacklog(now), isLinkLimited && slot.cursor.IsAwaitingDownshift()) {
+		backlog := slot.cursor.MeasureBacklog(now)
+		keepsBacklog := !s.loop.governor.IsLate() && controller.CanDrainBacklog(now, backlog, drainDelay)
+		slot.cursor.SetKeepsBacklog(keepsBacklog)
+		slot.cursor.SetLinkDelay(controller.ProjectDelay(now, backlogBytes-slot.cursor.SumBacklogBytes(rtpOverheadBytes), audioKbps))
+		switch controller.ObserveTile(now, backlog, isLinkLimited && slot.cursor.IsAwaitingDownshift() && !keepsBacklog) {
 		case congestion.TilePauses:
 			slot.cursor.Pause()
 		case congestion.TileRequestsKeyframe:
@@ -148,6 +159,14 @@ func (s *session) allocateLayers() {
 	if len(tiles) > 0 {
 		s.reportStatus(estimateKbps, result.AllocatedKbps)
 	}
+}
+
+// sumBacklogBytes returns the IP size of the unsent packets of all tiles.
+func (s *session) sumBacklogBytes() (backlogBytes int) {
+	for _, slot := range s.viewing.tileSlots {
+		backlogBytes += slot.cursor.SumBacklogBytes(rtpOverheadBytes)
+	}
+	return backlogBytes
 }
 
 // reserveSilentSources counts the base layers and audio of publishers that are still re-homing. A layer

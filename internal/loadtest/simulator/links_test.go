@@ -44,8 +44,12 @@ type linkCase struct {
 	failingCriterion string
 }
 
+// knownBugSeedCount is the number of consecutive seeds of which one must show a known bug. The first that does ends the test.
+const knownBugSeedCount = 24
+
+// run adds options.Seed to the flag -seed.
 func (c linkCase) run(t *testing.T, options simulator.Options) *report.Report {
-	options.Seed, options.Scale, options.Scenario = *seed, *scale, parseScenario(t, fmt.Sprintf(
+	options.Seed, options.Scale, options.Scenario = options.Seed+*seed, *scale, parseScenario(t, fmt.Sprintf(
 		"name: %s\nduration_s: %d\ncluster: {zones: [{name: north, role: home, forwarder_count: %d, origin_share: 1}]}\n%slink_changes: [%s]\npass_criteria: {%s}\n",
 		c.name, cmp.Or(c.durationS, 60), cmp.Or(c.forwarderCount, 1), cmp.Or(c.workload, classGroups), c.linkChanges, c.criteria))
 	return runPackets(t, options, t.TempDir())
@@ -62,7 +66,12 @@ func requireCriteria(t *testing.T, cases []linkCase) {
 					t.Errorf("%s is not met", criterion.Name)
 				}
 			}
-			runWithKnownBug(t, c.knownBug, c.failurePattern, func(t *testing.T) { requirePassedReport(t, result) })
+			runWithKnownBug(t, c.knownBug, c.failurePattern, func(t *testing.T) {
+				requirePassedReport(t, result)
+				for offset := uint64(1); c.knownBug != "" && offset < knownBugSeedCount; offset++ {
+					requirePassedReport(t, c.run(t, simulator.Options{Seed: offset}))
+				}
+			})
 		})
 	}
 }

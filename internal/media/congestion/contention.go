@@ -6,9 +6,10 @@ import "time"
 // contentionDuration after its queue has grown or overflowed, which a longer route never does. It
 // ends when the queue has been empty for emptyQueueDuration, which exceeds a download's backoff.
 const (
-	contentionShare    = 0.5
-	contentionDuration = 4 * time.Second
-	emptyQueueDuration = 500 * time.Millisecond
+	contentionShare      = 0.5
+	longQueuePacingShare = 0.75
+	contentionDuration   = 4 * time.Second
+	emptyQueueDuration   = 500 * time.Millisecond
 )
 
 // contention recognizes a download, which fills the queue whatever the transport sends.
@@ -79,4 +80,13 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 	if !isExplained && (hasGrown || r.lostCount > 0 && (c.loss.meanShare > queueLossShare || c.IsRecovering(now))) {
 		t.endTime, t.lowestDelay = now+contentionDuration, foreignDelay
 	}
+}
+
+// getPacedShare returns the rate at which a backlog leaves. In a long queue of other traffic, a picture has no time
+// to wait at the sender too, so that rate exceeds contentionShare. The mean rate stays that of the layers.
+func (c *Controller) getPacedShare() rate {
+	if c.delay.queueDelay <= shortQueueDelay {
+		return c.estimate
+	}
+	return max(c.estimate, min(c.pathRate, c.capacity.estimate*longQueuePacingShare))
 }

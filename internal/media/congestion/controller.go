@@ -76,16 +76,20 @@ type Controller struct {
 	// state applies from stateStart until stateEnd.
 	stateStart, stateEnd time.Duration
 	state                state
+	// overloadEnd is stateDuration after the layers last exceeded the estimate, whichever state applies.
+	overloadEnd time.Duration
 	// Some tile has been over restartDelay behind from backlogStart to lastBacklogTime.
 	backlogStart, lastBacklogTime time.Duration
 	hasRoundTripTime              bool
 	isUplink                      bool
+	// hasDefaultEstimate means that neither feedback nor a previous transport has supplied an estimate.
+	hasDefaultEstimate bool
 	// controlBytes is the size of the RTCP that has followed the latest RTP packet.
 	controlBytes int
-	// protectionEnd is the time until which NeedsProtection applies.
-	protectionEnd time.Duration
-	counters      Counters
-	shared        sharedPath
+	protection   protection
+	pacingLimit  pacingLimit
+	counters     Counters
+	shared       sharedPath
 
 	history sendHistory
 }
@@ -111,7 +115,7 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	if config.InitialKbps > 0 {
 		initial = clampRate(rateFromKbps(config.InitialKbps))
 	}
-	*c = Controller{pathRate: initial, estimate: initial, isUplink: config.IsUplink}
+	*c = Controller{isUplink: config.IsUplink, hasDefaultEstimate: config.InitialKbps <= 0}
 	c.roundTripTime, c.hasRoundTripTime = cmp.Or(config.RoundTripTime, initialRoundTripTime), config.IsUplink
 	c.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	if config.InitialKbps > 0 && !config.IsUplink {
@@ -120,16 +124,33 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 		// The estimate may be the rate of a token bucket, which has refilled since.
 		c.bucket = tokenBucket{rate: initial, reboundEnd: now + stateDuration, tokenBytes: maxBucketBytes}
 	}
-	c.capacity.reset(initial)
 	c.delay.reset()
 	c.pacer.reset(now, initial)
-	c.queue = queueModel{rate: initial, updateTime: now}
+	c.setInitialEstimate(now, initial)
+}
+
+func (c *Controller) setInitialEstimate(now time.Duration, initial rate) {
+	c.pathRate, c.estimate = initial, initial
+	c.capacity.reset(initial)
+	c.pacer.setEstimate(initial, 0)
+	c.queue = queueModel{rate: initial, updateTime: now, coveredBytes: c.history.bytesInFlight}
+}
+
+// RaiseDefaultEstimate makes an estimate that no feedback has measured fit baseKbps, the rate of the requested
+// audio and base layers. It reports whether the estimate has changed.
+func (c *Controller) RaiseDefaultEstimate(now time.Duration, baseKbps int) bool {
+	required := clampRate(rateFromKbps(baseKbps) / raiseShare)
+	if !c.hasDefaultEstimate || required <= c.estimate {
+		return false
+	}
+	c.setInitialEstimate(now, required)
+	return true
 }
 
 // HandlePathChange forgets what was learned about the previous path, except the estimate and the jitter.
 func (c *Controller) HandlePathChange(now time.Duration) {
-	c.ceiling, c.loss, c.protectionEnd = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, 0
-	c.contention, c.bucket = contention{}, tokenBucket{}
+	c.ceiling, c.loss, c.protection = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, protection{}
+	c.contention, c.bucket, c.pacingLimit = contention{}, tokenBucket{}, pacingLimit{}
 	c.queue = queueModel{rate: c.pathRate, updateTime: now, coveredBytes: c.history.bytesInFlight}
 	c.capacity.reset(c.pathRate)
 	// The jitter cannot be measured if the new path starts with a queue, and it is often the same link.
@@ -174,6 +195,9 @@ func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
 // EstimateKbps returns the estimated capacity of the path.
 func (c *Controller) EstimateKbps() int { return c.estimate.toKbps() }
 
+// GetProvenKbps returns the part of the estimate that two consecutive samples have shown beyond their noise.
+func (c *Controller) GetProvenKbps() int { return min(c.estimate, c.capacity.provenRate).toKbps() }
+
 // GetRoundTripTime returns the smoothed round-trip time, including queueing.
 func (c *Controller) GetRoundTripTime() time.Duration { return c.roundTripTime + c.delay.ownQueueDelay }
 
@@ -183,4 +207,9 @@ func (c *Controller) GetCounters() Counters { return c.counters }
 // drawJittered returns a duration that is uniform between 0.75 and 1.25 times mean.
 func (c *Controller) drawJittered(mean time.Duration) time.Duration {
 	return mean*3/4 + time.Duration(c.random.Uint64()%uint64(mean/2))
+}
+
+// YieldsToDownload reports whether the transport has halved its estimate for other traffic, to below its demand.
+func (c *Controller) YieldsToDownload(now time.Duration) bool {
+	return c.isContended(now) && c.estimate < c.demandRate
 }

@@ -40,6 +40,7 @@ func (c *Controller) HandleFeedback(now time.Duration, packet []byte) error {
 	c.delay.isQueueLikely = now < c.loss.ignoreUntil || c.getState(now) == stateCollapsed || c.isContended(now) || c.loss.meanShare > queueLossShare
 	r := c.readStatuses(now, &parser)
 	c.history.updateOldestSendTime(now)
+	c.hasDefaultEstimate = false
 	c.updateEstimate(now, r)
 	return nil
 }
@@ -101,6 +102,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		c.attributeQueueToCollapse(now)
 	}
 	c.loss.updateMeanShare(r)
+	c.protection.observeLoss(now, r)
 	c.detectContention(now, r)
 	c.updateCeiling(now, r, hasSample)
 	c.pathRate = c.capacity.estimate
@@ -115,7 +117,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.updateQueueModel(now, capacity)
 	c.setEstimate(now, min(c.pathRate, c.getCapacityShare(now)))
 	// A trial's padding must not use up the media's budget.
-	pacedRate := min(max(c.estimate, c.getTrialRate(now)), capacity)
+	pacedRate := min(max(c.limitPacingRate(now, c.getPacedShare()), c.getTrialRate(now)), capacity)
 	c.pacer.burstDuration = max(burstDuration, c.GetBurstInterval())
 	c.pacer.setEstimate(pacedRate, min(c.delay.ownQueueDelay, c.projectQueueDelay(now), shortQueueDelay))
 }
@@ -131,6 +133,7 @@ func (c *Controller) updateCapacity(now time.Duration, r report) (hasSample bool
 	}
 	hasSample = c.capacity.addSample(now, serialized, d.getSpacingNoise(), d.ownQueueDelay > standingQueueDelay || r.lostCount > 1)
 	c.suspectTokenBucket(now, previousCapacity)
+	c.updatePacingLimit(now, r, previousCapacity)
 	return hasSample
 }
 

@@ -54,6 +54,9 @@ func (c *Controller) getEnhancementLimits(current state) (keep, raise rate) {
 		return c.estimate * keepShare, min(c.estimate*raiseShare, c.capacity.provenRate*boundShare)
 	case stateLate:
 		return c.estimate * sheddingShare, 0
+	case stateCollapsed:
+		// A layer that barely fits is lost again to the estimate's noise, and there is no time for a second keyframe.
+		return min(c.estimate*sheddingShare, c.capacity.lowerBound*keepShare), 0
 	default:
 		// The queue and the keyframes of the downshift need room.
 		return min(c.estimate*min(raiseShare*c.capacity.getUncertainty(), keepShare), c.capacity.lowerBound*keepShare), 0
@@ -68,8 +71,8 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 	hasOwnQueue := c.delay.ownQueueDelay > standingQueueDelay
 	switch {
 	case c.isContended(now) && !c.ceiling.isActive():
-		// The download yields, so base layers need no margin within the share.
-		return c.estimate, keep
+		// The download yields, so no queue of the transport's own would ever reveal an estimate that is too high.
+		return keep, c.estimate * baseRaiseShare
 	case current == stateLate:
 		if c.stateEnd-c.stateStart >= 2*stateDuration {
 			keep = c.estimate * sheddingShare

@@ -10,9 +10,25 @@ import (
 func TestOnlyLateRepairsStartProtection(t *testing.T) {
 	path := newTestPath(5000)
 	path.exchangeBursts(t, 20)
+	path.losePackets(1)
+	path.exchangeBursts(t, 1)
 	path.controller.ObserveRepair(path.now, 100*time.Millisecond)
 	require.False(t, path.controller.NeedsProtection(path.now))
 	path.controller.ObserveRepair(path.now, lateQueueDelay)
 	require.True(t, path.controller.NeedsProtection(path.now))
 	require.False(t, path.controller.NeedsProtection(path.now+protectionDuration))
+}
+
+// losePackets sends packetCount packets that the next feedback reports as lost.
+func (p *testPath) losePackets(packetCount int) {
+	for range packetCount {
+		p.controller.RecordSentPacket(p.now, testPacketBytes)
+	}
+}
+
+func TestLateRepairWithoutLossStartsNoProtection(t *testing.T) {
+	path := newTestPath(5000)
+	path.exchangeBursts(t, 20)
+	path.controller.ObserveRepair(path.now, lateQueueDelay)
+	require.False(t, path.controller.NeedsProtection(path.now))
 }

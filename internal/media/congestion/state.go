@@ -59,10 +59,14 @@ func (c *Controller) setEstimate(now time.Duration, estimate rate) {
 	// The layers may have followed a fall in several steps, but the packets in flight have not.
 	isFalling := estimate < c.estimate*collapseShare || c.getState(now) == stateOverloaded
 	c.estimate = estimate
+	isOverloaded := estimate*keepShare < c.allocatedRate
+	if isOverloaded {
+		c.overloadEnd = now + stateDuration
+	}
 	switch {
 	case c.pathRate < c.allocatedRate*collapseShare || isFalling && c.projectQueueDelay(now) > restartDelay:
 		c.enterState(now, stateCollapsed)
-	case estimate*keepShare < c.allocatedRate:
+	case isOverloaded:
 		c.enterState(now, stateOverloaded)
 	case estimate > hiddenLimitGain*c.demandRate && c.delay.queueDelay < standingQueueDelay && c.getState(now) == stateCollapsed:
 		c.stateEnd = now // The link has recovered.

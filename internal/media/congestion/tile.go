@@ -2,6 +2,9 @@ package congestion
 
 import "time"
 
+// maxDrainDelay exceeds lateQueueDelay by the longest run of late pictures that is no freeze.
+const maxDrainDelay = lateQueueDelay + 150*time.Millisecond
+
 // TileAction says what a tile does about its backlog.
 type TileAction uint8
 
@@ -26,6 +29,9 @@ func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool)
 	if backlog <= shortQueueDelay {
 		return TileContinues
 	}
+	if backlog > restartDelay && c.capacity.latest > hiddenLimitGain*c.pacingLimit.rate && now > c.pacingLimit.overflowDeadline+5*stateDuration {
+		c.pacingLimit.expiry = 0 // The limit delays pictures, and bursts no longer meet a token bucket.
+	}
 	delay := backlog + c.projectQueueDelay(now)
 	// Below half of the demand, the old layer would only delay the other tiles.
 	isFarAboveEstimate := isAboveTarget && 2*c.estimate < c.demandRate && c.getState(now) == stateCollapsed
@@ -48,4 +54,24 @@ func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool)
 		return TileContinues
 	}
 	return TileRequestsKeyframe
+}
+
+// ProjectDelay returns the time until ipBytes have passed the bottleneck, behind its queue and beside audioKbps.
+func (c *Controller) ProjectDelay(now time.Duration, ipBytes, audioKbps int) time.Duration {
+	return c.projectQueueDelay(now) + clampRate(c.estimate-rateFromKbps(audioKbps)).getDuration(float32(ipBytes))
+}
+
+// CanDrainBacklog reports whether a tile whose oldest unsent packet has waited for backlog is catching up, as
+// behind a large keyframe. drainDelay is ProjectDelay for the backlogs of all tiles, and so the delay of the
+// newest picture. Discarding such a backlog is always a freeze, whereas sending it makes few pictures late.
+func (c *Controller) CanDrainBacklog(now, backlog, drainDelay time.Duration) bool {
+	switch {
+	case backlog <= shortQueueDelay || c.getState(now) == stateCollapsed || c.isContended(now) || c.shared.IsCongested || now < c.shared.drainEnd:
+		return false
+	case now < c.overloadEnd:
+		// After a fall of the capacity, late pictures also delay the downshift.
+		return drainDelay < restartDelay
+	default:
+		return drainDelay < maxDrainDelay
+	}
 }

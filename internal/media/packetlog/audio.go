@@ -99,8 +99,10 @@ func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output, storage *Pac
 }
 
 // FindAwaitedAudio returns the RTP sequence number by which the viewer has requested a packet that has now arrived.
+// A packet that maxAudioGapLength others have followed has missed its playout time, and is not awaited.
 func (r *rewriter) FindAwaitedAudio(packet *Packet) (sequence uint16, isAwaited bool) {
-	return r.findAudioRecord(func(record *AudioRecord) bool { return record.isAwaited && record.sequence == packet.Sequence })
+	sequence, isAwaited = r.findAudioRecord(func(record *AudioRecord) bool { return record.isAwaited && record.sequence == packet.Sequence })
+	return sequence, isAwaited && uint16(r.nextIndex)-sequence <= maxAudioGapLength
 }
 
 // FindSentAudio returns the RTP sequence number of the recent packet that had the transport-wide sequence number.

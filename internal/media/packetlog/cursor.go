@@ -43,10 +43,14 @@ type Cursor struct {
 	target   int8
 	// insidePicture is true from the first packet of a picture until its marker.
 	insidePicture bool
+	// keepsBacklog is the argument of SetKeepsBacklog.
+	keepsBacklog bool
 	// viewerPriority is that of the viewer's own request, until a keyframe is sent.
 	viewerPriority keyframe.Priority
 	// linkKbps is the argument of SetLinkKbps.
 	linkKbps int32
+	// linkDelay is the argument of SetLinkDelay.
+	linkDelay time.Duration
 	// keyframeIndex is the Output.Index of the first packet of the latest keyframe, sent at keyframeTime.
 	keyframeIndex uint64
 	keyframeTime  time.Duration
@@ -87,6 +91,12 @@ func (c *Cursor) SetTargetLayer(layer int) { c.target = int8(layer) }
 
 // SetLinkKbps sets the rate that the viewer's other slots leave to this one. Zero is unlimited.
 func (c *Cursor) SetLinkKbps(linkKbps int) { c.linkKbps = int32(linkKbps) }
+
+// SetLinkDelay sets how long a packet that leaves now waits in the link's queue.
+func (c *Cursor) SetLinkDelay(linkDelay time.Duration) { c.linkDelay = linkDelay }
+
+// SetKeepsBacklog sets whether the cursor skips at most maxSmoothSkip to a newer keyframe, whatever its backlog.
+func (c *Cursor) SetKeepsBacklog(keepsBacklog bool) { c.keepsBacklog = keepsBacklog }
 
 // GetTargetLayer returns the value of SetTargetLayer, or the lower layer that a keyframe has required since.
 func (c *Cursor) GetTargetLayer() int { return int(c.target) }
@@ -173,8 +183,9 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 		return !c.insidePicture || now-c.lastArrivalTime > stalledPictureTimeout
 	}
 	backlog := c.MeasureBacklog(now)
-	isShortSkip := log.FindKeyframe().ArrivalTime-c.lastArrivalTime < maxSmoothSkip
-	return backlog > skipQueueDelay || isShortSkip && backlog > shortSkipQueueDelay && (!c.insidePicture || c.IsAwaitingDownshift())
+	// Arrival times would understate the skip after a delay on the uplink.
+	isShortSkip := log.FindKeyframe().Timestamp-c.lastTimestamp < log.ConvertToTicks(maxSmoothSkip)
+	return backlog > skipQueueDelay && !c.keepsBacklog || isShortSkip && backlog > shortSkipQueueDelay && (!c.insidePicture || c.IsAwaitingDownshift())
 }
 
 func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8) {
@@ -207,6 +218,24 @@ func (c *Cursor) MeasureBacklog(now time.Duration) time.Duration {
 		return c.measureQueueDelay(now, packet)
 	}
 	return 0
+}
+
+// SumBacklogBytes returns the size of the unsent packets of the current layer, with overheadBytes for each.
+// It is zero if the cursor IsQueueing.
+func (c *Cursor) SumBacklogBytes(overheadBytes int) (totalBytes int) {
+	if !c.HasBacklog() || c.IsQueueing() {
+		return 0
+	}
+	for sequence := max(c.next, c.log.tail); sequence < c.log.head; sequence++ {
+		if packet := c.log.findEntry(sequence); c.selectsPacket(packet) {
+			totalBytes += len(packet.Payload) + overheadBytes
+		}
+	}
+	return totalBytes
+}
+
+func (c *Cursor) selectsPacket(packet *Packet) bool {
+	return packet.Layer == c.layer || packet.Layer < c.layer && !packet.IsIndependent
 }
 
 // Pause stops forwarding until the next keyframe, even inside a picture. On a link that has
@@ -258,10 +287,10 @@ func (c *Cursor) findNextPacket(now time.Duration) *Packet {
 			} else if c.layer == 0 {
 				return packet
 			}
-		case packet.Layer > c.layer || packet.IsIndependent && packet.Layer < c.layer:
+		case !c.selectsPacket(packet):
 		case len(packet.Payload) > 0:
 			return packet
-		case packet.missing && now-packet.ArrivalTime < RepairTimeout:
+		case c.log.isAwaitingRepair(now, packet):
 			return nil
 		default:
 			c.log = nil
@@ -281,23 +310,13 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 		if c.hasSentInMapping() {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)
 		}
-		c.dropLateLayers(keyframe.MaxTransferTime - c.measureQueueDelay(now, packet))
+		c.dropLateLayers(keyframe.MaxTransferTime - c.linkDelay - c.measureQueueDelay(now, packet))
 		if packet.IsIndependent && (packet.PictureID+c.current.pictureIDOffset-c.lastPictureID)&vp9.PictureIDMask != 1 {
 			// The encodings of simulcast may have had different numbers of pictures.
 			c.startMapping(c.log, packet)
 		}
 	}
-	return c.measureQueueDelay(now, packet) <= maxQueueDelay || c.IsQueueing()
-}
-
-// dropLateLayers leaves out the enhancement layers of a keyframe that the link cannot deliver within remainingTime.
-// It also lowers the target, so that the allocator decides whether they are worth another keyframe.
-func (c *Cursor) dropLateLayers(remainingTime time.Duration) {
-	maxKbps := time.Duration(c.linkKbps) * max(remainingTime, 0) / keyframe.MaxTransferTime
-	for c.linkKbps > 0 && c.layer > 0 && time.Duration(c.log.keyframeKbps[c.layer]) > maxKbps {
-		c.layer--
-		c.target = int8(c.layer)
-	}
+	return c.measureQueueDelay(now, packet) <= maxQueueDelay+c.log.repairExtension || c.IsQueueing()
 }
 
 // computeMarker decides whether packet is the last forwarded one of its picture.
@@ -306,6 +325,10 @@ func (c *Cursor) dropLateLayers(remainingTime time.Duration) {
 func (c *Cursor) computeMarker(now time.Duration, packet *Packet) (marker, known bool) {
 	if packet.Marker || !packet.EndOfFrame || packet.Layer == c.layer {
 		return packet.Marker || packet.EndOfFrame, true
+	}
+	if c.mustTruncateKeyframe(now, packet) {
+		c.layer, c.target = packet.Layer, min(c.target, int8(packet.Layer))
+		return true, true
 	}
 	following := c.log.findEntry(c.next + 1)
 	switch {
@@ -317,5 +340,5 @@ func (c *Cursor) computeMarker(now time.Duration, packet *Packet) (marker, known
 		return following.Timestamp != packet.Timestamp, true
 	}
 	// The picture's next layer may be in the gap. It cannot be sent before the repair anyway.
-	return false, !following.missing || now-following.ArrivalTime >= RepairTimeout
+	return false, !c.log.isAwaitingRepair(now, following)
 }

@@ -49,6 +49,8 @@ type Log struct {
 
 	// repairs lists the missing packets that may still be requested, oldest first.
 	repairs []repair
+	// repairExtension lengthens RepairTimeout and maxQueueDelay for a sender with a long round trip.
+	repairExtension time.Duration
 }
 
 // NewLog returns an empty log. generation identifies the publisher's transport.
@@ -153,6 +155,7 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	if entry == nil || len(entry.Payload) > 0 || (!entry.missing && len(packet.Payload) == 0) {
 		return nil
 	}
+	l.observeRepair(now, entry)
 	payload := l.storePayload(now, sequence, packet.Payload)
 	*entry = *packet
 	entry.Payload, entry.missing = payload, false

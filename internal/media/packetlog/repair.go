@@ -14,11 +14,27 @@ const (
 	// round trips, because a lost repair costs all viewers more than a duplicate costs the sender.
 	requestInterval = 50 * time.Millisecond
 	maxRequestCount = 10
+	// maxRepairExtension bounds the wait beyond RepairTimeout. A slower repair follows an outage.
+	maxRepairExtension = 400 * time.Millisecond
 )
 
 type repair struct {
 	sequence        int64
 	nextRequestTime time.Duration
+}
+
+// observeRepair runs before a packet replaces entry. If a repair needs about RepairTimeout, so does a
+// keyframe request, and cursors wait longer. A fast repair may be an unrequested copy, and shows nothing.
+func (l *Log) observeRepair(now time.Duration, entry *Packet) {
+	delay := now - entry.ArrivalTime
+	if extension := delay + 2*requestInterval - RepairTimeout; entry.requestCount > 0 && delay > RepairTimeout/2 && extension <= maxRepairExtension {
+		l.repairExtension = max(extension, 0)
+	}
+}
+
+// isAwaitingRepair reports whether cursors still wait for entry.
+func (l *Log) isAwaitingRepair(now time.Duration, entry *Packet) bool {
+	return entry.missing && now-entry.ArrivalTime < RepairTimeout+l.repairExtension
 }
 
 // updateGaps runs after the packet at sequence was stored out of order. The

@@ -60,6 +60,10 @@ func (m *Member) Allocate(
 		if m.IsLimited() {
 			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.dither
 			limits.BaseShareKbps = int(g.getBaseShareKbps(now))
+			if controller.YieldsToDownload(now) {
+				// Downloads that start together on narrow lines look like a shared queue, and limits already allows for them.
+				limits.BaseShareKbps = unlimitedKbps
+			}
 			limits.EnhancementRaiseKbps = min(limits.EnhancementRaiseKbps, int(max(g.shareKbps, ownLinkShare*float32(controller.EstimateKbps()))))
 			control = g.getControl()
 			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())

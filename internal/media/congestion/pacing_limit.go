@@ -1,0 +1,42 @@
+package congestion
+
+import "time"
+
+// pacingLimitDuration is how long a pacingLimit applies after the latest overflow.
+const pacingLimitDuration = time.Minute
+
+// pacingLimit keeps keyframes from overflowing a token bucket whose rate carries the layers. Such a bucket
+// refills between keyframes, so the estimate returns to the line rate, and no overload sets a ceiling.
+type pacingLimit struct {
+	// rate is the capacity at which a burst overflowed the queue. It applies until expiry.
+	rate   rate
+	expiry time.Duration
+	// Loss that is reported until overflowDeadline belongs to the burst that has emptied the bucket.
+	overflowDeadline time.Duration
+}
+
+// updatePacingLimit sets the limit if loss accompanies a fall from previousCapacity to a rate that carries the layers.
+func (c *Controller) updatePacingLimit(now time.Duration, r report, previousCapacity rate) {
+	l, latest := &c.pacingLimit, c.capacity.latest
+	if previousCapacity > hiddenLimitGain*latest {
+		l.overflowDeadline = now + 2*UpdateInterval
+	}
+	if now < l.overflowDeadline {
+		if r.lostCount > 1 && (now >= l.expiry || latest < l.rate*reboundGain) {
+			l.rate, l.expiry = latest, now+pacingLimitDuration
+		}
+		// The first sample of the burst includes tokens.
+		l.rate = min(l.rate, latest)
+	}
+	if l.rate < c.allocatedRate {
+		l.expiry = 0
+	}
+}
+
+// limitPacingRate returns the lower of pacedRate and the limit. The limit leaves headroom for a backlog to drain.
+func (c *Controller) limitPacingRate(now time.Duration, pacedRate rate) rate {
+	if now >= c.pacingLimit.expiry {
+		return pacedRate
+	}
+	return min(pacedRate, max(c.pacingLimit.rate, c.allocatedRate/raiseShare))
+}

@@ -1,0 +1,40 @@
+package packetlog
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
+)
+
+// pictureDeadline is the delay from which a picture is late.
+const pictureDeadline = 400 * time.Millisecond
+
+// dropLateLayers leaves out the enhancement layers of a keyframe that the link cannot deliver within remainingTime.
+// It also lowers the target, so that the allocator decides whether they are worth another keyframe.
+func (c *Cursor) dropLateLayers(remainingTime time.Duration) {
+	maxKbps := time.Duration(c.linkKbps) * max(remainingTime, 0) / keyframe.MaxTransferTime
+	for c.linkKbps > 0 && c.layer > 0 && time.Duration(c.log.keyframeKbps[c.layer]) > maxKbps {
+		c.layer--
+		c.target = int8(c.layer)
+	}
+}
+
+// mustTruncateKeyframe reports whether a keyframe must end with packet, the last one of a lower layer, because
+// the next layer is above the target or would be late. Unlike dropLateLayers, it knows the size of that layer,
+// as far as it has arrived, and the time that the lower ones have taken.
+func (c *Cursor) mustTruncateKeyframe(now time.Duration, packet *Packet) bool {
+	if !packet.Intra || c.linkKbps == 0 || c.IsQueueing() {
+		return false
+	}
+	start := c.log.FindKeyframe()
+	if start == nil || start.Timestamp != packet.Timestamp {
+		return false
+	}
+	layerBytes, isComplete := 0, false
+	for sequence := c.next + 1; sequence < c.log.head && !isComplete; sequence++ {
+		entry := c.log.findEntry(sequence)
+		layerBytes, isComplete = layerBytes+len(entry.Payload), entry.EndOfFrame
+	}
+	transferTime := time.Duration(layerBytes*8) * time.Millisecond / time.Duration(c.linkKbps)
+	return c.target <= int8(packet.Layer) || c.measureQueueDelay(now, start)+c.linkDelay+transferTime > pictureDeadline
+}

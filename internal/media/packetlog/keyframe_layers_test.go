@@ -1,0 +1,60 @@
+package packetlog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestKeyframeEndsBeforeLayerThatWouldBeLate(t *testing.T) {
+	sender := newTestSender(1)
+	cursor := startCursor(t, sender, 2)
+	cursor.SetLinkKbps(50)
+	picture := sender.buildPicture(true, 3)
+	for index := 3; index < len(picture); index++ {
+		picture[index].Payload = append(picture[index].Payload, make([]byte, 1000)...)
+	}
+	sender.insertPackets(picture...)
+	sender.sendPicture(false)
+	require.Equal(t, "011.011.", sender.readLayers(cursor))
+	require.Equal(t, 1, cursor.GetTargetLayer())
+}
+
+func TestDownshiftTakesEffectInsideKeyframe(t *testing.T) {
+	sender := newTestSender(1)
+	cursor := startCursor(t, sender, 2)
+	cursor.SetLinkKbps(2000)
+	picture := sender.buildPicture(true, 3)
+	sender.insertPackets(picture[:2]...)
+	require.Equal(t, "01", sender.readLayers(cursor))
+	cursor.SetTargetLayer(1)
+	sender.insertPackets(picture[2:]...)
+	sender.sendPicture(false)
+	require.Equal(t, "1.011.", sender.readLayers(cursor))
+}
+
+func TestShortSkipIsBoundedInCaptureTime(t *testing.T) {
+	sender := newTestSender(1)
+	cursor := startCursor(t, sender, 0)
+	var delayedPackets []Packet
+	for index := range 8 {
+		delayedPackets = append(delayedPackets, sender.buildPicture(index == 7, 1)...)
+	}
+	for _, packet := range delayedPackets {
+		packet.ArrivalTime = sender.now
+		sender.insertPackets(packet)
+	}
+	require.True(t, cursor.ReadPacket(sender.now, &Output{}))
+	sender.now += 2 * shortSkipQueueDelay
+	require.Len(t, sender.readOutputs(cursor), 7)
+}
+
+func TestKeyframeLayersAllowForQueueOfLink(t *testing.T) {
+	sender := newTestSender(1)
+	cursor := startCursor(t, sender, 1)
+	sender.log.SetKeyframeKbps([LayerCount]uint16{200, 600, 1400})
+	cursor.SetLinkKbps(700)
+	cursor.SetLinkDelay(pictureDeadline / 2)
+	sender.sendPicture(true)
+	require.Equal(t, "0.", sender.readLayers(cursor))
+}
