@@ -27,7 +27,8 @@ const HIDDEN_TIMER_INTERVAL_MS = 1000;
 const MAX_RECONNECT_DELAY_MS = 3000;
 /** The mean delay after a new session's WebSocket fails to open. It doubles with each failure. */
 const UNOPENED_RETRY_INTERVAL_MS = 400;
-const MAX_UNOPENED_RETRY_INTERVAL_MS = 6000;
+/** The cause may be an outage, so with its jitter of 50% the delay stays within a member's. */
+const MAX_UNOPENED_RETRY_INTERVAL_MS = MAX_RECONNECT_DELAY_MS / 1.5;
 
 /** An explicit refusal by the service. */
 export class SignalingError extends Error {
@@ -284,7 +285,7 @@ export class GatewayConnection {
    */
   #handleUnopenedSocket() {
     const meanMs = Math.min(UNOPENED_RETRY_INTERVAL_MS * 2 ** this.#failureCount, MAX_UNOPENED_RETRY_INTERVAL_MS);
-    const refusal = { code: 'unavailable', message: 'the server is overloaded or unreachable', retry_after_ms: Math.round(meanMs * (0.5 + Math.random())) };
+    const refusal = { code: 'unavailable', message: 'the server is overloaded or unreachable', retry_after_ms: Math.floor(meanMs * (0.5 + Math.random())) };
     this.#reconnect(this.#hasJoined ? null : new SignalingError(refusal));
   }
 
