@@ -8,7 +8,11 @@
 // store. [Driver] connects it to the store and the zone controllers.
 package failover
 
-import "github.com/galewood-learning/galemeet/internal/lease"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
 
 // Member is the store's record of one incarnation of a forwarder or gateway.
 type Member struct {
@@ -23,6 +27,8 @@ type Member struct {
 	// FencedVersion is zero while the member is active. Otherwise it is at least
 	// the version of the fence's commit and at most the snapshot's version.
 	FencedVersion uint64
+	// FenceReplicatedAt is when this process, as leader or follower, first had the committed fence, or zero if that is unknown.
+	FenceReplicatedAt time.Duration
 }
 
 // Snapshot is the membership at one store revision. A member's record must

@@ -200,7 +200,8 @@ func (p *witnessPool) isExpired(now time.Duration, member Member, fencedAt time.
 	// that takes the name, as a replacement or by a copied configuration, proves nothing about it.
 	successor := p.witnesses[member.Name]
 	isReplaced := successor.poll.Incarnation > member.Incarnation && successor.host == getHost(member)
-	if member.IsGateway || isReplaced || now-fencedAt >= lease.AddDriftMargin(p.permitDuration) {
+	// Every permit of member comes from a read that began before the commit, and so before any replica had the fence.
+	if member.IsGateway || isReplaced || now-cmp.Or(member.FenceReplicatedAt, fencedAt) >= lease.AddDriftMargin(p.permitDuration) {
 		return true
 	}
 	return p.hasFenceQuorums(now, member, func(witness witnessState) bool {

@@ -7,8 +7,10 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/failover"
 	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -20,6 +22,8 @@ type mirror struct {
 
 	mutex   sync.Mutex
 	entries map[string]store.Entry
+	// fenceTimes has, by key, when each node fence of entries first arrived.
+	fenceTimes map[string]time.Duration
 	// version is the version of entries.
 	version uint64
 	// attendance is nil until the first snapshot of the member counts.
@@ -31,7 +35,7 @@ type mirror struct {
 }
 
 func newMirror(logger *slog.Logger) *mirror {
-	return &mirror{logger: logger, entries: map[string]store.Entry{}, updated: make(chan struct{})}
+	return &mirror{logger: logger, entries: map[string]store.Entry{}, fenceTimes: map[string]time.Duration{}, updated: make(chan struct{})}
 }
 
 func (m *mirror) applyControlUpdate(update store.Update) error {
@@ -43,13 +47,31 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 	for _, entry := range update.Entries {
 		if entry.IsDeleted {
 			delete(m.entries, entry.Key)
-		} else {
-			m.entries[entry.Key] = entry
+			delete(m.fenceTimes, entry.Key)
+			continue
 		}
+		m.entries[entry.Key] = entry
+		if strings.HasPrefix(entry.Key, store.NodeFencePrefix) && m.fenceTimes[entry.Key] == 0 {
+			m.fenceTimes[entry.Key] = clock.ReadBootTime()
+		}
+	}
+	if update.IsSnapshot {
+		maps.DeleteFunc(m.fenceTimes, func(key string, _ time.Duration) bool { _, isStored := m.entries[key]; return !isStored })
 	}
 	m.version = update.Version
 	m.announceUpdate()
 	return nil
+}
+
+// addFenceTimes sets FenceReplicatedAt of each fenced member.
+func (m *mirror) addFenceTimes(members []failover.Member) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, member := range members {
+		if member.FencedVersion != 0 {
+			members[index].FenceReplicatedAt = m.fenceTimes[getNodeFenceKey(member.Incarnation)]
+		}
+	}
 }
 
 func (m *mirror) announceUpdate() {

@@ -137,7 +137,9 @@ func (r *registry) commitAndRead(ctx context.Context, operations []clientv3.Op) 
 		return failover.Snapshot{}, err
 	}
 	version := store.NewVersion(store.GetGeneration(r.epoch), response.Header.Revision)
-	return decodeSnapshot(version, response.Responses[len(operations)].GetResponseRange().Kvs)
+	snapshot, err := decodeSnapshot(version, response.Responses[len(operations)].GetResponseRange().Kvs)
+	r.replica.mirror.addFenceTimes(snapshot.Members)
+	return snapshot, err
 }
 
 func decodeSnapshot(version uint64, pairs []*mvccpb.KeyValue) (failover.Snapshot, error) {

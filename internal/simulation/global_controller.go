@@ -22,6 +22,8 @@ type globalController struct {
 	cluster *cluster
 	// term is nil unless the replica believes that it leads.
 	term *term
+	// fenceTimes has, by incarnation, when this boot first had each fence.
+	fenceTimes map[uint64]time.Duration
 }
 
 type term struct {
@@ -38,8 +40,11 @@ type term struct {
 func newGlobalController(c *cluster, zone string) *globalController {
 	replica := &globalController{cluster: c}
 	replica.process = c.newProcess(zone, func() {
-		replica.term = nil
-		replica.runPeriodically(electionPollInterval, replica.startTermIfElected)
+		replica.term, replica.fenceTimes = nil, map[uint64]time.Duration{}
+		replica.runPeriodically(electionPollInterval, func() {
+			replica.replicateFences()
+			replica.startTermIfElected()
+		})
 		replica.runPeriodically(core.TickInterval, func() {
 			replica.term.update(func(now time.Duration) {
 				replica.term.leader.AdvanceClock(now)
@@ -49,6 +54,15 @@ func newGlobalController(c *cluster, zone string) *globalController {
 		replica.runPeriodically(failoverTickInterval, func() { replica.term.update(func(time.Duration) {}) })
 	})
 	return replica
+}
+
+func (g *globalController) replicateFences() {
+	c := g.cluster
+	for _, record := range c.store.nodes {
+		if incarnation := record.registration.Incarnation; record.fencedVersion != 0 && !c.network.isPartitioned(c.store.process, g.process) {
+			g.fenceTimes[incarnation] = cmp.Or(g.fenceTimes[incarnation], g.readClock())
+		}
+	}
 }
 
 func (g *globalController) startTermIfElected() {
@@ -143,7 +157,14 @@ func (t *term) applyFailoverEffects(now time.Duration, effects failover.Effects)
 				c.store.commitFence(*request.Fence)
 			}
 			snapshot = c.store.readSnapshot()
-		}, func(now time.Duration) { t.failover.CompleteStoreRequest(now, snapshot) }, t.failover.FailStoreRequest)
+		}, func(now time.Duration) {
+			for index, member := range snapshot.Members {
+				if member.FencedVersion != 0 {
+					snapshot.Members[index].FenceReplicatedAt = t.replica.fenceTimes[member.Incarnation]
+				}
+			}
+			t.failover.CompleteStoreRequest(now, snapshot)
+		}, t.failover.FailStoreRequest)
 	}
 	for _, query := range effects.Queries {
 		controller := c.controllers[query.Controller]
