@@ -229,6 +229,7 @@ type VoterReport struct {
 	Suspicions           []*VoterReport_Suspicion   `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	Complaints           []*VoterReport_Complaint   `protobuf:"bytes,8,rep,name=complaints,proto3" json:"complaints,omitempty"`
 	Zones                []*VoterReport_ZoneStatus  `protobuf:"bytes,9,rep,name=zones,proto3" json:"zones,omitempty"`
+	SilentIncarnations   []uint64                   `protobuf:"varint,10,rep,packed,name=silent_incarnations,json=silentIncarnations,proto3" json:"silent_incarnations,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -322,6 +323,13 @@ func (x *VoterReport) GetComplaints() []*VoterReport_Complaint {
 func (x *VoterReport) GetZones() []*VoterReport_ZoneStatus {
 	if x != nil {
 		return x.Zones
+	}
+	return nil
+}
+
+func (x *VoterReport) GetSilentIncarnations() []uint64 {
+	if x != nil {
+		return x.SilentIncarnations
 	}
 	return nil
 }
@@ -800,7 +808,7 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"\x11SuperviseResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .galemeet.cluster.v1.VoterReportR\x06report\x123\n" +
-	"\x05loads\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.NodeLoadR\x05loads\"\x87\a\n" +
+	"\x05loads\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.NodeLoadR\x05loads\"\xb8\a\n" +
 	"\vVoterReport\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12!\n" +
 	"\fview_version\x18\x02 \x01(\x04R\vviewVersion\x12\x1c\n" +
@@ -814,7 +822,9 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"\n" +
 	"complaints\x18\b \x03(\v2*.galemeet.cluster.v1.VoterReport.ComplaintR\n" +
 	"complaints\x12A\n" +
-	"\x05zones\x18\t \x03(\v2+.galemeet.cluster.v1.VoterReport.ZoneStatusR\x05zones\x1aR\n" +
+	"\x05zones\x18\t \x03(\v2+.galemeet.cluster.v1.VoterReport.ZoneStatusR\x05zones\x12/\n" +
+	"\x13silent_incarnations\x18\n" +
+	" \x03(\x04R\x12silentIncarnations\x1aR\n" +
 	"\vFencedGrant\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fremaining_ns\x18\x02 \x01(\x03R\vremainingNs\x1aG\n" +

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A mass suspicion is at least minMassCount late nodes that are also more
+	// A mass suspicion is at least minMassCount late or silent nodes that are also more
 	// than 1/massDivisor of their zone. The likely cause is the network.
 	minMassCount = 3
 	massDivisor  = 3
@@ -38,12 +38,12 @@ type suspicionState struct {
 	reachableAt time.Duration
 }
 
-type voteCount struct{ late, overdue int }
+type voteCount struct{ silent, late, overdue int }
 
 // assessZone adds the zone's unavailable members to unavailable, and returns
 // the fence that the zone needs, or nil.
 func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map[uint64]bool) *Fence {
-	late, overdue := m.countSuspicions(now, zone)
+	silentCount, late, overdue := m.countSuspicions(now, zone)
 	for _, incarnation := range late {
 		unavailable[incarnation] = true
 	}
@@ -69,7 +69,11 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 	if ended := zone.listEnded(overdue); len(ended) > 0 {
 		return &Fence{Incarnations: ended}
 	}
-	zone.suspicion.isDelayingFences = zone.suspicion.delaysFences(now, len(late), len(zone.active))
+	if len(overdue) == 0 {
+		// Gateways that stall within their longer leases must not delay a later failover.
+		silentCount = len(late)
+	}
+	zone.suspicion.isDelayingFences = zone.suspicion.delaysFences(now, silentCount, len(zone.active))
 	if zone.suspicion.isDelayingFences || len(overdue) == 0 {
 		return nil
 	}
@@ -78,7 +82,8 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 
 // countSuspicions returns the active members that a majority of the zone's
 // controllers finds late, and the subset that a majority finds overdue.
-func (m *Machine) countSuspicions(now time.Duration, zone *zoneState) (late, overdue []uint64) {
+// silentCount also includes those that would be late with the shortest lease.
+func (m *Machine) countSuspicions(now time.Duration, zone *zoneState) (silentCount int, late, overdue []uint64) {
 	votes := map[uint64]voteCount{}
 	for _, controller := range zone.controllers {
 		if !controller.hasFreshReport(now) {
@@ -92,9 +97,17 @@ func (m *Machine) countSuspicions(now time.Duration, zone *zoneState) (late, ove
 			}
 			votes[suspicion.Incarnation] = count
 		}
+		for _, incarnation := range controller.report.SilentIncarnations {
+			count := votes[incarnation]
+			count.silent++
+			votes[incarnation] = count
+		}
 	}
 	quorum := lease.GetFenceQuorum(lease.ControllersPerZone)
 	for incarnation, count := range votes {
+		if count.silent+count.late >= quorum && zone.isActive(incarnation) {
+			silentCount++
+		}
 		if count.late >= quorum && zone.isActive(incarnation) {
 			late = append(late, incarnation)
 			if count.overdue >= quorum {
@@ -103,7 +116,7 @@ func (m *Machine) countSuspicions(now time.Duration, zone *zoneState) (late, ove
 		}
 	}
 	slices.Sort(overdue)
-	return late, overdue
+	return silentCount, late, overdue
 }
 
 // delaysFences updates the mass suspicion and reports whether it delays fences.

@@ -210,9 +210,10 @@ func TestSilentNodeBecomesLateThenOverdueInProportionToItsLease(t *testing.T) {
 	require.Empty(t, zone.listSuspicions())
 	zone.advanceClock(100 * time.Millisecond)
 	require.Equal(t, []Suspicion{{Incarnation: firstNode}}, zone.listSuspicions())
-	zone.advanceClock(30 * time.Millisecond)
+	require.Equal(t, []uint64{secondNode}, zone.controllers[0].BuildReport(zone.now).SilentIncarnations)
+	zone.advanceClock(100 * time.Millisecond)
 	require.Equal(t, []Suspicion{{Incarnation: firstNode, IsOverdue: true}}, zone.listSuspicions())
-	zone.advanceClock(time.Second)
+	zone.advanceClock(gatewayLease - nodeLease)
 	require.Equal(t, []Suspicion{{Incarnation: firstNode, IsOverdue: true}, {Incarnation: secondNode, IsOverdue: true}}, zone.listSuspicions())
 }
 

@@ -6,10 +6,9 @@ import (
 )
 
 const (
-	// baseTimeoutShare places the suspicion so that the fence is committed and
-	// confirmed at about the time when the last grant expires. An earlier
-	// suspicion would not shorten a failover; it would only add false fences.
-	baseTimeoutShare = 0.8
+	// baseTimeoutShare is the whole lease. Silence counts from the last renewal, up to one renewal
+	// interval before a stall, so a node survives every stall that is shorter than the rest of its lease.
+	baseTimeoutShare = 1.0
 	// lateShare of the timeout makes a node late. It must leave one renewal
 	// interval, so that all nodes of a mass failure are late when the first
 	// becomes overdue.

@@ -201,9 +201,10 @@ func (v *nodeVoter) fillReport(now time.Duration, report *Report) {
 			// A holder that is starting or resuming needs a round trip of its own.
 			silence = max(silence, v.detector.getSilence(now, record.unleasedSince)-v.leaseDuration)
 		}
-		silence = v.scaleInterval(record, silence)
-		if float64(silence) >= lateShare*float64(timeout) {
-			report.Suspicions = append(report.Suspicions, Suspicion{Incarnation: incarnation, IsOverdue: silence >= timeout})
+		if scaledSilence := v.scaleInterval(record, silence); float64(scaledSilence) >= lateShare*float64(timeout) {
+			report.Suspicions = append(report.Suspicions, Suspicion{Incarnation: incarnation, IsOverdue: scaledSilence >= timeout})
+		} else if float64(silence) >= lateShare*float64(timeout) {
+			report.SilentIncarnations = append(report.SilentIncarnations, incarnation)
 		}
 	}
 	for key, complaint := range v.complaints {
@@ -211,6 +212,7 @@ func (v *nodeVoter) fillReport(now time.Duration, report *Report) {
 	}
 	slices.SortFunc(report.FencedGrants, func(a, b FencedGrant) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	slices.SortFunc(report.Suspicions, func(a, b Suspicion) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	slices.Sort(report.SilentIncarnations)
 	slices.SortFunc(report.Complaints, func(a, b Complaint) int {
 		return cmp.Or(cmp.Compare(a.Reporter, b.Reporter), cmp.Compare(a.Suspect, b.Suspect))
 	})

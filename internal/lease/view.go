@@ -51,6 +51,9 @@ type Report struct {
 	FencedGrants []FencedGrant
 	// Suspicions lists the active nodes that are late or suspected.
 	Suspicions []Suspicion
+	// SilentIncarnations lists the other nodes that would be late with the shortest lease.
+	// They count toward a mass suspicion when another node becomes overdue.
+	SilentIncarnations []uint64
 	// Complaints lists the nodes that this zone's nodes cannot reach.
 	Complaints []Complaint
 	// Zones is empty unless the controller votes on zone leases.

@@ -23,7 +23,7 @@ func DecodeView(view *clusterpb.FenceView) lease.View {
 func EncodeReport(report lease.Report) *clusterpb.VoterReport {
 	encoded := &clusterpb.VoterReport{
 		BootId: report.BootID, ViewVersion: report.ViewVersion, Recovered: report.IsRecovered,
-		CanGrant: report.CanGrant, BootGrantRemainingNs: int64(report.BootGrantRemaining),
+		CanGrant: report.CanGrant, BootGrantRemainingNs: int64(report.BootGrantRemaining), SilentIncarnations: report.SilentIncarnations,
 	}
 	for _, grant := range report.FencedGrants {
 		encoded.FencedGrants = append(encoded.FencedGrants,
@@ -51,6 +51,7 @@ func DecodeReport(encoded *clusterpb.VoterReport) lease.Report {
 	report := lease.Report{
 		BootID: encoded.GetBootId(), ViewVersion: encoded.GetViewVersion(), IsRecovered: encoded.GetRecovered(),
 		CanGrant: encoded.GetCanGrant(), BootGrantRemaining: time.Duration(encoded.GetBootGrantRemainingNs()),
+		SilentIncarnations: encoded.GetSilentIncarnations(),
 	}
 	for _, grant := range encoded.GetFencedGrants() {
 		report.FencedGrants = append(report.FencedGrants,
