@@ -81,6 +81,8 @@ func TestLeaderActsOnTheNodeThatFailedPathsHaveInCommon(t *testing.T) {
 		"the same with pending mutes":      {map[uint64][]uint64{1: {4 | lease.UnenforcedFlag, 5 | lease.UnenforcedFlag, 6}}, isAlwaysBlocked, []uint64{4, 5}, nil},
 		"unreachable gateway":              {map[uint64][]uint64{1: {2}}, isAlwaysBlocked, nil, []uint64{2}},
 		"forwarder without relays":         {map[uint64][]uint64{4: {6}, 5: {6}, 6: {4, 5}}, isAlwaysBlocked, []uint64{6}, nil},
+		"the same with one relay peer":     {map[uint64][]uint64{6: {4, lease.WitnessesSuspect}}, isAlwaysBlocked, []uint64{6}, nil},
+		"the same in both directions":      {map[uint64][]uint64{4: {6}, 6: {4, lease.WitnessesSuspect}}, isAlwaysBlocked, []uint64{6}, nil},
 		"forwarder without egress":         {map[uint64][]uint64{1: {4 | lease.MediaSilenceFlag}}, isAlwaysBlocked, []uint64{4}, nil},
 		"gateway without the store":        {map[uint64][]uint64{2: {lease.StoreSuspect}}, isAlwaysBlocked, nil, []uint64{2}},
 		"no gateway reads the store":       {map[uint64][]uint64{1: {lease.StoreSuspect}, 2: {lease.StoreSuspect}, 3: {lease.StoreSuspect}}, isAlwaysBlocked, nil, nil},

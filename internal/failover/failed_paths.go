@@ -17,9 +17,10 @@ type peerID struct {
 
 // The ends that are no members. No node has such a name.
 var (
-	storePeer   = peerID{name: "<store>"}
-	leaderPeer  = peerID{name: "<leader>"}
-	clientsPeer = peerID{name: "<clients>"}
+	storePeer     = peerID{name: "<store>"}
+	leaderPeer    = peerID{name: "<leader>"}
+	clientsPeer   = peerID{name: "<clients>"}
+	witnessesPeer = peerID{name: "<witnesses>"}
 )
 
 func (s *memberState) getPeerID() peerID { return peerID{s.Name, s.IsGateway} }
@@ -82,6 +83,8 @@ func (m *Machine) collectFailedPaths(now time.Duration) (report pathReport) {
 		case complaint.Suspect == lease.StoreSuspect:
 			report.paths = append(report.paths, failedPath{suspect: reporter, duration: complaint.Duration})
 			m.recordFailedPeer(now, reporter, storePeer)
+		case complaint.Suspect == lease.WitnessesSuspect:
+			m.recordFailedPeer(now, reporter, witnessesPeer)
 		case !m.isActive(incarnation) || !m.isSettled(now, m.findZone(suspect.Zone)):
 		case suspect == reporter:
 			report.leaderPaths = append(report.leaderPaths, failedPath{suspect: reporter, duration: complaint.Duration})

@@ -1,7 +1,7 @@
 package lease
 
 // An entry of Message.Suspects is an incarnation, which is below 2^53, with at most one flag, or one of
-// the two values that name no node. A global leader that does not know a value ignores it.
+// the three values that name no node. A global leader that does not know a value ignores it.
 const (
 	// LeaderSuspect means that the reporter reaches a global controller, but not the one that leads.
 	LeaderSuspect uint64 = 1 << (63 - iota)
@@ -11,10 +11,13 @@ const (
 	UnenforcedFlag
 	// MediaSilenceFlag marks a forwarder that the reporter reaches, but from which its clients receive nothing.
 	MediaSilenceFlag
+	// WitnessesSuspect means that the reporter, a forwarder with other suspects, reaches none of its witnesses either.
+	WitnessesSuspect
 
 	// IncarnationMask selects the incarnation of an entry.
-	IncarnationMask = MediaSilenceFlag - 1
+	IncarnationMask = WitnessesSuspect - 1
 )
 
-// UnregisteredSession is the Session of a NodeRequest that only carries the Suspects of a node without an incarnation.
+// UnregisteredSession is the Session of a NodeRequest that only carries the Suspects of a node without an incarnation,
+// and of a WitnessRequest that is only a probe.
 const UnregisteredSession = 0

@@ -34,6 +34,7 @@ type WitnessedHolder struct {
 	witnessedExpiry    time.Duration
 	// renewedAt is the time of the previous renewal.
 	renewedAt time.Duration
+	peerProbe peerProbeState
 }
 
 // ApplyPermit adopts the response to a request that was sent at requestedAt, unless it has a newer one.
@@ -55,27 +56,34 @@ type AddressedMessage struct {
 
 // BuildWitnessRequests returns the requests to send together with the renewal of now. There are none while the zone
 // controllers answer. After one unanswered renewal, half of the lease is left for the round trip to the witnesses.
-func (h *WitnessedHolder) BuildWitnessRequests(now time.Duration) (requests []AddressedMessage) {
+func (h *WitnessedHolder) BuildWitnessRequests(now time.Duration) []AddressedMessage {
 	hasMissedRenewal := h.expiry != 0 && h.expiry < h.renewedAt+h.duration
 	h.renewedAt = now
 	isDue := h.witnessedExpiry-now <= WitnessGrantDuration-WitnessGrantDuration/witnessRenewalsPerLease
 	if !hasMissedRenewal || !isDue || now >= h.permitExpiry {
 		return nil
 	}
+	return h.addressWitnesses(Message{Session: h.session, SentAt: now, IsHolding: now < h.witnessedExpiry})
+}
+
+// addressWitnesses completes request as a WitnessRequest to each witness.
+func (h *WitnessedHolder) addressWitnesses(request Message) (requests []AddressedMessage) {
+	request.Type, request.Zone = WitnessRequest, h.zone
 	for index, witness := range h.witnesses {
-		requests = append(requests, AddressedMessage{Message{
-			Type: WitnessRequest, Zone: h.zone, Session: h.session, SentAt: now, SenderIndex: index,
-			IsHolding: now < h.witnessedExpiry, Payload: []byte(witness.Name),
-		}, witness.Address})
+		request.SenderIndex, request.Payload = index, []byte(witness.Name)
+		requests = append(requests, AddressedMessage{request, witness.Address})
 	}
 	return requests
 }
 
 // HandleResponse applies a response of a zone controller or a witness.
 func (h *WitnessedHolder) HandleResponse(response Message) {
-	if response.Type != WitnessGrant {
+	switch {
+	case response.Session == UnregisteredSession:
+		h.peerProbe.unansweredSince = 0
+	case response.Type != WitnessGrant:
 		h.Holder.HandleResponse(response)
-	} else if response.Session == h.session && response.SentAt >= h.witnessesChangedAt && response.SenderIndex < len(h.witnesses) {
+	case response.Session == h.session && response.SentAt >= h.witnessesChangedAt && response.SenderIndex < len(h.witnesses):
 		expiry := addGrant(h.grantExpiries, response, getWitnessHoldQuorum(len(h.witnesses)))
 		h.witnessedExpiry = max(h.witnessedExpiry, min(expiry, h.permitExpiry))
 	}

@@ -75,9 +75,13 @@ func (s *session) sendWitnessRequests(now time.Duration) {
 	if permit := s.permit.Swap(nil); permit != nil {
 		s.holder.ApplyPermit(now, permit.requestedAt, permit.Permit)
 	}
-	for _, request := range s.holder.BuildWitnessRequests(now) {
+	s.membership.sendToWitnesses(s.holder.BuildWitnessRequests(now))
+}
+
+func (m *Membership) sendToWitnesses(requests []lease.AddressedMessage) {
+	for _, request := range requests {
 		if address, err := netip.ParseAddrPort(request.Address); err == nil {
-			s.membership.requestSender.SendMessage(request.Message, address)
+			m.requestSender.SendMessage(request.Message, address)
 		}
 	}
 }

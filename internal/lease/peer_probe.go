@@ -1,0 +1,26 @@
+package lease
+
+import "time"
+
+// A forwarder that gets no answer from a relay peer cannot tell which of the two is cut off, so it probes its
+// witnesses. A probe is a WitnessRequest of UnregisteredSession, which a witness answers without a grant.
+
+// peerProbeTimeout is the longest round trip that a lease from witnesses tolerates.
+const peerProbeTimeout = WitnessGrantDuration
+
+type peerProbeState struct {
+	// unansweredSince is the first probe after the last answer, or zero.
+	unansweredSince, sentAt time.Duration
+}
+
+// BuildPeerProbes returns the probes to send with a renewal that has suspects.
+// isIsolated means that no witness has answered the earlier ones.
+func (h *WitnessedHolder) BuildPeerProbes(now time.Duration) (probes []AddressedMessage, isIsolated bool) {
+	state := &h.peerProbe
+	if state.unansweredSince == 0 || now-state.sentAt > complaintTimeout {
+		state.unansweredSince = now
+	}
+	state.sentAt = now
+	probes = h.addressWitnesses(Message{Session: UnregisteredSession, SentAt: now})
+	return probes, len(probes) > 0 && now-state.unansweredSince >= peerProbeTimeout
+}
