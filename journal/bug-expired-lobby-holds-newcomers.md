@@ -2,12 +2,12 @@
 
 **Found by** `TestLessonsMatchModelUnderFaults`, seed 1216 of its first version.
 
-**How it showed.** After the timeout of a lesson with a lobby, newcomers waited against their token and schedule for as long as anybody waited.
+**How it showed.** After the timeout of a lesson in whose lobby somebody waited, newcomers also waited for a teacher. The manual said that they follow their token and schedule.
 
-**Cause.** To hold its lobby, the timeout marked the meeting as ended.
+**Cause.** To hold its lobby, the timeout marks the meeting as ended.
 
-**Fix.** The head stores the version of that timeout, and only earlier waits continue.
+**Undone attempt.** Only the stored waits continued. A waiting student could then enter without a teacher by starting another session, and a check of the released timeouts failed.
 
-**Cost.** One additive field in the head. Not measured.
+**Result.** The released behaviour stays, because it keeps people out. The manual now states it.
 
-**Test.** `TestLobbyOfExpiredLessonHoldsOnlyItsOwnJoins`.
+**Test.** `TestLobbyOfExpiredLessonHoldsNewcomersWhileSomebodyWaits`.

@@ -50,7 +50,6 @@ type RosterHeadRecord struct {
 	NeedsTeacher        bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
 	ActionDigests       []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
 	EmptySinceUnixMs    int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
-	LobbyEndVersion     uint64              `protobuf:"varint,39,opt,name=lobby_end_version,json=lobbyEndVersion,proto3" json:"lobby_end_version,omitempty"`
 	LastEviction        string              `protobuf:"bytes,40,opt,name=last_eviction,json=lastEviction,proto3" json:"last_eviction,omitempty"`
 	LastEvictedId       string              `protobuf:"bytes,41,opt,name=last_evicted_id,json=lastEvictedId,proto3" json:"last_evicted_id,omitempty"`
 	Continuation        uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
@@ -266,13 +265,6 @@ func (x *RosterHeadRecord) GetActionDigests() []byte {
 func (x *RosterHeadRecord) GetEmptySinceUnixMs() int64 {
 	if x != nil {
 		return x.EmptySinceUnixMs
-	}
-	return 0
-}
-
-func (x *RosterHeadRecord) GetLobbyEndVersion() uint64 {
-	if x != nil {
-		return x.LobbyEndVersion
 	}
 	return 0
 }
@@ -852,7 +844,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xa5\t\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xf9\b\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -883,8 +875,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x12next_start_unix_ms\x18# \x01(\x03R\x0fnextStartUnixMs\x12#\n" +
 	"\rneeds_teacher\x18$ \x01(\bR\fneedsTeacher\x12%\n" +
 	"\x0eaction_digests\x18% \x01(\fR\ractionDigests\x12-\n" +
-	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12*\n" +
-	"\x11lobby_end_version\x18' \x01(\x04R\x0flobbyEndVersion\x12#\n" +
+	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12#\n" +
 	"\rlast_eviction\x18( \x01(\tR\flastEviction\x12&\n" +
 	"\x0flast_evicted_id\x18) \x01(\tR\rlastEvictedId\x12\"\n" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuationJ\x04\b\x11\x10\x12\"\x92\x01\n" +

@@ -102,9 +102,8 @@ func (d *draft) applyLessonInput() {
 	switch match := d.matchSchedules(); {
 	case lesson.ID == 0:
 	case isEndRequested && d.memberCount == 0:
-		if d.head.Settings.Lobby {
-			d.head.LobbyEndVersion = d.roster.version + 1
-		}
+		// The end of the lobby must not admit those who wait in it.
+		d.head.IsEnded = d.head.Settings.Lobby
 		d.endLesson()
 	case match.isNextDue(lesson, d.memberCount, d.unixMs):
 		d.startNextLesson(match.next)
@@ -155,9 +154,6 @@ func (d *draft) startNextLesson(next *schedule) {
 }
 
 func (d *draft) startLesson() {
-	if d.isLaterLessonOpen() {
-		d.head.LobbyEndVersion = 0
-	}
 	d.head.Lesson, d.head.IsEnded = Lesson{ID: max(d.unixMs, d.head.ClosedLessonID+1)}, false
 	if schedule := d.roster.lessonInput.schedule; schedule != nil {
 		// The policy is the initial state, so its mute_all precedes the permissions that were given for this lesson.

@@ -20,9 +20,6 @@ type LobbyEntry struct {
 // isWaitingForTeacher reports whether the join of e still waits for a teacher, although current is nil or open without one.
 // Its schedule may have been deleted only to be added with another start.
 func (d *draft) isWaitingForTeacher(e LobbyEntry, current *schedule) bool {
-	if e.Version < d.head.LobbyEndVersion && !d.isLaterLessonOpen() {
-		return true
-	}
 	if e.ScheduleStartUnixMs == 0 || current == nil {
 		return e.ScheduleStartUnixMs != 0
 	}
@@ -89,7 +86,7 @@ func (d *draft) admitAll(request *Request) {
 
 // HasJoinRefusals reports whether the end of a lesson, a removal or a stopped source must still reach a client without a connection.
 func (r *Roster) HasJoinRefusals() bool {
-	if r.head.ClosedLessonID != 0 || r.head.Stops.Session != 0 || r.head.LobbyEndVersion != 0 {
+	if r.head.ClosedLessonID != 0 || r.head.Stops.Session != 0 {
 		return true
 	}
 	for _, element := range r.records {

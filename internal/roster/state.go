@@ -44,8 +44,6 @@ type Head struct {
 	LastHandOrder uint32
 	// IsEnded makes students and viewers wait until a teacher starts the next lesson.
 	IsEnded bool
-	// LobbyEndVersion dates the timeout of the last lesson with a lobby. An earlier LobbyEntry waits for a teacher.
-	LobbyEndVersion uint64
 	// EmptySinceUnixMs is when the last member left. It is zero while there is one.
 	EmptySinceUnixMs int64
 	Continuation     Continuation

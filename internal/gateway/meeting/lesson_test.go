@@ -151,13 +151,13 @@ func TestNewOwnerKeepsEndForJoinThatWaited(t *testing.T) {
 	})
 }
 
-func TestLobbyOfExpiredLessonHoldsOnlyItsOwnJoins(t *testing.T) {
+func TestLobbyOfExpiredLessonHoldsNewcomersWhileSomebodyWaits(t *testing.T) {
 	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
 		teacher.leave()
 		c.advance(restrictedTimeout + time.Second)
 		c.replaceOwner()
 		c.advance(2 * emptyTimeout)
-		c.addStudent("newcomer")
+		c.addWaitingStudent("newcomer")
 		require.NotNil(t, waiting.sendJoin().Waiting)
 		teacher.rejoin()
 		require.NotNil(t, waiting.findAnswer().Joined)

@@ -34,8 +34,6 @@ type modelDriver struct {
 	random  *rand.Rand
 	clients []*modelClient
 	trace   []string
-	// deletionCount is the number of times that the meeting was deleted and created again.
-	deletionCount int
 }
 
 func chooseElement[T any](random *rand.Rand, elements []T) T {
@@ -100,7 +98,6 @@ func (d *modelDriver) recreateDeletedMeeting() {
 	if _, ownerEpoch := d.store.ReadState(); ownerEpoch == d.assignment.OwnerEpoch {
 		return
 	}
-	d.deletionCount++
 	d.appendTrace("  meeting deleted")
 	d.owner.Stop()
 	store := rostertest.NewStore()

@@ -47,6 +47,8 @@ type meetingModel struct {
 	modelLesson
 	// wasEnded is set from an end until a lesson or the next period starts, or the meeting is deleted.
 	wasEnded bool
+	// hasExpiredLobby is set from the timeout of a lesson with a lobby until the next lesson starts.
+	hasExpiredLobby bool
 	// endedSchedule is that of the last lesson that was ended, or nil.
 	endedSchedule *modelSchedule
 	// isNearestImminent is set during the 15 minutes before the start of the next period.
@@ -63,7 +65,7 @@ func (m *meetingModel) resetLesson() {
 
 func (m *meetingModel) startLesson() {
 	m.resetLesson()
-	m.isRunning, m.schedule = true, m.nearest
+	m.isRunning, m.schedule, m.hasExpiredLobby = true, m.nearest, false
 	if m.schedule != nil {
 		m.applyPolicyEdit(signaling.LessonPolicy{})
 	}
@@ -184,7 +186,7 @@ func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 		started.startLesson()
 		started.statuses = m.statuses
 		outcomes := started.listJoinOutcomes(claims)
-		if m.statuses[claims.ParticipantID] == statusWaiting {
+		if m.statuses[claims.ParticipantID] == statusWaiting || (m.hasExpiredLobby && claims.Role != signaling.RoleTeacher) {
 			outcomes = append(outcomes, statusWaiting)
 		}
 		return outcomes

@@ -35,7 +35,6 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		Continuation:        uint32(head.Continuation),
 		LegacyRevision:      head.LegacyRevision,
 		EmptySinceUnixMs:    head.EmptySinceUnixMs,
-		LobbyEndVersion:     head.LobbyEndVersion,
 		LastEviction:        string(head.Lesson.LastEviction),
 		LastEvictedId:       head.Lesson.LastEvictedID,
 		ScheduleBound:       head.Lesson.IsScheduleBound,
@@ -62,7 +61,6 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		Continuation:     roster.Continuation(record.Continuation),
 		LegacyRevision:   record.LegacyRevision,
 		EmptySinceUnixMs: record.EmptySinceUnixMs,
-		LobbyEndVersion:  record.LobbyEndVersion,
 		Lesson: roster.Lesson{
 			ID:                  record.LessonId,
 			IsTeacherAbsent:     record.TeacherAbsent,
