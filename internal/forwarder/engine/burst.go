@@ -202,6 +202,8 @@ func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packet
 	switch {
 	case isAudio && s.omitsAudioFeedback:
 		ids.PlayoutDelay, ids.TransportSequence = 0, 0
+		// A repair has the same nonce, so it needs the same padding.
+		slot.cursor.GetAudioRecord(packetIndex).DatagramBytes = uint16(len(datagram))
 		s.bandwidth.controller.RecordControlPacket(b.now, len(datagram)+ipOverheadBytes)
 	case isAudio:
 		ids.PlayoutDelay, header.TransportSequence = 0, slot.recordAudioPacket(b.now, packetIndex, len(datagram))

@@ -99,7 +99,7 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		after := s.bandwidth.controller.GetCounters()
 		lostCount := after.LostPackets - before.LostPackets
 		newCount := int(lostCount + after.ReceivedPackets - before.ReceivedPackets)
-		if lostCount > 0 && !s.config.Parameters.SendsAudioNack {
+		if lostCount > 0 && !s.config.Parameters.SendsAudioNack && !s.omitsAudioFeedback {
 			s.repairReportedAudio(packet.Bytes, newCount)
 		}
 		s.repairReportedVideo(packet.Bytes, newCount, lostCount > 0)

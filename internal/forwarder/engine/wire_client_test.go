@@ -48,6 +48,7 @@ type wireClient struct {
 	windows            map[uint32]*srtp.ReplayWindow
 	pictureIDs         map[uint32]uint16
 	transmissions      map[[2]uint32]wireStamp
+	audioDatagrams     map[[2]uint64][]byte
 	stampsBySource     map[uint32][]wireStamp
 	suspendedSourceIDs []uint32
 	isConnected        bool
@@ -61,7 +62,7 @@ func (m *wireMeeting) addClient() *wireClient {
 			Vp9PayloadType: wireVP9Type, RtxPayloadType: wireRTXType, OpusPayloadType: wireOpusType, VideoSlotCount: 5, AudioSlotCount: 3,
 			TransportSequenceExtensionId: 3, SourcePositionExtensionId: 14, AudioLevelExtensionId: 1,
 		},
-		windows: map[uint32]*srtp.ReplayWindow{}, pictureIDs: map[uint32]uint16{},
+		windows: map[uint32]*srtp.ReplayWindow{}, pictureIDs: map[uint32]uint16{}, audioDatagrams: map[[2]uint64][]byte{},
 		transmissions: map[[2]uint32]wireStamp{}, stampsBySource: map[uint32][]wireStamp{},
 	}
 	m.clients = append(m.clients, c)
@@ -162,6 +163,12 @@ func (c *wireClient) handleRTP(datagram []byte) {
 	}
 	if c.windows[header.SSRC] == nil {
 		c.windows[header.SSRC] = &srtp.ReplayWindow{}
+	}
+	if header.PayloadType == wireOpusType {
+		nonce := [2]uint64{uint64(header.SSRC), c.windows[header.SSRC].EstimateIndex(header.SequenceNumber)}
+		first, isKnown := c.audioDatagrams[nonce]
+		c.requireCondition(!isKnown || bytes.Equal(first, datagram), "SSRC and index %d encrypt two different datagrams", nonce)
+		c.audioDatagrams[nonce] = bytes.Clone(datagram)
 	}
 	plaintext, isNew := c.cipher.OpenNextRTP(datagram, header.Size, c.windows[header.SSRC])
 	if !isNew {
