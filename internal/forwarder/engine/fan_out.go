@@ -29,6 +29,10 @@ func (f fanOutLimit) getMaxLayer(subscriber *slot) int8 {
 	return packetlog.TopLayer - f.droppedLayerCount
 }
 
+func (f fanOutLimit) permitsMoreThan(other fanOutLimit) bool {
+	return cmp.Or(cmp.Compare(other.droppedLayerCount, f.droppedLayerCount), cmp.Compare(f.raisedCount, other.raisedCount)) > 0
+}
+
 // computeFanOutLimit grants the base layers, and then each enhancement layer in turn while the sum of the
 // subscribers' rates.KeyframeKbps is within limitKbps. It also returns that sum.
 func computeFanOutLimit(subscribers []*slot, rates *allocation.Rates, limitKbps int) (limit fanOutLimit, totalKbps int) {
@@ -52,11 +56,40 @@ func computeFanOutLimit(subscribers []*slot, rates *allocation.Rates, limitKbps 
 // The keyframe gets the time that the earlier keyframes of the loop leave.
 func (s *source) limitFanOut() {
 	loop := s.meeting.loop
+	limit, drainTime := s.planFanOut(loop.keyframeDrainTime)
+	s.hasConcurrentKeyframe, s.fanOutTime, loop.keyframeDrainTime = loop.keyframeDrainTime > loop.now, loop.now, drainTime
+	s.setFanOutLimit(limit)
+}
+
+// raiseFanOutLimit ends a limit whose cause has ended: the keyframes of other sources, or subscribers that have left.
+// A limited subscriber requests no keyframe, so limitFanOut may never run again. The keyframes that
+// the raised limits of a loop cause must fit together, or they would limit each other again.
+func (s *source) raiseFanOutLimit() {
+	loop := s.meeting.loop
+	if s.fanOutLimit == (fanOutLimit{}) || loop.now-s.fanOutTime < keyframe.DeferredInterval {
+		return
+	}
+	idleLimit, _ := s.planFanOut(loop.now)
+	if !s.hasConcurrentKeyframe && idleLimit.droppedLayerCount == s.fanOutLimit.droppedLayerCount || !idleLimit.permitsMoreThan(s.fanOutLimit) {
+		return
+	}
+	if limit, drainTime := s.planFanOut(loop.upshiftDrainTime); limit == idleLimit {
+		s.hasConcurrentKeyframe, loop.upshiftDrainTime = false, drainTime
+		s.setFanOutLimit(limit)
+	}
+}
+
+// planFanOut returns the limit of a keyframe that arrives now and is sent from startTime on, and when it will have been sent.
+func (s *source) planFanOut(startTime time.Duration) (limit fanOutLimit, drainTime time.Duration) {
+	loop := s.meeting.loop
 	loopKbps := float64(cmp.Or(loop.expectedKbps.Load(), idleLoopKbps))
 	kbpsPerNanosecond := min(loopKbps, cmp.Or(loop.computeEgressKbps(), loopKbps)) / float64(keyframe.MaxTransferTime)
-	startTime := max(loop.keyframeDrainTime, loop.now)
+	startTime = max(startTime, loop.now)
 	limit, totalKbps := computeFanOutLimit(s.subscribers, &s.rates, int(kbpsPerNanosecond*float64(loop.now+keyframe.MaxTransferTime-startTime)))
-	loop.keyframeDrainTime = min(startTime+time.Duration(float64(totalKbps)/kbpsPerNanosecond), loop.now+keyframe.MaxTransferTime)
+	return limit, min(startTime+time.Duration(float64(totalKbps)/kbpsPerNanosecond), loop.now+keyframe.MaxTransferTime)
+}
+
+func (s *source) setFanOutLimit(limit fanOutLimit) {
 	if limit != s.fanOutLimit {
 		s.fanOutLimit = limit
 		s.reallocateSubscribers()

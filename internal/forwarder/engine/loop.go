@@ -71,6 +71,8 @@ type Loop struct {
 	providerGroups providerGroups
 	// egressResumeTime is when the egress limit and the lease allow the next service.
 	egressResumeTime time.Duration
+	// upshiftDrainTime is like keyframeDrainTime, for the keyframes that raised fan-out limits will cause.
+	upshiftDrainTime time.Duration
 	// keyframeDrainTime is when the loop will have sent the keyframes so far to all their subscribers.
 	keyframeDrainTime    time.Duration
 	nextDelayedAudioTime time.Duration

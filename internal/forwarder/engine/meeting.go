@@ -135,6 +135,7 @@ func (m *meeting) runMaintenance() {
 	}
 	for id, source := range ordered.Entries(m.sources) {
 		source.refreshRates()
+		source.raiseFanOutLimit()
 		source.recomputeDemand()
 		if source.streamCount == 0 && len(source.subscribers) == 0 {
 			delete(m.sources, id)

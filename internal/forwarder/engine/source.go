@@ -28,6 +28,9 @@ type source struct {
 	permittedLayer int8
 	isBursting     bool
 	fanOutLimit    fanOutLimit
+	// fanOutTime is when the latest keyframe arrived. With hasConcurrentKeyframe, the loop was still sending another one.
+	fanOutTime            time.Duration
+	hasConcurrentKeyframe bool
 
 	// layerCount is the demand of this loop's subscribers. It may fall from demandHoldEnd on.
 	layerCount    int
