@@ -189,14 +189,13 @@ func (s *slot) hasEarlierPictures(now time.Duration, log *packetlog.Log) bool {
 		start.ArrivalTime >= s.session.getReplayStartTime()
 }
 
-// seekKeyframe starts the slot at the newest keyframe of log, unless the previous session may have sent that.
-func (s *slot) seekKeyframe(now time.Duration, log *packetlog.Log) {
-	session, start := s.session, log.FindKeyframe()
+// seekKeyframe starts the slot at the newest keyframe of stream, unless the previous session may have sent that.
+func (s *slot) seekKeyframe(now time.Duration, stream *stream) {
+	session, log, start := s.session, stream.log, stream.log.FindKeyframe()
 	if start == nil || session.viewing.isHeld || session.viewing.handOverTime != 0 || start.ArrivalTime < session.viewing.successionTime {
 		return
 	}
-	// A screen is exempt, because a new keyframe of it delays the first picture by seconds (journal/bug-replay-from-source-off.md).
-	if !s.source.isScreen && log.HasReplayBefore(session.viewing.admissionTime) || s.cursor.GetLog() == log && s.needsBacklog(start) {
+	if !stream.allowsReplay(session.viewing.admissionTime) || s.cursor.GetLog() == log && s.needsBacklog(start) {
 		return
 	}
 	isResuming := now < session.viewing.resumptionEndTime

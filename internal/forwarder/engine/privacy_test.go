@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func runForEachSourceKind(t *testing.T, test func(t *testing.T, m *wireMeeting, source *wireSource, addViewer func(loopIndex int) *wireClient)) {
@@ -50,12 +49,7 @@ func TestForwardNothingSentWhileSourceWasOff(t *testing.T) {
 func TestForwardNothingSentBeforeAdmission(t *testing.T) {
 	runForEachSourceKind(t, func(t *testing.T, m *wireMeeting, source *wireSource, addViewer func(int) *wireClient) {
 		m.advanceTime(500 * time.Millisecond)
-		checkViewers := func(t *testing.T) { requireStartAt(t, source, m.now, addViewer(0), addViewer(1)) }
-		if signaling.SourceID(source.id).GetKind() == signaling.SourceScreen {
-			knownbug.ExpectFailure(t, "screen-replay-before-admission", "is not greater than or equal to", checkViewers)
-		} else {
-			checkViewers(t)
-		}
+		requireStartAt(t, source, m.now, addViewer(0), addViewer(1))
 	})
 }
 
@@ -76,4 +70,39 @@ func TestLimitKeyframesOfConsecutiveJoins(t *testing.T) {
 		m.addViewer(0, 0, camera)
 	}
 	require.LessOrEqual(t, camera.keyframeRequestCount, 21)
+}
+
+func TestReplayNoReplacedSlideFromPartlyRelayedLog(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	screen := m.addPublisher(signaling.SourceScreen, 1)
+	screen.isPaused = true
+	m.addViewer(1, 0, screen)
+	m.advanceTime(1100 * time.Millisecond)
+	// The relay loses the whole second slide.
+	stream := screen.client.getSession().getUplinks()[0].stream
+	links := stream.links
+	stream.links = nil
+	changeTime := m.now
+	screen.sendFrame()
+	m.advanceTime(2 * wireStepDuration)
+	stream.links = links
+	requireStartAt(t, screen, changeTime, m.addViewer(1, 0, screen))
+}
+
+func TestLimitScreenKeyframesOfConsecutiveJoins(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	screen := m.addPublisher(signaling.SourceScreen, 1)
+	screen.frameBytes, screen.interval = []int{90_000}, time.Second
+	m.advanceTime(1500 * time.Millisecond)
+	requireStartAt(t, screen, m.now, m.addViewer(0, 0, screen))
+	m.advanceTime(time.Second)
+	requireStartAt(t, screen, m.now, m.addViewer(1, 0, screen))
+	var viewer *wireClient
+	for range 6 {
+		viewer = m.addViewer(0, 0, screen)
+		m.advanceTime(1500 * time.Millisecond)
+	}
+	require.LessOrEqual(t, screen.keyframeRequestCount, 4, "two early keyframes, then one per 4.5 s")
+	m.advanceTime(3500 * time.Millisecond)
+	require.NotEmpty(t, viewer.stampsBySource[screen.id])
 }

@@ -34,6 +34,9 @@ type upstreamSubscription struct {
 	sendTime time.Duration
 	// answerTime is when upstream last sent a message, or zero.
 	answerTime time.Duration
+	// nextSequence is the relay.Message.NextSequence that arrived at statusTime.
+	nextSequence uint32
+	statusTime   time.Duration
 }
 
 func (l *Loop) handleRelayMessage(sender Peer, encoded []byte) {
@@ -75,6 +78,7 @@ func (s *stream) handleUpstreamMessage(sender Peer, message *relay.Message) {
 	s.subscription.answerTime = s.getLoop().now
 	if message.Kind == relay.KindStatus {
 		s.clockMapping = message.ClockMapping
+		s.subscription.nextSequence, s.subscription.statusTime = message.NextSequence, s.getLoop().now
 	} else if message.Kind == relay.KindMedia && !s.ingestPacket(&message.Packet) {
 		s.getLoop().counters.RejectedDatagrams++
 	}
@@ -171,7 +175,7 @@ func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) 
 	if !isKeyframeInTransit {
 		s.requestKeyframe(subscription.KeyframePriority)
 	}
-	loop.relayScratch.outgoing.ClockMapping = s.clockMapping
+	loop.relayScratch.outgoing.ClockMapping, loop.relayScratch.outgoing.NextSequence = s.clockMapping, s.log.GetNextSequence()
 	s.sendRelayMessage(relay.KindStatus, peer)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
 
 const (
@@ -14,6 +15,10 @@ const (
 	minScreenKbps = 80
 	// windowPollInterval is the time between the services of a viewer whose transfer window is full.
 	windowPollInterval = 15 * time.Millisecond
+	// For viewers without a picture, a screen sends earlyKeyframeBurstCount keyframes
+	// before packetlog.Log.AllowsKeyframeRequest, and then one per earlyKeyframeInterval.
+	earlyKeyframeBurstCount = 2
+	earlyKeyframeInterval   = 30 * time.Second
 )
 
 // fitScreens gives the base layer of each screen a rate that fits availableKbps. It takes more than quietScreenKbps only
@@ -46,4 +51,27 @@ func (s *session) limitScreenBudget(now time.Duration, budgetBytes int) (limited
 		return budgetBytes, 0
 	}
 	return windowBytes, now + windowPollInterval
+}
+
+// allowsReplay reports whether a member that was admitted at admissionTime may start at the log's keyframe, which is not nil.
+// Of the earlier pictures, it may get only the one that a screen still showed at admissionTime.
+func (s *stream) allowsReplay(admissionTime time.Duration) bool {
+	if !s.log.HasReplayBefore(admissionTime) {
+		return true
+	}
+	// A relayed log may lack the picture that has replaced the keyframe.
+	isComplete := s.uplink != nil || s.subscription.statusTime > admissionTime && s.log.GetNextSequence() >= s.subscription.nextSequence
+	return s.source.isScreen && isComplete && s.log.IsKeyframeCurrentAt(admissionTime)
+}
+
+// pollKeyframeRequest reports whether a keyframe request must go to the publisher now, and records it as sent.
+func (u *uplink) pollKeyframeRequest(now time.Duration) bool {
+	requests, bucket := &u.stream.keyframes, u.earlyKeyframeBucket
+	isAllowed := u.stream.log.AllowsKeyframeRequest(now) || requests.GetPendingPriority(now) == keyframe.PriorityUrgent &&
+		bucket.ChargeCost(now, earlyKeyframeInterval, earlyKeyframeBurstCount*earlyKeyframeInterval)
+	if !isAllowed || !requests.PollRequest(now) {
+		return false
+	}
+	u.earlyKeyframeBucket = bucket
+	return true
 }

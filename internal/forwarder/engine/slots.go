@@ -7,6 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
@@ -40,7 +41,7 @@ type viewing struct {
 	screenWindow congestion.TransferWindow
 	positions    []sourcePosition
 	status       reportedStatus
-	// admissionTime is when the member's first transport was committed. No earlier camera picture or audio is replayed.
+	// admissionTime is when the member's first transport was committed. Nothing earlier is replayed, except a screen's current picture.
 	// It is zero on later transports, whose successionTime or whose publishers' transports are newer.
 	admissionTime time.Duration
 	succession
@@ -180,7 +181,7 @@ func (s *slot) seekNewestStream(now time.Duration) {
 		if s.source.audio {
 			s.seekAudio(now, stream.log)
 		} else if s.cursor.CanSeekKeyframe(stream.log) && !s.isStartDeferred() {
-			s.seekKeyframe(now, stream.log)
+			s.seekKeyframe(now, stream)
 		}
 		if s.cursor.GetLog() == stream.log {
 			return
@@ -195,7 +196,12 @@ func (s *session) requestKeyframes() {
 	}
 	for _, slot := range s.viewing.tileSlots {
 		if stream := slot.source.findActiveStream(); stream != nil && !slot.isStartDeferred() {
-			stream.requestKeyframe(slot.cursor.GetKeyframePriority(stream.log, int(slot.source.rates.TopLayer)+1))
+			priority := slot.cursor.GetKeyframePriority(stream.log, int(slot.source.rates.TopLayer)+1)
+			if priority == keyframe.PriorityDeferred && slot.source.isScreen && slot.cursor.GetLog() == nil {
+				// uplink.pollKeyframeRequest bounds the cost of a screen's keyframes.
+				priority = keyframe.PriorityUrgent
+			}
+			stream.requestKeyframe(priority)
 		}
 	}
 }

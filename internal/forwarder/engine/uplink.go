@@ -64,9 +64,9 @@ type uplink struct {
 	senderReport     rtcppacket.ClockMapping
 	senderReportTime time.Duration
 
-	workBucket overload.Bucket
-	adopted    adoptedUplink
-	audio      audioReception
+	workBucket, earlyKeyframeBucket overload.Bucket
+	adopted                         adoptedUplink
+	audio                           audioReception
 }
 
 func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
@@ -214,9 +214,9 @@ func (s *session) scheduleFeedback(feedbackTime time.Duration) {
 
 // sendRequests sends the stream's due repair and keyframe requests to the publisher, and reports whether repairs remain.
 func (u *uplink) sendRequests() (hasPendingRepairs bool) {
-	now, log := u.session.loop.now, u.stream.log
+	now := u.session.loop.now
 	// A publisher starts with a keyframe unasked.
-	if !u.getLog().IsEmpty() && log.AllowsKeyframeRequest(now) && u.stream.keyframes.PollRequest(now) {
+	if !u.getLog().IsEmpty() && u.pollKeyframeRequest(now) {
 		u.needsKeyframe = true
 	}
 	hasRequests := u.needsKeyframe

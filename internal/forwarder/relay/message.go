@@ -86,6 +86,8 @@ type Message struct {
 	Packet       packetlog.Packet
 	Subscription Subscription
 	ClockMapping rtcppacket.ClockMapping
+	// NextSequence, in KindStatus, follows the newest entry of the sender's log. It is zero from a release that omits it.
+	NextSequence uint32
 	Sequences    []uint32
 }
 
@@ -111,6 +113,7 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 		buffer = order.AppendUint32(buffer, m.Subscription.KeyframeEnd)
 	case KindStatus:
 		buffer = order.AppendUint32(order.AppendUint64(buffer, m.ClockMapping.NTPTime), m.ClockMapping.Timestamp)
+		buffer = order.AppendUint32(buffer, m.NextSequence)
 	case KindRepair:
 		for _, sequence := range m.Sequences {
 			buffer = order.AppendUint32(buffer, sequence)
@@ -149,6 +152,9 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 		m.Subscription = Subscription{body[0], keyframe.Priority(body[1]), order.Uint32(body[2:])}
 	case m.Kind == KindStatus && len(body) >= statusBytes:
 		m.ClockMapping = rtcppacket.ClockMapping{NTPTime: order.Uint64(body), Timestamp: order.Uint32(body[8:])}
+		if m.NextSequence = 0; len(body) >= statusBytes+4 {
+			m.NextSequence = order.Uint32(body[statusBytes:])
+		}
 	case m.Kind == KindRepair && len(body) <= 4*MaxRepairCount:
 		for m.Sequences = m.Sequences[:0]; len(body) >= 4; body = body[4:] {
 			m.Sequences = append(m.Sequences, order.Uint32(body))

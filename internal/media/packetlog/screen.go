@@ -12,10 +12,10 @@ import (
 const (
 	// screenRetentionTime is how far a viewer of a screen can be behind.
 	screenRetentionTime = 20 * time.Second
-	// screenReplayAge is the oldest keyframe of a screen that a cursor starts from, and so the oldest content that a newcomer sees.
+	// screenReplayAge is the oldest keyframe of a screen that a cursor starts from.
 	screenReplayAge = 5 * time.Second
 	// screenKeyframeKbps is the mean rate that requested keyframes may add to a screen. They are
-	// at most maxScreenKeyframeSpacing apart, which leaves no newcomer without a replay or a request.
+	// at most maxScreenKeyframeSpacing apart, which bounds the wait of a newcomer.
 	screenKeyframeKbps       = 150
 	maxScreenKeyframeSpacing = screenReplayAge - keyframe.UrgentInterval
 	// maxScreenQueueDelay is the backlog from which a cursor asks for a keyframe, if that is the shorter way to the present.
@@ -86,6 +86,23 @@ func (l *Log) AllowsKeyframeRequest(now time.Duration) bool {
 		return true
 	}
 	return now-start.ArrivalTime >= min(time.Duration(l.screen.maxBytes*8/screenKeyframeKbps)*time.Millisecond, maxScreenKeyframeSpacing)
+}
+
+// IsKeyframeCurrentAt reports whether no picture after FindKeyframe, which is not nil, can have arrived before endTime.
+// The size of such a picture does not tell a repetition from a change of the content.
+func (l *Log) IsKeyframeCurrentAt(endTime time.Duration) bool {
+	timestamp, hasGap := l.FindKeyframe().Timestamp, false
+	for sequence := l.keyframe; sequence < l.head; sequence++ {
+		switch entry := l.findEntry(sequence); {
+		case len(entry.Payload) == 0:
+			hasGap = hasGap || entry.missing
+		case entry.Timestamp == timestamp:
+			hasGap = false
+		case hasGap || entry.ArrivalTime < endTime:
+			return false
+		}
+	}
+	return !hasGap
 }
 
 // IsQueueing reports whether the cursor is on the base layer of a screen. It then sends every packet, however late.
