@@ -21,6 +21,114 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReadChecksumsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation and the last restore of the copy.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	RestoreId  uint64 `protobuf:"varint,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// Keys of the bucket in which etcd stores revisions.
+	Revisions     [][]byte `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChecksumsRequest) Reset() {
+	*x = ReadChecksumsRequest{}
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChecksumsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChecksumsRequest) ProtoMessage() {}
+
+func (x *ReadChecksumsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChecksumsRequest.ProtoReflect.Descriptor instead.
+func (*ReadChecksumsRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReadChecksumsRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReadChecksumsRequest) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *ReadChecksumsRequest) GetRevisions() [][]byte {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+type ReadChecksumsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per revision: zero if it is absent or invalid. Empty if the database is
+	// absent or unreadable, or has another generation or restore_id.
+	Checksums     []uint64 `protobuf:"fixed64,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChecksumsResponse) Reset() {
+	*x = ReadChecksumsResponse{}
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChecksumsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChecksumsResponse) ProtoMessage() {}
+
+func (x *ReadChecksumsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChecksumsResponse.ProtoReflect.Descriptor instead.
+func (*ReadChecksumsResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReadChecksumsResponse) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
 type AllowBootstrapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +137,7 @@ type AllowBootstrapRequest struct {
 
 func (x *AllowBootstrapRequest) Reset() {
 	*x = AllowBootstrapRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[0]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +149,7 @@ func (x *AllowBootstrapRequest) String() string {
 func (*AllowBootstrapRequest) ProtoMessage() {}
 
 func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[0]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +162,7 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{0}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{2}
 }
 
 type AllowBootstrapResponse struct {
@@ -65,7 +173,7 @@ type AllowBootstrapResponse struct {
 
 func (x *AllowBootstrapResponse) Reset() {
 	*x = AllowBootstrapResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -77,7 +185,7 @@ func (x *AllowBootstrapResponse) String() string {
 func (*AllowBootstrapResponse) ProtoMessage() {}
 
 func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -90,7 +198,7 @@ func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{3}
 }
 
 type GetLogStatusRequest struct {
@@ -105,7 +213,7 @@ type GetLogStatusRequest struct {
 
 func (x *GetLogStatusRequest) Reset() {
 	*x = GetLogStatusRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +225,7 @@ func (x *GetLogStatusRequest) String() string {
 func (*GetLogStatusRequest) ProtoMessage() {}
 
 func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +238,7 @@ func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetLogStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetLogStatusRequest) GetMinTerm() uint64 {
@@ -169,7 +277,7 @@ type GetLogStatusResponse struct {
 
 func (x *GetLogStatusResponse) Reset() {
 	*x = GetLogStatusResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +289,7 @@ func (x *GetLogStatusResponse) String() string {
 func (*GetLogStatusResponse) ProtoMessage() {}
 
 func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +302,7 @@ func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetLogStatusResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetLogStatusResponse) GetRunning() bool {
@@ -263,7 +371,7 @@ type ExportStateRequest struct {
 
 func (x *ExportStateRequest) Reset() {
 	*x = ExportStateRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +383,7 @@ func (x *ExportStateRequest) String() string {
 func (*ExportStateRequest) ProtoMessage() {}
 
 func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +396,7 @@ func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateRequest.ProtoReflect.Descriptor instead.
 func (*ExportStateRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExportStateRequest) GetAfterBarrier() bool {
@@ -312,7 +420,7 @@ type ExportStateResponse struct {
 
 func (x *ExportStateResponse) Reset() {
 	*x = ExportStateResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +432,7 @@ func (x *ExportStateResponse) String() string {
 func (*ExportStateResponse) ProtoMessage() {}
 
 func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +445,7 @@ func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateResponse.ProtoReflect.Descriptor instead.
 func (*ExportStateResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExportStateResponse) GetHeader() *StateHeader {
@@ -372,7 +480,7 @@ type StateHeader struct {
 
 func (x *StateHeader) Reset() {
 	*x = StateHeader{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +492,7 @@ func (x *StateHeader) String() string {
 func (*StateHeader) ProtoMessage() {}
 
 func (x *StateHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +505,7 @@ func (x *StateHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader.ProtoReflect.Descriptor instead.
 func (*StateHeader) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StateHeader) GetCurrentTerm() uint64 {
@@ -425,7 +533,16 @@ var File_galemeet_cluster_v1_store_gate_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\n" +
-	"$galemeet/cluster/v1/store_gate.proto\x12\x13galemeet.cluster.v1\"\x17\n" +
+	"$galemeet/cluster/v1/store_gate.proto\x12\x13galemeet.cluster.v1\"s\n" +
+	"\x14ReadChecksumsRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x02 \x01(\x04R\trestoreId\x12\x1c\n" +
+	"\trevisions\x18\x03 \x03(\fR\trevisions\"5\n" +
+	"\x15ReadChecksumsResponse\x12\x1c\n" +
+	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\"\x17\n" +
 	"\x15AllowBootstrapRequest\"\x18\n" +
 	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
@@ -455,11 +572,12 @@ const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\fcurrent_term\x18\x01 \x01(\x04R\vcurrentTerm\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId2\xbf\x02\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId2\xa7\x03\n" +
 	"\tStoreGate\x12c\n" +
 	"\fGetLogStatus\x12(.galemeet.cluster.v1.GetLogStatusRequest\x1a).galemeet.cluster.v1.GetLogStatusResponse\x12b\n" +
 	"\vExportState\x12'.galemeet.cluster.v1.ExportStateRequest\x1a(.galemeet.cluster.v1.ExportStateResponse0\x01\x12i\n" +
-	"\x0eAllowBootstrap\x12*.galemeet.cluster.v1.AllowBootstrapRequest\x1a+.galemeet.cluster.v1.AllowBootstrapResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x0eAllowBootstrap\x12*.galemeet.cluster.v1.AllowBootstrapRequest\x1a+.galemeet.cluster.v1.AllowBootstrapResponse\x12f\n" +
+	"\rReadChecksums\x12).galemeet.cluster.v1.ReadChecksumsRequest\x1a*.galemeet.cluster.v1.ReadChecksumsResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_store_gate_proto_rawDescOnce sync.Once
@@ -473,26 +591,30 @@ func file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_store_gate_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_store_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_galemeet_cluster_v1_store_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_galemeet_cluster_v1_store_gate_proto_goTypes = []any{
-	(*AllowBootstrapRequest)(nil),  // 0: galemeet.cluster.v1.AllowBootstrapRequest
-	(*AllowBootstrapResponse)(nil), // 1: galemeet.cluster.v1.AllowBootstrapResponse
-	(*GetLogStatusRequest)(nil),    // 2: galemeet.cluster.v1.GetLogStatusRequest
-	(*GetLogStatusResponse)(nil),   // 3: galemeet.cluster.v1.GetLogStatusResponse
-	(*ExportStateRequest)(nil),     // 4: galemeet.cluster.v1.ExportStateRequest
-	(*ExportStateResponse)(nil),    // 5: galemeet.cluster.v1.ExportStateResponse
-	(*StateHeader)(nil),            // 6: galemeet.cluster.v1.StateHeader
+	(*ReadChecksumsRequest)(nil),   // 0: galemeet.cluster.v1.ReadChecksumsRequest
+	(*ReadChecksumsResponse)(nil),  // 1: galemeet.cluster.v1.ReadChecksumsResponse
+	(*AllowBootstrapRequest)(nil),  // 2: galemeet.cluster.v1.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil), // 3: galemeet.cluster.v1.AllowBootstrapResponse
+	(*GetLogStatusRequest)(nil),    // 4: galemeet.cluster.v1.GetLogStatusRequest
+	(*GetLogStatusResponse)(nil),   // 5: galemeet.cluster.v1.GetLogStatusResponse
+	(*ExportStateRequest)(nil),     // 6: galemeet.cluster.v1.ExportStateRequest
+	(*ExportStateResponse)(nil),    // 7: galemeet.cluster.v1.ExportStateResponse
+	(*StateHeader)(nil),            // 8: galemeet.cluster.v1.StateHeader
 }
 var file_galemeet_cluster_v1_store_gate_proto_depIdxs = []int32{
-	6, // 0: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
-	2, // 1: galemeet.cluster.v1.StoreGate.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
-	4, // 2: galemeet.cluster.v1.StoreGate.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
-	0, // 3: galemeet.cluster.v1.StoreGate.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
-	3, // 4: galemeet.cluster.v1.StoreGate.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
-	5, // 5: galemeet.cluster.v1.StoreGate.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
-	1, // 6: galemeet.cluster.v1.StoreGate.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	8, // 0: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
+	4, // 1: galemeet.cluster.v1.StoreGate.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
+	6, // 2: galemeet.cluster.v1.StoreGate.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
+	2, // 3: galemeet.cluster.v1.StoreGate.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
+	0, // 4: galemeet.cluster.v1.StoreGate.ReadChecksums:input_type -> galemeet.cluster.v1.ReadChecksumsRequest
+	5, // 5: galemeet.cluster.v1.StoreGate.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
+	7, // 6: galemeet.cluster.v1.StoreGate.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
+	3, // 7: galemeet.cluster.v1.StoreGate.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
+	1, // 8: galemeet.cluster.v1.StoreGate.ReadChecksums:output_type -> galemeet.cluster.v1.ReadChecksumsResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -503,14 +625,14 @@ func file_galemeet_cluster_v1_store_gate_proto_init() {
 	if File_galemeet_cluster_v1_store_gate_proto != nil {
 		return
 	}
-	file_galemeet_cluster_v1_store_gate_proto_msgTypes[3].OneofWrappers = []any{}
+	file_galemeet_cluster_v1_store_gate_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_store_gate_proto_rawDesc), len(file_galemeet_cluster_v1_store_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	StoreGate_GetLogStatus_FullMethodName   = "/galemeet.cluster.v1.StoreGate/GetLogStatus"
 	StoreGate_ExportState_FullMethodName    = "/galemeet.cluster.v1.StoreGate/ExportState"
 	StoreGate_AllowBootstrap_FullMethodName = "/galemeet.cluster.v1.StoreGate/AllowBootstrap"
+	StoreGate_ReadChecksums_FullMethodName  = "/galemeet.cluster.v1.StoreGate/ReadChecksums"
 )
 
 // StoreGateClient is the client API for StoreGate service.
@@ -36,6 +37,8 @@ type StoreGateClient interface {
 	ExportState(ctx context.Context, in *ExportStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportStateResponse], error)
 	// Lets the member create a new store within the next seconds, if no member has ever had one.
 	AllowBootstrap(ctx context.Context, in *AllowBootstrapRequest, opts ...grpc.CallOption) (*AllowBootstrapResponse, error)
+	// Returns the checksums of entries of the member's database, for comparison with a copy of another member's.
+	ReadChecksums(ctx context.Context, in *ReadChecksumsRequest, opts ...grpc.CallOption) (*ReadChecksumsResponse, error)
 }
 
 type storeGateClient struct {
@@ -85,6 +88,16 @@ func (c *storeGateClient) AllowBootstrap(ctx context.Context, in *AllowBootstrap
 	return out, nil
 }
 
+func (c *storeGateClient) ReadChecksums(ctx context.Context, in *ReadChecksumsRequest, opts ...grpc.CallOption) (*ReadChecksumsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadChecksumsResponse)
+	err := c.cc.Invoke(ctx, StoreGate_ReadChecksums_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreGateServer is the server API for StoreGate service.
 // All implementations must embed UnimplementedStoreGateServer
 // for forward compatibility.
@@ -97,6 +110,8 @@ type StoreGateServer interface {
 	ExportState(*ExportStateRequest, grpc.ServerStreamingServer[ExportStateResponse]) error
 	// Lets the member create a new store within the next seconds, if no member has ever had one.
 	AllowBootstrap(context.Context, *AllowBootstrapRequest) (*AllowBootstrapResponse, error)
+	// Returns the checksums of entries of the member's database, for comparison with a copy of another member's.
+	ReadChecksums(context.Context, *ReadChecksumsRequest) (*ReadChecksumsResponse, error)
 	mustEmbedUnimplementedStoreGateServer()
 }
 
@@ -115,6 +130,9 @@ func (UnimplementedStoreGateServer) ExportState(*ExportStateRequest, grpc.Server
 }
 func (UnimplementedStoreGateServer) AllowBootstrap(context.Context, *AllowBootstrapRequest) (*AllowBootstrapResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AllowBootstrap not implemented")
+}
+func (UnimplementedStoreGateServer) ReadChecksums(context.Context, *ReadChecksumsRequest) (*ReadChecksumsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadChecksums not implemented")
 }
 func (UnimplementedStoreGateServer) mustEmbedUnimplementedStoreGateServer() {}
 func (UnimplementedStoreGateServer) testEmbeddedByValue()                   {}
@@ -184,6 +202,24 @@ func _StoreGate_AllowBootstrap_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreGate_ReadChecksums_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadChecksumsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreGateServer).ReadChecksums(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreGate_ReadChecksums_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreGateServer).ReadChecksums(ctx, req.(*ReadChecksumsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreGate_ServiceDesc is the grpc.ServiceDesc for StoreGate service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -198,6 +234,10 @@ var StoreGate_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AllowBootstrap",
 			Handler:    _StoreGate_AllowBootstrap_Handler,
+		},
+		{
+			MethodName: "ReadChecksums",
+			Handler:    _StoreGate_ReadChecksums_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -3,7 +3,6 @@ package store_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -15,41 +14,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.uber.org/zap"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
 const testTimeout = time.Minute
-
-func startThreeMembers(t *testing.T) []*store.Member {
-	var peers []store.Peer
-	var listeners []net.Listener
-	for index := range 3 {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		listeners = append(listeners, listener)
-		peers = append(peers, store.Peer{Name: fmt.Sprint("member-", index), Address: listener.Addr().String()})
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	members := make([]*store.Member, len(peers))
-	var starts errgroup.Group
-	for index, peer := range peers {
-		options := store.MemberOptions{Name: peer.Name, DataDirectory: t.TempDir(), ClientAddress: "127.0.0.1:0", Peers: peers, Mode: store.StartModeBootstrap}
-		require.NoError(t, listeners[index].Close())
-		starts.Go(func() (err error) {
-			members[index], err = store.StartMember(ctx, options)
-			return err
-		})
-	}
-	require.NoError(t, starts.Wait())
-	for _, member := range members {
-		t.Cleanup(member.Close)
-	}
-	return members
-}
 
 func putUntilAcknowledged(t *testing.T, client *store.Client, key string) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -84,7 +54,7 @@ func followKeys(t *testing.T, client *store.Client, prefix string) func() []stri
 }
 
 func TestClientWritesAndFollowsAcrossLeaderFailure(t *testing.T) {
-	members := startThreeMembers(t)
+	members := storetest.StartThreeMembers(t)
 	var addresses []string
 	for _, member := range members {
 		addresses = append(addresses, member.GetClientAddress())
@@ -157,7 +127,7 @@ func TestStoreWithQuotaAlarmTakesWritesAfterRestart(t *testing.T) {
 }
 
 func TestReclaimSpaceShrinksFollower(t *testing.T) {
-	members := startThreeMembers(t)
+	members := storetest.StartThreeMembers(t)
 	committer := startCommitter(t, members[0].GetClient(), store.CommitterOptions{})
 	for range 16 {
 		_, _ = committer.Commit(t.Context(), newPut("key", strings.Repeat("x", 256<<10)))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -59,7 +60,8 @@ func DecodeRecord(value []byte, message proto.Message) error {
 // VerifyValue returns an error if value is a record with a wrong checksum or an invalid encoding.
 // The store's other values are empty or text.
 func VerifyValue(value []byte) error {
-	if len(value) == 0 || value[0] != recordFormatVersion {
+	// No text contains the checksum's tag, so it identifies a record whose format version is damaged.
+	if len(value) == 0 || value[0] != recordFormatVersion && !bytes.HasPrefix(value[1:], []byte(checksumPrefix[1:])) {
 		return nil
 	}
 	return DecodeRecord(value, &emptypb.Empty{})

@@ -40,6 +40,7 @@ func TestRecordChecksumIsCompatibleWithEarlierReleases(t *testing.T) {
 	encoded, err := store.EncodeRecord(wrapperspb.String("north"))
 	require.NoError(t, err)
 	require.ErrorContains(t, store.VerifyValue([]byte(encoded[:len(encoded)-1]+"\x00")), "checksum does not match")
+	require.ErrorContains(t, store.VerifyValue([]byte("\x00"+encoded[1:])), "format version is 0")
 
 	// An earlier release parses all bytes after the format version, and writes unknown fields back.
 	for _, expected := range []string{"south", ""} {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
 // statusServer is a member that answers only status requests, after delay.
@@ -59,7 +60,7 @@ func getSelectedAddress(t *testing.T, client *store.Client) (address string) {
 
 func TestFollowLeavesMemberWhoseDatabaseIsStalled(t *testing.T) {
 	t.Parallel()
-	members := startThreeMembers(t)
+	members := storetest.StartThreeMembers(t)
 	// Without the leader's address, the client watches a follower.
 	followers := slices.DeleteFunc(slices.Clone(members), (*store.Member).IsLeader)
 	stalled, healthy := followers[0], followers[1]

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -22,6 +21,10 @@ const backupHeader = "galemeet backup 1\n"
 // WriteBackup saves, at path, a copy of the running store that includes every
 // write acknowledged before the call. It replaces the file only when it is complete and verified.
 func WriteBackup(ctx context.Context, environment *node.Environment, path string) error {
+	path, err := prepareBackupPath(path)
+	if err != nil {
+		return err
+	}
 	peers, closePeers, err := dialGates(environment, "")
 	if err != nil {
 		return err
@@ -29,7 +32,7 @@ func WriteBackup(ctx context.Context, environment *node.Environment, path string
 	defer closePeers()
 	var errs []error
 	for _, source := range peers {
-		err := writeVerifiedBackup(path, func(database io.Writer) error {
+		err := writeVerifiedBackup(ctx, path, newChecksumReaders(peers, source.name), func(database io.Writer) error {
 			return receiveExport(ctx, source.client, true, func(message *clusterpb.ExportStateResponse) error {
 				_, err := database.Write(message.GetDatabase())
 				return err
@@ -50,6 +53,10 @@ func WriteBackup(ctx context.Context, environment *node.Environment, path string
 // stopped member. It may lack acknowledged writes: it is the last resort when too
 // few members have survived.
 func WriteOfflineBackup(directoryPath, path string) error {
+	path, err := prepareBackupPath(path)
+	if err != nil {
+		return err
+	}
 	directory := dataDirectory(directoryPath)
 	_, databasePath, err := directory.readState()
 	if err != nil {
@@ -63,13 +70,16 @@ func WriteOfflineBackup(directoryPath, path string) error {
 }
 
 // writeVerifiedBackup lets writeDatabase fill a temporary file, because bbolt cannot open a database inside a backup.
-func writeVerifiedBackup(path string, writeDatabase func(io.Writer) error) error {
+func writeVerifiedBackup(ctx context.Context, path string, readers map[string]checksumReader, writeDatabase func(io.Writer) error) error {
 	databasePath := generatePartialPath(path)
 	defer os.Remove(databasePath)
 	if err := writeSyncedFile(databasePath, func(file *bufio.Writer) error { return writeDatabase(file) }); err != nil {
 		return err
 	}
 	if err := verifyDatabase(databasePath); err != nil {
+		return err
+	}
+	if err := compareDatabase(ctx, databasePath, readers); err != nil {
 		return err
 	}
 	return copyDatabaseToBackup(databasePath, path)
@@ -86,9 +96,6 @@ func copyDatabaseToBackup(databasePath, path string) error {
 		return err
 	})
 }
-
-// generatePartialPath returns the path of a temporary file beside path that no overlapping backup uses.
-func generatePartialPath(path string) string { return path + "." + rand.Text()[:8] + ".partial" }
 
 func writeBackupFile(path string, writeDatabase func(io.Writer) error) error {
 	partialPath := generatePartialPath(path)

@@ -24,8 +24,8 @@ const databaseLockTimeout = time.Second
 
 var errDamaged = errors.New("database is damaged")
 
-// viewDatabase calls read with the database file at path. An error or a panic of read wraps errDamaged.
-func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
+// recoverDamage calls read, which reads the database file at path, and converts its panic to errDamaged.
+func recoverDamage(path string, read func() error) (err error) {
 	// bbolt panics on an invalid page header, and follows an invalid offset beyond its memory mapping.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -33,6 +33,15 @@ func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 			err = fmt.Errorf("%s: %w: %v", path, errDamaged, cause)
 		}
 	}()
+	return read()
+}
+
+// viewDatabase calls read with the database file at path. An error or a panic of read wraps errDamaged.
+func viewDatabase(path string, read func(*bbolt.Tx) error) error {
+	return recoverDamage(path, func() error { return runReadTransaction(path, read) })
+}
+
+func runReadTransaction(path string, read func(*bbolt.Tx) error) error {
 	information, err := os.Stat(path)
 	if err != nil {
 		return err

@@ -154,6 +154,16 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 	case last.compare(choice.source.last) < 0 || last.index < state.commitIndex:
 		return fmt.Errorf("its copy ends at %+v, before its position %+v or commit index %d", last, choice.source.last, state.commitIndex)
 	}
+	// Restores by an earlier release have no ID, so two of them can differ in one generation.
+	if !last.isRestored() || state.restoreID != 0 {
+		readers := newChecksumReaders(peers, choice.source.name)
+		if choice.source.name != own.name {
+			readers[own.name] = g.readOwnChecksums
+		}
+		if err := compareDatabase(ctx, g.directory.getDatabasePath(stagingDirectory), readers); err != nil {
+			return err
+		}
+	}
 	state.currentTerm = max(state.currentTerm, last.term, choice.term)
 	if err := g.directory.stageLog(g.identity, state); err != nil {
 		return err
