@@ -24,6 +24,9 @@ import (
 const (
 	// termRetryInterval separates terms while the store rejects the leader's writes.
 	termRetryInterval = 50 * time.Millisecond
+	// maxFailedStartCount consecutive terms that do not start make the leader resign. It also paces
+	// the transfers, which interrupt the store's writes, if no replica can start a term.
+	maxFailedStartCount = 20
 	// storeRequestTimeout is long because a failed write ends the term. A lost
 	// leadership ends it sooner.
 	storeRequestTimeout = 5 * time.Second
@@ -50,6 +53,8 @@ type replica struct {
 	term atomic.Pointer[term]
 	// writeProbeErr is nil unless the last write of probeStoreWrites failed.
 	writeProbeErr atomic.Pointer[error]
+	// termStartErr is nil unless this replica's last term failed to start.
+	termStartErr atomic.Pointer[error]
 }
 
 // Run serves until ctx is canceled, then hands over leadership and returns nil.
@@ -140,6 +145,10 @@ func (r *replica) checkStore() error {
 	case r.member.HasAlarm():
 		return errors.New("the store has an alarm and refuses writes")
 	}
+	// Unreadable records outlast the leadership, until a restart replaces the database.
+	if err := r.termStartErr.Load(); err != nil && (r.member.IsLeader() || errors.Is(*err, errUnreadableRecords)) {
+		return *err
+	}
 	if err := r.writeProbeErr.Load(); err != nil {
 		return *err
 	}
@@ -148,7 +157,7 @@ func (r *replica) checkStore() error {
 
 // leadWhenElected runs terms for as long as this replica's member leads the store.
 func (r *replica) leadWhenElected(ctx context.Context) error {
-	for {
+	for failedStartCount := 0; ; {
 		if err := r.member.WaitForLeadership(ctx, true); err != nil {
 			return err
 		}
@@ -157,6 +166,11 @@ func (r *replica) leadWhenElected(ctx context.Context) error {
 			return ctx.Err()
 		}
 		r.environment.Logger.Warn("leader term ended", "cause", err)
+		if r.termStartErr.Load() == nil || !r.member.IsLeader() {
+			failedStartCount = 0
+		} else if failedStartCount++; failedStartCount%maxFailedStartCount == 0 {
+			r.resignLeadership(err)
+		}
 		clock.Sleep(ctx, termRetryInterval)
 	}
 }

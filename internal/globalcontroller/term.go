@@ -31,6 +31,8 @@ const (
 var (
 	errLeadershipLost = errors.New("the store has another leader")
 	errEpochReplaced  = errors.New("another replica replaced the leader epoch")
+
+	errUnreadableRecords = errors.New("this replica cannot read the control records")
 )
 
 // term connects one core.Leader to the store, the gateways and the failover driver.
@@ -73,8 +75,10 @@ func (r *replica) runTerm(ctx context.Context) error {
 		}
 	})
 	if err := current.start(); err != nil {
+		r.termStartErr.Store(&err)
 		return err
 	}
+	r.termStartErr.Store(nil)
 	r.term.Store(current)
 	r.environment.SetStatus(node.Status{Ready: true, Leader: true})
 	defer r.environment.SetStatus(node.Status{Ready: true})
@@ -146,7 +150,7 @@ func (t *term) start() error {
 func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[string]placement.Attendance) (func(string, int), error) {
 	state, nodeKeys, err := decodeState(entries)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errUnreadableRecords, err)
 	}
 	state.Attendance, t.nodeKeys = attendance, nodeKeys
 	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes))
