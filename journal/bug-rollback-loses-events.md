@@ -8,8 +8,8 @@
 
 **Fix:** An outbox record stays until its events are delivered, while the backlog is at most 2,000 events. For 48 hours after an upgrade from the first version, its default retention, the log keeps 48 hours. Still open, as `rollback-hides-archived-attendance`: after a later rollback that version does not show archived events, and it does not deliver a larger backlog. They return with the next upgrade.
 
-**Attempts:** `TestOutboxKeepsUndeliveredEventsForFirstVersion`, `TestLogKeepsEventsDuringRollbackWindow`; expected to fail: `TestFirstVersionCanReadAttendanceAfterRollbackWindow`.
+**Test:** `TestOutboxKeepsUndeliveredEventsForFirstVersion`, `TestLogKeepsEventsDuringRollbackWindow`; expected to fail: `TestFirstVersionCanReadAttendanceAfterRollbackWindow`.
 
-**Cost:** Making only the first version refuse such a store was examined by comparing both releases. They read the format byte, the log and the control records alike, so each marker that was considered would also stop the second release. Never archiving would undo the compression that lets 14 days fit the quota.
+**Attempts:** Making only the first version refuse such a store was examined by comparing both releases. They read the format byte, the log and the control records alike, so each marker that was considered would also stop the second release. Never archiving would undo the compression that lets 14 days fit the quota.
 
-**Test:** One more read and one write of up to about 100 KB per step of the queue. Not measured. A gateway of the second release that takes over queues the retained events again, with the same IDs. During the 48 hours, `prune` does not delete the events of the log.
+**Cost:** One more read and one write of up to about 100 KB per step of the queue. Not measured. A gateway of the second release that takes over queues the retained events again, with the same IDs. During the 48 hours, `prune` does not delete the events of the log.
