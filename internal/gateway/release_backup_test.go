@@ -27,7 +27,7 @@ import (
 
 const fixturePath = "testdata/first_release.json.gz"
 
-var updatesFixture = flag.Bool("release.update", false, "make TestOpenStoreOfFirstRelease write "+fixturePath)
+var updatesFixture = flag.Bool("release.update", false, "make the TestOpenStoreOf tests write their fixtures")
 
 // releaseFixture is a backup that the first release wrote, with what that release showed of it.
 type releaseFixture struct {
@@ -36,7 +36,7 @@ type releaseFixture struct {
 	State  json.RawMessage
 }
 
-func (c *releaseCluster) writeFixture(t *testing.T, state releaseState) {
+func (c *releaseCluster) writeFixture(t *testing.T, path string, state releaseState) {
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	c.runCommand(t, "backup", backupPath)
 	backup, readErr := os.ReadFile(backupPath)
@@ -44,29 +44,29 @@ func (c *releaseCluster) writeFixture(t *testing.T, state releaseState) {
 	var content bytes.Buffer
 	compressor := gzip.NewWriter(&content)
 	require.NoError(t, errors.Join(readErr, err, json.NewEncoder(compressor).Encode(releaseFixture{time.Now(), backup, encodedState}), compressor.Close()))
-	require.NoError(t, os.WriteFile(fixturePath, content.Bytes(), 0o600))
+	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
 }
 
 // readFixture moves the fixture's times into the last hour, because its events and schedules would have expired.
-func readFixture(t *testing.T) (backupPath string, state releaseState) {
-	content, err := os.ReadFile(fixturePath)
+func readFixture(t *testing.T, path string, shiftBackupTimes func([]byte, time.Time, time.Duration) []byte) (backupPath string, state releaseState) {
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	decompressor, err := gzip.NewReader(bytes.NewReader(content))
 	require.NoError(t, err)
 	var fixture releaseFixture
 	require.NoError(t, json.NewDecoder(decompressor).Decode(&fixture))
-	require.NoError(t, json.Unmarshal(shiftTimes(fixture.State, fixture.Time), &state))
-	database := shiftTimes(fixture.Backup[:len(fixture.Backup)-sha256.Size], fixture.Time)
+	shift := time.Since(fixture.Time).Truncate(time.Hour)
+	require.NoError(t, json.Unmarshal(shiftTimes(fixture.State, fixture.Time, shift), &state))
+	database := shiftBackupTimes(fixture.Backup[:len(fixture.Backup)-sha256.Size], fixture.Time, shift)
 	checksum, backupPath := sha256.Sum256(database), filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(backupPath, append(database, checksum[:]...), 0o600))
 	return backupPath, state
 }
 
-// shiftTimes adds the whole hours since fixtureTime to each date, and to each Unix millisecond near
+// shiftTimes adds shift, which is whole hours, to each date, and to each Unix millisecond near
 // fixtureTime that is written as a varint or as a decimal number. No length changes.
-func shiftTimes(content []byte, fixtureTime time.Time) []byte {
+func shiftTimes(content []byte, fixtureTime time.Time, shift time.Duration) []byte {
 	const hourLayout = "2006-01-02T15"
-	shift := time.Since(fixtureTime).Truncate(time.Hour)
 	shiftUnixMs := func(unixMs int64) int64 {
 		if time.UnixMilli(unixMs).Sub(fixtureTime).Abs() > 2*time.Hour {
 			return unixMs
@@ -91,8 +91,8 @@ func shiftTimes(content []byte, fixtureTime time.Time) []byte {
 // This test needs no git history. It also covers the revocations that a backup lacks.
 func TestRestoreBackupOfFirstRelease(t *testing.T) {
 	t.Parallel()
-	backupPath, expected := readFixture(t)
-	c := startReleaseCluster(t, clustertest.BuildBinary(t), map[string]any{"node_duration": "1500ms", "outage_duration": "6s"})
+	backupPath, expected := readFixture(t, fixturePath, shiftTimes)
+	c := startReleaseCluster(t, clustertest.BuildBinary(t), 1, map[string]any{"node_duration": "1500ms", "outage_duration": "6s"})
 	revokedToken := c.apiToken
 	c.runCommand(t, "token", "revoke", revokedToken)
 	// A token names the second of its issue.

@@ -41,7 +41,7 @@ type releaseCluster struct {
 	isReceiverUp atomic.Bool
 }
 
-func startReleaseCluster(t *testing.T, binary string, leaseSettings map[string]any) *releaseCluster {
+func startReleaseCluster(t *testing.T, binary string, forwarderCount int, leaseSettings map[string]any) *releaseCluster {
 	c := &releaseCluster{
 		testCluster: &testCluster{binary: binary, receiver: &webhookReceiver{events: map[string]eventlog.Event{}}},
 		refused:     &webhookReceiver{events: map[string]eventlog.Event{}},
@@ -58,7 +58,7 @@ func startReleaseCluster(t *testing.T, binary string, leaseSettings map[string]a
 	secretPath := filepath.Join(t.TempDir(), "webhook.secret")
 	require.NoError(t, os.WriteFile(secretPath, []byte(webhookSecret), 0o600))
 	c.Cluster = clustertest.Start(t, localcluster.Options{
-		Binary: binary, Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 1}},
+		Binary: binary, Zones: []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 1}},
 		WriteClusterFile: func(cluster *config.Cluster, path string) error {
 			content, err := yaml.Marshal(map[string]any{
 				"global_controllers": cluster.GlobalControllers, "zones": cluster.Zones, "lease": leaseSettings,
@@ -108,7 +108,7 @@ const bannedStudent = `{"meeting_id":"math","participant_id":"banned"}`
 
 // The first release runs a school day while its webhook's receiver is down, and then every process is killed.
 func TestOpenStoreOfFirstRelease(t *testing.T) {
-	c := startReleaseCluster(t, clustertest.BuildFirstRelease(t), map[string]any{"node_duration": "1500ms"})
+	c := startReleaseCluster(t, clustertest.BuildFirstRelease(t), 1, map[string]any{"node_duration": "1500ms"})
 	c.addMember(t, 0, `{"meeting_id":"math","participant_id":"teacher","role":"teacher","name":"Müller"}`)
 	require.NoError(t, c.addMember(t, 0, `{"meeting_id":"math","participant_id":"stays"}`).Change(t.Context(), signaling.Change{Hand: new(true)}))
 	require.NoError(t, c.addMember(t, 0, `{"meeting_id":"math","participant_id":"leaves"}`).Leave(t.Context()))
@@ -122,7 +122,7 @@ func TestOpenStoreOfFirstRelease(t *testing.T) {
 	}
 	expected := c.readState(t, c.refused)
 	if *updatesFixture {
-		c.writeFixture(t, expected)
+		c.writeFixture(t, fixturePath, expected)
 	}
 
 	localcluster.KillAll(c.Processes)
