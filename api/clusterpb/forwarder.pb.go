@@ -887,6 +887,8 @@ type Association struct {
 	// A recent transport-wide sequence number of the downlink.
 	TransportSequence uint32               `protobuf:"varint,2,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
 	Parameters        *TransportParameters `protobuf:"bytes,3,opt,name=parameters,proto3" json:"parameters,omitempty"`
+	// For each uplink SSRC, one more than a recently accepted SRTP index. A successor rejects all lower indexes.
+	NextUplinkIndexes map[uint32]uint64 `protobuf:"bytes,4,rep,name=next_uplink_indexes,json=nextUplinkIndexes,proto3" json:"next_uplink_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -938,6 +940,13 @@ func (x *Association) GetTransportSequence() uint32 {
 func (x *Association) GetParameters() *TransportParameters {
 	if x != nil {
 		return x.Parameters
+	}
+	return nil
+}
+
+func (x *Association) GetNextUplinkIndexes() map[uint32]uint64 {
+	if x != nil {
+		return x.NextUplinkIndexes
 	}
 	return nil
 }
@@ -2167,13 +2176,17 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x1aplayout_delay_extension_id\x18\f \x01(\rR\x17playoutDelayExtensionId\x12(\n" +
 	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12(\n" +
 	"\x10sends_audio_nack\x18\x0e \x01(\bR\x0esendsAudioNack\x120\n" +
-	"\x14omits_audio_feedback\x18\x0f \x01(\bR\x12omitsAudioFeedback\"\x9f\x01\n" +
+	"\x14omits_audio_feedback\x18\x0f \x01(\bR\x12omitsAudioFeedback\"\xce\x02\n" +
 	"\vAssociation\x12\x17\n" +
 	"\x04keys\x18\x01 \x01(\fB\x03\x80\x01\x01R\x04keys\x12-\n" +
 	"\x12transport_sequence\x18\x02 \x01(\rR\x11transportSequence\x12H\n" +
 	"\n" +
 	"parameters\x18\x03 \x01(\v2(.galemeet.cluster.v1.TransportParametersR\n" +
-	"parameters\"\x9d\x01\n" +
+	"parameters\x12g\n" +
+	"\x13next_uplink_indexes\x18\x04 \x03(\v27.galemeet.cluster.v1.Association.NextUplinkIndexesEntryR\x11nextUplinkIndexes\x1aD\n" +
+	"\x16NextUplinkIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x01\n" +
 	"\fUplinkStream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12\x19\n" +
@@ -2270,7 +2283,7 @@ func file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_forwarder_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*CommandBatch)(nil),        // 0: galemeet.cluster.v1.CommandBatch
 	(*EventBatch)(nil),          // 1: galemeet.cluster.v1.EventBatch
@@ -2299,9 +2312,10 @@ var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*LayoutState)(nil),         // 24: galemeet.cluster.v1.LayoutState
 	(*LayerDemand)(nil),         // 25: galemeet.cluster.v1.LayerDemand
 	(*Speaker)(nil),             // 26: galemeet.cluster.v1.Speaker
-	(*Assignment)(nil),          // 27: galemeet.cluster.v1.Assignment
-	(AdmissionClass)(0),         // 28: galemeet.cluster.v1.AdmissionClass
-	(*Refusal)(nil),             // 29: galemeet.cluster.v1.Refusal
+	nil,                         // 27: galemeet.cluster.v1.Association.NextUplinkIndexesEntry
+	(*Assignment)(nil),          // 28: galemeet.cluster.v1.Assignment
+	(AdmissionClass)(0),         // 29: galemeet.cluster.v1.AdmissionClass
+	(*Refusal)(nil),             // 30: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	2,  // 0: galemeet.cluster.v1.CommandBatch.commands:type_name -> galemeet.cluster.v1.Command
@@ -2314,49 +2328,50 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	17, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
 	13, // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.HandOver
 	15, // 9: galemeet.cluster.v1.Command.take_over:type_name -> galemeet.cluster.v1.TakeOver
-	27, // 10: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
+	28, // 10: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
 	6,  // 11: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
 	5,  // 12: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
 	3,  // 13: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 14: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
-	28, // 15: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	29, // 15: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
 	8,  // 16: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
 	12, // 17: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
 	9,  // 18: galemeet.cluster.v1.Admit.adopted:type_name -> galemeet.cluster.v1.Association
 	10, // 19: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
 	8,  // 20: galemeet.cluster.v1.Association.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	10, // 21: galemeet.cluster.v1.UplinkStream.upper_encodings:type_name -> galemeet.cluster.v1.UplinkStream
-	3,  // 22: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 23: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 24: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 25: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	16, // 26: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	3,  // 27: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	16, // 28: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	29, // 29: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
-	19, // 30: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
-	20, // 31: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
-	22, // 32: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
-	23, // 33: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	25, // 34: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	26, // 35: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	14, // 36: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
-	24, // 37: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
-	3,  // 38: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	21, // 39: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 40: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 41: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 42: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 43: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 44: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 45: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 46: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 47: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	47, // [47:48] is the sub-list for method output_type
-	46, // [46:47] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	27, // 21: galemeet.cluster.v1.Association.next_uplink_indexes:type_name -> galemeet.cluster.v1.Association.NextUplinkIndexesEntry
+	10, // 22: galemeet.cluster.v1.UplinkStream.upper_encodings:type_name -> galemeet.cluster.v1.UplinkStream
+	3,  // 23: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 24: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 25: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 26: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 27: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	3,  // 28: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 29: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	30, // 30: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	19, // 31: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
+	20, // 32: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
+	22, // 33: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
+	23, // 34: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
+	25, // 35: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	26, // 36: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	14, // 37: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
+	24, // 38: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
+	3,  // 39: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	21, // 40: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 41: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 42: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 43: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 44: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 45: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 46: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 47: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 48: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	48, // [48:49] is the sub-list for method output_type
+	47, // [47:48] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -2392,7 +2407,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_forwarder_proto_rawDesc), len(file_galemeet_cluster_v1_forwarder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"encoding/binary"
+	"maps"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -22,6 +24,8 @@ const (
 	// adoptedSequenceStep puts a successor's transport-wide sequence numbers ahead of all that its
 	// client has received. A browser's feedback cannot follow a step backwards.
 	adoptedSequenceStep = 2 * sequenceReportInterval
+	// indexReportInterval bounds the age of the uplink packets that can be replayed to a successor.
+	indexReportInterval = 3 * time.Second
 )
 
 // getSSRCBase returns what the session adds to each SSRC that it sends.
@@ -50,6 +54,9 @@ func (s *session) installKeys(localKey, remoteKey srtp.MasterKey) {
 	s.startBandwidthEstimation()
 	if adopted := s.config.Adopted; adopted != nil {
 		s.receiveContext.AdoptStreams()
+		for ssrc, window := range s.listUplinkWindows {
+			window.RejectBelow(adopted.NextUplinkIndexes[ssrc])
+		}
 		s.bandwidth.controller.StartSequenceAt(uint16(adopted.TransportSequence + adoptedSequenceStep))
 	}
 	s.viewing.holdEndTime = s.loop.now + holdTimeout
@@ -78,12 +85,47 @@ func (s *session) describeAssociation() *clusterpb.Association {
 		return nil
 	}
 	s.connection.reportedSequence = s.bandwidth.controller.GetNextSequence()
-	return &clusterpb.Association{Keys: s.connection.keys, TransportSequence: uint32(s.connection.reportedSequence), Parameters: s.config.Parameters}
+	s.connection.reportedIndexes, s.connection.indexReportTime = s.collectUplinkIndexes(), s.loop.now
+	return &clusterpb.Association{
+		Keys: s.connection.keys, TransportSequence: uint32(s.connection.reportedSequence), Parameters: s.config.Parameters,
+		NextUplinkIndexes: s.connection.reportedIndexes,
+	}
 }
 
-// refreshAssociation keeps the gateway's copy of the transport-wide sequence number within adoptedSequenceStep.
+// listUplinkWindows yields the replay window of each SSRC that carries the client's media.
+func (s *session) listUplinkWindows(yield func(uint32, *srtp.ReplayWindow) bool) {
+	if s.publishing == nil {
+		return
+	}
+	for _, u := range s.publishing.uplinks {
+		if !yield(u.ssrc, &u.mediaWindow) || !yield(u.rtxSSRC, &u.rtxWindow) {
+			return
+		}
+	}
+}
+
+func (s *session) collectUplinkIndexes() map[uint32]uint64 {
+	indexes := map[uint32]uint64{}
+	for ssrc, window := range s.listUplinkWindows {
+		if index := window.GetNextIndex(); index > 0 {
+			indexes[ssrc] = index
+		}
+	}
+	return indexes
+}
+
+// refreshAssociation keeps the gateway's copy of the transport-wide sequence number within
+// adoptedSequenceStep, and its copy of the uplink's indexes within indexReportInterval.
 func (s *session) refreshAssociation() {
-	if s.connection.keys != nil && s.isConnected() && s.bandwidth.controller.GetNextSequence()-s.connection.reportedSequence >= sequenceReportInterval {
+	c := &s.connection
+	if c.keys == nil || !s.isConnected() {
+		return
+	}
+	isStale := s.bandwidth.controller.GetNextSequence()-c.reportedSequence >= sequenceReportInterval
+	if !isStale && s.loop.now-c.indexReportTime >= indexReportInterval {
+		isStale, c.indexReportTime = !maps.Equal(s.collectUplinkIndexes(), c.reportedIndexes), s.loop.now
+	}
+	if isStale {
 		s.reportTransportState()
 	}
 }

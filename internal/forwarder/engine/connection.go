@@ -41,6 +41,9 @@ type connection struct {
 	keys []byte
 	// reportedSequence is the last reported clusterpb.Association.TransportSequence.
 	reportedSequence uint16
+	// reportedIndexes is the last reported clusterpb.Association.NextUplinkIndexes. It was current at indexReportTime.
+	reportedIndexes map[uint32]uint64
+	indexReportTime time.Duration
 }
 
 type earlyDatagram struct {

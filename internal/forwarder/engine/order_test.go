@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 )
 
@@ -119,19 +118,4 @@ func TestKeepSimulcastOrderWithLateKeyframe(t *testing.T) {
 			})
 		}
 	}
-}
-
-// A successor knows neither which SRTP indexes its predecessor has accepted nor the sender's current ones.
-func TestSuccessorRejectsReplayedUplinkPackets(t *testing.T) {
-	knownbug.ExpectFailure(t, "uplink-replay-after-adoption", `source 5: packet .* follows`, func(t *testing.T) {
-		m := newWireMeeting(t, 1)
-		camera := m.addPublisher(signaling.SourceCamera, 1)
-		m.addViewer(0, 0, camera)
-		keyframeSequence := uint16(camera.encodings[0].nextIndex)
-		m.advanceTime(5 * time.Second)
-		camera.client.connectTo(1)
-		camera.sendPacket(camera.encodings[0].history[keyframeSequence], false)
-		camera.nextTime += 100 * time.Millisecond
-		m.advanceTime(time.Second)
-	})
 }

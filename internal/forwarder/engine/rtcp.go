@@ -39,6 +39,9 @@ type rtcpState struct {
 type rtcpSender struct {
 	ssrc   uint32
 	window srtp.ReplayWindow
+	// isCurrent means that no index above those of window was sent to an earlier forwarder.
+	// In an adopted session, only feedback that names one of the session's own SSRCs proves that.
+	isCurrent bool
 }
 
 // retransmission is a viewer's request for one packet.
@@ -47,17 +50,17 @@ type retransmission struct {
 	sequence uint16
 }
 
-func (r *rtcpState) findWindow(ssrc uint32) *srtp.ReplayWindow {
+func (r *rtcpState) findSender(ssrc uint32) *rtcpSender {
 	for index := range r.senders {
 		if r.senders[index].ssrc == ssrc {
-			return &r.senders[index].window
+			return &r.senders[index]
 		}
 	}
 	if len(r.senders) == maxRTCPSenderCount {
 		return nil
 	}
 	r.senders = append(r.senders, rtcpSender{ssrc: ssrc})
-	return &r.senders[len(r.senders)-1].window
+	return &r.senders[len(r.senders)-1]
 }
 
 func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
@@ -65,16 +68,16 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 	if err != nil {
 		return false
 	}
-	window := s.rtcp.findWindow(binary.BigEndian.Uint32(compound[4:]))
-	if window == nil {
+	sender := s.rtcp.findSender(binary.BigEndian.Uint32(compound[4:]))
+	if sender == nil {
 		return false
 	}
-	isNewest := window.IsNewest(uint64(index))
-	if !window.AcceptIndex(uint64(index)) {
+	isNewest := sender.window.IsNewest(uint64(index))
+	if !sender.window.AcceptIndex(uint64(index)) {
 		return false
 	}
-	// Only the newest packet moves the session, so a delayed one cannot restore an old path.
-	if isNewest {
+	// Only the newest packet moves the session, so a delayed or replayed one cannot restore an old path.
+	if sender.isCurrent = sender.isCurrent || s.config.Adopted == nil || s.containsOwnFeedback(compound); sender.isCurrent && isNewest {
 		s.selectAddress(origin)
 	}
 	s.noteActivity()
@@ -86,6 +89,16 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 		compound = remainder
 	}
 	return true
+}
+
+// containsOwnFeedback reports whether compound has feedback on an SSRC that the session sends.
+func (s *session) containsOwnFeedback(compound []byte) bool {
+	for packet, remainder, ok := rtcppacket.SplitCompound(compound); ok; packet, remainder, ok = rtcppacket.SplitCompound(remainder) {
+		if packet.Kind != rtcppacket.KindSenderReport && packet.MediaSSRC>>16 == s.getSSRCBase()>>16 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {

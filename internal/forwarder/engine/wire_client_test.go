@@ -53,6 +53,8 @@ type wireClient struct {
 	suspendedSourceIDs []uint32
 	isConnected        bool
 	repairedStamps     []wireStamp
+	// association is the gateway's copy: that of the latest TransportState.
+	association *clusterpb.Association
 }
 
 func (m *wireMeeting) addClient() *wireClient {
@@ -93,7 +95,7 @@ func (c *wireClient) connectTo(loopIndex int) {
 		Key: key, Credentials: ice.Credentials{UsernameFragment: fmt.Sprint(key)}, Parameters: c.parameters, InitialEstimateKbps: 20_000, IsAdoptable: true,
 	}
 	if len(c.sessions) > 0 {
-		config.IsSuccessor, config.Adopted = true, c.getSession().describeAssociation()
+		config.IsSuccessor, config.Adopted = true, c.association
 	}
 	owner := c.meeting.loops[loopIndex].meetings[wireMeetingKey]
 	owner.addSession(config)

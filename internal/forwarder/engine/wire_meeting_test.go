@@ -121,7 +121,10 @@ func (m *wireMeeting) handleEvent(event *clusterpb.Event) {
 	if status := event.GetViewerStatus(); status != nil {
 		m.clients[status.Transport.MemberIndex-1].suspendedSourceIDs = status.SuspendedSourceIds
 	} else if state := event.GetTransportState(); state != nil {
-		m.clients[state.Transport.MemberIndex-1].isConnected = state.Connected
+		client := m.clients[state.Transport.MemberIndex-1]
+		if client.isConnected = state.Connected; int(state.Transport.TransportId) == len(client.sessions) {
+			client.association = state.Association
+		}
 	}
 }
 

@@ -61,7 +61,7 @@ func (c *Coordinator) startAdoption(now time.Duration, m *member) {
 		Parameters:   association.Parameters,
 		EstimateKbps: m.adoption.estimateKbps,
 		IsAdoptable:  true,
-		adopted:      &clusterpb.Association{Keys: association.Keys, TransportSequence: association.TransportSequence},
+		adopted:      &clusterpb.Association{Keys: association.Keys, TransportSequence: association.TransportSequence, NextUplinkIndexes: association.NextUplinkIndexes},
 	})
 	t.isAdopted = true
 }

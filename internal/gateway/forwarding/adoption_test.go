@@ -56,7 +56,7 @@ func (f *moveFixture) openTransport(index uint32, transportID uint16, subscripti
 func (f *moveFixture) reportConnected(incarnation uint64, index, transportID uint32, isAdoptable bool) {
 	state := &clusterpb.TransportState{Transport: &clusterpb.TransportKey{MemberIndex: index, TransportId: transportID}, Connected: true}
 	if isAdoptable {
-		state.Association = &clusterpb.Association{Keys: []byte{byte(index)}, Parameters: &clusterpb.TransportParameters{}}
+		state.Association = &clusterpb.Association{Keys: []byte{byte(index)}, Parameters: &clusterpb.TransportParameters{}, NextUplinkIndexes: map[uint32]uint64{100: 7}}
 	}
 	f.HandleEvent(f.now, incarnation, &clusterpb.Event{Kind: &clusterpb.Event_TransportState{TransportState: state}})
 }
@@ -113,6 +113,7 @@ func TestFailoverAdoptsEachTimeUnderTheNextTransportID(t *testing.T) {
 	for id := uint16(2); id < 5; id++ {
 		f.setAssignment(assignForwarders(0, uint64(id)))
 		require.Equal(t, []byte{viewerIndex}, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit).Adopted.Keys)
+		require.Equal(t, map[uint32]uint64{100: 7}, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit).Adopted.NextUplinkIndexes)
 		f.expectMessage(t, viewerIndex, signaling.ServerMessage{Adopt: &signaling.Adopt{TransportID: id, Forwarder: uint64(id), ICEPassword: "password"}})
 		f.reportConnected(uint64(id), viewerIndex, uint32(id), true)
 		f.advanceTime(2 * adoptionTimeout)

@@ -10,6 +10,8 @@ type ReplayWindow struct {
 	rolloverGuess uint16
 	// nextIndex is one more than the highest accepted index, or zero before the first.
 	nextIndex uint64
+	// minIndex is the argument of RejectBelow.
+	minIndex uint64
 	// accepted has the bit (index mod replayWindowSize) set for each accepted index in the window.
 	accepted [replayWindowSize / 64]uint64
 }
@@ -25,13 +27,19 @@ func (w *ReplayWindow) EstimateIndex(sequenceNumber uint16) uint64 {
 	return uint64(index)
 }
 
+// RejectBelow makes AcceptIndex fail below minIndex, which is the GetNextIndex of an earlier receiver.
+func (w *ReplayWindow) RejectBelow(minIndex uint64) { w.minIndex = minIndex }
+
+// GetNextIndex returns one more than the highest index that is known to be used, or zero.
+func (w *ReplayWindow) GetNextIndex() uint64 { return max(w.nextIndex, w.minIndex) }
+
 // IsNewest reports whether index is above every accepted index.
 func (w *ReplayWindow) IsNewest(index uint64) bool { return index >= w.nextIndex }
 
 // AcceptIndex records the index of an authenticated packet. It returns false if
 // the index was accepted before or is older than the window.
 func (w *ReplayWindow) AcceptIndex(index uint64) bool {
-	if index+replayWindowSize < w.nextIndex {
+	if index+replayWindowSize < w.nextIndex || index < w.minIndex {
 		return false
 	}
 	if index >= w.nextIndex+replayWindowSize {
