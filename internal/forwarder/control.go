@@ -100,11 +100,29 @@ func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer
 			for _, loop := range c.core.Loops {
 				loop.WaitForTaskCapacity()
 			}
-			if !control.ExecuteCommand(command) {
+			var isCurrent bool
+			if !c.core.onPanic.RunTask(func() { isCurrent = control.ExecuteCommand(command) }) {
+				// The gateway opens another stream, and its synchronization shows that the meeting's transports have ended.
+				c.core.discardMeeting(command.MeetingId)
+				return status.Errorf(codes.Internal, "a command for meeting %q panicked", command.MeetingId)
+			}
+			if !isCurrent {
 				// If the gateway still uses this stream, it opens another and synchronizes.
 				return status.Error(codes.Aborted, "a newer stream of the same owner has commanded the meeting")
 			}
 		}
+	}
+}
+
+// discardMeeting removes a meeting that a panic has left in an unknown state. The epochs stay known, so stale commands are still refused.
+func (c *Core) discardMeeting(meetingID string) {
+	r := c.registry
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !c.onPanic.RunTask(func() { r.closeMeeting(meetingID, r.findNewestEpochs(meetingID), func() {}) }) {
+		// A part of the meeting's cost stays in the budget.
+		delete(r.meetings, meetingID)
+		r.removeMeeting(meetingID, func() {})
 	}
 }
 

@@ -61,6 +61,7 @@ type Core struct {
 	relays      *relaySocket
 	registry    *registry
 	streamCount atomic.Uint64
+	onPanic     panics.Handler
 }
 
 // NewCore returns a forwarder that has no incarnation yet.
@@ -74,7 +75,7 @@ func NewCore(options CoreOptions) *Core {
 		LoopCount: len(options.MediaSockets), CoreCount: options.ReadCoreCount(), CostFactor: cmp.Or(options.CostFactor, 1),
 		EgressKbps: limitKbps, FailoverReserve: options.Cluster.Placement.FailoverReserve,
 	})
-	c := &Core{relays: newRelaySocket(options.SendRelayDatagram, options.ClusterKey, options.Lease)}
+	c := &Core{relays: newRelaySocket(options.SendRelayDatagram, options.ClusterKey, options.Lease), onPanic: options.OnPanic}
 	loopConfig := engine.Config{
 		System:             options.System,
 		Host:               c.relays,

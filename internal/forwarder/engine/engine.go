@@ -49,7 +49,7 @@ type Config struct {
 	System      system.System
 	Host        Host
 	Certificate *dtls.Certificate
-	// StartHandshake is dtls.Start by default.
+	// StartHandshake is dtls.NewStartFunc(OnPanic) by default.
 	StartHandshake dtls.StartFunc
 	// Egress limits the bytes of all loops together.
 	Egress *overload.EgressLimiter
@@ -75,7 +75,7 @@ func NewLoops(config Config, sockets []udp.Socket) []*Loop {
 		config.System = system.Real{}
 	}
 	if config.StartHandshake == nil {
-		config.StartHandshake = dtls.Start
+		config.StartHandshake = dtls.NewStartFunc(config.OnPanic)
 	}
 	loops := make([]*Loop, len(sockets))
 	for index, socket := range sockets {

@@ -2,8 +2,13 @@ package dtls
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/panics"
 )
+
+var errPanic = errors.New("dtls: the handshake panicked")
 
 // Exchange is a handshake in progress.
 type Exchange interface {
@@ -26,11 +31,24 @@ func (r runningHandshake) Cancel() { r.cancel() }
 
 // Start is the StartFunc that runs a Handshake on a new goroutine.
 func Start(config Config, timeout time.Duration, onEnd func(Result, error)) Exchange {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	handshake := NewHandshake(config)
-	go func() {
-		defer cancel()
-		onEnd(handshake.Run(ctx))
-	}()
-	return runningHandshake{handshake, cancel}
+	return NewStartFunc(nil)(config, timeout, onEnd)
+}
+
+// NewStartFunc returns a Start whose handshake fails at a panic in Handshake.Run, which it reports to onPanic.
+// That does not cover the two goroutines that pion starts.
+func NewStartFunc(onPanic panics.Handler) StartFunc {
+	return func(config Config, timeout time.Duration, onEnd func(Result, error)) Exchange {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		handshake := NewHandshake(config)
+		go func() {
+			defer cancel()
+			result, err := Result{}, errPanic
+			if !onPanic.RunTask(func() { result, err = handshake.Run(ctx) }) {
+				handshake.pipe.stopWriting()
+				_ = handshake.pipe.Close()
+			}
+			onEnd(result, err)
+		}()
+		return runningHandshake{handshake, cancel}
+	}
 }

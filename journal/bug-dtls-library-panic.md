@@ -1,0 +1,13 @@
+# dtls-library-panic
+
+**Found by** a model that reviewed the containment of panics. No input is known that causes one.
+
+**How it showed.** An injected panic in a DTLS handshake or in a command of the control stream ended the forwarder.
+
+**Cause.** Those goroutines had no recovery.
+
+**Fix.** A panic in a command ends that meeting and that stream. One in a handshake's setup or key export fails that handshake. **Open:** pion/dtls 3.1.16 parses records and runs its state machine on two goroutines of its own, without recovery. Go cannot recover from another goroutine, so that needs a change of the library. None was tried.
+
+**Cost.** After a panic in a command, the gateway synchronizes its other meetings on that forwarder again. If the cleanup panics too, a part of the meeting's cost stays in the budget until a restart.
+
+**Test.** `TestPanicInCommandEndsOnlyItsStreamAndMeeting`, `TestPanicFailsOnlyItsHandshake`; `TestPanicOnLibraryGoroutineFailsOnlyItsHandshake`, expected to fail. `TestPanicClosesItsConnection` and `TestPanicRefusesItsProxiedJoin` cover the gateway.
