@@ -8,4 +8,4 @@
 
 **Fix.** **Open.** None was tried.
 
-**Test.** `TestRFC8867/pause-and-resume`, with its seed and limit, expected to fail.
+**Test.** `TestRFC8867/pause-and-resume`, with its limit, expected to fail on one of 24 seeds. After the fixes for keyframes and downloads, seed 1 passes by chance, and 7 of 16 fail.

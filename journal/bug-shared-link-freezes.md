@@ -8,4 +8,4 @@
 
 **Fix.** **Open.** None was tried.
 
-**Test.** `TestProviderGroupFillsSharedLinkSteadily/decline-and-second-collapse`, with its seed and limit, expected to fail.
+**Test.** `TestProviderGroupFillsSharedLinkSteadily/decline-and-second-collapse`, with its limit, expected to fail on one of 24 seeds. After the fixes for keyframes and downloads, seed 1 passes by chance, and 5 of 16 fail.

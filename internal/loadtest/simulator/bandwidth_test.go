@@ -125,6 +125,8 @@ func TestLayersFitDifficultLinksInTime(t *testing.T) {
 	runRegressionCases(t, []regressionCase{
 		expectLateDownshift("distant-collapse-with-jitter", "long-round-trip-late-downshift",
 			buildClassScenario(19, 3, 6, seminarFields, "downlink_kbps: 12000, rtt_ms: 500, jitter_ms: 30, queue_ms: 500", buildCapacityDrop(300, 900))),
+		expectLateDownshift("small-excess-with-jitter", "layers-exceed-link",
+			buildClassScenario(19, 10, 4, galleryFields, "downlink_kbps: 20000, rtt_ms: 50, jitter_ms: 30, queue_ms: 60", buildCapacityDrop(555, 565))),
 		expectLateDownshift("download-start", "download-start-late-downshift",
 			buildClassScenario(16, 6, 6, galleryFields, "downlink_kbps: [950, 1500], rtt_ms: 100, jitter_ms: 12, queue_ms: 300", downloadStart)),
 		expectLateDownshift("collapse-near-kill-and-address-change", "late-downshift-near-fault",

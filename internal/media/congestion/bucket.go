@@ -49,7 +49,7 @@ func (c *Controller) detectTokenBucket(now time.Duration, r report, hasSample bo
 	switch {
 	case hasSample && isDelayed && isLimited:
 		b.recordOverload(now, capacity)
-	case b.tokenBytes < 0:
+	case b.tokenBytes < 0 || c.isVarying(now):
 		b.reboundEnd = now
 	case now < b.reboundEnd && capacity > b.rate*hiddenLimitGain && c.capacity.provenRate > b.rate:
 		b.reboundEnd = now

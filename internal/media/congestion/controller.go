@@ -66,6 +66,7 @@ type Controller struct {
 	loss       lossTracker
 	contention contention
 	bucket     tokenBucket
+	variation  variation
 	random     rand.PCG
 
 	// pathRate is the lower of the capacity and the ceiling, and estimate the transport's share of it.
@@ -150,7 +151,7 @@ func (c *Controller) RaiseDefaultEstimate(now time.Duration, baseKbps int) bool 
 // HandlePathChange forgets what was learned about the previous path, except the estimate and the jitter.
 func (c *Controller) HandlePathChange(now time.Duration) {
 	c.ceiling, c.loss, c.protection = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, protection{}
-	c.contention, c.bucket, c.pacingLimit = contention{}, tokenBucket{}, pacingLimit{}
+	c.contention, c.bucket, c.pacingLimit, c.variation = contention{}, tokenBucket{}, pacingLimit{}, variation{}
 	c.queue = queueModel{rate: c.pathRate, updateTime: now, coveredBytes: c.history.bytesInFlight}
 	c.capacity.reset(c.pathRate)
 	// The jitter cannot be measured if the new path starts with a queue, and it is often the same link.

@@ -104,6 +104,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.loss.updateMeanShare(r)
 	c.protection.observeLoss(now, r)
 	c.detectContention(now, r)
+	c.updateVariation(now, r)
 	c.updateCeiling(now, r, hasSample)
 	c.pathRate = c.capacity.estimate
 	if c.ceiling.isActive() {

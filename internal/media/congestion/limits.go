@@ -34,6 +34,13 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 	}
 	keep, raise := c.getEnhancementLimits(current)
 	baseKeep, baseRaise := c.getBaseLimits(now, current)
+	if c.isVarying(now) {
+		meanKeep, meanRaise := c.variation.meanCapacity*meanKeepShare, c.variation.meanCapacity*meanRaiseShare
+		keep, raise = min(keep, meanKeep), min(raise, meanRaise)
+		if !c.ceiling.isActive() && !c.isContended(now) && !c.HasLongQueue() {
+			baseKeep, baseRaise = meanKeep, meanRaise
+		}
+	}
 	if c.delay.hasForeignQueue() && now-c.contention.foreignStart < 2*stateDuration && !c.isContended(now) {
 		// It is not known yet whether this is a download, which would take an added layer away again.
 		share := c.capacity.estimate * contentionShare

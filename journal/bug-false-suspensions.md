@@ -1,0 +1,17 @@
+# false-suspensions
+
+**Found by** a model tester with scenarios for the simulator.
+
+**How it showed.** Tiles that fit were suspended after a join on a distant link, and on a link whose rate changes every 40 to 120 ms.
+
+**Cause.** The default estimate of 2,500 kbps limited base layers before any measurement. On the varying link, each brief fall suspended tiles, and its rebound passed for a token bucket and set a ceiling for seconds.
+
+**Fix.** The default estimate rises to the requested base layers. After two brief falls, layers follow the mean capacity, and a rebound sets no ceiling. Counts are violations in 8 unused seeds of the tester's scenarios, in the simulator, before and after. Join: 76 and 0. Varying rate: 395 and 20. Three further synthetic traces, 4 seeds each: 3,000 and 466.
+
+**Still open.** A fall of a few hundred milliseconds, or heavy jitter on a nearly full link, still suspends the last tiles.
+
+**Failed attempts.** Using the mean for pacing and enhancement layers too froze main tiles for 1.6% of the time, and 2.2% with a window of 1 s.
+
+**Cost.** On the tester's trace main tiles are frozen for 1.4% of the time instead of 0.8%, and thumbnails for 1.4% instead of 2.9%. Recorded traces were not run. A large gallery on a narrow link exceeds it further during its first round trip.
+
+**Test.** `TestBaseLayersThatFitAreNotSuspended/distant-gallery` and `TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall`. The case `varying-rate` is expected to fail.
