@@ -52,6 +52,8 @@ type gatewayConnection struct {
 	isOpening bool
 	// isJoined implies isOpen, and that the join or resume of this connection was acknowledged.
 	isJoined bool
+	// hasAvoidedOwnerZone applies until the next acknowledged join or resume.
+	hasAvoidedOwnerZone bool
 }
 
 func (c *gatewayConnection) isCurrent(id ConnectionID) bool { return c.isOpen && id == c.id }
@@ -99,6 +101,15 @@ func (c *gatewayConnection) avoidZone(zone string) {
 	}
 }
 
+// avoidOwnerZone is avoidZone for the first announced zone, which is the owner's. It has an effect
+// only once, because that zone may be the only one that reaches the owner.
+func (c *gatewayConnection) avoidOwnerZone() {
+	if !c.hasAvoidedOwnerZone && len(c.announcedZones) > 0 {
+		c.avoidZone(c.announcedZones[0])
+		c.hasAvoidedOwnerZone = true
+	}
+}
+
 // findGatewayZone returns "" for a gateway that was not announced.
 func (c *gatewayConnection) findGatewayZone(gatewayIndex int) string {
 	if index := slices.Index(c.announcedURLs, c.gatewayURLs[gatewayIndex%len(c.gatewayURLs)]); index >= 0 && index < len(c.announcedZones) {
@@ -115,7 +126,7 @@ func (c *gatewayConnection) markJoined(announcedURLs, announcedZones []string) {
 
 // recordGateways follows a join that was acknowledged or waits in the lobby.
 func (c *gatewayConnection) recordGateways(announcedURLs, announcedZones []string) {
-	c.announcedURLs, c.announcedZones, c.failureCount = announcedURLs, announcedZones, 0
+	c.announcedURLs, c.announcedZones, c.failureCount, c.hasAvoidedOwnerZone = announcedURLs, announcedZones, 0, false
 	c.gatewayURLs, c.gatewayIndex = c.mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], announcedURLs), 0
 }
 

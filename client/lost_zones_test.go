@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
 func TestTryConfiguredGatewaysWhenAllAnnouncedZonesAreSilent(t *testing.T) {
@@ -20,4 +22,35 @@ func TestTryConfiguredGatewaysWhenAllAnnouncedZonesAreSilent(t *testing.T) {
 	forwarder.isSilent, h.isGatewaySilent, h.openedURLs = true, true, nil
 	h.advanceTime(15 * time.Second)
 	require.NotSubset(t, announcedURLs, h.openedURLs)
+}
+
+func TestResumeThatTheOwnerDoesNotAnswerSkipsItsZoneOnce(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	joined := buildJoined(h.takeMessage())
+	announced := joined.Joined
+	announced.GatewayURLs = []string{"https://north-1", "https://north-2", "https://north-3", "https://north-4", h.openedURLs[0], "https://west"}
+	announced.GatewayZones = []string{"north", "north", "north", "north", "south", "west"}
+	ownerZoneURLs := announced.GatewayURLs[:4]
+	refuseResume := func() (nextURL string) {
+		h.advanceTime(unavailableGatewayTimeout)
+		h.receive(&signaling.ServerMessage{RequestID: h.messages[len(h.messages)-1].RequestID, Error: &signaling.Error{Code: signaling.CodeOutcomeUnknown, RetryAfterMs: 1}})
+		for h.isGatewaySilent = true; h.connection == 0; {
+			h.advanceTime(time.Millisecond)
+		}
+		h.isGatewaySilent = false
+		return h.openedURLs[len(h.openedURLs)-1]
+	}
+	// Each round has another random order of the gateways.
+	for range 5 {
+		h.receive(joined)
+		h.engine.HandleAddressChange(h.now)
+		h.advanceTime(time.Millisecond)
+		require.NotContains(t, ownerZoneURLs, refuseResume())
+		var laterURLs []string
+		for range len(h.engine.membership.connection.gatewayURLs) {
+			laterURLs = append(laterURLs, refuseResume())
+		}
+		require.Subset(t, laterURLs, ownerZoneURLs, "the owner's zone may be the only one that reaches it")
+		joined.RequestID = h.messages[len(h.messages)-1].RequestID
+	}
 }

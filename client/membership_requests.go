@@ -140,6 +140,8 @@ func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signa
 		}
 		m.requests.failAttempt(now, r, refusal, getRetryDelay(refusal))
 		if sent.Join != nil && m.isGatewayCutOff(now, refusal) {
+			// The owner may instead be lost with its zone.
+			m.connection.avoidOwnerZone()
 			m.replaceConnection(now, refusal, 0)
 		}
 		return

@@ -79,6 +79,8 @@ export class GatewayConnection {
   #gatewayIndex = 0;
   /** @type {Map<string, string>} The zone of each announced gateway URL. */
   #gatewayZones = new Map();
+  /** @type {string | undefined} The zone of the meeting's owner, until a reconnection has avoided it. */
+  #ownerZone;
   /** @type {WebSocket | null} */
   #socket = null;
   /** @type {Set<string>} The gateways whose last WebSocket has not opened. */
@@ -277,6 +279,7 @@ export class GatewayConnection {
   #addGateways({ gateway_urls: urls = [], gateway_zones: zones = [] }) {
     this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...urls])];
     zones.forEach((zone, index) => this.#gatewayZones.set(urls[index], zone));
+    this.#ownerZone = zones[0];
   }
 
   /**
@@ -327,6 +330,11 @@ export class GatewayConnection {
    */
   #handleError(requestID, error) {
     if (requestID === 0 || requestID === this.#joinRequestID) {
+      if (requestID !== 0 && ['unavailable', 'outcome_unknown'].includes(error.code)) {
+        // The owner may be lost with its zone. Later attempts include that zone, which may be the only one that reaches it.
+        this.#avoidZone(this.#ownerZone);
+        this.#ownerZone = undefined;
+      }
       if (error.retryAfterMs > 0) this.#reconnect(error);
       else this.#listener.onFailed(error);
       return;

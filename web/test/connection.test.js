@@ -180,3 +180,19 @@ test('the configured gateway is tried again when every announced zone is silent'
   assert.ok(sockets.slice(1).some(({ url }) => url.host === 'gateway.example'));
   connection.close(null);
 });
+
+test("a resume that the owner does not answer skips the owner's zone once", (context) => {
+  const { connection, sockets } = openConnection(context);
+  const receive = (message) => sockets.at(-1).onmessage({ data: JSON.stringify(message) });
+  sockets[0].onopen();
+  const hosts = ['north-1', 'north-2', 'gateway.example', 'west'];
+  receive({ joined: { gateway_urls: hosts.map((host) => `https://${host}`), gateway_zones: ['north', 'north', 'south', 'west'] } });
+  receive({ error: { code: 'outcome_unknown', retry_after_ms: 1, same_gateway: true } });
+  for (const expectedHost of ['gateway.example', 'west', 'gateway.example', 'north-1']) {
+    context.mock.timers.tick(1);
+    assert.equal(sockets.at(-1).url.host, expectedHost);
+    sockets.at(-1).onopen();
+    receive({ request_id: 2, error: { code: 'outcome_unknown', retry_after_ms: 1 } });
+  }
+  connection.close(new Error('closed'));
+});
