@@ -788,9 +788,11 @@ type ForwarderLoad struct {
 	// Several admitted members have not reached the forwarder, and no client has since.
 	Unreachable bool `protobuf:"varint,40,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Set with unreachable if no client has reached the process at all.
-	NeverReached  bool `protobuf:"varint,41,opt,name=never_reached,json=neverReached,proto3" json:"never_reached,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeverReached bool `protobuf:"varint,41,opt,name=never_reached,json=neverReached,proto3" json:"never_reached,omitempty"`
+	// A transport has completed its handshake, and its client still sends.
+	HasConnectedClient bool `protobuf:"varint,42,opt,name=has_connected_client,json=hasConnectedClient,proto3" json:"has_connected_client,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ForwarderLoad) Reset() {
@@ -893,6 +895,13 @@ func (x *ForwarderLoad) GetNeverReached() bool {
 	return false
 }
 
+func (x *ForwarderLoad) GetHasConnectedClient() bool {
+	if x != nil {
+		return x.HasConnectedClient
+	}
+	return false
+}
+
 type MeetingLoad struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
@@ -907,8 +916,10 @@ type MeetingLoad struct {
 	UnansweredMemberIndexes []uint32 `protobuf:"varint,41,rep,packed,name=unanswered_member_indexes,json=unansweredMemberIndexes,proto3" json:"unanswered_member_indexes,omitempty"`
 	// Members that have replaced an earlier transport, and have just completed the new one's handshake.
 	ReconnectedMemberIndexes []uint32 `protobuf:"varint,42,rep,packed,name=reconnected_member_indexes,json=reconnectedMemberIndexes,proto3" json:"reconnected_member_indexes,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The part of member_count that has joined without media.
+	SignalingOnlyCount uint32 `protobuf:"varint,43,opt,name=signaling_only_count,json=signalingOnlyCount,proto3" json:"signaling_only_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MeetingLoad) Reset() {
@@ -995,6 +1006,13 @@ func (x *MeetingLoad) GetReconnectedMemberIndexes() []uint32 {
 		return x.ReconnectedMemberIndexes
 	}
 	return nil
+}
+
+func (x *MeetingLoad) GetSignalingOnlyCount() uint32 {
+	if x != nil {
+		return x.SignalingOnlyCount
+	}
+	return 0
 }
 
 type GatewayLoad struct {
@@ -1149,7 +1167,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xff\x02\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xb1\x03\n" +
 	"\rForwarderLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
 	"\rcapacity_kbps\x18\x02 \x01(\x04R\fcapacityKbps\x12%\n" +
@@ -1160,7 +1178,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12<\n" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
-	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xcb\x02\n" +
+	"\rnever_reached\x18) \x01(\bR\fneverReached\x120\n" +
+	"\x14has_connected_client\x18* \x01(\bR\x12hasConnectedClientJ\x04\b\x05\x10\x06\"\xfd\x02\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1172,7 +1191,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"unanswered\x18( \x01(\bR\n" +
 	"unanswered\x12:\n" +
 	"\x19unanswered_member_indexes\x18) \x03(\rR\x17unansweredMemberIndexes\x12<\n" +
-	"\x1areconnected_member_indexes\x18* \x03(\rR\x18reconnectedMemberIndexes\"\xf3\x01\n" +
+	"\x1areconnected_member_indexes\x18* \x03(\rR\x18reconnectedMemberIndexes\x120\n" +
+	"\x14signaling_only_count\x18+ \x01(\rR\x12signalingOnlyCount\"\xf3\x01\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +

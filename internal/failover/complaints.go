@@ -233,7 +233,9 @@ func (a *assessment) assessCandidate(candidate *memberState) bool {
 	a.isExplained[candidate], a.faultyPeers = true, append(a.faultyPeers, candidate.getPeerID())
 	paths = slices.DeleteFunc(paths, func(path failedPath) bool { return path.duration < sharedComplaintDuration })
 	isDue := len(paths) > 1 || len(paths) == 1 && paths[0].duration >= singleComplaintDuration
-	if !isDue || !a.reserveAction(candidate) {
+	// A mute must reach a working owner within enforcementTimeout, and the rate limit would leave faulty ones in place.
+	isUrgent := candidate.IsGateway && slices.ContainsFunc(a.paths, func(path failedPath) bool { return path.isUnenforced })
+	if !isDue || !a.reserveAction(candidate) && !isUrgent {
 		return false
 	}
 	if a.startQuarantine(a.now, candidate); !candidate.IsGateway {

@@ -153,3 +153,20 @@ func TestLeaderDoesNotCountItsOwnIsolationAgainstAZone(t *testing.T) {
 	fences, _ = runThreeZones(machine, 2*time.Second, "north", "west")
 	require.Equal(t, "south", fences[0].Zone)
 }
+
+func TestPendingMuteDemotesEveryFaultyGatewayOfAZone(t *testing.T) {
+	c := newPathCluster(map[uint64][]uint64{1: {4 | lease.UnenforcedFlag}, 2: {5 | lease.UnenforcedFlag}}, func(reporter, _ uint64) bool { return reporter <= 2 })
+	c.runComplaints(enforcementTimeout + time.Second)
+	require.Empty(t, c.listFenced())
+	require.Equal(t, []uint64{1, 2}, c.demoted)
+}
+
+func TestSilentClientsFenceNoForwarderThatServesOthers(t *testing.T) {
+	c := newPathCluster(map[uint64][]uint64{1: {4 | lease.MediaSilenceFlag}}, isAlwaysBlocked)
+	c.machine.SetHasConnectedClient(4, true)
+	c.runComplaints(20 * time.Second)
+	require.Empty(t, c.listFenced())
+	c.machine.SetHasConnectedClient(4, false)
+	c.runComplaints(time.Second)
+	require.Equal(t, []uint64{4}, c.listFenced())
+}

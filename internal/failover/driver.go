@@ -230,6 +230,7 @@ func (d *Driver) handleResponse(controller lease.ControllerID, response *cluster
 	for _, load := range response.GetLoads() {
 		if incarnation := load.GetIncarnation(); load.GetSequenceNumber() > d.loadSequences[incarnation] && !d.machine.isFenced(incarnation) {
 			d.loadSequences[incarnation] = load.GetSequenceNumber()
+			d.machine.SetHasConnectedClient(incarnation, load.GetReport().GetForwarder().GetHasConnectedClient())
 			loads = append(loads, load)
 		}
 	}

@@ -71,6 +71,13 @@ func (m *Machine) isSettled(now time.Duration, zone *zoneState) bool {
 	return zone != nil && now-max(zone.suspicion.unavailableAt, m.resumedAt) >= partitionSettlingPeriod
 }
 
+// SetHasConnectedClient records whether any client exchanges datagrams with a forwarder.
+func (m *Machine) SetHasConnectedClient(incarnation uint64, hasConnectedClient bool) {
+	if member := m.members[incarnation]; member != nil {
+		member.hasConnectedClient = hasConnectedClient
+	}
+}
+
 // collectFailedPaths also updates complaintState.failedPeers.
 func (m *Machine) collectFailedPaths(now time.Duration) (report pathReport) {
 	for _, complaint := range m.listComplaints(now) {
@@ -89,6 +96,8 @@ func (m *Machine) collectFailedPaths(now time.Duration) (report pathReport) {
 		case suspect == reporter:
 			report.leaderPaths = append(report.leaderPaths, failedPath{suspect: reporter, duration: complaint.Duration})
 			m.recordFailedPeer(now, reporter, leaderPeer)
+		case complaint.Suspect&lease.MediaSilenceFlag != 0 && suspect.hasConnectedClient:
+			// The fault is on the side of the silent clients.
 		case complaint.Suspect&lease.MediaSilenceFlag != 0:
 			report.paths = append(report.paths, failedPath{suspect: suspect, duration: complaint.Duration})
 			m.recordFailedPeer(now, suspect, clientsPeer)

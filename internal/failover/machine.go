@@ -38,6 +38,8 @@ type memberState struct {
 	// fence is nil while the member is active and after it has expired.
 	fence                  *pendingFence
 	isAbandoned, isExpired bool
+	// hasConnectedClient is from a forwarder's latest load report.
+	hasConnectedClient bool
 }
 
 type controllerState struct {

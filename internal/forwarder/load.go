@@ -105,8 +105,14 @@ func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.D
 	cost, measuredKbps := m.computeCost(), m.clientKbps+m.relayKbps
 	// Placement also sees a meeting that sends more than it has reserved.
 	cost.Full.Kbps = max(cost.Full.Kbps, int64(measuredKbps))
+	var signalingOnlyCount uint32
+	for key := range m.transports {
+		if key.TransportID == 0 {
+			signalingOnlyCount++
+		}
+	}
 	return &clusterpb.MeetingLoad{
-		MeetingId: m.id, Epoch: m.assignment, MemberCount: uint32(len(m.transports)),
+		MeetingId: m.id, Epoch: m.assignment, MemberCount: uint32(len(m.transports)), SignalingOnlyCount: signalingOnlyCount,
 		CommittedKbps: uint64(r.budget.ConvertToKbps(cost)), MeasuredKbps: measuredKbps,
 	}
 }

@@ -89,6 +89,7 @@ func (r *registry) reportReachability(now time.Time, report *clusterpb.Forwarder
 		load.ReconnectedMemberIndexes = m.updateConnections(now)
 		hasConnection = hasConnection || len(m.connections.connectTimes) > 0
 	}
+	report.HasConnectedClient = hasConnection
 	if acceptedCount != state.acceptedDatagramCount && hasConnection {
 		*state = reachability{acceptedDatagramCount: acceptedCount, contactTime: now, hasEverConnected: true}
 		return

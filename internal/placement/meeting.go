@@ -40,6 +40,8 @@ type Share struct {
 	AllottedKbps int64
 	// IsLeaving is set from the start of a planned move until the forwarder has stopped.
 	IsLeaving bool
+	// SignalingOnlyCount is the number of reported members without media.
+	SignalingOnlyCount int
 
 	reportedKbps        int64
 	reportedMemberCount int

@@ -21,7 +21,11 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 		// The meeting may have ended or moved since the report.
 		if meeting := f.meetings[entry.MeetingId]; meeting != nil {
 			share, kbps, memberCount := meeting.FindShare(forwarder.Incarnation), int64(entry.CommittedKbps), int(entry.MemberCount)
-			if share != nil && (kbps != share.reportedKbps || memberCount != share.reportedMemberCount) {
+			if share == nil {
+				continue
+			}
+			share.SignalingOnlyCount = int(entry.SignalingOnlyCount)
+			if kbps != share.reportedKbps || memberCount != share.reportedMemberCount {
 				f.setShareReport(share, kbps, memberCount)
 				f.updateLoad(meeting)
 			}

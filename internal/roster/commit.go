@@ -60,6 +60,8 @@ type Update struct {
 	Changes  []RecordChange
 	// HasModeration is set if the commit applied a moderation, whether or not its request still has an Outcome.
 	HasModeration bool
+	// MayRestrictMedia is set if that moderation can end a source or a session.
+	MayRestrictMedia bool
 }
 
 // RecordChange is one participant's record before and after a commit. Previous may be nil.
@@ -175,9 +177,21 @@ func failOutcomes(pending *pendingCommit, err *signaling.Error) Update {
 	return Update{Outcomes: outcomes}
 }
 
+// unrestrictiveActions end no source and no session.
+var unrestrictiveActions = []signaling.Action{
+	signaling.ActionAdmit, signaling.ActionAdmitAll, signaling.ActionAllowToSpeak, signaling.ActionLowerHand, signaling.ActionUnban, signaling.ActionUnmuteAll,
+	signaling.ActionLock, signaling.ActionUnlock, signaling.ActionEnableLobby, signaling.ActionDisableLobby, signaling.ActionEnableChat, signaling.ActionDisableChat,
+	signaling.ActionEnableCameras, signaling.ActionEnableScreens,
+}
+
+func mayRestrictMedia(event Event) bool {
+	return event.Kind == EventModerated && !slices.Contains(unrestrictiveActions, signaling.Action(event.Detail))
+}
+
 func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version uint64) Update {
 	commit := &pending.commit
 	update := Update{Outcomes: pending.outcomes, HasModeration: slices.ContainsFunc(commit.Events, func(event Event) bool { return event.Kind == EventModerated })}
+	update.MayRestrictMedia = slices.ContainsFunc(commit.Events, mayRestrictMedia)
 	r.presence.confirmedIDs = pending.unconfirmedIDs
 	if !commit.IsReadOnly() {
 		r.version = version

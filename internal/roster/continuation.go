@@ -70,6 +70,7 @@ func (r *Roster) holdAcknowledgements(update *Update, pending *pendingCommit) {
 	if !r.hasUnfinishedAction() {
 		if pending.isContinuation {
 			update.Outcomes, update.HasModeration, r.heldOutcomes = append(r.heldOutcomes, update.Outcomes...), true, nil
+			update.MayRestrictMedia = true
 		}
 		return
 	}

@@ -29,7 +29,7 @@ func TestNewOwnerRehomesMembersOfAbandonedForwarderAndKeepsEnforcing(t *testing.
 	c := New(1, assignAbandonedForwarder(), []Member{{Index: viewerIndex, HasMedia: true}})
 	c.Resume(viewerIndex, []signaling.TransportReference{{TransportID: 1, Forwarder: 1}})
 	c.Connect(viewerIndex)
-	c.RequestEnforcement()
+	c.RequestEnforcement(true)
 	effects := c.Flush(1)
 	require.Equal(t, []MemberMessage{{viewerIndex, &signaling.ServerMessage{Rehome: &signaling.Rehome{}}}}, effects.Messages)
 	for range 3 {

@@ -32,10 +32,10 @@ func TestSilenceLastsUntilTheReplacementTransportsConnect(t *testing.T) {
 
 func TestUnconfirmedEnforcementIsReported(t *testing.T) {
 	f := newMoveFixture(true)
-	f.RequestEnforcement()
+	f.RequestEnforcement(true)
 	f.advanceTime(0)
 	require.Empty(t, f.tickWithoutAnswers(suspicionTimeout).Unenforced)
-	f.RequestEnforcement()
+	f.RequestEnforcement(true)
 	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(suspicionTimeout).Unenforced)
 }
 

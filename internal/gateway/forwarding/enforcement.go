@@ -9,10 +9,13 @@ import (
 )
 
 // RequestEnforcement makes IsEnforcing true until every forwarder has confirmed that it has
-// the current members and sources, or has left the assignment.
-func (c *Coordinator) RequestEnforcement() {
+// the current members and sources, or has left the assignment. Only with mayRestrictMedia
+// does a late forwarder appear in Effects.Unenforced, for which it may be fenced.
+func (c *Coordinator) RequestEnforcement(mayRestrictMedia bool) {
 	for _, f := range c.forwarders {
-		f.enforcement = enforcementState{isPending: true, pendingSince: f.enforcement.pendingSince}
+		f.enforcement = enforcementState{
+			isPending: true, mayRestrictMedia: mayRestrictMedia || f.enforcement.mayRestrictMedia, pendingSince: f.enforcement.pendingSince,
+		}
 	}
 }
 
@@ -23,7 +26,7 @@ func (c *Coordinator) IsEnforcing() bool {
 
 // enforcementState is one forwarder's part of RequestEnforcement.
 type enforcementState struct {
-	isPending bool
+	isPending, mayRestrictMedia bool
 	// pendingSince is the first Flush with isPending set after the forwarder's last answer, or zero.
 	pendingSince time.Duration
 	// requestID is zero until the request is sent. A forwarder executes the commands before it first.
@@ -44,8 +47,12 @@ func (c *Coordinator) sendEnforcementRequests(now time.Duration) {
 }
 
 func (c *Coordinator) checkEnforcement(now time.Duration, f *forwarder) {
-	if since := f.enforcement.pendingSince; since != 0 && now-since >= suspicionTimeout && !f.isClosed {
+	switch since := f.enforcement.pendingSince; {
+	case since == 0 || now-since < suspicionTimeout || f.isClosed:
+	case f.enforcement.mayRestrictMedia:
 		c.effects.Unenforced = append(c.effects.Unenforced, f.incarnation)
+	default:
+		c.effects.Suspects = append(c.effects.Suspects, f.incarnation)
 	}
 }
 

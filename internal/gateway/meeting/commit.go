@@ -77,7 +77,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 		}
 	}
 	if update.HasModeration && previousCount > 0 {
-		m.beginEnforcement()
+		m.beginEnforcement(update.MayRestrictMedia)
 	}
 	// A teacher who ends the meeting gets the acknowledgement before the connection closes.
 	m.deliverOutcomes(update.Outcomes)

@@ -4,8 +4,8 @@ import "github.com/galewood-learning/galemeet/api/signaling"
 
 // beginEnforcement follows the commit of a moderation and precedes its acknowledgement, which
 // therefore does not wait for a forwarder that is unreachable.
-func (m *Meeting) beginEnforcement() {
-	m.media.RequestEnforcement()
+func (m *Meeting) beginEnforcement(mayRestrictMedia bool) {
+	m.media.RequestEnforcement(mayRestrictMedia)
 	m.announceEnforcement()
 }
 

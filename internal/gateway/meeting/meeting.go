@@ -164,7 +164,7 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.broadcast = &broadcaster{executor: m.executor, services: m.services, roster: m.roster, clients: m.clients, chat: m.chat}
 	if len(members) > 0 {
 		// The previous owner may have committed a moderation that no forwarder has confirmed.
-		m.beginEnforcement()
+		m.beginEnforcement(true)
 	}
 	m.restoreTimeouts()
 	m.roster.SetSchedule(m.scheduledLesson)

@@ -48,10 +48,13 @@ func (m *meeting) recordSilenceReport(now time.Duration, participantID string) i
 	return len(m.silenceReportTimes)
 }
 
+// countMembersOnSilentNodes omits the members without media, who can neither report silence nor be separated.
 func (l *Leader) countMembersOnSilentNodes(target *meeting) int {
 	memberCount := target.placement.GetMemberCount()
 	for _, share := range target.placement.Shares {
-		if !l.silent[share.Forwarder.Incarnation] {
+		if l.silent[share.Forwarder.Incarnation] {
+			memberCount -= share.SignalingOnlyCount
+		} else {
 			memberCount -= share.GetReportedMemberCount()
 		}
 	}

@@ -87,3 +87,13 @@ func TestMinorityOfSilenceReportsMovesNoMeeting(t *testing.T) {
 	require.Equal(t, 1, f.commitAll())
 	f.requireAbandoned()
 }
+
+func TestMembersWithoutMediaDoNotCountTowardTheMajority(t *testing.T) {
+	f := newZoneLossFixture(t)
+	f.reportReachability(f.oldForwarder, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{{MeetingId: "math", MemberCount: 20, SignalingOnlyCount: 18}}})
+	f.SetSilent(f.north)
+	for expectedCommitCount, participantID := range []string{"teacher", "student"} {
+		f.ResolveMeeting(f.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: participantID}, new(answer).receive)
+		require.Equal(t, expectedCommitCount, f.commitAll())
+	}
+}

@@ -1,0 +1,29 @@
+package meeting
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lease"
+)
+
+func TestOnlyARestrictionOfMediaIsReportedAsUnenforced(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher := c.addTeacher()
+		c.addMember("a", signaling.RoleStudent, signaling.MemberState{Microphone: true})
+		c.update(func() { c.forwarders[1].isSilent = true })
+		teacher.moderate(signaling.ActionLock, "")
+		c.advance(3 * time.Second)
+		require.Contains(t, c.suspects, uint64(1))
+		require.NotContains(t, c.suspects, 1|lease.UnenforcedFlag)
+
+		teacher.moderate(signaling.ActionMute, "a")
+		teacher.moderate(signaling.ActionUnlock, "")
+		c.update(func() { c.suspects = nil })
+		c.advance(3 * time.Second)
+		require.Contains(t, c.suspects, 1|lease.UnenforcedFlag)
+	})
+}
