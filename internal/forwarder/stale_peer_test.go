@@ -28,3 +28,16 @@ func TestStaleSubscriberDoesNotReportUpstreamOfASourceThatIsOff(t *testing.T) {
 		return time.Since(quietSince) > 2*time.Second
 	})
 }
+
+func TestUpstreamThatNeverAnswersIsReported(t *testing.T) {
+	t.Parallel()
+	upstream, downstream := startTestForwarder(t, 1, 1, 0), startTestForwarder(t, 2, 1, 0)
+	forwarders := []*testForwarder{upstream, downstream}
+	syncAll(forwarders)
+	publisher := joinPublisher(upstream, 1, 1)
+	publisher.waitForAssociation()
+	joinClient(downstream, 2, 1, makeTile(0, 1, 2))
+	upstream.isUnleased.Store(true)
+	syncAll(forwarders, publisher)
+	waitUntil(t, "upstream is reported", downstream.isSuspected.Load)
+}

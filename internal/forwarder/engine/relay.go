@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	subscriptionRetryInterval = 50 * time.Millisecond
 	// suspicionTimeout is the silence after which an upstream forwarder is reported.
 	suspicionTimeout = 700 * time.Millisecond
+	// firstAnswerTimeout replaces it before the first answer. Upstream is silent until it learns of
+	// this forwarder, which takes a change of the owner if the present one does not reach it.
+	firstAnswerTimeout = 5 * time.Second
 	// keyframeTransitTime is how long a relayed keyframe may still be on its way, with one repair.
 	keyframeTransitTime = 200 * time.Millisecond
 )
@@ -34,6 +38,8 @@ type upstreamSubscription struct {
 	sendTime time.Duration
 	// answerTime is when upstream last sent a message, or zero.
 	answerTime time.Duration
+	// unansweredSince applies while answerTime is zero. It is the first subscription after the last KindInactive, or zero.
+	unansweredSince time.Duration
 	// nextSequence is the relay.Message.NextSequence that arrived at statusTime.
 	nextSequence uint32
 	statusTime   time.Duration
@@ -73,6 +79,7 @@ func (s *stream) handleUpstreamMessage(sender Peer, message *relay.Message) {
 	}
 	if message.Kind == relay.KindInactive && s.isAwaitingAnswer() {
 		// Upstream may be about to learn of a new stream, so the subscription is still repeated quickly.
+		s.subscription.unansweredSince = 0
 		return
 	}
 	s.subscription.answerTime = s.getLoop().now
@@ -95,9 +102,13 @@ func (s *stream) sendSubscription() {
 		// The maintenance subscribes once the loop has time to send thumbnails.
 		return
 	}
+	answerDeadline := state.answerTime + suspicionTimeout
 	if state.answerTime == 0 {
 		s.startPolling()
-	} else if s.upstream.Incarnation != 0 && state.sendTime-state.answerTime > suspicionTimeout {
+		state.unansweredSince = cmp.Or(state.unansweredSince, loop.now)
+		answerDeadline = state.unansweredSince + firstAnswerTimeout
+	}
+	if s.upstream.Incarnation != 0 && state.sendTime > answerDeadline {
 		loop.config.Host.ReportSuspicion(s.upstream.Incarnation)
 	}
 	state.last = relay.Subscription{LayerCount: uint8(layerCount), KeyframePriority: s.keyframes.GetPendingPriority(loop.now)}
