@@ -10,4 +10,4 @@
 
 **Cost.** A crash loses the lines that are still queued.
 
-**Test.** `TestStalledReaderBlocksNoLogCall`, which tests the new writer alone.
+**Test.** `TestStalledReaderBlocksNoLogCall`, `TestNodeServesWhileItsLogPipeIsFull`.
