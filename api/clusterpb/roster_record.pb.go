@@ -40,21 +40,22 @@ type RosterHeadRecord struct {
 	ScheduleStartUnixMs int64                  `protobuf:"varint,15,opt,name=schedule_start_unix_ms,json=scheduleStartUnixMs,proto3" json:"schedule_start_unix_ms,omitempty"`
 	ScheduleDigest      uint64                 `protobuf:"varint,16,opt,name=schedule_digest,json=scheduleDigest,proto3" json:"schedule_digest,omitempty"`
 	// The cluster generation that wrote the record. The first version, which stored no chat, wrote none.
-	Generation          uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
-	Stops               *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
-	TeacherAbsent       bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
-	LegacyRevision      uint64              `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
-	ScheduleBound       bool                `protobuf:"varint,33,opt,name=schedule_bound,json=scheduleBound,proto3" json:"schedule_bound,omitempty"`
-	PreviousStartUnixMs int64               `protobuf:"varint,34,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
-	NextStartUnixMs     int64               `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
-	NeedsTeacher        bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
-	ActionDigests       []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
-	EmptySinceUnixMs    int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
-	LastEviction        string              `protobuf:"bytes,40,opt,name=last_eviction,json=lastEviction,proto3" json:"last_eviction,omitempty"`
-	LastEvictedId       string              `protobuf:"bytes,41,opt,name=last_evicted_id,json=lastEvictedId,proto3" json:"last_evicted_id,omitempty"`
-	Continuation        uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Generation           uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Stops                *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
+	TeacherAbsent        bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
+	LegacyRevision       uint64              `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
+	ScheduleBound        bool                `protobuf:"varint,33,opt,name=schedule_bound,json=scheduleBound,proto3" json:"schedule_bound,omitempty"`
+	PreviousStartUnixMs  int64               `protobuf:"varint,34,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
+	NextStartUnixMs      int64               `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
+	NeedsTeacher         bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
+	ActionDigests        []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
+	EmptySinceUnixMs     int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
+	LastEviction         string              `protobuf:"bytes,40,opt,name=last_eviction,json=lastEviction,proto3" json:"last_eviction,omitempty"`
+	LastEvictedId        string              `protobuf:"bytes,41,opt,name=last_evicted_id,json=lastEvictedId,proto3" json:"last_evicted_id,omitempty"`
+	OnlyPreviousTeachers bool                `protobuf:"varint,42,opt,name=only_previous_teachers,json=onlyPreviousTeachers,proto3" json:"only_previous_teachers,omitempty"`
+	Continuation         uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -281,6 +282,13 @@ func (x *RosterHeadRecord) GetLastEvictedId() string {
 		return x.LastEvictedId
 	}
 	return ""
+}
+
+func (x *RosterHeadRecord) GetOnlyPreviousTeachers() bool {
+	if x != nil {
+		return x.OnlyPreviousTeachers
+	}
+	return false
 }
 
 func (x *RosterHeadRecord) GetContinuation() uint32 {
@@ -844,7 +852,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xf9\b\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xaf\t\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -877,7 +885,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eaction_digests\x18% \x01(\fR\ractionDigests\x12-\n" +
 	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12#\n" +
 	"\rlast_eviction\x18( \x01(\tR\flastEviction\x12&\n" +
-	"\x0flast_evicted_id\x18) \x01(\tR\rlastEvictedId\x12\"\n" +
+	"\x0flast_evicted_id\x18) \x01(\tR\rlastEvictedId\x124\n" +
+	"\x16only_previous_teachers\x18* \x01(\bR\x14onlyPreviousTeachers\x12\"\n" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuationJ\x04\b\x11\x10\x12\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +

@@ -247,6 +247,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	d.memberCount++
 	if participant.isTeacher() {
 		d.teacherCount++
+		d.head.Lesson.HasOnlyPreviousTeachers = false
 	} else {
 		d.head.Lesson.LastEviction, d.head.Lesson.LastEvictedID = "", ""
 	}

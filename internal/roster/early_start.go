@@ -18,19 +18,25 @@ func (m scheduleMatch) isNextDue(lesson *Lesson, memberCount int, unixMs int64) 
 	return m.next.hasStarted(unixMs) || m.isLessonOver(lesson, memberCount)
 }
 
+// isProvisional reports whether the lesson has neither reached its scheduled start nor had a teacher's join.
+// The teachers of the previous one may not know that it has begun.
+func (l *Lesson) isProvisional(unixMs int64) bool {
+	return l.HasOnlyPreviousTeachers && unixMs < l.ScheduleStartUnixMs
+}
+
 func (d *draft) countStudents() int { return d.memberCount - d.teacherCount }
 
 // isRequestForNextLesson reports whether request, which is no join, would be void before it reached a student.
 func (d *draft) isRequestForNextLesson(request *Request) bool {
 	isDecision := request.Chat != nil || request.Moderate != nil && request.Moderate.Action != signaling.ActionEnd
-	return isDecision && d.matchSchedules().isLessonOver(&d.head.Lesson, d.countStudents())
+	return isDecision && d.countStudents() == 0 && d.head.Lesson.LastEviction != ReasonBanned && d.matchSchedules().next != nil
 }
 
 // isJoinForNextLesson reports whether join starts the lesson of next before its time. participant may be nil.
 func (d *draft) isJoinForNextLesson(next *schedule, participant *Participant, join *Join) bool {
 	isTeacher, eviction := join.Member.Role == signaling.RoleTeacher, d.head.Lesson.LastEviction
 	switch {
-	case d.countStudents() > 0 || participant != nil && participant.IsAdmitted:
+	case d.countStudents() > 0 || participant != nil && participant.IsAdmitted && !participant.hasBanFor(join.Member.Role):
 		return false
 	case eviction == "":
 		return true

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func (w *writer) countChatBatches() int {
@@ -82,4 +83,53 @@ func TestBanOfLastStudentOutlastsLaterRequestsAndEmptyMeeting(t *testing.T) {
 	w.requireCode(signaling.CodeBanned, w.makeRejoin("a", "second"))
 	w.addMembers(signaling.RoleTeacher, "next-teacher")
 	require.Zero(t, w.GetSettings())
+}
+
+func TestAdmissionDoesNotLiftBanAfterClassHasLeft(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{BannedIDs: []string{"banned"}})
+	w.moderate(signaling.ActionBan, "banned")
+	w.moderate(signaling.ActionAdmit, "banned")
+	w.leaveMeeting("a")
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
+}
+
+func TestDepartureOfPreviousTeacherDoesNotRefuseEarlyClass(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true, TeacherAbsence: signaling.AbsenceEnd}})
+	w.leaveMeeting("a")
+	w.requireWaiting(w.makeRejoin("early", "1"))
+	w.moderate(signaling.ActionAdmit, "admitted")
+	w.addMembers(signaling.RoleStudent, "admitted")
+	w.leaveMeeting("teacher")
+	w.requireWaiting(w.makeRejoin("early", "1"))
+	w.requireCode(signaling.CodeSessionEnded, w.makeUnmute("admitted"))
+	w.addMembers(signaling.RoleTeacher, "next-teacher")
+	w.leaveMeeting("next-teacher")
+	w.requireCode(signaling.CodeMeetingEnded, w.makeRejoin("early", "1"))
+}
+
+func TestEndAfterLastChatKeepsNextLessonOpen(t *testing.T) {
+	w := startClassBeforeNextLesson(t, openPolicy)
+	w.leaveMeeting("a")
+	w.requireCode("", w.makeChat("teacher", "goodbye"))
+	w.moderate(signaling.ActionEnd, "")
+	w.addMembers(signaling.RoleStudent, "early")
+}
+
+func TestDecisionAfterRemovalOfLastStudentBelongsToNextLesson(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{})
+	w.moderate(signaling.ActionRemove, "a")
+	w.moderate(signaling.ActionEnableLobby, "")
+	w.requireWaiting(w.makeRejoin("early", "1"))
+}
+
+func TestEarlyClassInheritsNothingAfterBanOfLastStudent(t *testing.T) {
+	knownbug.ExpectFailure(t, "ban-exposes-previous-chat", "must not get the previous chat", func(t *testing.T) {
+		w := startClassBeforeNextLesson(t, lobbyPolicy)
+		w.requireCode("", w.makeChat("a", "first class"))
+		w.moderate(signaling.ActionBan, "a")
+		w.requireWaiting(w.makeRejoin("early", "1"))
+		w.moderate(signaling.ActionAdmit, "early")
+		w.requireCode("", w.makeRejoin("early", "1"))
+		require.Zero(t, w.countChatBatches(), "the early class must not get the previous chat")
+	})
 }

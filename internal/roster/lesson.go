@@ -15,6 +15,8 @@ type Lesson struct {
 	ID int64
 	// IsTeacherAbsent is set from the departure of the last teacher until a teacher joins.
 	IsTeacherAbsent bool
+	// HasOnlyPreviousTeachers is set from the replacement of the previous lesson until a teacher joins.
+	HasOnlyPreviousTeachers bool
 	// LastEviction and LastEvictedID are set from the removal or ban of the only student or viewer until one joins.
 	LastEviction  EndReason
 	LastEvictedID string
@@ -143,7 +145,7 @@ func (d *draft) startNextLesson(next *schedule) {
 	if len(teacherIDs) == 0 {
 		return
 	}
-	d.head.Lesson = Lesson{ID: max(d.unixMs, d.roster.head.Lesson.ID+1)}
+	d.head.Lesson = Lesson{ID: max(d.unixMs, d.roster.head.Lesson.ID+1), HasOnlyPreviousTeachers: true}
 	for _, teacherID := range teacherIDs {
 		teacher := d.editRecord(teacherID)
 		// Attendance tells the rows of one participant apart by their start.
@@ -192,6 +194,10 @@ func (d *draft) bindSchedule(own *schedule) {
 // closeLesson ends the lesson for all, including those who would replace an expired session.
 func (d *draft) closeLesson() {
 	d.head.ClosedLessonID = max(d.head.ClosedLessonID, d.head.Lesson.ID)
+	if lesson := &d.head.Lesson; lesson.isProvisional(d.unixMs) && d.countStudents() == 0 {
+		// Its schedule announces a later lesson again.
+		lesson.ScheduleStartUnixMs, lesson.NextStartUnixMs = lesson.PreviousStartUnixMs, lesson.ScheduleStartUnixMs
+	}
 	// The teachers are last, so that their connections are open for the acknowledgement.
 	for _, endsTeachers := range []bool{false, true} {
 		for _, participant := range d.listMembers() {

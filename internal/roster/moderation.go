@@ -190,6 +190,10 @@ func (d *draft) applyAbsencePolicy() {
 	if !lesson.IsTeacherAbsent || !d.hasTeacherLeft && d.head.Settings.TeacherAbsence == committed.Settings.TeacherAbsence {
 		return
 	}
+	if d.head.Settings.TeacherAbsence == signaling.AbsenceEnd && lesson.isProvisional(d.unixMs) {
+		// The early class waits for its own teacher. This clears the policy, unless the class exceeds one commit.
+		d.startNextLesson(d.matchSchedules().own)
+	}
 	actions := map[signaling.AbsencePolicy]signaling.Action{signaling.AbsenceMute: signaling.ActionMuteAll, signaling.AbsenceEnd: signaling.ActionEnd}
 	if action := actions[d.head.Settings.TeacherAbsence]; action != "" {
 		// A meeting action without parameters cannot be refused.

@@ -27,7 +27,7 @@ type modelSchedule struct {
 
 // modelLesson is the state that the next lesson does not inherit.
 type modelLesson struct {
-	isRunning, hadTeacher bool
+	isRunning, hadTeacher, hasOnlyPreviousTeachers bool
 	// needsTeacher is set if any version of the lesson's schedule lacked open_without_teacher.
 	needsTeacher           bool
 	id                     int64
@@ -99,9 +99,10 @@ func (m *meetingModel) replaceFinishedLesson() {
 	}
 }
 
-func (m *meetingModel) prepareModeration(moderate signaling.Moderate) {
-	if moderate.Action != signaling.ActionEnd {
-		m.replaceFinishedLesson()
+// prepareDecision precedes action, or a chat message if that is empty.
+func (m *meetingModel) prepareDecision(action signaling.Action) {
+	if action != signaling.ActionEnd && m.isNextImminent() && m.countStudents() == 0 && (m.evictedID == "" || m.evictionStatus == signaling.CodeRemoved) {
+		m.replaceLesson()
 	}
 }
 
@@ -109,7 +110,7 @@ func (m *meetingModel) prepareModeration(moderate signaling.Moderate) {
 func (m *meetingModel) prepareJoin(claims auth.Claims) {
 	id, isTeacher := claims.ParticipantID, claims.Role == signaling.RoleTeacher
 	switch {
-	case !m.isNextImminent() || m.admittedIDs[id]:
+	case !m.isNextImminent() || (m.admittedIDs[id] && !m.bannedIDs[id]):
 	case m.evictedID == "":
 		m.replaceFinishedLesson()
 	case m.evictedID == id || m.bannedIDs[id]:
@@ -129,7 +130,7 @@ func (m *meetingModel) replaceLesson() {
 	if m.resetLesson(); len(m.members) > 0 {
 		m.startLesson()
 		for id := range m.members {
-			m.hadTeacher, m.admittedIDs[id] = true, true
+			m.hadTeacher, m.hasOnlyPreviousTeachers, m.admittedIDs[id] = true, true, true
 		}
 	}
 }
@@ -221,7 +222,7 @@ func (m *meetingModel) addMember(claims auth.Claims, state signaling.MemberState
 	id := claims.ParticipantID
 	m.members[id], m.admittedIDs[id] = &signaling.Member{ID: id, Role: claims.Role, MemberState: state}, true
 	if m.wasEnded = false; claims.Role == signaling.RoleTeacher {
-		m.hadTeacher = true
+		m.hadTeacher, m.hasOnlyPreviousTeachers = true, false
 	} else {
 		m.evictedID = ""
 	}
@@ -252,6 +253,8 @@ func (m *meetingModel) applyAbsencePolicy() {
 	case !m.hadTeacher || m.hasTeacher():
 	case m.settings.TeacherAbsence == signaling.AbsenceMute:
 		m.applyModeration(signaling.Moderate{Action: signaling.ActionMuteAll})
+	case m.settings.TeacherAbsence == signaling.AbsenceEnd && m.hasOnlyPreviousTeachers && time.Now().Before(m.schedule.startTime):
+		m.replaceLesson()
 	case m.settings.TeacherAbsence == signaling.AbsenceEnd:
 		m.applyModeration(signaling.Moderate{Action: signaling.ActionEnd})
 	}
@@ -319,6 +322,9 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 		}
 	case signaling.ActionEnd:
 		m.wasEnded, m.endedSchedule = true, m.schedule
+		if m.hasOnlyPreviousTeachers && time.Now().Before(m.schedule.startTime) && m.countStudents() == 0 {
+			m.endedSchedule = nil
+		}
 		m.resetLesson()
 		for id := range m.statuses {
 			m.endSession(id, signaling.CodeMeetingEnded)
