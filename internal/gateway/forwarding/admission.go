@@ -245,7 +245,7 @@ func (c *Coordinator) selectForwarder(now time.Duration, t *transport) (selected
 			continue
 		}
 		areAllFull = false
-		if now >= f.unavailableUntil && (selected == nil || c.isPreferred(f, selected, t.member.costKbps)) {
+		if now >= f.unavailableUntil && (selected == nil || c.isPreferred(f, selected, t.member.cost.Full.Kbps)) {
 			selected = f
 		}
 	}
@@ -261,7 +261,7 @@ func (c *Coordinator) isPreferred(candidate, earlier *forwarder, costKbps int64)
 		return false
 	}
 	// reservedKbps is in the budget's unit, so only its proportions count.
-	return (candidate.admittedKbps+costKbps)*earlier.reservedKbps < (earlier.admittedKbps+costKbps)*candidate.reservedKbps
+	return (candidate.admittedCost.Full.Kbps+costKbps)*earlier.reservedKbps < (earlier.admittedCost.Full.Kbps+costKbps)*candidate.reservedKbps
 }
 
 func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
@@ -361,7 +361,7 @@ func (c *Coordinator) requestExtension(unplaced []*transport, isOptional bool) {
 				t.extensionCount++
 			}
 			request.WaitingMemberCount++
-			request.RequiredKbps += uint64(t.member.costKbps)
+			request.RequiredKbps += uint64(t.member.cost.Full.Kbps)
 		}
 	}
 	c.extension.isInFlight, c.extension.isOptional, c.extension.class = true, isOptional, request.AdmissionClass

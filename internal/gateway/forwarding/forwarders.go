@@ -10,6 +10,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 const (
@@ -26,8 +27,8 @@ type forwarder struct {
 	incarnation                uint64
 	isLeaving                  bool
 	reservedKbps, capacityKbps int64
-	// admittedKbps is the cost of transports.
-	admittedKbps int64
+	// admittedCost is the cost of transports.
+	admittedCost budget.Cost
 	transports   map[*transport]struct{}
 
 	// requestID is not zero while a roster sync or CloseMeeting is unanswered, since requestTime.
@@ -54,12 +55,12 @@ type forwarder struct {
 	nextConfirmationTime  time.Duration
 }
 
-func (f *forwarder) getFreeKbps() int64 { return f.reservedKbps - f.admittedKbps }
+func (f *forwarder) getFreeKbps() int64 { return f.reservedKbps - f.admittedCost.Full.Kbps }
 
 func (f *forwarder) attachTransport(t *transport) {
 	t.forwarder = f
 	f.transports[t] = struct{}{}
-	f.admittedKbps += t.member.costKbps
+	f.admittedCost = f.admittedCost.Add(t.member.cost)
 }
 
 // listTransports returns a copy of the transports, in the order in which the members joined.

@@ -11,7 +11,7 @@ import (
 
 type member struct {
 	Member
-	costKbps    int64
+	cost        budget.Cost
 	isCommitted bool
 	isConnected bool
 	// hasListedTransports is set once the client has said which transports it uses.
@@ -113,7 +113,7 @@ func (t *transport) isSuperseded() bool {
 
 // AddMember registers a participant whose join is not committed yet, so that it can be admitted.
 func (c *Coordinator) AddMember(description Member) {
-	c.members[description.Index] = &member{Member: description, costKbps: budget.ComputeViewerCost(description.SlotLayers).Full.Kbps}
+	c.members[description.Index] = &member{Member: description, cost: budget.ComputeViewerCost(description.SlotLayers)}
 }
 
 // CommitMember records a member's committed roster entry, or a change of it.
@@ -275,7 +275,7 @@ func (c *Coordinator) detachTransport(t *transport) {
 	delete(c.requests, t.requestID)
 	if f := t.forwarder; f != nil {
 		delete(f.transports, t)
-		f.admittedKbps -= t.member.costKbps
+		f.admittedCost = f.admittedCost.Subtract(t.member.cost)
 		t.forwarder = nil
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 const (
@@ -54,4 +55,24 @@ func TestViewersWhoEnterTogetherSpreadOverForwarders(t *testing.T) {
 			require.Equal(t, test.expectedCounts, counts)
 		})
 	}
+}
+
+func TestSpreadLimitCountsBaseCostsAsTheForwarderDoes(t *testing.T) {
+	const baseShare = 0.25
+	assignment := assignAssembly(1)
+	assignment.Reserve = &clusterpb.Reserve{BaseShare: baseShare}
+	f := &moveFixture{now: time.Hour, Coordinator: New(time.Hour, assignment, nil)}
+	galleryLayers := make([]uint32, 16)
+	for index := range uint32(assemblyViewerCount) {
+		f.AddMember(Member{Index: index, SlotLayers: galleryLayers})
+		_, _ = f.Acquire(f.now, index, Request{})
+	}
+	require.True(t, f.Flush(f.now).Extension.GetIsOptional())
+
+	forwarderBudget := budget.New(budget.Options{LoopCount: 1, CoreCount: 1, CostFactor: 1, EgressKbps: assemblyCapacityKbps, FailoverReserve: 0.1})
+	forwarderBudget.SetReserve(1, budget.Reserve{BaseShare: baseShare})
+	for range f.forwarders[0].transports {
+		forwarderBudget.ReplaceCost(budget.Cost{}, budget.ComputeViewerCost(galleryLayers))
+	}
+	require.InDelta(t, 0.59, float64(forwarderBudget.ConvertToKbps(forwarderBudget.GetCommitted()))/assemblyCapacityKbps, 0.01)
 }
