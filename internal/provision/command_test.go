@@ -16,7 +16,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCommandEndsWithKilledLeader(t *testing.T) {
+func TestCommandEndsWithKilledLeader(t *testing.T) { requireCommandEnds(t, syscall.SIGKILL) }
+
+func TestCommandEndsWithPausedLeader(t *testing.T) { requireCommandEnds(t, syscall.SIGSTOP) }
+
+func TestCommandOfRunningLeaderOutlastsHeartbeatTimeout(t *testing.T) {
+	require.NoError(t, newCommandProvisioner(t, "sleep 4", 0).StartZone(t.Context(), "spare"))
+}
+
+func requireCommandEnds(t *testing.T, leaderSignal syscall.Signal) {
 	const directoryVariable = "GALEMEET_TEST_LEADER_DIRECTORY"
 	if directory := os.Getenv(directoryVariable); directory != "" {
 		provisioner := newCommandProvisioner(t, "(sleep 20; echo survived) > pipe & wait", time.Minute)
@@ -32,9 +40,10 @@ func TestCommandEndsWithKilledLeader(t *testing.T) {
 	pipe, err := os.Open(filepath.Join(directory, "pipe"))
 	require.NoError(t, err)
 	defer pipe.Close()
+	require.NoError(t, leader.Process.Signal(leaderSignal))
+	output, err := io.ReadAll(pipe)
 	require.NoError(t, leader.Process.Kill())
 	require.ErrorContains(t, leader.Wait(), "killed")
-	output, err := io.ReadAll(pipe)
 	require.NoError(t, err)
 	require.Empty(t, string(output))
 }

@@ -3,6 +3,7 @@
 package provision
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +16,13 @@ import (
 // watchdogName is the argv[0] with which this program runs as a command's watchdog. argv[1] is the timeout.
 const watchdogName = "galemeet-command-watchdog"
 
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// heartbeatTimeout exceeds the store's election timeout, so a parent that misses it may have a successor.
+	// It is below stopGracePeriod, for which the next leader repeats a hanging stop before it starts the zone.
+	heartbeatTimeout = 3 * time.Second
+)
+
 func init() {
 	if len(os.Args) == 2 && os.Args[0] == watchdogName {
 		if timeout, err := time.ParseDuration(os.Args[1]); err == nil {
@@ -25,16 +33,29 @@ func init() {
 }
 
 // runWatchdog kills the process group that it leads when its parent's exit closes the
-// standard input, or after timeout, which a paused parent cannot enforce.
+// standard input, when a paused parent writes nothing to it for heartbeatTimeout, or after timeout.
 func runWatchdog(timeout time.Duration) {
 	killGroup := func() { _ = syscall.Kill(-os.Getpid(), syscall.SIGKILL) }
 	time.AfterFunc(timeout, killGroup)
-	_, _ = io.Copy(io.Discard, os.Stdin)
+	heartbeatTimer := time.AfterFunc(heartbeatTimeout, killGroup)
+	for heartbeats := bufio.NewScanner(os.Stdin); heartbeats.Scan(); {
+		heartbeatTimer.Reset(heartbeatTimeout)
+	}
 	killGroup()
 }
 
+// sendHeartbeats writes a line to pipe every heartbeatInterval until the pipe closes.
+func sendHeartbeats(pipe io.Writer) {
+	for range time.Tick(heartbeatInterval) {
+		if _, err := fmt.Fprintln(pipe); err != nil {
+			return
+		}
+	}
+}
+
 // runSupervised runs command in the process group of a watchdog, so that neither it nor its children can
-// change a zone after a cancellation, the timeout or the end of this process. A parent-death signal would miss the children.
+// change a zone after a cancellation, the timeout, or the end or a pause of this process.
+// A parent-death signal would miss the children.
 func runSupervised(command *exec.Cmd, timeout time.Duration) error {
 	watchdog, err := startWatchdog(timeout)
 	if err != nil {
@@ -59,9 +80,11 @@ func startWatchdog(timeout time.Duration) (watchdog *exec.Cmd, err error) {
 		}
 	}
 	watchdog = &exec.Cmd{Path: path, Args: []string{watchdogName, timeout.String()}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true}}
-	// watchdog holds the pipe open until Wait.
-	if _, err := watchdog.StdinPipe(); err != nil {
+	// watchdog holds the pipe open until Wait or a failed Start.
+	pipe, err := watchdog.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
+	go sendHeartbeats(pipe)
 	return watchdog, watchdog.Start()
 }
