@@ -40,15 +40,21 @@ type testGateway struct {
 }
 
 func startProcesses(t *testing.T, zones ...localcluster.Zone) *localcluster.Cluster {
-	return clustertest.Start(t, localcluster.Options{Zones: zones, PlainHTTP: true, Configure: func(settings *config.Cluster) {
-		settings.Lease.NodeDuration, settings.Lease.ZoneDuration = 3*time.Second, 10*time.Second
-		settings.Forwarder.EgressLimitMbps = 200
-		settings.Placement.OverflowIdleTimeout = time.Second
-	}})
+	return clustertest.Start(t, localcluster.Options{Zones: zones, PlainHTTP: true, Configure: configureCluster})
+}
+
+func configureCluster(settings *config.Cluster) {
+	settings.Lease.NodeDuration, settings.Lease.ZoneDuration = 3*time.Second, 10*time.Second
+	settings.Forwarder.EgressLimitMbps = 200
+	settings.Placement.OverflowIdleTimeout = time.Second
 }
 
 func startCluster(t *testing.T, zones ...localcluster.Zone) (*localcluster.Cluster, *testGateway) {
 	cluster := startProcesses(t, zones...)
+	return cluster, startTestGateway(t, cluster)
+}
+
+func startTestGateway(t *testing.T, cluster *localcluster.Cluster) *testGateway {
 	identity := node.Identity{Role: pki.RoleGateway, Name: "test-gateway", Zone: "north", Address: cluster.SelectZone("north")[0].Address}
 	environment, err := node.NewEnvironment(identity, cluster.Config, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
@@ -69,7 +75,7 @@ func startCluster(t *testing.T, zones ...localcluster.Zone) (*localcluster.Clust
 			time.Sleep(pollInterval)
 		}
 	})
-	return cluster, gateway
+	return gateway
 }
 
 func (g *testGateway) followAssignments(ctx context.Context) {

@@ -61,11 +61,13 @@ type term struct {
 	writeOrder writeOrder
 	// probeTargets is sent to every gateway. It is replaced, never modified.
 	probeTargets []*clusterpb.Node
+	// actionCancelFuncs cancels the latest call of each action.
+	actionCancelFuncs map[provision.Action]context.CancelFunc
 }
 
 // runTerm leads until ctx ends, the member loses leadership or a write fails, and returns the cause.
 func (r *replica) runTerm(ctx context.Context) error {
-	current := &term{replica: r, watchers: map[uint64]map[*watcher]struct{}{}}
+	current := &term{replica: r, watchers: map[uint64]map[*watcher]struct{}{}, actionCancelFuncs: map[provision.Action]context.CancelFunc{}}
 	current.ctx, current.end = context.WithCancelCause(ctx)
 	current.committer = store.NewCommitter(r.member.GetClient(), store.CommitterOptions{GroupInterval: leaderGroupInterval, MaxQueueLength: leaderQueueLength})
 	defer current.stop()
@@ -187,9 +189,7 @@ func (t *term) update(change func(now time.Duration)) {
 		t.submitWrite(write)
 	}
 	t.notifyWatchers(effects)
-	for _, action := range effects.ZoneActions {
-		t.tasks.Go(func() { t.runZoneAction(action) })
-	}
+	t.applyZoneActions(effects)
 	for _, move := range effects.Moves {
 		t.replica.metrics.moves.WithLabelValues(string(move.Reason)).Inc()
 		t.replica.environment.Logger.Info("planned move started", "meeting", move.MeetingID, "reason", move.Reason, "leaving", move.LeavingNames)
@@ -261,17 +261,4 @@ func (t *term) applyLoads(loads []*clusterpb.NodeLoad) {
 			t.leader.ApplyLoad(now, load.Incarnation, time.Duration(load.AgeMs)*time.Millisecond, load.Report)
 		}
 	})
-}
-
-func (t *term) runZoneAction(action provision.Action) {
-	run := t.replica.provisioner.StopZone
-	if action.IsStart {
-		run = t.replica.provisioner.StartZone
-	}
-	err := run(t.ctx, action.Zone)
-	if err != nil && t.ctx.Err() == nil {
-		t.replica.metrics.provisionerFailures.Inc()
-		t.replica.environment.Logger.Error("provisioner failed", "zone", action.Zone, "is_start", action.IsStart, "error", err)
-	}
-	t.update(func(now time.Duration) { t.leader.CompleteZoneAction(now, action, err) })
 }

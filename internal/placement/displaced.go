@@ -30,7 +30,7 @@ func (f *Fleet) loseShare(share *Share) {
 func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 	isReplaced := meeting.unservedKbps > 0 &&
 		(f.allotDisplacedLoad(meeting, meeting.unservedKbps, 1) || f.allotDisplacedLoad(meeting, meeting.unservedKbps, unboundedUtilization) ||
-			f.allotStandby(meeting, meeting.unservedKbps))
+			f.allotStandby(meeting, meeting.unservedKbps, unboundedUtilization))
 	if isReplaced {
 		// A failover counts as a move, so that the rebalancing after it selects other meetings.
 		meeting.unservedKbps, meeting.moveCount, meeting.movedAt = 0, meeting.moveCount+1, f.now
@@ -43,13 +43,14 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 }
 
 // allotStandby gives admitted members a standby forwarder after all active ones have failed them.
-func (f *Fleet) allotStandby(meeting *Meeting, kbps int64) bool {
+func (f *Fleet) allotStandby(meeting *Meeting, kbps int64, maxUtilization float64) bool {
 	isStandby := func(forwarder *Forwarder) bool { return forwarder.IsStandby }
 	query := search{
-		kbps: kbps, fitHorizon: getPresentKbps, rankHorizon: getPresentKbps, maxUtilization: unboundedUtilization,
+		kbps: kbps, fitHorizon: getPresentKbps, rankHorizon: getPresentKbps, maxUtilization: maxUtilization,
 		meeting: meeting, includesAvoided: true, includesStandby: true, accepts: isStandby,
 	}
-	isAllotted := f.cancelMove(meeting, isStandby) || f.allotLoad(zonePreference{f.zones}, query)
+	// A canceled move returns load to its forwarder whatever the utilization is.
+	isAllotted := maxUtilization == unboundedUtilization && f.cancelMove(meeting, isStandby) || f.allotLoad(zonePreference{f.zones}, query)
 	if isAllotted {
 		meeting.nextDrainAt = f.now + urgentMoveCooldown
 	}

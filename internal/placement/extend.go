@@ -32,7 +32,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 	meeting.resetAllotments(getPresentKbps)
 	switch {
 	case !slices.ContainsFunc(meeting.Shares, func(s *Share) bool { return !s.IsLeaving && !canRelay(s.Forwarder) }) && allot(0, canRelay):
-	case isRehoming && (f.cancelMove(meeting, (*Forwarder).IsActive) || f.allotStandby(meeting, requiredKbps)):
+	case isRehoming && (f.cancelMove(meeting, (*Forwarder).IsActive) || f.allotStandby(meeting, requiredKbps, unboundedUtilization)):
 	case isRehoming || meeting.isLarge() || meeting.IsMoving() || !slices.ContainsFunc(meeting.Shares, isFull) || !allot(meeting.load.Present, (*Forwarder).acceptsMoves):
 		f.recordRefusal()
 		return ErrNoCapacity
@@ -55,6 +55,8 @@ func (f *Fleet) ExtendInOriginZone(now time.Duration, meeting *Meeting, memberKb
 		meeting.resetAllotments(getPresentKbps)
 		f.attachShare(meeting, forwarder, max(memberKbps, meeting.load.Reserved))
 		f.updateLoad(meeting)
+	} else {
+		meeting.originZone.recordPinnedRefusal(now)
 	}
 	return forwarder != nil
 }

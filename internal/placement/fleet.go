@@ -85,6 +85,8 @@ type Zone struct {
 	// demandKbps is the imminent load of the meetings that originate here, wherever they run.
 	demandKbps    int64
 	demandHistory []demandSample
+	// pinnedRefusalExpiresAt is when the latest refusal of a meeting that is pinned here stops counting as demand.
+	pinnedRefusalExpiresAt time.Duration
 }
 
 // Forwarder is one incarnation of a forwarder. The caller may set the exported

@@ -70,6 +70,13 @@ func (f *Fleet) recordRefusal() {
 	}
 }
 
+func (z *Zone) recordPinnedRefusal(now time.Duration) {
+	z.pinnedRefusalExpiresAt = now + refusalDemandTime
+}
+
+// HasPinnedDemand reports whether a meeting that can start only in this zone was recently refused.
+func (z *Zone) HasPinnedDemand(now time.Duration) bool { return now < z.pinnedRefusalExpiresAt }
+
 // ForecastOverflow projects each zone's demand over lookahead, the time that
 // an overflow zone needs to start.
 func (f *Fleet) ForecastOverflow(now, lookahead time.Duration) Forecast {

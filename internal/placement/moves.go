@@ -125,11 +125,14 @@ func (w *Forwarder) getUtilization() float64 {
 	return float64(w.load.Imminent) / float64(w.capacityKbps)
 }
 
-// moveShare starts the move of one share, if its load fits elsewhere.
+// moveShare starts the move of one share, if its load fits elsewhere. Only a forwarder that cannot keep the share moves it to a standby.
 func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float64) bool {
 	meeting, kbps := share.Meeting, max(share.load.Imminent, 1)
 	share.IsLeaving = true // Excludes its forwarder from the search.
 	isAllotted := f.allotDisplacedLoad(meeting, kbps, maxUtilization)
+	if !isAllotted && share.Forwarder.IsDraining && !share.Forwarder.IsStandby {
+		isAllotted = f.allotStandby(meeting, kbps, maxUtilization)
+	}
 	share.IsLeaving = false
 	if isAllotted {
 		f.startMove(share, reason)

@@ -64,7 +64,9 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	if f.sumFreeKbps(zones, request) < request.FirstMemberKbps ||
 		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, getReservedKbps) && !f.allotLoad(zonePreference{zones}, fallback) {
 		f.RemoveMeeting(meeting)
-		if !request.IsPinned {
+		if request.IsPinned {
+			request.OriginZone.recordPinnedRefusal(now)
+		} else {
 			f.recordRefusal()
 		}
 		return nil, ErrNoCapacity

@@ -17,6 +17,8 @@ const (
 	maxStartAttemptCount = 3
 	startRetryInterval   = time.Second
 	stopRetryInterval    = 10 * time.Second
+	// stopGracePeriod is how long a stop command may delay a start of its zone.
+	stopGracePeriod = 5 * time.Second
 	// failureCooldown delays the next start of a zone that failed to start.
 	failureCooldown = 30 * time.Second
 	// adoptionDelay lets the nodes of a stopped zone expire before their presence
@@ -63,6 +65,8 @@ type Observation struct {
 	HasMeetings bool
 	// IsDisabled is true while an operator drains the zone.
 	IsDisabled bool
+	// HasPinnedDemand is true while a meeting that can start only in this zone is refused.
+	HasPinnedDemand bool
 }
 
 // Transition is a state to store. The caller reports its commit with CompleteTransition.
@@ -81,6 +85,8 @@ type Action struct {
 type Effects struct {
 	Transitions []Transition
 	Actions     []Action
+	// CanceledActions are running actions to interrupt. They repeat until CompleteAction.
+	CanceledActions []Action
 }
 
 // Machine controls the overflow zones for one term of the global leader. Zones
@@ -106,6 +112,8 @@ type zone struct {
 	failureCount    int
 	// nextActionAt delays a retry, and nextStartAt the next start of a zone that failed to start.
 	nextActionAt, nextStartAt time.Duration
+	// cancelableAt is when demand may interrupt the running action, if that is a stop.
+	cancelableAt time.Duration
 	// expectedUntil is when a started zone stops counting at its expected capacity.
 	expectedUntil time.Duration
 	// abandonAt is when a zone with no forwarder is stopped.
@@ -150,7 +158,7 @@ func (m *Machine) GetLookahead() time.Duration {
 func (m *Machine) AdvanceClock(now time.Duration, demand Demand, observe func(zoneName string) Observation) Effects {
 	m.effects = Effects{}
 	var supplyKbps int64
-	for _, zone := range m.zones {
+	for index, zone := range m.zones {
 		zone.observation = observe(zone.Name)
 		if !m.hasObserved && zone.observation.HasForwarders {
 			// The previous leader may have just stopped the zone.
@@ -159,11 +167,14 @@ func (m *Machine) AdvanceClock(now time.Duration, demand Demand, observe func(zo
 		if !zone.isCommitPending {
 			m.advanceZone(now, zone)
 		}
+		if zone.observation.HasPinnedDemand {
+			m.addZone(now, m.zones[index:index+1])
+		}
 		supplyKbps += zone.getSupplyKbps(now, demand)
 	}
 	m.hasObserved = true
 	if demand.ShortfallKbps > supplyKbps {
-		m.addZone(now)
+		m.addZone(now, m.zones)
 	}
 	m.drainIdleZones(now, demand, supplyKbps)
 	return m.effects
@@ -258,7 +269,7 @@ func (m *Machine) advanceStop(now time.Duration, zone *zone) {
 
 func (m *Machine) requestAction(now time.Duration, zone *zone, isStart bool) {
 	if !zone.isActionRunning && !zone.isActionDone && now >= zone.nextActionAt {
-		zone.isActionRunning, zone.isStartComplete = true, false
+		zone.isActionRunning, zone.isStartComplete, zone.cancelableAt = true, false, now+stopGracePeriod
 		m.effects.Actions = append(m.effects.Actions, Action{Zone: zone.Name, IsStart: isStart})
 	}
 }
@@ -291,26 +302,33 @@ func (z *zone) getSupplyKbps(now time.Duration, demand Demand) int64 {
 	}
 }
 
-// addZone returns a draining zone to service, or else starts one that does not run. It also repeats
+// addZone returns a draining zone of candidates to service, or else starts one that does not run. It also repeats
 // the start of each running zone that may be incomplete, without expecting capacity from that.
-func (m *Machine) addZone(now time.Duration) {
-	for _, zone := range m.zones {
+func (m *Machine) addZone(now time.Duration, candidates []*zone) {
+	for _, zone := range candidates {
 		if zone.State == StateRunning && zone.isSelectable() && !zone.isStartComplete {
 			m.setState(now, zone, StateStarting)
 		}
 	}
-	for _, zone := range m.zones {
+	for _, zone := range candidates {
 		if zone.State == StateDraining && zone.isSelectable() && zone.observation.HasForwarders {
 			m.setState(now, zone, StateRunning)
 			zone.expectedUntil = now + RegistrationTime
 			return
 		}
 	}
-	for _, zone := range m.zones {
+	for _, zone := range candidates {
 		isInactive := zone.State == StateStopped || zone.State == StateStopping || zone.hasFailedToStart()
 		if isInactive && !zone.isActionRunning && zone.isSelectable() && now >= zone.nextStartAt {
 			m.setState(now, zone, StateStarting)
 			zone.expectStart(now)
+			return
+		}
+	}
+	for _, zone := range candidates {
+		if zone.State == StateStopping && zone.isActionRunning && zone.isSelectable() && now >= max(zone.nextStartAt, zone.cancelableAt) {
+			// The start follows the end of the stop, so that the two commands never overlap.
+			m.effects.CanceledActions = append(m.effects.CanceledActions, Action{Zone: zone.Name})
 			return
 		}
 	}
@@ -326,7 +344,7 @@ func (m *Machine) drainIdleZones(now time.Duration, demand Demand, supplyKbps in
 			continue
 		}
 		remainingKbps := supplyKbps - zone.getSupplyKbps(now, demand)
-		if demand.RetentionKbps > remainingKbps && !zone.observation.IsDisabled {
+		if (demand.RetentionKbps > remainingKbps || zone.observation.HasPinnedDemand) && !zone.observation.IsDisabled {
 			zone.neededAt = now
 			continue
 		}

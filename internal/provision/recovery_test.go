@@ -82,3 +82,17 @@ func TestNewLeaderDoesNotAdoptUnexpiredRegistrations(t *testing.T) {
 	fleet.advance(t, time.Minute)
 	require.Equal(t, provision.StateRunning, fleet.stored["first"], "registrations that remain belong to running nodes")
 }
+
+func TestOnlyUnmetDemandCancelsStopAfterGracePeriod(t *testing.T) {
+	fleet := newTestFleet()
+	fleet.stored["first"] = provision.StateStopping
+	fleet.changeLeader()
+	listCanceledActions := func(now time.Duration, shortfallKbps int64) []provision.Action {
+		fleet.setShortfall(shortfallKbps)
+		return fleet.machine.AdvanceClock(now, fleet.demand, fleet.observeZone).CanceledActions
+	}
+	require.Empty(t, listCanceledActions(0, zoneKbps))
+	require.Empty(t, listCanceledActions(4*time.Second, 2*zoneKbps))
+	require.Empty(t, listCanceledActions(5*time.Second, zoneKbps), "the second zone covers the shortfall")
+	require.Equal(t, []provision.Action{firstZoneStop}, listCanceledActions(5*time.Second, 2*zoneKbps))
+}

@@ -107,3 +107,17 @@ func TestOptionalExtensionNeedsForwarderWithMargin(t *testing.T) {
 	idle := leader.register(forwarderRole, "idle", "north")
 	require.Contains(t, listIncarnations(leader.extendAssignment(request).GetAssignment()), idle)
 }
+
+func TestLastActiveForwarderTerminatesOntoStandby(t *testing.T) {
+	leader := newTestLeader(t, 1)
+	drained := leader.register(forwarderRole, "drained", "north")
+	leader.commitDrain(core.DrainTarget{NodeName: "drained"})
+	terminating := listIncarnations(leader.createMeeting("math", 10))[0]
+	leader.commitDrain(core.DrainTarget{NodeName: "forwarder-0"})
+	leader.advance(time.Minute)
+	require.Zero(t, leader.countStayingMeetings(drained), "no meeting moves between standby forwarders")
+	leader.DrainIncarnation(leader.now, terminating)
+	leader.commitAll()
+	require.Equal(t, 1, leader.countStayingMeetings(drained))
+	require.Zero(t, leader.countStayingMeetings(terminating))
+}

@@ -19,6 +19,8 @@ type Effects struct {
 	AreGatewaysChanged bool
 	// ZoneActions are calls of the provisioner. See CompleteZoneAction.
 	ZoneActions []provision.Action
+	// CanceledZoneActions are running ZoneActions to interrupt. Each still ends with CompleteZoneAction.
+	CanceledZoneActions []provision.Action
 	// Moves are the planned moves that started, for logs and metrics.
 	Moves []Move
 }

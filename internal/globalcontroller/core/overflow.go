@@ -13,7 +13,7 @@ func (l *Leader) advanceOverflow(now time.Duration) {
 		return
 	}
 	forecast := l.fleet.ForecastOverflow(now, l.overflow.GetLookahead())
-	effects := l.overflow.AdvanceClock(now, provision.Demand(forecast), l.observeZone)
+	effects := l.overflow.AdvanceClock(now, provision.Demand(forecast), func(name string) provision.Observation { return l.observeZone(now, name) })
 	for _, transition := range effects.Transitions {
 		l.requestWrite(transition, func(now time.Duration, _ uint64) {
 			l.overflow.CompleteTransition(transition)
@@ -24,6 +24,7 @@ func (l *Leader) advanceOverflow(now time.Duration) {
 		l.updateExclusions()
 	}
 	l.effects.ZoneActions = append(l.effects.ZoneActions, effects.Actions...)
+	l.effects.CanceledZoneActions = append(l.effects.CanceledZoneActions, effects.CanceledActions...)
 }
 
 // CompleteZoneAction reports the end of one of Effects.ZoneActions.
@@ -31,7 +32,7 @@ func (l *Leader) CompleteZoneAction(now time.Duration, action provision.Action, 
 	l.overflow.CompleteAction(now, action, err)
 }
 
-func (l *Leader) observeZone(name string) provision.Observation {
+func (l *Leader) observeZone(now time.Duration, name string) provision.Observation {
 	zone := l.fleet.FindZone(name)
 	ownsMeetings := slices.ContainsFunc(l.gateways, func(gateway *node) bool {
 		return gateway.registration.Zone == name && len(gateway.ownedMeetings) > 0
@@ -39,6 +40,7 @@ func (l *Leader) observeZone(name string) provision.Observation {
 	return provision.Observation{
 		UsableKbps: l.fleet.GetUsableKbps(zone), HasForwarders: zone.HasAvailableForwarder(),
 		HasMeetings: zone.HasMeetings() || ownsMeetings, IsDisabled: l.drains[DrainTarget{Zone: name}],
+		HasPinnedDemand: zone.HasPinnedDemand(now),
 	}
 }
 
