@@ -209,6 +209,7 @@ func (f *Fleet) AdvanceClock(now time.Duration) {
 	count := min(len(f.growingMeetings), maxDecayCountPerCall)
 	due := f.growingMeetings[:count]
 	f.growingMeetings = f.growingMeetings[count:]
+	f.history.recordSustainedGrowth(due)
 	for _, meeting := range due {
 		if meeting.isListedAsGrowing = false; !meeting.isRemoved {
 			f.updateLoad(meeting)

@@ -19,6 +19,8 @@ const (
 	// joinRateTimeConstant is the memory of the join rates, and imminentTime is how far they are extrapolated.
 	joinRateTimeConstant = 1500 * time.Millisecond
 	imminentTime         = 12 * time.Second
+	// sustainedGrowthHorizon is how far a join rate is extrapolated once it has lasted for imminentTime.
+	sustainedGrowthHorizon = time.Minute
 )
 
 // Attendance is what the rosters say about a meeting's size.
@@ -57,13 +59,20 @@ type growthModel struct {
 	declaredSize int
 	// joinRate counts the members after the first, per second, as of GrownAt.
 	joinRate float64
+	// The present period of growth began at growthStartedAt, with a peak of growthStartCount members.
+	growthStartedAt  time.Duration
+	growthStartCount int
 	// isRecorded is set once the history has the meeting's size.
 	isRecorded bool
 }
 
 func (g *growthModel) setMemberCount(now time.Duration, memberCount int, history *growthHistory) {
 	joinRate, previousCount := g.getJoinRate(now), max(g.PeakMemberCount, 1)
+	wasGrowing := g.growthStartCount > 0 && g.isActive(now)
 	if g.SetMemberCount(now, memberCount) > 0 {
+		if !wasGrowing {
+			g.growthStartedAt, g.growthStartCount = now, memberCount
+		}
 		joinCount := float64(memberCount - previousCount)
 		g.joinRate = joinRate + joinCount/joinRateTimeConstant.Seconds()
 		history.addJoins(now, joinCount*computeDecay(now-g.CreatedAt))
@@ -91,6 +100,28 @@ func (g *growthModel) predictSize(history *growthHistory) float64 {
 	return history.predictSize(g.PeakMemberCount)
 }
 
+// computeArrivalShare returns the share of missingCount members to expect if a join rate brings joinCount.
+// A meeting whose rate is too low for its expected size is probably a smaller one.
+func computeArrivalShare(joinCount, missingCount float64) float64 {
+	share := min(joinCount/max(missingCount, 1), 1)
+	return share * share * share
+}
+
+func (g *growthModel) predictMissingCount(history *growthHistory) float64 {
+	return max(0, g.predictSize(history)-float64(g.PeakMemberCount))
+}
+
+// computeSustainedShare returns the arrival share after horizonTime at the mean rate of the present period of growth.
+// isMeasured is false until that has lasted for imminentTime, within which a small meeting is complete.
+func (g *growthModel) computeSustainedShare(horizonTime time.Duration, history *growthHistory) (share float64, isMeasured bool) {
+	duration := g.GrownAt - g.growthStartedAt
+	if g.growthStartCount == 0 || duration < imminentTime {
+		return 0, false
+	}
+	joinRate := float64(g.PeakMemberCount-g.growthStartCount) / duration.Seconds()
+	return computeArrivalShare(joinRate*horizonTime.Seconds(), g.predictMissingCount(history)), true
+}
+
 // predictJoins returns how many more members are imminent, and how many are reserved.
 func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (imminent, reserved float64) {
 	if !g.isActive(now) {
@@ -100,11 +131,14 @@ func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (i
 	joinRate := g.getJoinRate(now) + history.getEarlyJoinRate(now)*computeDecay(now-g.CreatedAt)
 	weight := min(1, 2-float64(now-g.GrownAt)/float64(g.getHoldTime()))
 	if g.GrownAt-g.CreatedAt < arrivalPeriod {
-		missingCount := max(0, g.predictSize(history)-float64(g.PeakMemberCount))
+		missingCount := g.predictMissingCount(history)
 		declaredCount := history.getDeclarationShare()*float64(g.declaredSize) - float64(g.PeakMemberCount)
-		// A meeting whose rate is too low for its expected size is probably a smaller one.
-		share := min(joinRate*imminentTime.Seconds()/max(missingCount, 1), 1)
-		imminent, reserved = max(share*share*share*missingCount, weight*declaredCount), weight*missingCount
+		sustainedShare, isMeasured := g.computeSustainedShare(sustainedGrowthHorizon, history)
+		if !isMeasured && g.declaredSize <= largeMeetingMemberCount {
+			sustainedShare = history.meanSustainedShare
+		}
+		share := max(computeArrivalShare(joinRate*imminentTime.Seconds(), missingCount), weight*sustainedShare)
+		imminent, reserved = max(share*missingCount, weight*declaredCount), weight*missingCount
 	}
 	if g.declaredSize == 0 || g.PeakMemberCount > g.declaredSize {
 		imminent = max(imminent, g.getJoinRate(now)*joinRateTimeConstant.Seconds()) // A meeting can outgrow its expected size.

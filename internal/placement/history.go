@@ -17,6 +17,9 @@ type growthHistory struct {
 	reachedCounts, reachedSums [largeMeetingMemberCount + 1]float64
 	// declaredCount meetings have declared a size, and attendedShares sums the shares of it that came.
 	declaredCount, attendedShares float64
+	// meanSustainedShare is the mean of computeSustainedShare over the growing meetings, and stands for those in which it
+	// is not measured. They count as zero, so a burst of them gets no more credit in total than the measured ones have.
+	meanSustainedShare float64
 
 	// Each meeting counts as young with the weight computeDecay(age). youngCount sums those weights, youngSeconds
 	// is its integral, and youngJoinCount sums the weighted joins. All three decay, and are as of updatedAt.
@@ -42,6 +45,18 @@ func (h *growthHistory) recordSize(growth *growthModel) {
 		}
 	}
 	growth.isRecorded = true
+}
+
+// recordSustainedGrowth learns from the meetings that are still growing.
+func (h *growthHistory) recordSustainedGrowth(meetings []*Meeting) {
+	var shareSum float64
+	for _, meeting := range meetings {
+		share, _ := meeting.growth.computeSustainedShare(sustainedGrowthHorizon, h)
+		// A class that completes within imminentTime is no evidence of slow arrivals.
+		imminentShare, _ := meeting.growth.computeSustainedShare(imminentTime, h)
+		shareSum += share - imminentShare
+	}
+	h.meanSustainedShare = shareSum / float64(max(len(meetings), 1))
 }
 
 // predictSize returns the mean size of the recent undeclared meetings that reached memberCount.
