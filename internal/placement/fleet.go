@@ -85,6 +85,8 @@ type Zone struct {
 	// demandKbps is the imminent load of the meetings that originate here, wherever they run.
 	demandKbps    int64
 	demandHistory []demandSample
+	// slowGrowthKbps is the growth beyond the imminent load that slowly filling classes will have here. It only refuses new meetings.
+	slowGrowthKbps int64
 	// pinnedRefusalExpiresAt is when the latest refusal of a meeting that is pinned here stops counting as demand.
 	pinnedRefusalExpiresAt time.Duration
 }

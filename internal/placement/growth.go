@@ -122,6 +122,15 @@ func (g *growthModel) computeSustainedShare(horizonTime time.Duration, history *
 	return computeArrivalShare(joinRate*horizonTime.Seconds(), g.predictMissingCount(history)), true
 }
 
+// predictSustainedShare returns the share of the reserved joins that sustained growth, of this or other meetings, predicts.
+func (g *growthModel) predictSustainedShare(history *growthHistory) float64 {
+	sustainedShare, isMeasured := g.computeSustainedShare(sustainedGrowthHorizon, history)
+	if !isMeasured && g.declaredSize <= largeMeetingMemberCount {
+		sustainedShare = history.meanSustainedShare
+	}
+	return sustainedShare
+}
+
 // predictJoins returns how many more members are imminent, and how many are reserved.
 func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (imminent, reserved float64) {
 	if !g.isActive(now) {
@@ -133,11 +142,7 @@ func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (i
 	if g.GrownAt-g.CreatedAt < arrivalPeriod {
 		missingCount := g.predictMissingCount(history)
 		declaredCount := history.getDeclarationShare()*float64(g.declaredSize) - float64(g.PeakMemberCount)
-		sustainedShare, isMeasured := g.computeSustainedShare(sustainedGrowthHorizon, history)
-		if !isMeasured && g.declaredSize <= largeMeetingMemberCount {
-			sustainedShare = history.meanSustainedShare
-		}
-		share := max(computeArrivalShare(joinRate*imminentTime.Seconds(), missingCount), weight*sustainedShare)
+		share := computeArrivalShare(joinRate*imminentTime.Seconds(), missingCount)
 		imminent, reserved = max(share*missingCount, weight*declaredCount), weight*missingCount
 	}
 	if g.declaredSize == 0 || g.PeakMemberCount > g.declaredSize {

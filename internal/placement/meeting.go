@@ -20,6 +20,9 @@ type Meeting struct {
 	// load covers the whole meeting. It is the sum over the shares that are not
 	// leaving, if there is one.
 	load Load
+	// slowGrowthKbps is the meeting's part of slowGrowthZone.slowGrowthKbps.
+	slowGrowthKbps int64
+	slowGrowthZone *Zone
 	// unservedKbps is the load of lost shares that have no replacement yet.
 	unservedKbps int64
 	// unreachedIncarnations has the forwarders that the members did not reach. They are avoided.
@@ -116,7 +119,7 @@ func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zon
 }
 
 func (f *Fleet) addMeeting(id string, originZone *Zone, growth growthModel) *Meeting {
-	meeting := &Meeting{ID: id, originZone: originZone, growth: growth}
+	meeting := &Meeting{ID: id, originZone: originZone, slowGrowthZone: originZone, growth: growth}
 	f.meetings[id] = meeting
 	f.listAsGrowing(meeting)
 	return meeting
@@ -128,6 +131,7 @@ func (f *Fleet) RemoveMeeting(meeting *Meeting) {
 		f.detachShare(meeting.Shares[0])
 	}
 	meeting.originZone.demandKbps -= meeting.load.Imminent
+	meeting.setSlowGrowth(0)
 	meeting.isRemoved = true
 	delete(f.meetings, meeting.ID)
 	delete(f.unservedMeetings, meeting.ID)

@@ -135,12 +135,13 @@ func (f *Fleet) estimateClassKbps() float64 {
 	return f.history.predictSize(1) * f.memberCost.estimateMemberKbps(0, 0)
 }
 
-// sumFreeKbps returns the usable capacity that running meetings, their imminent growth and the schedules of
+// sumFreeKbps returns the usable capacity that running meetings, their imminent and slow growth and the schedules of
 // other meetings leave to request. Load beyond a forwarder's usable capacity counts against the others, to which it will move.
 func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
 	summary := SummarizeZones(zones...)
 	freeKbps := f.getUsableShare() * float64(summary.CapacityKbps)
 	for _, zone := range zones {
+		summary.Load.Imminent += zone.slowGrowthKbps
 		if !request.IsScheduled {
 			freeKbps -= float64(zone.ScheduledMemberCount-zone.OverQuotaMemberCount) * f.memberCost.estimateScheduledMemberKbps()
 		}

@@ -63,6 +63,7 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 	}
 	memberKbps, unreportedCount := f.estimateMemberKbps(meeting), float64(max(0, meeting.growth.MemberCount-reportedMemberCount))
 	imminentCount, reservedCount := meeting.growth.predictJoins(f.now, &f.history)
+	meeting.setSlowGrowth(int64(max(0, meeting.growth.predictSustainedShare(&f.history)*reservedCount-imminentCount) * memberKbps))
 	unreported := addKbps(Load{Imminent: int64(imminentCount * memberKbps), Reserved: int64(reservedCount * memberKbps)}, int64(unreportedCount*memberKbps))
 	meeting.setLoad(addKbps(unreported, scaleKbps(reportedKbps, retainedShare)))
 
@@ -95,6 +96,12 @@ func (f *Fleet) estimateMemberKbps(meeting *Meeting) float64 {
 func (m *Meeting) setLoad(load Load) {
 	m.originZone.demandKbps += load.Imminent - m.load.Imminent
 	m.load = load
+}
+
+func (m *Meeting) setSlowGrowth(kbps int64) {
+	m.slowGrowthZone.slowGrowthKbps -= m.slowGrowthKbps
+	m.slowGrowthZone, m.slowGrowthKbps = m.getZone(), kbps
+	m.slowGrowthZone.slowGrowthKbps += kbps
 }
 
 // getOpenKbps returns the part of the allotment that no report has filled.
