@@ -4,10 +4,12 @@
 
 **How it showed.** A viewer got `late_first_picture` while no camera was on. Wired viewers failed check 10 because a publisher's uplink lost packets.
 
-**Cause.** The first picture's deadline ran without a source. A downshift required every reference tile to render, also one that nobody received.
+**Cause.** The first picture's deadline ran without a source. A downshift requires every reference tile to render, also one that nobody receives.
 
-**Fix.** The deadline and `join_to_first_frame` pause while no main tile is due. Check 10 skips a gap only if no session rendered those pictures, the uplink lost or queued packets at its start, and a viewer with a constant link displayed the source. The tile must then resume with the others, at layers that fit. Check 9 still judges the gap. One late downshift remains in the tester's scenario, and is real: only the narrow links froze.
+**Fix.** The deadline and `join_to_first_frame` pause while no main tile is due. Thumbnails keep the unpaused deadline: a second model tester found that the first version hid their freezes.
 
-**Cost.** The scorer decodes some sources a second time. Not measured.
+**Check 10 is still open, after a failed attempt.** It skipped a gap that no session rendered after a loss on the source's uplink. That tester judged it less strict than the acceptance check, because one loss excused a gap of any length, also one that the forwarder prolongs. It was undone.
 
-**Test.** `TestFirstPictureDeadlinePausesWithoutSource`, `TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink`. Both also have cases that must still fail.
+**Cost.** None.
+
+**Test.** `TestFirstPictureDeadlinePausesWithoutSource`, `TestPausedFirstPictureDeadlineHidesNoThumbnailFreeze`. The open part: `TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink`.

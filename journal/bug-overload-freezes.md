@@ -1,8 +1,8 @@
 # overload-freezes
 
-**Open beyond the failover reserve.** Found by a model that read this journal, and by a model tester.
+**Open.** Found by a model that read this journal, and by a model tester.
 
-**Within the reserve,** seeds 7112, 7359 and 880102 of `random-overload` passed before any change to shedding, so their cause is unknown. After the fixes of `keyframe-fan-out` and `denial-rule-freezes-base-layers`, the first 70 such seeds from 991000 passed. At the earlier rate of 1 in 100, that is weak evidence.
+**Within the reserve,** seeds 7112, 7359 and 880102 of `random-overload` passed before any change to shedding, so their cause is unknown. After the fixes of `keyframe-fan-out` and `denial-rule-freezes-base-layers`, 129 of the first 130 such seeds from 991000 passed, which is no evidence of a gain. Seed 991199 had two freezes after a throttle, which were not traced.
 
 **Beyond it,** 11 of 15 small fleets with kills and a camera surge failed. No viewer froze unless a fault had touched it or its source.
 

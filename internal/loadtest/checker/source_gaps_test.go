@@ -3,6 +3,7 @@ package checker
 import (
 	"testing"
 
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 )
 
@@ -29,8 +30,12 @@ func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
 		}
 	}
 	freezeSource := combineEdits(freezeAllViewers, congestUplink, keepOneLink)
+	t.Run("known bug", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "checker-blames-wrong-viewer", "time until the layers fit", func(t *testing.T) {
+			runInjections(t, []injection{{name: "uplink freezes all viewers", sections: reduction, edit: freezeSource}})
+		})
+	})
 	runInjections(t, []injection{
-		{name: "uplink freezes all viewers", sections: reduction, edit: freezeSource},
 		{name: "every viewer has a reduction", sections: reduction, check: CheckLayerFit, message: "to 800 kbps", edit: combineEdits(freezeAllViewers, congestUplink)},
 		{name: "other viewers render the source", sections: reduction, check: CheckLayerFit, message: "to 800 kbps",
 			edit: combineEdits(congestUplink, keepOneLink, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(10, 13)) })},

@@ -97,7 +97,7 @@ func (v *viewer) measureQuality(horizon time.Duration, delays *history.Histogram
 	var quality Quality
 	var freezes []Freeze
 	// Until the first picture there is no gap between pictures. The first condition bounds that time.
-	beforeFirstPicture := intervals{makeInterval(0, min(v.mainPictures.findFirstRendered(0), v.getFirstPictureDeadline()))}
+	firstPictureAt, mainDeadline, thumbnailDeadline := v.mainPictures.findFirstRendered(0), v.getFirstPictureDeadline(), v.getUnpausedFirstPictureDeadline()
 	for _, s := range v.spans {
 		referenceTime := s.getReferenceTime()
 		if s.isMain {
@@ -109,6 +109,10 @@ func (v *viewer) measureQuality(horizon time.Duration, delays *history.Histogram
 		bounds := makeInterval(s.Start, min(horizon, v.getLastCapture(s)))
 		freezeExclusions, enhancementExclusions := v.listExclusions(s)
 		scored, pictures := referenceTime.Intersect(bounds).Subtract(freezeExclusions), v.getSpanPictures(s)
+		beforeFirstPicture := intervals{makeInterval(0, min(firstPictureAt, thumbnailDeadline))}
+		if s.isMain {
+			beforeFirstPicture[0].End = min(firstPictureAt, mainDeadline)
+		}
 		gaps := pictures.findGaps(scored.Subtract(beforeFirstPicture), freezeThreshold)
 		quality.addFreezes(s.isMain, scored.GetDuration(), gaps)
 		for _, gap := range gaps {
@@ -194,15 +198,22 @@ func (v *viewer) findFirstMainSpan() *span {
 	return nil
 }
 
-// getFirstPictureDeadline returns the time by which the main tile must have rendered. Time without a source does not count.
-func (v *viewer) getFirstPictureDeadline() time.Duration {
+// getUnpausedFirstPictureDeadline returns JoinDeadline after the main tile was first due, or Never.
+func (v *viewer) getUnpausedFirstPictureDeadline() time.Duration {
 	s := v.findFirstMainSpan()
 	if s == nil {
 		return Never
 	}
-	start := max(v.Attempts[0].Start, s.reference[0].Start)
-	deadline := start + JoinDeadline
-	for _, pause := range v.listTimeWithoutSource(makeInterval(start, Never)) {
+	return max(v.Attempts[0].Start, s.reference[0].Start) + JoinDeadline
+}
+
+// getFirstPictureDeadline returns the time by which the main tile must have rendered. Time without a source does not count.
+func (v *viewer) getFirstPictureDeadline() time.Duration {
+	deadline := v.getUnpausedFirstPictureDeadline()
+	if deadline == Never {
+		return Never
+	}
+	for _, pause := range v.listTimeWithoutSource(makeInterval(deadline-JoinDeadline, Never)) {
 		if pause.Start < deadline {
 			deadline += pause.GetDuration()
 		}

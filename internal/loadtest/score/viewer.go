@@ -19,8 +19,6 @@ type meeting struct {
 	// changeTimes are the times at which any member's tiles or audio can change.
 	changeTimes []time.Duration
 	spokenTurns []scenario.SpeakerChange
-	// uplinkGaps caches listUplinkGaps.
-	uplinkGaps map[history.SessionID]intervals
 }
 
 // viewer is the analysis of one session. The fields after transports are set by analyzeSession.
@@ -64,7 +62,7 @@ type picture struct {
 type pictureList []picture
 
 func (s *Scorer) newMeeting(records *history.Meeting) *meeting {
-	m := &meeting{Scorer: s, records: records, forwarders: records.MapForwarders(), changeTimes: records.ListTileChangeTimes(), uplinkGaps: map[history.SessionID]intervals{}}
+	m := &meeting{Scorer: s, records: records, forwarders: records.MapForwarders(), changeTimes: records.ListTileChangeTimes()}
 	m.changeTimes = append(m.changeTimes, s.browserMicrophones[records.Meeting]...)
 	for _, session := range records.Sessions {
 		v := &viewer{Session: session, meeting: m, link: s.newAccessLink(session.Participant), transports: session.ListTransports(), listedAt: Never}

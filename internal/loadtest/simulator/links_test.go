@@ -40,8 +40,6 @@ type linkCase struct {
 	linkChanges, criteria     string
 	// knownBug names an open bug that breaks a promise, with a report that matches failurePattern. The criteria still apply.
 	knownBug, failurePattern string
-	// failingCriterion is the exception: the one criterion that knownBug breaks.
-	failingCriterion string
 }
 
 // knownBugSeedCount is the number of consecutive seeds of which one must show a known bug. The first that does ends the test.
@@ -62,7 +60,7 @@ func requireCriteria(t *testing.T, cases []linkCase) {
 			result := c.run(t, simulator.Options{})
 			for _, criterion := range result.Criteria {
 				t.Logf("%s %.4g", criterion.Metric, result.Metrics[criterion.Metric])
-				if !criterion.Passed && criterion.Name != c.failingCriterion {
+				if !criterion.Passed {
 					t.Errorf("%s is not met", criterion.Name)
 				}
 			}
@@ -167,7 +165,7 @@ func TestRFC8867(t *testing.T) {
 		{
 			name: "pause-and-resume", workload: buildPairs(3, 1, path+"100000"), durationS: 120, criteria: usable,
 			linkChanges: fmt.Sprintf(curve, "[[0, 1167], [1, 1167]]") + ", {type: step, at_s: 40, hold_s: 10, participant_share: 0.5, downlink_kbps: 0}",
-			knownBug:    "competing-flows-freeze", failingCriterion: "max_main_freeze_share", failurePattern: `main_freeze_share .* FAIL`,
+			knownBug:    "competing-flows-freeze", failurePattern: `main_freeze_share .* FAIL`,
 		},
 	})
 }
@@ -213,7 +211,7 @@ func TestProviderGroupFillsSharedLinkSteadily(t *testing.T) {
 		buildProviderCase("slow-decline", 120, 45, 4, "[[10, 1500], [30, 400]]", sharedCriteria+", max_downswitch_ms: 2000"),
 		{
 			name: "decline-and-second-collapse", workload: mixedProviderWorkload, durationS: 46, forwarderCount: 3,
-			knownBug: "shared-link-freezes", failingCriterion: "min_smooth_session_share", failurePattern: `smooth_session_share .* FAIL`,
+			knownBug: "shared-link-freezes", failurePattern: `smooth_session_share .* FAIL`,
 			linkChanges: "{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[8, 2200], [26, 950], [31, 950], [32, 3000], [38, 3000], [39, 1100]]}",
 			criteria:    "min_downswitch_count: 200, max_downswitch_ms: 2000, max_safety_violation_count: 0, min_smooth_session_share: 0.95, max_shared_link_drop_share: 0.01",
 		},

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/loadtest/checker"
 	"github.com/galewood-learning/galemeet/internal/loadtest/report"
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
@@ -54,7 +55,19 @@ func runWithKnownBug(t *testing.T, bugName, failurePattern string, body func(t *
 // requirePassedReport requires that result breaks no promise and meets every criterion.
 func requirePassedReport(t *testing.T, result *report.Report) {
 	t.Helper()
+	requireCorrectDelivery(t, result)
 	table := &bytes.Buffer{}
 	require.NoError(t, result.WriteTable(table))
 	require.True(t, result.Passed, "%s\n%s", result.Description, table)
+}
+
+// requireCorrectDelivery requires checks 1 to 7, apart from the rosters' deadline and the share of repairs.
+// It fails without the report, so that no failurePattern of a known bug accepts such a violation.
+func requireCorrectDelivery(t *testing.T, result *report.Report) {
+	t.Helper()
+	for _, check := range result.Checks[:checker.CheckKeyframeSwitch] {
+		for _, violation := range check.Examples {
+			require.Regexp(t, "roster stayed outdated|retransmissions and redundancy", violation.String(), "violation of check %d", check.Check)
+		}
+	}
 }
