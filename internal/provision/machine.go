@@ -19,6 +19,8 @@ const (
 	stopRetryInterval    = 10 * time.Second
 	// stopGracePeriod is how long a stop command may delay a start of its zone.
 	stopGracePeriod = 5 * time.Second
+	// heartbeatTimeout is how long the command of a paused leader continues.
+	heartbeatTimeout = 3 * time.Second
 	// failureCooldown delays the next start of a zone that failed to start.
 	failureCooldown = 30 * time.Second
 	// adoptionDelay lets the nodes of a stopped zone expire before their presence
@@ -129,6 +131,10 @@ func NewMachine(now time.Duration, zones []ZoneOptions, idleTimeout time.Duratio
 		restored := &zone{ZoneOptions: options, neededAt: now, abandonAt: now + abandonmentTime}
 		if options.State == StateStarting {
 			restored.expectStart(now)
+		}
+		if options.State == StateStopping {
+			// The previous leader's stop command may still run.
+			restored.nextStartAt = now + heartbeatTimeout
 		}
 		machine.zones = append(machine.zones, restored)
 	}

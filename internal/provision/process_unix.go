@@ -16,12 +16,7 @@ import (
 // watchdogName is the argv[0] with which this program runs as a command's watchdog. argv[1] is the timeout.
 const watchdogName = "galemeet-command-watchdog"
 
-const (
-	heartbeatInterval = 100 * time.Millisecond
-	// heartbeatTimeout exceeds the store's election timeout, so a parent that misses it may have a successor.
-	// It is below stopGracePeriod, for which the next leader repeats a hanging stop before it starts the zone.
-	heartbeatTimeout = 3 * time.Second
-)
+const heartbeatInterval = 100 * time.Millisecond
 
 func init() {
 	if len(os.Args) == 2 && os.Args[0] == watchdogName {

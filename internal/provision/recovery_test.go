@@ -96,3 +96,14 @@ func TestOnlyUnmetDemandCancelsStopAfterGracePeriod(t *testing.T) {
 	require.Empty(t, listCanceledActions(5*time.Second, zoneKbps), "the second zone covers the shortfall")
 	require.Equal(t, []provision.Action{firstZoneStop}, listCanceledActions(5*time.Second, 2*zoneKbps))
 }
+
+func TestNewLeaderStartsZoneOnlyAfterPredecessorsStopHasEnded(t *testing.T) {
+	fleet := newTestFleet()
+	fleet.stored["first"] = provision.StateStopping
+	fleet.changeLeader()
+	fleet.setShortfall(2 * zoneKbps)
+	fleet.advance(t, 3*time.Second)
+	require.NotContains(t, fleet.actions, firstZoneStart)
+	fleet.advance(t, time.Second)
+	require.Contains(t, fleet.actions, firstZoneStart)
+}
