@@ -30,11 +30,19 @@ func (c *Cursor) mustTruncateKeyframe(now time.Duration, packet *Packet) bool {
 	if start == nil || start.Timestamp != packet.Timestamp {
 		return false
 	}
-	layerBytes, isComplete := 0, false
-	for sequence := c.next + 1; sequence < c.log.head && !isComplete; sequence++ {
+	// The wait for a repair from the publisher says nothing about this link, so the delay counts from the latest repair.
+	layerBytes, isComplete, delay := 0, false, c.measureQueueDelay(now, start)
+	for sequence := int64(start.Sequence); sequence < c.log.head && !isComplete; sequence++ {
 		entry := c.log.findEntry(sequence)
-		layerBytes, isComplete = layerBytes+len(entry.Payload), entry.EndOfFrame
+		if entry.missing {
+			delay = 0
+		} else if following := c.log.findEntry(sequence + 1); following != nil && following.ArrivalTime < entry.ArrivalTime {
+			delay = min(delay, c.measureQueueDelay(now, entry))
+		}
+		if sequence > c.next {
+			layerBytes, isComplete = layerBytes+len(entry.Payload), entry.EndOfFrame
+		}
 	}
 	transferTime := time.Duration(layerBytes*8) * time.Millisecond / time.Duration(c.linkKbps)
-	return c.target <= int8(packet.Layer) || c.measureQueueDelay(now, start)+c.linkDelay+transferTime > pictureDeadline
+	return c.target <= int8(packet.Layer) || delay+c.linkDelay+transferTime > pictureDeadline
 }

@@ -58,3 +58,17 @@ func TestKeyframeLayersAllowForQueueOfLink(t *testing.T) {
 	sender.sendPicture(true)
 	require.Equal(t, "0.", sender.readLayers(cursor))
 }
+
+func TestWaitForUplinkRepairDoesNotTruncateKeyframe(t *testing.T) {
+	sender := newTestSender(1)
+	cursor := startCursor(t, sender, 2)
+	cursor.SetLinkKbps(5000)
+	picture := sender.buildPicture(true, 3)
+	sender.insertPackets(picture[0])
+	sender.insertPackets(picture[2:]...)
+	layers := sender.readLayers(cursor)
+	sender.now += pictureDeadline + requestInterval
+	picture[1].ArrivalTime = sender.now
+	sender.insertPackets(picture[1])
+	require.Equal(t, "011222.", layers+sender.readLayers(cursor))
+}
