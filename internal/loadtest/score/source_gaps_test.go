@@ -34,5 +34,5 @@ func TestFirstPictureDeadlinePausesWithoutSource(t *testing.T) {
 
 func TestPausedFirstPictureDeadlineHidesNoThumbnailFreeze(t *testing.T) {
 	f := synthesizeCameraPause(t, 23)
-	require.Positive(t, summarize(f).Sessions[viewerID].Quality.ThumbnailFreezeTime)
+	require.Positive(t, summarize(f).Sessions[viewerID].ThumbnailFreezeTime)
 }
