@@ -26,8 +26,9 @@ type ReadChecksumsRequest struct {
 	// The generation and the last restore of the copy.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	RestoreId  uint64 `protobuf:"varint,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	// Keys of the bucket in which etcd stores revisions.
-	Revisions     [][]byte `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	// Keys of the bucket in which etcd stores revisions, in ascending order.
+	Revisions     [][]byte       `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	Scope         *RevisionScope `protobuf:"bytes,4,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,18 +84,109 @@ func (x *ReadChecksumsRequest) GetRevisions() [][]byte {
 	return nil
 }
 
-type ReadChecksumsResponse struct {
+func (x *ReadChecksumsRequest) GetScope() *RevisionScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// The part of a copy in which it has no other revisions than those of the request.
+type RevisionScope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One per revision: zero if it is absent or invalid. Empty if the database is
-	// absent or unreadable, or has another generation or restore_id.
-	Checksums     []uint64 `protobuf:"fixed64,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// Bucket keys. The end is exclusive, and an empty one means no bound.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The main revisions of the copy's last started compaction and of its last entry.
+	CompactRevision int64 `protobuf:"varint,3,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
+	LastRevision    int64 `protobuf:"varint,4,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
+	// The last log entry that the copy includes.
+	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *RevisionScope) Reset() {
+	*x = RevisionScope{}
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevisionScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevisionScope) ProtoMessage() {}
+
+func (x *RevisionScope) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevisionScope.ProtoReflect.Descriptor instead.
+func (*RevisionScope) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RevisionScope) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RevisionScope) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RevisionScope) GetCompactRevision() int64 {
+	if x != nil {
+		return x.CompactRevision
+	}
+	return 0
+}
+
+func (x *RevisionScope) GetLastRevision() int64 {
+	if x != nil {
+		return x.LastRevision
+	}
+	return 0
+}
+
+func (x *RevisionScope) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type ReadChecksumsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per revision: zero if it is absent or invalid. Empty if the database is
+	// absent or unreadable, or has another generation or restore_id.
+	Checksums []uint64 `protobuf:"fixed64,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// The first bucket keys in the scope that an intact copy has and the request lacks.
+	MissingRevisions [][]byte `protobuf:"bytes,2,rep,name=missing_revisions,json=missingRevisions,proto3" json:"missing_revisions,omitempty"`
+	// The last main revision that missing_revisions covers, or zero.
+	CheckedRevision int64 `protobuf:"varint,3,opt,name=checked_revision,json=checkedRevision,proto3" json:"checked_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *ReadChecksumsResponse) Reset() {
 	*x = ReadChecksumsResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +198,7 @@ func (x *ReadChecksumsResponse) String() string {
 func (*ReadChecksumsResponse) ProtoMessage() {}
 
 func (x *ReadChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +211,7 @@ func (x *ReadChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ReadChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadChecksumsResponse) GetChecksums() []uint64 {
@@ -127,6 +219,20 @@ func (x *ReadChecksumsResponse) GetChecksums() []uint64 {
 		return x.Checksums
 	}
 	return nil
+}
+
+func (x *ReadChecksumsResponse) GetMissingRevisions() [][]byte {
+	if x != nil {
+		return x.MissingRevisions
+	}
+	return nil
+}
+
+func (x *ReadChecksumsResponse) GetCheckedRevision() int64 {
+	if x != nil {
+		return x.CheckedRevision
+	}
+	return 0
 }
 
 type AllowBootstrapRequest struct {
@@ -137,7 +243,7 @@ type AllowBootstrapRequest struct {
 
 func (x *AllowBootstrapRequest) Reset() {
 	*x = AllowBootstrapRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +255,7 @@ func (x *AllowBootstrapRequest) String() string {
 func (*AllowBootstrapRequest) ProtoMessage() {}
 
 func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +268,7 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{3}
 }
 
 type AllowBootstrapResponse struct {
@@ -173,7 +279,7 @@ type AllowBootstrapResponse struct {
 
 func (x *AllowBootstrapResponse) Reset() {
 	*x = AllowBootstrapResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +291,7 @@ func (x *AllowBootstrapResponse) String() string {
 func (*AllowBootstrapResponse) ProtoMessage() {}
 
 func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +304,7 @@ func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{4}
 }
 
 type GetLogStatusRequest struct {
@@ -213,7 +319,7 @@ type GetLogStatusRequest struct {
 
 func (x *GetLogStatusRequest) Reset() {
 	*x = GetLogStatusRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +331,7 @@ func (x *GetLogStatusRequest) String() string {
 func (*GetLogStatusRequest) ProtoMessage() {}
 
 func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +344,7 @@ func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetLogStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetLogStatusRequest) GetMinTerm() uint64 {
@@ -277,7 +383,7 @@ type GetLogStatusResponse struct {
 
 func (x *GetLogStatusResponse) Reset() {
 	*x = GetLogStatusResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +395,7 @@ func (x *GetLogStatusResponse) String() string {
 func (*GetLogStatusResponse) ProtoMessage() {}
 
 func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +408,7 @@ func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetLogStatusResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetLogStatusResponse) GetRunning() bool {
@@ -371,7 +477,7 @@ type ExportStateRequest struct {
 
 func (x *ExportStateRequest) Reset() {
 	*x = ExportStateRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +489,7 @@ func (x *ExportStateRequest) String() string {
 func (*ExportStateRequest) ProtoMessage() {}
 
 func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +502,7 @@ func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateRequest.ProtoReflect.Descriptor instead.
 func (*ExportStateRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExportStateRequest) GetAfterBarrier() bool {
@@ -420,7 +526,7 @@ type ExportStateResponse struct {
 
 func (x *ExportStateResponse) Reset() {
 	*x = ExportStateResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +538,7 @@ func (x *ExportStateResponse) String() string {
 func (*ExportStateResponse) ProtoMessage() {}
 
 func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +551,7 @@ func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateResponse.ProtoReflect.Descriptor instead.
 func (*ExportStateResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExportStateResponse) GetHeader() *StateHeader {
@@ -480,7 +586,7 @@ type StateHeader struct {
 
 func (x *StateHeader) Reset() {
 	*x = StateHeader{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +598,7 @@ func (x *StateHeader) String() string {
 func (*StateHeader) ProtoMessage() {}
 
 func (x *StateHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +611,7 @@ func (x *StateHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader.ProtoReflect.Descriptor instead.
 func (*StateHeader) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateHeader) GetCurrentTerm() uint64 {
@@ -533,16 +639,25 @@ var File_galemeet_cluster_v1_store_gate_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\n" +
-	"$galemeet/cluster/v1/store_gate.proto\x12\x13galemeet.cluster.v1\"s\n" +
+	"$galemeet/cluster/v1/store_gate.proto\x12\x13galemeet.cluster.v1\"\xad\x01\n" +
 	"\x14ReadChecksumsRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x02 \x01(\x04R\trestoreId\x12\x1c\n" +
-	"\trevisions\x18\x03 \x03(\fR\trevisions\"5\n" +
+	"\trevisions\x18\x03 \x03(\fR\trevisions\x128\n" +
+	"\x05scope\x18\x04 \x01(\v2\".galemeet.cluster.v1.RevisionScopeR\x05scope\"\x9d\x01\n" +
+	"\rRevisionScope\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
+	"\x10compact_revision\x18\x03 \x01(\x03R\x0fcompactRevision\x12#\n" +
+	"\rlast_revision\x18\x04 \x01(\x03R\flastRevision\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\x8d\x01\n" +
 	"\x15ReadChecksumsResponse\x12\x1c\n" +
-	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\"\x17\n" +
+	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\x12+\n" +
+	"\x11missing_revisions\x18\x02 \x03(\fR\x10missingRevisions\x12)\n" +
+	"\x10checked_revision\x18\x03 \x01(\x03R\x0fcheckedRevision\"\x17\n" +
 	"\x15AllowBootstrapRequest\"\x18\n" +
 	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
@@ -591,33 +706,35 @@ func file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_store_gate_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_store_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_galemeet_cluster_v1_store_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_galemeet_cluster_v1_store_gate_proto_goTypes = []any{
 	(*ReadChecksumsRequest)(nil),   // 0: galemeet.cluster.v1.ReadChecksumsRequest
-	(*ReadChecksumsResponse)(nil),  // 1: galemeet.cluster.v1.ReadChecksumsResponse
-	(*AllowBootstrapRequest)(nil),  // 2: galemeet.cluster.v1.AllowBootstrapRequest
-	(*AllowBootstrapResponse)(nil), // 3: galemeet.cluster.v1.AllowBootstrapResponse
-	(*GetLogStatusRequest)(nil),    // 4: galemeet.cluster.v1.GetLogStatusRequest
-	(*GetLogStatusResponse)(nil),   // 5: galemeet.cluster.v1.GetLogStatusResponse
-	(*ExportStateRequest)(nil),     // 6: galemeet.cluster.v1.ExportStateRequest
-	(*ExportStateResponse)(nil),    // 7: galemeet.cluster.v1.ExportStateResponse
-	(*StateHeader)(nil),            // 8: galemeet.cluster.v1.StateHeader
+	(*RevisionScope)(nil),          // 1: galemeet.cluster.v1.RevisionScope
+	(*ReadChecksumsResponse)(nil),  // 2: galemeet.cluster.v1.ReadChecksumsResponse
+	(*AllowBootstrapRequest)(nil),  // 3: galemeet.cluster.v1.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil), // 4: galemeet.cluster.v1.AllowBootstrapResponse
+	(*GetLogStatusRequest)(nil),    // 5: galemeet.cluster.v1.GetLogStatusRequest
+	(*GetLogStatusResponse)(nil),   // 6: galemeet.cluster.v1.GetLogStatusResponse
+	(*ExportStateRequest)(nil),     // 7: galemeet.cluster.v1.ExportStateRequest
+	(*ExportStateResponse)(nil),    // 8: galemeet.cluster.v1.ExportStateResponse
+	(*StateHeader)(nil),            // 9: galemeet.cluster.v1.StateHeader
 }
 var file_galemeet_cluster_v1_store_gate_proto_depIdxs = []int32{
-	8, // 0: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
-	4, // 1: galemeet.cluster.v1.StoreGate.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
-	6, // 2: galemeet.cluster.v1.StoreGate.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
-	2, // 3: galemeet.cluster.v1.StoreGate.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
-	0, // 4: galemeet.cluster.v1.StoreGate.ReadChecksums:input_type -> galemeet.cluster.v1.ReadChecksumsRequest
-	5, // 5: galemeet.cluster.v1.StoreGate.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
-	7, // 6: galemeet.cluster.v1.StoreGate.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
-	3, // 7: galemeet.cluster.v1.StoreGate.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
-	1, // 8: galemeet.cluster.v1.StoreGate.ReadChecksums:output_type -> galemeet.cluster.v1.ReadChecksumsResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: galemeet.cluster.v1.ReadChecksumsRequest.scope:type_name -> galemeet.cluster.v1.RevisionScope
+	9, // 1: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
+	5, // 2: galemeet.cluster.v1.StoreGate.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
+	7, // 3: galemeet.cluster.v1.StoreGate.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
+	3, // 4: galemeet.cluster.v1.StoreGate.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
+	0, // 5: galemeet.cluster.v1.StoreGate.ReadChecksums:input_type -> galemeet.cluster.v1.ReadChecksumsRequest
+	6, // 6: galemeet.cluster.v1.StoreGate.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
+	8, // 7: galemeet.cluster.v1.StoreGate.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
+	4, // 8: galemeet.cluster.v1.StoreGate.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
+	2, // 9: galemeet.cluster.v1.StoreGate.ReadChecksums:output_type -> galemeet.cluster.v1.ReadChecksumsResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_store_gate_proto_init() }
@@ -625,14 +742,14 @@ func file_galemeet_cluster_v1_store_gate_proto_init() {
 	if File_galemeet_cluster_v1_store_gate_proto != nil {
 		return
 	}
-	file_galemeet_cluster_v1_store_gate_proto_msgTypes[5].OneofWrappers = []any{}
+	file_galemeet_cluster_v1_store_gate_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_store_gate_proto_rawDesc), len(file_galemeet_cluster_v1_store_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -32,7 +33,7 @@ func WriteBackup(ctx context.Context, environment *node.Environment, path string
 	defer closePeers()
 	var errs []error
 	for _, source := range peers {
-		err := writeVerifiedBackup(ctx, path, newChecksumReaders(peers, source.name), func(database io.Writer) error {
+		err := writeVerifiedBackup(ctx, environment.Logger, path, newChecksumReaders(peers, source.name), func(database io.Writer) error {
 			return receiveExport(ctx, source.client, true, func(message *clusterpb.ExportStateResponse) error {
 				_, err := database.Write(message.GetDatabase())
 				return err
@@ -70,7 +71,7 @@ func WriteOfflineBackup(directoryPath, path string) error {
 }
 
 // writeVerifiedBackup lets writeDatabase fill a temporary file, because bbolt cannot open a database inside a backup.
-func writeVerifiedBackup(ctx context.Context, path string, readers map[string]checksumReader, writeDatabase func(io.Writer) error) error {
+func writeVerifiedBackup(ctx context.Context, logger *slog.Logger, path string, readers map[string]checksumReader, writeDatabase func(io.Writer) error) error {
 	databasePath := generatePartialPath(path)
 	defer os.Remove(databasePath)
 	if err := writeSyncedFile(databasePath, func(file *bufio.Writer) error { return writeDatabase(file) }); err != nil {
@@ -79,7 +80,9 @@ func writeVerifiedBackup(ctx context.Context, path string, readers map[string]ch
 	if err := verifyDatabase(databasePath); err != nil {
 		return err
 	}
-	if err := compareDatabase(ctx, databasePath, readers); err != nil {
+	if err := compareDatabase(ctx, databasePath, readers); errors.Is(err, errNoComparison) && ctx.Err() == nil {
+		logger.Warn("backup is verified, but not compared with a second member", "error", err)
+	} else if err != nil {
 		return err
 	}
 	return copyDatabaseToBackup(databasePath, path)

@@ -2,11 +2,9 @@ package gate
 
 import (
 	"context"
-	"encoding/binary"
 	"hash/crc32"
 
 	"go.etcd.io/bbolt"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -39,20 +37,13 @@ func (g *Gate) readOwnChecksums(_ context.Context, request *clusterpb.ReadChecks
 	if server == nil {
 		// readStoppedStatus reports an unreadable directory.
 		_ = viewDatabase(g.directory.getDatabasePath(memberDirectory), func(transaction *bbolt.Tx) error {
-			response.Checksums = collectChecksums(request, func(bucket backend.Bucket, key []byte) []byte { return transaction.Bucket(bucket.Name()).Get(key) })
+			response = collectChecksums(request, newFileView(transaction))
 			return nil
 		})
 		return response, nil
 	}
 	err = recoverDamage(g.directory.getDatabasePath(memberDirectory), func() error {
-		transaction := server.Backend().ConcurrentReadTx()
-		defer transaction.RUnlock()
-		response.Checksums = collectChecksums(request, func(bucket backend.Bucket, key []byte) []byte {
-			if _, values := transaction.UnsafeRange(bucket, key, nil, 0); len(values) > 0 {
-				return values[0]
-			}
-			return nil
-		})
+		viewServer(server, func(view databaseView) { response = collectChecksums(request, view) })
 		return nil
 	})
 	if err != nil {
@@ -61,23 +52,19 @@ func (g *Gate) readOwnChecksums(_ context.Context, request *clusterpb.ReadChecks
 	return response, nil
 }
 
-// collectChecksums answers request from a database whose getValue returns nil for an absent key.
-func collectChecksums(request *clusterpb.ReadChecksumsRequest, getValue func(backend.Bucket, []byte) []byte) []uint64 {
-	getMetadata := func(key []byte) uint64 {
-		if value := getValue(schema.Meta, key); value != nil {
-			return binary.BigEndian.Uint64(value)
-		}
-		return 0
-	}
+// collectChecksums answers request from view.
+func collectChecksums(request *clusterpb.ReadChecksumsRequest, view databaseView) *clusterpb.ReadChecksumsResponse {
+	response := &clusterpb.ReadChecksumsResponse{}
 	// A restore reuses the revisions that follow its backup.
-	if getMetadata(schema.MetaTermKeyName)>>generationTermShift != request.GetGeneration() || getMetadata([]byte(restoreIDKey)) != request.GetRestoreId() {
-		return nil
+	if view.readMetadata(schema.MetaTermKeyName)>>generationTermShift != request.GetGeneration() || view.readMetadata([]byte(restoreIDKey)) != request.GetRestoreId() {
+		return response
 	}
-	checksums := make([]uint64, len(request.GetRevisions()))
+	response.Checksums = make([]uint64, len(request.GetRevisions()))
 	for index, revision := range request.GetRevisions() {
-		if value := getValue(schema.Key, revision); value != nil && verifyRevision(revision, value) == nil {
-			checksums[index] = computeChecksum(value)
+		if value := view.readValue(schema.Key, revision); value != nil && verifyRevision(revision, value) == nil {
+			response.Checksums[index] = computeChecksum(value)
 		}
 	}
-	return checksums
+	response.MissingRevisions, response.CheckedRevision = findMissingRevisions(view, request.GetScope(), request.GetRevisions())
+	return response
 }

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -21,9 +22,12 @@ import (
 // No stored checksum covers keys, text values or records of earlier releases. But members with one history store
 // identical bytes for a revision, so a copy is compared with the members other than its source. A revision is intact
 // if one of them has the same bytes. Otherwise it is damaged if two have other bytes, and undecided if one has.
+// The absence of a revision is judged by the same counts.
 
 // comparisonBatchSize is the number of revisions per request.
 const comparisonBatchSize = 4096
+
+var errNoComparison = errors.New("no other member answers")
 
 type checksumReader func(context.Context, *clusterpb.ReadChecksumsRequest) (*clusterpb.ReadChecksumsResponse, error)
 
@@ -44,7 +48,7 @@ func newChecksumReaders(peers []peer, sourceName string) map[string]checksumRead
 }
 
 // compareDatabase compares the verified database file at path with readers, from which it deletes those that fail.
-// Its error wraps errDamaged if two of them contradict the file.
+// Its error wraps errDamaged if two of them contradict the file, and errNoComparison if all fail.
 func compareDatabase(ctx context.Context, path string, readers map[string]checksumReader) error {
 	metadata, err := readDatabaseMetadata(path)
 	if err != nil || len(readers) == 0 {
@@ -52,13 +56,18 @@ func compareDatabase(ctx context.Context, path string, readers map[string]checks
 	}
 	var comparisonErr error
 	err = viewDatabase(path, func(transaction *bbolt.Tx) error {
-		cursor := transaction.Bucket(schema.Key.Name()).Cursor()
-		for key, value := cursor.First(); key != nil && comparisonErr == nil; {
+		view, cursor := newFileView(transaction), transaction.Bucket(schema.Key.Name()).Cursor()
+		compactRevision := int64(view.readMetadata(schema.ScheduledCompactKeyName))
+		key, value := cursor.First()
+		for start := encodeRevision(0); start != nil && comparisonErr == nil; start = bytes.Clone(key) {
 			request := &clusterpb.ReadChecksumsRequest{Generation: metadata.base.getGeneration(), RestoreId: metadata.restoreID}
 			var values [][]byte
 			for ; key != nil && len(values) < comparisonBatchSize; key, value = cursor.Next() {
 				// A canceled request can outlive the memory mapping.
 				request.Revisions, values = append(request.Revisions, bytes.Clone(key)), append(values, value)
+			}
+			request.Scope = &clusterpb.RevisionScope{
+				Start: start, End: bytes.Clone(key), CompactRevision: compactRevision, LastRevision: view.lastRevision, Index: view.maxIndex,
 			}
 			comparisonErr = compareBatch(ctx, readers, request, values)
 		}
@@ -67,34 +76,39 @@ func compareDatabase(ctx context.Context, path string, readers map[string]checks
 	return errors.Join(err, comparisonErr)
 }
 
-// compareBatch compares values, which belong to request.Revisions. It returns early once all are confirmed.
+// compareBatch compares values, which belong to request.Revisions. It returns early once all are confirmed,
+// and a member has checked request.Scope and no revision is missing.
 func compareBatch(ctx context.Context, readers map[string]checksumReader, request *clusterpb.ReadChecksumsRequest, values [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	type readResult struct {
-		name      string
-		checksums []uint64
-		err       error
+		name     string
+		response *clusterpb.ReadChecksumsResponse
+		err      error
 	}
 	results := make(chan readResult, len(readers))
 	for name, readChecksums := range readers {
 		go func() {
 			response, err := readChecksums(ctx, request)
-			results <- readResult{name, response.GetChecksums(), err}
+			results <- readResult{name, response, err}
 		}()
 	}
 	unconfirmed, differingNames := map[int]uint64{}, map[int][]string{}
 	for index, value := range values {
 		unconfirmed[index] = computeChecksum(value)
 	}
-	for pendingCount := len(readers); pendingCount > 0 && len(unconfirmed) > 0; pendingCount-- {
+	responses, isScopeChecked := map[string]*clusterpb.ReadChecksumsResponse{}, false
+	var missing map[string][]string
+	for pendingCount := len(readers); pendingCount > 0 && (len(unconfirmed) > 0 || len(missing) > 0 || !isScopeChecked); pendingCount-- {
 		result := <-results
 		if result.err != nil {
 			if delete(readers, result.name); len(readers) == 0 {
-				return fmt.Errorf("compare the copy with %q: %w", result.name, result.err)
+				return fmt.Errorf("compare the copy with %q: %w: %w", result.name, errNoComparison, result.err)
 			}
 		}
-		for index, checksum := range result.checksums {
+		responses[result.name] = result.response
+		missing, isScopeChecked = listMissingRevisions(responses), isScopeChecked || result.response.GetCheckedRevision() > 0
+		for index, checksum := range result.response.GetChecksums() {
 			if expected, isUnconfirmed := unconfirmed[index]; checksum == expected {
 				delete(unconfirmed, index)
 				delete(differingNames, index)
@@ -103,20 +117,29 @@ func compareBatch(ctx context.Context, readers map[string]checksumReader, reques
 			}
 		}
 	}
-	return describeDifferences(values, differingNames)
+	return describeDifferences(values, differingNames, missing)
 }
 
-// describeDifferences returns nil if differingNames, which lists members by the index of an unconfirmed value, is empty.
-func describeDifferences(values [][]byte, differingNames map[int][]string) (err error) {
+// describeDifferences returns nil if both maps are empty. They list members: differingNames by the index of
+// an unconfirmed value, and missing by a revision that the copy lacks.
+func describeDifferences(values [][]byte, differingNames map[int][]string, missing map[string][]string) (err error) {
+	addDifference := func(description string, names []string) {
+		switch {
+		case errors.Is(err, errDamaged):
+		case len(names) > 1:
+			err = fmt.Errorf("%w: %s on %q", errDamaged, description, names)
+		default:
+			err = fmt.Errorf("%s on %q, and no third copy shows which database is damaged; "+
+				"start all global controllers, or restore the output of galemeet backup --data-directory of the intact one", description, names[0])
+		}
+	}
+	for _, revision := range slices.Sorted(maps.Keys(missing)) {
+		addDifference(fmt.Sprintf("revision %d is absent from the copy and present", mvcc.BytesToRev([]byte(revision)).Main), missing[revision])
+	}
 	for _, index := range slices.Sorted(maps.Keys(differingNames)) {
 		var pair mvccpb.KeyValue
 		_ = proto.Unmarshal(values[index], &pair) // verifyDatabase has parsed it.
-		names := differingNames[index]
-		if len(names) > 1 {
-			return fmt.Errorf("%w: key %q of revision %d differs on %q", errDamaged, pair.Key, pair.ModRevision, names)
-		}
-		err = fmt.Errorf("key %q of revision %d differs on %q, and no third copy shows which database is damaged; "+
-			"start all global controllers, or restore the output of galemeet backup --data-directory of the intact one", pair.Key, pair.ModRevision, names[0])
+		addDifference(fmt.Sprintf("key %q of revision %d differs", pair.Key, pair.ModRevision), differingNames[index])
 	}
 	return err
 }
