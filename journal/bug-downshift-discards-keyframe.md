@@ -10,8 +10,8 @@
 
 **Still open.** A keyframe of about twice the mean still freezes a nearly full link if its upper layer has not arrived when the lower one ends.
 
-**Failed attempts.** Waiting for that layer before the decision gave 8 violations against 11, and idles the link. It was removed.
+**Failed attempts.** Waiting for that layer before the decision gave 8 violations against 11, and idles the link. It was removed. The first version also counted the wait for an uplink repair as lateness, so viewers on fast links dropped layers and requested keyframes in a loop. A model tester found that on real processes. The delay now counts from the latest repair.
 
-**Cost.** The enhancement ratio fell by up to 0.007. With all fixes of that commit, `unstable-links.yaml --scale 0.5` had 19 violations in 40 seeds, against 13 before. That may be noise: of seven that were read, none was traced to the change. `random-links`, `distant-links` and `narrow-uplink` had the same number in 12 seeds.
+**Cost.** The enhancement ratio fell by up to 0.007. With all fixes of that commit, `unstable-links.yaml --scale 0.5` had 19 violations in 40 seeds, against 13 before. In 96 further seeds, with the later fixes, it had 39 against 41. `random-links`, `distant-links` and `narrow-uplink` had the same number in 12 seeds.
 
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/downshift-during-keyframe` and `packetlog/keyframe_layers_test.go`. The case `oversized-keyframe-from-narrow-uplink` is expected to fail.
