@@ -8,7 +8,7 @@
 
 **Fix.** The head records that no teacher has joined yet. Before the scheduled start, those departures refuse nobody. The conditions agree.
 
-**Still open.** `ban-exposes-previous-chat`: an early start would lift the ban of the last student, so an admitted early class enters the running lesson.
+**Fixed later.** `ban-exposes-previous-chat`, `last-student-refuses-next-class`, and this fix's regression `previous-teacher-voids-next-ban`.
 
 **Cost.** One additive field in the head. Not measured.
 

@@ -457,6 +457,7 @@ type ParticipantRecord struct {
 	BannedByTeacher          bool                         `protobuf:"varint,18,opt,name=banned_by_teacher,json=bannedByTeacher,proto3" json:"banned_by_teacher,omitempty"`
 	MutedByTeacher           bool                         `protobuf:"varint,19,opt,name=muted_by_teacher,json=mutedByTeacher,proto3" json:"muted_by_teacher,omitempty"`
 	LobbyScheduleStartUnixMs int64                        `protobuf:"varint,20,opt,name=lobby_schedule_start_unix_ms,json=lobbyScheduleStartUnixMs,proto3" json:"lobby_schedule_start_unix_ms,omitempty"`
+	PreviousBan              bool                         `protobuf:"varint,21,opt,name=previous_ban,json=previousBan,proto3" json:"previous_ban,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -622,6 +623,13 @@ func (x *ParticipantRecord) GetLobbyScheduleStartUnixMs() int64 {
 		return x.LobbyScheduleStartUnixMs
 	}
 	return 0
+}
+
+func (x *ParticipantRecord) GetPreviousBan() bool {
+	if x != nil {
+		return x.PreviousBan
+	}
+	return false
 }
 
 type ChatRecord_Message struct {
@@ -907,7 +915,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xb5\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xd8\n" +
 	"\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
@@ -934,7 +942,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\rlobby_version\x18\x10 \x01(\x04R\flobbyVersion\x12*\n" +
 	"\x11banned_by_teacher\x18\x12 \x01(\bR\x0fbannedByTeacher\x12(\n" +
 	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x12>\n" +
-	"\x1clobby_schedule_start_unix_ms\x18\x14 \x01(\x03R\x18lobbyScheduleStartUnixMs\x1a\xae\x04\n" +
+	"\x1clobby_schedule_start_unix_ms\x18\x14 \x01(\x03R\x18lobbyScheduleStartUnixMs\x12!\n" +
+	"\fprevious_ban\x18\x15 \x01(\bR\vpreviousBan\x1a\xae\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +

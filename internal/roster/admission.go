@@ -16,6 +16,8 @@ func (d *draft) checkAdmission(participant *Participant, sessionID string, join 
 		return nil
 	case d.head.IsEnded && !d.isLaterLessonOpen():
 		return ErrWaiting
+	case d.isSuspended() && (join.NeedsTeacher || d.head.Lesson.NeedsTeacher):
+		return ErrWaiting
 	case participant != nil && participant.IsAdmitted:
 		return nil
 	case match.next != nil && (match.next.needsTeacher() || d.head.Settings.Locked):

@@ -188,7 +188,7 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	}
 	// A ban of the running lesson does not refuse a join for the next one.
 	isBanned := participant.hasBanFor(join.Member.Role) && !d.matchSchedules().isLessonOver(&d.head.Lesson, d.countStudents())
-	if isBanned || slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) {
+	if isBanned || d.hasPreviousBanFor(participant, join.Member.Role) || slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) {
 		return ReasonBanned.ToError()
 	}
 	if participant.hasLobbyEntry(origin.SessionID) {
@@ -223,6 +223,8 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	}
 	if join.Member.Role == signaling.RoleTeacher {
 		participant.clearTeacherRestrictions()
+		// moveToLesson has cleared the role of every participant who has not been in this lesson.
+		d.head.Lesson.HasOnlyPreviousTeachers = d.head.Lesson.HasOnlyPreviousTeachers && participant.Role == signaling.RoleTeacher
 	}
 	handOrder, state := participant.HandOrder, d.getInitialState(participant, request.SessionID, join)
 	d.endSession(participant, ReasonReplaced)
@@ -247,7 +249,6 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	d.memberCount++
 	if participant.isTeacher() {
 		d.teacherCount++
-		d.head.Lesson.HasOnlyPreviousTeachers = false
 	} else {
 		d.head.Lesson.LastEviction, d.head.Lesson.LastEvictedID = "", ""
 	}

@@ -1,6 +1,10 @@
 package roster
 
-import "github.com/galewood-learning/galemeet/api/signaling"
+import (
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
 
 // A lesson whose students and viewers have gone is over once the next one is imminent. If teachers stay, the
 // replacement waits for the first request that belongs to the next lesson: a leave or an end must add no attendance to it.
@@ -18,7 +22,7 @@ func (m scheduleMatch) isNextDue(lesson *Lesson, memberCount int, unixMs int64) 
 	return m.next.hasStarted(unixMs) || m.isLessonOver(lesson, memberCount)
 }
 
-// isProvisional reports whether the lesson has neither reached its scheduled start nor had a teacher's join.
+// isProvisional reports whether the lesson has neither reached its scheduled start nor had another teacher's join.
 // The teachers of the previous one may not know that it has begun.
 func (l *Lesson) isProvisional(unixMs int64) bool {
 	return l.HasOnlyPreviousTeachers && unixMs < l.ScheduleStartUnixMs
@@ -29,7 +33,35 @@ func (d *draft) countStudents() int { return d.memberCount - d.teacherCount }
 // isRequestForNextLesson reports whether request, which is no join, would be void before it reached a student.
 func (d *draft) isRequestForNextLesson(request *Request) bool {
 	isDecision := request.Chat != nil || request.Moderate != nil && request.Moderate.Action != signaling.ActionEnd
-	return isDecision && d.countStudents() == 0 && d.head.Lesson.LastEviction != ReasonBanned && d.matchSchedules().next != nil
+	if d.head.Lesson.LastEviction == ReasonBanned {
+		isDecision = request.Moderate != nil && d.admitsNewcomer(request)
+	}
+	return isDecision && d.countStudents() == 0 && d.matchSchedules().next != nil
+}
+
+// admitsNewcomer reports whether request.Moderate admits a participant whom the running lesson has not admitted, banned or evicted last.
+func (d *draft) admitsNewcomer(request *Request) bool {
+	isNewcomer := func(participantID string) bool {
+		participant := d.findRecord(participantID)
+		return participantID != d.head.Lesson.LastEvictedID && (participant == nil || !participant.IsAdmitted && !participant.IsBanned)
+	}
+	action := request.Moderate.Action
+	return action == signaling.ActionAdmit && isNewcomer(request.Moderate.ParticipantID) ||
+		action == signaling.ActionAdmitAll && slices.ContainsFunc(request.LobbyIDs, isNewcomer)
+}
+
+// retainPreviousBans sets HasPreviousBan for the committed bans that fit in the draft, so that an early start does not shorten them.
+func (d *draft) retainPreviousBans() {
+	for element := d.roster.history.Back(); element != nil && !d.isFull(); element = element.Prev() {
+		if participant := element.Value.(*Participant); participant.IsBanned {
+			d.editRecord(participant.ID).HasPreviousBan = true
+		}
+	}
+}
+
+// hasPreviousBanFor reports whether a ban of the previous lesson still refuses a token with role. participant may be nil.
+func (d *draft) hasPreviousBanFor(participant *Participant, role signaling.Role) bool {
+	return participant != nil && participant.HasPreviousBan && participant.isBanApplicable(role) && d.unixMs < d.head.Lesson.ScheduleStartUnixMs
 }
 
 // isJoinForNextLesson reports whether join starts the lesson of next before its time. participant may be nil.
@@ -45,5 +77,6 @@ func (d *draft) isJoinForNextLesson(next *schedule, participant *Participant, jo
 	case d.memberCount == 0:
 		return isTeacher || !next.needsTeacher()
 	}
-	return !isTeacher && eviction != ReasonBanned
+	mustWait := next.needsTeacher() || d.head.Settings.Locked || d.head.Settings.Lobby
+	return !isTeacher && (eviction != ReasonBanned || !mustWait)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func (w *writer) countChatBatches() int {
@@ -123,13 +122,66 @@ func TestDecisionAfterRemovalOfLastStudentBelongsToNextLesson(t *testing.T) {
 }
 
 func TestEarlyClassInheritsNothingAfterBanOfLastStudent(t *testing.T) {
-	knownbug.ExpectFailure(t, "ban-exposes-previous-chat", "must not get the previous chat", func(t *testing.T) {
-		w := startClassBeforeNextLesson(t, lobbyPolicy)
-		w.requireCode("", w.makeChat("a", "first class"))
-		w.moderate(signaling.ActionBan, "a")
-		w.requireWaiting(w.makeRejoin("early", "1"))
-		w.moderate(signaling.ActionAdmit, "early")
-		w.requireCode("", w.makeRejoin("early", "1"))
-		require.Zero(t, w.countChatBatches(), "the early class must not get the previous chat")
-	})
+	w := startClassBeforeNextLesson(t, lobbyPolicy)
+	w.requireCode("", w.makeChat("a", "first class"))
+	w.moderate(signaling.ActionBan, "a")
+	w.requireWaiting(w.makeRejoin("early", "1"))
+	w.moderate(signaling.ActionAdmit, "early")
+	w.requireCode("", w.makeRejoin("early", "1"))
+	require.Zero(t, w.countChatBatches(), "the early class must not get the previous chat")
+}
+
+func TestBansHoldUntilScheduledStartAfterBanOfLastStudent(t *testing.T) {
+	w := startClassBeforeNextLesson(t, openPolicy)
+	w.requireCode("", w.makeChat("a", "first class"))
+	for _, participantID := range []string{"other", "unbanned", "a"} {
+		w.moderate(signaling.ActionBan, participantID)
+	}
+	w.addMembers(signaling.RoleStudent, "early")
+	require.Zero(t, w.countChatBatches())
+	w.moderate(signaling.ActionUnban, "unbanned")
+	w.addMembers(signaling.RoleStudent, "unbanned")
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("a", "second"))
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("other", "1"))
+	w.advanceWallTime(2 * time.Minute)
+	w.requireCode("", w.makeRejoin("a", "third"))
+	require.True(t, w.FindParticipant("early").IsMember())
+}
+
+func TestDepartureOfPreviousTeacherKeepsDecisionsOfNextLesson(t *testing.T) {
+	for _, absence := range []signaling.AbsencePolicy{signaling.AbsenceEnd, signaling.AbsenceMute} {
+		t.Run(string(absence), func(t *testing.T) {
+			w := startClassBeforeNextLesson(t, signaling.LessonPolicy{Settings: signaling.Settings{TeacherAbsence: absence}})
+			w.leaveMeeting("a")
+			w.moderateAsOperator(signaling.ActionBan, "banned")
+			w.moderateAsOperator(signaling.ActionDisableChat, "")
+			w.leaveMeeting("teacher")
+			w.addMembers(signaling.RoleTeacher, "next-teacher")
+			w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
+			require.Equal(t, signaling.Settings{TeacherAbsence: absence, ChatDisabled: true}, w.GetSettings())
+		})
+	}
+}
+
+func TestNewSessionOfPreviousTeacherKeepsLessonProvisional(t *testing.T) {
+	w := startClassBeforeNextLesson(t, lobbyPolicy)
+	w.leaveMeeting("a")
+	w.requireWaiting(w.makeRejoin("early", "1"))
+	w.takeOver()
+	w.rejoinTeacher("second")
+	require.True(t, w.GetLesson().HasOnlyPreviousTeachers)
+	w.addMembers(signaling.RoleTeacher, "next-teacher")
+	require.False(t, w.GetLesson().HasOnlyPreviousTeachers)
+}
+
+func TestAbsenceEndBesideLastStudentKeepsNextClassWaiting(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{})
+	w.setAbsencePolicy(signaling.AbsenceEnd)
+	w.requireWaiting(w.makeRejoin("early", "1"))
+	w.leaveMeeting("teacher")
+	w.requireCode(signaling.CodeMeetingEnded, w.makeUnmute("a"))
+	w.takeOver()
+	w.requireWaiting(w.makeRejoin("early", "1"))
+	w.addMembers(signaling.RoleTeacher, "next-teacher")
+	w.requireCode("", w.makeRejoin("early", "1"))
 }

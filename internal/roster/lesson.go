@@ -15,7 +15,7 @@ type Lesson struct {
 	ID int64
 	// IsTeacherAbsent is set from the departure of the last teacher until a teacher joins.
 	IsTeacherAbsent bool
-	// HasOnlyPreviousTeachers is set from the replacement of the previous lesson until a teacher joins.
+	// HasOnlyPreviousTeachers is set from the replacement of the previous lesson until another teacher joins.
 	HasOnlyPreviousTeachers bool
 	// LastEviction and LastEvictedID are set from the removal or ban of the only student or viewer until one joins.
 	LastEviction  EndReason
@@ -64,7 +64,7 @@ func (r *Roster) HasLessonState() bool {
 		return true
 	}
 	for _, element := range r.records {
-		if element.Value.(*Participant).Permission != "" {
+		if participant := element.Value.(*Participant); participant.Permission != "" || participant.HasPreviousBan {
 			return true
 		}
 	}
@@ -153,6 +153,9 @@ func (d *draft) startNextLesson(next *schedule) {
 		d.logSessionEvent(EventJoined, teacher, "")
 	}
 	d.bindSchedule(next)
+	if d.roster.head.Lesson.LastEviction == ReasonBanned && !next.hasStarted(d.unixMs) {
+		d.retainPreviousBans()
+	}
 }
 
 func (d *draft) startLesson() {

@@ -19,7 +19,7 @@ var participantActions = map[signaling.Action]func(*draft, *Participant){
 	signaling.ActionLowerHand:       func(_ *draft, p *Participant) { p.HandOrder = 0 },
 	signaling.ActionRemove:          func(d *draft, p *Participant) { d.evictParticipant(p, ReasonRemoved) },
 	signaling.ActionBan:             (*draft).banParticipant,
-	signaling.ActionUnban:           func(_ *draft, p *Participant) { p.IsBanned = false },
+	signaling.ActionUnban:           func(_ *draft, p *Participant) { p.IsBanned, p.HasPreviousBan = false, false },
 }
 
 var meetingActions = map[signaling.Action]func(*draft, *Request){
@@ -106,7 +106,11 @@ func (p *Participant) recordActor(action signaling.Action, isTeacher bool) {
 
 // hasBanFor reports whether a ban refuses the participant's token with role. p may be nil.
 func (p *Participant) hasBanFor(role signaling.Role) bool {
-	return p != nil && p.IsBanned && (role != signaling.RoleTeacher || !p.IsBannedByTeacher)
+	return p != nil && p.IsBanned && p.isBanApplicable(role)
+}
+
+func (p *Participant) isBanApplicable(role signaling.Role) bool {
+	return role != signaling.RoleTeacher || !p.IsBannedByTeacher
 }
 
 // clearTeacherRestrictions removes the ban and the mute that teachers have imposed on an edited participant.
@@ -190,13 +194,38 @@ func (d *draft) applyAbsencePolicy() {
 	if !lesson.IsTeacherAbsent || !d.hasTeacherLeft && d.head.Settings.TeacherAbsence == committed.Settings.TeacherAbsence {
 		return
 	}
-	if d.head.Settings.TeacherAbsence == signaling.AbsenceEnd && lesson.isProvisional(d.unixMs) {
-		// The early class waits for its own teacher. This clears the policy, unless the class exceeds one commit.
-		d.startNextLesson(d.matchSchedules().own)
+	switch policy, isProvisional := d.head.Settings.TeacherAbsence, lesson.isProvisional(d.unixMs); {
+	case policy == signaling.AbsenceMute && (!isProvisional || d.countStudents() > 0):
+		d.applyAbsenceAction(signaling.ActionMuteAll)
+	case policy != signaling.AbsenceEnd:
+	case isProvisional && d.suspendLesson():
+	case d.matchSchedules().next != nil:
+		// The lobby may have come for the next lesson, so this end must not refuse its entries.
+		sessionStopVersion := d.head.Stops.Session
+		d.applyAbsenceAction(signaling.ActionEnd)
+		d.head.Stops.Session = sessionStopVersion
+	default:
+		d.applyAbsenceAction(signaling.ActionEnd)
 	}
-	actions := map[signaling.AbsencePolicy]signaling.Action{signaling.AbsenceMute: signaling.ActionMuteAll, signaling.AbsenceEnd: signaling.ActionEnd}
-	if action := actions[d.head.Settings.TeacherAbsence]; action != "" {
-		// A meeting action without parameters cannot be refused.
-		_ = d.applyModeration(&Request{Moderate: &signaling.Moderate{Action: action}}, absenceActorID)
+}
+
+func (d *draft) applyAbsenceAction(action signaling.Action) {
+	// A meeting action without parameters cannot be refused.
+	_ = d.applyModeration(&Request{Moderate: &signaling.Moderate{Action: action}}, absenceActorID)
+}
+
+// suspendLesson ends the sessions of a provisional lesson and keeps its decisions. It returns false if they exceed one commit.
+func (d *draft) suspendLesson() bool {
+	for _, member := range d.listMembers() {
+		if d.isFull() {
+			return false
+		}
+		d.endSession(d.editRecord(member.ID), ReasonNextLesson)
 	}
+	return true
+}
+
+// isSuspended reports whether no teacher has joined since suspendLesson.
+func (d *draft) isSuspended() bool {
+	return d.head.Lesson.IsTeacherAbsent && d.teacherCount == 0 && d.head.Settings.TeacherAbsence == signaling.AbsenceEnd
 }

@@ -66,12 +66,14 @@ type Participant struct {
 	// IsAdmitted lets the participant pass the lobby and the lock.
 	IsAdmitted bool
 	IsBanned   bool
+	// HasPreviousBan marks a ban of the previous lesson that holds until Lesson.ScheduleStartUnixMs.
+	HasPreviousBan bool
 	// IsBannedByTeacher and IsMutedByTeacher mark a ban and a mute that do not apply to a teacher's token.
 	IsBannedByTeacher, IsMutedByTeacher bool
 	LobbyEntry                          LobbyEntry
 	// Stops has the actions on this participant.
 	Stops StopVersions
-	// LessonNumber is the Head.LessonNumber to which IsAdmitted, IsBanned and Permission belong.
+	// LessonNumber is the Head.LessonNumber to which IsAdmitted, IsBanned, HasPreviousBan and Permission belong.
 	LessonNumber uint32
 	// Version is the version of the commit that last wrote the record.
 	Version uint64
@@ -196,7 +198,7 @@ func (s *Session) setVersion(version uint64) {
 // moveToLesson clears the decisions of an earlier lesson than lessonNumber.
 func (p *Participant) moveToLesson(lessonNumber uint32) {
 	if p.LessonNumber < lessonNumber {
-		p.IsAdmitted, p.IsBanned, p.Permission, p.LessonNumber = false, false, "", lessonNumber
+		p.IsAdmitted, p.IsBanned, p.HasPreviousBan, p.Permission, p.LessonNumber = false, false, false, "", lessonNumber
 		if !p.IsMember() {
 			p.Role = ""
 		}

@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type modelLesson struct {
 	// evictedID is the only student or viewer, from its removal or ban until one joins. evictionStatus is its status.
 	evictedID      string
 	evictionStatus sessionStatus
+	// previousTeacherIDs have stayed from the previous lesson. previousBannedIDs are refused until the scheduled start.
+	previousTeacherIDs, previousBannedIDs map[string]bool
 }
 
 // meetingModel is a sequential specification of docs/lessons.md and docs/protocol.md. It calls no product logic.
@@ -60,7 +63,7 @@ type meetingModel struct {
 }
 
 func (m *meetingModel) resetLesson() {
-	m.modelLesson = modelLesson{admittedIDs: map[string]bool{}, bannedIDs: map[string]bool{}, permissions: map[string]signaling.Permission{}}
+	m.modelLesson = modelLesson{previousTeacherIDs: map[string]bool{}, admittedIDs: map[string]bool{}, bannedIDs: map[string]bool{}, permissions: map[string]signaling.Permission{}}
 }
 
 func (m *meetingModel) startLesson() {
@@ -99,9 +102,14 @@ func (m *meetingModel) replaceFinishedLesson() {
 	}
 }
 
-// prepareDecision precedes action, or a chat message if that is empty.
-func (m *meetingModel) prepareDecision(action signaling.Action) {
-	if action != signaling.ActionEnd && m.isNextImminent() && m.countStudents() == 0 && (m.evictedID == "" || m.evictionStatus == signaling.CodeRemoved) {
+// prepareDecision precedes moderate, or a chat message if that is zero.
+func (m *meetingModel) prepareDecision(moderate signaling.Moderate) {
+	action, admitsNewcomer := moderate.Action, false
+	for id, status := range m.statuses {
+		isTarget := action == signaling.ActionAdmit && id == moderate.ParticipantID || action == signaling.ActionAdmitAll && status == statusWaiting
+		admitsNewcomer = admitsNewcomer || isTarget && id != m.evictedID && !m.admittedIDs[id] && !m.bannedIDs[id]
+	}
+	if action != signaling.ActionEnd && m.isNextImminent() && m.countStudents() == 0 && (m.evictedID == "" || m.evictionStatus == signaling.CodeRemoved || admitsNewcomer) {
 		m.replaceLesson()
 	}
 }
@@ -115,22 +123,31 @@ func (m *meetingModel) prepareJoin(claims auth.Claims) {
 		m.replaceFinishedLesson()
 	case m.evictedID == id || m.bannedIDs[id]:
 	case len(m.members) == 0 && (isTeacher || m.nearest.policy.OpenWithoutTeacher),
-		len(m.members) > 0 && !isTeacher && m.evictionStatus == signaling.CodeRemoved:
+		len(m.members) > 0 && !isTeacher && m.evictionStatus == signaling.CodeRemoved,
+		!isTeacher && m.nearest.policy.OpenWithoutTeacher && !m.settings.Locked && !m.settings.Lobby:
 		m.replaceLesson()
 	}
 }
 
-func (m *meetingModel) replaceLesson() {
+func (m *meetingModel) endStudentSessions() {
 	for id, member := range m.members {
 		if member.Role != signaling.RoleTeacher {
 			delete(m.members, id)
 			m.statuses[id] = signaling.CodeSessionEnded
 		}
 	}
+}
+
+func (m *meetingModel) replaceLesson() {
+	m.endStudentSessions()
+	previous := m.modelLesson
 	if m.resetLesson(); len(m.members) > 0 {
 		m.startLesson()
+		if m.isNearestImminent && previous.evictedID != "" && previous.evictionStatus == signaling.CodeBanned {
+			m.previousBannedIDs = previous.bannedIDs
+		}
 		for id := range m.members {
-			m.hadTeacher, m.hasOnlyPreviousTeachers, m.admittedIDs[id] = true, true, true
+			m.hadTeacher, m.hasOnlyPreviousTeachers, m.admittedIDs[id], m.previousTeacherIDs[id] = true, true, true, true
 		}
 	}
 }
@@ -173,7 +190,7 @@ func (m *meetingModel) hasTeacher() bool {
 
 // getEmptyTimeout returns the time without a member after which the lesson ends.
 func (m *meetingModel) getEmptyTimeout() time.Duration {
-	if m.settings == (signaling.Settings{}) && len(m.bannedIDs)+len(m.permissions)+len(m.chat) == 0 {
+	if m.settings == (signaling.Settings{}) && len(m.bannedIDs)+len(m.previousBannedIDs)+len(m.permissions)+len(m.chat) == 0 {
 		return 10 * time.Second
 	}
 	return 10 * time.Minute
@@ -197,8 +214,10 @@ func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 	mustWait := !m.hasTeacher() && (claims.Lobby || m.wasEnded || (m.needsTeacher && !m.hadTeacher))
 	mayWait := mustWait || (!m.hasTeacher() && (m.needsTeacher || isWaiting))
 	switch {
-	case m.bannedIDs[id]:
+	case m.bannedIDs[id] || m.previousBannedIDs[id] && time.Now().Before(m.schedule.startTime):
 		return []sessionStatus{signaling.CodeBanned}
+	case claims.Role != signaling.RoleTeacher && m.hadTeacher && !m.hasTeacher() && m.settings.TeacherAbsence == signaling.AbsenceEnd && (claims.Lobby || m.needsTeacher):
+		return []sessionStatus{statusWaiting}
 	case claims.Role == signaling.RoleTeacher || m.admittedIDs[id]:
 		return []sessionStatus{statusJoined}
 	case m.isNextImminent() && (m.settings.Locked || !m.nearest.policy.OpenWithoutTeacher):
@@ -222,7 +241,7 @@ func (m *meetingModel) addMember(claims auth.Claims, state signaling.MemberState
 	id := claims.ParticipantID
 	m.members[id], m.admittedIDs[id] = &signaling.Member{ID: id, Role: claims.Role, MemberState: state}, true
 	if m.wasEnded = false; claims.Role == signaling.RoleTeacher {
-		m.hadTeacher, m.hasOnlyPreviousTeachers = true, false
+		m.hadTeacher, m.hasOnlyPreviousTeachers = true, m.hasOnlyPreviousTeachers && m.previousTeacherIDs[id]
 	} else {
 		m.evictedID = ""
 	}
@@ -248,15 +267,25 @@ func (m *meetingModel) endSession(participantID string, status sessionStatus) {
 	}
 }
 
+func (m *meetingModel) isProvisional() bool {
+	return m.hasOnlyPreviousTeachers && time.Now().Before(m.schedule.startTime)
+}
+
 func (m *meetingModel) applyAbsencePolicy() {
 	switch {
-	case !m.hadTeacher || m.hasTeacher():
+	case !m.hadTeacher || m.hasTeacher() || m.isProvisional() && m.countStudents() == 0:
 	case m.settings.TeacherAbsence == signaling.AbsenceMute:
 		m.applyModeration(signaling.Moderate{Action: signaling.ActionMuteAll})
-	case m.settings.TeacherAbsence == signaling.AbsenceEnd && m.hasOnlyPreviousTeachers && time.Now().Before(m.schedule.startTime):
-		m.replaceLesson()
+	case m.settings.TeacherAbsence == signaling.AbsenceEnd && m.isProvisional():
+		m.endStudentSessions()
 	case m.settings.TeacherAbsence == signaling.AbsenceEnd:
+		statuses, keepsLobby := maps.Clone(m.statuses), m.isNextImminent()
 		m.applyModeration(signaling.Moderate{Action: signaling.ActionEnd})
+		for id, status := range statuses {
+			if keepsLobby && status == statusWaiting {
+				m.statuses[id] = status
+			}
+		}
 	}
 }
 
@@ -315,6 +344,7 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 		m.evictParticipant(id, signaling.CodeBanned)
 	case signaling.ActionUnban:
 		delete(m.bannedIDs, id)
+		delete(m.previousBannedIDs, id)
 	case signaling.ActionSetTeacherAbsence:
 		if moderate.Policy != m.settings.TeacherAbsence {
 			m.settings.TeacherAbsence = moderate.Policy
@@ -322,7 +352,7 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 		}
 	case signaling.ActionEnd:
 		m.wasEnded, m.endedSchedule = true, m.schedule
-		if m.hasOnlyPreviousTeachers && time.Now().Before(m.schedule.startTime) && m.countStudents() == 0 {
+		if m.isProvisional() && m.countStudents() == 0 {
 			m.endedSchedule = nil
 		}
 		m.resetLesson()

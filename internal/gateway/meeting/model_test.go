@@ -206,7 +206,7 @@ func (r *modelRun) disconnectOtherClient(sender *modelClient) {
 func (r *modelRun) sendChatMessage(client *modelClient) {
 	text, isAllowed := fmt.Sprint("text-", len(r.trace)), client.claims.Role == signaling.RoleTeacher || !r.model.settings.ChatDisabled
 	r.disconnectOtherClient(client)
-	r.model.prepareDecision("")
+	r.model.prepareDecision(signaling.Moderate{})
 	if r.checkRequest(client, signaling.ClientMessage{Chat: &signaling.Chat{Text: text}}, isAllowed); isAllowed {
 		r.model.chat = append(r.model.chat, text)
 	}
@@ -233,7 +233,7 @@ func (r *modelRun) moderateAsMember(client *modelClient) {
 		// The answer depends on whether the roster still has the role of the absent teacher.
 		return
 	}
-	r.model.prepareDecision(moderate.Action)
+	r.model.prepareDecision(moderate)
 	isAllowed := client.claims.Role == signaling.RoleTeacher && !targetsTeacher
 	if r.checkRequest(client, signaling.ClientMessage{Moderate: &moderate}, isAllowed); isAllowed {
 		r.model.applyModeration(moderate)
@@ -241,7 +241,7 @@ func (r *modelRun) moderateAsMember(client *modelClient) {
 }
 
 func (r *modelRun) moderateAsOperator(moderate signaling.Moderate) {
-	r.model.prepareDecision(moderate.Action)
+	r.model.prepareDecision(moderate)
 	r.appendTrace("operator sends %+v", moderate)
 	require.Nil(r.t, r.owner.RunCall(&Call{CallerID: "operator", Moderate: &moderate}).Error)
 	r.model.applyModeration(moderate)

@@ -133,6 +133,7 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		LobbyScheduleStartUnixMs: participant.LobbyEntry.ScheduleStartUnixMs,
 		BannedByTeacher:          participant.IsBannedByTeacher,
 		MutedByTeacher:           participant.IsMutedByTeacher,
+		PreviousBan:              participant.HasPreviousBan,
 	}
 	if participant.IsMember() {
 		record.Session = convertSession(&participant.Session)
@@ -167,6 +168,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		LobbyEntry:        roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, ScheduleStartUnixMs: record.LobbyScheduleStartUnixMs},
 		IsBannedByTeacher: record.BannedByTeacher,
 		IsMutedByTeacher:  record.MutedByTeacher,
+		HasPreviousBan:    record.PreviousBan,
 	}
 	for _, ended := range record.EndedSessions {
 		participant.EndedSessions = append(participant.EndedSessions, restoreSession(ended))
