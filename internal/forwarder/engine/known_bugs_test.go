@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+)
+
+func TestConsecutiveNewcomersReceiveScreenWithinThreeSeconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "newcomers-wait-for-screen", "viewer [1-9] has no screen packet", func(t *testing.T) {
+		const timeout = 3 * time.Second
+		m := newWireMeeting(t, 1)
+		screen := m.addPublisher(signaling.SourceScreen, 1)
+		screen.frameBytes, screen.interval = []int{100_000}, 900*time.Millisecond
+		for index := range 5 {
+			m.advanceTime(1200 * time.Millisecond)
+			viewer := m.addViewer(0, 0, screen)
+			for joinTime := m.now; len(viewer.stampsBySource[screen.id]) == 0; m.advanceTime(wireStepDuration) {
+				require.Less(t, m.now-joinTime, timeout, "viewer %d has no screen packet after %v", index, timeout)
+			}
+		}
+	})
+}
+
+func TestViewerKeepsLayersAcrossLargeKeyframe(t *testing.T) {
+	t.Run("without uplink loss", func(t *testing.T) { checkLayersAfterLargeKeyframe(t, false) })
+	t.Run("with uplink loss", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "uplink-stall-drops-layers", `\d+ of \d+ pictures lack layer 2`, func(t *testing.T) {
+			checkLayersAfterLargeKeyframe(t, true)
+		})
+	})
+}
+
+// checkLayersAfterLargeKeyframe sends a keyframe of 20 mean pictures over an uplink with a round trip of 350 ms
+// to a viewer with 6 Mbit/s. With hasUplinkLoss, the first transmission of every 20th packet is lost.
+func checkLayersAfterLargeKeyframe(t *testing.T, hasUplinkLoss bool) {
+	m := newWireMeeting(t, 1)
+	camera := m.addPublisher(signaling.SourceCamera, 1)
+	camera.client.downlinkDelay = 350 * time.Millisecond
+	camera.computeDelay = func(stamp wireStamp, isRepair bool) time.Duration {
+		if hasUplinkLoss && !isRepair && stamp.PacketNumber%20 == 0 {
+			return lostDelay
+		}
+		return 0
+	}
+	viewer := m.addViewer(0, 2, camera)
+	viewer.link.capacityKbps, viewer.downlinkDelay = 6000, 40*time.Millisecond
+	m.advanceTime(10 * time.Second)
+	keyframeTime := m.now
+	require.Equal(t, 2, viewer.findTopLayer(camera, keyframeTime-time.Second))
+	camera.frameBytes, camera.needsKeyframe = []int{20 * layerFrameBytes[0], 20 * layerFrameBytes[1], 20 * layerFrameBytes[2]}, true
+	for camera.needsKeyframe {
+		m.advanceTime(wireStepDuration)
+	}
+	camera.frameBytes = layerFrameBytes[:]
+	m.advanceTime(3 * time.Second)
+	var frameCounts [3]int
+	for _, stamp := range viewer.listStampsSince(camera, keyframeTime) {
+		if stamp.IsLast && stamp.CaptureTime < keyframeTime+2*time.Second {
+			frameCounts[stamp.Layer]++
+		}
+	}
+	require.NotZero(t, frameCounts[0])
+	require.Equal(t, frameCounts[0], frameCounts[2], "%d of %d pictures lack layer 2", frameCounts[0]-frameCounts[2], frameCounts[0])
+}
