@@ -73,7 +73,13 @@ func TestLimitKeyframesOfConsecutiveJoins(t *testing.T) {
 }
 
 func TestReplayNoReplacedSlideFromPartlyRelayedLog(t *testing.T) {
-	m := newWireMeeting(t, 1)
+	t.Run("one hop", func(t *testing.T) { checkJoinAfterLostSlide(t, 1) })
+	t.Run("two hops", func(t *testing.T) { checkJoinAfterLostSlide(t, 2) })
+}
+
+func checkJoinAfterLostSlide(t *testing.T, hopCount int) {
+	m := newWireMeetingWithLoops(t, 1, hopCount+1)
+	m.isChained = true
 	screen := m.addPublisher(signaling.SourceScreen, 1)
 	screen.isPaused = true
 	m.addViewer(1, 0, screen)
@@ -86,7 +92,37 @@ func TestReplayNoReplacedSlideFromPartlyRelayedLog(t *testing.T) {
 	screen.sendFrame()
 	m.advanceTime(2 * wireStepDuration)
 	stream.links = links
-	requireStartAt(t, screen, changeTime, m.addViewer(1, 0, screen))
+	requireStartAt(t, screen, changeTime, m.addViewer(hopCount, 0, screen))
+}
+
+func TestReplayNoReplacedSlideThroughNewChainedRelay(t *testing.T) {
+	m := newWireMeetingWithLoops(t, 1, 3)
+	m.isChained = true
+	screen := m.addPublisher(signaling.SourceScreen, 1)
+	m.advanceTime(3 * time.Second)
+	admissionTime, viewer, loops := m.now, m.addViewer(2, 0, screen), m.loops
+	// Loop 0 stalls, so loop 1 answers loop 2 with an empty log, and then receives only the keyframe of the replay.
+	m.loops = loops[1:]
+	m.advanceTime(4 * wireStepDuration)
+	stream := screen.client.getSession().getUplinks()[0].stream
+	start := stream.log.FindKeyframe()
+	for entry := start; entry.Timestamp == start.Timestamp; entry = stream.log.FindPacket(entry.Sequence + 1) {
+		stream.sendEntry(Peer{LoopIndex: 1}, entry, 0)
+	}
+	loops[0].sendOutput()
+	m.advanceTime(100 * time.Millisecond)
+	m.loops = loops
+	requireStartAt(t, screen, admissionTime, viewer)
+}
+
+func TestReplayCurrentSlideThroughChainedRelay(t *testing.T) {
+	m := newWireMeetingWithLoops(t, 1, 3)
+	m.isChained = true
+	screen := m.addPublisher(signaling.SourceScreen, 1)
+	// The encoder answers no keyframe request within interval.
+	screen.interval = time.Minute
+	m.advanceTime(2 * time.Second)
+	requireStartAt(t, screen, 0, m.addViewer(2, 0, screen))
 }
 
 func TestLimitScreenKeyframesOfConsecutiveJoins(t *testing.T) {

@@ -40,7 +40,7 @@ type upstreamSubscription struct {
 	answerTime time.Duration
 	// unansweredSince applies while answerTime is zero. It is the first subscription after the last KindInactive, or zero.
 	unansweredSince time.Duration
-	// nextSequence is the relay.Message.NextSequence that arrived at statusTime.
+	// nextSequence is the relay.Message.NextSequence that was current on the publisher's loop at statusTime, or zero.
 	nextSequence uint32
 	statusTime   time.Duration
 }
@@ -85,7 +85,7 @@ func (s *stream) handleUpstreamMessage(sender Peer, message *relay.Message) {
 	s.subscription.answerTime = s.getLoop().now
 	if message.Kind == relay.KindStatus {
 		s.clockMapping = message.ClockMapping
-		s.subscription.nextSequence, s.subscription.statusTime = message.NextSequence, s.getLoop().now
+		s.subscription.nextSequence, s.subscription.statusTime = message.NextSequence, s.getLoop().now-message.NextSequenceAge
 	} else if message.Kind == relay.KindMedia && !s.ingestPacket(&message.Packet) {
 		s.getLoop().counters.RejectedDatagrams++
 	}
@@ -186,7 +186,17 @@ func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) 
 	if !isKeyframeInTransit {
 		s.requestKeyframe(subscription.KeyframePriority)
 	}
-	loop.relayScratch.outgoing.ClockMapping, loop.relayScratch.outgoing.NextSequence = s.clockMapping, s.log.GetNextSequence()
+	s.sendStatus(peer)
+}
+
+func (s *stream) sendStatus(peer Peer) {
+	loop := s.getLoop()
+	status := &loop.relayScratch.outgoing
+	status.ClockMapping, status.NextSequence, status.NextSequenceAge = s.clockMapping, s.log.GetNextSequence(), 0
+	if s.source.isScreen && s.uplink == nil {
+		// A relayed log may lack its newest entries, so only the status of the publisher's loop proves completeness.
+		status.NextSequence, status.NextSequenceAge = s.subscription.nextSequence, loop.now-s.subscription.statusTime
+	}
 	s.sendRelayMessage(relay.KindStatus, peer)
 }
 

@@ -60,7 +60,8 @@ func (s *stream) allowsReplay(admissionTime time.Duration) bool {
 		return true
 	}
 	// A relayed log may lack the picture that has replaced the keyframe.
-	isComplete := s.uplink != nil || s.subscription.statusTime > admissionTime && s.log.GetNextSequence() >= s.subscription.nextSequence
+	state := &s.subscription
+	isComplete := s.uplink != nil || state.nextSequence != 0 && state.statusTime > admissionTime && s.log.GetNextSequence() >= state.nextSequence
 	return s.source.isScreen && isComplete && s.log.IsKeyframeCurrentAt(admissionTime)
 }
 

@@ -22,7 +22,7 @@ const (
 	wireStepDuration                  = 5 * time.Millisecond
 )
 
-// wireMeeting runs one meeting on two idle loops in virtual time. Unlike those of simulation, its
+// wireMeeting runs one meeting on idle loops in virtual time. Unlike those of simulation, its
 // clients exchange only SRTP datagrams with the loops, and check the media by their senders' own numbers.
 type wireMeeting struct {
 	system.Real
@@ -34,6 +34,8 @@ type wireMeeting struct {
 	// clients is indexed by the port of the client's address.
 	clients []*wireClient
 	tasks   map[time.Duration][]func()
+	// isChained makes each loop after the first subscribe to its predecessor instead of the publisher's loop.
+	isChained bool
 }
 
 type wireSocket struct {
@@ -62,8 +64,16 @@ func (s *wireSocket) Send(messages []udp.Message) int {
 }
 
 func newWireMeeting(t *testing.T, seed uint64) *wireMeeting {
+	return newWireMeetingWithLoops(t, seed, 2)
+}
+
+func newWireMeetingWithLoops(t *testing.T, seed uint64, loopCount int) *wireMeeting {
 	m := &wireMeeting{t: t, now: time.Hour, random: rand.New(rand.NewPCG(seed, 0)), tasks: map[time.Duration][]func(){}}
-	m.loops = NewLoops(Config{System: m, Host: m}, []udp.Socket{&wireSocket{meeting: m}, &wireSocket{meeting: m}})
+	var sockets []udp.Socket
+	for range loopCount {
+		sockets = append(sockets, &wireSocket{meeting: m})
+	}
+	m.loops = NewLoops(Config{System: m, Host: m}, sockets)
 	m.syncRoutes()
 	return m
 }
@@ -112,6 +122,12 @@ func (m *wireMeeting) syncRoutes() {
 		}
 	}
 	for _, loop := range m.loops {
+		if m.isChained && loop.index > 0 {
+			state.Routes = slices.Clone(state.Routes)
+			for index := range state.Routes {
+				state.Routes[index].Upstream.LoopIndex = loop.index - 1
+			}
+		}
 		loop.SyncMeeting(state)
 		loop.drainInbox()
 	}

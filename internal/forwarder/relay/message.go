@@ -86,9 +86,11 @@ type Message struct {
 	Packet       packetlog.Packet
 	Subscription Subscription
 	ClockMapping rtcppacket.ClockMapping
-	// NextSequence, in KindStatus, follows the newest entry of the sender's log. It is zero from a release that omits it.
-	NextSequence uint32
-	Sequences    []uint32
+	// NextSequence, in KindStatus, follows the newest entry of a screen's log on the publisher's loop, as of NextSequenceAge ago.
+	// It is zero if the sender does not know it, and from a release that omits it. A NextSequenceAge of zero is not encoded.
+	NextSequence    uint32
+	NextSequenceAge time.Duration
+	Sequences       []uint32
 }
 
 // Append encodes the message. A packet's ArrivalTime travels as its age at now.
@@ -114,6 +116,9 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 	case KindStatus:
 		buffer = order.AppendUint32(order.AppendUint64(buffer, m.ClockMapping.NTPTime), m.ClockMapping.Timestamp)
 		buffer = order.AppendUint32(buffer, m.NextSequence)
+		if m.NextSequenceAge > 0 {
+			buffer = order.AppendUint64(buffer, uint64(m.NextSequenceAge))
+		}
 	case KindRepair:
 		for _, sequence := range m.Sequences {
 			buffer = order.AppendUint32(buffer, sequence)
@@ -154,6 +159,9 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 		m.ClockMapping = rtcppacket.ClockMapping{NTPTime: order.Uint64(body), Timestamp: order.Uint32(body[8:])}
 		if m.NextSequence = 0; len(body) >= statusBytes+4 {
 			m.NextSequence = order.Uint32(body[statusBytes:])
+		}
+		if m.NextSequenceAge = 0; len(body) >= statusBytes+12 {
+			m.NextSequenceAge = time.Duration(order.Uint64(body[statusBytes+4:]))
 		}
 	case m.Kind == KindRepair && len(body) <= 4*MaxRepairCount:
 		for m.Sequences = m.Sequences[:0]; len(body) >= 4; body = body[4:] {

@@ -18,6 +18,7 @@ var testMessages = []Message{
 	}},
 	{Kind: KindSubscribe, Subscription: Subscription{3, keyframe.PriorityUrgent, 9}},
 	{Kind: KindStatus, ClockMapping: rtcppacket.ClockMapping{NTPTime: 1 << 40, Timestamp: 3}},
+	{Kind: KindStatus, NextSequence: 70000, NextSequenceAge: 200 * time.Millisecond},
 	{Kind: KindRepair, Sequences: []uint32{1, 70000}},
 }
 
