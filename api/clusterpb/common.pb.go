@@ -918,8 +918,10 @@ type MeetingLoad struct {
 	ReconnectedMemberIndexes []uint32 `protobuf:"varint,42,rep,packed,name=reconnected_member_indexes,json=reconnectedMemberIndexes,proto3" json:"reconnected_member_indexes,omitempty"`
 	// The part of member_count that has joined without media.
 	SignalingOnlyCount uint32 `protobuf:"varint,43,opt,name=signaling_only_count,json=signalingOnlyCount,proto3" json:"signaling_only_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Most members with media complete no handshake. The meeting should move, even if other clients reach the forwarder.
+	HasUnconnectedMajority bool `protobuf:"varint,44,opt,name=has_unconnected_majority,json=hasUnconnectedMajority,proto3" json:"has_unconnected_majority,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MeetingLoad) Reset() {
@@ -1013,6 +1015,13 @@ func (x *MeetingLoad) GetSignalingOnlyCount() uint32 {
 		return x.SignalingOnlyCount
 	}
 	return 0
+}
+
+func (x *MeetingLoad) GetHasUnconnectedMajority() bool {
+	if x != nil {
+		return x.HasUnconnectedMajority
+	}
+	return false
 }
 
 type GatewayLoad struct {
@@ -1179,7 +1188,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
 	"\rnever_reached\x18) \x01(\bR\fneverReached\x120\n" +
-	"\x14has_connected_client\x18* \x01(\bR\x12hasConnectedClientJ\x04\b\x05\x10\x06\"\xfd\x02\n" +
+	"\x14has_connected_client\x18* \x01(\bR\x12hasConnectedClientJ\x04\b\x05\x10\x06\"\xb7\x03\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1192,7 +1201,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"unanswered\x12:\n" +
 	"\x19unanswered_member_indexes\x18) \x03(\rR\x17unansweredMemberIndexes\x12<\n" +
 	"\x1areconnected_member_indexes\x18* \x03(\rR\x18reconnectedMemberIndexes\x120\n" +
-	"\x14signaling_only_count\x18+ \x01(\rR\x12signalingOnlyCount\"\xf3\x01\n" +
+	"\x14signaling_only_count\x18+ \x01(\rR\x12signalingOnlyCount\x128\n" +
+	"\x18has_unconnected_majority\x18, \x01(\bR\x16hasUnconnectedMajority\"\xf3\x01\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +

@@ -30,6 +30,8 @@ type connectionTracker struct {
 	changes sync.Map
 	// connectTimes has, for each connected transport, the first load report after it connected.
 	connectTimes map[engine.SessionKey]time.Time
+	// handshakeStartTimes has, for each member index whose newest transport has never connected, the first load report in that state.
+	handshakeStartTimes map[uint32]time.Time
 }
 
 func (c *connectionTracker) recordEvent(event *clusterpb.Event) {
@@ -54,9 +56,13 @@ func (m *meeting) updateConnections(now time.Time) (reconnectedIndexes []uint32)
 		}
 	}
 	for key, connectTime := range c.connectTimes {
-		if connected := m.transports[key]; connected == nil {
+		connected := m.transports[key]
+		if connected == nil {
 			delete(c.connectTimes, key)
-		} else if key.TransportID > 1 && !connected.isAdopted && now.Sub(connectTime) < contactTimeout {
+			continue
+		}
+		connected.hasEverConnected = true
+		if key.TransportID > 1 && !connected.isAdopted && now.Sub(connectTime) < contactTimeout {
 			reconnectedIndexes = append(reconnectedIndexes, key.MemberIndex)
 		}
 	}
@@ -87,6 +93,7 @@ func (r *registry) reportReachability(now time.Time, report *clusterpb.Forwarder
 	for _, load := range report.Meetings {
 		m := r.meetings[load.MeetingId]
 		load.ReconnectedMemberIndexes = m.updateConnections(now)
+		load.HasUnconnectedMajority = m.updateUnconnectedMembers(now)
 		hasConnection = hasConnection || len(m.connections.connectTimes) > 0
 	}
 	report.HasConnectedClient = hasConnection

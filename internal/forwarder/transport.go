@@ -29,6 +29,8 @@ type transport struct {
 	admitTime    time.Time
 	isAdopted    bool
 	isCommitted  bool
+	// hasEverConnected is set by the first load report that finds the transport connected.
+	hasEverConnected bool
 }
 
 func convertToSessionKey(key *clusterpb.TransportKey) engine.SessionKey {

@@ -40,12 +40,13 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 		if entry.Unanswered {
 			l.suspectForwarder(now, reporter, entry).isConfirmable = load.NeverReached
 		}
-		if !entry.Unanswered && len(entry.ReconnectedMemberIndexes) == 0 {
+		needsMove := entry.Unanswered || entry.HasUnconnectedMajority
+		if !needsMove && len(entry.ReconnectedMemberIndexes) == 0 {
 			continue
 		}
 		switch target := l.meetings[entry.MeetingId]; {
 		case target == nil || target.isEnding:
-		case entry.Unanswered:
+		case needsMove:
 			// The meeting also leaves a forwarder that cannot be excluded.
 			if l.fleet.LeaveUnreachedForwarder(now, target.placement, reporter.registration.Incarnation) {
 				l.commitMoves([]*placement.Meeting{target.placement})

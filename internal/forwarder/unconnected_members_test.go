@@ -1,0 +1,56 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+)
+
+func startForwarderWithConnectedClient(t *testing.T) *testForwarder {
+	f := startTestForwarder(t, 1, 1, 0)
+	syncAll([]*testForwarder{f})
+	joinClient(f, 1, 1).waitForAssociation()
+	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(time.Now()).HasConnectedClient })
+	return f
+}
+
+func admitWithoutHandshake(t *testing.T, f *testForwarder, memberIndex, transportID uint32) {
+	key := &clusterpb.TransportKey{MemberIndex: memberIndex, TransportId: transportID}
+	require.NotNil(t, f.executeAdmit(&clusterpb.Admit{Transport: key, Parameters: &clusterpb.TransportParameters{
+		RemoteIceUfrag: "client", RemoteFingerprint: make([]byte, 32), Vp9PayloadType: vp9Type, RtxPayloadType: rtxType, OpusPayloadType: opusType,
+		TransportSequenceExtensionId: 3,
+	}}).GetAdmitted())
+	require.Nil(t, f.executeCommit(key).GetRefusal())
+}
+
+func TestConnectedClientDoesNotHideAnUnconnectedMajority(t *testing.T) {
+	f := startForwarderWithConnectedClient(t)
+	joinClient(f, 2, 1).waitForAssociation()
+	admitWithoutHandshake(t, f, 2, 2)
+	admitWithoutHandshake(t, f, 3, 1)
+	reportTime := time.Now()
+	require.False(t, f.registry.collectLoad(reportTime).Meetings[0].HasUnconnectedMajority, "the handshakes may still complete")
+
+	admitWithoutHandshake(t, f, 3, 2)
+	reportTime = reportTime.Add(firstConnectionTimeout + time.Second)
+	report := f.registry.collectLoad(reportTime)
+	require.True(t, report.Meetings[0].HasUnconnectedMajority, "a new transport does not restart the timeout")
+	require.True(t, report.HasConnectedClient)
+
+	joinClient(f, 4, 1).waitForAssociation()
+	waitUntil(t, "half of the members are connected", func() bool { return !f.registry.collectLoad(reportTime).Meetings[0].HasUnconnectedMajority })
+}
+
+func TestMinorityThatDoesNotReachItsForwarderIsReported(t *testing.T) {
+	knownbug.ExpectFailure(t, "unconnected-minority-stays", "the report requests a move", func(t *testing.T) {
+		f := startForwarderWithConnectedClient(t)
+		admitWithoutHandshake(t, f, 2, 1)
+		f.registry.collectLoad(time.Now())
+		load := f.registry.collectLoad(time.Now().Add(2 * firstConnectionTimeout)).Meetings[0]
+		require.True(t, load.HasUnconnectedMajority, "the report requests a move")
+	})
+}
