@@ -8,6 +8,6 @@
 
 **Fix.** A forwarder reports whether it has a connected client. While it has, silence is no evidence against it.
 
-**Cost.** A forwarder that cannot send is fenced only after its last client has closed its transport or stopped sending.
+**Cost.** A forwarder that cannot send is fenced only after its last client has closed its transport or stopped sending. The fix also caused [one-client-refutes-outage](bug-one-client-refutes-outage.md).
 
 **Test.** `TestSilentClientsFenceNoForwarderThatServesOthers`.

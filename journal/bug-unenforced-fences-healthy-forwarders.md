@@ -8,6 +8,6 @@
 
 **Fix.** Only an action that can end a source or a session is reported as unenforced. While one is, demotions have no rate limit. A new owner still assumes a pending mute, because the store does not record which were confirmed.
 
-**Cost.** None measured.
+**Cost.** None measured. A takeover while no gateway reaches any forwarder still fences a healthy one, which is a cost of [the bound on mutes](bug-mute-unenforced-without-bound.md).
 
 **Test.** `TestOnlyARestrictionOfMediaIsReportedAsUnenforced`, `TestPendingMuteDemotesEveryFaultyGatewayOfAZone`.
