@@ -211,7 +211,11 @@ func TestSilentNodeBecomesLateThenOverdueInProportionToItsLease(t *testing.T) {
 	zone.advanceClock(100 * time.Millisecond)
 	require.Equal(t, []Suspicion{{Incarnation: firstNode}}, zone.listSuspicions())
 	require.Equal(t, []uint64{secondNode}, zone.controllers[0].BuildReport(zone.now).SilentIncarnations)
-	zone.advanceClock(100 * time.Millisecond)
+	zone.advanceClock(100*time.Millisecond - tickInterval)
+	// advanceClock rounds its duration up to a multiple of tickInterval, so BuildReport gets the time directly.
+	report := zone.controllers[0].BuildReport(zone.now + tickInterval - time.Millisecond)
+	require.Equal(t, []Suspicion{{Incarnation: firstNode}}, report.Suspicions, "firstNode must not be overdue at 399 ms")
+	zone.advanceClock(tickInterval)
 	require.Equal(t, []Suspicion{{Incarnation: firstNode, IsOverdue: true}}, zone.listSuspicions())
 	zone.advanceClock(gatewayLease - nodeLease)
 	require.Equal(t, []Suspicion{{Incarnation: firstNode, IsOverdue: true}, {Incarnation: secondNode, IsOverdue: true}}, zone.listSuspicions())

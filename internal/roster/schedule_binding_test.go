@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -76,29 +78,52 @@ func TestSmallMoveKeepsLessonInEitherOrder(t *testing.T) {
 		"after a short period":    {{-10: lobbyPolicy, 0: openPolicy}, {-10: lobbyPolicy}, {-10: lobbyPolicy, 2: openPolicy}},
 		"first schedule is added": {{}, {0: openPolicy}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := startScheduledClass(t, steps[0])
-			w.moderateAsOperator(signaling.ActionBan, "banned")
-			w.leaveMeeting("teacher")
-			w.advanceWallTime(moveTimeout)
-			for _, schedules := range steps[1:] {
-				w.storeSchedules(schedules)
+		t.Run(name, func(t *testing.T) { requireMoveKeepsLesson(t, steps, moveTimeout) })
+		t.Run(name+" without delay", func(t *testing.T) {
+			if name != "after a short period" {
+				requireMoveKeepsLesson(t, steps, 0)
+				return
 			}
-			w.advanceWallTime(30 * time.Minute)
-			require.True(t, w.FindParticipant("a").IsMember())
-			require.True(t, w.FindParticipant("banned").IsBanned)
-			require.Zero(t, w.GetSettings())
+			knownbug.ExpectFailure(t, "early-deletion-rebinds-lesson", "the move ended the session of a", func(t *testing.T) {
+				requireMoveKeepsLesson(t, steps, 0)
+			})
 		})
 	}
 }
 
+// requireMoveKeepsLesson starts a lesson under steps[0] and stores the other steps after delay.
+func requireMoveKeepsLesson(t *testing.T, steps []scheduleSet, delay time.Duration) {
+	w := startScheduledClass(t, steps[0])
+	w.moderateAsOperator(signaling.ActionBan, "banned")
+	w.leaveMeeting("teacher")
+	w.advanceWallTime(delay)
+	for _, schedules := range steps[1:] {
+		w.storeSchedules(schedules)
+	}
+	w.advanceWallTime(30 * time.Minute)
+	require.True(t, w.FindParticipant("a").IsMember(), "the move ended the session of a")
+	require.True(t, w.FindParticipant("banned").IsBanned)
+	require.Zero(t, w.GetSettings(), "the lesson has the settings of another schedule")
+}
+
 func TestDeletionDoesNotBindLessonToNextShortPeriod(t *testing.T) {
+	requireDeletionDoesNotRebindLesson(t, moveTimeout)
+}
+
+func TestEarlyDeletionDoesNotBindLessonToNextShortPeriod(t *testing.T) {
+	knownbug.ExpectFailure(t, "early-deletion-rebinds-lesson", "the next scheduled start did not end the session of a", func(t *testing.T) {
+		requireDeletionDoesNotRebindLesson(t, 0)
+	})
+}
+
+// requireDeletionDoesNotRebindLesson starts a lesson and deletes its schedule after delay.
+func requireDeletionDoesNotRebindLesson(t *testing.T, delay time.Duration) {
 	w := startScheduledClass(t, scheduleSet{0: {}, 10: lobbyPolicy})
-	w.advanceWallTime(moveTimeout)
+	w.advanceWallTime(delay)
 	w.storeSchedules(scheduleSet{10: lobbyPolicy})
-	require.False(t, w.GetSettings().Lobby)
+	assert.False(t, w.GetSettings().Lobby, "the lesson has the settings of another schedule")
 	w.advanceWallTime(10 * time.Minute)
-	require.False(t, w.FindParticipant("a").IsMember())
+	require.False(t, w.FindParticipant("a").IsMember(), "the next scheduled start did not end the session of a")
 }
 
 func TestPostponementKeepsStudentsWaiting(t *testing.T) {

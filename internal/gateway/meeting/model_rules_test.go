@@ -50,7 +50,7 @@ type meetingModel struct {
 	modelLesson
 	// wasEnded is set from an end until a lesson or the next period starts, or the meeting is deleted.
 	wasEnded bool
-	// hasExpiredLobby is set from the timeout of a lesson with a lobby until the next lesson starts.
+	// hasExpiredLobby is set from the timeout of a lesson whose lobby has a waiting client until the next lesson starts.
 	hasExpiredLobby bool
 	// endedSchedule is that of the last lesson that was ended, or nil.
 	endedSchedule *modelSchedule

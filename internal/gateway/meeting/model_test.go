@@ -288,7 +288,8 @@ func (r *modelRun) startNextPeriod() {
 func (r *modelRun) advanceIdle(duration time.Duration) {
 	r.appendTrace("idle for %v", duration)
 	if r.advance(duration); len(r.model.members) == 0 {
-		r.model.hasExpiredLobby = r.model.hasExpiredLobby || r.model.settings.Lobby
+		hasWaitingClient := slices.ContainsFunc(r.clients, func(c *modelClient) bool { return c.status == statusWaiting })
+		r.model.hasExpiredLobby = r.model.hasExpiredLobby || (r.model.settings.Lobby && hasWaitingClient)
 		r.model.resetLesson()
 	}
 	if duration > 10*time.Minute && !slices.ContainsFunc(r.clients, func(c *modelClient) bool {
