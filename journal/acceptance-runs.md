@@ -276,3 +276,17 @@ At `296335d`, on the contended VM, the school hour with 8 browsers passed on see
 | 16, failover | Browsers, both outage designs, `node-faults` and `control-outage` on three seeds (one further seed failed), 10,000 seeds, 14,000 viewers, the independent check | The school hour's p99 exceeds 0.9 s in half of the runs. No valid run of 20,000 in `first_frame` mode. Re-homing costs 0.16 to 0.23 of a handshake, from invalid baseline runs. Nothing is prepared during the lease wait, and each member has its own `Admit`. Mass offers collapsed the gateways in an invalid run, and one session was evicted with `invalid_request` (`failover-cost.md`) |
 | 17, capacity | Joined audio frames | Not started, because promises 4 and 5 still have known faults. At scale 4.8 the budget refuses 1 to 5% where `cbde377` refused nobody |
 | 8, full scale | A soak of 36 minutes, the promise check | The full-scale run, the scale curve, the slowest requests, the newcomer's read |
+
+## After the first fixes of the known bugs
+
+Real processes on 26 of 32 vCPUs, at 731696d, one run each.
+
+| Scenario | Seed | Result |
+|---|---|---|
+| `school-hour`, scale 3.6 | 27010811 | Passes |
+| `node-faults`, `control-outage` | 27010812, 27010813 | Pass |
+| `overflow`, `overflow-exhausted`, `herding`, `small-meeting-burst` | 27010814 to 27010817 | Pass |
+| `hot-forwarder-multicore`, without its pinning, which needs 32 | 27010818 | Fails: 14% refused, 331 sessions with low enhancement, migration freeze p99 300 ms. No safety violation |
+| The same on 476af7e | 27010818 | Fails: 15% refused, 6 sessions with low enhancement, 233 ms |
+
+docs/performance.md has the alternating runs at scale 4.8. The five violations of check 9 in one of them were not traced.

@@ -4,6 +4,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## Seen, not diagnosed
 
+- Probably a regression: in one run each of `hot-forwarder-multicore`, 331 sessions had low enhancement, against 6 on 476af7e (acceptance-runs.md). Start with the fan-out limit and keyframe-bursts-shed-layers.
 - A soak with two loops, a 300 ms round trip and link outages reported 3 packets out of order across two transports, and a frozen microphone. Its harness may explain both.
 - Seed 2102 of the lesson model gets `removed` where the model expects `banned`.
 - `simulate scenarios/unstable-links.yaml --packets --scale 0.5`: a new publisher sent no keyframe for 3.5 s after its reconnection (seed 1004), and a reference tile stayed suspended for 4.5 s (1014). `random-overload` 991199 has 2 freezes. Seeds repeat only on one binary.
@@ -28,9 +29,15 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - `path_monitor.js` counts ticks, which a hidden tab slows down. In Go, a rate-limited chat delays `Change` and `Leave`.
 - `drain --node N --undo` prints "takes meetings again" while N's zone is drained.
 
+## Tests and promises to revisit
+
+- A marked simulator case accepts further violations of checks 8 to 11 beside its own, and `knownbug` does not pass `-seed` and `-scale` to its child process.
+- `TestRFC8867/pause-and-resume` and `decline-and-second-collapse` must meet their criteria on seed 1, but fail on 7 and 5 of 16 seeds. Any change of the engine's timing can fail them until their bugs are fixed.
+- Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a gateway's meetings get a new owner after about 1.7 s instead of 1.6 s.
+
 ## Not tested by an independent tester
 
-- The latest repairs: missing store entries, the early start of lessons, the spreading of assemblies, a paused leader's commands, screens over two relays, forwarders that only one client reaches, and the tightened scorer.
+- The latest repairs: missing store entries, the early start of lessons, the spreading of assemblies, a paused leader's commands, screens over two relays, forwarders that only one client reaches.
 - Connection slots, unequal lease settings, the restore hold, and failover with mixed versions.
 - Clients near the limits on ICE-TCP, microphones and RTCP; schedule quotas.
 - A step of the wall clock on real processes; retention over days; stores above 1.3 GB; a real systemd or container engine; saturated gateways; full scale.
