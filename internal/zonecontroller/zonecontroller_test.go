@@ -83,6 +83,9 @@ func (z *testZone) startController(index int) {
 func (z *testZone) startLeader() {
 	environment := nodetest.NewEnvironment(z.t, z.cluster, pki.RoleGlobalController, "global-0")
 	z.driver = failover.NewDriver(environment, z, failover.Callbacks{
+		OnAbandoned:    func([]uint64) {},
+		OnQuarantined:  func(map[string]bool) {},
+		OnSilent:       func(map[uint64]bool) {},
 		OnProbeTargets: func([]uint64) {},
 		OnResignation:  func(error) {},
 		ListDraining:   func() map[uint64]bool { return nil },

@@ -40,15 +40,17 @@ func NewCluster(t testing.TB, globalControllerCount int, homeZones ...string) *c
 			require.NoError(t, listener.Close())
 		}
 	}()
+	// A process that a parallel test forks holds these listeners until its exec, so they avoid the nodes' addresses.
+	probeAddress := ChooseAddress()
 	findFreeAddress := func(address netip.Addr) string {
 		var listener net.Listener
 		for attempt := 0; listener == nil; attempt++ {
 			var err error
-			listener, err = net.Listen("tcp", netip.AddrPortFrom(address, uint16(firstPort+rand.N(portCount))).String())
+			listener, err = net.Listen("tcp", netip.AddrPortFrom(probeAddress, uint16(firstPort+rand.N(portCount))).String())
 			require.True(t, err == nil || attempt < 100, "no free port: %v", err)
 		}
 		listeners = append(listeners, listener)
-		return listener.Addr().String()
+		return netip.AddrPortFrom(address, listener.Addr().(*net.TCPAddr).AddrPort().Port()).String()
 	}
 	for index := range globalControllerCount {
 		address := ChooseAddress()
