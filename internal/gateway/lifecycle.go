@@ -29,10 +29,10 @@ func (g *gateway) handleMembershipEvent(ctx context.Context, event membership.Ev
 		watchContext, g.stopWatch = context.WithCancel(ctx)
 		g.workers.Go(func() { g.watchAssignments(watchContext, event.Incarnation) })
 	case membership.Acquired:
-		g.publishStatus()
+		g.publishStatus(!g.endpoint.isDraining.Load())
 	case membership.Expired:
 		// The meetings may get another owner now, and the clients must look for it.
-		g.publishStatus()
+		g.publishStatus(false)
 		g.endpoint.closeAll()
 		g.service.closeStreams()
 	case membership.Fenced:
@@ -41,8 +41,9 @@ func (g *gateway) handleMembershipEvent(ctx context.Context, event membership.Ev
 	}
 }
 
-func (g *gateway) publishStatus() {
-	g.environment.SetStatus(node.Status{Ready: g.endpoint.isServing(), PublicURL: g.options.PublicURL})
+// publishStatus does not read the lease, whose short lapse may have no event that would correct the status.
+func (g *gateway) publishStatus(isReady bool) {
+	g.environment.SetStatus(node.Status{Ready: isReady, PublicURL: g.options.PublicURL})
 }
 
 func (g *gateway) collectLoad() *clusterpb.LoadReport {
@@ -106,7 +107,7 @@ func (g *gateway) runMaintenance(ctx context.Context) {
 // drain hands the meetings to other gateways, and then sends the remaining clients away.
 func (g *gateway) drain() {
 	g.endpoint.isDraining.Store(true)
-	g.publishStatus()
+	g.publishStatus(false)
 	g.cluster.membership.RequestLoadReport()
 	ctx, cancel := context.WithTimeout(context.Background(), g.options.DrainTimeout)
 	defer cancel()
