@@ -8,7 +8,7 @@
 
 **Fix.** At a keyframe's first packet, its source grants layers only while all copies fit the loop and the egress within a keyframe's transfer time. While the services wait for the egress limit, all audio leaves every 40 ms. Those seeds then have no freeze and no late audio.
 
-**Still open,** as `keyframe-bursts-shed-layers`: the governor takes such a keyframe's lateness for overload, and its downshifts request further keyframes. The audio scenario passed 6 of 6 seeds with this fix, but only 2 after later changes: up to 15% of its sessions lack enhancement layers. No fix was attempted, because a later reaction would put base layers at risk.
+The governor still took such a keyframe's lateness for overload: see `bug-keyframe-bursts-shed-layers.md`.
 
 **Not tried.** A limit on the bytes of one service would also bound the audio's wait, but would hide a lasting overload from the governor, which reads the lateness.
 

@@ -58,6 +58,7 @@ func (s *source) limitFanOut() {
 	loop := s.meeting.loop
 	limit, drainTime := s.planFanOut(loop.keyframeDrainTime)
 	s.hasConcurrentKeyframe, s.fanOutTime, loop.keyframeDrainTime = loop.keyframeDrainTime > loop.now, loop.now, drainTime
+	loop.governor.ObserveKeyframe(loop.now, drainTime)
 	s.setFanOutLimit(limit)
 }
 

@@ -3,6 +3,8 @@ package overload
 import (
 	"math"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
 
 const (
@@ -55,6 +57,8 @@ type Governor struct {
 	lastRoundTime          time.Duration
 	lateness               time.Duration
 	starvedUntil           time.Duration
+	// The loop plans to send keyframes without a pause from keyframeStartTime to keyframeEndTime.
+	keyframeStartTime, keyframeEndTime time.Duration
 }
 
 // window is the start of a measurement of the media rate.
@@ -111,6 +115,9 @@ func (g *Governor) ObserveRound(now, lateness time.Duration, mediaBytes uint64) 
 	if deliveredKbps < float64(g.baseKbps) {
 		g.starvedUntil = now + starvationHoldTime
 	}
+	if deliveredKbps > float64(g.forwardedKbps) {
+		lateness -= g.measureKeyframeWait(now-lateness, now)
+	}
 	share := deliveredKbps * computeDrainFactor(lateness-targetLateness) / float64(max(g.forwardedKbps, 1))
 	if lateness <= targetLateness || share >= 1 {
 		g.SetLimits(NoLimit, g.raiseLimitKbps)
@@ -120,6 +127,21 @@ func (g *Governor) ObserveRound(now, lateness time.Duration, mediaBytes uint64) 
 	// The smoothed values would take a second to show the saturation.
 	g.utilization, g.mediaKbps, g.coalescingDelay = max(g.utilization, busyShare), deliveredKbps, maxCoalescingDelay
 	return true
+}
+
+// ObserveKeyframe records that a keyframe arrives now, and that all its subscribers will have it at endTime.
+func (g *Governor) ObserveKeyframe(now, endTime time.Duration) {
+	if now > g.keyframeEndTime {
+		g.keyframeStartTime = now
+	}
+	g.keyframeEndTime = endTime
+}
+
+// measureKeyframeWait returns the part of a wait from dueTime to now that a burst of keyframes explains. On a loop
+// that carries its layers, that wait ends by itself, whereas a downshift needs another keyframe and so repeats it.
+// Keyframes that continue for longer than one of them may take are load like any other.
+func (g *Governor) measureKeyframeWait(dueTime, now time.Duration) time.Duration {
+	return max(min(now, g.keyframeEndTime, g.keyframeStartTime+keyframe.MaxTransferTime)-max(dueTime, g.keyframeStartTime), 0)
 }
 
 // computeDrainFactor returns the share of its throughput at which a loop loses excessLateness within drainDuration.

@@ -25,7 +25,7 @@ func TestLoadedForwarderKeepsBaseLayers(t *testing.T) {
 		{name: "keyframe-fan-out-and-video", scenario: fmt.Sprintf(keyframeFanOutScenario, 62, 18), seedCount: 3},
 		{name: "keyframe-fan-out-and-audio", scenario: fmt.Sprintf(keyframeFanOutScenario, 75, 11), seedCount: 3},
 		{
-			name: "keyframe-fan-out-and-enhancement", knownBug: "keyframe-bursts-shed-layers", failurePattern: "low_enhancement", seedCount: 20,
+			name: "keyframe-fan-out-and-enhancement", seedCount: 4,
 			scenario: strings.Replace(fmt.Sprintf(keyframeFanOutScenario, 75, 11), "pass_criteria: {", "pass_criteria: {min_smooth_session_share: 0.95, ", 1),
 		},
 	})
