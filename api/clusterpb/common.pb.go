@@ -399,9 +399,11 @@ type ScheduledLesson struct {
 	Policy      *LessonPolicy          `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The start of the meeting's preceding stored schedule, or zero. It tells a further lesson from a moved one.
 	PreviousStartUnixMs int64 `protobuf:"varint,3,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
-	// The adjacent stored schedules, with only start_unix_ms and policy. The running lesson may belong to one of them.
-	Previous      *ScheduledLesson `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
-	Next          *ScheduledLesson `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	// The adjacent stored schedules, without their own neighbors. The running lesson may belong to one of them.
+	Previous *ScheduledLesson `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Next     *ScheduledLesson `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	// Schedule.added_unix_ms.
+	AddedUnixMs   int64 `protobuf:"varint,6,opt,name=added_unix_ms,json=addedUnixMs,proto3" json:"added_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *ScheduledLesson) GetNext() *ScheduledLesson {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *ScheduledLesson) GetAddedUnixMs() int64 {
+	if x != nil {
+		return x.AddedUnixMs
+	}
+	return 0
 }
 
 // LessonPolicy is signaling.LessonPolicy.
@@ -1145,13 +1154,14 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
 	"isCreation\x126\n" +
 	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12O\n" +
-	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"\xa1\x02\n" +
+	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"\xc5\x02\n" +
 	"\x0fScheduledLesson\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x129\n" +
 	"\x06policy\x18\x02 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x123\n" +
 	"\x16previous_start_unix_ms\x18\x03 \x01(\x03R\x13previousStartUnixMs\x12@\n" +
 	"\bprevious\x18\x04 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\bprevious\x128\n" +
-	"\x04next\x18\x05 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x04next\"\xcc\x02\n" +
+	"\x04next\x18\x05 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x04next\x12\"\n" +
+	"\radded_unix_ms\x18\x06 \x01(\x03R\vaddedUnixMs\"\xcc\x02\n" +
 	"\fLessonPolicy\x12\x19\n" +
 	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +

@@ -1121,7 +1121,9 @@ type Schedule struct {
 	// The leader sets it. If false, the store key has only the meeting ID.
 	KeyHasStart bool `protobuf:"varint,6,opt,name=key_has_start,json=keyHasStart,proto3" json:"key_has_start,omitempty"`
 	// The meeting ID prefix of the API token that wrote it. Schedules with the same one share a quota.
-	CallerPrefix  string `protobuf:"bytes,7,opt,name=caller_prefix,json=callerPrefix,proto3" json:"caller_prefix,omitempty"`
+	CallerPrefix string `protobuf:"bytes,7,opt,name=caller_prefix,json=callerPrefix,proto3" json:"caller_prefix,omitempty"`
+	// When the leader first stored this start. Earlier releases stored none.
+	AddedUnixMs   int64 `protobuf:"varint,8,opt,name=added_unix_ms,json=addedUnixMs,proto3" json:"added_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1205,13 @@ func (x *Schedule) GetCallerPrefix() string {
 		return x.CallerPrefix
 	}
 	return ""
+}
+
+func (x *Schedule) GetAddedUnixMs() int64 {
+	if x != nil {
+		return x.AddedUnixMs
+	}
+	return 0
 }
 
 type SetScheduleRequest struct {
@@ -2246,7 +2255,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
 	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
-	"\x10SetDrainResponse\"\x97\x02\n" +
+	"\x10SetDrainResponse\"\xbb\x02\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -2256,7 +2265,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"originZone\x129\n" +
 	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12\"\n" +
 	"\rkey_has_start\x18\x06 \x01(\bR\vkeyHasStart\x12#\n" +
-	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\"\xde\x01\n" +
+	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\x12\"\n" +
+	"\radded_unix_ms\x18\b \x01(\x03R\vaddedUnixMs\"\xde\x01\n" +
 	"\x12SetScheduleRequest\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12;\n" +

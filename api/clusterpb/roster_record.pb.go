@@ -40,22 +40,23 @@ type RosterHeadRecord struct {
 	ScheduleStartUnixMs int64                  `protobuf:"varint,15,opt,name=schedule_start_unix_ms,json=scheduleStartUnixMs,proto3" json:"schedule_start_unix_ms,omitempty"`
 	ScheduleDigest      uint64                 `protobuf:"varint,16,opt,name=schedule_digest,json=scheduleDigest,proto3" json:"schedule_digest,omitempty"`
 	// The cluster generation that wrote the record. The first version, which stored no chat, wrote none.
-	Generation           uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
-	Stops                *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
-	TeacherAbsent        bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
-	LegacyRevision       uint64              `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
-	ScheduleBound        bool                `protobuf:"varint,33,opt,name=schedule_bound,json=scheduleBound,proto3" json:"schedule_bound,omitempty"`
-	PreviousStartUnixMs  int64               `protobuf:"varint,34,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
-	NextStartUnixMs      int64               `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
-	NeedsTeacher         bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
-	ActionDigests        []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
-	EmptySinceUnixMs     int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
-	LastEviction         string              `protobuf:"bytes,40,opt,name=last_eviction,json=lastEviction,proto3" json:"last_eviction,omitempty"`
-	LastEvictedId        string              `protobuf:"bytes,41,opt,name=last_evicted_id,json=lastEvictedId,proto3" json:"last_evicted_id,omitempty"`
-	OnlyPreviousTeachers bool                `protobuf:"varint,42,opt,name=only_previous_teachers,json=onlyPreviousTeachers,proto3" json:"only_previous_teachers,omitempty"`
-	Continuation         uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Generation            uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Stops                 *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
+	TeacherAbsent         bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
+	LegacyRevision        uint64              `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
+	ScheduleBound         bool                `protobuf:"varint,33,opt,name=schedule_bound,json=scheduleBound,proto3" json:"schedule_bound,omitempty"`
+	PreviousStartUnixMs   int64               `protobuf:"varint,34,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
+	NextStartUnixMs       int64               `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
+	NeedsTeacher          bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
+	ActionDigests         []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
+	EmptySinceUnixMs      int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
+	LobbyEmptySinceUnixMs int64               `protobuf:"varint,39,opt,name=lobby_empty_since_unix_ms,json=lobbyEmptySinceUnixMs,proto3" json:"lobby_empty_since_unix_ms,omitempty"`
+	LastEviction          string              `protobuf:"bytes,40,opt,name=last_eviction,json=lastEviction,proto3" json:"last_eviction,omitempty"`
+	LastEvictedId         string              `protobuf:"bytes,41,opt,name=last_evicted_id,json=lastEvictedId,proto3" json:"last_evicted_id,omitempty"`
+	OnlyPreviousTeachers  bool                `protobuf:"varint,42,opt,name=only_previous_teachers,json=onlyPreviousTeachers,proto3" json:"only_previous_teachers,omitempty"`
+	Continuation          uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -270,6 +271,13 @@ func (x *RosterHeadRecord) GetEmptySinceUnixMs() int64 {
 	return 0
 }
 
+func (x *RosterHeadRecord) GetLobbyEmptySinceUnixMs() int64 {
+	if x != nil {
+		return x.LobbyEmptySinceUnixMs
+	}
+	return 0
+}
+
 func (x *RosterHeadRecord) GetLastEviction() string {
 	if x != nil {
 		return x.LastEviction
@@ -458,6 +466,8 @@ type ParticipantRecord struct {
 	MutedByTeacher           bool                         `protobuf:"varint,19,opt,name=muted_by_teacher,json=mutedByTeacher,proto3" json:"muted_by_teacher,omitempty"`
 	LobbyScheduleStartUnixMs int64                        `protobuf:"varint,20,opt,name=lobby_schedule_start_unix_ms,json=lobbyScheduleStartUnixMs,proto3" json:"lobby_schedule_start_unix_ms,omitempty"`
 	PreviousBan              bool                         `protobuf:"varint,21,opt,name=previous_ban,json=previousBan,proto3" json:"previous_ban,omitempty"`
+	BannedAsTeacher          bool                         `protobuf:"varint,22,opt,name=banned_as_teacher,json=bannedAsTeacher,proto3" json:"banned_as_teacher,omitempty"`
+	MutedAsTeacher           bool                         `protobuf:"varint,23,opt,name=muted_as_teacher,json=mutedAsTeacher,proto3" json:"muted_as_teacher,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -628,6 +638,20 @@ func (x *ParticipantRecord) GetLobbyScheduleStartUnixMs() int64 {
 func (x *ParticipantRecord) GetPreviousBan() bool {
 	if x != nil {
 		return x.PreviousBan
+	}
+	return false
+}
+
+func (x *ParticipantRecord) GetBannedAsTeacher() bool {
+	if x != nil {
+		return x.BannedAsTeacher
+	}
+	return false
+}
+
+func (x *ParticipantRecord) GetMutedAsTeacher() bool {
+	if x != nil {
+		return x.MutedAsTeacher
 	}
 	return false
 }
@@ -860,7 +884,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xaf\t\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xe9\t\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -891,7 +915,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x12next_start_unix_ms\x18# \x01(\x03R\x0fnextStartUnixMs\x12#\n" +
 	"\rneeds_teacher\x18$ \x01(\bR\fneedsTeacher\x12%\n" +
 	"\x0eaction_digests\x18% \x01(\fR\ractionDigests\x12-\n" +
-	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12#\n" +
+	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x128\n" +
+	"\x19lobby_empty_since_unix_ms\x18' \x01(\x03R\x15lobbyEmptySinceUnixMs\x12#\n" +
 	"\rlast_eviction\x18( \x01(\tR\flastEviction\x12&\n" +
 	"\x0flast_evicted_id\x18) \x01(\tR\rlastEvictedId\x124\n" +
 	"\x16only_previous_teachers\x18* \x01(\bR\x14onlyPreviousTeachers\x12\"\n" +
@@ -915,8 +940,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xd8\n" +
-	"\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xae\v\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -943,7 +967,9 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x11banned_by_teacher\x18\x12 \x01(\bR\x0fbannedByTeacher\x12(\n" +
 	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x12>\n" +
 	"\x1clobby_schedule_start_unix_ms\x18\x14 \x01(\x03R\x18lobbyScheduleStartUnixMs\x12!\n" +
-	"\fprevious_ban\x18\x15 \x01(\bR\vpreviousBan\x1a\xae\x04\n" +
+	"\fprevious_ban\x18\x15 \x01(\bR\vpreviousBan\x12*\n" +
+	"\x11banned_as_teacher\x18\x16 \x01(\bR\x0fbannedAsTeacher\x12(\n" +
+	"\x10muted_as_teacher\x18\x17 \x01(\bR\x0emutedAsTeacher\x1a\xae\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +

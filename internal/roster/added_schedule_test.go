@@ -47,7 +47,11 @@ func TestAddedOpenLessonAdmitsWaitingStudent(t *testing.T) {
 
 func TestLessonThatBeginsDuringMoveFollowsNewStart(t *testing.T) {
 	for _, newMinute := range []int{-2, 2} {
-		w := startScheduledClass(t, scheduleSet{0: {}, newMinute: {}})
+		w := newWriter(t, roster.Options{})
+		w.storeSchedules(scheduleSet{0: {}})
+		w.storeSchedules(scheduleSet{0: {}, newMinute: {}})
+		w.addMembers(signaling.RoleTeacher, "teacher")
+		w.addMembers(signaling.RoleStudent, "a")
 		w.storeSchedules(scheduleSet{newMinute: {}})
 		w.advanceWallTime(5 * time.Minute)
 		w.storeSchedules(scheduleSet{newMinute: lobbyPolicy})

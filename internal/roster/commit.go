@@ -87,7 +87,7 @@ type pendingCommit struct {
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 	r.lessonInput.setWallTime(wallTime.UnixMilli())
-	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.isHeadUnwritten || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasUnfinishedAction()) {
+	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.isHeadUnwritten || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasEmptinessChange() || r.hasUnfinishedAction()) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -128,11 +128,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	if d.head.Continuation != continueClosing {
 		d.applyAbsencePolicy()
 	}
-	if d.memberCount > 0 {
-		d.head.EmptySinceUnixMs = 0
-	} else if slices.ContainsFunc(d.events, func(event Event) bool { return event.Kind == EventLeft }) {
-		d.head.EmptySinceUnixMs = d.unixMs
-	}
+	d.recordEmptiness()
 	pending.unadmittedIDs = d.unadmittedIDs
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)
@@ -235,7 +231,7 @@ func (d *draft) pruneRecords() []string {
 	for element := r.history.Front(); element != nil && len(deletedIDs) < excessCount; element = element.Next() {
 		participant := element.Value.(*Participant)
 		if !participant.IsMember() && !participant.IsBanned && participant.Permission != signaling.PermissionMuted && d.editedByID[participant.ID] == nil {
-			hasDecision := participant.IsAdmitted || participant.Permission != "" || participant.LobbyEntry.Version > d.head.Stops.Session
+			hasDecision := participant.IsAdmitted || participant.hasUnlistedDecision() || participant.LobbyEntry.Version > d.head.Stops.Session
 			if hasDecision && formerCount-len(deletedIDs) <= maxAdmissionRecordCount {
 				break
 			}

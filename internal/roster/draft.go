@@ -238,7 +238,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		HandOrder:   handOrder,
 	}
 	participant.MemberState = restrictState(&participant.Member, d.head.Settings)
-	participant.IsAdmitted = true
+	participant.IsAdmitted, participant.IsBannedAsTeacher, participant.IsMutedAsTeacher = true, false, false
 	participant.Session = Session{
 		ID:                 request.SessionID,
 		ConnectionSequence: request.ConnectionSequence,

@@ -3,7 +3,6 @@ package roster
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -46,6 +45,8 @@ type lessonInput struct {
 	unixMs int64
 	// isEndRequested holds for one commit.
 	isEndRequested bool
+	// hasLastWaitEnded is set while the meeting has a LobbyEntry, but neither a member nor a waiting join.
+	hasLastWaitEnded bool
 }
 
 func (input *lessonInput) setWallTime(unixMs int64) {
@@ -64,23 +65,11 @@ func (r *Roster) HasLessonState() bool {
 		return true
 	}
 	for _, element := range r.records {
-		if participant := element.Value.(*Participant); participant.Permission != "" || participant.HasPreviousBan {
+		if element.Value.(*Participant).hasUnlistedDecision() {
 			return true
 		}
 	}
 	return false
-}
-
-// GetEmptyDuration returns the time from the last member's departure to wallTime, or zero if that is unknown.
-// hasLobbyEntry is set if a join may have waited during that time.
-func (r *Roster) GetEmptyDuration(wallTime time.Time) (duration time.Duration, hasLobbyEntry bool) {
-	if r.head.EmptySinceUnixMs == 0 {
-		return 0, false
-	}
-	for _, element := range r.records {
-		hasLobbyEntry = hasLobbyEntry || element.Value.(*Participant).LobbyEntry.Version != 0
-	}
-	return max(wallTime.Sub(time.UnixMilli(r.head.EmptySinceUnixMs)), 0), hasLobbyEntry
 }
 
 // EndEmptyLesson makes the next commit end the lesson if it has no member. The caller repeats

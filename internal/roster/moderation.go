@@ -93,32 +93,43 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 }
 
 // recordActor precedes action. The target's role may be unknown until it presents a token, so a ban or mute
-// records whether only teachers have imposed it.
+// records whether only teachers have imposed or lifted it.
 func (p *Participant) recordActor(action signaling.Action, isTeacher bool) {
 	switch action {
 	case signaling.ActionBan:
 		p.IsBannedByTeacher = isTeacher && (p.IsBannedByTeacher || !p.IsBanned)
 	case signaling.ActionMute:
 		p.IsMutedByTeacher = isTeacher && (p.IsMutedByTeacher || p.Permission != signaling.PermissionMuted)
+	case signaling.ActionUnban:
+		p.IsBannedAsTeacher = isTeacher && p.Role == "" && p.hasBanFor(signaling.RoleTeacher)
+	case signaling.ActionAllowToSpeak, signaling.ActionResetPermission:
+		p.IsMutedAsTeacher = isTeacher && p.Role == "" && (p.IsMutedAsTeacher || p.Permission == signaling.PermissionMuted && !p.IsMutedByTeacher)
 	default:
 	}
 }
 
 // hasBanFor reports whether a ban refuses the participant's token with role. p may be nil.
 func (p *Participant) hasBanFor(role signaling.Role) bool {
-	return p != nil && p.IsBanned && p.isBanApplicable(role)
+	return p != nil && (p.IsBanned && p.isBanApplicable(role) || p.IsBannedAsTeacher && role == signaling.RoleTeacher)
 }
 
 func (p *Participant) isBanApplicable(role signaling.Role) bool {
 	return role != signaling.RoleTeacher || !p.IsBannedByTeacher
 }
 
-// clearTeacherRestrictions removes the ban and the mute that teachers have imposed on an edited participant.
+// clearTeacherRestrictions undoes the bans, mutes and unmutes that teachers have applied to an edited participant.
 func (p *Participant) clearTeacherRestrictions() {
 	p.IsBanned = p.hasBanFor(signaling.RoleTeacher)
-	if p.Permission == signaling.PermissionMuted && p.IsMutedByTeacher {
+	if p.IsMutedAsTeacher {
+		p.Permission, p.IsMutedByTeacher = signaling.PermissionMuted, false
+	} else if p.Permission == signaling.PermissionMuted && p.IsMutedByTeacher {
 		p.Permission = ""
 	}
+}
+
+// hasUnlistedDecision reports whether p has a permission, a mute, or a ban that ListBans omits.
+func (p *Participant) hasUnlistedDecision() bool {
+	return p.Permission != "" || p.HasPreviousBan || p.IsBannedAsTeacher || p.IsMutedAsTeacher
 }
 
 // muteAll writes no further record of an absent participant: editRecord revokes the permission of a record that predates it.

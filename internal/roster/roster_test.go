@@ -26,6 +26,8 @@ type writer struct {
 	wallTime time.Time
 	// nearest is the result of storeSchedules, which each new owner gets.
 	nearest *clusterpb.ScheduledLesson
+	// addedUnixMs has the same keys as the last scheduleSet.
+	addedUnixMs map[int]int64
 }
 
 func newWriter(t require.TestingT, options roster.Options) *writer {

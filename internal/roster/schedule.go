@@ -26,6 +26,8 @@ type schedule struct {
 	digest uint64
 	// seenUnixMs is the wall time of this owner's first BeginCommit with this start, or zero.
 	seenUnixMs int64
+	// addedUnixMs is when the global leader first stored this start, or zero.
+	addedUnixMs int64
 }
 
 // ValidatePolicy returns an error that names the first invalid field of policy.
@@ -73,7 +75,7 @@ func (r *Roster) SetSchedule(nearest *clusterpb.ScheduledLesson) {
 		if scheduled == nil {
 			continue
 		}
-		current := &schedule{startUnixMs: scheduled.StartUnixMs, policy: RestorePolicy(scheduled.Policy)}
+		current := &schedule{startUnixMs: scheduled.StartUnixMs, policy: RestorePolicy(scheduled.Policy), addedUnixMs: scheduled.AddedUnixMs}
 		current.digest = computeDigest(current.startUnixMs, current.policy.OpenWithoutTeacher, listPolicyActions(&current.policy))
 		if known := input.findSchedule(current.startUnixMs); known != nil {
 			current.seenUnixMs = known.seenUnixMs

@@ -55,9 +55,11 @@ func (r *Roster) matchSchedules(lesson Lesson, unixMs int64) (match scheduleMatc
 	isStored := ownUnixMs != 0 && (input.findSchedule(ownUnixMs) != nil || input.previousStartUnixMs == ownUnixMs)
 	switch {
 	case !isStored:
-		if unixMs < lesson.ID+moveTimeoutMs {
-			// The lesson may have begun between the two calls of a move.
-			lesson.PreviousStartUnixMs, lesson.NextStartUnixMs = 0, 0
+		for _, neighborUnixMs := range []*int64{&lesson.PreviousStartUnixMs, &lesson.NextStartUnixMs} {
+			if s := input.findSchedule(*neighborUnixMs); s != nil && lesson.ID < s.addedUnixMs+moveTimeoutMs && unixMs < lesson.ID+moveTimeoutMs {
+				// The lesson began between the two calls of a move to s.
+				*neighborUnixMs = 0
+			}
 		}
 		ownUnixMs = input.findMovedStart(&lesson, cmp.Or(ownUnixMs, lesson.ID))
 	case unixMs < ownUnixMs:

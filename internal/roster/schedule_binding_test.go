@@ -1,6 +1,7 @@
 package roster_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -28,21 +28,27 @@ var (
 type scheduleSet map[int]signaling.LessonPolicy
 
 // storeSchedules replaces the owner, and reports the nearest of schedules and its neighbors, as the global leader does.
+// The schedules of the first call were added 10 minutes earlier.
 func (w *writer) storeSchedules(schedules scheduleSet) {
 	var nearest, previous *clusterpb.ScheduledLesson
 	getDistance := func(scheduled *clusterpb.ScheduledLesson) time.Duration {
 		return w.wallTime.Sub(time.UnixMilli(scheduled.StartUnixMs)).Abs()
 	}
+	addedTime, addedUnixMs := w.wallTime, map[int]int64{}
+	if w.addedUnixMs == nil {
+		addedTime = addedTime.Add(-10 * time.Minute)
+	}
 	for _, minute := range slices.Sorted(maps.Keys(schedules)) {
-		current := &clusterpb.ScheduledLesson{StartUnixMs: time.Unix(1000+60*int64(minute), 0).UnixMilli(), Policy: roster.ConvertPolicy(schedules[minute])}
+		addedUnixMs[minute] = cmp.Or(w.addedUnixMs[minute], addedTime.UnixMilli())
+		current := &clusterpb.ScheduledLesson{StartUnixMs: time.Unix(1000+60*int64(minute), 0).UnixMilli(), Policy: roster.ConvertPolicy(schedules[minute]), AddedUnixMs: addedUnixMs[minute]}
 		if nearest == nil || getDistance(current) <= getDistance(nearest) {
-			nearest = &clusterpb.ScheduledLesson{StartUnixMs: current.StartUnixMs, Policy: current.Policy, Previous: previous, PreviousStartUnixMs: previous.GetStartUnixMs()}
+			nearest = &clusterpb.ScheduledLesson{StartUnixMs: current.StartUnixMs, Policy: current.Policy, AddedUnixMs: current.AddedUnixMs, Previous: previous, PreviousStartUnixMs: previous.GetStartUnixMs()}
 		} else if nearest.Next == nil {
 			nearest.Next = current
 		}
 		previous = current
 	}
-	w.nearest = nearest
+	w.nearest, w.addedUnixMs = nearest, addedUnixMs
 	w.takeOver()
 	w.commitPending()
 }
@@ -79,15 +85,7 @@ func TestSmallMoveKeepsLessonInEitherOrder(t *testing.T) {
 		"first schedule is added": {{}, {0: openPolicy}},
 	} {
 		t.Run(name, func(t *testing.T) { requireMoveKeepsLesson(t, steps, moveTimeout) })
-		t.Run(name+" without delay", func(t *testing.T) {
-			if name != "after a short period" {
-				requireMoveKeepsLesson(t, steps, 0)
-				return
-			}
-			knownbug.ExpectFailure(t, "early-deletion-rebinds-lesson", "the move ended the session of a", func(t *testing.T) {
-				requireMoveKeepsLesson(t, steps, 0)
-			})
-		})
+		t.Run(name+" without delay", func(t *testing.T) { requireMoveKeepsLesson(t, steps, 0) })
 	}
 }
 
@@ -111,9 +109,7 @@ func TestDeletionDoesNotBindLessonToNextShortPeriod(t *testing.T) {
 }
 
 func TestEarlyDeletionDoesNotBindLessonToNextShortPeriod(t *testing.T) {
-	knownbug.ExpectFailure(t, "early-deletion-rebinds-lesson", "the next scheduled start did not end the session of a", func(t *testing.T) {
-		requireDeletionDoesNotRebindLesson(t, 0)
-	})
+	requireDeletionDoesNotRebindLesson(t, 0)
 }
 
 // requireDeletionDoesNotRebindLesson starts a lesson and deletes its schedule after delay.

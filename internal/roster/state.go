@@ -46,7 +46,9 @@ type Head struct {
 	IsEnded bool
 	// EmptySinceUnixMs is when the last member left. It is zero while there is one.
 	EmptySinceUnixMs int64
-	Continuation     Continuation
+	// LobbyEmptySinceUnixMs is when the last wait in the lobby ended after that. It is zero if that is unknown or a join waits.
+	LobbyEmptySinceUnixMs int64
+	Continuation          Continuation
 	// Stops has the actions on all participants but the teachers.
 	Stops StopVersions
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.
@@ -70,10 +72,13 @@ type Participant struct {
 	HasPreviousBan bool
 	// IsBannedByTeacher and IsMutedByTeacher mark a ban and a mute that do not apply to a teacher's token.
 	IsBannedByTeacher, IsMutedByTeacher bool
+	// IsBannedAsTeacher and IsMutedAsTeacher mark a ban and a mute that a teacher has lifted before the participant's
+	// role was known. They still apply to a teacher's token.
+	IsBannedAsTeacher, IsMutedAsTeacher bool
 	LobbyEntry                          LobbyEntry
 	// Stops has the actions on this participant.
 	Stops StopVersions
-	// LessonNumber is the Head.LessonNumber to which IsAdmitted, IsBanned, HasPreviousBan and Permission belong.
+	// LessonNumber is the Head.LessonNumber to which IsAdmitted, the bans, the mutes and Permission belong.
 	LessonNumber uint32
 	// Version is the version of the commit that last wrote the record.
 	Version uint64
@@ -199,6 +204,7 @@ func (s *Session) setVersion(version uint64) {
 func (p *Participant) moveToLesson(lessonNumber uint32) {
 	if p.LessonNumber < lessonNumber {
 		p.IsAdmitted, p.IsBanned, p.HasPreviousBan, p.Permission, p.LessonNumber = false, false, false, "", lessonNumber
+		p.IsBannedAsTeacher, p.IsMutedAsTeacher = false, false
 		if !p.IsMember() {
 			p.Role = ""
 		}

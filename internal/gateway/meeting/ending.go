@@ -31,19 +31,18 @@ type endingState struct {
 	hasCalled, isCallActive bool
 }
 
-// restoreTimeouts continues the timeouts of the previous owner. The end of a wait is not stored, so it counts as now.
+// restoreTimeouts continues the timeouts of the previous owner. A wait whose end is not stored counts until now.
 func (m *Meeting) restoreTimeouts() {
-	emptyDuration, hasLobbyEntry := m.roster.GetEmptyDuration(m.services.System.ReadWallClock())
-	m.ending.lastUseTime, m.ending.lastMemberTime = m.now, m.now-min(emptyDuration, restrictedTimeout)
-	if !hasLobbyEntry {
-		m.ending.lastUseTime = m.ending.lastMemberTime
-	}
+	emptyDuration, unusedDuration := m.roster.GetEmptyDurations(m.services.System.ReadWallClock())
+	m.ending.lastUseTime, m.ending.lastMemberTime = m.now-min(unusedDuration, restrictedTimeout), m.now-min(emptyDuration, restrictedTimeout)
+	m.roster.SetLobbyEmpty(true)
 	if emptyDuration > 0 {
 		m.ending.earliestEndTime = m.now + emptyTimeout
 	}
 }
 
 func (m *Meeting) checkEmptiness() {
+	m.roster.SetLobbyEmpty(len(m.lobby.sessions) == 0)
 	if m.roster.GetMemberCount() > 0 || len(m.lobby.sessions) > 0 {
 		m.ending.lastUseTime = m.now
 	}

@@ -78,8 +78,8 @@ func newScheduleBook(schedules []*clusterpb.Schedule) scheduleBook {
 
 func (b *scheduleBook) apply(change ScheduleChange) {
 	meetingID := change.Schedule.MeetingId
-	if index, isFound := slices.BinarySearchFunc(b.byMeetingID[meetingID], change.Schedule, compareSchedules); isFound {
-		b.countsByCallerPrefix[b.byMeetingID[meetingID][index].CallerPrefix]--
+	if stored := b.findStored(change.Schedule); stored != nil {
+		b.countsByCallerPrefix[stored.CallerPrefix]--
 	}
 	if !change.IsRemoved {
 		b.countsByCallerPrefix[change.Schedule.CallerPrefix]++
@@ -90,9 +90,13 @@ func (b *scheduleBook) apply(change ScheduleChange) {
 	}
 }
 
-func (b *scheduleBook) contains(schedule *clusterpb.Schedule) bool {
-	_, isFound := slices.BinarySearchFunc(b.byMeetingID[schedule.MeetingId], schedule, compareSchedules)
-	return isFound
+// findStored returns the committed schedule with the meeting ID and start of schedule, or nil.
+func (b *scheduleBook) findStored(schedule *clusterpb.Schedule) *clusterpb.Schedule {
+	list := b.byMeetingID[schedule.MeetingId]
+	if index, isFound := slices.BinarySearchFunc(list, schedule, compareSchedules); isFound {
+		return list[index]
+	}
+	return nil
 }
 
 // findDue returns the meeting's first schedule that reserves capacity now, or nil.

@@ -22,12 +22,12 @@ func (l *Leader) buildScheduledLesson(meetingID string) *clusterpb.ScheduledLess
 	return lesson
 }
 
-// describeSchedule returns the start and the policy of schedule, or nil for nil.
+// describeSchedule returns the fields of schedule that its owner needs, or nil for nil.
 func describeSchedule(schedule *clusterpb.Schedule) *clusterpb.ScheduledLesson {
 	if schedule == nil {
 		return nil
 	}
-	return &clusterpb.ScheduledLesson{StartUnixMs: schedule.StartUnixMs, Policy: schedule.Policy}
+	return &clusterpb.ScheduledLesson{StartUnixMs: schedule.StartUnixMs, Policy: schedule.Policy, AddedUnixMs: schedule.AddedUnixMs}
 }
 
 // isSameSchedule reports whether written is what describeSchedule returns for schedule. Both may be nil.

@@ -47,3 +47,16 @@ func TestAssignmentFollowsNearestSchedule(t *testing.T) {
 	sendRequest(&clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{MeetingId: "math"}, Remove: true})
 	require.Nil(t, leader.assignments["math"].ScheduledLesson)
 }
+
+func TestAssignmentHasTimeOfFirstWriteOfEachStart(t *testing.T) {
+	leader, monday := newTestLeader(t, 1), time.Date(2030, 1, 7, 9, 0, 0, 0, time.UTC)
+	leader.AdvanceSchedules(monday)
+	for index, startTime := range []time.Time{monday, monday.Add(10 * time.Minute), monday} {
+		schedule := &clusterpb.Schedule{MeetingId: "math", StartUnixMs: startTime.UnixMilli(), DeclaredSize: 10, OriginZone: "north"}
+		leader.SetSchedule(monday.Add(time.Duration(index)*time.Second), &clusterpb.SetScheduleRequest{Schedule: schedule}, func(err error) { require.NoError(t, err) })
+		leader.commitAll()
+	}
+	lesson := leader.createMeeting("math", 1).ScheduledLesson
+	require.Equal(t, monday.UnixMilli(), lesson.AddedUnixMs)
+	require.Equal(t, monday.Add(time.Second).UnixMilli(), lesson.GetNext().GetAddedUnixMs())
+}

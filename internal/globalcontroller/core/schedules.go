@@ -79,7 +79,10 @@ func (l *Leader) selectSchedules(wallTime time.Time, request *clusterpb.SetSched
 		if err := l.validateSchedule(wallTime, schedule); err != nil {
 			return nil, fmt.Errorf("schedule of %q: %w", schedule.MeetingId, err)
 		}
-		if !l.schedules.contains(schedule) {
+		if stored := l.schedules.findStored(schedule); stored != nil {
+			schedule.AddedUnixMs = stored.AddedUnixMs
+		} else {
+			schedule.AddedUnixMs = wallTime.UnixMilli()
 			newCount++
 		}
 	}

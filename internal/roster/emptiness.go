@@ -1,0 +1,54 @@
+package roster
+
+import (
+	"slices"
+	"time"
+)
+
+// GetEmptyDurations returns the times until wallTime from the last member's departure, and from the later of that
+// and the end of the last wait in the lobby. Each is zero if it is unknown.
+func (r *Roster) GetEmptyDurations(wallTime time.Time) (emptyDuration, unusedDuration time.Duration) {
+	getElapsed := func(unixMs int64) time.Duration {
+		if unixMs == 0 {
+			return 0
+		}
+		return max(wallTime.Sub(time.UnixMilli(unixMs)), 0)
+	}
+	emptyDuration = getElapsed(r.head.EmptySinceUnixMs)
+	if r.hasAnyLobbyEntry() {
+		return emptyDuration, getElapsed(r.head.LobbyEmptySinceUnixMs)
+	}
+	return emptyDuration, emptyDuration
+}
+
+// SetLobbyEmpty reports whether no join waits, so that the next commit stores the end of the last wait for a later owner.
+func (r *Roster) SetLobbyEmpty(isEmpty bool) {
+	r.lessonInput.hasLastWaitEnded = isEmpty && r.head.EmptySinceUnixMs != 0 && r.hasAnyLobbyEntry()
+}
+
+func (r *Roster) hasAnyLobbyEntry() bool {
+	for _, element := range r.records {
+		if element.Value.(*Participant).LobbyEntry.Version != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Roster) hasEmptinessChange() bool {
+	return r.lessonInput.hasLastWaitEnded != (r.head.LobbyEmptySinceUnixMs != 0) && r.memberCount == 0
+}
+
+// recordEmptiness runs after a batch.
+func (d *draft) recordEmptiness() {
+	if d.memberCount > 0 {
+		d.head.EmptySinceUnixMs = 0
+	} else if slices.ContainsFunc(d.events, func(event Event) bool { return event.Kind == EventLeft }) {
+		d.head.EmptySinceUnixMs, d.head.LobbyEmptySinceUnixMs = d.unixMs, 0
+	}
+	if d.memberCount > 0 || !d.roster.lessonInput.hasLastWaitEnded {
+		d.head.LobbyEmptySinceUnixMs = 0
+	} else if d.head.LobbyEmptySinceUnixMs == 0 {
+		d.head.LobbyEmptySinceUnixMs = d.unixMs
+	}
+}
