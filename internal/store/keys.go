@@ -56,6 +56,9 @@ const (
 	BarrierKey = "barrier"
 )
 
+// RosterHeadSuffix names the roster key that holds the state that belongs to no participant.
+const RosterHeadSuffix = "head"
+
 // ChatGapSuffix names an empty roster key. The global leader writes it when it gives a running meeting
 // to a gateway of the first version, which acknowledges chat without storing it.
 const ChatGapSuffix = "gap"

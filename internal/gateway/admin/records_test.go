@@ -8,7 +8,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
@@ -55,13 +54,11 @@ func TestBacklogHasEventsThatNoGatewayHasQueued(t *testing.T) {
 }
 
 func TestEventsOfRunningLessonDoNotExpire(t *testing.T) {
-	knownbug.ExpectFailure(t, "retention-expires-running-lesson", `should have 2 item\(s\), but has 1`, func(t *testing.T) {
-		client := startTestClient(t)
-		commitJoins(t, client, "first", "second")
-		_, err := client.events.ArchiveLog(t.Context(), "", time.Now().Add(time.Second), time.Now())
-		require.NoError(t, err)
-		sessions, err := client.ReadAttendance(t.Context(), "math", 0)
-		require.NoError(t, err)
-		require.Len(t, sessions, 2)
-	})
+	client := startTestClient(t)
+	commitJoins(t, client, "first", "second")
+	_, err := client.events.ArchiveLog(t.Context(), "", time.Now().Add(time.Second), time.Now())
+	require.NoError(t, err)
+	sessions, err := client.ReadAttendance(t.Context(), "math", 0)
+	require.NoError(t, err)
+	require.Len(t, sessions, 2)
 }

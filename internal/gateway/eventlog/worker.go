@@ -44,9 +44,9 @@ type Worker struct {
 	logger                     *slog.Logger
 	droppedCount, failureCount prometheus.Counter
 
-	// logKey and outboxKey continue a pass. Each belongs to one step.
-	logKey, outboxKey string
-	outboxSweepTime   time.Time
+	// logKey, archiveKey and outboxKey continue a pass. Each belongs to one step.
+	logKey, archiveKey, outboxKey string
+	outboxSweepTime               time.Time
 }
 
 // NewWorker fails if the configured webhook has no valid secret.
@@ -124,8 +124,10 @@ func (w *Worker) deleteArchive(ctx context.Context) (time.Duration, error) {
 		return maintenanceInterval, err
 	}
 	// A day's records expire together. The delay keeps that away from the top of an hour.
-	deletedCount, err := w.events.DeleteArchive(ctx, now.Add(-w.retention-20*time.Minute))
-	return selectPause(deletedCount > 0), err
+	if w.archiveKey, err = w.events.ExpireArchive(ctx, w.archiveKey, now.Add(-w.retention-20*time.Minute)); err != nil {
+		w.archiveKey = ""
+	}
+	return selectPause(w.archiveKey != ""), err
 }
 
 func (w *Worker) queueOutbox(ctx context.Context) (time.Duration, error) {

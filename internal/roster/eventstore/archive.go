@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -28,6 +27,10 @@ const (
 // getArchiveKey returns the key to which a meeting's events of day, in the form of time.DateOnly, are added.
 func getArchiveKey(day, meetingID string) string {
 	return fmt.Sprintf("%s%s/%04x", archivePrefix, day, crc32.ChecksumIEEE([]byte(meetingID))%bucketCount)
+}
+
+func getArchiveDayPrefix(wallTime time.Time) string {
+	return archivePrefix + wallTime.UTC().Format(time.DateOnly)
 }
 
 // logRun is consecutive records of the log that have the same meeting and day.
@@ -65,7 +68,7 @@ func (s *Store) ArchiveLog(ctx context.Context, startKey string, horizon, wallTi
 		t.Get(archiveKeys...) // One round trip fetches all of them.
 		nextKey = ""
 		for _, run := range runs {
-			if err := t.archiveRun(run, horizon); err != nil {
+			if err := t.archiveRun(run); err != nil {
 				return err
 			}
 			nextKey = run.keys[len(run.keys)-1]
@@ -104,14 +107,10 @@ func splitRuns(pairs []*mvccpb.KeyValue) ([]*logRun, error) {
 	return runs, nil
 }
 
-func (t *transaction) archiveRun(run *logRun, horizon time.Time) error {
+func (t *transaction) archiveRun(run *logRun) error {
 	// Each key is named, because a commit that is in flight may add one between them.
 	for _, key := range run.keys {
 		t.Del(key)
-	}
-	events := slices.DeleteFunc(run.events, func(event Event) bool { return event.UnixMs < horizon.UnixMilli() })
-	if len(events) == 0 {
-		return nil
 	}
 	record := &clusterpb.ArchiveRecord{}
 	if err := t.getRecord(run.archiveKey, record); err != nil {
@@ -121,7 +120,7 @@ func (t *transaction) archiveRun(run *logRun, horizon time.Time) error {
 		t.Put(fmt.Sprintf("%s/%d", run.archiveKey, record.PartCount), t.Get(run.archiveKey))
 		record = &clusterpb.ArchiveRecord{PartCount: record.PartCount + 1}
 	}
-	block, err := encodeBlock(run.meetingID, events)
+	block, err := encodeBlock(run.meetingID, run.events)
 	if err != nil {
 		return err
 	}
@@ -130,9 +129,10 @@ func (t *transaction) archiveRun(run *logRun, horizon time.Time) error {
 }
 
 // DeleteArchive deletes a bounded number of the records of the days that ended before horizon, and returns how many.
+// Unlike ExpireArchive it spares no lesson, so it adds no data and works in a full store.
 func (s *Store) DeleteArchive(ctx context.Context, horizon time.Time) (deletedCount int, err error) {
 	err = s.runTransaction(ctx, func(t *transaction) error {
-		pairs, err := t.readPage(archivePrefix, archivePrefix+horizon.UTC().Format(time.DateOnly), clientv3.WithKeysOnly())
+		pairs, err := t.readPage(archivePrefix, getArchiveDayPrefix(horizon), clientv3.WithKeysOnly())
 		for _, pair := range pairs {
 			t.Del(string(pair.Key))
 		}

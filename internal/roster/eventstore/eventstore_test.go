@@ -62,6 +62,9 @@ func (s *testStore) addCommit(meetingID string, events ...roster.Event) {
 	s.options.AddRecords(meetingID, store.NewVersion(store.FirstGeneration, s.commitCount), events, func(key string, record proto.Message) {
 		value, err := store.EncodeRecord(record)
 		require.NoError(s.t, err)
+		if slices.ContainsFunc(s.pending, func(put clientv3.Op) bool { return string(put.KeyBytes()) == key }) {
+			s.flush() // A transaction may write a key only once.
+		}
 		s.pending = append(s.pending, clientv3.OpPut(key, value))
 	})
 	if len(s.pending) >= 200 {

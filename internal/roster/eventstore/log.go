@@ -65,6 +65,7 @@ func (o Options) AddRecords(meetingID string, commitID uint64, events []roster.E
 	wallTime, suffix := time.UnixMilli(events[0].UnixMs), fmt.Sprintf("%s/%x", meetingID, commitID)
 	if len(logged) > 0 {
 		addRecord(getLogHourPrefix(wallTime)+suffix, &clusterpb.EventsRecord{MeetingId: meetingID, Events: logged})
+		addLastEventRecords(meetingID, events, addRecord)
 	}
 	if len(queued) > 0 {
 		addRecord(GetOutboxTimePrefix(wallTime)+suffix, &clusterpb.EventsRecord{MeetingId: meetingID, Events: queued})
@@ -105,13 +106,19 @@ func (s *Store) DeleteChanges(ctx context.Context, keys []string) error {
 // ReadLog returns a meeting's events that have not expired, in commit order. It has no EventJoined.
 func (s *Store) ReadLog(ctx context.Context, meetingID string, wallTime time.Time) ([]Event, error) {
 	var horizon time.Time
+	var retained retainedLessons
 	var pairs []*mvccpb.KeyValue
-	err := s.runSnapshot(ctx, func(t *transaction) error {
+	err := s.runSnapshot(ctx, func(t *transaction) (err error) {
 		horizon = time.UnixMilli(int64(t.getNumber(horizonKey)))
-		return nil
+		retained, err = t.readRetainedLessons([]string{meetingID}, horizon)
+		return err
 	}, horizonKey)
 	if err == nil {
-		pairs, err = s.readRanges(ctx, listLogReads(meetingID, horizon, wallTime))
+		startUnixMs := max(slices.Min(append(retained.byMeetingID[meetingID], horizon.UnixMilli())), horizon.Add(-maxLessonAge).UnixMilli())
+		err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+			pairs, err = readRangesOnce(ctx, member, listLogReads(meetingID, time.UnixMilli(startUnixMs), wallTime))
+			return err
+		})
 	}
 	if err != nil {
 		return nil, err
@@ -125,20 +132,24 @@ func (s *Store) ReadLog(ctx context.Context, meetingID string, wallTime time.Tim
 		events = append(events, decoded...)
 	}
 	sortEvents(events)
-	return slices.DeleteFunc(events, func(event Event) bool { return event.UnixMs < horizon.UnixMilli() }), nil
+	return deleteExpiredEvents(events, retained.byMeetingID[meetingID], horizon), nil
 }
 
-func listLogReads(meetingID string, horizon, wallTime time.Time) []clientv3.Op {
-	if oldest := wallTime.Add(-config.MaxEventRetention); horizon.Before(oldest) {
-		horizon = oldest
+// listLogReads returns the reads of a meeting's events from the day of startTime on.
+func listLogReads(meetingID string, startTime, wallTime time.Time) []clientv3.Op {
+	firstLogHour := truncateToDay(wallTime.Add(-config.MaxEventRetention))
+	if oldest := firstLogHour.Add(-maxLessonAge); startTime.Before(oldest) {
+		startTime = oldest
 	}
 	var reads []clientv3.Op
 	// The extra hour covers an owner whose clock is ahead.
-	for hour := horizon.Truncate(time.Hour); hour.Before(wallTime.Add(time.Hour)); hour = hour.Add(time.Hour) {
-		if len(reads) == 0 || hour.UTC().Hour() == 0 {
-			reads = append(reads, clientv3.OpGet(getArchiveKey(hour.UTC().Format(time.DateOnly), meetingID), clientv3.WithPrefix()))
+	for hour := truncateToDay(startTime); hour.Before(wallTime.Add(time.Hour)); hour = hour.Add(time.Hour) {
+		if hour.Hour() == 0 {
+			reads = append(reads, clientv3.OpGet(getArchiveKey(hour.Format(time.DateOnly), meetingID), clientv3.WithPrefix()))
 		}
-		reads = append(reads, clientv3.OpGet(getLogHourPrefix(hour)+meetingID+"/", clientv3.WithPrefix()))
+		if !hour.Before(firstLogHour) {
+			reads = append(reads, clientv3.OpGet(getLogHourPrefix(hour)+meetingID+"/", clientv3.WithPrefix()))
+		}
 	}
 	return reads
 }
@@ -154,18 +165,15 @@ func decodeLogRecord(pair *mvccpb.KeyValue, meetingID string) ([]Event, error) {
 	return decodeBlocks(record.Blocks, meetingID)
 }
 
-// readRanges performs all reads at one revision.
-func (s *Store) readRanges(ctx context.Context, reads []clientv3.Op) ([]*mvccpb.KeyValue, error) {
+// readRangesOnce performs all reads at one revision, without a retry.
+func readRangesOnce(ctx context.Context, member *clientv3.Client, reads []clientv3.Op) ([]*mvccpb.KeyValue, error) {
+	response, err := member.Txn(ctx).Then(reads...).Commit()
+	if err != nil {
+		return nil, err
+	}
 	var pairs []*mvccpb.KeyValue
-	err := s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		response, err := member.Txn(ctx).Then(reads...).Commit()
-		if err != nil {
-			return err
-		}
-		for _, result := range response.Responses {
-			pairs = append(pairs, result.GetResponseRange().Kvs...)
-		}
-		return nil
-	})
-	return pairs, err
+	for _, result := range response.Responses {
+		pairs = append(pairs, result.GetResponseRange().Kvs...)
+	}
+	return pairs, nil
 }

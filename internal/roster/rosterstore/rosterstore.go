@@ -34,7 +34,7 @@ import (
 
 // Suffixes of the keys below store.GetRosterPrefix.
 const (
-	headSuffix        = "head"
+	headSuffix        = store.RosterHeadSuffix
 	participantPrefix = "p/"
 	chatPrefix        = "c/"
 )
