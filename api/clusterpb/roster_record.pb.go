@@ -54,6 +54,7 @@ type RosterHeadRecord struct {
 	LastEviction          string              `protobuf:"bytes,40,opt,name=last_eviction,json=lastEviction,proto3" json:"last_eviction,omitempty"`
 	LastEvictedId         string              `protobuf:"bytes,41,opt,name=last_evicted_id,json=lastEvictedId,proto3" json:"last_evicted_id,omitempty"`
 	OnlyPreviousTeachers  bool                `protobuf:"varint,42,opt,name=only_previous_teachers,json=onlyPreviousTeachers,proto3" json:"only_previous_teachers,omitempty"`
+	ReachedStart          bool                `protobuf:"varint,43,opt,name=reached_start,json=reachedStart,proto3" json:"reached_start,omitempty"`
 	Continuation          uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -295,6 +296,13 @@ func (x *RosterHeadRecord) GetLastEvictedId() string {
 func (x *RosterHeadRecord) GetOnlyPreviousTeachers() bool {
 	if x != nil {
 		return x.OnlyPreviousTeachers
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetReachedStart() bool {
+	if x != nil {
+		return x.ReachedStart
 	}
 	return false
 }
@@ -884,7 +892,8 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xe9\t\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x8e\n" +
+	"\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -919,7 +928,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x19lobby_empty_since_unix_ms\x18' \x01(\x03R\x15lobbyEmptySinceUnixMs\x12#\n" +
 	"\rlast_eviction\x18( \x01(\tR\flastEviction\x12&\n" +
 	"\x0flast_evicted_id\x18) \x01(\tR\rlastEvictedId\x124\n" +
-	"\x16only_previous_teachers\x18* \x01(\bR\x14onlyPreviousTeachers\x12\"\n" +
+	"\x16only_previous_teachers\x18* \x01(\bR\x14onlyPreviousTeachers\x12#\n" +
+	"\rreached_start\x18+ \x01(\bR\freachedStart\x12\"\n" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuationJ\x04\b\x11\x10\x12\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +

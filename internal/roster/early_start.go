@@ -25,7 +25,11 @@ func (m scheduleMatch) isNextDue(lesson *Lesson, memberCount int, unixMs int64) 
 // isProvisional reports whether the lesson has neither reached its scheduled start nor had another teacher's join.
 // The teachers of the previous one may not know that it has begun.
 func (l *Lesson) isProvisional(unixMs int64) bool {
-	return l.HasOnlyPreviousTeachers && unixMs < l.ScheduleStartUnixMs
+	return l.HasOnlyPreviousTeachers && l.isBeforeStart(unixMs)
+}
+
+func (l *Lesson) isBeforeStart(unixMs int64) bool {
+	return !l.HasReachedStart && unixMs < l.ScheduleStartUnixMs
 }
 
 func (d *draft) countStudents() int { return d.memberCount - d.teacherCount }
@@ -61,7 +65,7 @@ func (d *draft) retainPreviousBans() {
 
 // hasPreviousBanFor reports whether a ban of the previous lesson still refuses a token with role. participant may be nil.
 func (d *draft) hasPreviousBanFor(participant *Participant, role signaling.Role) bool {
-	return participant != nil && participant.HasPreviousBan && participant.isBanApplicable(role) && d.unixMs < d.head.Lesson.ScheduleStartUnixMs
+	return participant != nil && participant.HasPreviousBan && participant.isBanApplicable(role) && d.head.Lesson.isBeforeStart(d.unixMs)
 }
 
 // isJoinForNextLesson reports whether join starts the lesson of next before its time. participant may be nil.

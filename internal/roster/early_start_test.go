@@ -185,3 +185,15 @@ func TestAbsenceEndBesideLastStudentKeepsNextClassWaiting(t *testing.T) {
 	w.addMembers(signaling.RoleTeacher, "next-teacher")
 	w.requireCode("", w.makeRejoin("early", "1"))
 }
+
+func TestMoveAfterScheduledStartRenewsNoRuleOfEarlyStart(t *testing.T) {
+	policy := signaling.LessonPolicy{OpenWithoutTeacher: true, Settings: signaling.Settings{TeacherAbsence: signaling.AbsenceMute}}
+	w := startClassBeforeNextLesson(t, policy)
+	w.moderate(signaling.ActionBan, "a")
+	w.addMembers(signaling.RoleStudent, "early")
+	w.advanceWallTime(3 * time.Minute)
+	w.storeSchedules(scheduleSet{0: openPolicy, 65: policy})
+	w.requireCode("", w.makeRejoin("a", "second"))
+	w.leaveMeeting("a", "early", "teacher")
+	require.True(t, w.GetSettings().MuteAll)
+}

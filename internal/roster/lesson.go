@@ -23,6 +23,8 @@ type Lesson struct {
 	// ScheduleStartUnixMs stays until the next lesson starts, if the lesson was bound to it.
 	ScheduleStartUnixMs int64
 	ScheduleDigest      uint64
+	// HasReachedStart is set if the schedule was edited or moved after its start.
+	HasReachedStart bool
 	// IsScheduleBound is set once that schedule was matched with the running lesson, however early the lesson began.
 	IsScheduleBound bool
 	// PreviousStartUnixMs and NextStartUnixMs are the starts of the adjacent schedules when the lesson began, or zero.
@@ -103,6 +105,7 @@ func (d *draft) applyLessonInput() {
 		if start := match.own.startUnixMs; start == lesson.PreviousStartUnixMs || start == lesson.NextStartUnixMs {
 			d.bindSchedule(match.own)
 		} else {
+			lesson.HasReachedStart = !lesson.isBeforeStart(d.unixMs)
 			d.applyPolicy(match.own)
 		}
 	}
