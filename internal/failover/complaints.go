@@ -234,14 +234,22 @@ func (a *assessment) assessCandidate(candidate *memberState) bool {
 	paths = slices.DeleteFunc(paths, func(path failedPath) bool { return path.duration < sharedComplaintDuration })
 	isDue := len(paths) > 1 || len(paths) == 1 && paths[0].duration >= singleComplaintDuration
 	// A mute must reach a working owner within enforcementTimeout, and the rate limit would leave faulty ones in place.
-	isUrgent := candidate.IsGateway && slices.ContainsFunc(a.paths, func(path failedPath) bool { return path.isUnenforced })
-	if !isDue || !a.reserveAction(candidate) && !isUrgent {
+	if !isDue || !a.reserveAction(candidate) && !a.canDelayEnforcement(candidate) {
 		return false
 	}
 	if a.startQuarantine(a.now, candidate); !candidate.IsGateway {
 		a.scheduleFence(candidate)
 	}
 	return true
+}
+
+// canDelayEnforcement reports whether candidate is a gateway that could not enforce a pending mute as the owner of its meeting.
+func (a *assessment) canDelayEnforcement(candidate *memberState) bool {
+	failedPeers := a.complaints.failedPeers[candidate]
+	return candidate.IsGateway && slices.ContainsFunc(a.paths, func(path failedPath) bool {
+		isProbed := slices.Contains(a.complaints.probeTargets, path.suspect.Incarnation)
+		return path.isUnenforced && (!isProbed || failedPeers[path.suspect.getPeerID()] != 0 || failedPeers[storePeer] != 0)
+	})
 }
 
 // hasReplacement reports whether the meetings of candidate, whose failed paths are paths, would work on another node.

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -169,4 +170,45 @@ func TestSilentClientsFenceNoForwarderThatServesOthers(t *testing.T) {
 	c.machine.SetHasConnectedClient(4, false)
 	c.runComplaints(time.Second)
 	require.Equal(t, []uint64{4}, c.listFenced())
+}
+
+func TestPendingMuteLiftsNoLimitOnGatewaysThatCanEnforceIt(t *testing.T) {
+	machine := NewMachine(startTime, lease.Config{ZoneLeaseDuration: time.Hour, HomeZones: []string{"north", "south"}})
+	snapshot := Snapshot{Version: 7}
+	for index, zone := range []string{"north", "south", "south", "south", "north", "south", "south"} {
+		snapshot.Members = append(snapshot.Members, Member{Incarnation: uint64(index + 1), Zone: zone, Name: fmt.Sprint(index + 1), IsGateway: index < 4})
+	}
+	complaints := map[string][]lease.Complaint{
+		"north": {{Reporter: 1, Suspect: 5 | lease.UnenforcedFlag}},
+		"south": {{Reporter: 2, Suspect: 6, Duration: singleComplaintDuration}, {Reporter: 3, Suspect: 7, Duration: singleComplaintDuration}},
+	}
+	var demoted []uint64
+	runQueries := func(duration time.Duration) {
+		for now, end := machine.lastTickAt, machine.lastTickAt+duration; now < end; now += tickInterval {
+			effects := machine.AdvanceClock(now)
+			if demoted = append(demoted, effects.Demoted...); effects.StoreRequest != nil {
+				machine.CompleteStoreRequest(now, snapshot)
+			}
+			for _, query := range effects.Queries {
+				machine.HandleReport(now, query.Controller, query.Round, lease.Report{BootID: 1, IsRecovered: true, CanGrant: true, Complaints: complaints[query.Controller.Zone]})
+			}
+		}
+	}
+	runQueries(partitionSettlingPeriod + time.Second)
+	require.Equal(t, []uint64{2}, demoted)
+	complaints["south"] = append(complaints["south"], lease.Complaint{Reporter: 3, Suspect: 5})
+	runQueries(time.Second)
+	require.Equal(t, []uint64{2, 3}, demoted, "gateway 3 must not become the owner of the meeting with the mute")
+}
+
+func TestLeaderDoesNotResignWhileItsConnectionsRecover(t *testing.T) {
+	machine := NewMachine(startTime, lease.Config{NodeLeaseDuration: leaseDuration, ZoneLeaseDuration: 5 * time.Second, HomeZones: []string{"north", "south", "west"}})
+	_, _ = runThreeZones(machine, time.Second, "north", "south", "west")
+	for partitionEnd := machine.lastTickAt + 8*time.Second; machine.lastTickAt < partitionEnd; {
+		require.NoError(t, machine.AdvanceClock(machine.lastTickAt+tickInterval).ResignationCause)
+	}
+	_, resignationCause := runThreeZones(machine, 2*time.Second)
+	require.NoError(t, resignationCause, "a forwarder's poll has returned before the zone controllers' reports")
+	_, resignationCause = runThreeZones(machine, partitionSettlingPeriod)
+	require.ErrorIs(t, resignationCause, errControllersUnreachable)
 }

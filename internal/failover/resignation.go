@@ -50,7 +50,8 @@ func (m *Machine) findResignationCause(now time.Duration) (cause error) {
 }
 
 // areForwardersLeasedByControllers reports whether forwarders poll, and most need no lease from witnesses.
+// Polls that have only just resumed show nothing, because connections recover one by one after a partition.
 func (m *Machine) areForwardersLeasedByControllers(now time.Duration) bool {
 	pool := m.witnesses
-	return now-pool.lastPollAt < reportTimeout && 2*len(pool.holderSeenAt) < len(pool.witnesses)
+	return now-pool.lastPollAt < reportTimeout && now-pool.pollsResumedAt >= partitionSettlingPeriod && 2*len(pool.holderSeenAt) < len(pool.witnesses)
 }

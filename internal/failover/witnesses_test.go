@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -62,4 +63,26 @@ func TestIsolatedLeaderKeepsTheCommittee(t *testing.T) {
 	require.Equal(t, names, pool.getCurrentNames(), "connections recover one by one")
 	runPolls(2*time.Second, names[:3]...)
 	require.Equal(t, names[:3], pool.getCurrentNames())
+}
+
+// Six of nine witnesses are no hold quorum, so leases from witnesses need the next committee.
+func TestCommitteeOmitsALostZoneBeforeItsZoneLeaseEnds(t *testing.T) {
+	zones := []string{"north", "south", "west"}
+	pool, now := newWitnessPool(startTime, lease.Config{OutageDuration: time.Minute, HomeZones: zones}), startTime
+	runPolls := func(duration time.Duration, forwarderCount int) {
+		for end := now + duration; now < end; now += PollRetryInterval {
+			for index := range forwarderCount {
+				member := Member{Zone: zones[index/3], Name: fmt.Sprint(index), RelayAddress: fmt.Sprintf("10.0.0.%d:7300", index)}
+				pool.recordPoll(now, member, Poll{Report: lease.WitnessReport{Report: lease.Report{ViewVersion: 1}}})
+			}
+			if change := pool.planChange(now, uint64(now)); change != nil {
+				pool.replaceCommittees(now, append(pool.committees, *change.Committee))
+			}
+		}
+	}
+	runPolls(10*time.Second, 9)
+	require.Len(t, pool.getCurrentNames(), 9)
+	runPolls(3600*time.Millisecond, 6)
+	require.Equal(t, []string{"0", "1", "2", "3", "4", "5"}, pool.getCurrentNames())
+	require.True(t, pool.canConfirm(now, Member{Name: "0"}), "both committees keep a fence quorum")
 }
