@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/provision"
 )
 
 const drainPollInterval = 200 * time.Millisecond
@@ -70,7 +72,7 @@ func runDrain(ctx context.Context, client *admin.Client, options *drainOptions, 
 	case options.isJSON:
 		err = json.NewEncoder(output).Encode(result)
 	case options.isUndo:
-		_, err = fmt.Fprintf(output, "%s takes meetings again\n", result.Target)
+		err = printUndoResult(ctx, client, &options.target, output)
 	case result.RemainingMeetingCount == 0:
 		_, err = fmt.Fprintf(output, "%s has no meetings\n", result.Target)
 	}
@@ -78,6 +80,24 @@ func runDrain(ctx context.Context, client *admin.Client, options *drainOptions, 
 		return fmt.Errorf("%s still has %d meetings after --timeout %v; check the free capacity with galemeet status",
 			result.Target, result.RemainingMeetingCount, options.timeout)
 	}
+	return err
+}
+
+func printUndoResult(ctx context.Context, client *admin.Client, target *clusterpb.DrainTarget, output io.Writer) error {
+	clusterStatus, err := client.GetStatus(ctx, false)
+	if err != nil {
+		return fmt.Errorf("the drain has ended, but the status was not read: %w", err)
+	}
+	effect := "takes meetings again"
+	for _, zone := range clusterStatus.Zones {
+		hasNode := slices.ContainsFunc(clusterStatus.Nodes, func(entry *clusterpb.NodeStatus) bool {
+			return entry.Node.Name == target.NodeName && entry.Node.Zone == zone.Name
+		})
+		if state := provision.State(zone.State); hasNode && state != provision.StateRunning && state != provision.StateStarting {
+			effect = fmt.Sprintf("takes no meetings while its zone %s is %s", zone.Name, state)
+		}
+	}
+	_, err = fmt.Fprintln(output, target.NodeName+target.Zone, effect)
 	return err
 }
 

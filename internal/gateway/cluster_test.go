@@ -296,6 +296,11 @@ func (c *testCluster) testScheduleAndDrain(t *testing.T) {
 	c.callAPI(t, http.StatusOK, http.MethodDelete, "/v1/drains/nodes/"+firstOwner, "")
 	c.runCommand(t, "drain", "--zone", "north", "--undo")
 	require.Regexp(t, `api/portal +drain_node:`+firstOwner+`.*\n.*api/portal +undrain_node.*\n.*api/operator +undrain_zone:north`, c.runCommand(t, "audit"))
+
+	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/drains/zones/north", "")
+	require.Equal(t, firstOwner+" takes no meetings while its zone north is draining\n", c.runCommand(t, "drain", "--node", firstOwner, "--undo"))
+	c.runCommand(t, "drain", "--zone", "north", "--undo")
+	require.Equal(t, firstOwner+" takes meetings again\n", c.runCommand(t, "drain", "--node", firstOwner, "--undo"))
 }
 
 func (c *testCluster) waitForNewOwner(t *testing.T, meetingID, previousOwner string) {
