@@ -13,14 +13,16 @@ import (
 var joinedField = []byte(`"joined":{`)
 
 // connectionSlots enforces the connection limit, and prefers members to newcomers. A connection beyond the limit
-// may send its join. If that is a resume, it gets the slot of a connection that has not joined. It is safe for concurrent use.
+// may send its join. If that is a resume and the owner acknowledges it, it gets the slot of a connection that has not
+// joined. It is safe for concurrent use.
 type connectionSlots struct {
 	limits connectionLimits
 
 	mutex     sync.Mutex
 	usedCount int
-	// unjoined has the *slotHolder values with a slot and no acknowledged join, and excess those without a slot. The first is evicted first.
-	unjoined, excess list.List
+	// unjoined has the *slotHolder values with a slot and no acknowledged join, and excess and resuming those
+	// without a slot, before and after they have sent a resume. The first is evicted first.
+	unjoined, excess, resuming list.List
 }
 
 // slotHolder is a client's connection, which notices the acknowledgement of its join.
@@ -43,7 +45,7 @@ func (s *connectionSlots) addConnection(connection meeting.Connection, evict fun
 	defer s.mutex.Unlock()
 	holder = &slotHolder{Connection: connection, slots: s, evict: evict}
 	if !holder.takeFreeSlot() {
-		if holder.moveToQueue(&s.excess); s.excess.Len() > s.limits.getMaxExcessCount() {
+		if holder.moveToQueue(&s.excess); s.excess.Len()+s.resuming.Len() > s.limits.getMaxExcessCount() {
 			evictFirstHolder(&s.excess)
 		}
 	}
@@ -55,11 +57,31 @@ func (h *slotHolder) acquireSlot(isResume bool) bool {
 	s := h.slots
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if h.queue == &s.excess && !h.takeFreeSlot() && isResume && s.unjoined.Len() > 0 {
-		evictFirstHolder(&s.unjoined)
-		h.takeFreeSlot()
+	if h.hasSlot || h.queue == nil || h.takeFreeSlot() || !isResume || s.unjoined.Len() == 0 {
+		return h.hasSlot
 	}
-	return h.hasSlot
+	// Refused resumes must leave room for the connections whose join has not been read.
+	if h.moveToQueue(nil); s.resuming.Len() >= max(s.limits.getMaxExcessCount()/2, 1) {
+		evictFirstHolder(&s.resuming)
+	}
+	h.moveToQueue(&s.resuming)
+	return true
+}
+
+// completeJoin gives a connection without a slot one of another, or closes it if members have taken all meanwhile.
+func (h *slotHolder) completeJoin() {
+	s := h.slots
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if h.queue == &s.resuming && !h.takeFreeSlot() {
+		if s.unjoined.Len() > 0 {
+			evictFirstHolder(&s.unjoined)
+		}
+		if !h.takeFreeSlot() {
+			h.evict()
+		}
+	}
+	h.moveToQueue(nil)
 }
 
 func (h *slotHolder) releaseSlot() {
@@ -72,9 +94,7 @@ func (h *slotHolder) releaseSlot() {
 func (h *slotHolder) Send(payload []byte) {
 	if !h.isJoined.Load() && bytes.Contains(payload, joinedField) {
 		h.isJoined.Store(true)
-		h.slots.mutex.Lock()
-		h.moveToQueue(nil)
-		h.slots.mutex.Unlock()
+		h.completeJoin()
 	}
 	h.Connection.Send(payload)
 }

@@ -93,7 +93,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		environment.Logger.Info("the limit of open files lowers gateway.max_connection_count", "max_connection_count", limits.maxConnectionCount)
 	}
 	node.GrowDescriptorTable(limits.maxConnectionCount + limits.maxQueueLength)
-	refusals := &refusalPeriod{}
+	refusals := &refusalPeriod{memberTimeout: environment.Config.Gateway.MemberTimeout}
 	clientListener, err := listenPublicly(environment.Config, &options, limits.maxQueueLength-limits.getMaxExcessCount(), func() {
 		counters.observeShedConnection()
 		refusals.recordRefusal(clock.ReadBootTime())

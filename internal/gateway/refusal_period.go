@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// refusalPeriodGap without a refusal ends a period. It exceeds a client's retry interval.
+	// refusalPeriodGap plus the member timeout without a refusal ends a period, so disconnected members
+	// expire between two periods. It exceeds a client's retry interval.
 	refusalPeriodGap = 10 * time.Second
 	// maxExpiryDeferral ends the protection of disconnected members, because those who have left hold capacity.
 	maxExpiryDeferral = 2 * time.Minute
@@ -15,6 +16,8 @@ const (
 // refusalPeriod is the latest period in which the gateway refused connections that may have been resumes.
 // A member's timeout does not run during it. It is safe for concurrent use.
 type refusalPeriod struct {
+	memberTimeout time.Duration
+
 	mutex              sync.Mutex
 	startTime, endTime time.Duration
 }
@@ -22,7 +25,7 @@ type refusalPeriod struct {
 func (p *refusalPeriod) recordRefusal(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now-p.endTime > refusalPeriodGap {
+	if now-p.endTime > p.memberTimeout+refusalPeriodGap {
 		p.startTime = now
 	}
 	p.endTime = now

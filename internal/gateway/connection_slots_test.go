@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+type discardingConnection struct{ meeting.Connection }
+
+func (discardingConnection) Send([]byte) {}
+
+// slotFixture has one slot, which a connection in the lobby holds, and room for four excess connections.
+type slotFixture struct {
+	connectionSlots
+	evictedNames []string
+}
+
+func newSlotFixture() *slotFixture {
+	f := &slotFixture{connectionSlots: connectionSlots{limits: connectionLimits{maxConnectionCount: 1, maxQueueLength: 16}}}
+	f.openConnection("lobby")
+	return f
+}
+
+func (f *slotFixture) openConnection(name string) *slotHolder {
+	holder, _ := f.addConnection(discardingConnection{}, func() { f.evictedNames = append(f.evictedNames, name) })
+	return holder
+}
+
+func TestOnlyAnAcknowledgedResumeEvictsAConnection(t *testing.T) {
+	f := newSlotFixture()
+	refused := f.openConnection("refused")
+	require.True(t, refused.acquireSlot(true))
+	refused.releaseSlot()
+	require.Empty(t, f.evictedNames)
+
+	first, second := f.openConnection("first"), f.openConnection("second")
+	require.True(t, first.acquireSlot(true) && second.acquireSlot(true))
+	first.Send(joinedField)
+	second.Send(joinedField)
+	require.Equal(t, []string{"lobby", "second"}, f.evictedNames)
+	require.Equal(t, 1, f.usedCount)
+	require.False(t, f.openConnection("third").acquireSlot(true), "a member holds the only slot")
+}
+
+func TestRefusedResumePermitsNoJoinBeyondTheLimit(t *testing.T) {
+	holder := newSlotFixture().openConnection("newcomer")
+	require.True(t, holder.acquireSlot(true))
+	require.False(t, holder.acquireSlot(false))
+}
+
+func TestPendingResumeOutlastsExcessConnections(t *testing.T) {
+	f := newSlotFixture()
+	for range 10 {
+		require.True(t, f.openConnection("refused").acquireSlot(true))
+	}
+	member := f.openConnection("member")
+	require.True(t, member.acquireSlot(true))
+	for range 10 {
+		f.openConnection("newcomer")
+	}
+	require.Len(t, f.evictedNames, 21-f.limits.getMaxExcessCount())
+	member.Send(joinedField)
+	require.NotContains(t, f.evictedNames, "member")
+}
