@@ -22,7 +22,7 @@ type node struct {
 	forwarder *placement.Forwarder
 	// isTerminating is set once the process asks to be drained.
 	isTerminating bool
-	// isSuperseded is set once the same name registers again.
+	// isSuperseded is set while a later incarnation of the same name is registered.
 	isSuperseded bool
 	// isAwaitingLease is set from a registration in this term until the node reports its first lease.
 	isAwaitingLease bool
@@ -215,12 +215,26 @@ func (l *Leader) removeNode(expired *node) {
 	expired.isUnavailable = true
 	delete(l.nodes, expired.registration.Incarnation)
 	if l.newestNodes[expired.getIdentity()] == expired {
-		delete(l.newestNodes, expired.getIdentity())
+		l.reinstatePredecessor(expired.getIdentity())
 	}
 	if expired.isGateway() {
 		l.gateways = slices.DeleteFunc(l.gateways, func(gateway *node) bool { return gateway == expired })
 		l.orphanedMeetings = append(l.orphanedMeetings, expired.listOwnedMeetings()...)
 		l.effects.AreGatewaysChanged = true
+	}
+}
+
+// reinstatePredecessor follows the expiry of the newest incarnation of identity. An earlier one outlives it if two machines had one name.
+func (l *Leader) reinstatePredecessor(identity nodeIdentity) {
+	var newest *node
+	for incarnation, candidate := range l.nodes {
+		if candidate.isSuperseded && candidate.getIdentity() == identity && (newest == nil || incarnation > newest.registration.Incarnation) {
+			newest = candidate
+		}
+	}
+	if delete(l.newestNodes, identity); newest != nil {
+		l.newestNodes[identity], newest.isSuperseded = newest, false
+		l.updateNodeState(newest)
 	}
 }
 
