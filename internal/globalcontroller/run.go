@@ -166,7 +166,8 @@ func (r *replica) leadWhenElected(ctx context.Context) error {
 			return ctx.Err()
 		}
 		r.environment.Logger.Warn("leader term ended", "cause", err)
-		if r.termStartErr.Load() == nil || !r.member.IsLeader() {
+		// An alarm applies to all members, so no other replica could start a term either.
+		if r.termStartErr.Load() == nil || !r.member.IsLeader() || r.member.HasAlarm() {
 			failedStartCount = 0
 		} else if failedStartCount++; failedStartCount%maxFailedStartCount == 0 {
 			r.resignLeadership(err)
