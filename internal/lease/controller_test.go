@@ -217,7 +217,9 @@ func TestSilentNodeBecomesLateThenOverdueInProportionToItsLease(t *testing.T) {
 	require.Equal(t, []Suspicion{{Incarnation: firstNode}}, report.Suspicions, "firstNode must not be overdue at 399 ms")
 	zone.advanceClock(tickInterval)
 	require.Equal(t, []Suspicion{{Incarnation: firstNode, IsOverdue: true}}, zone.listSuspicions())
-	zone.advanceClock(gatewayLease - nodeLease)
+	zone.advanceClock(1280*time.Millisecond - nodeLease - tickInterval)
+	require.Equal(t, []Suspicion{{Incarnation: firstNode, IsOverdue: true}, {Incarnation: secondNode}}, zone.listSuspicions())
+	zone.advanceClock(tickInterval)
 	require.Equal(t, []Suspicion{{Incarnation: firstNode, IsOverdue: true}, {Incarnation: secondNode, IsOverdue: true}}, zone.listSuspicions())
 }
 

@@ -9,6 +9,9 @@ const (
 	// baseTimeoutShare is the whole lease. Silence counts from the last renewal, up to one renewal
 	// interval before a stall, so a node survives every stall that is shorter than the rest of its lease.
 	baseTimeoutShare = 1.0
+	// longLeaseTimeoutShare replaces it for a longer lease, but leaves the same stalls harmless. The
+	// rest of the lease hides the commit and the confirmation of the fence.
+	longLeaseTimeoutShare = 0.8
 	// lateShare of the timeout makes a node late. It must leave one renewal
 	// interval, so that all nodes of a mass failure are late when the first
 	// becomes overdue.
@@ -55,8 +58,15 @@ func (d *failureDetector) advanceClock(now time.Duration) {
 	}
 }
 
-func (d *failureDetector) getTimeout() time.Duration {
-	return time.Duration(max(baseTimeoutShare*float64(d.leaseDuration), gapSafetyFactor*float64(d.secondGap)))
+func (d *failureDetector) getTimeout() time.Duration { return d.computeTimeout(baseTimeoutShare) }
+
+// isOverdue takes a node's silence, and its equivalent for a node with the shortest lease.
+func (d *failureDetector) isOverdue(silence, scaledSilence time.Duration) bool {
+	return silence >= d.getTimeout() && scaledSilence >= d.computeTimeout(longLeaseTimeoutShare)
+}
+
+func (d *failureDetector) computeTimeout(leaseShare float64) time.Duration {
+	return time.Duration(max(leaseShare*float64(d.leaseDuration), gapSafetyFactor*float64(d.secondGap)))
 }
 
 // getSilence returns how long a holder has been silent while the voter was running.

@@ -202,7 +202,7 @@ func (v *nodeVoter) fillReport(now time.Duration, report *Report) {
 			silence = max(silence, v.detector.getSilence(now, record.unleasedSince)-v.leaseDuration)
 		}
 		if scaledSilence := v.scaleInterval(record, silence); float64(scaledSilence) >= lateShare*float64(timeout) {
-			report.Suspicions = append(report.Suspicions, Suspicion{Incarnation: incarnation, IsOverdue: scaledSilence >= timeout})
+			report.Suspicions = append(report.Suspicions, Suspicion{Incarnation: incarnation, IsOverdue: v.detector.isOverdue(silence, scaledSilence)})
 		} else if float64(silence) >= lateShare*float64(timeout) {
 			report.SilentIncarnations = append(report.SilentIncarnations, incarnation)
 		}

@@ -77,6 +77,11 @@ func (k *checker) recordExpired(incarnations []uint64) {
 
 func (k *checker) recordAssignment(previous, assignment *clusterpb.Assignment) {
 	k.assignments[assignment.Epoch] = assignment
+	if owner := previous.GetOwner(); owner != nil && owner.Incarnation != assignment.Owner.GetIncarnation() {
+		if gateway := k.cluster.findNode(owner); gateway.hasCrashed(owner.Incarnation) {
+			k.cluster.result.TakeoverTimes = append(k.cluster.result.TakeoverTimes, k.cluster.GetTime()-gateway.crashedAt)
+		}
+	}
 	for _, entry := range previous.GetForwarders() {
 		forwarder, next, result := k.cluster.findNode(entry.Node), findForwarder(assignment, entry.Node.Incarnation), &k.cluster.result
 		isAbandoned := next.GetAbandoned() && !entry.Abandoned

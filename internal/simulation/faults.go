@@ -43,6 +43,8 @@ const (
 	FaultsShortStall
 	// FaultsMixedMassPause pauses two forwarders and the gateways of one zone for 2 s.
 	FaultsMixedMassPause
+	// FaultsGatewayCrash kills one gateway that owns a meeting.
+	FaultsGatewayCrash
 )
 
 // fault starts when it is called, and returns the function that ends it.
@@ -66,6 +68,8 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 		}
 	case FaultsForwarderCrash:
 		c.scheduleFault(start, faultPeriod/2, func(time.Duration) func() { return crashProcesses(c.findBusyForwarder().process) })
+	case FaultsGatewayCrash:
+		c.scheduleFault(start, faultPeriod/2, func(time.Duration) func() { return crashProcesses(c.findOwnerGateway().process) })
 	case FaultsZoneCrash:
 		c.scheduleFault(start, faultPeriod*2/3, func(time.Duration) func() { return crashProcesses(c.listZoneProcesses(c.findBusyForwarder().zone)...) })
 	case FaultsZoneInboundLoss:
@@ -173,6 +177,14 @@ func (c *cluster) findBusyForwarder() *node {
 		return c.findNode(forwarders[0].Node)
 	}
 	return chooseOne(c.random, c.nodes)
+}
+
+// findOwnerGateway returns the owner of a random meeting, or any gateway if that has none.
+func (c *cluster) findOwnerGateway() *node {
+	if owner := c.store.assignments[chooseOne(c.random, c.clients).meetingID].GetOwner(); owner != nil {
+		return c.findNode(owner)
+	}
+	return c.nodes[forwardersPerZone]
 }
 
 func (c *cluster) crashTargets(time.Duration) func() { return crashProcesses(c.chooseTargets()...) }

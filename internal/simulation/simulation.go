@@ -74,6 +74,8 @@ type Result struct {
 	FailoverTimes []time.Duration
 	// ReplacementTimes has the same for the first assignment that dropped or abandoned it.
 	ReplacementTimes []time.Duration
+	// TakeoverTimes has the same for each assignment that replaced a crashed owner gateway.
+	TakeoverTimes []time.Duration
 }
 
 // cluster is the state of one run.

@@ -55,15 +55,17 @@ func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
 			total.LastLapseDelay = max(total.LastLapseDelay, result.LastLapseDelay)
 			total.FailoverTimes = append(total.FailoverTimes, result.FailoverTimes...)
 			total.ReplacementTimes = append(total.ReplacementTimes, result.ReplacementTimes...)
+			total.TakeoverTimes = append(total.TakeoverTimes, result.TakeoverTimes...)
 			return nil
 		})
 	}
 	require.NoError(t, runs.Wait())
 	counts := total
-	counts.FailoverTimes, counts.ReplacementTimes = nil, nil
+	counts.FailoverTimes, counts.ReplacementTimes, counts.TakeoverTimes = nil, nil, nil
 	t.Logf("%d seeds: %+v", defaultSeedCount, counts)
 	logDistribution(t, "failovers", total.FailoverTimes)
 	logDistribution(t, "replacements", total.ReplacementTimes)
+	logDistribution(t, "takeovers", total.TakeoverTimes)
 	return total
 }
 
@@ -92,6 +94,12 @@ func TestCrashedForwarderIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
 	total := runSeeds(t, 2, Options{Faults: FaultsForwarderCrash, HomeZoneCount: 3})
 	require.NotEmpty(t, total.FailoverTimes)
 	require.Less(t, slices.Max(total.FailoverTimes), 550*time.Millisecond)
+}
+
+func TestCrashedGatewayIsReplacedWhenItsLeaseExpires(t *testing.T) {
+	times := runSeeds(t, 8, Options{Faults: FaultsGatewayCrash, HomeZoneCount: 3}).TakeoverTimes
+	require.NotEmpty(t, times)
+	require.Less(t, slices.Max(times), 1650*time.Millisecond)
 }
 
 func TestCrashedZoneIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
