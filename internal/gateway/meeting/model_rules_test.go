@@ -28,6 +28,9 @@ type modelSchedule struct {
 
 // modelLesson is the state that the next lesson does not inherit.
 type modelLesson struct {
+	// hasReachedStart is set by a move after the scheduled start.
+	hasReachedStart bool
+
 	isRunning, hadTeacher, hasOnlyPreviousTeachers bool
 	// needsTeacher is set if any version of the lesson's schedule lacked open_without_teacher.
 	needsTeacher           bool
@@ -214,7 +217,7 @@ func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 	mustWait := !m.hasTeacher() && (claims.Lobby || m.wasEnded || (m.needsTeacher && !m.hadTeacher))
 	mayWait := mustWait || (!m.hasTeacher() && (m.needsTeacher || isWaiting))
 	switch {
-	case m.bannedIDs[id] || m.previousBannedIDs[id] && time.Now().Before(m.schedule.startTime):
+	case m.bannedIDs[id] || m.previousBannedIDs[id] && m.isBeforeStart():
 		return []sessionStatus{signaling.CodeBanned}
 	case claims.Role != signaling.RoleTeacher && m.hadTeacher && !m.hasTeacher() && m.settings.TeacherAbsence == signaling.AbsenceEnd && (claims.Lobby || m.needsTeacher):
 		return []sessionStatus{statusWaiting}
@@ -268,7 +271,11 @@ func (m *meetingModel) endSession(participantID string, status sessionStatus) {
 }
 
 func (m *meetingModel) isProvisional() bool {
-	return m.hasOnlyPreviousTeachers && time.Now().Before(m.schedule.startTime)
+	return m.hasOnlyPreviousTeachers && m.isBeforeStart()
+}
+
+func (m *meetingModel) isBeforeStart() bool {
+	return !m.hasReachedStart && time.Now().Before(m.schedule.startTime)
 }
 
 func (m *meetingModel) applyAbsencePolicy() {

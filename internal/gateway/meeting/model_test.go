@@ -259,6 +259,7 @@ func (r *modelRun) editSchedule() {
 // moveSchedule adds a start one minute later and then deletes the old start, which must have no effect.
 func (r *modelRun) moveSchedule() {
 	moved, old := r.model.nearest, *r.model.nearest
+	r.model.hasReachedStart = r.model.hasReachedStart || r.model.schedule == moved && !time.Now().Before(old.startTime)
 	if moved.startTime = old.startTime.Add(time.Minute); time.Since(old.startTime) < 30*time.Second {
 		r.assignSchedules(nil, &old, moved)
 	} else {
