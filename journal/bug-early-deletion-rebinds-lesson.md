@@ -1,11 +1,11 @@
 # early-deletion-rebinds-lesson
 
-**Found by** a model's review of changed tests: 9e817d8 added a delay of 10 s to two tests, which hid this regression. Not reproduced with real processes.
+**Found by** a model's review of changed tests: 9e817d8 added a delay of 10 s to two tests, which hid this regression.
 
-**How it showed.** A lesson whose schedule is deleted in its first 10 s is bound to a neighbouring schedule that starts within 15 minutes. With a later neighbour, it gets that one's policy and does not end at that one's start. With an earlier neighbour, a move that deletes first ends the students' sessions.
+**How it showed.** A lesson whose schedule was deleted in its first 10 s was bound to a neighbouring schedule that starts within 15 minutes. It got that one's policy, or its students' sessions ended.
 
-**Cause.** For `moveTimeoutMs`, `matchSchedules` clears `PreviousStartUnixMs` and `NextStartUnixMs`, because the lesson may have begun between the two calls of a move. `findMovedStart` then takes the neighbour for the moved schedule.
+**Cause.** The owner could not tell a neighbouring period from the new start of a move, so it took every neighbour for one.
 
-**Fix.** None: the bug is open, and no fix was attempted.
+**Fix.** The leader stores when each start was added. Only a start that was added at most 10 s before the lesson began can be the other half of a move.
 
-**Test.** `TestEarlyDeletionDoesNotBindLessonToNextShortPeriod` and `TestSmallMoveKeepsLessonInEitherOrder/after_a_short_period_without_delay`, both marked as expected to fail.
+**Test.** `TestEarlyDeletionDoesNotBindLessonToNextShortPeriod`, `TestSmallMoveKeepsLessonInEitherOrder`, `TestAssignmentHasTimeOfFirstWriteOfEachStart`. `TestLessonThatBeginsDuringMoveFollowsNewStart` now adds its two starts in two calls, as a move does.

@@ -2,10 +2,12 @@
 
 **Found by** a model developer, while fixing takeover-restarts-lesson-timeout.
 
-**How it showed.** If somebody has waited in the lobby, a change of the owner gateway restarts the 10 minutes for which students wait after `end`.
+**How it showed.** If somebody had waited in the lobby, a change of the owner gateway restarted the 10 minutes for which students wait after `end`.
 
-**Cause.** If the roster has a lobby entry, a new owner counts the wait from its own start.
+**Cause.** The end of a wait was not stored, so a new owner counted from its own start.
 
-**Fix.** Open, not attempted.
+**Fix.** The owner of a meeting without members commits the time at which its lobby became empty.
 
-**Test.** `TestNewOwnerContinuesWaitAfterEndDespiteLobbyEntry`, expected to fail.
+**Cost.** One commit each time that such a lobby empties or fills.
+
+**Test.** `TestNewOwnerContinuesWaitAfterEndDespiteLobbyEntry`, `TestNewOwnerCountsWaitAfterEndFromLastLobbyEntry`.
