@@ -24,7 +24,7 @@ const (
 	// adoptedSequenceStep puts a successor's transport-wide sequence numbers ahead of all that its
 	// client has received. A browser's feedback cannot follow a step backwards.
 	adoptedSequenceStep = 2 * sequenceReportInterval
-	// indexReportInterval bounds the age of the uplink packets that can be replayed to a successor.
+	// indexReportInterval is the longest time between two reports of the indexes and clocks of an active uplink.
 	indexReportInterval = 3 * time.Second
 )
 
@@ -68,6 +68,12 @@ func (s *session) installKeys(localKey, remoteKey srtp.MasterKey) {
 func (s *session) completeAdoption() {
 	keys := s.config.Adopted.Keys
 	s.loop.counters.Adoptions++
+	s.connection.pathSwitch.checkTime = s.loop.now
+	if s.publishing != nil {
+		for _, uplink := range s.publishing.uplinks {
+			uplink.adopted.earlierTimestamps = uplink.extrapolateClock(s.config.Adopted)
+		}
+	}
 	s.installKeys(srtp.ParseMasterKey(keys), srtp.ParseMasterKey(keys[srtp.MasterKeyBytes:]))
 	// The client changes its path when the check's response arrives, so this request saves a round trip.
 	for _, uplink := range s.getUplinks() {
@@ -88,7 +94,7 @@ func (s *session) describeAssociation() *clusterpb.Association {
 	s.connection.reportedIndexes, s.connection.indexReportTime = s.collectUplinkIndexes(), s.loop.now
 	return &clusterpb.Association{
 		Keys: s.connection.keys, TransportSequence: uint32(s.connection.reportedSequence), Parameters: s.config.Parameters,
-		NextUplinkIndexes: s.connection.reportedIndexes,
+		NextUplinkIndexes: s.connection.reportedIndexes, UplinkClocks: s.collectUplinkClocks(),
 	}
 }
 
@@ -121,7 +127,7 @@ func (s *session) refreshAssociation() {
 	if c.keys == nil || !s.isConnected() {
 		return
 	}
-	isStale := s.bandwidth.controller.GetNextSequence()-c.reportedSequence >= sequenceReportInterval
+	isStale := s.bandwidth.controller.GetNextSequence()-c.reportedSequence >= sequenceReportInterval || s.needsClockReport()
 	if !isStale && s.loop.now-c.indexReportTime >= indexReportInterval {
 		isStale, c.indexReportTime = !maps.Equal(s.collectUplinkIndexes(), c.reportedIndexes), s.loop.now
 	}

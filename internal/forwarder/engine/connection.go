@@ -44,6 +44,7 @@ type connection struct {
 	// reportedIndexes is the last reported clusterpb.Association.NextUplinkIndexes. It was current at indexReportTime.
 	reportedIndexes map[uint32]uint64
 	indexReportTime time.Duration
+	pathSwitch      pathSwitch
 }
 
 type earlyDatagram struct {
@@ -66,7 +67,11 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTim
 }
 
 func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) bool {
-	switch connection := &s.connection; {
+	connection := &s.connection
+	if connection.pathSwitch.datagramTime == 0 && (protocol == ice.ProtocolRTP || protocol == ice.ProtocolRTCP) {
+		connection.pathSwitch.datagramTime = s.loop.now
+	}
+	switch {
 	case protocol == ice.ProtocolRTP && s.receiveContext != nil:
 		return s.handleRTP(datagram, arrivalTime)
 	case protocol == ice.ProtocolRTCP && s.receiveContext != nil:

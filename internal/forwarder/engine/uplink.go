@@ -66,6 +66,7 @@ type uplink struct {
 
 	workBucket, earlyKeyframeBucket overload.Bucket
 	adopted                         adoptedUplink
+	clock                           uplinkClock
 	audio                           audioReception
 }
 
@@ -158,6 +159,9 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 	if !isValid || u.session.config.Adopted != nil && !u.followsAdoption(header, extendedSequence, arrivalTime) {
 		return true
 	}
+	if header.SSRC == u.ssrc && len(payload) > 0 && extendedSequence >= u.getLog().GetNextSequence() {
+		u.observeTimestamp(header.Timestamp, arrivalTime)
+	}
 	if !u.stream.source.audio {
 		payload = vp9.AddLayerIndexes(payload)
 	}
@@ -187,6 +191,8 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 
 // discardPackets removes what the publisher has sent while its source was not forwarded.
 func (u *uplink) discardPackets() {
+	// The publisher's clock may have stood still meanwhile.
+	u.adopted.earlierTimestamps = timestampRange{}
 	u.stream.log.DiscardPackets()
 	if u.merger != nil {
 		u.merger.DiscardPackets()
@@ -216,7 +222,7 @@ func (s *session) scheduleFeedback(feedbackTime time.Duration) {
 func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 	now := u.session.loop.now
 	// A publisher starts with a keyframe unasked.
-	if !u.getLog().IsEmpty() && u.pollKeyframeRequest(now) {
+	if (!u.getLog().IsEmpty() || u.adopted.hasRejectedPacket) && u.pollKeyframeRequest(now) {
 		u.needsKeyframe = true
 	}
 	hasRequests := u.needsKeyframe

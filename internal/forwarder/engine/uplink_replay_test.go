@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
@@ -30,11 +32,64 @@ func replayKeyframeAfterAdoptions(t *testing.T, keyframeAge time.Duration, adopt
 func TestSuccessorRejectsReplayedUplinkPackets(t *testing.T) {
 	t.Run("reported index", func(t *testing.T) { replayKeyframeAfterAdoptions(t, 5*time.Second, 1) })
 	t.Run("second adoption", func(t *testing.T) { replayKeyframeAfterAdoptions(t, 5*time.Second, 2) })
-	t.Run("index after the last report", func(t *testing.T) {
+	t.Run("start of the stream", func(t *testing.T) { replayKeyframeAfterAdoptions(t, time.Second, 1) })
+	for _, encodingCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("index after the last report, encodings: ", encodingCount), func(t *testing.T) {
+			replayLastKeyframeOfPredecessor(t, encodingCount, true)
+		})
+	}
+	t.Run("running predecessor", func(t *testing.T) {
 		knownbug.ExpectFailure(t, "uplink-replay-after-adoption", `source 5: packet .* follows`, func(t *testing.T) {
-			replayKeyframeAfterAdoptions(t, time.Second, 1)
+			replayLastKeyframeOfPredecessor(t, 1, false)
 		})
 	})
+}
+
+// replayLastKeyframeOfPredecessor suppresses the live packets for 1 s, and then repeats the predecessor's last picture.
+// With isFailover, the predecessor stops one lease before the check. Otherwise it receives for a round trip after it.
+func replayLastKeyframeOfPredecessor(t *testing.T, encodingCount int, isFailover bool) {
+	m := newWireMeeting(t, 1)
+	camera := m.addPublisher(signaling.SourceCamera, encodingCount)
+	client, viewer := camera.client, m.addViewer(0, 0, camera)
+	m.advanceTime(5500 * time.Millisecond)
+	if !isFailover {
+		client.connectTo(1)
+	}
+	sessions := client.sessions
+	client.sessions, camera.needsKeyframe, camera.isPaused = sessions[:1], true, true
+	m.advanceTime(100 * time.Millisecond)
+	client.sessions, camera.nextTime = sessions, m.now+1500*time.Millisecond
+	if isFailover {
+		m.advanceTime(400 * time.Millisecond)
+		client.connectTo(1)
+	}
+	m.advanceTime(time.Second)
+	for _, encoding := range camera.encodings {
+		for index := encoding.nextIndex - 10; index < encoding.nextIndex; index++ {
+			camera.sendPacket(encoding.history[uint16(index)], false)
+		}
+	}
+	camera.isPaused = false
+	m.advanceTime(2 * time.Second)
+	require.Greater(t, len(viewer.listStampsSince(camera, m.now-time.Second)), 25)
+}
+
+// Chromium's timestamps stand still during a mute, so new audio can have those of the time before the adoption.
+func TestSuccessorAcceptsAudioAfterPauseOfItsClock(t *testing.T) {
+	for _, muteDuration := range []time.Duration{400 * time.Millisecond, 2 * time.Second} {
+		m := newWireMeeting(t, 1)
+		microphone := m.addPublisher(signaling.SourceMicrophone, 1)
+		viewer := m.addViewer(0, 0)
+		m.advanceTime(time.Second)
+		microphone.isPaused, microphone.clockDelay = true, muteDuration
+		microphone.setEnabled(muteDuration > time.Second)
+		m.advanceTime(muteDuration)
+		microphone.client.connectTo(1)
+		microphone.setEnabled(true)
+		microphone.isPaused = false
+		m.advanceTime(20 * audioFrameDuration)
+		require.Greater(t, len(viewer.listStampsSince(microphone, m.now-20*audioFrameDuration)), 15)
+	}
 }
 
 func TestReplayedRTCPDoesNotMoveAdoptedTransport(t *testing.T) {
@@ -60,20 +115,54 @@ func TestReplayedRTCPDoesNotMoveAdoptedTransport(t *testing.T) {
 	}
 }
 
-// A predecessor that never gets its hand-over still requests audio, and the repairs reach the successor.
 func TestSuccessorIgnoresAudioRepairsWithJitter(t *testing.T) {
-	knownbug.ExpectFailure(t, "audio-repeats-without-hand-over", `source 4: packet .* follows`, func(t *testing.T) {
-		m := newWireMeeting(t, 1)
-		microphone := m.addPublisher(signaling.SourceMicrophone, 1)
-		m.addViewer(0, 0)
-		m.advanceTime(time.Second)
-		microphone.client.connectTo(1)
-		microphone.nextTime += 2 * audioFrameDuration
-		encoding := microphone.encodings[0]
-		for _, distance := range []uint64{6, 5} {
-			microphone.retransmitPacket(encoding, uint16(encoding.nextIndex-distance))
-			m.advanceTime(audioFrameDuration / 2)
-		}
-		m.advanceTime(time.Second)
-	})
+	m := newWireMeeting(t, 1)
+	microphone := m.addPublisher(signaling.SourceMicrophone, 1)
+	viewer := m.addViewer(0, 0)
+	m.advanceTime(time.Second)
+	microphone.client.connectTo(1)
+	microphone.nextTime += 2 * audioFrameDuration
+	repairAudioWithJitter(microphone)
+	m.advanceTime(time.Second)
+	require.Greater(t, len(viewer.listStampsSince(microphone, m.now-time.Second)), 40)
+}
+
+func repairAudioWithJitter(microphone *wireSource) {
+	encoding := microphone.encodings[0]
+	for _, distance := range []uint64{6, 5} {
+		microphone.retransmitPacket(encoding, uint16(encoding.nextIndex-distance))
+		microphone.client.meeting.advanceTime(audioFrameDuration / 2)
+	}
+}
+
+// Until its hand-over, a predecessor requests the audio that it has missed in the round trip after the check.
+func TestSuccessorIgnoresAudioRepairsForRunningPredecessor(t *testing.T) {
+	const roundTripTime = 200 * time.Millisecond
+	for name, testCase := range map[string]struct{ handOverDelay, repairDelay, startDelay time.Duration }{
+		"no hand-over":     {time.Hour, 650 * time.Millisecond, 100 * time.Millisecond},
+		"late hand-over":   {250 * time.Millisecond, 230 * time.Millisecond, 50 * time.Millisecond},
+		"timely hand-over": {0, 0, 50 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newWireMeeting(t, 1)
+			microphone := m.addPublisher(signaling.SourceMicrophone, 1)
+			client, viewer := microphone.client, m.addViewer(0, 0)
+			m.advanceTime(time.Second)
+			client.association.IsPredecessorAssigned = true
+			client.connectTo(1)
+			sessions, successor := client.sessions, client.getSession()
+			client.sessions, successor.viewing.isHeld = sessions[:1], true
+			m.scheduleTask(testCase.handOverDelay, func() { successor.takeOver(&clusterpb.TakeOver{MaxReplayAgeMs: 1000}) })
+			m.advanceTime(roundTripTime)
+			client.sessions, microphone.isPaused = sessions, true
+			client.sendRTCP(rtcppacket.AppendPictureLoss(nil, wireFeedbackSSRC, 0))
+			if m.advanceTime(testCase.repairDelay); testCase.repairDelay > 0 {
+				repairAudioWithJitter(microphone)
+				m.advanceTime(2 * audioFrameDuration)
+			}
+			microphone.isPaused = false
+			m.advanceTime(testCase.startDelay + time.Second)
+			require.Greater(t, len(viewer.listStampsSince(microphone, m.now-time.Second)), 47)
+		})
+	}
 }

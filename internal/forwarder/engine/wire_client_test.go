@@ -53,8 +53,9 @@ type wireClient struct {
 	suspendedSourceIDs []uint32
 	isConnected        bool
 	repairedStamps     []wireStamp
-	// association is the gateway's copy: that of the latest TransportState.
-	association *clusterpb.Association
+	// association is the gateway's copy: that of the latest TransportState, at associationTime.
+	association     *clusterpb.Association
+	associationTime time.Duration
 }
 
 func (m *wireMeeting) addClient() *wireClient {
@@ -96,6 +97,7 @@ func (c *wireClient) connectTo(loopIndex int) {
 	}
 	if len(c.sessions) > 0 {
 		config.IsSuccessor, config.Adopted = true, c.association
+		c.association.AgeMs = uint64((c.meeting.now - c.associationTime).Milliseconds())
 	}
 	owner := c.meeting.loops[loopIndex].meetings[wireMeetingKey]
 	owner.addSession(config)

@@ -39,6 +39,8 @@ type wireSource struct {
 	// isOn is the roster's state, and isPaused the encoder's. A paused encoder still answers keyframe requests.
 	isOn, isPaused, isAudio, needsKeyframe bool
 	interval, nextTime                     time.Duration
+	// clockDelay is the time for which the audio timestamps have stood still.
+	clockDelay time.Duration
 	// frameBytes has the payload size of each layer's frame.
 	frameBytes []int
 	audioLevel uint8
@@ -124,7 +126,7 @@ func (s *wireSource) sendFrame() {
 			}
 			payload := descriptor.Append(nil)
 			if s.isAudio {
-				header = rtpheader.Header{SSRC: encoding.ssrc, PayloadType: wireOpusType, Timestamp: uint32(now.Milliseconds() * 48), AudioLevel: s.audioLevel}
+				header = rtpheader.Header{SSRC: encoding.ssrc, PayloadType: wireOpusType, Timestamp: uint32((now - s.clockDelay).Milliseconds() * 48), AudioLevel: s.audioLevel}
 				payload = []byte{opus.SpeechTOC | unjoinableCode}
 			}
 			payload = append(payload, make([]byte, max(frameBytes/partCount-len(payload)-wireStampBytes, 0))...)

@@ -15,8 +15,11 @@ const adoptionTimeout = 2 * time.Second
 // adoptionState is what a successor needs to continue a member's newest transport. It outlives
 // that transport's forwarder, exists only in memory, and is zero if the member needs a new connection.
 type adoptionState struct {
-	transportID  uint16
-	association  *clusterpb.Association
+	transportID uint16
+	association *clusterpb.Association
+	// The forwarder with incarnation has reported association at reportTime.
+	incarnation  uint64
+	reportTime   time.Duration
 	estimateKbps uint32
 	// isDemandKnown is set for each kind of source whose member.lastLayerCounts the client's peer connection has.
 	isDemandKnown [signaling.SourceScreen + 1]bool
@@ -34,6 +37,7 @@ func (c *Coordinator) recordAssociation(now time.Duration, t *transport, associa
 	}
 	if m := t.member; t.id >= m.lastTransportID {
 		m.adoption.transportID, m.adoption.association = t.id, association
+		m.adoption.incarnation, m.adoption.reportTime = t.forwarder.incarnation, now
 	}
 }
 
@@ -61,7 +65,14 @@ func (c *Coordinator) startAdoption(now time.Duration, m *member) {
 		Parameters:   association.Parameters,
 		EstimateKbps: m.adoption.estimateKbps,
 		IsAdoptable:  true,
-		adopted:      &clusterpb.Association{Keys: association.Keys, TransportSequence: association.TransportSequence, NextUplinkIndexes: association.NextUplinkIndexes},
+		adopted: &clusterpb.Association{
+			Keys:                  association.Keys,
+			TransportSequence:     association.TransportSequence,
+			NextUplinkIndexes:     association.NextUplinkIndexes,
+			UplinkClocks:          association.UplinkClocks,
+			AgeMs:                 uint64((now - m.adoption.reportTime).Milliseconds()),
+			IsPredecessorAssigned: c.findForwarder(m.adoption.incarnation) != nil,
+		},
 	})
 	t.isAdopted = true
 }

@@ -57,6 +57,7 @@ func (f *moveFixture) reportConnected(incarnation uint64, index, transportID uin
 	state := &clusterpb.TransportState{Transport: &clusterpb.TransportKey{MemberIndex: index, TransportId: transportID}, Connected: true}
 	if isAdoptable {
 		state.Association = &clusterpb.Association{Keys: []byte{byte(index)}, Parameters: &clusterpb.TransportParameters{}, NextUplinkIndexes: map[uint32]uint64{100: 7}}
+		state.Association.UplinkClocks = map[uint32]*clusterpb.UplinkClock{100: {Timestamp: 9000}}
 	}
 	f.HandleEvent(f.now, incarnation, &clusterpb.Event{Kind: &clusterpb.Event_TransportState{TransportState: state}})
 }
@@ -118,6 +119,17 @@ func TestFailoverAdoptsEachTimeUnderTheNextTransportID(t *testing.T) {
 		f.reportConnected(uint64(id), viewerIndex, uint32(id), true)
 		f.advanceTime(2 * adoptionTimeout)
 		require.Empty(t, f.messages[viewerIndex])
+	}
+}
+
+func TestSuccessorLearnsWhatItsPredecessorMayHaveReceived(t *testing.T) {
+	for isAssigned, assignment := range map[bool]*clusterpb.Assignment{false: assignForwarders(0, 2), true: assignAbandonedForwarder()} {
+		f := newMoveFixture(true)
+		f.setAssignment(assignment)
+		adopted := findCommand(f, speakerIndex, (*clusterpb.Command).GetAdmit).Adopted
+		require.Equal(t, isAssigned, adopted.IsPredecessorAssigned)
+		require.EqualValues(t, 9000, adopted.UplinkClocks[100].GetTimestamp())
+		require.EqualValues(t, (time.Second + moveStepInterval).Milliseconds(), adopted.AgeMs)
 	}
 }
 
