@@ -10,22 +10,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
-func TestConsecutiveNewcomersReceiveScreenWithinThreeSeconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "newcomers-wait-for-screen", "viewer [1-9] has no screen packet", func(t *testing.T) {
-		const timeout = 3 * time.Second
-		m := newWireMeeting(t, 1)
-		screen := m.addPublisher(signaling.SourceScreen, 1)
-		screen.frameBytes, screen.interval = []int{100_000}, 900*time.Millisecond
-		for index := range 5 {
-			m.advanceTime(1200 * time.Millisecond)
-			viewer := m.addViewer(0, 0, screen)
-			for joinTime := m.now; len(viewer.stampsBySource[screen.id]) == 0; m.advanceTime(wireStepDuration) {
-				require.Less(t, m.now-joinTime, timeout, "viewer %d has no screen packet after %v", index, timeout)
-			}
-		}
-	})
-}
-
 func TestViewerKeepsLayersAcrossLargeKeyframe(t *testing.T) {
 	t.Run("without uplink loss", func(t *testing.T) { checkLayersAfterLargeKeyframe(t, false) })
 	t.Run("with uplink loss", func(t *testing.T) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -134,11 +135,28 @@ func TestLimitScreenKeyframesOfConsecutiveJoins(t *testing.T) {
 	m.advanceTime(time.Second)
 	requireStartAt(t, screen, m.now, m.addViewer(1, 0, screen))
 	var viewer *wireClient
-	for range 6 {
+	for range 36 {
 		viewer = m.addViewer(0, 0, screen)
-		m.advanceTime(1500 * time.Millisecond)
+		m.advanceTime(250 * time.Millisecond)
 	}
-	require.LessOrEqual(t, screen.keyframeRequestCount, 4, "two early keyframes, then one per 4.5 s")
-	m.advanceTime(3500 * time.Millisecond)
+	starts := slices.DeleteFunc(m.clients[1].listStampsSince(screen, 0), func(stamp wireStamp) bool { return !stamp.IsKeyframe || !stamp.IsFirst })
+	require.LessOrEqual(t, len(starts), 8, "two early keyframes, then one per 2 s")
+	m.advanceTime(2750 * time.Millisecond)
 	require.NotEmpty(t, viewer.stampsBySource[screen.id])
+}
+
+func TestConsecutiveNewcomersReceiveScreenWithinThreeSeconds(t *testing.T) {
+	for _, keyframeBytes := range []int{100_000, 250_000} {
+		const timeout = 3 * time.Second
+		m := newWireMeeting(t, 1)
+		screen := m.addPublisher(signaling.SourceScreen, 1)
+		screen.frameBytes, screen.interval = []int{keyframeBytes}, 900*time.Millisecond
+		for index := range 5 {
+			m.advanceTime(1200 * time.Millisecond)
+			viewer := m.addViewer(0, 0, screen)
+			for joinTime := m.now; len(viewer.stampsBySource[screen.id]) == 0; m.advanceTime(wireStepDuration) {
+				require.Less(t, m.now-joinTime, timeout, "viewer %d has no screen packet after %v", index, timeout)
+			}
+		}
+	}
 }

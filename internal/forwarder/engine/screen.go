@@ -17,8 +17,9 @@ const (
 	windowPollInterval = 15 * time.Millisecond
 	// For viewers without a picture, a screen sends earlyKeyframeBurstCount keyframes
 	// before packetlog.Log.AllowsKeyframeRequest, and then one per earlyKeyframeInterval.
+	// A newcomer may not replay an earlier keyframe, so that interval bounds its wait.
 	earlyKeyframeBurstCount = 2
-	earlyKeyframeInterval   = 30 * time.Second
+	earlyKeyframeInterval   = 2 * time.Second
 )
 
 // fitScreens gives the base layer of each screen a rate that fits availableKbps. It takes more than quietScreenKbps only
@@ -68,7 +69,8 @@ func (s *stream) allowsReplay(admissionTime time.Duration) bool {
 // pollKeyframeRequest reports whether a keyframe request must go to the publisher now, and records it as sent.
 func (u *uplink) pollKeyframeRequest(now time.Duration) bool {
 	requests, bucket := &u.stream.keyframes, u.earlyKeyframeBucket
-	isAllowed := u.stream.log.AllowsKeyframeRequest(now) || requests.GetPendingPriority(now) == keyframe.PriorityUrgent &&
+	// A retry asks for the keyframe that the first request has paid for.
+	isAllowed := requests.HasUnansweredRequest() || u.stream.log.AllowsKeyframeRequest(now) || requests.GetPendingPriority(now) == keyframe.PriorityUrgent &&
 		bucket.ChargeCost(now, earlyKeyframeInterval, earlyKeyframeBurstCount*earlyKeyframeInterval)
 	if !isAllowed || !requests.PollRequest(now) {
 		return false

@@ -105,6 +105,9 @@ func (c *Coalescer) GetPendingPriority(now time.Duration) Priority {
 	return PriorityNone
 }
 
+// HasUnansweredRequest reports whether a request was sent since the latest keyframe.
+func (c *Coalescer) HasUnansweredRequest() bool { return c.unansweredCount > 0 }
+
 // PollRequest reports whether a request must go to the sender now, and records it as sent.
 func (c *Coalescer) PollRequest(now time.Duration) bool {
 	priority := c.GetPendingPriority(now)
