@@ -43,11 +43,15 @@ func (c *Client) applyAudited(ctx context.Context, caller *auth.Caller, apply fu
 	if err != nil {
 		return err
 	}
-	if err = apply(); hasErrorCode(err, signaling.CodeInvalidRequest) || hasErrorCode(err, CodeNotFound) {
+	if err = apply(); isFinalRefusal(err) {
 		// The caller must get the refusal even if its records remain.
 		_ = callStore(context.WithoutCancel(ctx), func(ctx context.Context) error { return c.events.DeleteChanges(ctx, keys) })
 	}
 	return err
+}
+
+func isFinalRefusal(err error) bool {
+	return hasErrorCode(err, signaling.CodeInvalidRequest) || hasErrorCode(err, CodeNotFound)
 }
 
 func hasErrorCode(err error, code signaling.ErrorCode) bool {

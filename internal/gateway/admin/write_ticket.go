@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
 // callLeaderWithTicket is callLeader for a write. It fills ticket, a field of request, so that the leader
@@ -15,6 +16,7 @@ import (
 func callLeaderWithTicket[Request, Response any](ctx context.Context, leader clusterpb.GlobalControllerClient,
 	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request, ticket **clusterpb.WriteTicket,
 ) error {
+	mayHaveApplied := false
 	_, err := callLeader(ctx, func(ctx context.Context, request Request, options ...grpc.CallOption) (response Response, err error) {
 		for {
 			// A leader of an earlier release issues no tickets.
@@ -22,9 +24,13 @@ func callLeaderWithTicket[Request, Response any](ctx context.Context, leader clu
 				return response, err
 			}
 			if response, err = method(ctx, request, options...); status.Code(err) != codes.Aborted {
+				mayHaveApplied = mayHaveApplied || status.Code(err) == codes.Unavailable
 				return response, err
 			}
 		}
 	}, request)
+	if mayHaveApplied && isFinalRefusal(err) {
+		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "an attempt may have applied, and its retry was refused: " + err.Error()}
+	}
 	return err
 }

@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+)
+
+// failingLeader answers each SetSchedule with the next of statusCodes.
+type failingLeader struct {
+	clusterpb.GlobalControllerClient
+	statusCodes []codes.Code
+}
+
+func (*failingLeader) GetWriteTicket(context.Context, *clusterpb.GetWriteTicketRequest, ...grpc.CallOption) (*clusterpb.WriteTicket, error) {
+	return &clusterpb.WriteTicket{}, nil
+}
+
+func (l *failingLeader) SetSchedule(context.Context, *clusterpb.SetScheduleRequest, ...grpc.CallOption) (*clusterpb.SetScheduleResponse, error) {
+	code := l.statusCodes[0]
+	l.statusCodes = l.statusCodes[1:]
+	return nil, status.Error(code, "injected")
+}
+
+func TestRefusalAfterUnknownOutcomeKeepsAuditRecord(t *testing.T) {
+	client := startTestClient(t)
+	client.leader = &failingLeader{statusCodes: []codes.Code{codes.Unavailable, codes.InvalidArgument, codes.InvalidArgument}}
+	for _, expected := range []signaling.ErrorCode{signaling.CodeUnavailable, signaling.CodeInvalidRequest} {
+		err := client.SetSchedules(t.Context(), &auth.Caller{ID: "portal"}, Schedule{MeetingID: "math", StartTime: time.Now()})
+		require.True(t, hasErrorCode(err, expected), "error is %v; expected %s", err, expected)
+		events, err := client.events.ReadLog(t.Context(), "math", time.Now())
+		require.NoError(t, err)
+		require.Len(t, events, 1)
+	}
+}
