@@ -355,7 +355,7 @@ paths:
     post:
       operationId: replayEvents
       tags: [fleet]
-      summary: Deliver the events since a time again. Delivered events are kept for 3 days.
+      summary: Deliver the events since a time again. Delivered events are kept for 3 days, or for event_retention if that is shorter.
       requestBody:
         required: true
         content:

@@ -47,7 +47,7 @@ func newWebhookCommand() *cobra.Command {
 			_, err := fmt.Fprintf(output, "%d events await delivery\n", result["backlog_count"])
 			return err
 		})
-	addTimeFlag(replay, &since, "since", "`TIME` of the first event; delivered events are kept for 3 days")
+	addTimeFlag(replay, &since, "since", "`TIME` of the first event; delivered events are kept for 3 days, or for gateway.event_retention if that is shorter")
 	cobra.CheckErr(replay.MarkFlagRequired("since"))
 	command.AddCommand(export, replay)
 	return command
