@@ -27,8 +27,10 @@ type ReadChecksumsRequest struct {
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	RestoreId  uint64 `protobuf:"varint,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// Keys of the bucket in which etcd stores revisions, in ascending order.
-	Revisions     [][]byte       `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"`
-	Scope         *RevisionScope `protobuf:"bytes,4,opt,name=scope,proto3" json:"scope,omitempty"`
+	Revisions [][]byte       `protobuf:"bytes,3,rep,name=revisions,proto3" json:"revisions,omitempty"`
+	Scope     *RevisionScope `protobuf:"bytes,4,opt,name=scope,proto3" json:"scope,omitempty"`
+	// One per revision, to ask a stopped member about the writes that only its log has.
+	Writes        []*RevisionWrite `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,75 @@ func (x *ReadChecksumsRequest) GetScope() *RevisionScope {
 	return nil
 }
 
+func (x *ReadChecksumsRequest) GetWrites() []*RevisionWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+// The content of one revision of a copy.
+type RevisionWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ValueChecksum uint64                 `protobuf:"fixed64,2,opt,name=value_checksum,json=valueChecksum,proto3" json:"value_checksum,omitempty"`
+	// The checksum of the whole entry, which the member returns if its log has that write.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevisionWrite) Reset() {
+	*x = RevisionWrite{}
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevisionWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevisionWrite) ProtoMessage() {}
+
+func (x *RevisionWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevisionWrite.ProtoReflect.Descriptor instead.
+func (*RevisionWrite) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RevisionWrite) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RevisionWrite) GetValueChecksum() uint64 {
+	if x != nil {
+		return x.ValueChecksum
+	}
+	return 0
+}
+
+func (x *RevisionWrite) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // The part of a copy in which it has no other revisions than those of the request.
 type RevisionScope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -102,13 +173,14 @@ type RevisionScope struct {
 	LastRevision    int64 `protobuf:"varint,4,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
 	// The last log entry that the copy includes.
 	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevisionScope) Reset() {
 	*x = RevisionScope{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +192,7 @@ func (x *RevisionScope) String() string {
 func (*RevisionScope) ProtoMessage() {}
 
 func (x *RevisionScope) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +205,7 @@ func (x *RevisionScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevisionScope.ProtoReflect.Descriptor instead.
 func (*RevisionScope) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RevisionScope) GetStart() []byte {
@@ -171,6 +243,13 @@ func (x *RevisionScope) GetIndex() uint64 {
 	return 0
 }
 
+func (x *RevisionScope) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type ReadChecksumsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per revision: zero if it is absent or invalid. Empty if the database is
@@ -180,13 +259,15 @@ type ReadChecksumsResponse struct {
 	MissingRevisions [][]byte `protobuf:"bytes,2,rep,name=missing_revisions,json=missingRevisions,proto3" json:"missing_revisions,omitempty"`
 	// The last main revision that missing_revisions covers, or zero.
 	CheckedRevision int64 `protobuf:"varint,3,opt,name=checked_revision,json=checkedRevision,proto3" json:"checked_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The main revision after the last one in the database of a stopped member, or zero.
+	FirstLoggedRevision int64 `protobuf:"varint,4,opt,name=first_logged_revision,json=firstLoggedRevision,proto3" json:"first_logged_revision,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadChecksumsResponse) Reset() {
 	*x = ReadChecksumsResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +279,7 @@ func (x *ReadChecksumsResponse) String() string {
 func (*ReadChecksumsResponse) ProtoMessage() {}
 
 func (x *ReadChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +292,7 @@ func (x *ReadChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ReadChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadChecksumsResponse) GetChecksums() []uint64 {
@@ -235,6 +316,13 @@ func (x *ReadChecksumsResponse) GetCheckedRevision() int64 {
 	return 0
 }
 
+func (x *ReadChecksumsResponse) GetFirstLoggedRevision() int64 {
+	if x != nil {
+		return x.FirstLoggedRevision
+	}
+	return 0
+}
+
 type AllowBootstrapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -243,7 +331,7 @@ type AllowBootstrapRequest struct {
 
 func (x *AllowBootstrapRequest) Reset() {
 	*x = AllowBootstrapRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +343,7 @@ func (x *AllowBootstrapRequest) String() string {
 func (*AllowBootstrapRequest) ProtoMessage() {}
 
 func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +356,7 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{4}
 }
 
 type AllowBootstrapResponse struct {
@@ -279,7 +367,7 @@ type AllowBootstrapResponse struct {
 
 func (x *AllowBootstrapResponse) Reset() {
 	*x = AllowBootstrapResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +379,7 @@ func (x *AllowBootstrapResponse) String() string {
 func (*AllowBootstrapResponse) ProtoMessage() {}
 
 func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +392,7 @@ func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{5}
 }
 
 type GetLogStatusRequest struct {
@@ -319,7 +407,7 @@ type GetLogStatusRequest struct {
 
 func (x *GetLogStatusRequest) Reset() {
 	*x = GetLogStatusRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +419,7 @@ func (x *GetLogStatusRequest) String() string {
 func (*GetLogStatusRequest) ProtoMessage() {}
 
 func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +432,7 @@ func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetLogStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetLogStatusRequest) GetMinTerm() uint64 {
@@ -383,7 +471,7 @@ type GetLogStatusResponse struct {
 
 func (x *GetLogStatusResponse) Reset() {
 	*x = GetLogStatusResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +483,7 @@ func (x *GetLogStatusResponse) String() string {
 func (*GetLogStatusResponse) ProtoMessage() {}
 
 func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +496,7 @@ func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetLogStatusResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetLogStatusResponse) GetRunning() bool {
@@ -477,7 +565,7 @@ type ExportStateRequest struct {
 
 func (x *ExportStateRequest) Reset() {
 	*x = ExportStateRequest{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +577,7 @@ func (x *ExportStateRequest) String() string {
 func (*ExportStateRequest) ProtoMessage() {}
 
 func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +590,7 @@ func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateRequest.ProtoReflect.Descriptor instead.
 func (*ExportStateRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExportStateRequest) GetAfterBarrier() bool {
@@ -526,7 +614,7 @@ type ExportStateResponse struct {
 
 func (x *ExportStateResponse) Reset() {
 	*x = ExportStateResponse{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +626,7 @@ func (x *ExportStateResponse) String() string {
 func (*ExportStateResponse) ProtoMessage() {}
 
 func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +639,7 @@ func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateResponse.ProtoReflect.Descriptor instead.
 func (*ExportStateResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExportStateResponse) GetHeader() *StateHeader {
@@ -586,7 +674,7 @@ type StateHeader struct {
 
 func (x *StateHeader) Reset() {
 	*x = StateHeader{}
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +686,7 @@ func (x *StateHeader) String() string {
 func (*StateHeader) ProtoMessage() {}
 
 func (x *StateHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_store_gate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +699,7 @@ func (x *StateHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader.ProtoReflect.Descriptor instead.
 func (*StateHeader) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{9}
+	return file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateHeader) GetCurrentTerm() uint64 {
@@ -639,7 +727,7 @@ var File_galemeet_cluster_v1_store_gate_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\n" +
-	"$galemeet/cluster/v1/store_gate.proto\x12\x13galemeet.cluster.v1\"\xad\x01\n" +
+	"$galemeet/cluster/v1/store_gate.proto\x12\x13galemeet.cluster.v1\"\xe9\x01\n" +
 	"\x14ReadChecksumsRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -647,17 +735,24 @@ const file_galemeet_cluster_v1_store_gate_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x02 \x01(\x04R\trestoreId\x12\x1c\n" +
 	"\trevisions\x18\x03 \x03(\fR\trevisions\x128\n" +
-	"\x05scope\x18\x04 \x01(\v2\".galemeet.cluster.v1.RevisionScopeR\x05scope\"\x9d\x01\n" +
+	"\x05scope\x18\x04 \x01(\v2\".galemeet.cluster.v1.RevisionScopeR\x05scope\x12:\n" +
+	"\x06writes\x18\x05 \x03(\v2\".galemeet.cluster.v1.RevisionWriteR\x06writes\"d\n" +
+	"\rRevisionWrite\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
+	"\x0evalue_checksum\x18\x02 \x01(\x06R\rvalueChecksum\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\xb1\x01\n" +
 	"\rRevisionScope\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10compact_revision\x18\x03 \x01(\x03R\x0fcompactRevision\x12#\n" +
 	"\rlast_revision\x18\x04 \x01(\x03R\flastRevision\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\x8d\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"\xc1\x01\n" +
 	"\x15ReadChecksumsResponse\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\x12+\n" +
 	"\x11missing_revisions\x18\x02 \x03(\fR\x10missingRevisions\x12)\n" +
-	"\x10checked_revision\x18\x03 \x01(\x03R\x0fcheckedRevision\"\x17\n" +
+	"\x10checked_revision\x18\x03 \x01(\x03R\x0fcheckedRevision\x122\n" +
+	"\x15first_logged_revision\x18\x04 \x01(\x03R\x13firstLoggedRevision\"\x17\n" +
 	"\x15AllowBootstrapRequest\"\x18\n" +
 	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
@@ -706,35 +801,37 @@ func file_galemeet_cluster_v1_store_gate_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_store_gate_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_store_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_galemeet_cluster_v1_store_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_galemeet_cluster_v1_store_gate_proto_goTypes = []any{
 	(*ReadChecksumsRequest)(nil),   // 0: galemeet.cluster.v1.ReadChecksumsRequest
-	(*RevisionScope)(nil),          // 1: galemeet.cluster.v1.RevisionScope
-	(*ReadChecksumsResponse)(nil),  // 2: galemeet.cluster.v1.ReadChecksumsResponse
-	(*AllowBootstrapRequest)(nil),  // 3: galemeet.cluster.v1.AllowBootstrapRequest
-	(*AllowBootstrapResponse)(nil), // 4: galemeet.cluster.v1.AllowBootstrapResponse
-	(*GetLogStatusRequest)(nil),    // 5: galemeet.cluster.v1.GetLogStatusRequest
-	(*GetLogStatusResponse)(nil),   // 6: galemeet.cluster.v1.GetLogStatusResponse
-	(*ExportStateRequest)(nil),     // 7: galemeet.cluster.v1.ExportStateRequest
-	(*ExportStateResponse)(nil),    // 8: galemeet.cluster.v1.ExportStateResponse
-	(*StateHeader)(nil),            // 9: galemeet.cluster.v1.StateHeader
+	(*RevisionWrite)(nil),          // 1: galemeet.cluster.v1.RevisionWrite
+	(*RevisionScope)(nil),          // 2: galemeet.cluster.v1.RevisionScope
+	(*ReadChecksumsResponse)(nil),  // 3: galemeet.cluster.v1.ReadChecksumsResponse
+	(*AllowBootstrapRequest)(nil),  // 4: galemeet.cluster.v1.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil), // 5: galemeet.cluster.v1.AllowBootstrapResponse
+	(*GetLogStatusRequest)(nil),    // 6: galemeet.cluster.v1.GetLogStatusRequest
+	(*GetLogStatusResponse)(nil),   // 7: galemeet.cluster.v1.GetLogStatusResponse
+	(*ExportStateRequest)(nil),     // 8: galemeet.cluster.v1.ExportStateRequest
+	(*ExportStateResponse)(nil),    // 9: galemeet.cluster.v1.ExportStateResponse
+	(*StateHeader)(nil),            // 10: galemeet.cluster.v1.StateHeader
 }
 var file_galemeet_cluster_v1_store_gate_proto_depIdxs = []int32{
-	1, // 0: galemeet.cluster.v1.ReadChecksumsRequest.scope:type_name -> galemeet.cluster.v1.RevisionScope
-	9, // 1: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
-	5, // 2: galemeet.cluster.v1.StoreGate.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
-	7, // 3: galemeet.cluster.v1.StoreGate.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
-	3, // 4: galemeet.cluster.v1.StoreGate.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
-	0, // 5: galemeet.cluster.v1.StoreGate.ReadChecksums:input_type -> galemeet.cluster.v1.ReadChecksumsRequest
-	6, // 6: galemeet.cluster.v1.StoreGate.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
-	8, // 7: galemeet.cluster.v1.StoreGate.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
-	4, // 8: galemeet.cluster.v1.StoreGate.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
-	2, // 9: galemeet.cluster.v1.StoreGate.ReadChecksums:output_type -> galemeet.cluster.v1.ReadChecksumsResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2,  // 0: galemeet.cluster.v1.ReadChecksumsRequest.scope:type_name -> galemeet.cluster.v1.RevisionScope
+	1,  // 1: galemeet.cluster.v1.ReadChecksumsRequest.writes:type_name -> galemeet.cluster.v1.RevisionWrite
+	10, // 2: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
+	6,  // 3: galemeet.cluster.v1.StoreGate.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
+	8,  // 4: galemeet.cluster.v1.StoreGate.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
+	4,  // 5: galemeet.cluster.v1.StoreGate.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
+	0,  // 6: galemeet.cluster.v1.StoreGate.ReadChecksums:input_type -> galemeet.cluster.v1.ReadChecksumsRequest
+	7,  // 7: galemeet.cluster.v1.StoreGate.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
+	9,  // 8: galemeet.cluster.v1.StoreGate.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
+	5,  // 9: galemeet.cluster.v1.StoreGate.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
+	3,  // 10: galemeet.cluster.v1.StoreGate.ReadChecksums:output_type -> galemeet.cluster.v1.ReadChecksumsResponse
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_store_gate_proto_init() }
@@ -742,14 +839,14 @@ func file_galemeet_cluster_v1_store_gate_proto_init() {
 	if File_galemeet_cluster_v1_store_gate_proto != nil {
 		return
 	}
-	file_galemeet_cluster_v1_store_gate_proto_msgTypes[6].OneofWrappers = []any{}
+	file_galemeet_cluster_v1_store_gate_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_store_gate_proto_rawDesc), len(file_galemeet_cluster_v1_store_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

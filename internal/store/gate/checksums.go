@@ -37,7 +37,13 @@ func (g *Gate) readOwnChecksums(_ context.Context, request *clusterpb.ReadChecks
 	if server == nil {
 		// readStoppedStatus reports an unreadable directory.
 		_ = viewDatabase(g.directory.getDatabasePath(memberDirectory), func(transaction *bbolt.Tx) error {
-			response = collectChecksums(request, newFileView(transaction))
+			view := newFileView(transaction)
+			// A compaction may have deleted the last revisions.
+			lastRevision := max(view.lastRevision, int64(view.readMetadata(schema.ScheduledCompactKeyName)))
+			if response = collectChecksums(request, view); len(request.GetWrites()) > 0 && len(response.Checksums) > 0 {
+				response.Checksums = g.directory.readLoggedChecksums(request, lastRevision)
+			}
+			response.FirstLoggedRevision = lastRevision + 1
 			return nil
 		})
 		return response, nil

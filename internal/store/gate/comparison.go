@@ -22,7 +22,7 @@ import (
 // No stored checksum covers keys, text values or records of earlier releases. But members with one history store
 // identical bytes for a revision, so a copy is compared with the members other than its source. A revision is intact
 // if one of them has the same bytes. Otherwise it is damaged if two have other bytes, and undecided if one has.
-// The absence of a revision is judged by the same counts.
+// The absence of a revision is judged by the same counts. A revision that no database confirms is compared with the logs.
 
 // comparisonBatchSize is the number of revisions per request.
 const comparisonBatchSize = 4096
@@ -55,6 +55,7 @@ func compareDatabase(ctx context.Context, path string, readers map[string]checks
 		return err
 	}
 	var comparisonErr error
+	logReaders := maps.Clone(readers)
 	err = viewDatabase(path, func(transaction *bbolt.Tx) error {
 		view, cursor := newFileView(transaction), transaction.Bucket(schema.Key.Name()).Cursor()
 		compactRevision := int64(view.readMetadata(schema.ScheduledCompactKeyName))
@@ -67,9 +68,9 @@ func compareDatabase(ctx context.Context, path string, readers map[string]checks
 				request.Revisions, values = append(request.Revisions, bytes.Clone(key)), append(values, value)
 			}
 			request.Scope = &clusterpb.RevisionScope{
-				Start: start, End: bytes.Clone(key), CompactRevision: compactRevision, LastRevision: view.lastRevision, Index: view.maxIndex,
+				Start: start, End: bytes.Clone(key), CompactRevision: compactRevision, LastRevision: view.lastRevision, Index: view.maxIndex, Term: metadata.base.term,
 			}
-			comparisonErr = compareBatch(ctx, readers, request, values)
+			comparisonErr = compareBatch(ctx, readers, logReaders, request, values)
 		}
 		return nil
 	})
@@ -77,9 +78,9 @@ func compareDatabase(ctx context.Context, path string, readers map[string]checks
 }
 
 // compareBatch compares values, which belong to request.Revisions. It returns early once all are confirmed,
-// and a member has checked request.Scope and no revision is missing.
-func compareBatch(ctx context.Context, readers map[string]checksumReader, request *clusterpb.ReadChecksumsRequest, values [][]byte) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+// and a member has checked request.Scope and no revision is missing. It deletes the members without a usable log from logReaders.
+func compareBatch(parent context.Context, readers, logReaders map[string]checksumReader, request *clusterpb.ReadChecksumsRequest, values [][]byte) error {
+	ctx, cancel := context.WithTimeout(parent, statusTimeout)
 	defer cancel()
 	type readResult struct {
 		name     string
@@ -97,6 +98,16 @@ func compareBatch(ctx context.Context, readers map[string]checksumReader, reques
 	for index, value := range values {
 		unconfirmed[index] = computeChecksum(value)
 	}
+	addChecksums := func(name string, response *clusterpb.ReadChecksumsResponse) {
+		for index, checksum := range response.GetChecksums() {
+			if expected, isUnconfirmed := unconfirmed[index]; checksum == expected {
+				delete(unconfirmed, index)
+				delete(differingNames, index)
+			} else if isUnconfirmed && checksum != 0 && !slices.Contains(differingNames[index], name) {
+				differingNames[index] = append(differingNames[index], name)
+			}
+		}
+	}
 	responses, isScopeChecked := map[string]*clusterpb.ReadChecksumsResponse{}, false
 	var missing map[string][]string
 	for pendingCount := len(readers); pendingCount > 0 && (len(unconfirmed) > 0 || len(missing) > 0 || !isScopeChecked); pendingCount-- {
@@ -108,14 +119,21 @@ func compareBatch(ctx context.Context, readers map[string]checksumReader, reques
 		}
 		responses[result.name] = result.response
 		missing, isScopeChecked = listMissingRevisions(responses), isScopeChecked || result.response.GetCheckedRevision() > 0
-		for index, checksum := range result.response.GetChecksums() {
-			if expected, isUnconfirmed := unconfirmed[index]; checksum == expected {
-				delete(unconfirmed, index)
-				delete(differingNames, index)
-			} else if isUnconfirmed && checksum != 0 {
-				differingNames[index] = append(differingNames[index], result.name)
-			}
+		addChecksums(result.name, result.response)
+	}
+	for name, readChecksums := range logReaders {
+		isOnlyLogged := func(index int) bool {
+			return responses[name].GetFirstLoggedRevision() > 0 && mvcc.BytesToRev(request.Revisions[index]).Main >= responses[name].GetFirstLoggedRevision()
 		}
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(unconfirmed)), isOnlyLogged) {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(parent, statusTimeout)
+		response, _ := readChecksums(ctx, newLogRequest(request, values))
+		if cancel(); len(response.GetChecksums()) == 0 {
+			delete(logReaders, name)
+		}
+		addChecksums(name, response)
 	}
 	return describeDifferences(values, differingNames, missing)
 }

@@ -150,22 +150,36 @@ func TestFlippedBitWithoutSecondDatabaseIsDetected(t *testing.T) {
 			require.Error(t, WriteOfflineBackup(s.getDirectory(0), filepath.Join(t.TempDir(), "backup")), "backup of a damaged key")
 		})
 	})
-	t.Run("only in the other logs", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "uncompared-entry-stays-damaged", "entries of member", func(t *testing.T) {
+}
+
+func TestFlippedBitOfLastWritesIsFoundInOtherLogs(t *testing.T) {
+	t.Parallel()
+	for name, text := range map[string]string{"key": "revocation", "value": "text-value", "intact": ""} {
+		t.Run(name, func(t *testing.T) {
 			s := startTestStore(t, 3)
 			earlier := dataDirectory(t.TempDir())
 			require.NoError(t, stageBackup(earlier, s.writeBackup()))
 			earlierDatabase, err := os.ReadFile(earlier.getDatabasePath(stagingDirectory))
 			require.NoError(t, err)
+			for _, operation := range []clientv3.Op{
+				clientv3.OpPut("deleted/a", ""), clientv3.OpPut("deleted/b", ""), clientv3.OpDelete("deleted/a"), clientv3.OpDelete("deleted/", clientv3.WithPrefix()),
+			} {
+				require.NoError(t, s.client.Retry(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+					_, err := etcd.Txn(ctx).Then(clientv3.OpTxn(nil, []clientv3.Op{operation}, nil)).Commit()
+					return err
+				}))
+			}
 			s.writeUncheckedEntries(0, 1, 2)
 			s.killMembers(0, 1, 2)
 			source := s.extendHighestLog()
-			s.flipBit(source, "revocation")
+			if text != "" {
+				s.flipBit(source, text)
+			}
 			for _, offset := range []int{1, 2} {
 				require.NoError(t, os.WriteFile(s.getDatabasePath((source+offset)%3), earlierDatabase, fileMode))
 			}
 			s.startMembers(startGated, 0, 1, 2)
 			s.requireUncheckedEntries()
 		})
-	})
+	}
 }
