@@ -175,9 +175,13 @@ func TestFlippedBitOfLastWritesIsFoundInOtherLogs(t *testing.T) {
 			if text != "" {
 				s.flipBit(source, text)
 			}
+			readers := map[string]checksumReader{}
 			for _, offset := range []int{1, 2} {
 				require.NoError(t, os.WriteFile(s.getDatabasePath((source+offset)%3), earlierDatabase, fileMode))
+				directory := s.getDirectory((source + offset) % 3)
+				readers[directory] = (&Gate{directory: dataDirectory(directory)}).readOwnChecksums
 			}
+			require.Equal(t, text == "", compareDatabase(s.ctx, s.getDatabasePath(source), readers) == nil)
 			s.startMembers(startGated, 0, 1, 2)
 			s.requireUncheckedEntries()
 		})

@@ -138,7 +138,9 @@ func (d dataDirectory) readState() (state raftState, databasePath string, err er
 	if err != nil {
 		return raftState{}, "", err
 	}
-	state.advanceBase(metadata.base)
+	if state.isDatabaseUnlogged = metadata.base != state.base && state.findEntry(metadata.base) < 0; !state.isDatabaseUnlogged {
+		state.advanceBase(metadata.base)
+	}
 	state.restoreID = metadata.restoreID
 	return state, databasePath, nil
 }

@@ -53,9 +53,7 @@ func (w *loggedWrites) hasWrite(revision []byte, write *clusterpb.RevisionWrite)
 // It returns nil if the log is unreadable or lacks the copy's last entry.
 func (d dataDirectory) readLoggedChecksums(request *clusterpb.ReadChecksumsRequest, lastRevision int64) []uint64 {
 	state, databasePath, err := d.readState()
-	lastIndex := slices.IndexFunc(state.entries, func(entry *raftpb.Entry) bool {
-		return entry.GetIndex() == request.GetScope().GetIndex() && entry.GetTerm() == request.GetScope().GetTerm()
-	})
+	lastIndex := state.findEntry(position{term: request.GetScope().GetTerm(), index: request.GetScope().GetIndex()})
 	if err != nil || lastIndex < 0 || databasePath != d.getDatabasePath(memberDirectory) || len(request.Writes) != len(request.Revisions) {
 		return nil
 	}

@@ -10,6 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -65,7 +68,7 @@ func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartM
 		return store.StartModeBootstrap, g.replaceDirectory(g.directory.renameMemberToReplaced)
 	}
 	if err := g.copyState(ctx, own, choice, peers); err != nil {
-		if errors.Is(err, errDamaged) {
+		if errors.Is(err, errDamaged) || status.Code(err) == codes.DataLoss {
 			g.damagedSourceName = choice.source.name
 			g.environment.Logger.Error("copy of the store is damaged; restart its source", "source", choice.source.name, "error", err)
 		}

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -218,7 +220,9 @@ func (g *Gate) openState(ctx context.Context, afterBarrier bool) (raftState, dat
 		err = errors.New("store member is not running")
 	case server == nil:
 		var databasePath string
-		if state, databasePath, err = g.directory.readState(); err == nil {
+		if state, databasePath, err = g.directory.readState(); state.isDatabaseUnlogged {
+			err = status.Errorf(codes.DataLoss, "%s is damaged: its log lacks its position", databasePath)
+		} else if err == nil {
 			file, err := os.Open(databasePath)
 			return state, file, err
 		}

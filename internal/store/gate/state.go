@@ -23,6 +23,14 @@ type raftState struct {
 	base position
 	// entries are consecutive. After advanceBase, they start directly after base.
 	entries []*raftpb.Entry
+	// isDatabaseUnlogged is set if the log lacks the position of the database. base and entries are then those of the log.
+	// That position has no checksum. If it is intact, etcd has applied an entry before logging it, and another member has a higher log.
+	isDatabaseUnlogged bool
+}
+
+// findEntry returns the index in entries of the one at target, or -1.
+func (s *raftState) findEntry(target position) int {
+	return slices.IndexFunc(s.entries, func(entry *raftpb.Entry) bool { return position{entry.GetTerm(), entry.GetIndex()} == target })
 }
 
 // advanceBase drops the entries that a database at base includes. It drops all of
