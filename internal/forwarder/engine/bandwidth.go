@@ -135,7 +135,7 @@ func (s *session) allocateLayers() {
 		}
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
-		backlog := slot.cursor.MeasureBacklog(now)
+		backlog := slot.cursor.MeasureLinkBacklog(now)
 		keepsBacklog := !s.loop.governor.IsLate() && controller.CanDrainBacklog(now, backlog, drainDelay)
 		slot.cursor.SetKeepsBacklog(keepsBacklog)
 		slot.cursor.SetLinkDelay(controller.ProjectDelay(now, backlogBytes-slot.cursor.SumBacklogBytes(rtpOverheadBytes), audioKbps))

@@ -37,6 +37,8 @@ type Cursor struct {
 	next int64
 	// startTime is when the cursor started on log. Older packets count as queued since then.
 	startTime time.Duration
+	// readyTime is the latest time at which the sender held the cursor back. No link could have taken the next packet earlier.
+	readyTime time.Duration
 	// position is the newest packet of the current source that the viewer has been sent, on any transport.
 	position rtpheader.Position
 	layer    uint8
@@ -164,7 +166,7 @@ func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int
 	if start == nil || c.isHandedOver(start) || log.GetPosition(start) <= c.position || now-start.ArrivalTime > log.GetMaxReplayAge() || !c.isReadyToLeave(now, log) {
 		return 0
 	}
-	if now-start.ArrivalTime <= FreshKeyframeAge {
+	if now-start.ArrivalTime <= FreshKeyframeAge || c.log == log && c.isAwaitingRepair(now) {
 		c.startAt(now, log, start, uint8(c.target))
 		return 0
 	}
@@ -182,7 +184,10 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 	if c.log != log {
 		return !c.insidePicture || now-c.lastArrivalTime > stalledPictureTimeout
 	}
-	backlog := c.MeasureBacklog(now)
+	backlog := c.MeasureLinkBacklog(now)
+	if c.isAwaitingRepair(now) {
+		backlog = c.MeasureBacklog(now)
+	}
 	// Arrival times would understate the skip after a delay on the uplink.
 	isShortSkip := log.FindKeyframe().Timestamp-c.lastTimestamp < log.ConvertToTicks(maxSmoothSkip)
 	return backlog > skipQueueDelay && !c.keepsBacklog || isShortSkip && backlog > shortSkipQueueDelay && (!c.insidePicture || c.IsAwaitingDownshift())
@@ -196,6 +201,20 @@ func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8
 
 func (c *Cursor) measureQueueDelay(now time.Duration, packet *Packet) time.Duration {
 	return now - max(packet.ArrivalTime, c.startTime)
+}
+
+// measureLinkDelay is measureQueueDelay without the wait for the sender's repairs.
+func (c *Cursor) measureLinkDelay(now time.Duration, packet *Packet) time.Duration {
+	return min(c.measureQueueDelay(now, packet), now-c.readyTime)
+}
+
+// isAwaitingRepair reports whether the cursor can send nothing until a missing packet arrives.
+func (c *Cursor) isAwaitingRepair(now time.Duration) bool {
+	entry := c.log.findEntry(c.next)
+	if entry != nil && !entry.missing && c.dependsOnNextEntry(entry) {
+		entry = c.log.findEntry(c.next + 1)
+	}
+	return entry != nil && c.selectsPacket(entry) && c.log.isAwaitingRepair(now, entry)
 }
 
 // IsAwaitingDownshift reports whether the cursor forwards a layer above its target.
@@ -218,6 +237,15 @@ func (c *Cursor) MeasureBacklog(now time.Duration) time.Duration {
 		return c.measureQueueDelay(now, packet)
 	}
 	return 0
+}
+
+// MeasureLinkBacklog returns the part of MeasureBacklog that is not the wait for a repair by the sender.
+func (c *Cursor) MeasureLinkBacklog(now time.Duration) time.Duration {
+	backlog := c.MeasureBacklog(now)
+	if backlog == 0 || c.isAwaitingRepair(now) {
+		return 0
+	}
+	return min(backlog, now-c.readyTime)
 }
 
 // SumBacklogBytes returns the size of the unsent packets of the current layer, with overheadBytes for each.
@@ -266,7 +294,8 @@ func (c *Cursor) ReadPacket(now time.Duration, output *Output) bool {
 	if !known {
 		return false
 	}
-	c.insidePicture = !marker
+	// A merged simulcast log has no missing entries, and shows a repair only by its arrival time.
+	c.insidePicture, c.readyTime = !marker, max(c.readyTime, packet.ArrivalTime)
 	c.next++
 	c.position = c.log.GetPosition(packet)
 	c.rewritePacket(packet, marker, output)
@@ -291,6 +320,7 @@ func (c *Cursor) findNextPacket(now time.Duration) *Packet {
 		case len(packet.Payload) > 0:
 			return packet
 		case c.log.isAwaitingRepair(now, packet):
+			c.readyTime = now
 			return nil
 		default:
 			c.log = nil
@@ -310,20 +340,20 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 		if c.hasSentInMapping() {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)
 		}
-		c.dropLateLayers(keyframe.MaxTransferTime - c.linkDelay - c.measureQueueDelay(now, packet))
+		c.dropLateLayers(keyframe.MaxTransferTime - c.linkDelay - c.measureLinkDelay(now, packet))
 		if packet.IsIndependent && (packet.PictureID+c.current.pictureIDOffset-c.lastPictureID)&vp9.PictureIDMask != 1 {
 			// The encodings of simulcast may have had different numbers of pictures.
 			c.startMapping(c.log, packet)
 		}
 	}
-	return c.measureQueueDelay(now, packet) <= maxQueueDelay+c.log.repairExtension || c.IsQueueing()
+	return c.measureLinkDelay(now, packet) <= maxQueueDelay || c.IsQueueing()
 }
 
 // computeMarker decides whether packet is the last forwarded one of its picture.
 // Chromium omits the marker when it skips a picture's top layer, and a decoder
 // stalls without it. So the end of a lower layer waits until the next entry is known.
 func (c *Cursor) computeMarker(now time.Duration, packet *Packet) (marker, known bool) {
-	if packet.Marker || !packet.EndOfFrame || packet.Layer == c.layer {
+	if !c.dependsOnNextEntry(packet) {
 		return packet.Marker || packet.EndOfFrame, true
 	}
 	if c.mustTruncateKeyframe(now, packet) {
@@ -340,5 +370,14 @@ func (c *Cursor) computeMarker(now time.Duration, packet *Packet) (marker, known
 		return following.Timestamp != packet.Timestamp, true
 	}
 	// The picture's next layer may be in the gap. It cannot be sent before the repair anyway.
-	return false, !c.log.isAwaitingRepair(now, following)
+	if c.log.isAwaitingRepair(now, following) {
+		c.readyTime = now
+		return false, false
+	}
+	return false, true
+}
+
+// dependsOnNextEntry reports whether packet ends a lower layer, and so may or may not end the picture.
+func (c *Cursor) dependsOnNextEntry(packet *Packet) bool {
+	return !packet.Marker && packet.EndOfFrame && packet.Layer != c.layer
 }

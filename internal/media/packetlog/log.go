@@ -49,7 +49,7 @@ type Log struct {
 
 	// repairs lists the missing packets that may still be requested, oldest first.
 	repairs []repair
-	// repairExtension lengthens RepairTimeout and maxQueueDelay for a sender with a long round trip.
+	// repairExtension lengthens RepairTimeout for a sender with a long round trip.
 	repairExtension time.Duration
 }
 

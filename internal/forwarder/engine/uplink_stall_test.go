@@ -7,16 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestViewerKeepsLayersAcrossLargeKeyframe(t *testing.T) {
 	t.Run("without uplink loss", func(t *testing.T) { checkLayersAfterLargeKeyframe(t, false) })
-	t.Run("with uplink loss", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "uplink-stall-drops-layers", `\d+ of \d+ pictures lack layer 2`, func(t *testing.T) {
-			checkLayersAfterLargeKeyframe(t, true)
-		})
-	})
+	t.Run("with uplink loss", func(t *testing.T) { checkLayersAfterLargeKeyframe(t, true) })
 }
 
 // checkLayersAfterLargeKeyframe sends a keyframe of 20 mean pictures over an uplink with a round trip of 350 ms
