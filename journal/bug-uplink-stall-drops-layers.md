@@ -8,7 +8,7 @@
 
 **Wrong guess.** A lowered target was thought to truncate the keyframe. In the test, the target is still 2 and no keyframe is truncated.
 
-**Fix.** A cursor records when its sender last held it back, and `MeasureLinkBacklog` counts only from then. Pauses, skips, a keyframe's layers and the congestion controller use that. A cursor that skips a missing packet keeps its layers, because its link has been idle.
+**Fix.** A cursor records when its sender last held it back, and `MeasureLinkBacklog` counts only from then. Pauses, skips, a keyframe's layers and the congestion controller use that. A cursor that skips a missing packet keeps its layers, because its link has been idle. In three runs of the tester's script, all 24 viewers kept layer 2.
 
 **Cost.** After a repair, a narrow link sends late pictures for longer before it skips them. In the simulator at `--scale 0.3`, `narrow-uplink` and `distant-links` had the same results in 12 seeds, and `unstable-links` had 2 violations in 8 seeds, against 1.
 
