@@ -77,6 +77,8 @@ func NewHandler() http.Handler {
 		header.Set("ETag", strconv.Quote(entityTag))
 		// The files are public, and a module import from another origin needs CORS.
 		header.Set("Access-Control-Allow-Origin", "*")
+		// A page with a Cross-Origin-Embedder-Policy needs this for its probe of the gateway.
+		header.Set("Cross-Origin-Resource-Policy", "cross-origin")
 		http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(body))
 	})
 }

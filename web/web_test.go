@@ -61,3 +61,9 @@ func TestPageRefersToCompressedImmutableFiles(t *testing.T) {
 	header, _ := fetchFile("assets/of-another-build/page/main.js", "gzip")
 	require.Equal(t, "no-cache", header.Get("Cache-Control"))
 }
+
+func TestIsolatedPageCanProbeGateway(t *testing.T) {
+	recorder := httptest.NewRecorder()
+	NewHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodHead, "/icon.svg", nil))
+	require.Equal(t, "cross-origin", recorder.Header().Get("Cross-Origin-Resource-Policy"))
+}

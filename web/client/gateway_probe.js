@@ -2,6 +2,11 @@
 // That outlasts the member timeout, so an HTTP request tests a failed gateway before the next WebSocket.
 
 const PROBE_PATH = '/icon.svg';
+/** Probes that keep failing may be blocked. They permit one WebSocket per this time, which is twice Firefox's longest delay. */
+const MAX_PROBING_MS = 120_000;
+
+/** @type {Map<string, number>} The time of the first of the consecutive failed probes, by origin. */
+const failureTimesMs = new Map();
 
 /** @type {Set<string>} The origins for which the page's Content-Security-Policy permits only WebSockets. */
 const blockedOrigins = new Set();
@@ -14,7 +19,12 @@ globalThis.addEventListener?.('securitypolicyviolation', ({ blockedURI, effectiv
  * @param {number} timeoutMs
  * @returns {Promise<boolean>} False if a WebSocket would fail too.
  */
-export function probeGateway(gatewayURL, timeoutMs) {
+export async function probeGateway(gatewayURL, timeoutMs) {
   const url = new URL(PROBE_PATH, gatewayURL.replace(/^ws/, 'http'));
-  return fetch(url, { method: 'HEAD', mode: 'no-cors', cache: 'no-store', signal: AbortSignal.timeout(timeoutMs) }).then(() => true, () => blockedOrigins.has(url.origin));
+  const isAnswered = await fetch(url, { method: 'HEAD', mode: 'no-cors', cache: 'no-store', signal: AbortSignal.timeout(timeoutMs) }).then(() => true, () => false);
+  const failureTimeMs = failureTimesMs.get(url.origin) ?? performance.now();
+  const mayBeReachable = isAnswered || blockedOrigins.has(url.origin) || performance.now() - failureTimeMs >= MAX_PROBING_MS;
+  if (mayBeReachable) failureTimesMs.delete(url.origin);
+  else failureTimesMs.set(url.origin, failureTimeMs);
+  return mayBeReachable;
 }

@@ -4,30 +4,39 @@ import { SOURCE_KINDS } from './sources.js';
 
 /** @typedef {Partial<Record<SourceKind, number>>} SourceVersions */
 
+/** By default, a publication that comes this long after a reload, and after a click or key press, is no restoration. */
+const RESTORATION_TIMEOUT_MS = 10_000;
+
 /** The tracks that the application publishes, and what the roster has not confirmed of them. */
 export class Publications {
   /** @type {Map<SourceKind, MediaStreamTrack | null>} */
   tracks = new Map();
   /** While a count is not zero, the roster may lag behind that track. */
   #pendingCounts = { microphone: 0, camera: 0, screen: 0 };
-  /** For each source that is on and unconfirmed, the roster version at which the participant chose that. */
-  #requestVersions;
+  /** @type {SourceVersions} For each source that is on and unconfirmed, the roster version at which the participant chose that. */
+  #requestVersions = {};
+  /** The same for the sources of the earlier page that this one has not published. */
+  #restoredVersions;
+  #restorationDeadlineMs = performance.now() + RESTORATION_TIMEOUT_MS;
 
   /** @param {SourceVersions} [restoredVersions] The result of getRestorableVersions in an earlier page. */
   constructor(restoredVersions) {
-    this.#requestVersions = { ...restoredVersions };
+    this.#restoredVersions = { ...restoredVersions };
   }
 
   /**
    * @param {SourceKind} kind
    * @param {MediaStreamTrack | null} track
    * @param {number} seenVersion
+   * @param {boolean} [isNewChoice] True if the participant has chosen the source in this page.
    * @returns {object} The `change` to request. finishChange follows its outcome.
    */
-  beginChange(kind, track, seenVersion) {
+  beginChange(kind, track, seenVersion, isNewChoice) {
     this.tracks.set(kind, track);
     this.#pendingCounts[kind]++;
-    this.#requestVersions[kind] = track ? this.#requestVersions[kind] || seenVersion : undefined;
+    isNewChoice ??= performance.now() > this.#restorationDeadlineMs && globalThis.navigator?.userActivation?.hasBeenActive;
+    this.#requestVersions[kind] = track ? this.#requestVersions[kind] || (!isNewChoice && this.#restoredVersions[kind]) || seenVersion : undefined;
+    this.#restoredVersions[kind] = undefined;
     return { [kind]: track !== null, roster_version: this.#requestVersions[kind] };
   }
 
@@ -50,7 +59,7 @@ export class Publications {
    * @returns {SourceVersions} Dates the sources that the next page may restore. Sharing a screen always takes a new click.
    */
   getRestorableVersions(seenVersion) {
-    const getVersion = (/** @type {SourceKind} */ kind) => this.#requestVersions[kind] || (this.tracks.get(kind) ? seenVersion : undefined);
+    const getVersion = (/** @type {SourceKind} */ kind) => this.#requestVersions[kind] || this.#restoredVersions[kind] || (this.tracks.get(kind) ? seenVersion : undefined);
     return { microphone: getVersion('microphone'), camera: getVersion('camera') };
   }
 }

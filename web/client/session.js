@@ -211,15 +211,16 @@ export class MeetingSession extends EventTarget {
    * Publishes a track, or stops with null. It may be called before join().
    * @param {SourceKind} kind
    * @param {MediaStreamTrack | null} track
+   * @param {{isNewChoice?: boolean}} [options] After a reload, whether the participant has chosen the source again, or it is being restored.
    * @returns {Promise<void>} Rejected with a SignalingError if the member may not publish it.
    */
-  async publish(kind, track) {
+  async publish(kind, track, { isNewChoice } = {}) {
     if (this.state === 'idle') {
       this.#publications.tracks.set(kind, track);
       return this.#media.setLocalTrack(kind, track);
     }
     // The request is queued at once, so that the calls take effect in their order.
-    const request = this.#requests.queueRequest({ change: this.#publications.beginChange(kind, track, this.#seenVersion) }).finally(() => {
+    const request = this.#requests.queueRequest({ change: this.#publications.beginChange(kind, track, this.#seenVersion, isNewChoice) }).finally(() => {
       this.#publications.finishChange(kind);
       this.#stopDeniedSources();
     });

@@ -24,6 +24,8 @@ export class LocalDevices extends EventTarget {
   /** @type {Record<SourceKind, string>} Why a source is off although the participant turned it on. */
   problems = { microphone: '', camera: '', screen: '' };
   deviceIDs = { microphone: '', camera: '' };
+  /** @type {Set<SourceKind>} The sources that the participant has turned on in this page. */
+  chosenKinds = new Set();
   /** @type {Map<SourceKind, object>} The newest request of each source that waits for its device or for permission. */
   #pendingStarts = new Map();
 
@@ -48,6 +50,7 @@ export class LocalDevices extends EventTarget {
 
   /** @param {SourceKind} kind A source that is starting is shown as off, so the press asks for what is in progress. */
   toggle(kind) {
+    if (!this.tracks[kind]) this.chosenKinds.add(kind);
     if (this.tracks[kind]) this.stop(kind);
     else if (!this.isStarting(kind)) this.#start(kind);
   }

@@ -17,7 +17,7 @@ export function publishDevices(session, devices) {
   const publishChanges = () => {
     for (const kind of SOURCE_KINDS.filter((kind) => devices.tracks[kind] !== publishedTracks[kind])) {
       const track = (publishedTracks[kind] = devices.tracks[kind]);
-      session.publish(kind, track).catch((error) => {
+      session.publish(kind, track, { isNewChoice: devices.chosenKinds.has(kind) }).catch((error) => {
         if (!track || devices.tracks[kind] !== track) return;
         devices.stop(kind);
         showNotice(describeError(error));
