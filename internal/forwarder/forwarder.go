@@ -119,7 +119,7 @@ func newForwarder(
 		FindBridgedClient:  sockets.bridge.FindClient,
 		CloseBridgedClient: sockets.bridge.CloseClient,
 	})
-	f.createMembership(sockets.control.Addr().String(), sockets.relay.GetAddress().String())
+	f.createMembership(sockets)
 	environment.SetReadinessCheck(f.registry.checkReachability)
 	environment.Metrics.MustRegister(&metricsCollector{f.Loops, f.registry, sockets.bridge})
 	return f
@@ -136,10 +136,7 @@ func (f *forwarder) serve(ctx context.Context, sockets *ports, drainTimeout time
 	server := f.environment.Network.NewServer(pki.RoleGateway)
 	clusterpb.RegisterForwarderServer(server, &controlServer{core: f.Core})
 	group.Go(func() error { return server.Serve(sockets.control) })
-	answerAsWitness := func(datagram []byte, source netip.AddrPort) {
-		f.AnswerWitnessRequest(datagram, source, sockets.relay.Send)
-	}
-	group.Go(func() error { f.relays.receiveDatagrams(sockets.relay, answerAsWitness); return nil })
+	group.Go(func() error { f.relays.receiveDatagrams(sockets.relay, f.HandleWitnessDatagram); return nil })
 	group.Go(func() error { f.relief.run(serveContext, f.environment.GlobalLeader); return nil })
 	group.Go(func() error { f.collections.run(serveContext); return nil })
 	group.Go(func() error { f.providers.Run(serveContext); return nil })

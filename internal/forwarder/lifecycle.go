@@ -18,13 +18,15 @@ const (
 	unleasedDrainTimeout = 2 * time.Second
 )
 
-func (f *forwarder) createMembership(controlAddress, relayAddress string) {
+func (f *forwarder) createMembership(sockets *ports) {
+	controlAddress, relayAddress := sockets.control.Addr().String(), sockets.relay.GetAddress().String()
 	f.relief = make(reliefRequester, 1)
 	f.Membership = membership.New(f.environment, membership.Options{
 		Registration: &clusterpb.RegisterNodeRequest{Node: f.BuildRegistration(f.environment.Name, f.environment.Zone, controlAddress, relayAddress)},
 		HasProgress:  f.HasProgress,
 		CollectLoad:  f.collectLoad,
 		OnEvent:      f.handleMembershipEvent,
+		RelaySocket:  sockets.relay,
 	})
 }
 

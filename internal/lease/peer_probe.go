@@ -24,3 +24,6 @@ func (h *WitnessedHolder) BuildPeerProbes(now time.Duration) (probes []Addressed
 	probes = h.addressWitnesses(Message{Session: UnregisteredSession, SentAt: now})
 	return probes, len(probes) > 0 && now-state.unansweredSince >= peerProbeTimeout
 }
+
+// RecordProbeAnswer reports that a witness has answered a probe.
+func (h *WitnessedHolder) RecordProbeAnswer() { h.peerProbe.unansweredSince = 0 }

@@ -18,6 +18,7 @@ func TestPeerProbesDetectIsolationAndAffectNoLease(t *testing.T) {
 			for _, probe := range probes {
 				if response, hasResponse := witness.HandleRequest(now, probe.Message); hasResponse && isDelivered {
 					holder.HandleResponse(response)
+					holder.RecordProbeAnswer()
 				}
 			}
 		}

@@ -79,8 +79,6 @@ func (h *WitnessedHolder) addressWitnesses(request Message) (requests []Addresse
 // HandleResponse applies a response of a zone controller or a witness.
 func (h *WitnessedHolder) HandleResponse(response Message) {
 	switch {
-	case response.Session == UnregisteredSession:
-		h.peerProbe.unansweredSince = 0
 	case response.Type != WitnessGrant:
 		h.Holder.HandleResponse(response)
 	case response.Session == h.session && response.SentAt >= h.witnessesChangedAt && response.SenderIndex < len(h.witnesses):

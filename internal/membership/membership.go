@@ -72,6 +72,8 @@ type Options struct {
 	// CollectLoad is called every LoadReportInterval while the lease is held.
 	CollectLoad func() *clusterpb.LoadReport
 	OnEvent     func(Event)
+	// RelaySocket must not block. A gateway has none.
+	RelaySocket leasewire.Socket
 }
 
 // Membership is one process's registration and lease. Its methods are safe for
@@ -92,6 +94,9 @@ type Membership struct {
 	loadReportRequests chan struct{}
 
 	witness witness
+	// probeSender uses the relay socket, so a probe fails with the relays. isProbeAnswered is set by each answer.
+	probeSender     *leasewire.Sender
+	isProbeAnswered atomic.Bool
 
 	// Run sets these.
 	receiver                  *leasewire.Receiver
@@ -107,7 +112,11 @@ func New(environment *node.Environment, options Options) *Membership {
 		leaseDuration:      config.NodeLeaseDuration,
 		renewalInterval:    config.GetNodeRenewalInterval(),
 		loadReportRequests: make(chan struct{}, 1),
-		witness:            witness{voter: lease.NewWitness(clock.ReadBootTime(), environment.Name), codec: lease.NewCodec(environment.Secrets.ClusterKey)},
+		probeSender:        leasewire.NewSender(environment, options.RelaySocket),
+		witness: witness{
+			voter: lease.NewWitness(clock.ReadBootTime(), environment.Name),
+			codec: lease.NewCodec(environment.Secrets.ClusterKey), sender: leasewire.NewSender(environment, options.RelaySocket),
+		},
 		eventCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "galemeet_lease_events_total", Help: "Registrations, acquisitions, expiries and fences of this node's lease.",
 		}, []string{"kind"}),

@@ -63,12 +63,8 @@ func (s *session) sendRequest() bool {
 			request.Suspects = append(request.Suspects, suspect)
 		}
 	}
-	if len(request.Suspects) > 0 {
-		probes, isIsolated := s.holder.BuildPeerProbes(request.SentAt)
-		m.sendToWitnesses(probes)
-		if isIsolated && len(request.Suspects) < lease.MaxSuspectCount {
-			request.Suspects = append(request.Suspects, lease.WitnessesSuspect)
-		}
+	if len(request.Suspects) > 0 && s.probeWitnesses(request.SentAt) && len(request.Suspects) < lease.MaxSuspectCount {
+		request.Suspects = append(request.Suspects, lease.WitnessesSuspect)
 	}
 	m.requestSender.SendMessage(request, m.voterAddresses...)
 	s.sendWitnessRequests(request.SentAt)

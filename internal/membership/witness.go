@@ -10,6 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/failover"
 	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 )
 
 // witness is a forwarder's vote on the leases of other forwarders. It outlasts the incarnations of its process.
@@ -18,7 +19,7 @@ type witness struct {
 	mutex  sync.Mutex
 	voter  *lease.Witness
 	codec  *lease.Codec
-	buffer []byte
+	sender *leasewire.Sender
 }
 
 // receivedPermit is a permit and the time of its request.
@@ -27,20 +28,30 @@ type receivedPermit struct {
 	requestedAt time.Duration
 }
 
-// AnswerWitnessRequest handles a datagram that reached a forwarder's relay socket and is no relay message.
-func (m *Membership) AnswerWitnessRequest(datagram []byte, source netip.AddrPort, send func([]byte, netip.AddrPort)) {
+// HandleWitnessDatagram handles a datagram that reached a forwarder's relay socket and is no relay message.
+func (m *Membership) HandleWitnessDatagram(datagram []byte, source netip.AddrPort) {
 	w := &m.witness
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	request, err := w.codec.Decode(datagram)
+	message, err := w.codec.Decode(datagram)
 	if err != nil {
 		return
 	}
-	if response, hasResponse := w.voter.HandleRequest(clock.ReadBootTime(), request); hasResponse {
-		if w.buffer, err = w.codec.Encode(w.buffer, response); err == nil {
-			send(w.buffer, source)
-		}
+	if message.Type != lease.WitnessRequest {
+		m.isProbeAnswered.Store(true)
+	} else if response, hasResponse := w.voter.HandleRequest(clock.ReadBootTime(), message); hasResponse {
+		w.sender.SendMessage(response, source)
 	}
+}
+
+// probeWitnesses reports whether no witness answers the relay socket.
+func (s *session) probeWitnesses(now time.Duration) bool {
+	if s.membership.isProbeAnswered.Swap(false) {
+		s.holder.RecordProbeAnswer()
+	}
+	probes, isIsolated := s.holder.BuildPeerProbes(now)
+	sendToWitnesses(s.membership.probeSender, probes)
+	return isIsolated
 }
 
 // pollWitnesses keeps the session's permit and the process's view current until ctx is canceled.
@@ -75,13 +86,13 @@ func (s *session) sendWitnessRequests(now time.Duration) {
 	if permit := s.permit.Swap(nil); permit != nil {
 		s.holder.ApplyPermit(now, permit.requestedAt, permit.Permit)
 	}
-	s.membership.sendToWitnesses(s.holder.BuildWitnessRequests(now))
+	sendToWitnesses(s.membership.requestSender, s.holder.BuildWitnessRequests(now))
 }
 
-func (m *Membership) sendToWitnesses(requests []lease.AddressedMessage) {
+func sendToWitnesses(sender *leasewire.Sender, requests []lease.AddressedMessage) {
 	for _, request := range requests {
 		if address, err := netip.ParseAddrPort(request.Address); err == nil {
-			m.requestSender.SendMessage(request.Message, address)
+			sender.SendMessage(request.Message, address)
 		}
 	}
 }

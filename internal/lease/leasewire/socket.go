@@ -17,14 +17,19 @@ const maxQueuedDatagramCount = 4096
 
 // Sender sends authenticated lease messages. Each goroutine needs its own.
 type Sender struct {
-	socket *clusternet.PolledSocket
+	socket Socket
 	codec  *lease.Codec
 	buffer []byte
 	logger *slog.Logger
 }
 
+// Socket is the sending half of a datagram socket.
+type Socket interface {
+	Send(datagram []byte, destination netip.AddrPort)
+}
+
 // NewSender returns a sender that writes to socket.
-func NewSender(environment *node.Environment, socket *clusternet.PolledSocket) *Sender {
+func NewSender(environment *node.Environment, socket Socket) *Sender {
 	return &Sender{socket: socket, codec: lease.NewCodec(environment.Secrets.ClusterKey), logger: environment.Logger}
 }
 
