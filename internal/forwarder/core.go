@@ -47,6 +47,7 @@ type CoreOptions struct {
 	StartHandshake     dtls.StartFunc
 	Cores              []int
 	Providers          engine.ProviderExchange
+	IsZoneCutOff       func() bool
 	OnOverload         func()
 	FindBridgedClient  func(origin netip.AddrPort) (netip.Addr, bool)
 	OnPanic            panics.Handler
@@ -84,6 +85,7 @@ func NewCore(options CoreOptions) *Core {
 		Egress:             overload.NewEgressLimiter(uint64(limitKbps)),
 		Cores:              options.Cores,
 		MaxPaddingShare:    settings.MaxPaddingShare,
+		IsZoneCutOff:       options.IsZoneCutOff,
 		OnOverload:         options.OnOverload,
 		FindBridgedClient:  options.FindBridgedClient,
 		OnPanic:            options.OnPanic,

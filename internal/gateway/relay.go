@@ -90,6 +90,9 @@ func (r *relay) handlePayload(payload []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
+	case r.endpoint.router.cluster.membership.IsZoneCutOff() && namesSilentForwarder(payload):
+		// Only a gateway of another zone can learn where the meeting continues.
+		r.endpoint.closeSocket(r.client, errZoneCutOff)
 	case r.upstream != nil:
 		r.upstream.Deliver(payload)
 	case r.cancelJoin == nil && r.isRefused && findSilentForwarder(payload) != 0:
@@ -115,6 +118,12 @@ func findSilentForwarder(payload []byte) uint64 {
 		return message.ReportSilence.Forwarder
 	}
 	return 0
+}
+
+// namesSilentForwarder reports whether payload is a report_silence, or a resume that stands for one.
+func namesSilentForwarder(payload []byte) bool {
+	message, _ := meeting.ParseMessage(payload)
+	return message.ReportSilence != nil || message.Join != nil && message.Join.SilentForwarder != 0
 }
 
 func (r *relay) routeJoin(ctx context.Context, payload []byte) {

@@ -54,7 +54,11 @@ func NewController(now time.Duration, config Config, id ControllerID, bootID uin
 func (c *Controller) HandleMessage(now time.Duration, message Message) (response Message, hasResponse bool) {
 	switch {
 	case message.Type == NodeRequest && message.Zone == c.id.Zone:
-		return c.nodeVoter.handleRequest(now, message, min(message.Duration, c.getNodeGrantDuration(now)))
+		response, hasResponse = c.nodeVoter.handleRequest(now, message, min(message.Duration, c.getNodeGrantDuration(now)))
+		if response.Type == NodeGrant && c.hasZoneRenewalFailed(now) {
+			response.Suspects = []uint64{ZoneVotersSuspect}
+		}
+		return response, hasResponse
 	case message.Type == ZoneRequest && c.zoneVoter != nil:
 		return c.zoneVoter.handleRequest(now, message, c.hasZoneFences)
 	case message.Type == ZoneGrant:
@@ -72,14 +76,19 @@ func (c *Controller) getNodeGrantDuration(now time.Duration) time.Duration {
 	return min(c.config.GetMaxNodeLeaseDuration(), SubtractDriftMargin(c.zoneHolder.GetExpiry()-now))
 }
 
+func (c *Controller) hasZoneRenewalFailed(now time.Duration) bool {
+	duration := c.config.ZoneLeaseDuration
+	return c.zoneHolder.GetExpiry()-now < duration-2*(duration/zoneRenewalsPerLease)
+}
+
 // AdvanceClock must be called several times per node renewal interval. When
 // isDue is true, the caller sends request to every zone lease voter, itself included.
 func (c *Controller) AdvanceClock(now time.Duration) (request Message, isDue bool) {
 	c.nodeVoter.advanceClock(now)
 	renewalInterval := c.config.ZoneLeaseDuration / zoneRenewalsPerLease
 	interval := renewalInterval
-	if c.zoneHolder.GetExpiry()-now < c.config.ZoneLeaseDuration-2*interval {
-		// A renewal has failed, so retry as often as a node does.
+	if c.hasZoneRenewalFailed(now) {
+		// Retry as often as a node does.
 		interval = min(interval, c.config.GetNodeRenewalInterval())
 	}
 	if now-c.lastZoneRequestAt < interval {

@@ -89,6 +89,8 @@ type Membership struct {
 	// expiry is the holder's expiry, or zero without a holder.
 	expiry      atomic.Int64
 	incarnation atomic.Uint64
+	// cutOffExpiry is the result of lease.Holder.GetCutOffExpiry.
+	cutOffExpiry atomic.Int64
 	// suspects is sent with the next renewal. A free entry is zero.
 	suspects           [lease.MaxSuspectCount]atomic.Uint64
 	loadReportRequests chan struct{}
@@ -140,6 +142,9 @@ func (m *Membership) HoldsLease() bool { return m.HoldsLeaseAt(clock.ReadBootTim
 
 // HoldsLeaseAt is HoldsLease for a caller that has just read clock.ReadBootTime.
 func (m *Membership) HoldsLeaseAt(now time.Duration) bool { return int64(now) < m.expiry.Load() }
+
+// IsZoneCutOff reports whether the zone's controllers still grant, but cannot renew the zone lease.
+func (m *Membership) IsZoneCutOff() bool { return int64(clock.ReadBootTime()) < m.cutOffExpiry.Load() }
 
 // GetIncarnation returns the current incarnation, or zero while there is none.
 func (m *Membership) GetIncarnation() uint64 { return m.incarnation.Load() }

@@ -74,6 +74,7 @@ func (s *session) sendRequest() bool {
 func (s *session) handleResponse(response lease.Message, _ netip.AddrPort) {
 	s.holder.HandleResponse(response)
 	s.membership.expiry.Store(int64(s.holder.GetExpiry()))
+	s.membership.cutOffExpiry.Store(int64(s.holder.GetCutOffExpiry()))
 	switch {
 	case s.holder.IsFenced():
 		s.isFenced.Store(true)

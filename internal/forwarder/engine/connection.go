@@ -98,6 +98,11 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	if s == nil || l.stunCodec.VerifyIntegrity(s.config.Credentials.Password) != nil {
 		return false
 	}
+	if s.meeting.quorum.isLost {
+		// Without a response, the client reports silence.
+		s.noteActivity()
+		return true
+	}
 	buffer := l.reserveMessage(maxSTUNResponseBytes)
 	l.commitMessage(l.stunCodec.AppendResponse(buffer, request.TransactionID, origin, s.config.Credentials.Password), origin, 0, 1)
 	// A client checks each of the forwarder's addresses, and accepts a response only from the one that it asked.

@@ -63,6 +63,8 @@ type Config struct {
 	FindBridgedClient func(origin netip.AddrPort) (netip.Addr, bool)
 	// CloseBridgedClient, unless nil, is icetcp.Bridge.CloseClient.
 	CloseBridgedClient func(origin netip.AddrPort)
+	// IsZoneCutOff, unless nil, is membership.Membership.IsZoneCutOff.
+	IsZoneCutOff func() bool
 	// OnOverload, unless nil, is called when a loop's statistics ask for relief. It must not block.
 	OnOverload func()
 	// OnPanic records a panic that has ended a session or a meeting. With nil, a panic ends the process.
@@ -115,9 +117,12 @@ type MeetingState struct {
 	RepeatEvents bool
 }
 
-// Usage counts the IP bytes that a meeting has sent.
+// Usage has the counts to which all loops of a meeting contribute.
 type Usage struct {
+	// ClientBytes and RelayBytes are the IP bytes that the meeting has sent.
 	ClientBytes, RelayBytes atomic.Uint64
+	// quorumMargin is the number of clients that answer, less the number of those that do not.
+	quorumMargin atomic.Int64
 }
 
 // SessionKey names a client transport within a meeting.

@@ -104,7 +104,7 @@ func (l *Loop) sendDelayedAudio(lateness time.Duration) {
 	}
 	l.nextDelayedAudioTime = l.now + maxAudioLateness
 	for session := range l.listSessions {
-		if session.readySlots>>session.videoSlotCount != 0 && session.isConnected() {
+		if session.readySlots>>session.videoSlotCount != 0 && session.canSend() {
 			session.sendAudio()
 		}
 	}

@@ -33,6 +33,7 @@ type meeting struct {
 	speakerReportTime time.Duration
 	// clientBytes and relayBytes have not been added to state.Usage yet.
 	clientBytes, relayBytes uint64
+	quorum                  quorumState
 	// isDiscarded means that a panic has ended the meeting, and that its streams must not be polled.
 	isDiscarded bool
 }
@@ -107,6 +108,7 @@ func (m *meeting) ensureStream(id relay.StreamID) *stream {
 
 func (m *meeting) close() {
 	defer m.containPanic()
+	m.setQuorumMargin(0)
 	for _, stream := range m.listStreams() {
 		stream.setRoute(Peer{}, false)
 	}
@@ -118,6 +120,7 @@ func (m *meeting) close() {
 
 func (m *meeting) runMaintenance() {
 	defer m.containPanic()
+	m.updateQuorum()
 	for _, session := range m.listSessions() {
 		session.checkSilence()
 		session.checkHandOver()

@@ -13,7 +13,7 @@ const (
 // video as its pacer allows, RTCP and probes. It then schedules the next service.
 func (s *session) service(lateness time.Duration) {
 	defer s.containPanic()
-	if !s.isConnected() {
+	if !s.canSend() {
 		return
 	}
 	now, controller := s.loop.now, &s.bandwidth.controller

@@ -58,6 +58,7 @@ type session struct {
 	// contexts is the storage of sendContext and receiveContext.
 	contexts  struct{ send, receive srtp.Context }
 	bandwidth bandwidth
+	contact   contactState
 }
 
 func (m *meeting) addSession(config SessionConfig) {

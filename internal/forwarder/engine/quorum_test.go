@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+)
+
+// quorumFixture has a speaker and a listener on loop 0, and four distant listeners on loop 1.
+type quorumFixture struct {
+	*wireMeeting
+	microphone       *wireSource
+	listener         *wireClient
+	distantListeners []*wireClient
+	isZoneCutOff     bool
+}
+
+func newQuorumFixture(t *testing.T) *quorumFixture {
+	f := &quorumFixture{wireMeeting: newWireMeeting(t, 1)}
+	for _, loop := range f.loops {
+		loop.config.IsZoneCutOff = func() bool { return f.isZoneCutOff }
+	}
+	f.microphone = f.addPublisher(signaling.SourceMicrophone, 1)
+	f.listener = f.addViewer(0, 0)
+	for range 4 {
+		f.distantListeners = append(f.distantListeners, f.addViewer(1, 0))
+	}
+	f.advanceTime(2 * time.Second)
+	return f
+}
+
+func (f *quorumFixture) disconnectListeners(count int) {
+	for _, listener := range f.distantListeners[:count] {
+		listener.dropsPacket = func(rtpheader.Header) bool { return true }
+	}
+}
+
+// hasMediaAfter reports whether the listener gets media in the second that follows delay.
+func (f *quorumFixture) hasMediaAfter(delay time.Duration) bool {
+	startTime := f.now + delay
+	f.advanceTime(delay + time.Second)
+	return len(f.listener.listStampsSince(f.microphone, startTime)) > 0
+}
+
+func TestCutOffZoneServesNoMinorityOfAMeeting(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.isZoneCutOff = true
+	f.disconnectListeners(3)
+	require.True(t, f.hasMediaAfter(2*time.Second), "half of the clients answer")
+	f.disconnectListeners(4)
+	require.False(t, f.hasMediaAfter(1300*time.Millisecond), "the other loop has counted a silent majority")
+	f.distantListeners[0].dropsPacket = nil
+	f.distantListeners[0].getSession().lastReceiveTime = f.now + wireStepDuration
+	require.True(t, f.hasMediaAfter(2*time.Second), "one client has returned")
+}
+
+func TestMinorityHasMediaWhileTheZoneIsConnected(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.disconnectListeners(4)
+	require.True(t, f.hasMediaAfter(2*time.Second))
+	f.isZoneCutOff = true
+	require.False(t, f.hasMediaAfter(maintenanceInterval))
+	f.isZoneCutOff = false
+	require.True(t, f.hasMediaAfter(maintenanceInterval))
+}
+
+func TestIdleClientsCountTowardTheQuorum(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.isZoneCutOff, f.microphone.isPaused = true, true
+	f.advanceTime(5 * time.Second)
+	f.microphone.isPaused = false
+	require.True(t, f.hasMediaAfter(0))
+}
