@@ -929,8 +929,10 @@ type MeetingLoad struct {
 	SignalingOnlyCount uint32 `protobuf:"varint,43,opt,name=signaling_only_count,json=signalingOnlyCount,proto3" json:"signaling_only_count,omitempty"`
 	// Most members with media complete no handshake. The meeting should move, even if other clients reach the forwarder.
 	HasUnconnectedMajority bool `protobuf:"varint,44,opt,name=has_unconnected_majority,json=hasUnconnectedMajority,proto3" json:"has_unconnected_majority,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Members that keep replacing their transport and complete no handshake.
+	UnconnectedMemberIndexes []uint32 `protobuf:"varint,45,rep,packed,name=unconnected_member_indexes,json=unconnectedMemberIndexes,proto3" json:"unconnected_member_indexes,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *MeetingLoad) Reset() {
@@ -1031,6 +1033,13 @@ func (x *MeetingLoad) GetHasUnconnectedMajority() bool {
 		return x.HasUnconnectedMajority
 	}
 	return false
+}
+
+func (x *MeetingLoad) GetUnconnectedMemberIndexes() []uint32 {
+	if x != nil {
+		return x.UnconnectedMemberIndexes
+	}
+	return nil
 }
 
 type GatewayLoad struct {
@@ -1198,7 +1207,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
 	"\rnever_reached\x18) \x01(\bR\fneverReached\x120\n" +
-	"\x14has_connected_client\x18* \x01(\bR\x12hasConnectedClientJ\x04\b\x05\x10\x06\"\xb7\x03\n" +
+	"\x14has_connected_client\x18* \x01(\bR\x12hasConnectedClientJ\x04\b\x05\x10\x06\"\xf5\x03\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1212,7 +1221,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x19unanswered_member_indexes\x18) \x03(\rR\x17unansweredMemberIndexes\x12<\n" +
 	"\x1areconnected_member_indexes\x18* \x03(\rR\x18reconnectedMemberIndexes\x120\n" +
 	"\x14signaling_only_count\x18+ \x01(\rR\x12signalingOnlyCount\x128\n" +
-	"\x18has_unconnected_majority\x18, \x01(\bR\x16hasUnconnectedMajority\"\xf3\x01\n" +
+	"\x18has_unconnected_majority\x18, \x01(\bR\x16hasUnconnectedMajority\x12<\n" +
+	"\x1aunconnected_member_indexes\x18- \x03(\rR\x18unconnectedMemberIndexes\"\xf3\x01\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +

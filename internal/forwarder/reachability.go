@@ -93,7 +93,7 @@ func (r *registry) reportReachability(now time.Time, report *clusterpb.Forwarder
 	for _, load := range report.Meetings {
 		m := r.meetings[load.MeetingId]
 		load.ReconnectedMemberIndexes = m.updateConnections(now)
-		load.HasUnconnectedMajority = m.updateUnconnectedMembers(now)
+		load.HasUnconnectedMajority, load.UnconnectedMemberIndexes = m.updateUnconnectedMembers(now)
 		hasConnection = hasConnection || len(m.connections.connectTimes) > 0
 	}
 	report.HasConnectedClient = hasConnection

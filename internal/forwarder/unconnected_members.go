@@ -2,17 +2,18 @@ package forwarder
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
-// updateUnconnectedMembers follows updateConnections, and returns the value of MeetingLoad.HasUnconnectedMajority.
+// updateUnconnectedMembers follows updateConnections, and returns the values of MeetingLoad.HasUnconnectedMajority and UnconnectedMemberIndexes.
 // A client that receives nothing replaces its transport, so the newest one shows whether it reaches the forwarder.
 // A member whose newest transport has connected and then ended has probably left, and does not count.
-func (m *meeting) updateUnconnectedMembers(now time.Time) bool {
+func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retryingIndexes []uint32) {
 	c := &m.connections
 	if len(c.connectTimes) == len(m.transports) {
 		c.handshakeStartTimes = nil
-		return false
+		return false, nil
 	}
 	newestTransports := map[uint32]*transport{}
 	for key, candidate := range m.transports {
@@ -29,10 +30,13 @@ func (m *meeting) updateUnconnectedMembers(now time.Time) bool {
 		case !candidate.hasEverConnected:
 			startTimes[index] = cmp.Or(c.handshakeStartTimes[index], now)
 			if now.Sub(startTimes[index]) >= firstConnectionTimeout {
-				overdueCount++
+				if overdueCount++; candidate.admitTime.After(startTimes[index]) {
+					retryingIndexes = append(retryingIndexes, index)
+				}
 			}
 		}
 	}
 	c.handshakeStartTimes = startTimes
-	return overdueCount >= minUnansweredMemberCount && 2*overdueCount > connectedCount+len(startTimes)
+	slices.Sort(retryingIndexes)
+	return overdueCount >= minUnansweredMemberCount && 2*overdueCount > connectedCount+len(startTimes), retryingIndexes
 }

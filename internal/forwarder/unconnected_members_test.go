@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func startForwarderWithConnectedClient(t *testing.T) *testForwarder {
@@ -46,11 +45,13 @@ func TestConnectedClientDoesNotHideAnUnconnectedMajority(t *testing.T) {
 }
 
 func TestMinorityThatDoesNotReachItsForwarderIsReported(t *testing.T) {
-	knownbug.ExpectFailure(t, "unconnected-minority-stays", "the report requests a move", func(t *testing.T) {
-		f := startForwarderWithConnectedClient(t)
-		admitWithoutHandshake(t, f, 2, 1)
-		f.registry.collectLoad(time.Now())
-		load := f.registry.collectLoad(time.Now().Add(2 * firstConnectionTimeout)).Meetings[0]
-		require.True(t, load.HasUnconnectedMajority, "the report requests a move")
-	})
+	f := startForwarderWithConnectedClient(t)
+	admitWithoutHandshake(t, f, 2, 1)
+	f.registry.collectLoad(time.Now())
+	reportTime := time.Now().Add(firstConnectionTimeout)
+	require.Empty(t, f.registry.collectLoad(reportTime).Meetings[0].UnconnectedMemberIndexes, "the client may have closed its page")
+	admitWithoutHandshake(t, f, 2, 2)
+	load := f.registry.collectLoad(reportTime).Meetings[0]
+	require.Equal(t, []uint32{2}, load.UnconnectedMemberIndexes)
+	require.False(t, load.HasUnconnectedMajority)
 }

@@ -27,6 +27,7 @@ type Meeting struct {
 	unservedKbps int64
 	// unreachedIncarnations has the forwarders that the members did not reach. They are avoided.
 	unreachedIncarnations []uint64
+	minority              minorityMoves
 	moveCount             int
 	movedAt               time.Duration
 	// nextDrainAt lets members who needed a standby forwarder arrive there.

@@ -134,6 +134,9 @@ func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 	}
 	t.state, t.admission, m.lossRequestID = stateActive, nil, 0
 	m.lastTransportID, m.HasMedia = max(m.lastTransportID, t.id), m.HasMedia || t.id != 0
+	if incarnation := t.forwarder.incarnation; t.id != 0 {
+		m.triedForwarders = append(slices.DeleteFunc(m.triedForwarders, func(tried uint64) bool { return tried == incarnation }), incarnation)
+	}
 	c.sendCommand(t.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_Commit{Commit: t.getKey()}})
 	c.updatePublisher(m)
 	c.queueMove(m)
@@ -245,7 +248,7 @@ func (c *Coordinator) selectForwarder(now time.Duration, t *transport) (selected
 			continue
 		}
 		areAllFull = false
-		if now >= f.unavailableUntil && (selected == nil || c.isPreferred(f, selected, t.member.cost.Full.Kbps)) {
+		if now >= f.unavailableUntil && (selected == nil || c.isPreferred(f, selected, t.member)) {
 			selected = f
 		}
 	}
@@ -253,10 +256,14 @@ func (c *Coordinator) selectForwarder(now time.Duration, t *transport) (selected
 }
 
 // isPreferred compares candidate with a forwarder that is earlier in the assignment.
-func (c *Coordinator) isPreferred(candidate, earlier *forwarder, costKbps int64) bool {
+func (c *Coordinator) isPreferred(candidate, earlier *forwarder, m *member) bool {
 	if candidate.isSuspect != earlier.isSuspect {
 		return earlier.isSuspect
 	}
+	if order := slices.Index(m.triedForwarders, candidate.incarnation) - slices.Index(m.triedForwarders, earlier.incarnation); order != 0 {
+		return order < 0
+	}
+	costKbps := m.cost.Full.Kbps
 	if len(c.members) <= smallMeetingSize && earlier.getFreeKbps() >= costKbps {
 		return false
 	}

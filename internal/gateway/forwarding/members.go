@@ -31,6 +31,8 @@ type member struct {
 	adoption        adoptionState
 	// silentForwarder is the one of the client's last report of silence, until another transport connects.
 	silentForwarder *forwarder
+	// triedForwarders has the incarnations of the transports since the last one that connected, the latest last.
+	triedForwarders []uint64
 }
 
 type transportState uint8

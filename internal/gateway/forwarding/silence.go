@@ -20,7 +20,7 @@ func (c *Coordinator) ReportSilence(now time.Duration, index uint32, transportID
 
 func (t *transport) recordConnection(isConnected bool) {
 	if isConnected && !t.hasKeys {
-		t.member.silentForwarder = nil
+		t.member.silentForwarder, t.member.triedForwarders = nil, nil
 	}
 	t.hasKeys = isConnected
 }

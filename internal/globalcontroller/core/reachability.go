@@ -41,7 +41,7 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 			l.suspectForwarder(now, reporter, entry).isConfirmable = load.NeverReached
 		}
 		needsMove := entry.Unanswered || entry.HasUnconnectedMajority
-		if !needsMove && len(entry.ReconnectedMemberIndexes) == 0 {
+		if !needsMove && len(entry.ReconnectedMemberIndexes)+len(entry.UnconnectedMemberIndexes) == 0 {
 			continue
 		}
 		switch target := l.meetings[entry.MeetingId]; {
@@ -51,8 +51,13 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 			if l.fleet.LeaveUnreachedForwarder(now, target.placement, reporter.registration.Incarnation) {
 				l.commitMoves([]*placement.Meeting{target.placement})
 			}
-		case !target.placement.HasFailedToReach(reporter.registration.Incarnation):
-			l.confirmSuspicions(reporter, entry)
+		default:
+			if !target.placement.HasFailedToReach(reporter.registration.Incarnation) {
+				l.confirmSuspicions(reporter, entry)
+			}
+			if l.fleet.MoveForMinority(now, target.placement, entry) {
+				l.commitMoves([]*placement.Meeting{target.placement})
+			}
 		}
 	}
 	switch current := reporter.suspicion; {
