@@ -21,6 +21,7 @@ type Controller struct {
 	// zoneVoter is nil in an overflow zone.
 	zoneVoter         *zoneVoter
 	lastZoneRequestAt time.Duration
+	leaderContact     leaderContact
 
 	// hasNodeFences and hasZoneFences never return to false.
 	hasNodeFences bool
@@ -40,6 +41,7 @@ func NewController(now time.Duration, config Config, id ControllerID, bootID uin
 		nodeVoter:         newNodeVoter(now, id.Index, config),
 		zoneHolder:        newZoneHolder(id.Zone, bootID, len(zoneVoters)),
 		lastZoneRequestAt: now - config.ZoneLeaseDuration,
+		leaderContact:     leaderContact{queryTime: now - leaderContactTimeout, voterTimes: make([]time.Duration, len(zoneVoters))},
 		nodeFencePeers:    map[ControllerID]bool{},
 		zoneFencePeers:    map[ControllerID]bool{},
 	}
@@ -55,16 +57,14 @@ func (c *Controller) HandleMessage(now time.Duration, message Message) (response
 	switch {
 	case message.Type == NodeRequest && message.Zone == c.id.Zone:
 		response, hasResponse = c.nodeVoter.handleRequest(now, message, min(message.Duration, c.getNodeGrantDuration(now)))
-		if response.Type == NodeGrant && c.hasZoneRenewalFailed(now) {
-			response.Suspects = []uint64{ZoneVotersSuspect}
-		}
-		return response, hasResponse
 	case message.Type == ZoneRequest && c.zoneVoter != nil:
-		return c.zoneVoter.handleRequest(now, message, c.hasZoneFences)
-	case message.Type == ZoneGrant:
+		response, hasResponse = c.zoneVoter.handleRequest(now, message, c.hasZoneFences)
+	case message.Type == ZoneGrant && message.Session == c.bootID:
 		c.zoneHolder.HandleResponse(message)
+		c.leaderContact.recordGrant(message)
 	}
-	return Message{}, false
+	response.Suspects = c.listGrantFlags(now, response.Type)
+	return response, hasResponse
 }
 
 // getNodeGrantDuration returns the longest node grant at now, which
@@ -74,11 +74,6 @@ func (c *Controller) getNodeGrantDuration(now time.Duration) time.Duration {
 		return 0
 	}
 	return min(c.config.GetMaxNodeLeaseDuration(), SubtractDriftMargin(c.zoneHolder.GetExpiry()-now))
-}
-
-func (c *Controller) hasZoneRenewalFailed(now time.Duration) bool {
-	duration := c.config.ZoneLeaseDuration
-	return c.zoneHolder.GetExpiry()-now < duration-2*(duration/zoneRenewalsPerLease)
 }
 
 // AdvanceClock must be called several times per node renewal interval. When

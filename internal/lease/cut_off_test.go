@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,4 +39,40 @@ func TestOneOfTwoHomeZonesKeepsItsLeasesAlone(t *testing.T) {
 	zone.advanceClock(10*time.Minute, holder)
 	require.True(t, holder.HoldsLease(zone.now))
 	require.Zero(t, holder.GetCutOffExpiry())
+}
+
+func TestZoneWithoutLeaderIsCutOffOnlyWhileOtherZonesHaveOne(t *testing.T) {
+	config, now, holder := testConfig, startTime, NewNodeHolder("north", firstNode, nodeLease)
+	config.HomeZones, config.ZoneLeaseDuration = []string{"north", "south", "west"}, 5*time.Second
+	var controllers []*Controller
+	for index, id := range config.ListZoneVoters() {
+		controllers = append(controllers, NewController(now, config, id, uint64(index+1)))
+		controllers[index].ApplyView(now, activeView, uint64(index+1))
+	}
+	// runQueries reports whether north was cut off at any time.
+	runQueries := func(duration time.Duration, queried []*Controller) (wasCutOff bool) {
+		for end := now + duration; now < end; now += 50 * time.Millisecond {
+			for _, controller := range controllers {
+				if slices.Contains(queried, controller) && now%(leaderContactTimeout/2) == 0 {
+					controller.RecordLeaderQuery(now)
+				}
+				if request, isDue := controller.AdvanceClock(now); isDue {
+					for _, voter := range controllers {
+						grant, _ := voter.HandleMessage(now, request)
+						controller.HandleMessage(now, grant)
+					}
+				}
+				grant, _ := controller.HandleMessage(now, holder.BuildRequest(now))
+				holder.HandleResponse(grant)
+			}
+			wasCutOff = wasCutOff || now < holder.GetCutOffExpiry()
+		}
+		return wasCutOff
+	}
+	runQueries(2*time.Second, controllers)
+	require.False(t, runQueries(10*time.Second, nil), "the store has no quorum")
+	runQueries(time.Second, controllers)
+	require.True(t, runQueries(1600*time.Millisecond, controllers[ControllersPerZone:]))
+	runQueries(2*time.Second, nil)
+	require.False(t, runQueries(10*time.Second, nil), "that leader has failed")
 }

@@ -19,7 +19,7 @@ type Holder struct {
 	// zero once isFenced is set.
 	expiry   time.Duration
 	isFenced bool
-	// isVoterCutOff is set for each voter whose newest grant has ZoneVotersSuspect.
+	// isVoterCutOff is set for each voter whose newest grant has cutOffFlag.
 	isVoterCutOff [ControllersPerZone]bool
 }
 
@@ -57,21 +57,9 @@ func (h *Holder) HandleResponse(response Message) {
 	case response.Type == h.grantType:
 		h.expiry = addGrant(h.grantExpiries, response, GetHoldQuorum(len(h.grantExpiries)))
 		if response.Type == NodeGrant && response.SentAt+response.Duration == h.grantExpiries[response.SenderIndex] {
-			h.isVoterCutOff[response.SenderIndex] = slices.Contains(response.Suspects, ZoneVotersSuspect)
+			h.isVoterCutOff[response.SenderIndex] = slices.Contains(response.Suspects, cutOffFlag)
 		}
 	}
-}
-
-// GetCutOffExpiry returns until when a hold quorum of grants says that the zone does not reach the other zones, or zero.
-func (h *Holder) GetCutOffExpiry() time.Duration {
-	var expiries [ControllersPerZone]time.Duration
-	for index, isCutOff := range h.isVoterCutOff {
-		if isCutOff {
-			expiries[index] = h.grantExpiries[index]
-		}
-	}
-	slices.Sort(expiries[:])
-	return expiries[ControllersPerZone-GetHoldQuorum(ControllersPerZone)]
 }
 
 // addGrant enters grant in expiries, which is indexed by voter, and returns the latest time that quorum voters cover.

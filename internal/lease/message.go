@@ -48,7 +48,7 @@ type Message struct {
 	ViewVersion uint64
 	// IsHolding reports, in a request, whether the holder's lease was valid.
 	IsHolding bool
-	// Suspects lists, in a NodeRequest, what the holder cannot reach. See [IncarnationMask] and [ZoneVotersSuspect].
+	// Suspects lists, in a NodeRequest, what the holder cannot reach. See [IncarnationMask]. In a grant, it has flags.
 	Suspects []uint64
 	// Payload is the content of a LoadFragment, or the name of a WitnessRequest's witness.
 	Payload []byte

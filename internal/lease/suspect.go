@@ -21,6 +21,3 @@ const (
 // UnregisteredSession is the Session of a NodeRequest that only carries the Suspects of a node without an incarnation,
 // and of a WitnessRequest that is only a probe.
 const UnregisteredSession = 0
-
-// ZoneVotersSuspect is the only entry of a NodeGrant, if its controller's last renewal of the zone lease has failed.
-const ZoneVotersSuspect = WitnessesSuspect >> 1

@@ -143,7 +143,7 @@ func (m *Membership) HoldsLease() bool { return m.HoldsLeaseAt(clock.ReadBootTim
 // HoldsLeaseAt is HoldsLease for a caller that has just read clock.ReadBootTime.
 func (m *Membership) HoldsLeaseAt(now time.Duration) bool { return int64(now) < m.expiry.Load() }
 
-// IsZoneCutOff reports whether the zone's controllers still grant, but cannot renew the zone lease.
+// IsZoneCutOff reports whether the zone's controllers still grant, but do not reach the other zones or their global leader.
 func (m *Membership) IsZoneCutOff() bool { return int64(clock.ReadBootTime()) < m.cutOffExpiry.Load() }
 
 // GetIncarnation returns the current incarnation, or zero while there is none.

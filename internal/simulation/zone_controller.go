@@ -83,6 +83,7 @@ func (z *zoneController) handleQuery(source *term, query failover.Query, reply r
 	if query.View != nil {
 		z.leases.ApplyView(z.readClock(), *query.View, query.RecoveredBootID)
 	}
+	z.leases.RecordLeaderQuery(z.readClock())
 	leader := z.findSupervisor(source.replica)
 	if leader.term != source || query.Round > leader.round {
 		*leader = supervisor{term: source, round: query.Round, reply: reply}

@@ -75,6 +75,7 @@ func (c *zoneController) receiveQueries(stream clusterpb.ZoneController_Supervis
 		if request.GetView() != nil {
 			c.leases.ApplyView(clock.ReadBootTime(), leasewire.DecodeView(request.GetView()), request.GetRecoveredBootId())
 		}
+		c.leases.RecordLeaderQuery(clock.ReadBootTime())
 		leader.round, leader.needsReport = request.GetRound(), true
 		c.mutex.Unlock()
 		leader.wakeSender()

@@ -10,7 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
-// A zone that keeps its zone lease, as one of two does, does not know that the leader has lost it. Its forwarders keep serving a minority.
+// One of two home zones cannot tell a partition from the loss of the other, so its forwarders keep serving a minority.
 func TestMembersWhoStillReachAPartitionedZoneStayWithTheirClass(t *testing.T) {
 	knownbug.ExpectFailure(t, "zone-partition-splits-class", "9 members still use the old forwarder", func(t *testing.T) {
 		f := newZoneLossFixture(t)
