@@ -151,6 +151,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		ChatBudget:           meeting.NewChatBudget(),
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
 		ReadClock:            clock.ReadBootTime,
+		IsZoneCutOff:         func() bool { return g.cluster.membership.IsZoneCutOff() },
 	})
 	g.router = &router{
 		gatewayName: environment.Name,

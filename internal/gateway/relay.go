@@ -91,8 +91,7 @@ func (r *relay) handlePayload(payload []byte) {
 	defer r.mutex.Unlock()
 	switch {
 	case r.endpoint.router.cluster.membership.IsZoneCutOff() && namesSilentForwarder(payload):
-		// Only a gateway of another zone can learn where the meeting continues.
-		r.endpoint.closeSocket(r.client, errZoneCutOff)
+		r.endpoint.closeSocket(r.client, meeting.ErrZoneCutOff)
 	case r.upstream != nil:
 		r.upstream.Deliver(payload)
 	case r.cancelJoin == nil && r.isRefused && findSilentForwarder(payload) != 0:

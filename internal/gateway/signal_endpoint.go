@@ -12,7 +12,6 @@ import (
 var (
 	errNotServing         = &signaling.Error{Code: signaling.CodeUnavailable, Message: "this gateway is not serving; use another one", RetryAfterMs: 1}
 	errStoppedServing     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "this gateway has stopped serving; use another one and repeat any unanswered request"}
-	errZoneCutOff         = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "this gateway's zone is cut off from the others; use a gateway of another zone"}
 	errTooManyConnections = &signaling.Error{Code: signaling.CodeOverloaded, Message: "this gateway has reached its connection limit"}
 )
 

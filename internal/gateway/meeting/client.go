@@ -56,9 +56,10 @@ type Client struct {
 	hasJoined bool
 	isClosed  bool
 	// sentVersion is the roster version that the client has after the queued messages.
-	sentVersion     uint64
-	hasCompactHands bool
-	status          statusHold
+	sentVersion        uint64
+	hasCompactHands    bool
+	hasReportedSilence bool
+	status             statusHold
 	// unsentAssignment is the meeting's assignment while the client lacks it, else nil.
 	unsentAssignment *signaling.Assignment
 }
@@ -175,6 +176,7 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 	case message.CloseTransport != nil:
 		m.media.CloseTransport(client.session.index, message.CloseTransport.TransportID)
 	case message.ReportSilence != nil:
+		client.hasReportedSilence = true
 		m.media.ReportSilence(m.now, client.session.index, message.ReportSilence.TransportID)
 	case message.Resync != nil:
 		client.sentVersion = 0

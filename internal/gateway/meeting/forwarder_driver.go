@@ -36,6 +36,7 @@ type mediaListener interface {
 	applyAssignment(*clusterpb.Assignment)
 	finishAdmission(forwarding.AdmissionResult)
 	notifyMember(forwarding.MemberMessage)
+	closeSilentClients()
 	announceSpeaker(index uint32)
 }
 
@@ -136,6 +137,9 @@ func (d *forwarderDriver) performEffects(effects *forwarding.Effects) {
 	for _, incarnation := range effects.Unreachable {
 		meetingID := d.assignment.MeetingId
 		d.services.System.StartTask(func() { d.reportSilentForwarder(meetingID, incarnation) })
+	}
+	if len(effects.Unreachable) > 0 && d.services.IsZoneCutOff != nil && d.services.IsZoneCutOff() {
+		d.queueTask(d.listener.closeSilentClients)
 	}
 	if effects.WakeTime != 0 {
 		d.requestWake(effects.WakeTime)

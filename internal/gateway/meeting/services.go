@@ -35,6 +35,8 @@ type Services struct {
 	// ReadClock returns monotonic time that includes pauses of the process.
 	ReadClock  func() time.Duration
 	ChatBudget *ChatBudget
+	// IsZoneCutOff, unless nil, is membership.Membership.IsZoneCutOff.
+	IsZoneCutOff func() bool
 }
 
 // RosterStore is implemented by rosterstore.Store.
