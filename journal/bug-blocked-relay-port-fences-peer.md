@@ -6,6 +6,8 @@
 
 **Cause.** One failed relay has two ends, and the probes that tell them apart both succeed if only the relay port is blocked.
 
-**Fix.** Open after an attempt; see bug-relay-fault-fences-wrong-end.md.
+**Fix.** The probes leave from the relay socket, and their answers return to it. With real processes, one run each, video returned after 4.8 s instead of 13.9 s, and only the blocked forwarder was fenced. A cluster with forwarders on fewer than three addresses has no witness to probe.
 
-**Test.** `TestBlockedRelayPortFencesNoPeer`, expected to fail.
+**Cost.** None: the number of probes is the same.
+
+**Test.** `TestForwarderWithBlockedRelayPortReportsItsWitnesses`, and the case "the same with one relay peer" of `TestLeaderActsOnTheNodeThatFailedPathsHaveInCommon`. They replace a test that gave the leader one failed path alone, from which no leader can tell the faulty end.

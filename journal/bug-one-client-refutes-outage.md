@@ -15,4 +15,4 @@
 
 **Test.** `TestConnectedClientDoesNotHideAnUnconnectedMajority`, `TestUnconnectedMajorityMovesItsMeetingAndExcludesNoForwarder`.
 
-**Open: unconnected-minority-stays.** The fifth class, in which one of two members still reaches the forwarder, stays frozen. Within that meeting it looks like one student's firewall, for which a working class should not be moved across the fleet. `TestMinorityThatDoesNotReachItsForwarderIsReported` is expected to fail. By reading, the forwarder also keeps getting meetings, each of which leaves it after 10 s.
+The fifth class, in which one of two members still reached the forwarder, is bug-unconnected-minority-stays.md. By reading, the forwarder keeps getting meetings, each of which leaves it after 10 s.

@@ -6,8 +6,8 @@
 
 **Cause.** One failed path does not show which end is at fault.
 
-**Fix.** A forwarder with a suspect probes its witnesses, and reports if none answers. With real processes, only it was fenced, and video returned after 4.6 s. The probes leave from the lease socket, so a fault of the relay port alone still fences the peer first.
+**Fix.** A forwarder with a suspect probes its witnesses, and reports if none answers. With real processes, only it was fenced, and video returned after 4.6 s. The probes first left from the lease socket; see bug-blocked-relay-port-fences-peer.md.
 
 **Cost.** Up to 12 datagrams per renewal while a complaint lasts.
 
-**Test.** `TestPeerProbesDetectIsolationAndAffectNoLease`, `TestLeaderActsOnTheNodeThatFailedPathsHaveInCommon`. `TestBlockedRelayPortFencesNoPeer` shows the open part, blocked-relay-port-fences-peer.
+**Test.** `TestPeerProbesDetectIsolationAndAffectNoLease`, `TestLeaderActsOnTheNodeThatFailedPathsHaveInCommon`.

@@ -6,6 +6,14 @@
 
 **Cause.** Of two home zones, one cannot fence the other.
 
-**Fix.** Open, not attempted. Serving would let a cut-off zone's stale forwarders send.
+**Fix.** Open: none keeps the other promises. One of two home zones keeps its leases without any message from outside, for as long as a partition lasts. The restored store therefore sees the same whether that zone is lost or still forwarding. If it is forwarding, any meeting may have moved there after the backup, to an incarnation that the backup lacks, so any assignment would omit a forwarder that sends.
+
+| Attempt | Why it fails |
+|---|---|
+| Expire the zone's nodes after a timeout | Its leases have no end: `TestOneOfTwoHomeZonesKeepsItsLeasesAlone` |
+| Keep its forwarders in the assignments as abandoned, as without a restore | Neither the later incarnations nor their meetings are known |
+| Require a majority for a zone lease, at once or after `lease.outage_duration` | Media would stop in every long partition of two zones, to spare one edit after a restore |
+
+Only the operator knows that the zone has stopped, and says so by removing it from the cluster file. The leader logs that instruction.
 
 **Test.** `TestRestoredNodesExpireWithOneOfTwoHomeZonesLost`, expected to fail.

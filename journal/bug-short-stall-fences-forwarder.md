@@ -8,6 +8,6 @@
 
 **Fix.** The timeout is the whole lease. The script then had no fence in 18 stalls.
 
-**Cost.** Slower failovers. In 200 simulated crashes, new assignments took 354 to 500 ms, p50 433 ms, instead of 314 to 428 ms, p50 371 ms. A gateway is overdue after 1,600 ms instead of 1,280 ms, which the test asserted at 1,330 ms. Its meetings therefore accept no change for up to 320 ms longer, and have a new owner after about 1.7 s instead of 1.6 s (calculated, not measured). The freezes of real processes were not measured again.
+**Cost.** Slower failovers. In 200 simulated crashes, new assignments took 354 to 500 ms, p50 433 ms, instead of 314 to 428 ms, p50 371 ms. It also delayed new owners; see bug-late-gateway-takeover.md. The freezes of real processes were not measured again.
 
-**Test.** `TestStallOfUnder300MillisecondsFencesNothing`. `TestSilentNodeBecomesLateThenOverdueInProportionToItsLease` expects a forwarder to be overdue at 400 ms and not at 399 ms, and a gateway at 1,600 ms.
+**Test.** `TestStallOfUnder300MillisecondsFencesNothing`. `TestSilentNodeBecomesLateThenOverdueInProportionToItsLease` expects a forwarder to be overdue at 400 ms and not at 399 ms, and a gateway at 1,280 ms.

@@ -6,7 +6,7 @@
 
 **Cause.** One report was enough to abandon a forwarder.
 
-**Fix.** More than half of the members on that zone's forwarders must report. If most really have lost their media and the others have not, those others are still separate until the zone lease ends. A report through an earlier gateway still counts as a majority.
+**Fix.** More than half of the members on that zone's forwarders must report. For a majority that really has lost its media, see bug-zone-partition-splits-class.md. A report through an earlier gateway still counts as a majority.
 
 **Cost.** A class leaves a lost zone with its median report instead of its first.
 
