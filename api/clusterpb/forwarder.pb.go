@@ -612,7 +612,12 @@ type Admit struct {
 	// signaling.Offer.Adoptable. The forwarder then reports TransportState.association.
 	IsAdoptable bool `protobuf:"varint,20,opt,name=is_adoptable,json=isAdoptable,proto3" json:"is_adoptable,omitempty"`
 	// If set, the transport continues this association and has no DTLS handshake.
-	Adopted       *Association `protobuf:"bytes,21,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Adopted *Association `protobuf:"bytes,21,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// No forwarder can reserve the layout of this re-homing member. It may use what others have reserved for
+	// cameras that are off, until they need that: see TransportState.is_preempted.
+	IsPreemptible bool `protobuf:"varint,23,opt,name=is_preemptible,json=isPreemptible,proto3" json:"is_preemptible,omitempty"`
+	// The member's microphone, camera and screen are off.
+	HasNoSource   bool `protobuf:"varint,24,opt,name=has_no_source,json=hasNoSource,proto3" json:"has_no_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +720,20 @@ func (x *Admit) GetAdopted() *Association {
 		return x.Adopted
 	}
 	return nil
+}
+
+func (x *Admit) GetIsPreemptible() bool {
+	if x != nil {
+		return x.IsPreemptible
+	}
+	return false
+}
+
+func (x *Admit) GetHasNoSource() bool {
+	if x != nil {
+		return x.HasNoSource
+	}
+	return false
 }
 
 // TransportParameters is the result of the SDP negotiation. Downlink SSRCs follow
@@ -1874,7 +1893,9 @@ type TransportState struct {
 	// is silent; the reservation stays until the release command.
 	Connected bool `protobuf:"varint,2,opt,name=connected,proto3" json:"connected,omitempty"`
 	// Set while an adoptable transport is connected. The event is repeated as transport_sequence advances.
-	Association   *Association `protobuf:"bytes,3,opt,name=association,proto3" json:"association,omitempty"`
+	Association *Association `protobuf:"bytes,3,opt,name=association,proto3" json:"association,omitempty"`
+	// The forwarder has released a transport that it admitted with is_preemptible.
+	IsPreempted   bool `protobuf:"varint,4,opt,name=is_preempted,json=isPreempted,proto3" json:"is_preempted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1928,6 +1949,13 @@ func (x *TransportState) GetAssociation() *Association {
 		return x.Association
 	}
 	return nil
+}
+
+func (x *TransportState) GetIsPreempted() bool {
+	if x != nil {
+		return x.IsPreempted
+	}
+	return false
 }
 
 // ViewerStatus is sent when suspended_source_ids changes, and at a low rate when
@@ -2226,7 +2254,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06camera\x18\x04 \x01(\bR\x06camera\x12\x16\n" +
 	"\x06screen\x18\x05 \x01(\bR\x06screen\x12\x1d\n" +
 	"\n" +
-	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\x87\x04\n" +
+	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\xd2\x04\n" +
 	"\x05Admit\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12L\n" +
 	"\x0fadmission_class\x18\x02 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12\x1f\n" +
@@ -2240,7 +2268,9 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\fis_successor\x18\b \x01(\bR\visSuccessor\x12\x17\n" +
 	"\ais_held\x18\x16 \x01(\bR\x06isHeld\x12!\n" +
 	"\fis_adoptable\x18\x14 \x01(\bR\visAdoptable\x12:\n" +
-	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadoptedJ\x04\b\x06\x10\a\"\x90\x06\n" +
+	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadopted\x12%\n" +
+	"\x0eis_preemptible\x18\x17 \x01(\bR\risPreemptible\x12\"\n" +
+	"\rhas_no_source\x18\x18 \x01(\bR\vhasNoSourceJ\x04\b\x06\x10\a\"\x90\x06\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -2335,11 +2365,12 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"candidates\"A\n" +
 	"\tCandidate\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb3\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd6\x01\n" +
 	"\x0eTransportState\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12B\n" +
-	"\vassociation\x18\x03 \x01(\v2 .galemeet.cluster.v1.AssociationR\vassociation\"\xd7\x01\n" +
+	"\vassociation\x18\x03 \x01(\v2 .galemeet.cluster.v1.AssociationR\vassociation\x12!\n" +
+	"\fis_preempted\x18\x04 \x01(\bR\visPreempted\"\xd7\x01\n" +
 	"\fViewerStatus\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12#\n" +
 	"\restimate_kbps\x18\x02 \x01(\rR\festimateKbps\x120\n" +

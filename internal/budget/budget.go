@@ -39,7 +39,12 @@ const (
 	// KindRehoming is a member that changes its forwarder, after a failure or in a planned move.
 	// It needs only its base cost, and may use the Reserve.
 	KindRehoming
+	// KindPreemptible is a member without media whom every forwarder has refused as KindRehoming. It may also
+	// use idle reservations, and must be released if NeedsPreemption.
+	KindPreemptible
 )
+
+func (k Kind) isJoin() bool { return k < KindRehoming }
 
 // Reserve is the capacity that each forwarder keeps for the members of a failed one.
 type Reserve struct {
@@ -49,6 +54,9 @@ type Reserve struct {
 	// as if the failed forwarder still ran. It is negative while other forwarders hold more than their capacity.
 	ExtraShare float64
 }
+
+// GetKeptBaseShare returns the share of the limit of base costs that joins leave free.
+func (r Reserve) GetKeptBaseShare() float64 { return max(r.BaseShare, minBaseReserve) }
 
 // ComputeBaseReserve returns the Reserve.BaseShare with which the base cost of any one of forwarderCount forwarders fits on the others.
 func ComputeBaseReserve(forwarderCount int, largestCapacityKbps, totalCapacityKbps int64) float64 {
@@ -77,6 +85,8 @@ type Budget struct {
 	committed    Cost
 	reserve      Reserve
 	reserveEpoch uint64
+	// idle is the part of committed that is reserved for cameras that are off, and for their tiles.
+	idle Cost
 	// joinCostFactor is the cost factor of base costs at the latest join, when the Reserve was last known to be free.
 	joinCostFactor float64
 	processor
@@ -99,14 +109,18 @@ func (b *Budget) SetReserve(epoch uint64, reserve Reserve) {
 // Admit adds cost if the invariants of kind hold with it. Otherwise the error names the exceeded limit.
 func (b *Budget) Admit(kind Kind, cost Cost) error {
 	limit, total := b.computeLimit(kind), b.committed.Add(cost)
-	err := checkResources("base", total.Base, cost.Base, limit.Base)
-	if err == nil && kind != KindRehoming {
+	required := total
+	if kind == KindPreemptible {
+		required = total.Subtract(b.idle)
+	}
+	err := checkResources("base", required.Base, cost.Base, limit.Base)
+	if err == nil && kind.isJoin() {
 		err = checkResources("full-quality", total.Full, cost.Full, limit.Full)
 	}
 	if err != nil {
 		return err
 	}
-	if b.committed = total; kind != KindRehoming && cost.Base.CPUTime > 0 {
+	if b.committed = total; kind.isJoin() && cost.Base.CPUTime > 0 {
 		b.joinCostFactor = b.base.costFactor
 	}
 	return nil
@@ -133,11 +147,11 @@ func (b *Budget) GetCommitted() Cost { return b.committed }
 
 func (b *Budget) computeLimit(kind Kind) Cost {
 	usableShare := 1 - b.options.FailoverReserve
-	baseShare, fullShare := usableShare*(1-max(b.reserve.BaseShare, minBaseReserve)), usableShare
+	baseShare, fullShare := usableShare*(1-b.reserve.GetKeptBaseShare()), usableShare
 	switch factor := 1 + b.reserve.ExtraShare; kind {
 	case KindRunningMeeting:
 		baseShare, fullShare = min(factor*baseShare, usableShare), factor*(usableShare+b.options.FailoverReserve/2)
-	case KindRehoming:
+	case KindRehoming, KindPreemptible:
 		// The reserve was promised at the speed of the latest join. If the CPU has become slower since, that takes the slack.
 		return Cost{Base: b.scaleSupply(b.base, min(baseCPUShare*max(b.base.costFactor/b.joinCostFactor, 1), 1), baseEgressShare)}
 	}

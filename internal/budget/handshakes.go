@@ -11,7 +11,7 @@ const handshakeShare, maxHandshakeWait = 0.5, time.Second
 // AdmitHandshake is Admit for a member that needs a handshake at now.
 func (b *Budget) AdmitHandshake(now time.Duration, kind Kind, cost Cost) error {
 	wait := max(b.handshakeEndTime-now, 0)
-	if wait > maxHandshakeWait && kind != KindRehoming {
+	if wait > maxHandshakeWait && kind.isJoin() {
 		return fmt.Errorf("its handshake would wait for %d ms", wait.Milliseconds())
 	}
 	err := b.Admit(kind, cost)

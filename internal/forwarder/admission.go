@@ -6,9 +6,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 )
 
-func convertAdmissionClass(class clusterpb.AdmissionClass) budget.Kind {
-	switch class {
+func convertAdmissionClass(admit *clusterpb.Admit) budget.Kind {
+	switch admit.AdmissionClass {
 	case clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING:
+		if admit.IsPreemptible {
+			return budget.KindPreemptible
+		}
 		return budget.KindRehoming
 	case clusterpb.AdmissionClass_ADMISSION_CLASS_RUNNING_MEETING:
 		return budget.KindRunningMeeting
@@ -32,6 +35,9 @@ func (r *registry) updateSenders(m *meeting) {
 	for _, publisher := range m.publishers {
 		if publisher.ForwarderIncarnation == r.incarnation {
 			m.senders.ActiveCount++
+			if t := m.transports[convertToSessionKey(publisher.Transport)]; t != nil {
+				r.setIdleCamera(t, false)
+			}
 		}
 	}
 	r.budget.ReplaceCost(previous, m.computeCost())
@@ -42,13 +48,16 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 	cost, senders := budget.ComputeViewerCost(admit.SlotLayers), m.senders
 	senders.Count += added.countPublishers()
 	publisherCost := senders.ComputeCost().Subtract(m.senders.ComputeCost())
+	r.setIdleTiles(added, cost, admit.Tiles)
+	r.setIdleCamera(added, admit.HasNoSource)
 	var err error
-	if kind := convertAdmissionClass(admit.AdmissionClass); added.parameters == nil || added.isAdopted {
+	if kind := convertAdmissionClass(admit); added.parameters == nil || added.isAdopted {
 		err = r.budget.Admit(kind, cost.Add(publisherCost))
 	} else {
 		err = r.budget.AdmitHandshake(r.system.ReadClock(), kind, cost.Add(publisherCost))
 	}
 	if err != nil {
+		r.clearIdleCosts(added)
 		r.refusalCount++
 		return err
 	}
@@ -62,6 +71,7 @@ func (r *registry) freeTransport(m *meeting, t *transport) {
 	previous := m.computeCost()
 	m.senders.Count -= t.countPublishers()
 	r.setViewerCost(m, t, budget.Cost{})
+	r.clearIdleCosts(t)
 	r.budget.ReplaceCost(previous, m.computeCost())
 }
 
@@ -80,6 +90,7 @@ func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterp
 		m.pendingKeys[key] = struct{}{}
 		t.refusedTiles, tiles = tiles, reduceTiles(tiles, t.cost)
 	}
+	r.setIdleTiles(t, t.cost, tiles)
 	r.loops[t.loopIndex].SetTiles(m.key, key, tiles)
 	if wasRefused || t.refusedTiles != nil {
 		state := &clusterpb.LayoutState{Transport: key.ConvertToProto(), IsRefused: t.refusedTiles != nil}

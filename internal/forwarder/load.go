@@ -68,6 +68,7 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 	sample := r.meter.measureWork(interval, r.system.ReadProcessCPUTime(), r.loops)
 	r.loadTime, sample.CoreCount = now, coreCount
 	r.budget.Calibrate(sample)
+	r.updatePreemptible()
 	report := &clusterpb.ForwarderLoad{
 		Incarnation: r.incarnation, Draining: r.isDraining, CapacityKbps: uint64(r.budget.GetCapacityKbps()), Starved: r.budget.IsStarved(),
 	}
@@ -101,16 +102,19 @@ func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.D
 	intervalMs := uint64(interval.Milliseconds())
 	m.clientKbps = (m.clientKbps + m.usage.ClientBytes.Swap(0)*8/intervalMs) / 2
 	m.relayKbps = (m.relayKbps + m.usage.RelayBytes.Swap(0)*8/intervalMs) / 2
+	var signalingOnlyCount uint32
+	for key, transport := range m.transports {
+		if key.TransportID == 0 {
+			signalingOnlyCount++
+		} else if transport.isCommitted {
+			// updateSenders corrects this for the current publishers.
+			r.setIdleCamera(transport, true)
+		}
+	}
 	r.updateSenders(m)
 	cost, measuredKbps := m.computeCost(), m.clientKbps+m.relayKbps
 	// Placement also sees a meeting that sends more than it has reserved.
 	cost.Full.Kbps = max(cost.Full.Kbps, int64(measuredKbps))
-	var signalingOnlyCount uint32
-	for key := range m.transports {
-		if key.TransportID == 0 {
-			signalingOnlyCount++
-		}
-	}
 	return &clusterpb.MeetingLoad{
 		MeetingId: m.id, Epoch: m.assignment, MemberCount: uint32(len(m.transports)), SignalingOnlyCount: signalingOnlyCount,
 		CommittedKbps: uint64(r.budget.ConvertToKbps(cost)), MeasuredKbps: measuredKbps,

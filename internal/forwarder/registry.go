@@ -50,6 +50,8 @@ type registry struct {
 	isDraining     bool
 	isStopped      bool
 	refusalCount   uint64
+	// preemptible is in the order of admission.
+	preemptible []preemptibleTransport
 }
 
 // epochs orders the senders of a meeting's commands.

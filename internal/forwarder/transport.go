@@ -22,6 +22,8 @@ type transport struct {
 	loopIndex int
 	// reservation covers the declared layout, and cost also the admitted tiles.
 	reservation, cost budget.Cost
+	// idleTileCost is the part of cost that the subscribed tiles do not need. idleCameraCost is zero while a source is on.
+	idleTileCost, idleCameraCost budget.Cost
 	// refusedTiles is the viewer's layout while the budget refuses it, else nil.
 	refusedTiles []*clusterpb.Tile
 	parameters   *clusterpb.TransportParameters
@@ -88,6 +90,9 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 		return newRefusal(signaling.CodeOverloaded, "the forwarder is full: %v", err)
 	}
 	m.transports[key], m.pendingKeys[key] = added, struct{}{}
+	if admit.IsPreemptible {
+		r.preemptible = append(r.preemptible, preemptibleTransport{m, key, added})
+	}
 	if added.parameters != nil {
 		r.startSession(m, key, added, admit)
 	}
@@ -171,6 +176,7 @@ func (r *registry) subscribeTransport(m *meeting, subscribe *clusterpb.Subscribe
 		return newRefusal(signaling.CodeInvalidRequest, "%v", err)
 	}
 	r.setTiles(m, key, subscribe.Tiles)
+	r.preemptTransports()
 	return &clusterpb.Event{}
 }
 

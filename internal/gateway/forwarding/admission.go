@@ -64,6 +64,8 @@ type admission struct {
 	extensionCount int
 	// isMove marks a reservation that the coordinator moves by itself.
 	isMove bool
+	// isPreemptible is set once every forwarder has refused to reserve the layout.
+	isPreemptible bool
 }
 
 type extensionState struct {
@@ -211,13 +213,18 @@ func (c *Coordinator) placeWaiting(now time.Duration) {
 		}
 		f, areAllFull := c.selectForwarder(now, t)
 		isExtensionPaused := now < c.extension.retryTimes[t.class]
+		isExtensionRefused := (isExtensionPaused || t.isPreemptible) && c.extension.refusals[t.class] != nil
+		if areAllFull && isExtensionRefused && t.canBePreemptible() {
+			t.isPreemptible, t.refusedBy = true, nil
+			f, areAllFull = c.selectForwarder(now, t)
+		}
 		switch {
 		case f != nil && c.needsSpread(now, t, f):
 			c.waiting, spreading = append(c.waiting, t), append(spreading, t)
 			c.wakeAt(now + unavailableInterval)
 		case f != nil && now < t.deadline:
 			c.sendAdmit(t, f)
-		case areAllFull && isExtensionPaused && c.extension.refusals[t.class] != nil:
+		case areAllFull && isExtensionRefused:
 			c.failAdmission(t, c.extension.refusals[t.class])
 		case areAllFull && t.extensionCount >= maxExtensionCount && !c.extension.isInFlight && t.class != clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING:
 			c.failAdmission(t, errNoCapacity)
@@ -244,7 +251,7 @@ func (c *Coordinator) placeWaiting(now time.Duration) {
 func (c *Coordinator) selectForwarder(now time.Duration, t *transport) (selected *forwarder, areAllFull bool) {
 	areAllFull = true
 	for _, f := range c.forwarders {
-		if f.isLeaving || now < f.fullUntil[t.class] || slices.Contains(t.refusedBy, f.incarnation) {
+		if f.isLeaving || now < *f.findFullUntil(t) || slices.Contains(t.refusedBy, f.incarnation) {
 			continue
 		}
 		areAllFull = false
@@ -280,6 +287,8 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 		InitialEstimateKbps: t.request.EstimateKbps,
 		IsAdoptable:         t.request.IsAdoptable,
 		Adopted:             t.request.adopted,
+		IsPreemptible:       t.isPreemptible,
+		HasNoSource:         !t.member.isPublisher(),
 	}
 	if t.id != 0 && t.member.subscription != nil {
 		admit.Tiles = convertTiles(t.member.subscription)
@@ -311,7 +320,7 @@ func (c *Coordinator) handleAdmitAnswer(now time.Duration, t *transport, event *
 	case signaling.CodeInvalidRequest:
 		c.failAdmission(t, ConvertRefusal(refusal))
 	case signaling.CodeOverloaded:
-		f.fullUntil[t.class] = now + refusalInterval
+		*f.findFullUntil(t) = now + refusalInterval
 		t.refusedBy = append(t.refusedBy, f.incarnation)
 		c.restartAdmission(now, t)
 	default:
@@ -324,6 +333,7 @@ func (c *Coordinator) handleAdmitAnswer(now time.Duration, t *transport, event *
 func (c *Coordinator) forgetRefusals() {
 	for _, f := range c.forwarders {
 		clear(f.fullUntil[:])
+		f.preemptibleFullUntil = 0
 	}
 	for _, t := range c.waiting {
 		if t.state == stateWaiting {

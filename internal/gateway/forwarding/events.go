@@ -24,7 +24,9 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		if t := c.findTransport(f, kind.TransportState.Transport); t != nil {
 			t.recordConnection(kind.TransportState.Connected)
 			c.recordAssociation(now, t, kind.TransportState.Association)
-			if t.grant == nil && t.hasKeys && t.reportDeadline == 0 && t.findPredecessor() != nil {
+			if kind.TransportState.IsPreempted {
+				c.dropTransports(now, f, func(other *transport) bool { return other == t })
+			} else if t.grant == nil && t.hasKeys && t.reportDeadline == 0 && t.findPredecessor() != nil {
 				// An earlier owner has begun this move.
 				c.holdSuccessor(t)
 			}

@@ -49,6 +49,7 @@ type forwarder struct {
 	nextSilenceCheckTime time.Duration
 	unavailableUntil     time.Duration
 	fullUntil            [classCount]time.Duration
+	preemptibleFullUntil time.Duration
 
 	// After isCloseSent, any other command would create the meeting again.
 	isCloseSent, isClosed bool

@@ -22,13 +22,6 @@ func TestKnownBugsOfOverloadAndFailover(t *testing.T) {
 	t.Parallel()
 	runRegressionCases(t, []regressionCase{
 		{
-			name: "survivor-reserves-cameras-that-are-off", knownBug: "rehoming-refused", failurePattern: "re-homing offer was refused .* had reserve",
-			options: simulator.Options{CPUFactor: 16}, seedCount: 20, scenario: buildFleet(2, wideLinkFields) + `
-duration_s: 14
-meeting_groups: [{name: workshops, meeting_count: 12, size: [10, 10, 10], publisher_share: 0.01, layout_shares: {gallery_25: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
-faults: [{at_s: 7, type: kill, target: forwarder_with_most_viewers}]`,
-		},
-		{
 			name: "only-survivor-is-throttled", knownBug: "overload-freezes", failurePattern: "froze for .* was loaded",
 			options: simulator.Options{CPUFactor: 16}, seedCount: 20, scenario: buildFleet(2, wideLinkFields) + `
 duration_s: 15
@@ -44,19 +37,8 @@ duration_s: 40
 meeting_groups: [{name: classes, meeting_count: 4, size: [6, 6, 6], publisher_share: 1, layout_shares: {speaker_with_strip: 1}, arrival_cdf: [[0, 0], [1, 1]]}]`,
 		},
 		{
-			// 120 viewers on a core that is 12.8 times slower have the load per core of 20,000 viewers on 13 cores.
-			name: "crash-at-1540-viewers-per-core", knownBug: "crash-of-20000-viewers", failurePattern: "refused_session_share.*FAIL|re-homing offer was refused",
-			options: simulator.Options{CPUFactor: 12.8}, seedCount: 20, scenario: `
-duration_s: 38
-fault_exclusion_ms: 5000
-cluster:
-  cores_per_forwarder: 1
-  rebalancing: false
-  zones: [{name: north, role: home, forwarder_count: 2, initial_forwarder_count: 1, remaining_forwarders_start_s: 28, origin_share: 1}]
-media: {audio_kbps: 0}
-meeting_groups: [{name: classes, meeting_count: 3, size: [40, 40, 40], publisher_share: 0.05, layout_shares: {speaker_only: 0.6, phone: 0.4}, arrival_cdf: [[0, 0], [20, 1]]}]
-faults: [{at_s: 31, type: kill, target: forwarder_with_most_viewers}]
-pass_criteria: {max_refused_session_share: 0, max_fault_freeze_p99_ms: 3000}`,
+			name: "crash-at-1540-viewers-per-core", knownBug: "crash-of-20000-viewers", failurePattern: "refused_session_share.*FAIL",
+			options: simulator.Options{CPUFactor: 12.8}, seedCount: 20, scenario: fullCoreCrash + "pass_criteria: {max_refused_session_share: 0, max_fault_freeze_p99_ms: 3000}",
 		},
 		{
 			name: "drain-at-long-round-trip", knownBug: "planned-move-freezes", failurePattern: "migration_freeze_p99_ms.*FAIL",

@@ -1,0 +1,67 @@
+package forwarder
+
+import (
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/budget"
+	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
+)
+
+// preemptibleTransport runs on what other transports have reserved for cameras that are off.
+type preemptibleTransport struct {
+	meeting   *meeting
+	key       engine.SessionKey
+	transport *transport
+}
+
+// setIdleTiles records the part of t's cost that tiles do not need. A reservation without media has no idle part.
+func (r *registry) setIdleTiles(t *transport, cost budget.Cost, tiles []*clusterpb.Tile) {
+	if t.parameters == nil {
+		return
+	}
+	subscribedCost := budget.ComputeViewerCost(listTileLayers(tiles))
+	idleCost := cost.Max(subscribedCost).Subtract(subscribedCost)
+	r.budget.ReplaceIdleCost(t.idleTileCost, idleCost)
+	t.idleTileCost = idleCost
+}
+
+// setIdleCamera records whether t's reservation for receiving its member's camera is unused.
+func (r *registry) setIdleCamera(t *transport, isIdle bool) {
+	var idleCost budget.Cost
+	if isIdle && t.countPublishers() > 0 {
+		idleCost = budget.ComputeIdleCameraCost()
+	}
+	r.budget.ReplaceIdleCost(t.idleCameraCost, idleCost)
+	t.idleCameraCost = idleCost
+}
+
+func (r *registry) clearIdleCosts(t *transport) {
+	r.setIdleTiles(t, budget.Cost{}, nil)
+	r.setIdleCamera(t, false)
+}
+
+func (r *registry) isReleased(p preemptibleTransport) bool {
+	return r.meetings[p.meeting.id] != p.meeting || p.meeting.transports[p.key] != p.transport
+}
+
+// updatePreemptible follows each calibration. Once all reservations fit the capacity, no transport is preemptible.
+func (r *registry) updatePreemptible() {
+	if r.preemptible = slices.DeleteFunc(r.preemptible, r.isReleased); !r.budget.IsOvercommitted() {
+		r.preemptible = nil
+	}
+	r.preemptTransports()
+}
+
+// preemptTransports releases the newest preemptible transports until the base layers of the cameras that are on fit.
+func (r *registry) preemptTransports() {
+	for len(r.preemptible) > 0 && r.budget.NeedsPreemption() {
+		lastIndex := len(r.preemptible) - 1
+		newest := r.preemptible[lastIndex]
+		if r.preemptible = r.preemptible[:lastIndex]; !r.isReleased(newest) {
+			r.releaseTransport(newest.meeting, newest.key)
+			state := &clusterpb.TransportState{Transport: newest.key.ConvertToProto(), IsPreempted: true}
+			newest.meeting.emitEvent(&clusterpb.Event{Kind: &clusterpb.Event_TransportState{TransportState: state}})
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// A gallery's base layers reserve 1,592 kbps, and take 232 kbps with one tile. The base capacity is 2,125 kbps.
+const gallerySlotCount, galleryEgressKbps = 9, 2500
+
+func makeGalleryTiles(tileCount uint32) (tiles []*clusterpb.Tile) {
+	for slot := range tileCount {
+		tiles = append(tiles, makeTile(slot, 100+slot, 0))
+	}
+	return tiles
+}
+
+func makeGalleryKey(memberIndex uint32) *clusterpb.TransportKey {
+	return &clusterpb.TransportKey{MemberIndex: memberIndex, TransportId: 1}
+}
+
+func (f *testForwarder) admitGallery(memberIndex uint32, isPreemptible bool) *clusterpb.Event {
+	return f.executeAdmit(&clusterpb.Admit{
+		Transport: makeGalleryKey(memberIndex), AdmissionClass: rehomingClass, IsPreemptible: isPreemptible,
+		SlotLayers: make([]uint32, gallerySlotCount), Tiles: makeGalleryTiles(1),
+		Parameters: &clusterpb.TransportParameters{RemoteFingerprint: make([]byte, 32), VideoSlotCount: gallerySlotCount},
+	})
+}
+
+// subscribeGallery returns the number of transports that remain afterwards.
+func (f *testForwarder) subscribeGallery(memberIndex, tileCount uint32) int {
+	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Subscribe{Subscribe: &clusterpb.Subscribe{Transport: makeGalleryKey(memberIndex), Tiles: makeGalleryTiles(tileCount)}}})
+	return int(f.registry.collectLoad(time.Now()).Meetings[0].MemberCount)
+}
+
+// startOvercommittedForwarder has member 1 with a reservation, and members 2 to 4 without.
+func startOvercommittedForwarder(t *testing.T) *testForwarder {
+	f := startTestForwarder(t, 1, 1, galleryEgressKbps)
+	syncAll([]*testForwarder{f})
+	require.NotNil(t, f.admitGallery(1, false).GetAdmitted())
+	for memberIndex := uint32(2); memberIndex <= 4; memberIndex++ {
+		requireRefusal(t, f.admitGallery(memberIndex, false), signaling.CodeOverloaded, "base egress")
+		require.NotNil(t, f.admitGallery(memberIndex, true).GetAdmitted())
+	}
+	return f
+}
+
+func TestReservedTilesPreemptTheNewestPreemptibleTransport(t *testing.T) {
+	f := startOvercommittedForwarder(t)
+	require.Equal(t, 4, f.subscribeGallery(1, gallerySlotCount-1))
+	require.Equal(t, 3, f.subscribeGallery(1, gallerySlotCount))
+	event := f.findLastEvent(func(event *clusterpb.Event) bool { return event.GetTransportState().GetIsPreempted() })
+	require.EqualValues(t, 4, event.GetTransportState().GetTransport().GetMemberIndex())
+	requireRefusal(t, f.admitGallery(4, true), signaling.CodeOverloaded, "base egress would be 2288 of 2125 kbps")
+	f.subscribeGallery(1, 1)
+	require.NotNil(t, f.admitGallery(4, true).GetAdmitted())
+}
+
+func TestPreemptibleTransportGetsAReservationOnceItFits(t *testing.T) {
+	f := startOvercommittedForwarder(t)
+	for _, memberIndex := range []uint32{1, 2, 3} {
+		f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: makeGalleryKey(memberIndex)}})
+	}
+	require.Equal(t, 1, f.subscribeGallery(4, 1))
+	require.Empty(t, f.registry.preemptible)
+}
