@@ -165,6 +165,7 @@ func (s *stream) measureKeyframe(now time.Duration, entry *packetlog.Packet, ipB
 		s.log.SetKeyframeSpacing(s.keyframes.ObserveTransfer(now, entry.ArrivalTime-start.ArrivalTime))
 		s.keyframeSizes.FinishKeyframe(s.log.IsIndependent())
 		s.log.SetKeyframeKbps(s.keyframeSizes.GetKbps())
+		s.log.SetMaxKeyframeBytes(s.keyframeSizes.GetMaxBytes())
 	}
 }
 

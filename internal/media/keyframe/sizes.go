@@ -15,11 +15,15 @@ const (
 	largeSizeRatio = 1.5
 	// maxMeanCount is the number of keyframes in the mean.
 	maxMeanCount = 16
+	// maxDeviationCount is the number of standard deviations that GetMaxBytes covers.
+	maxDeviationCount = 4
+	// initialVariation is the coefficient of variation that is assumed after the first keyframe.
+	initialVariation = 0.5
 )
 
 // Sizes measures the keyframes of one source. The zero value is ready for use.
 type Sizes struct {
-	layers [signaling.LayerCount]struct{ newestBytes, meanBytes, meanCount float32 }
+	layers [signaling.LayerCount]struct{ newestBytes, meanBytes, meanSquare, meanCount float32 }
 	kbps   [signaling.LayerCount]uint16
 }
 
@@ -45,6 +49,7 @@ func (s *Sizes) FinishKeyframe(isIndependent bool) {
 		if layer.newestBytes > 0 {
 			layer.meanCount = min(layer.meanCount+1, maxMeanCount)
 			layer.meanBytes += (layer.newestBytes - layer.meanBytes) / layer.meanCount
+			layer.meanSquare += (layer.newestBytes*layer.newestBytes - layer.meanSquare) / layer.meanCount
 		}
 		if totalBytes += layer.meanBytes; isIndependent {
 			totalBytes = layer.meanBytes
@@ -55,3 +60,16 @@ func (s *Sizes) FinishKeyframe(isIndependent bool) {
 
 // GetKbps returns for each layer the IP rate that delivers a large keyframe within MaxTransferTime.
 func (s *Sizes) GetKbps() [signaling.LayerCount]uint16 { return s.kbps }
+
+// GetMaxBytes returns for each layer, without the lower ones, an IP size that hardly any keyframe exceeds.
+// It takes the sizes as log-normal.
+func (s *Sizes) GetMaxBytes() (maxBytes [signaling.LayerCount]int32) {
+	for index, layer := range s.layers {
+		if layer.meanCount > 0 {
+			variance := max(layer.meanSquare/(layer.meanBytes*layer.meanBytes)-1, 0)
+			variation := math.Hypot(math.Sqrt(float64(variance)), initialVariation/float64(layer.meanCount))
+			maxBytes[index] = int32(min(float64(layer.meanBytes)*math.Exp(maxDeviationCount*variation), math.MaxInt32))
+		}
+	}
+	return maxBytes
+}

@@ -356,7 +356,9 @@ func (c *Cursor) computeMarker(now time.Duration, packet *Packet) (marker, known
 	if !c.dependsOnNextEntry(packet) {
 		return packet.Marker || packet.EndOfFrame, true
 	}
-	if c.mustTruncateKeyframe(now, packet) {
+	if isTruncated, isKnown := c.mustTruncateKeyframe(now, packet); !isKnown {
+		return false, false
+	} else if isTruncated {
 		c.layer, c.target = packet.Layer, min(c.target, int8(packet.Layer))
 		return true, true
 	}

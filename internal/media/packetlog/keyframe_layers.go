@@ -21,14 +21,15 @@ func (c *Cursor) dropLateLayers(remainingTime time.Duration) {
 
 // mustTruncateKeyframe reports whether a keyframe must end with packet, the last one of a lower layer, because
 // the next layer is above the target or would be late. Unlike dropLateLayers, it knows the size of that layer,
-// as far as it has arrived, and the time that the lower ones have taken.
-func (c *Cursor) mustTruncateKeyframe(now time.Duration, packet *Packet) bool {
+// as far as it has arrived, and the time that the lower ones have taken. A layer that has begun cannot be
+// left out, so isKnown is false while the rest of it could still make it late.
+func (c *Cursor) mustTruncateKeyframe(now time.Duration, packet *Packet) (isTruncated, isKnown bool) {
 	if !packet.Intra || c.linkKbps == 0 || c.IsQueueing() {
-		return false
+		return false, true
 	}
 	start := c.log.FindKeyframe()
 	if start == nil || start.Timestamp != packet.Timestamp {
-		return false
+		return false, true
 	}
 	// The wait for a repair from the publisher says nothing about this link, so the delay counts from the latest repair.
 	layerBytes, isComplete, delay := 0, false, c.measureQueueDelay(now, start)
@@ -43,6 +44,13 @@ func (c *Cursor) mustTruncateKeyframe(now time.Duration, packet *Packet) bool {
 			layerBytes, isComplete = layerBytes+len(entry.Payload), entry.EndOfFrame
 		}
 	}
-	transferTime := time.Duration(layerBytes*8) * time.Millisecond / time.Duration(c.linkKbps)
-	return c.target <= int8(packet.Layer) || delay+c.linkDelay+transferTime > pictureDeadline
+	if c.target <= int8(packet.Layer) || delay+c.projectTransferTime(layerBytes) > pictureDeadline {
+		return true, true
+	}
+	return false, isComplete || delay+c.projectTransferTime(int(c.log.maxKeyframeBytes[packet.Layer+1])) <= keyframe.MaxTransferTime
+}
+
+// projectTransferTime returns the time until byteCount further bytes have passed the link.
+func (c *Cursor) projectTransferTime(byteCount int) time.Duration {
+	return c.linkDelay + time.Duration(byteCount)*8*time.Millisecond/time.Duration(c.linkKbps)
 }

@@ -20,6 +20,30 @@ func TestKeyframeEndsBeforeLayerThatWouldBeLate(t *testing.T) {
 	require.Equal(t, 1, cursor.GetTargetLayer())
 }
 
+func TestKeyframeWaitsForLayerThatCouldBeLate(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		linkKbps, lastPacketBytes     int
+		expectedBefore, expectedAfter string
+	}{
+		"wide link":   {5000, 1300, "01", "1."},
+		"small layer": {20, 100, "", "011."},
+		"large layer": {20, 1300, "", "0."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender := newTestSender(1)
+			cursor := startCursor(t, sender, 1)
+			sender.log.SetMaxKeyframeBytes([LayerCount]int32{0, 5000})
+			cursor.SetLinkKbps(testCase.linkKbps)
+			picture := sender.buildPicture(true, 2)
+			picture[2].Payload = append(picture[2].Payload, make([]byte, testCase.lastPacketBytes)...)
+			sender.insertPackets(picture[:2]...)
+			require.Equal(t, testCase.expectedBefore, sender.readLayers(cursor))
+			sender.insertPackets(picture[2])
+			require.Equal(t, testCase.expectedAfter, sender.readLayers(cursor))
+		})
+	}
+}
+
 func TestDownshiftTakesEffectInsideKeyframe(t *testing.T) {
 	sender := newTestSender(1)
 	cursor := startCursor(t, sender, 2)

@@ -38,6 +38,8 @@ type Log struct {
 
 	// keyframeKbps is the rate that each layer's keyframes need, as in keyframe.Sizes.
 	keyframeKbps [LayerCount]uint16
+	// maxKeyframeBytes is keyframe.Sizes.GetMaxBytes.
+	maxKeyframeBytes [LayerCount]int32
 
 	sourceID   uint32
 	generation uint16
@@ -108,6 +110,9 @@ func (l *Log) SetKeyframeSpacing(spacing time.Duration) {
 
 // SetKeyframeKbps makes the cursors take only the layers of a keyframe that their links deliver in time.
 func (l *Log) SetKeyframeKbps(keyframeKbps [LayerCount]uint16) { l.keyframeKbps = keyframeKbps }
+
+// SetMaxKeyframeBytes makes a cursor wait for a whole layer of a keyframe if its link cannot deliver that size in time.
+func (l *Log) SetMaxKeyframeBytes(maxBytes [LayerCount]int32) { l.maxKeyframeBytes = maxBytes }
 
 // GetMaxReplayAge returns the age of the oldest keyframe that a cursor starts from.
 func (l *Log) GetMaxReplayAge() time.Duration {
