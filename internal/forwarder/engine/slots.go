@@ -178,6 +178,7 @@ func (s *session) storePosition(sourceID uint32, position rtpheader.Position) {
 // seekNewestStream starts a waiting cursor, and moves one to the publisher's newer transport.
 func (s *slot) seekNewestStream(now time.Duration) {
 	for _, stream := range s.source.streams {
+		s.cursor.ResumeAfterRepair(stream.log)
 		if s.source.audio {
 			s.seekAudio(now, stream.log)
 		} else if s.cursor.CanSeekKeyframe(stream.log) && !s.isStartDeferred() {

@@ -46,3 +46,27 @@ func checkLayersAfterLargeKeyframe(t *testing.T, hasUplinkLoss bool) {
 	require.NotZero(t, frameCounts[0])
 	require.Equal(t, frameCounts[0], frameCounts[2], "%d of %d pictures lack layer 2", frameCounts[0]-frameCounts[2], frameCounts[0])
 }
+
+// The first repair from a distant publisher arrives after the cursor has paused, and before the requested keyframe.
+func TestViewerResumesAtRepairAfterTimeout(t *testing.T) {
+	for loopIndex := range 2 {
+		m := newWireMeeting(t, 1)
+		camera := m.addPublisher(signaling.SourceCamera, 1)
+		viewer := m.addViewer(loopIndex, 2, camera)
+		m.advanceTime(6 * time.Second)
+		lossTime, lostNumber := m.now, camera.packetCount+1
+		camera.client.downlinkDelay = 560 * time.Millisecond
+		camera.computeDelay = func(stamp wireStamp, isRepair bool) time.Duration {
+			if !isRepair && stamp.PacketNumber == lostNumber {
+				return lostDelay
+			}
+			return 0
+		}
+		m.advanceTime(800 * time.Millisecond)
+		stamps := viewer.listStampsSince(camera, lossTime+1)
+		require.Greater(t, len(stamps), 100)
+		for index, stamp := range stamps {
+			require.Equal(t, lostNumber+uint32(index), stamp.PacketNumber)
+		}
+	}
+}

@@ -33,6 +33,8 @@ const (
 type Cursor struct {
 	// log is nil while the cursor waits for a keyframe.
 	log *Log
+	// stalledLog is the log whose entry next was missing when the cursor paused, or nil.
+	stalledLog *Log
 	// next is the sequence number of the first entry of log that has not been passed.
 	next int64
 	// startTime is when the cursor started on log. Older packets count as queued since then.
@@ -68,7 +70,7 @@ type Cursor struct {
 
 // Detach stops forwarding, for a change of source. The next source resumes after position.
 func (c *Cursor) Detach(position rtpheader.Position) {
-	c.log, c.position = nil, position
+	c.log, c.stalledLog, c.position = nil, nil, position
 }
 
 // SkipThrough makes the cursor start at no packet up to position, which the viewer received on another transport.
@@ -177,6 +179,16 @@ func (c *Cursor) SeekKeyframe(now time.Duration, log *Log, replayBudgetBytes int
 	return min(log.replayBytes, replayBudgetBytes)
 }
 
+// ResumeAfterRepair continues on log at a repair that has missed its timeout, but has arrived before a keyframe.
+func (c *Cursor) ResumeAfterRepair(log *Log) {
+	if c.stalledLog != log || log.keyframe > c.next || c.target == NoLayer {
+		return
+	}
+	if entry := log.findEntry(c.next); entry != nil && len(entry.Payload) > 0 && log.GetPosition(entry) > c.position {
+		c.log, c.stalledLog = log, nil
+	}
+}
+
 func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 	if c.log == nil {
 		return true
@@ -195,7 +207,7 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 
 func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8) {
 	c.log, c.next, c.startTime, c.insidePicture = log, int64(start.Sequence), now, false
-	c.layer = min(layer, start.CarriedLayer)
+	c.layer, c.stalledLog = min(layer, start.CarriedLayer), nil
 	c.startMapping(log, start)
 }
 
@@ -323,7 +335,8 @@ func (c *Cursor) findNextPacket(now time.Duration) *Packet {
 			c.readyTime = now
 			return nil
 		default:
-			c.log = nil
+			c.log, c.stalledLog = nil, c.log
+			return nil
 		}
 	}
 	return nil
