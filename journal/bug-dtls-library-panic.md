@@ -6,8 +6,8 @@
 
 **Cause.** Those goroutines had no recovery.
 
-**Fix.** A panic in a command ends that meeting and that stream. One in a handshake's setup or key export fails that handshake. **Open:** pion/dtls 3.1.16 parses records and runs its state machine on two goroutines of its own, without recovery. Go cannot recover from another goroutine, so that needs a change of the library. None was tried.
+**Fix.** A panic in a command ends that meeting and that stream. One in a handshake's setup, key export or callbacks fails that handshake. **Open:** pion/dtls 3.1.16 parses records and runs its state machine on two goroutines of its own, without recovery. Go cannot recover from another goroutine, so that needs a change of the library. 3.1.16 is its latest release. A private copy would stop receiving its security fixes, which is the greater risk. A search for an input found none in 52,792 handshakes in memory, each with one mutated record of the peer.
 
 **Cost.** After a panic in a command, the gateway synchronizes its other meetings on that forwarder again. If the cleanup panics too, a part of the meeting's cost stays in the budget until a restart.
 
-**Test.** `TestPanicInCommandEndsOnlyItsStreamAndMeeting`, `TestPanicFailsOnlyItsHandshake`; `TestPanicOnLibraryGoroutineFailsOnlyItsHandshake`, expected to fail. `TestPanicClosesItsConnection` and `TestPanicRefusesItsProxiedJoin` cover the gateway.
+**Test.** `TestPanicInCommandEndsOnlyItsStreamAndMeeting`, `TestPanicFailsOnlyItsHandshake`, `TestPanicInCallbackFailsOnlyItsHandshake`; `TestPanicOnLibraryGoroutineFailsOnlyItsHandshake`, expected to fail. `TestPanicClosesItsConnection` and `TestPanicRefusesItsProxiedJoin` cover the gateway.

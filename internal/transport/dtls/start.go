@@ -34,12 +34,17 @@ func Start(config Config, timeout time.Duration, onEnd func(Result, error)) Exch
 	return NewStartFunc(nil)(config, timeout, onEnd)
 }
 
-// NewStartFunc returns a Start whose handshake fails at a panic in Handshake.Run, which it reports to onPanic.
-// That does not cover the two goroutines that pion starts.
+// NewStartFunc returns a Start whose handshake fails at a panic in Handshake.Run or in a callback of Config, which
+// it reports to onPanic. That does not cover pion's own code on the two goroutines that it starts.
 func NewStartFunc(onPanic panics.Handler) StartFunc {
 	return func(config Config, timeout time.Duration, onEnd func(Result, error)) Exchange {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		handshake := NewHandshake(config)
+		ctx, fail := context.WithCancelCause(ctx)
+		handshake := NewHandshake(guardCallbacks(config, func(callback func()) {
+			if !errors.Is(context.Cause(ctx), errPanic) && !onPanic.RunTask(callback) {
+				fail(errPanic)
+			}
+		}))
 		go func() {
 			defer cancel()
 			result, err := Result{}, errPanic
@@ -47,8 +52,21 @@ func NewStartFunc(onPanic panics.Handler) StartFunc {
 				handshake.pipe.stopWriting()
 				_ = handshake.pipe.Close()
 			}
+			if errors.Is(context.Cause(ctx), errPanic) {
+				result, err = Result{}, errPanic
+			}
 			onEnd(result, err)
 		}()
 		return runningHandshake{handshake, cancel}
 	}
+}
+
+// guardCallbacks returns config with callbacks that run inside runGuarded.
+func guardCallbacks(config Config, runGuarded func(callback func())) Config {
+	guarded := config
+	guarded.SendDatagram = func(datagram []byte) { runGuarded(func() { config.SendDatagram(datagram) }) }
+	if config.OnIdle != nil {
+		guarded.OnIdle = func() { runGuarded(config.OnIdle) }
+	}
+	return guarded
 }
