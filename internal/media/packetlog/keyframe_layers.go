@@ -6,8 +6,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
 
-// pictureDeadline is the delay from which a picture is late.
-const pictureDeadline = 400 * time.Millisecond
+const (
+	// pictureDeadline is the delay from which a picture is late.
+	pictureDeadline = 400 * time.Millisecond
+	// freezeDelay is the delay of a keyframe from which the late pictures behind it are a freeze.
+	freezeDelay = pictureDeadline + maxSmoothSkip
+)
 
 // dropLateLayers leaves out the enhancement layers of a keyframe that the link cannot deliver within remainingTime.
 // It also lowers the target, so that the allocator decides whether they are worth another keyframe.
@@ -22,7 +26,7 @@ func (c *Cursor) dropLateLayers(remainingTime time.Duration) {
 // mustTruncateKeyframe reports whether a keyframe must end with packet, the last one of a lower layer, because
 // the next layer is above the target or would be late. Unlike dropLateLayers, it knows the size of that layer,
 // as far as it has arrived, and the time that the lower ones have taken. A layer that has begun cannot be
-// left out, so isKnown is false while the rest of it could still make it late.
+// left out, so isKnown is false while the rest of it could still freeze the tile.
 func (c *Cursor) mustTruncateKeyframe(now time.Duration, packet *Packet) (isTruncated, isKnown bool) {
 	if !packet.Intra || c.linkKbps == 0 || c.IsQueueing() {
 		return false, true
@@ -47,7 +51,7 @@ func (c *Cursor) mustTruncateKeyframe(now time.Duration, packet *Packet) (isTrun
 	if c.target <= int8(packet.Layer) || delay+c.projectTransferTime(layerBytes) > pictureDeadline {
 		return true, true
 	}
-	return false, isComplete || delay+c.projectTransferTime(int(c.log.maxKeyframeBytes[packet.Layer+1])) <= keyframe.MaxTransferTime
+	return false, isComplete || delay+c.projectTransferTime(int(c.log.maxKeyframeBytes[packet.Layer+1])) <= freezeDelay
 }
 
 // projectTransferTime returns the time until byteCount further bytes have passed the link.
