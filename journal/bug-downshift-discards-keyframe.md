@@ -8,10 +8,14 @@
 
 **Fix.** A backlog that drains in time is kept. The layers are decided again after each layer of the keyframe, with real sizes and delays. The short skip uses RTP timestamps. Counts are violations in 8 unused seeds of the tester's scenarios, in the simulator, before and after. Downshift: 13 and 0. Speaker fallback: 74 and 0. Frequent keyframes: 182 and 6.
 
-**Still open.** A keyframe of about twice the mean still freezes a nearly full link if its upper layer has not arrived when the lower one ends.
+A layer that has begun cannot be left out, and over a narrow uplink its size is unknown when the lower one ends. The source's keyframes now also have a measured spread. If a layer of 4 standard deviations would freeze the tile, the cursor waits until the layer is complete or certainly late. With a size variation of 0.5, 40 unused seeds of `oversized-keyframe-from-narrow-uplink` had 14 violations, against 183.
 
-**Failed attempts.** Waiting for that layer before the decision gave 8 violations against 11, and idles the link. It was removed. The first version also counted the wait for an uplink repair as lateness, so viewers on fast links dropped layers and requested keyframes in a loop. A model tester found that on real processes. The delay now counts from the latest repair.
+**Still open.** Those 14 are in 7 seeds. Waiting on more links removes nearly all, so the spread is probably underestimated there; they were not traced.
+
+**Failed attempts.** Waiting from 6 deviations and 450 ms left 1 violation, but lowered the smooth sessions of `narrow-uplink.yaml` to 96.0%, and below its criterion in 1 of 8 seeds. The first version also counted the wait for an uplink repair as lateness, so viewers on fast links dropped layers and requested keyframes in a loop. A model tester found that on real processes. The delay now counts from the latest repair.
 
 **Cost.** The enhancement ratio fell by up to 0.007. With all fixes of that commit, `unstable-links.yaml --scale 0.5` had 19 violations in 40 seeds, against 13 before. In 96 further seeds, with the later fixes, it had 39 against 41. `random-links`, `distant-links` and `narrow-uplink` had the same number in 12 seeds.
+
+The wait idles the link, so more keyframes lose a layer. In the case above, the enhancement ratio fell from 0.91 to 0.75, and the smooth sessions from 83% to 60%. In 48 seeds of `narrow-uplink.yaml` they fell from 98.0% to 97.7%, and 6 seeds had violations, against 3. One of them froze a whole class twice, which was not traced. In three others, the keyframes that were traced near the freeze show no wait.
 
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/downshift-during-keyframe` and `packetlog/keyframe_layers_test.go`. The case `oversized-keyframe-from-narrow-uplink` is expected to fail.
