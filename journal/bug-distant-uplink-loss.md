@@ -12,7 +12,7 @@ Copies that start at the first reported loss leave a round trip of packets unpro
 
 **Still open** for a publisher that sends no copies: its uplink has no room, or it is a browser, which was not measured. Each repair then takes a round trip, and so misses the deadline of 400 ms. With 2.5 Mbit/s, 560 ms and 3% loss, viewers count as frozen for 53% of the time. That needs forward error correction, or fewer layers under loss.
 
-**Failed attempts.** A second copy only after a loss left 8.6% of that case frozen, against 11.5%. One copy from the start and two after a loss left 0.6%. Resuming alone changed nothing, because the other losses of that round trip are late too.
+**Failed attempts.** A second copy only after a loss left 8.6% of that case frozen, against 11.5%. One copy from the start and two after a loss left 0.6%. Both were measured before cursors could resume.
 
 **Cost.** Up to three times the Go client's uplink rate on such a link, also without loss, and up to 400 ms more before a keyframe request.
 

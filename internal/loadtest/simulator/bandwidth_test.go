@@ -64,7 +64,7 @@ func TestKeyframesDoNotFreezeNarrowLinks(t *testing.T) {
 		{name: "policed-downlink", scenario: buildClassScenario(30, 4, 4, lectureFields, "downlink_kbps: [1600, 1800], "+tokenBucketFields, keyframes, fewFreezes)},
 		{name: "policed-uplink", scenario: buildClassScenario(30, 8, 2, lectureFields, fastLinkFields, buildHostLink("uplink_kbps: [1550, 1750], "+tokenBucketFields), keyframes, fewFreezes)},
 		{
-			name: "oversized-keyframe-from-narrow-uplink", seedCount: knownBugSeedCount, knownBug: "downshift-discards-keyframe", failurePattern: frozenBaseLayerPattern,
+			name: "oversized-keyframe-from-narrow-uplink", seedCount: 3 * knownBugSeedCount, knownBug: "downshift-discards-keyframe", failurePattern: frozenBaseLayerPattern,
 			scenario: buildClassScenario(25, 8, 3, lectureFields, "downlink_kbps: [720, 800], rtt_ms: 20, queue_ms: 200",
 				"media: {keyframe_size_ratio: 9, periodic_keyframe_interval_s: 1, frame_size_variation: 0.5}", buildHostLink("uplink_kbps: 1000")),
 		},
@@ -78,8 +78,13 @@ func TestRepairsFollowPacketLoss(t *testing.T) {
 			"events: [{at_s: 0, type: repeat_keyframe_requests, participant_share: 1, requests_per_s: 2, duration_s: 6}]")},
 		{name: "distant-uplink-loss", scenario: buildClassScenario(30, 6, 2, lectureFields, fastLinkFields, distantUplinkLoss, "pass_criteria: {max_main_freeze_share: 0.2}")},
 		{
-			name: "distant-uplink-loss-without-freezes", seedCount: knownBugSeedCount, knownBug: "distant-uplink-loss", failurePattern: `main_freeze_share .* FAIL`,
+			name:     "distant-uplink-loss-without-freezes",
 			scenario: buildClassScenario(20, 3, 2, lectureFields, fastLinkFields, distantUplinkLoss, "pass_criteria: {max_main_freeze_share: 0.01}"),
+		},
+		{
+			name: "distant-uplink-without-room-for-copies", seedCount: knownBugSeedCount, knownBug: "distant-uplink-loss", failurePattern: `main_freeze_share .* FAIL`,
+			scenario: buildClassScenario(20, 3, 2, lectureFields, fastLinkFields, distantUplinkLoss,
+				"- {type: step, target: 'host:classes', at_s: 0, uplink_kbps: 2500}", "pass_criteria: {max_main_freeze_share: 0.01}"),
 		},
 	})
 }

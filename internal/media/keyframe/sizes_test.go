@@ -20,3 +20,17 @@ func TestSizesKeepTheMeanOfALayerThatAKeyframeLacks(t *testing.T) {
 	require.Equal(t, [3]uint16{533, 1066, 2133}, measureKeyframe(false, 30_000))
 	require.Equal(t, [3]uint16{533, 533, 1066}, measureKeyframe(true, 20_000))
 }
+
+func TestMaxBytesFollowTheSpreadOfKeyframes(t *testing.T) {
+	var sizes Sizes
+	for index := range maxMeanCount {
+		sizes.StartKeyframe()
+		sizes.AddPacket(0, 10_000)
+		sizes.AddPacket(1, 7000+6000*(index%2))
+		sizes.FinishKeyframe(false)
+	}
+	maxBytes := sizes.GetMaxBytes()
+	require.Less(t, maxBytes[0], int32(12_000))
+	require.Greater(t, maxBytes[1], int32(30_000))
+	require.Zero(t, maxBytes[2])
+}
