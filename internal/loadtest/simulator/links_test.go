@@ -155,7 +155,6 @@ func TestRFC8867(t *testing.T) {
 		{
 			name: "variable-capacity-two-flows", workload: buildPairs(2, 1, path+"100000"), durationS: 125, criteria: usable,
 			linkChanges: fmt.Sprintf(curve, "[[25, 2000], [25.1, 1000], [50, 1000], [50.1, 1750], [75, 1750], [75.1, 500], [100, 500], [100.1, 1000]]"),
-			knownBug:    "shared-link-late-downshift", failurePattern: "PROMISE 10 BROKEN",
 		},
 		{name: "congested-feedback", workload: buildPairs(1, 1, path+"2000"), linkChanges: "{type: step, at_s: 20, uplink_kbps: 12}", criteria: "min_aggregate_enhancement_ratio: 0.9"},
 		{name: "competing-flows", workload: buildPairs(3, 40, path+"100000"), durationS: 120, linkChanges: fmt.Sprintf(curve, "[[0, 1167], [1, 1167]]"), criteria: usable},
@@ -165,7 +164,6 @@ func TestRFC8867(t *testing.T) {
 		{
 			name: "pause-and-resume", workload: buildPairs(3, 1, path+"100000"), durationS: 120, criteria: usable,
 			linkChanges: fmt.Sprintf(curve, "[[0, 1167], [1, 1167]]") + ", {type: step, at_s: 40, hold_s: 10, participant_share: 0.5, downlink_kbps: 0}",
-			knownBug:    "competing-flows-freeze", failurePattern: `main_freeze_share .* FAIL`,
 		},
 	})
 }
@@ -211,7 +209,6 @@ func TestProviderGroupFillsSharedLinkSteadily(t *testing.T) {
 		buildProviderCase("slow-decline", 120, 45, 4, "[[10, 1500], [30, 400]]", sharedCriteria+", max_downswitch_ms: 2000"),
 		{
 			name: "decline-and-second-collapse", workload: mixedProviderWorkload, durationS: 46, forwarderCount: 3,
-			knownBug: "shared-link-freezes", failurePattern: `smooth_session_share .* FAIL`,
 			linkChanges: "{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[8, 2200], [26, 950], [31, 950], [32, 3000], [38, 3000], [39, 1100]]}",
 			criteria:    "min_downswitch_count: 200, max_downswitch_ms: 2000, max_safety_violation_count: 0, min_smooth_session_share: 0.95, max_shared_link_drop_share: 0.01",
 		},

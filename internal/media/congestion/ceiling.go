@@ -124,7 +124,7 @@ func (c *Controller) judgeCeiling(now time.Duration, r report) {
 	switch {
 	case trialRate <= c.allocatedRate:
 		l.lowestQueueDelay = min(l.lowestQueueDelay, c.delay.queueDelay)
-		if hasQueueGrown && c.delay.hasForeignQueue() && c.loss.score == 0 && c.isQueueOfDownload(now) {
+		if hasQueueGrown && c.delay.hasForeignQueue() && c.loss.score == 0 && (c.backoff.isDownload || c.isQueueOfDownload(now)) {
 			l.limit = 0 // A download takes whatever the transport yields.
 		}
 	case isOverloaded && !l.isHiddenFromBursts():
@@ -132,7 +132,7 @@ func (c *Controller) judgeCeiling(now time.Duration, r report) {
 		l.limit = 0
 		c.bucket.recordOverload(now, min(c.capacity.estimate, c.capacity.latest))
 	// A download's queue grows in any case, so a short shared one fails a trial only by loss.
-	case isOverloaded || hasQueueGrown && (!l.isShared || c.delay.queueDelay > shortQueueDelay):
+	case isOverloaded || hasQueueGrown && (!l.isShared || c.backoff.limit > 0 || c.delay.queueDelay > shortQueueDelay):
 		limit, lossyRate, lossyCapacity := l.limit, l.lossyRate, l.lossyCapacity
 		if c.delay.hasForeignQueue() {
 			// Other flows fill this queue too, so the delivery rate would overstate the free capacity.

@@ -65,6 +65,7 @@ type Controller struct {
 	prober     prober
 	loss       lossTracker
 	contention contention
+	backoff    backoff
 	bucket     tokenBucket
 	variation  variation
 	random     rand.PCG
@@ -152,6 +153,7 @@ func (c *Controller) RaiseDefaultEstimate(now time.Duration, baseKbps int) bool 
 func (c *Controller) HandlePathChange(now time.Duration) {
 	c.ceiling, c.loss, c.protection = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, protection{}
 	c.contention, c.bucket, c.pacingLimit, c.variation = contention{}, tokenBucket{}, pacingLimit{}, variation{}
+	c.backoff = backoff{}
 	c.queue = queueModel{rate: c.pathRate, updateTime: now, coveredBytes: c.history.bytesInFlight}
 	c.capacity.reset(c.pathRate)
 	// The jitter cannot be measured if the new path starts with a queue, and it is often the same link.

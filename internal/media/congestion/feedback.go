@@ -106,6 +106,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.detectContention(now, r)
 	c.updateVariation(now, r)
 	c.updateCeiling(now, r, hasSample)
+	c.updateBackoff(now, r)
 	c.pathRate = c.capacity.estimate
 	if c.ceiling.isActive() {
 		c.pathRate = min(c.pathRate, c.ceiling.limit)

@@ -49,6 +49,9 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 			keep = min(keep, share)
 		}
 	}
+	if limit := c.backoff.limit; limit > 0 {
+		keep, raise = min(keep, limit), min(raise, limit*raiseShare)
+	}
 	return allocation.Limits{
 		KeepKbps: baseKeep.toKbps(), RaiseKbps: baseRaise.toKbps(), EnhancementKeepKbps: keep.toKbps(), EnhancementRaiseKbps: raise.toKbps(),
 	}

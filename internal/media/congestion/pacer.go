@@ -122,6 +122,10 @@ func (c *Controller) GetNextSendTime(now time.Duration) time.Duration {
 // AllowRetransmission reports whether a retransmission of ipBytes fits the retransmission budget,
 // and if so charges it. The packet still needs OnPacketSent.
 func (c *Controller) AllowRetransmission(now time.Duration, ipBytes int) bool {
+	if c.shared.IsOverloaded && c.backoff.queue.isBeyondRepair() {
+		// All transports' repairs would keep the shared queue full, and delay the keyframes that replace them.
+		return false
+	}
 	debtEnd := max(c.pacer.retransmissionDebtEnd, now)
 	if debtEnd-now > retransmissionWindow {
 		return false

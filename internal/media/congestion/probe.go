@@ -73,6 +73,8 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 		probeBytes = c.takePaddingBytes(now, rateFromKbps(c.shared.PaddingKbps))
 	case trialRate > c.allocatedRate:
 		probeBytes = c.takePaddingBytes(now, trialRate-c.allocatedRate)
+	case c.backoff.limit > 0 && c.getBackoffPaddingRate(now) > 0:
+		probeBytes = c.takePaddingBytes(now, c.getBackoffPaddingRate(now))
 	case now < c.prober.verificationEnd && c.getState(now) == stateSteady && !c.ceiling.isActive() && c.delay.queueDelay <= toleratedQueueDelay:
 		probeBytes = c.takePaddingBytes(now, c.allocatedRate*(trialHeadroom-1))
 	default:
@@ -100,6 +102,9 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		p.initialProbeCount--
 		p.nextTime = now + twcc.FeedbackInterval
 		return min(clampProbeBytes(c.estimate.getBytesIn(probeDuration)), initialProbeBytes)
+	}
+	if c.backoff.isDraining() && c.delay.queueDelay > shortQueueDelay {
+		return 0
 	}
 	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain && now >= c.bucket.reboundEnd
 	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() && c.ceiling.isHiddenFromBursts() || now < p.nextTime && !isRising {

@@ -35,6 +35,8 @@ type Observation struct {
 type SharedControl struct {
 	// PaddingKbps is padding that TakeProbeBytes adds to the media.
 	PaddingKbps int
+	// HasFairShare means that the coordinator limits the layers, which replaces the transport's own backoff.
+	HasFairShare bool
 	// IsCongested means that the coordinator reacts to the current loss, so the transport does not.
 	IsCongested bool
 	// IsOverloaded means that the bottleneck drops much of its traffic, so tiles that await a

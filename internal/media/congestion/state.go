@@ -100,5 +100,5 @@ func (c *Controller) IsDraining(now time.Duration) bool {
 // IsRecovering reports whether any downshift may still be under way. A receiver's request for a
 // keyframe is then part of it, and as urgent.
 func (c *Controller) IsRecovering(now time.Duration) bool {
-	return c.state != stateSteady && now < c.stateEnd+stateDuration || now < c.shared.lastOverloadTime+2*stateDuration
+	return c.state != stateSteady && now < c.stateEnd+stateDuration || now < c.shared.lastOverloadTime+2*stateDuration || c.backoff.isDraining()
 }

@@ -42,6 +42,9 @@ type group struct {
 
 	// shareKbps moves to targetKbps. Base layers may use baseShareKbps.
 	shareKbps, targetKbps, baseShareKbps float32
+	// sustainableKbps is the share that the latest measurement allows once the queue has drained.
+	sustainableKbps float32
+	trend           trend
 	// hasCut means that this loop has cut the share since the last ramp.
 	hasCut bool
 	// proposal is this loop's part of the fleet's latest measurement, and proposalSeconds its weight in this episode.
@@ -93,7 +96,7 @@ func (g *group) addObservation(m *Member, o congestion.Observation) {
 		return
 	}
 	g.congested.addObservation(o)
-	if g.phase == phaseMeasuring {
+	if g.phase == phaseMeasuring || g.isOverloaded {
 		g.measurement.addReport(m, o)
 	}
 }
@@ -109,7 +112,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 		if g.shouldEnter(now, fleet) {
 			// Skipping episodes exempts every member until it sees this one.
 			g.episode += toleratedMissCount + 1
-			g.firstEpisode, g.evidence, g.rampStart = g.episode+1, 0, 0
+			g.firstEpisode, g.evidence, g.rampStart, g.trend = g.episode+1, 0, 0, trend{}
 			g.shareKbps, g.targetKbps, g.baseShareKbps = unlimitedKbps, unlimitedKbps, unlimitedKbps
 			g.startEpisode(now)
 		}
@@ -118,7 +121,9 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 			g.finishMeasurement(now, fleet)
 		}
 	case now < g.overloadEnd:
-		// Paused members report nothing, and the others get their part of the link.
+		if now >= g.measurementEnd {
+			g.refineProposal(now)
+		}
 	case g.isCongested():
 		g.startEpisode(now)
 	case g.phase == phaseRamping:
@@ -199,7 +204,8 @@ func (g *group) isDelayForeign(now time.Duration) bool {
 	isUnchanged := duration >= foreignDelayTimeout && (!isOneQueue || g.measurement.getLossShare()-g.usualLossShare <= randomLossShare)
 	// The delays at one queue differ only while it fills or drains. Those of downloads on separate lines always do.
 	// A ramp proves that the cuts have drained the queue before.
-	isSeparate := !isOneQueue && g.rampStart == 0 && duration >= 2*measurementDuration && isWithin(g.measurement.getGrowth(), 1, 1-drainingGrowth)
+	isSeparate := !isOneQueue && g.measurement.getVariation()*float32(delay) > float32(congestedQueueDelay/2) &&
+		g.rampStart == 0 && duration >= 2*measurementDuration && isWithin(g.measurement.getGrowth(), 1, 1-drainingGrowth)
 	return g.isCongested() && (isUnchanged || isSeparate)
 }
 
@@ -230,6 +236,7 @@ func (g *group) getControl() congestion.SharedControl {
 	return congestion.SharedControl{
 		IsCongested:  g.shareKbps != minShareKbps && (g.phase == phaseMeasuring || g.isCongested()),
 		IsOverloaded: g.isOverloaded,
+		HasFairShare: g.targetKbps != unlimitedKbps,
 	}
 }
 

@@ -41,6 +41,12 @@ func (s *measurement) addReport(m *Member, o congestion.Observation) {
 
 func (s *measurement) getAllocatedKbps() float32 { return s.allocatedKilobits / s.sendSeconds }
 
+// subtractDither corrects a measured capacity. The dither of a few meetings does not average out, and their part of
+// the link follows it.
+func (s *measurement) subtractDither(capacityKbps float32) float32 {
+	return capacityKbps - s.ditherKilobits/s.sendSeconds*min(capacityKbps/max(s.getAllocatedKbps(), 1), 1)
+}
+
 // computeLoadKbps returns the mean of getMeanKbps over the members.
 func (s *measurement) computeLoadKbps(shareKbps, baseShareKbps float32) float32 {
 	var kilobits float32

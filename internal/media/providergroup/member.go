@@ -58,7 +58,7 @@ func (m *Member) Allocate(
 			g.addObservation(m, observation)
 		}
 		if m.IsLimited() {
-			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.dither
+			limits.FairShareKbps, limits.Dither = int(g.getShareKbps(m.demand)), m.dither
 			limits.BaseShareKbps = int(g.getBaseShareKbps(now))
 			if controller.YieldsToDownload(now) {
 				// Downloads that start together on narrow lines look like a shared queue, and limits already allows for them.
@@ -72,8 +72,8 @@ func (m *Member) Allocate(
 	result := allocation.Allocate(tiles, audioKbps, limits)
 	m.allocatedKbps = float32(result.AllocatedKbps)
 	m.demand = demand{baseKbps: float32(min(result.BaseDemandKbps, limits.KeepKbps)), totalKbps: float32(min(result.DemandKbps, limits.KeepKbps))}
-	if m.ditherKbps = 0; limits.FairShareKbps > 0 {
-		m.ditherKbps = m.allocatedKbps - m.demand.getMeanKbps(m.group.shareKbps, float32(limits.BaseShareKbps))
+	if m.ditherKbps = 0; control.HasFairShare {
+		m.ditherKbps = m.allocatedKbps - m.demand.getMeanKbps(float32(limits.FairShareKbps), float32(limits.BaseShareKbps))
 	}
 	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	controller.SetSharedControl(now, control)

@@ -18,12 +18,11 @@ func (g *group) applyMeasurement(now time.Duration) {
 		return
 	}
 	capacityKbps := m.receivedBytes * 8 / 1000 / memberSeconds
-	// The padding of a ramp and the keyframes of a raise also fill the queue, but only briefly.
-	isRaising := g.shareKbps < g.targetKbps
-	isFillingFast := !m.hasPadding && !isRaising && m.getGrowth() > overloadGrowth && m.getQueueDelay() > overloadQueueDelay && m.getAllocatedKbps() > capacityKbps
+	// The padding of a ramp and the keyframes of a new share also fill the queue, but only briefly.
+	isSwitching := !isFirst && now < g.restEnd
+	isFillingFast := !m.hasPadding && !isSwitching && m.getGrowth() > overloadGrowth && m.getQueueDelay() > overloadQueueDelay && m.getAllocatedKbps() > capacityKbps
 	isExceeded := !m.hasPadding && m.getQueueDelay() > exceededQueueDelay && m.getGrowth() > drainingGrowth
-	// The dither of a few meetings does not average out, and their part of the link follows it.
-	capacityKbps -= m.ditherKilobits / m.sendSeconds * min(capacityKbps/max(m.getAllocatedKbps(), 1), 1)
+	capacityKbps = m.subtractDither(capacityKbps)
 	switch constantTime := now - g.constantDelayStart; {
 	case isOverflowing || isFillingFast:
 		g.cutShare(now, capacityKbps, overloadLoad)
@@ -46,11 +45,20 @@ func (g *group) applyMeasurement(now time.Duration) {
 		return
 	}
 	loadKbps := capacityKbps * targetLoad
-	if isOverflowing {
-		// A measurement during an overflow is up to a tenth too high, so base layers get no margin.
-		loadKbps /= baseShareGain
+	g.sustainableKbps = m.findShare(loadKbps)
+	g.proposeShare(now, loadKbps, g.sustainableKbps)
+}
+
+// refineProposal adds a measurement of the queue that still stands after a cut of base layers. The first one alone
+// errs by up to a tenth, which would suspend a tile that fits until the next ramp.
+func (g *group) refineProposal(now time.Duration) {
+	if m := &g.measurement; g.isOverloaded && now <= g.baseCutEnd && m.arrivalSeconds > 0 {
+		// Paused members report nothing, and the others get their part of the link.
+		loadKbps := m.subtractDither(m.receivedBytes*8/1000/max(g.getExpectedSeconds(), 1e-6)) * targetLoad
+		g.proposeShare(now, loadKbps, m.findShare(loadKbps))
 	}
-	g.proposeShare(now, loadKbps, m.findShare(loadKbps))
+	g.measurementEnd = now + measurementDuration
+	g.measurement.reset()
 }
 
 // proposeShare publishes that the members may use loadKbps, which needs a share near shareKbps.
@@ -89,6 +97,9 @@ func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
 	// With few followers or none, the quotient overstates the change: a lower share has more, and no share need exceed all demands.
 	agreedKbps := min(fleet.AvailableKbps/max(fleet.FollowerCount, 1e-3), max(g.targetKbps, g.getFullShareKbps()))
 	agreedKbps = max(agreedKbps, g.shareKbps*cautiousLoad, minShareKbps)
+	g.trend.addShare(now, agreedKbps, now < g.overloadEnd)
+	agreedKbps = g.trend.projectShare()
+	g.sustainableKbps = agreedKbps
 	if !isWithin(agreedKbps*baseShareGain, g.baseShareKbps, shareDeadband) {
 		g.baseShareKbps = agreedKbps * baseShareGain
 	}
@@ -105,6 +116,15 @@ func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
 
 // getFullShareKbps returns a share that limits no member.
 func (g *group) getFullShareKbps() float32 { return g.maxDemandKbps * (1 + 2*shareDeadband) }
+
+// getShareKbps exempts a member whose whole demand is sustainable from the deeper cuts that drain the queue. Its two
+// keyframes would cost about as much as the cut saves, and its tile would pause.
+func (g *group) getShareKbps(d demand) float32 {
+	if d.totalKbps <= g.sustainableKbps {
+		return max(g.shareKbps, g.sustainableKbps)
+	}
+	return g.shareKbps
+}
 
 func (g *group) getBaseShareKbps(now time.Duration) float32 {
 	if now < g.baseCutEnd {

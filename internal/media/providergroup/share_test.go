@@ -78,6 +78,34 @@ func TestFewFollowersDoNotPayForAllMembers(t *testing.T) {
 	require.InDelta(t, 1200*cautiousLoad, g.shareKbps, 1)
 }
 
+func TestCutExemptsMemberWhoseDemandIsSustainable(t *testing.T) {
+	g := newMeasuredGroup(1400, 1100, 300*time.Millisecond, speaker, speaker, speaker, phone)
+	g.applyMeasurement(0)
+	require.Less(t, g.getShareKbps(speaker), phone.totalKbps)
+	require.GreaterOrEqual(t, g.getShareKbps(phone), phone.totalKbps)
+}
+
+func TestSharesAreProjectedOnlyAfterTwoFalls(t *testing.T) {
+	g := newMeasuredGroup(1200, 1200, congestedQueueDelay, speaker)
+	for index, step := range []struct{ measuredKbps, shareKbps, baseKbps float32 }{
+		{1200, 1200, 1200}, {1100, 1100, 1100}, {1000, 900, 900}, {1000, 1000, 1000},
+	} {
+		g.adoptFleetShare(time.Duration(index)*time.Second, Summary{FollowerCount: 1, AvailableKbps: step.measuredKbps})
+		require.InDelta(t, step.shareKbps, g.targetKbps, 1, "agreement %d", index)
+		require.InDelta(t, step.baseKbps*baseShareGain, g.baseShareKbps, 1, "agreement %d", index)
+	}
+}
+
+func TestJitterAtDrainedQueueDoesNotCountAsSeparateDownloads(t *testing.T) {
+	for delayUnit, isForeign := range map[time.Duration]bool{congestedQueueDelay: false, 4 * congestedQueueDelay: true} {
+		g := newMeasuredGroup(900, 1000, delayUnit, speaker)
+		g.measurement.addReport(&Member{demand: speaker}, congestion.Observation{SendSpan: measurementDuration, ArrivalSpan: measurementDuration, QueueDelay: delayUnit * 9 / 5})
+		g.congested, g.limitedSeconds = g.measurement.signals, g.measurement.sendSeconds
+		require.False(t, g.isDelayForeign(0))
+		require.Equal(t, isForeign, g.isDelayForeign(2*measurementDuration), "delays from %v", delayUnit)
+	}
+}
+
 func TestDelayThatPassesByItselfChangesNoShare(t *testing.T) {
 	g := newMeasuredGroup(900, 900, 2*congestedQueueDelay, speaker)
 	g.congested = signals{}
