@@ -2,6 +2,7 @@
 package knownbug
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"regexp"
@@ -15,7 +16,7 @@ const childVariable = "GALEMEET_KNOWN_BUG_TEST"
 
 // ExpectFailure runs body, which asserts the correct behaviour, and passes only if body fails with output that
 // matches the regular expression failurePattern. A failure of a testing.T cannot be undone, so body runs in a child
-// process, which also repeats the code that precedes this call.
+// process, which gets the test package's own flags and also repeats the code that precedes this call.
 func ExpectFailure(t *testing.T, bugName, failurePattern string, body func(t *testing.T)) {
 	t.Helper()
 	if runBody(t, bugName, failurePattern, body) {
@@ -42,6 +43,11 @@ func runBody(t *testing.T, bugName, failurePattern string, body func(t *testing.
 	if deadline, ok := t.Deadline(); ok {
 		arguments = append(arguments, "-test.timeout="+time.Until(deadline).String())
 	}
+	flag.Visit(func(option *flag.Flag) {
+		if !strings.HasPrefix(option.Name, "test.") {
+			arguments = append(arguments, "-"+option.Name+"="+option.Value.String())
+		}
+	})
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 	command.Env = append(os.Environ(), childVariable+"="+t.Name())
 	output, err := command.CombinedOutput()

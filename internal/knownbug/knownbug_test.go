@@ -1,12 +1,15 @@
 package knownbug
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+var message = flag.String("message", "flag is not set", "failure message of the case that reads a flag")
 
 func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 	const caseVariable = "KNOWN_BUG_CASE"
@@ -16,6 +19,7 @@ func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 		isPassing      bool
 	}{
 		"expected failure": {func(t *testing.T) { t.Fatal("row is missing") }, "expected failure of the known bug", true},
+		"flag":             {func(t *testing.T) { t.Fatal(*message) }, "expected failure of the known bug", true},
 		"other failure":    {func(t *testing.T) { t.Fatal("setup failed") }, "without matching", false},
 		"no failure":       {func(*testing.T) {}, "remove its mark", false},
 	}
@@ -24,7 +28,7 @@ func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 		return
 	}
 	for name, testCase := range cases {
-		command := exec.Command(os.Args[0], "-test.v", "-test.run="+t.Name())
+		command := exec.Command(os.Args[0], "-test.v", "-message=row is missing", "-test.run="+t.Name())
 		command.Env = append(os.Environ(), caseVariable+"="+name)
 		output, err := command.CombinedOutput()
 		require.Equal(t, testCase.isPassing, err == nil, "%s: %s", name, output)
