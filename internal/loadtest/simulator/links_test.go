@@ -227,10 +227,11 @@ func TestProviderGroupFillsSharedLinkSteadily(t *testing.T) {
 	})
 }
 
-func TestIndependentBackoffOverloadsSharedLink(t *testing.T) {
+func TestIndependentBackoffUsesLessOfSharedLink(t *testing.T) {
 	t.Parallel()
-	result := buildProviderCase("collapse", 60, 25, 4, collapseCurve, "").run(t, simulator.Options{DisableProviderGroups: true})
-	require.Greater(t, result.Metrics["shared_link_drop_share"], 0.02)
+	collapse := buildProviderCase("collapse", 60, 25, 4, collapseCurve, "")
+	independent, grouped := collapse.run(t, simulator.Options{DisableProviderGroups: true}), collapse.run(t, simulator.Options{})
+	require.Less(t, independent.Metrics["shared_link_utilization"], grouped.Metrics["shared_link_utilization"]-0.05)
 }
 
 // The scorer counts a gap of 183 ms as a freeze, so lower frame rates cannot be scored.
