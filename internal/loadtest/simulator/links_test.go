@@ -38,8 +38,6 @@ type linkCase struct {
 	workload                  string
 	durationS, forwarderCount int
 	linkChanges, criteria     string
-	// knownBug names an open bug that breaks a promise, with a report that matches failurePattern. The criteria still apply.
-	knownBug, failurePattern string
 }
 
 // knownBugSeedCount is the number of consecutive seeds of which one must show a known bug. The first that does ends the test.
@@ -64,12 +62,7 @@ func requireCriteria(t *testing.T, cases []linkCase) {
 					t.Errorf("%s is not met", criterion.Name)
 				}
 			}
-			runWithKnownBug(t, c.knownBug, c.failurePattern, func(t *testing.T) {
-				requirePassedReport(t, result)
-				for offset := uint64(1); c.knownBug != "" && offset < knownBugSeedCount; offset++ {
-					requirePassedReport(t, c.run(t, simulator.Options{Seed: offset}))
-				}
-			})
+			requirePassedReport(t, result)
 		})
 	}
 }

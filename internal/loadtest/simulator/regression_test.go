@@ -5,6 +5,7 @@ package simulator_test
 import (
 	"bytes"
 	"cmp"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/report"
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
+
+// reportedFailure matches the section of a broken promise, or the row of a failed criterion, in a report's table.
+var reportedFailure = regexp.MustCompile(`(?m)^PROMISE \d+ BROKEN.*(\n.+)*|^.* FAIL$`)
 
 // regressionCase is a scenario that shows one bug.
 type regressionCase struct {
@@ -36,7 +40,7 @@ func runRegressionCases(t *testing.T, cases []regressionCase) {
 			runWithKnownBug(t, c.knownBug, c.failurePattern, func(t *testing.T) {
 				for offset := range cmp.Or(c.seedCount, 1) {
 					c.options.Seed, c.options.Scenario = *seed+offset, parseScenario(t, "name: "+c.name+"\n"+c.scenario)
-					requirePassedReport(t, runPackets(t, c.options, t.TempDir()))
+					requireNoFailure(t, runPackets(t, c.options, t.TempDir()), c.failurePattern)
 				}
 			})
 		})
@@ -50,6 +54,18 @@ func runWithKnownBug(t *testing.T, bugName, failurePattern string, body func(t *
 	} else {
 		knownbug.ExpectFailure(t, bugName, failurePattern, body)
 	}
+}
+
+// requireNoFailure is requirePassedReport for a case that may have a known bug. A broken promise or criterion whose own
+// part of the report does not match failurePattern fails first, with only that part, so the mark does not accept it.
+func requireNoFailure(t *testing.T, result *report.Report, failurePattern string) {
+	t.Helper()
+	table := &bytes.Buffer{}
+	require.NoError(t, result.WriteTable(table))
+	for _, failure := range reportedFailure.FindAllString(table.String(), -1) {
+		require.True(t, regexp.MustCompile(failurePattern).MatchString(failure), "seed %d has a failure besides the known bug:\n%s", result.Seed, failure)
+	}
+	requirePassedReport(t, result)
 }
 
 // requirePassedReport requires that result breaks no promise and meets every criterion.
