@@ -1,22 +1,32 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 
-	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history/historytest"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
 func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
-	const reduction = "link_changes: [{type: step, at_s: 10, hold_s: 10, downlink_kbps: 800}]"
-	const sourceID, undisturbedID = 0, 4
+	const (
+		step                    = "{type: step, at_s: 10, hold_s: 10, downlink_kbps: 800}"
+		nearSource              = "link_changes: [" + step + "]"
+		distantSource           = "link_changes: [{type: step, target: 'host:classes', at_s: 0, rtt_ms: 520}, " + step + "]"
+		sourceID, undisturbedID = 0, 4
+	)
 	freezeAllViewers := func(f *fixture) {
 		for _, session := range f.Meetings[0].Sessions {
 			f.DropPictures(session.ID, sourceID, makePeriod(10, 13))
 		}
 	}
-	congestUplink := func(f *fixture) {
-		f.GetSession(sourceID).LinkSamples = []history.LinkSample{{Interval: makePeriod(10, 16), Uplink: history.LinkCounters{DroppedPacketCount: 1}}}
+	impairUplink := func(period scenario.Interval, counters history.LinkCounters) func(*fixture) {
+		return func(f *fixture) {
+			f.GetSession(sourceID).LinkSamples = []history.LinkSample{{Interval: period, Uplink: counters}}
+		}
 	}
 	keepOneLink := func(f *fixture) {
 		participant := f.GetSession(undisturbedID).Participant
@@ -29,19 +39,31 @@ func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
 			}
 		}
 	}
-	freezeSource := combineEdits(freezeAllViewers, congestUplink, keepOneLink)
-	t.Run("known bug", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "checker-blames-wrong-viewer", "time until the layers fit", func(t *testing.T) {
-			runInjections(t, []injection{{name: "uplink freezes all viewers", sections: reduction, edit: freezeSource}})
-		})
+	randomLoss := history.LinkCounters{LostPacketCount: 1}
+	losePackets := impairUplink(makePeriod(10, 13), randomLoss)
+	freezeSource := combineEdits(freezeAllViewers, losePackets, keepOneLink)
+	listLateDownshifts := func(sections string, edits ...func(*fixture)) []Violation {
+		f := historytest.Synthesize(t, historytest.Class+sections)
+		combineEdits(edits...)(f)
+		checks, _ := runChecks(f)
+		return checks.getResult(CheckLayerFit).Examples
+	}
+	require.Empty(t, listLateDownshifts(distantSource, freezeSource), "uplink freezes all viewers")
+	requireLateDownshift := func(name, sections string, edits ...func(*fixture)) {
+		require.True(t, slices.ContainsFunc(listLateDownshifts(sections, edits...), func(violation Violation) bool {
+			return violation.Subject == describeSession(viewer)
+		}), name)
+	}
+	requireLateDownshift("other viewer has a queue", distantSource, freezeSource, func(f *fixture) {
+		f.GetSession(undisturbedID).LinkSamples = []history.LinkSample{{Interval: makePeriod(10, 11), Downlink: history.LinkCounters{DroppedPacketCount: 1}}}
 	})
-	runInjections(t, []injection{
-		{name: "every viewer has a reduction", sections: reduction, check: CheckLayerFit, message: "to 800 kbps", edit: combineEdits(freezeAllViewers, congestUplink)},
-		{name: "other viewers render the source", sections: reduction, check: CheckLayerFit, message: "to 800 kbps",
-			edit: combineEdits(congestUplink, keepOneLink, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(10, 13)) })},
-		{name: "tile resumes later than the source", sections: reduction, check: CheckLayerFit, message: "to 800 kbps",
-			edit: combineEdits(freezeSource, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(13, 14)) })},
-		{name: "tile resumes above the capacity", sections: reduction, check: CheckLayerFit, message: "to 800 kbps",
-			edit: combineEdits(freezeSource, func(f *fixture) { f.SetLayer(viewer, sourceID, makePeriod(13, 15), 2) })},
-	})
+	requireLateDownshift("uplink loses nothing", distantSource, freezeAllViewers, keepOneLink)
+	requireLateDownshift("repair could have been in time", nearSource, freezeSource)
+	requireLateDownshift("publisher overloads its uplink", distantSource, freezeSource, impairUplink(makePeriod(10, 16), history.LinkCounters{DroppedPacketCount: 1}))
+	requireLateDownshift("gap outlasts the loss", distantSource, freezeSource, impairUplink(makePeriod(10, 12), randomLoss))
+	requireLateDownshift("gap precedes the loss", distantSource, freezeSource, impairUplink(makePeriod(12, 13), randomLoss))
+	requireLateDownshift("every viewer has a reduction", distantSource, freezeAllViewers, losePackets)
+	requireLateDownshift("other viewers render the source", distantSource, losePackets, keepOneLink, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(10, 13)) })
+	requireLateDownshift("tile resumes later than the source", distantSource, freezeSource, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(13, 13.1)) })
+	requireLateDownshift("tile resumes above the capacity", distantSource, freezeSource, func(f *fixture) { f.SetLayer(viewer, sourceID, makePeriod(13, 15), 2) })
 }
