@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"sync"
@@ -90,6 +91,15 @@ func readDatabaseMetadata(path string) (metadata databaseMetadata, err error) {
 // verifyDatabase reads every page in use and every record of the database file at path.
 // It does not call bbolt's Tx.Check, which panics in a goroutine of its own if the file has no free list, as etcd's has not.
 func verifyDatabase(path string) error {
+	// bbolt's mapping has no readahead, so a sequential read fills the page cache first.
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
 	return viewDatabase(path, func(transaction *bbolt.Tx) error {
 		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			var previousKey []byte
