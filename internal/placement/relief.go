@@ -57,7 +57,7 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 		kbps, maxUtilization := share.load.Present, f.getUsableShare()
 		if isEmptied && forwarder.load.Present > forwarder.capacityKbps {
 			// For what it can no longer carry, the others give up enhancement layers, as after a failure.
-			maxUtilization = 1 / (1 - f.reserve.BaseShare)
+			maxUtilization = 1 / (1 - f.reserve.GetKeptBaseShare())
 		}
 		if kbps > 0 && share.Meeting.canMove(f.now, cooldown) && f.moveShare(share, MoveReasonHot, maxUtilization) {
 			excessKbps -= kbps
