@@ -127,7 +127,7 @@ func (s *session) allocateLayers() {
 	drainDelay := controller.ProjectDelay(now, backlogBytes, audioKbps)
 
 	s.bandwidth.baseKbps, s.burstInterval = result.BaseKbps, controller.GetBurstInterval()
-	s.mainSlot = nil
+	s.mainSlot, s.isCatchingUp = nil, false
 	for index, slot := range s.viewing.tileSlots {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
 		if layer := tiles[index].Layer; layer > 0 {
@@ -136,8 +136,9 @@ func (s *session) allocateLayers() {
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
 		backlog := slot.cursor.MeasureLinkBacklog(now)
-		keepsBacklog := !s.loop.governor.IsLate() && controller.CanDrainBacklog(now, backlog, drainDelay)
+		keepsBacklog := controller.CanDrainBacklog(now, backlog, drainDelay)
 		slot.cursor.SetKeepsBacklog(keepsBacklog)
+		s.isCatchingUp = s.isCatchingUp || keepsBacklog
 		slot.cursor.SetLinkDelay(controller.ProjectDelay(now, backlogBytes-slot.cursor.SumBacklogBytes(rtpOverheadBytes), audioKbps))
 		switch controller.ObserveTile(now, backlog, isLinkLimited && slot.cursor.IsAwaitingDownshift() && !keepsBacklog) {
 		case congestion.TilePauses:

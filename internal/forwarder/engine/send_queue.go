@@ -23,6 +23,8 @@ type sendQueue struct {
 	retransmissions []retransmission
 	// isBacklogged means that some tile was far behind its log at the last allocation.
 	isBacklogged bool
+	// isCatchingUp means that the link drains the backlog of all tiles, as after a stall. Priorities would freeze the last ones.
+	isCatchingUp bool
 	// nextSlotIndex is where the round-robin over video slots continues.
 	nextSlotIndex uint8
 }
@@ -109,7 +111,7 @@ func (q *sendQueue) findOldestSlot(now time.Duration, tiles []*slot) (selected u
 }
 
 func (q *sendQueue) selectBackloggedSlots(now time.Duration, tiles []*slot) uint64 {
-	if selected, backlog := q.findOldestSlot(now, tiles); backlog <= priorityBacklog {
+	if selected, backlog := q.findOldestSlot(now, tiles); backlog <= priorityBacklog || q.isCatchingUp {
 		return selected
 	}
 	return q.selectSlotsByPriority(tiles)

@@ -118,7 +118,9 @@ func (g *Governor) ObserveRound(now, lateness time.Duration, mediaBytes uint64) 
 	if deliveredKbps > float64(g.forwardedKbps) {
 		lateness -= g.measureKeyframeWait(now-lateness, now)
 	}
-	share := deliveredKbps * computeDrainFactor(lateness-targetLateness) / float64(max(g.forwardedKbps, 1))
+	// The backlog has arrived at the rate of the layers. A loop that catches up after a stall delivers far more than that.
+	drainKbps := min(deliveredKbps, float64(g.forwardedKbps)) * float64(lateness-targetLateness) / float64(drainDuration)
+	share := max(deliveredKbps-drainKbps, 0) / float64(max(g.forwardedKbps, 1))
 	if lateness <= targetLateness || share >= 1 {
 		g.SetLimits(NoLimit, g.raiseLimitKbps)
 		return false

@@ -49,6 +49,8 @@ type Options struct {
 	CPUFactor float64
 	// MeanStall is the mean duration of an event loop's stalls, of which it has about one per second.
 	MeanStall time.Duration
+	// HasFixedStalls makes each stall last exactly MeanStall, and lets the loop run for 2 to 4 s between two.
+	HasFixedStalls bool
 	// FailedZoneStartCount is the number of an overflow zone's first start commands that fail.
 	FailedZoneStartCount int
 	// DisableProviderGroups makes each viewer back off on its own, for comparisons.

@@ -86,8 +86,12 @@ func (p *processorCore) Receive() ([]udp.Message, error) {
 func (p *processorCore) stallIfDue() {
 	if meanStall := p.node.cluster.options.MeanStall; meanStall > 0 && p.node.GetTime() >= p.nextStallTime {
 		random := rand.New(p.node.Process)
-		p.node.Sleep(time.Duration(random.ExpFloat64() * float64(meanStall)))
-		p.nextStallTime = p.node.GetTime() + time.Duration(random.Int64N(int64(maxStallInterval)))
+		duration, minInterval := time.Duration(random.ExpFloat64()*float64(meanStall)), time.Duration(0)
+		if p.node.cluster.options.HasFixedStalls {
+			duration, minInterval = meanStall, maxStallInterval
+		}
+		p.node.Sleep(duration)
+		p.nextStallTime = p.node.GetTime() + minInterval + time.Duration(random.Int64N(int64(maxStallInterval)))
 	}
 }
 

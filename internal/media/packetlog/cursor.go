@@ -206,7 +206,11 @@ func (c *Cursor) isReadyToLeave(now time.Duration, log *Log) bool {
 }
 
 func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8) {
-	c.log, c.next, c.startTime, c.insidePicture = log, int64(start.Sequence), now, false
+	// After a skip within log, the keyframe keeps its age. It would otherwise wait behind newer pictures of other tiles.
+	if c.log != log {
+		c.startTime = now
+	}
+	c.log, c.next, c.insidePicture = log, int64(start.Sequence), false
 	c.layer, c.stalledLog = min(layer, start.CarriedLayer), nil
 	c.startMapping(log, start)
 }
