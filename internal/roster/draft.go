@@ -202,7 +202,17 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if !participant.IsMember() && d.memberCount >= d.roster.options.MaxMemberCount {
 		return errFull
 	}
-	return d.checkAdmission(participant, origin.SessionID, join)
+	err := d.checkAdmission(participant, origin.SessionID, join)
+	if err == errStartsNextLesson {
+		// A refused join has no effect.
+		switch policy := d.matchSchedules().next.policy; {
+		case slices.Contains(policy.BannedIDs, origin.ParticipantID):
+			return ReasonBanned.ToError()
+		case policy.Locked && join.Member.Role != signaling.RoleTeacher:
+			return errLocked
+		}
+	}
+	return err
 }
 
 func (d *draft) applyJoin(request *Request) *signaling.Error {

@@ -40,7 +40,7 @@ func (d *draft) isRequestForNextLesson(request *Request) bool {
 	if d.head.Lesson.LastEviction == ReasonBanned {
 		isDecision = request.Moderate != nil && d.admitsNewcomer(request)
 	}
-	return isDecision && d.countStudents() == 0 && d.matchSchedules().next != nil
+	return isDecision && d.countStudents() == 0 && d.matchSchedules().next != nil && (request.Moderate == nil || d.checkModeration(request) == nil)
 }
 
 // admitsNewcomer reports whether request.Moderate admits a participant whom the running lesson has not admitted, banned or evicted last.
@@ -54,11 +54,17 @@ func (d *draft) admitsNewcomer(request *Request) bool {
 		action == signaling.ActionAdmitAll && slices.ContainsFunc(request.LobbyIDs, isNewcomer)
 }
 
-// retainPreviousBans sets HasPreviousBan for the committed bans that fit in the draft, so that an early start does not shorten them.
-func (d *draft) retainPreviousBans() {
-	for element := d.roster.history.Back(); element != nil && !d.isFull(); element = element.Prev() {
-		if participant := element.Value.(*Participant); participant.IsBanned {
-			d.editRecord(participant.ID).HasPreviousBan = true
+// editPreviousBans follows endLesson. It calls edit with the records that the ended lesson has banned, as many as fit in the draft.
+func (d *draft) editPreviousBans(edit func(*Participant)) {
+	candidates := slices.Clone(d.edited)
+	for element := d.roster.history.Back(); element != nil; element = element.Prev() {
+		if participant := element.Value.(*Participant); d.editedByID[participant.ID] == nil {
+			candidates = append(candidates, participant)
+		}
+	}
+	for _, participant := range candidates {
+		if participant.IsBanned && !d.isFull() {
+			edit(d.editRecord(participant.ID))
 		}
 	}
 }

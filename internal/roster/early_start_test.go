@@ -194,6 +194,31 @@ func TestMoveAfterScheduledStartRenewsNoRuleOfEarlyStart(t *testing.T) {
 	w.advanceWallTime(3 * time.Minute)
 	w.storeSchedules(scheduleSet{0: openPolicy, 65: policy})
 	w.requireCode("", w.makeRejoin("a", "second"))
-	w.leaveMeeting("a", "early", "teacher")
+	w.moderate(signaling.ActionRemove, "a")
+	w.leaveMeeting("early", "teacher")
 	require.True(t, w.GetSettings().MuteAll)
+}
+
+func TestRefusedRequestStartsNoLesson(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{BannedIDs: []string{"banned"}, Settings: signaling.Settings{Locked: true}})
+	lessonID := w.GetLesson().ID
+	w.leaveMeeting("a")
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
+	w.requireCode(signaling.CodeLocked, w.makeRejoin("newcomer", "1"))
+	forbidden := w.makeUnmute("teacher")
+	forbidden.Change, forbidden.Moderate = nil, &signaling.Moderate{Action: signaling.ActionMute, ParticipantID: "teacher"}
+	w.requireCode(signaling.CodeForbidden, forbidden)
+	require.Equal(t, lessonID, w.GetLesson().ID)
+}
+
+func TestEndByPreviousTeacherKeepsBansOfNextLesson(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{})
+	w.moderate(signaling.ActionBan, "earlier")
+	w.leaveMeeting("a")
+	w.moderateAsOperator(signaling.ActionBan, "banned")
+	w.moderate(signaling.ActionEnd, "")
+	w.advanceWallTime(2 * time.Minute)
+	w.addMembers(signaling.RoleTeacher, "next-teacher")
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
+	w.requireCode("", w.makeRejoin("earlier", "1"))
 }

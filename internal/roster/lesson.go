@@ -144,10 +144,11 @@ func (d *draft) startNextLesson(next *schedule) {
 		teacher.IsAdmitted, teacher.Session.JoinUnixMs = true, max(d.unixMs, teacher.Session.JoinUnixMs+1)
 		d.logSessionEvent(EventJoined, teacher, "")
 	}
-	d.bindSchedule(next)
 	if d.roster.head.Lesson.LastEviction == ReasonBanned && !next.hasStarted(d.unixMs) {
-		d.retainPreviousBans()
+		// An early start must not shorten the bans.
+		d.editPreviousBans(func(p *Participant) { p.HasPreviousBan = true })
 	}
+	d.bindSchedule(next)
 }
 
 func (d *draft) startLesson() {
@@ -189,7 +190,9 @@ func (d *draft) bindSchedule(own *schedule) {
 // closeLesson ends the lesson for all, including those who would replace an expired session.
 func (d *draft) closeLesson() {
 	d.head.ClosedLessonID = max(d.head.ClosedLessonID, d.head.Lesson.ID)
-	if lesson := &d.head.Lesson; lesson.isProvisional(d.unixMs) && d.countStudents() == 0 {
+	lesson := &d.head.Lesson
+	isUnused := lesson.isProvisional(d.unixMs) && d.countStudents() == 0
+	if isUnused {
 		// Its schedule announces a later lesson again.
 		lesson.ScheduleStartUnixMs, lesson.NextStartUnixMs = lesson.PreviousStartUnixMs, lesson.ScheduleStartUnixMs
 	}
@@ -205,6 +208,9 @@ func (d *draft) closeLesson() {
 		}
 	}
 	d.endLesson()
+	if isUnused {
+		d.editPreviousBans(func(p *Participant) { p.IsBanned = true })
+	}
 }
 
 // endLesson writes no record of a former member: the higher LessonNumber makes its decisions void.

@@ -60,7 +60,7 @@ func ValidateModeration(moderate *signaling.Moderate) error {
 	return fmt.Errorf("policy is %.40q; expected continue, mute or end", moderate.Policy)
 }
 
-func (d *draft) applyModeration(request *Request, actorID string) *signaling.Error {
+func (d *draft) checkModeration(request *Request) *signaling.Error {
 	moderate := request.Moderate
 	if err := ValidateModeration(moderate); err != nil {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
@@ -75,6 +75,14 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	if moderate.Action == signaling.ActionMute && !target.IsMember() && d.roster.muteCount >= signaling.MaxMeetingSize {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("participant_id is no member, and the lesson has reached its limit of %d mutes", signaling.MaxMeetingSize)}
 	}
+	return nil
+}
+
+func (d *draft) applyModeration(request *Request, actorID string) *signaling.Error {
+	if err := d.checkModeration(request); err != nil {
+		return err
+	}
+	moderate := request.Moderate
 	event := Event{Kind: EventModerated, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: moderate.ParticipantID, Detail: string(moderate.Action), ActorID: actorID}
 	if moderate.Action == signaling.ActionSetTeacherAbsence {
 		event.Detail += ":" + string(moderate.Policy)

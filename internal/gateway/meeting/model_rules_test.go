@@ -70,7 +70,9 @@ func (m *meetingModel) resetLesson() {
 }
 
 func (m *meetingModel) startLesson() {
+	bannedIDs := m.bannedIDs
 	m.resetLesson()
+	maps.Copy(m.bannedIDs, bannedIDs)
 	m.isRunning, m.schedule, m.hasExpiredLobby = true, m.nearest, false
 	if m.schedule != nil {
 		m.applyPolicyEdit(signaling.LessonPolicy{})
@@ -119,17 +121,35 @@ func (m *meetingModel) prepareDecision(moderate signaling.Moderate) {
 
 // prepareJoin starts the next lesson early if claims are those of a newcomer who has come for it.
 func (m *meetingModel) prepareJoin(claims auth.Claims) {
+	if m.isJoinForNextLesson(claims) && m.findNextRefusal(claims) == "" {
+		m.replaceLesson()
+	}
+}
+
+func (m *meetingModel) isJoinForNextLesson(claims auth.Claims) bool {
 	id, isTeacher := claims.ParticipantID, claims.Role == signaling.RoleTeacher
 	switch {
 	case !m.isNextImminent() || (m.admittedIDs[id] && !m.bannedIDs[id]):
+		return false
 	case m.evictedID == "":
-		m.replaceFinishedLesson()
+		return m.countStudents() == 0
 	case m.evictedID == id || m.bannedIDs[id]:
-	case len(m.members) == 0 && (isTeacher || m.nearest.policy.OpenWithoutTeacher),
-		len(m.members) > 0 && !isTeacher && m.evictionStatus == signaling.CodeRemoved,
-		!isTeacher && m.nearest.policy.OpenWithoutTeacher && !m.settings.Locked && !m.settings.Lobby:
-		m.replaceLesson()
+		return false
 	}
+	return len(m.members) == 0 && (isTeacher || m.nearest.policy.OpenWithoutTeacher) ||
+		len(m.members) > 0 && !isTeacher && m.evictionStatus == signaling.CodeRemoved ||
+		!isTeacher && m.nearest.policy.OpenWithoutTeacher && !m.settings.Locked && !m.settings.Lobby
+}
+
+// findNextRefusal returns the status with which the next lesson's policy refuses claims, or "".
+func (m *meetingModel) findNextRefusal(claims auth.Claims) sessionStatus {
+	switch {
+	case slices.Contains(m.nearest.policy.BannedIDs, claims.ParticipantID):
+		return signaling.CodeBanned
+	case m.nearest.policy.Locked && claims.Role != signaling.RoleTeacher:
+		return signaling.CodeLocked
+	}
+	return ""
 }
 
 func (m *meetingModel) endStudentSessions() {
@@ -204,6 +224,7 @@ func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 	if !m.isRunning {
 		isNextOpen := m.isNearestImminent && m.endedSchedule != m.nearest && m.nearest.policy.OpenWithoutTeacher
 		started := meetingModel{wasEnded: m.wasEnded && !isNextOpen, nearest: m.nearest, statuses: map[string]sessionStatus{}}
+		started.bannedIDs = m.bannedIDs
 		started.startLesson()
 		started.statuses = m.statuses
 		outcomes := started.listJoinOutcomes(claims)
@@ -217,6 +238,8 @@ func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 	mustWait := !m.hasTeacher() && (claims.Lobby || m.wasEnded || (m.needsTeacher && !m.hadTeacher))
 	mayWait := mustWait || (!m.hasTeacher() && (m.needsTeacher || isWaiting))
 	switch {
+	case m.isJoinForNextLesson(claims) && m.findNextRefusal(claims) != "":
+		return []sessionStatus{m.findNextRefusal(claims)}
 	case m.bannedIDs[id] || m.previousBannedIDs[id] && m.isBeforeStart():
 		return []sessionStatus{signaling.CodeBanned}
 	case claims.Role != signaling.RoleTeacher && m.hadTeacher && !m.hasTeacher() && m.settings.TeacherAbsence == signaling.AbsenceEnd && (claims.Lobby || m.needsTeacher):
@@ -359,10 +382,10 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 		}
 	case signaling.ActionEnd:
 		m.wasEnded, m.endedSchedule = true, m.schedule
-		if m.isProvisional() && m.countStudents() == 0 {
-			m.endedSchedule = nil
+		bannedIDs, isUnused := m.bannedIDs, m.isProvisional() && m.countStudents() == 0
+		if m.resetLesson(); isUnused {
+			m.endedSchedule, m.bannedIDs = nil, bannedIDs
 		}
-		m.resetLesson()
 		for id := range m.statuses {
 			m.endSession(id, signaling.CodeMeetingEnded)
 		}

@@ -233,8 +233,10 @@ func (r *modelRun) moderateAsMember(client *modelClient) {
 		// The answer depends on whether the roster still has the role of the absent teacher.
 		return
 	}
-	r.model.prepareDecision(moderate)
 	isAllowed := client.claims.Role == signaling.RoleTeacher && !targetsTeacher
+	if isAllowed {
+		r.model.prepareDecision(moderate)
+	}
 	if r.checkRequest(client, signaling.ClientMessage{Moderate: &moderate}, isAllowed); isAllowed {
 		r.model.applyModeration(moderate)
 	}

@@ -1,0 +1,11 @@
+# previous-end-voids-next-ban
+
+**Found by** the model tester `t-record`.
+
+**How it showed.** The class had left, the portal banned a student for the next period, and the first teacher sent `end`. The student joined the next period.
+
+**Cause.** The ban had started the next lesson early, and `end` made that lesson's decisions void.
+
+**Fix.** The end of such a lesson without students keeps its bans, as decisions between lessons. Like those, they last until the meeting has been unused for 10 minutes. The lesson model has the same rule.
+
+**Test.** `TestEndByPreviousTeacherKeepsBansOfNextLesson`.
