@@ -6,11 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
 // joinedField occurs in a server message only as its joined field, because JSON escapes the quotes in strings.
 var joinedField = []byte(`"joined":{`)
+
+var errEvictedDuringJoin = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "this gateway has reached its connection limit; the join may have been applied"}
 
 // connectionSlots enforces the connection limit, and prefers members to newcomers. A connection beyond the limit
 // may send its join. If that is a resume and the owner acknowledges it, it gets the slot of a connection that has not
@@ -29,9 +32,9 @@ type connectionSlots struct {
 type slotHolder struct {
 	meeting.Connection
 	slots *connectionSlots
-	// evict closes the connection without blocking.
-	evict    func()
-	isJoined atomic.Bool
+	// closeWithError closes the connection without blocking.
+	closeWithError          func(*signaling.Error)
+	hasPassedJoin, isJoined atomic.Bool
 
 	// slots.mutex guards the remaining fields. queue is the list that has element, or nil.
 	hasSlot bool
@@ -40,10 +43,10 @@ type slotHolder struct {
 }
 
 // addConnection registers connection until the result's releaseSlot.
-func (s *connectionSlots) addConnection(connection meeting.Connection, evict func()) (holder *slotHolder, hasSlot bool) {
+func (s *connectionSlots) addConnection(connection meeting.Connection, closeWithError func(*signaling.Error)) (holder *slotHolder, hasSlot bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	holder = &slotHolder{Connection: connection, slots: s, evict: evict}
+	holder = &slotHolder{Connection: connection, slots: s, closeWithError: closeWithError}
 	if !holder.takeFreeSlot() {
 		if holder.moveToQueue(&s.excess); s.excess.Len()+s.resuming.Len() > s.limits.getMaxExcessCount() {
 			evictFirstHolder(&s.excess)
@@ -53,10 +56,11 @@ func (s *connectionSlots) addConnection(connection meeting.Connection, evict fun
 }
 
 // acquireSlot reports whether the connection may pass on a join.
-func (h *slotHolder) acquireSlot(isResume bool) bool {
+func (h *slotHolder) acquireSlot(isResume bool) (isAllowed bool) {
 	s := h.slots
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer func() { h.hasPassedJoin.CompareAndSwap(false, isAllowed) }()
 	if h.hasSlot || h.queue == nil || h.takeFreeSlot() || !isResume || s.unjoined.Len() == 0 {
 		return h.hasSlot
 	}
@@ -82,6 +86,14 @@ func (h *slotHolder) completeJoin() {
 		}
 	}
 	h.moveToQueue(nil)
+}
+
+func (h *slotHolder) evict() {
+	if h.hasPassedJoin.Load() {
+		h.closeWithError(errEvictedDuringJoin)
+	} else {
+		h.closeWithError(errTooManyConnections)
+	}
 }
 
 func (h *slotHolder) releaseSlot() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
@@ -25,7 +26,7 @@ func newSlotFixture() *slotFixture {
 }
 
 func (f *slotFixture) openConnection(name string) *slotHolder {
-	holder, _ := f.addConnection(discardingConnection{}, func() { f.evictedNames = append(f.evictedNames, name) })
+	holder, _ := f.addConnection(discardingConnection{}, func(*signaling.Error) { f.evictedNames = append(f.evictedNames, name) })
 	return holder
 }
 
@@ -64,4 +65,19 @@ func TestPendingResumeOutlastsExcessConnections(t *testing.T) {
 	require.Len(t, f.evictedNames, 21-f.limits.getMaxExcessCount())
 	member.Send(joinedField)
 	require.NotContains(t, f.evictedNames, "member")
+}
+
+func TestEvictionDuringJoinHasUnknownOutcome(t *testing.T) {
+	for hasSentJoin, expected := range map[bool]signaling.ErrorCode{false: signaling.CodeOverloaded, true: signaling.CodeOutcomeUnknown} {
+		f := &slotFixture{connectionSlots: connectionSlots{limits: connectionLimits{maxConnectionCount: 1, maxQueueLength: 16}}}
+		var actual signaling.ErrorCode
+		newcomer, _ := f.addConnection(discardingConnection{}, func(refusal *signaling.Error) { actual = refusal.Code })
+		if hasSentJoin {
+			require.True(t, newcomer.acquireSlot(false))
+		}
+		member := f.openConnection("member")
+		require.True(t, member.acquireSlot(true))
+		member.Send(joinedField)
+		require.Equal(t, expected, actual)
+	}
 }

@@ -49,7 +49,7 @@ type relay struct {
 func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
 	r := &relay{endpoint: endpoint, client: client, openTime: clock.ReadBootTime()}
 	var hasSlot bool
-	if r.slot, hasSlot = endpoint.slots.addConnection(client, func() { endpoint.closeSocket(client, errTooManyConnections) }); hasSlot {
+	if r.slot, hasSlot = endpoint.slots.addConnection(client, func(refusal *signaling.Error) { endpoint.closeSocket(client, refusal) }); hasSlot {
 		r.idleTimer = time.AfterFunc(meeting.UnjoinedTimeout, func() { client.Close(nil) })
 	} else {
 		r.idleTimer = time.AfterFunc(excessConnectionTimeout, r.slot.evict)
