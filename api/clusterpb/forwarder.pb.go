@@ -1241,9 +1241,11 @@ type HandOver struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Transport *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
 	// Stop without waiting for a keyframe.
-	IsImmediate   bool `protobuf:"varint,2,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsImmediate bool `protobuf:"varint,2,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
+	// The same, but only if the transport's event loop lacks time.
+	IsImmediateIfLate bool `protobuf:"varint,3,opt,name=is_immediate_if_late,json=isImmediateIfLate,proto3" json:"is_immediate_if_late,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HandOver) Reset() {
@@ -1286,6 +1288,13 @@ func (x *HandOver) GetTransport() *TransportKey {
 func (x *HandOver) GetIsImmediate() bool {
 	if x != nil {
 		return x.IsImmediate
+	}
+	return false
+}
+
+func (x *HandOver) GetIsImmediateIfLate() bool {
+	if x != nil {
+		return x.IsImmediateIfLate
 	}
 	return false
 }
@@ -1959,7 +1968,7 @@ func (x *TransportState) GetIsPreempted() bool {
 }
 
 // ViewerStatus is sent when suspended_source_ids changes, and at a low rate when
-// the estimate or the layers change.
+// the estimate, the round trip or the layers change.
 type ViewerStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transport    *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
@@ -1967,7 +1976,9 @@ type ViewerStatus struct {
 	// Subscribed sources that are paused because their base layer does not fit the link.
 	SuspendedSourceIds []uint32 `protobuf:"varint,3,rep,packed,name=suspended_source_ids,json=suspendedSourceIds,proto3" json:"suspended_source_ids,omitempty"`
 	// The forwarded tiles. max_layer is the selected layer.
-	Tiles         []*Tile `protobuf:"bytes,4,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	Tiles []*Tile `protobuf:"bytes,4,rep,name=tiles,proto3" json:"tiles,omitempty"`
+	// The round trip to the viewer without its own queue, or zero before the first feedback.
+	RoundTripMs   uint32 `protobuf:"varint,5,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2028,6 +2039,13 @@ func (x *ViewerStatus) GetTiles() []*Tile {
 		return x.Tiles
 	}
 	return nil
+}
+
+func (x *ViewerStatus) GetRoundTripMs() uint32 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
 }
 
 // LayoutState answers tiles that exceed the viewer's reservation, if the forwarder has no capacity for
@@ -2318,10 +2336,11 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x04Tile\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1b\n" +
-	"\tmax_layer\x18\x03 \x01(\rR\bmaxLayer\"n\n" +
+	"\tmax_layer\x18\x03 \x01(\rR\bmaxLayer\"\x9f\x01\n" +
 	"\bHandOver\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12!\n" +
-	"\fis_immediate\x18\x02 \x01(\bR\visImmediate\"\xbb\x01\n" +
+	"\fis_immediate\x18\x02 \x01(\bR\visImmediate\x12/\n" +
+	"\x14is_immediate_if_late\x18\x03 \x01(\bR\x11isImmediateIfLate\"\xbb\x01\n" +
 	"\n" +
 	"HandedOver\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12A\n" +
@@ -2370,12 +2389,13 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12B\n" +
 	"\vassociation\x18\x03 \x01(\v2 .galemeet.cluster.v1.AssociationR\vassociation\x12!\n" +
-	"\fis_preempted\x18\x04 \x01(\bR\visPreempted\"\xd7\x01\n" +
+	"\fis_preempted\x18\x04 \x01(\bR\visPreempted\"\xfb\x01\n" +
 	"\fViewerStatus\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12#\n" +
 	"\restimate_kbps\x18\x02 \x01(\rR\festimateKbps\x120\n" +
 	"\x14suspended_source_ids\x18\x03 \x03(\rR\x12suspendedSourceIds\x12/\n" +
-	"\x05tiles\x18\x04 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\"m\n" +
+	"\x05tiles\x18\x04 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\x12\"\n" +
+	"\rround_trip_ms\x18\x05 \x01(\rR\vroundTripMs\"m\n" +
 	"\vLayoutState\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
 	"\n" +

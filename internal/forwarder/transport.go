@@ -57,7 +57,7 @@ func (r *registry) executeTransportCommand(command *clusterpb.Command) *clusterp
 		return r.commitTransport(m, convertToSessionKey(kind.Commit))
 	case *clusterpb.Command_HandOver:
 		return r.commandSession(m, kind.HandOver.GetTransport(), func(loop *engine.Loop, key engine.SessionKey) {
-			loop.HandOverSession(m.key, key, kind.HandOver.IsImmediate)
+			loop.HandOverSession(m.key, key, kind.HandOver)
 		})
 	case *clusterpb.Command_TakeOver:
 		return r.commandSession(m, kind.TakeOver.GetTransport(), func(loop *engine.Loop, key engine.SessionKey) {

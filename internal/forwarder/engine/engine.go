@@ -209,8 +209,10 @@ func (l *Loop) SetTiles(meetingKey relay.MeetingKey, key SessionKey, tiles []*cl
 }
 
 // HandOverSession performs clusterpb.HandOver.
-func (l *Loop) HandOverSession(meetingKey relay.MeetingKey, key SessionKey, isImmediate bool) {
-	l.postSessionTask(meetingKey, key, func(s *session) { s.startHandOver(isImmediate) })
+func (l *Loop) HandOverSession(meetingKey relay.MeetingKey, key SessionKey, command *clusterpb.HandOver) {
+	l.postSessionTask(meetingKey, key, func(s *session) {
+		s.startHandOver(command.IsImmediate || command.IsImmediateIfLate && (l.isStarved() || l.governor.IsLate()))
+	})
 }
 
 // TakeOverSession performs clusterpb.TakeOver.

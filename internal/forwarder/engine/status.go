@@ -13,6 +13,8 @@ const (
 	statusInterval = 3 * time.Second
 	// statusEstimateRatio is the change of the estimate that is worth a report.
 	statusEstimateRatio = 1.3
+	// statusRoundTripStep is the change of the round trip that is worth a report.
+	statusRoundTripStep = 40 * time.Millisecond
 	// statusFallRatio is the fall during an overload that is reported at once.
 	statusFallRatio = 0.94
 	// statusHeadroom is the multiple of the allocated rate below which a fall by statusEstimateRatio is also reported at once.
@@ -24,6 +26,7 @@ type reportedStatus struct {
 	suspendedSourceIDs []uint32
 	estimateKbps       int
 	layerSum           int
+	roundTripTime      time.Duration
 	reportTime         time.Duration
 	// isStale forces the next report.
 	isStale bool
@@ -38,8 +41,8 @@ func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
 			suspended = append(suspended, slot.source.id)
 		}
 	}
-	last := &s.viewing.status
-	hasChanged := layerSum != last.layerSum ||
+	last, roundTripTime := &s.viewing.status, s.bandwidth.controller.GetPathRoundTripTime()
+	hasChanged := layerSum != last.layerSum || (roundTripTime-last.roundTripTime).Abs() > statusRoundTripStep ||
 		float64(max(estimateKbps, last.estimateKbps)) > statusEstimateRatio*float64(min(estimateKbps, last.estimateKbps))
 	// The next transport starts from the reported estimate, so a fall that costs layers, or soon may, is urgent.
 	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps) ||
@@ -47,10 +50,11 @@ func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
 	if !last.isStale && !hasFallen && slices.Equal(suspended, last.suspendedSourceIDs) && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
 		return
 	}
-	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, s.loop.now, false}
+	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, roundTripTime, s.loop.now, false}
 	status := &clusterpb.ViewerStatus{
 		Transport:          s.config.Key.ConvertToProto(),
 		EstimateKbps:       uint32(estimateKbps),
+		RoundTripMs:        uint32(roundTripTime.Milliseconds()),
 		SuspendedSourceIds: last.suspendedSourceIDs,
 	}
 	for _, slot := range s.viewing.tileSlots {

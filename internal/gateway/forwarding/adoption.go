@@ -21,6 +21,8 @@ type adoptionState struct {
 	incarnation  uint64
 	reportTime   time.Duration
 	estimateKbps uint32
+	// roundTripTime is the last one that a forwarder has measured, or zero.
+	roundTripTime time.Duration
 	// isDemandKnown is set for each kind of source whose member.lastLayerCounts the client's peer connection has.
 	isDemandKnown [signaling.SourceScreen + 1]bool
 }

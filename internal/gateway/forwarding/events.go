@@ -81,6 +81,7 @@ func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clust
 
 func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
 	t.viewerStatus, t.member.adoption.estimateKbps = status, status.EstimateKbps
+	t.member.adoption.roundTripTime = cmp.Or(time.Duration(status.RoundTripMs)*time.Millisecond, t.member.adoption.roundTripTime)
 	relayed := &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps, LayoutRefused: t.isLayoutRefused}
 	for _, sourceID := range status.SuspendedSourceIds {
 		relayed.Suspended = append(relayed.Suspended, signaling.SourceID(sourceID))

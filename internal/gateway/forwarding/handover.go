@@ -17,6 +17,8 @@ const (
 	// publisherSwitchTimeout is how long after a publisher's adoption its viewers' hand-overs wait for its keyframe.
 	// It covers the publisher's round trip. A starved forwarder may get that keyframe a second later.
 	publisherSwitchTimeout = 150 * time.Millisecond
+	// maxSmoothGap is the longest interruption that, with a picture interval, is no freeze.
+	maxSmoothGap = 150 * time.Millisecond
 	// uplinkDrainTimeout is how long the previous transport still receives after its adoption.
 	uplinkDrainTimeout = 500 * time.Millisecond
 )
@@ -55,13 +57,19 @@ func (c *Coordinator) advanceHandOvers(now time.Duration) {
 			if mainPublishers == nil {
 				mainPublishers = c.listMainPublishers()
 			}
-			// Viewers wait for the keyframe with which this publisher starts, so it must not wait for one itself.
-			c.startHandOver(now, t, old, t.isAdopted && mainPublishers[t.member.Index])
+			// Viewers wait for the keyframe with which this publisher starts, so it waits for one itself only if
+			// its own main tile would otherwise freeze, for its round trip and that of the tile's publisher.
+			isAwaited := t.isAdopted && mainPublishers[t.member.Index]
+			gap := t.member.adoption.roundTripTime
+			if publisher := c.findMainPublisher(t.member); publisher != nil {
+				gap += publisher.adoption.roundTripTime
+			}
+			c.startHandOver(now, t, &clusterpb.HandOver{Transport: old.getKey(), IsImmediate: isAwaited && gap <= maxSmoothGap, IsImmediateIfLate: isAwaited})
 		case t.reportDeadline != 0 && now >= t.reportDeadline:
 			c.releaseTransport(old)
 			c.takeOver(now, t, nil)
 		case t.reportDeadline != 0 && !t.isImmediate && c.hasMainPublisherSwitched(now, t.member):
-			c.startHandOver(now, t, old, true)
+			c.startHandOver(now, t, &clusterpb.HandOver{Transport: old.getKey(), IsImmediate: true})
 		}
 		if t.isHeld && t.reportDeadline != 0 {
 			c.wakeAt(t.reportDeadline)
@@ -70,12 +78,17 @@ func (c *Coordinator) advanceHandOvers(now time.Duration) {
 	c.moves.successors = slices.DeleteFunc(c.moves.successors, func(t *transport) bool { return !t.isHeld || t.state == stateReleased })
 }
 
+// findMainPublisher returns the member in viewer's main tile, or nil.
+func (c *Coordinator) findMainPublisher(viewer *member) *member {
+	if viewer.subscription == nil || len(viewer.subscription.Tiles) == 0 {
+		return nil
+	}
+	return c.members[viewer.subscription.Tiles[0].SourceID.GetMemberIndex()]
+}
+
 // hasMainPublisherSwitched reports whether the source of viewer's main tile has left its old transport publisherSwitchTimeout ago.
 func (c *Coordinator) hasMainPublisherSwitched(now time.Duration, viewer *member) bool {
-	if viewer.subscription == nil || len(viewer.subscription.Tiles) == 0 {
-		return false
-	}
-	publisher := c.members[viewer.subscription.Tiles[0].SourceID.GetMemberIndex()]
+	publisher := c.findMainPublisher(viewer)
 	if publisher == nil {
 		return false
 	}
@@ -101,11 +114,10 @@ func (c *Coordinator) listMainPublishers() map[uint32]bool {
 	return indexes
 }
 
-func (c *Coordinator) startHandOver(now time.Duration, successor, old *transport, isImmediate bool) {
-	successor.reportDeadline, successor.isImmediate = cmp.Or(successor.reportDeadline, now+handOverReportTimeout), isImmediate
-	handOver := &clusterpb.HandOver{Transport: old.getKey(), IsImmediate: isImmediate}
-	c.sendCommand(old.forwarder, &clusterpb.Command{Kind: &clusterpb.Command_HandOver{HandOver: handOver}})
-	if isImmediate && successor.isAdopted {
+func (c *Coordinator) startHandOver(now time.Duration, successor *transport, handOver *clusterpb.HandOver) {
+	successor.reportDeadline, successor.isImmediate = cmp.Or(successor.reportDeadline, now+handOverReportTimeout), handOver.IsImmediate
+	c.sendCommand(successor.findPredecessor().forwarder, &clusterpb.Command{Kind: &clusterpb.Command_HandOver{HandOver: handOver}})
+	if handOver.IsImmediate && successor.isAdopted {
 		c.announceAdoption(now, successor)
 	}
 }
