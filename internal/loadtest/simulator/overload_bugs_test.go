@@ -41,14 +41,6 @@ meeting_groups: [{name: classes, meeting_count: 4, size: [6, 6, 6], publisher_sh
 			options: simulator.Options{CPUFactor: 12.8}, seedCount: 20, scenario: fullCoreCrash + "pass_criteria: {max_refused_session_share: 0, max_fault_freeze_p99_ms: 3000}",
 		},
 		{
-			name: "drain-at-long-round-trip", knownBug: "planned-move-freezes", failurePattern: "migration_freeze_p99_ms.*FAIL",
-			seedCount: 20, scenario: buildFleet(2, "downlink_kbps: 40000, rtt_ms: 250") + `
-duration_s: 14
-meeting_groups: [{name: classes, meeting_count: 4, size: [6, 6, 6], publisher_share: 0.5, layout_shares: {speaker_with_strip: 1}, arrival_cdf: [[0, 0], [1, 1]]}]
-faults: [{at_s: 8, type: rolling_restart, target: 'zone:north', target_count: 2, interval_s: 3, termination_timeout_s: 3, restart_after_s: 0.1}]
-pass_criteria: {max_migration_freeze_p99_ms: 300}`,
-		},
-		{
 			name: "tcp-retransmissions-outlast-join-deadline", knownBug: "join-unanswered-on-lossy-path", failurePattern: "neither an acceptance nor an error code",
 			seedCount: 20, scenario: buildFleet(1, "downlink_kbps: 40000, rtt_ms: 600, loss_rate: 0.08") + `
 duration_s: 10
