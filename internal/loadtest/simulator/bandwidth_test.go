@@ -96,17 +96,22 @@ func TestBaseLayersThatFitAreNotSuspended(t *testing.T) {
 	})
 	t.Run("varying-rate", func(t *testing.T) {
 		t.Parallel()
-		parsed, err := scenario.Parse(scenario.Source{
-			Text:       "name: varying-rate\n" + buildClassScenario(20, 1, 12, galleryFields, "trace_file: cellular, rtt_ms: 60, queue_bytes: 100000"),
-			TraceFiles: map[string]string{"cellular": buildVaryingTrace(3500)},
-		})
-		require.NoError(t, err)
+		parsed := parseVaryingRateScenario(t)
 		runWithKnownBug(t, "false-suspensions", frozenBaseLayerPattern, func(t *testing.T) {
-			for offset := range uint64(knownBugSeedCount) {
+			for offset := range uint64(rareBugSeedCount) {
 				requirePassedReport(t, runPackets(t, simulator.Options{Scenario: parsed, Seed: *seed + offset}, t.TempDir()))
 			}
 		})
 	})
+}
+
+func parseVaryingRateScenario(t *testing.T) *scenario.Scenario {
+	parsed, err := scenario.Parse(scenario.Source{
+		Text:       "name: varying-rate\n" + buildClassScenario(20, 1, 12, galleryFields, "trace_file: cellular, rtt_ms: 60, queue_bytes: 100000"),
+		TraceFiles: map[string]string{"cellular": buildVaryingTrace(3500)},
+	})
+	require.NoError(t, err)
+	return parsed
 }
 
 // buildVaryingTrace returns a Mahimahi trace of 30 s whose rate is drawn every 100 ms from 30% to 170% of meanKbps.
@@ -124,21 +129,16 @@ func buildVaryingTrace(meanKbps float64) string {
 func TestLayersFitDifficultLinksInTime(t *testing.T) {
 	t.Parallel()
 	expectLateDownshift := func(name, knownBug, scenario string) regressionCase {
-		return regressionCase{name: name, scenario: scenario, seedCount: knownBugSeedCount, knownBug: knownBug, failurePattern: lateDownshiftPattern}
+		return regressionCase{name: name, scenario: scenario, seedCount: rareBugSeedCount, knownBug: knownBug, failurePattern: lateDownshiftPattern}
 	}
-	const mobileLink = "downlink_kbps: 12000, rtt_ms: [50, 200], jitter_ms: 10, "
 	runRegressionCases(t, []regressionCase{
-		expectLateDownshift("distant-collapse-with-jitter", "long-round-trip-late-downshift",
-			buildClassScenario(19, 3, 6, seminarFields, "downlink_kbps: 12000, rtt_ms: 500, jitter_ms: 30, queue_ms: 500", buildCapacityDrop(300, 900))),
-		expectLateDownshift("small-excess-with-jitter", "layers-exceed-link",
-			buildClassScenario(19, 10, 4, galleryFields, "downlink_kbps: 20000, rtt_ms: 50, jitter_ms: 30, queue_ms: 60", buildCapacityDrop(555, 565))),
-		expectLateDownshift("download-start", "download-start-late-downshift",
-			buildClassScenario(16, 6, 6, galleryFields, "downlink_kbps: [950, 1500], rtt_ms: 100, jitter_ms: 12, queue_ms: 300", downloadStart)),
+		expectLateDownshift("distant-collapse-with-jitter", "long-round-trip-late-downshift", distantCollapseScenario),
+		expectLateDownshift("small-excess-with-jitter", "layers-exceed-link", jitterExcessScenario),
+		expectLateDownshift("download-start", "download-start-late-downshift", downloadStartScenario),
 		expectLateDownshift("collapse-near-kill-and-address-change", "late-downshift-near-fault",
 			buildClassScenario(19, 8, 6, seminarFields, mobileLink+"queue_ms: 500", buildCapacityDrop(300, 900),
 				"churn: {address_changes_per_participant_minute: 6}", "faults: [{at_s: 13, type: kill, target: forwarder_with_most_viewers}]")),
-		expectLateDownshift("small-excess-behind-token-bucket", "token-bucket-freezes",
-			buildClassScenario(19, 2, 10, galleryFields, mobileLink+"queue_bytes: 4000, token_bucket_bytes: 40000", buildCapacityDrop(1200, 1550))),
+		expectLateDownshift("small-excess-behind-token-bucket", "token-bucket-freezes", bucketExcessScenario),
 		{
 			name: "recovery-with-jitter", seedCount: knownBugSeedCount, knownBug: "slow-upshifts-and-screens", failurePattern: `upswitch_share_within_2s .* FAIL`,
 			scenario: buildClassScenario(25, 2, 6, lectureFields, "downlink_kbps: [2000, 4000], rtt_ms: 150, jitter_ms: 25, queue_ms: 200",

@@ -20,10 +20,12 @@ type tokenBucket struct {
 	reboundEnd time.Duration
 	// tokenBytes is the most that the bucket can hold now. A negative value refutes it.
 	tokenBytes float32
+	// lowestAllocatedRate is the minimum since the overload. A bucket that has refilled meanwhile has a higher rate.
+	lowestAllocatedRate rate
 }
 
 func (b *tokenBucket) recordOverload(now time.Duration, capacity rate) {
-	*b = tokenBucket{rate: capacity, reboundEnd: now + stateDuration, tokenBytes: minBurstBytes}
+	*b = tokenBucket{rate: capacity, reboundEnd: now + stateDuration, tokenBytes: minBurstBytes, lowestAllocatedRate: rateFromKbps(MaxKbps)}
 }
 
 // suspectTokenBucket starts the padding that verifies one slow sample after previousCapacity.
@@ -45,6 +47,9 @@ func (c *Controller) detectTokenBucket(now time.Duration, r report, hasSample bo
 	}
 	// During a downshift the allocated rate has fallen already. A much faster sample then includes tokens.
 	isLimited := isOverloaded || c.getState(now) != stateSteady && capacity*keepShare < c.demandRate && (now >= b.reboundEnd || capacity < b.rate*reboundGain)
+	// Layers that nearly use up the rate keep a bucket empty for seconds after its overflow.
+	isNearlyFull := d.isOwnQueue && capacity*collapseShare < c.allocatedRate && capacity*keepShare < c.demandRate
+	isLimited = isLimited || isNearlyFull && now < c.pacingLimit.expiry && !c.ceiling.isActive()
 	isDelayed := r.lostCount > 0 || d.queueDelay > 3*d.jitter || r.maxDelay-d.baseDelay > probeDeviations*d.jitter
 	switch {
 	case hasSample && isDelayed && isLimited:
@@ -54,8 +59,8 @@ func (c *Controller) detectTokenBucket(now time.Duration, r report, hasSample bo
 	case now < b.reboundEnd && capacity > b.rate*hiddenLimitGain && c.capacity.provenRate > b.rate:
 		b.reboundEnd = now
 		// A bucket refills only while its queue is empty.
-		if !d.hasForeignQueue() && b.rate*raiseShare < c.demandRate {
-			c.setCeiling(now, b.rate)
+		if !d.hasForeignQueue() && max(b.rate*raiseShare, b.lowestAllocatedRate/keepShare) < c.demandRate {
+			c.setCeiling(now, max(b.rate, b.lowestAllocatedRate/baseRaiseShare))
 			// The bucket is nearly empty now, so the trial needs the fewest bytes.
 			c.ceiling.trialStart = now
 		}

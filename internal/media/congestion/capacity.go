@@ -71,7 +71,6 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 		return false
 	}
 	sample, e.pending = e.pending, transfer{}
-	sample.trainCount = max(sample.trainCount, 1)
 	e.newestIndex = (e.newestIndex + 1) % capacitySampleCount
 	e.sampleCount = min(e.sampleCount+1, capacitySampleCount)
 	e.samples[e.newestIndex] = capacitySample{transfer: sample, milliseconds: uint32(now.Milliseconds())}
@@ -106,19 +105,40 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 // getUncertainty returns the ratio of the estimate to its lower bound.
 func (e *capacityEstimator) getUncertainty() rate { return e.estimate / e.lowerBound }
 
-// selectWindow returns the sum of the newest samples that are consistent with one capacity.
+// isRefutedBy reports whether one uninterrupted train took significantly longer than the estimate predicts, also if
+// other traffic had the share of the link that an own queue allows.
+func (e *capacityEstimator) isRefutedBy(train transfer, noiseSeconds float32) bool {
+	return train.seconds*collapseShare-changeDeviations*noiseSeconds > train.byteCount/float32(e.estimate)
+}
+
+// weighByPrecision scales a sample by its bytes per train. Every train has the same noise, so a long one says more.
+// The weights cancel in the ratios of a sum, whose trainCount remains its variance in units of one train's.
+func weighByPrecision(sample transfer) transfer {
+	trainCount := max(sample.trainCount, 1)
+	weight := sample.byteCount / trainCount / minSampleBytes
+	return transfer{byteCount: sample.byteCount * weight, seconds: sample.seconds * weight, trainCount: trainCount * weight * weight}
+}
+
+// selectWindow returns the weighted sum of the newest samples that are consistent with one capacity.
 func (e *capacityEstimator) selectWindow(noiseSeconds float32) transfer {
 	newestTime := e.samples[e.newestIndex].milliseconds
-	var window transfer
+	// A sample whose trainCount is 0 continues the train of the sample before it. joined sums such samples.
+	var window, joined, newerThanJoined transfer
+	var totalSeconds float32
 	// lowest and highest bound the seconds per byte.
 	lowest, highest := float32(-1), float32(1)
 	for age := range e.sampleCount {
 		sample := &e.samples[(e.newestIndex-age)%capacitySampleCount]
-		if newestTime-sample.milliseconds > uint32(capacityWindow/time.Millisecond) || window.seconds > maxWindowSeconds {
+		if newestTime-sample.milliseconds > uint32(capacityWindow/time.Millisecond) || totalSeconds > maxWindowSeconds {
 			break
 		}
-		extended := window
-		extended.add(sample.transfer)
+		if joined.trainCount > 0 {
+			newerThanJoined, joined = window, transfer{}
+		}
+		joined.add(sample.transfer)
+		totalSeconds += sample.seconds
+		extended := newerThanJoined
+		extended.add(weighByPrecision(joined))
 		margin := changeDeviations*noiseSeconds*sqrt(extended.trainCount) + modelError*extended.seconds
 		perByte := 1 / extended.byteCount
 		mean := extended.seconds * perByte

@@ -92,13 +92,13 @@ func (l *closedLoop) sendBytes(byteCount int) {
 	}
 }
 
-func TestKeyframeIsRequestedWhenTheQueueOfACollapseIsAboutToDrain(t *testing.T) {
+func TestQueueOfACollapseIsProjectedUntilItIsAboutToDrain(t *testing.T) {
 	for _, queueDuration := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond} {
 		l := newClosedLoop(t, link.Config{RateKbps: 10_000, QueueDuration: queueDuration}, 0)
 		l.setRate(200)
 		l.advance(t, 400*time.Millisecond)
-		require.True(t, l.controller.IsDraining(l.now))
-		for l.controller.IsDraining(l.now) {
+		require.True(t, l.controller.hasQueueOfCollapse(l.now))
+		for l.controller.hasQueueOfCollapse(l.now) {
 			l.advance(t, time.Millisecond)
 		}
 		require.Less(t, l.link.GetQueueDelay(l.now), restartDelay)

@@ -12,6 +12,16 @@ const (
 	emptyQueueDuration   = 500 * time.Millisecond
 )
 
+const (
+	// minGrowthDuration is how long a delay must have stood before its growth counts. A change of route is measured by then.
+	minGrowthDuration = 200 * time.Millisecond
+
+	// Beside other traffic only short bursts measure the capacity. Its mean covers capacityMeanCount reports, and
+	// restarts at a change by twice the estimate's uncertainty, or by maxCapacityNoiseRatio.
+	capacityMeanCount     = 32
+	maxCapacityNoiseRatio = 1.4
+)
+
 // contention recognizes a download, which fills the queue whatever the transport sends.
 type contention struct {
 	// endTime is the time until which contentionShare applies.
@@ -26,6 +36,9 @@ type contention struct {
 	lowestDelay time.Duration
 	// startRate and startCapacity are the allocated rate and the capacity when the contention started.
 	startRate, startCapacity rate
+	// meanCapacity is the rate to which contentionShare applies. It covers meanCount reports.
+	meanCapacity rate
+	meanCount    uint8
 }
 
 func (c *Controller) isContended(now time.Duration) bool { return now < c.contention.endTime }
@@ -33,7 +46,7 @@ func (c *Controller) isContended(now time.Duration) bool { return now < c.conten
 // getCapacityShare returns the part of the capacity that the transport may use.
 func (c *Controller) getCapacityShare(now time.Duration) rate {
 	if c.isContended(now) {
-		return c.capacity.estimate * contentionShare
+		return c.contention.meanCapacity * contentionShare
 	}
 	return c.capacity.estimate
 }
@@ -51,20 +64,31 @@ func (c *Controller) attributeQueueToCollapse(now time.Duration) {
 	}
 }
 
+func (c *Controller) updateContendedCapacity(now time.Duration) {
+	t, capacity := &c.contention, c.capacity.estimate
+	t.meanCount = min(t.meanCount+1, capacityMeanCount)
+	t.meanCapacity += (capacity - t.meanCapacity) / rate(t.meanCount)
+	noiseRatio := min(2*c.capacity.getUncertainty()-1, maxCapacityNoiseRatio)
+	if !c.delay.hasForeignQueue() && !c.isContended(now) || max(t.meanCapacity, capacity) > min(t.meanCapacity, capacity)*noiseRatio {
+		t.meanCapacity, t.meanCount = capacity, c.capacity.sampleCount
+	}
+}
+
 func (c *Controller) detectContention(now time.Duration, r report) {
 	t, d := &c.contention, &c.delay
 	if !c.isContended(now) {
 		t.startRate, t.startCapacity = c.allocatedRate, c.capacity.estimate
-	} else if c.capacity.estimate < min(t.startCapacity*collapseShare, t.startRate/raiseShare) && !t.hasLastingForeignQueue(now) {
+	} else if c.capacity.estimate < min(t.startCapacity*collapseShare/c.capacity.getUncertainty(), t.startRate/raiseShare) && !t.hasLastingForeignQueue(now) {
 		// A full queue had cut the bursts short. They now show the fall that filled it.
 		c.attributeQueueToCollapse(now)
 	}
+	c.updateContendedCapacity(now)
 	if d.queueDelay >= standingQueueDelay {
 		t.lastQueueTime = now
 	} else if t.lastEmptyTime = now; now > t.lastQueueTime+emptyQueueDuration {
 		t.endTime, t.foreignStart = 0, 0
 	}
-	if now-t.lastEmptyTime < emptyQueueDuration || !d.hasForeignQueue() || d.queueDelay < t.lowestDelay {
+	if now-t.lastEmptyTime < minGrowthDuration || !d.hasForeignQueue() || d.queueDelay < t.lowestDelay {
 		t.lowestDelay = d.queueDelay
 	}
 	if !d.hasForeignQueue() {
@@ -76,7 +100,9 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 	// A longer route is constant once it is measured, but a download's queue keeps growing.
 	foreignDelay := d.floorDelay - d.baseDelay
 	hasGrown := foreignDelay > t.lowestDelay+standingQueueDelay/2+d.jitter
-	isExplained := c.shared.IsCongested || c.getState(now) == stateCollapsed && !t.hasLastingForeignQueue(now)
+	// The first packets of a download can pass for a collapse, until bursts show the previous capacity again.
+	hasCollapsed := c.getState(now) == stateCollapsed && c.capacity.estimate < c.capacityBeforeCollapse*collapseShare
+	isExplained := c.shared.IsCongested || hasCollapsed && !t.hasLastingForeignQueue(now)
 	if !isExplained && (hasGrown || r.lostCount > 0 && (c.loss.meanShare > queueLossShare || c.IsRecovering(now))) {
 		t.endTime, t.lowestDelay = now+contentionDuration, foreignDelay
 	}

@@ -40,6 +40,9 @@ const (
 
 	// standingQueueDelay is the least queueing delay that jitter does not explain.
 	standingQueueDelay = 25 * time.Millisecond
+
+	// controlWindowCount is the number of packets in meanControlBytes.
+	controlWindowCount = 256
 )
 
 // Config holds the initial state of a Controller.
@@ -68,11 +71,14 @@ type Controller struct {
 	backoff    backoff
 	bucket     tokenBucket
 	variation  variation
+	fall       briefFall
 	random     rand.PCG
 
 	// pathRate is the lower of the capacity and the ceiling, and estimate the transport's share of it.
 	pathRate, estimate        rate
 	allocatedRate, demandRate rate
+	// capacityBeforeCollapse is the mean capacity at the latest start of stateCollapsed.
+	capacityBeforeCollapse rate
 	// roundTripTime excludes the transport's own queue.
 	roundTripTime time.Duration
 	// state applies from stateStart until stateEnd.
@@ -88,10 +94,14 @@ type Controller struct {
 	hasDefaultEstimate bool
 	// controlBytes is the size of the RTCP that has followed the latest RTP packet.
 	controlBytes int
-	protection   protection
-	pacingLimit  pacingLimit
-	counters     Counters
-	shared       sharedPath
+	// A packet's recorded size includes the RTCP before it, which is small enough to pass a full queue. lostControlBytes
+	// estimates it, as meanControlBytes each, for the packets that were lost since the latest received one.
+	meanControlBytes, lostControlBytes float32
+
+	protection  protection
+	pacingLimit pacingLimit
+	counters    Counters
+	shared      sharedPath
 
 	history sendHistory
 }
@@ -170,6 +180,7 @@ func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
 		spacingBytes += c.controlBytes
 	}
 	c.controlBytes = 0
+	c.meanControlBytes += (float32(spacingBytes-ipBytes) - c.meanControlBytes) / controlWindowCount
 	c.pacer.consumeBudget(now, ipBytes)
 	return c.history.addPacket(now, spacingBytes)
 }
@@ -192,7 +203,11 @@ func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
 		// The packets of the old layers are lost at the transport's own queue.
 		c.loss.ignoreUntil = max(c.loss.ignoreUntil, c.pacer.lastSendTime+2*UpdateInterval)
 	}
+	if c.allocatedRate < c.demandRate && rateFromKbps(allocatedKbps)*keepShare > c.allocatedRate {
+		c.fall.upshiftEnd = c.pacer.lastSendTime + stateDuration
+	}
 	c.allocatedRate, c.demandRate = rateFromKbps(allocatedKbps), rateFromKbps(demandKbps)
+	c.bucket.lowestAllocatedRate = min(c.bucket.lowestAllocatedRate, c.allocatedRate)
 }
 
 // EstimateKbps returns the estimated capacity of the path.

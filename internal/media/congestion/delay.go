@@ -34,6 +34,10 @@ const (
 	foreignQueueShare = 0.95
 	foreignDeviations = 2
 
+	// A delay whose cause is undecided after maxUndecidedSeconds gets the likelier one. Under heavy jitter, a
+	// significant result would take most of the time for a downshift.
+	maxUndecidedSeconds = 0.2
+
 	unknownDelay = time.Duration(math.MaxInt64 / 2)
 )
 
@@ -73,8 +77,8 @@ type delayTracker struct {
 	hasPrevious                       bool
 	// isQueueLikely suspends the measurement of jitter, which relies on a correct capacity.
 	isQueueLikely bool
-	// followsLoss means that a packet was lost since the previous one, and with it the size of the RTCP before it.
-	followsLoss bool
+	// followsRepetition means that a packet since the previous one was repeated, so its size and fate are unknown.
+	followsRepetition bool
 	// isOwnQueue means that the standing delay is known to be this transport's queue.
 	isOwnQueue bool
 	// isInBurst and isInBusyPeriod mean that the previous packet was counted in bursts and in busyPeriods.
@@ -103,6 +107,8 @@ type delayTracker struct {
 	// a standing delay since its cause was last decided. holdSeconds is the jitter's expected part of delayedBursts.
 	delayedBursts, delayedGaps transfer
 	holdSeconds                float32
+	// ownBacklog holds those packets as one train if the latest report has attributed their delay to the own queue.
+	ownBacklog transfer
 }
 
 func (d *delayTracker) reset() {
@@ -149,7 +155,7 @@ func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32,
 	if d.hasPrevious {
 		d.classifyPacket(sendTime, arrival, ipBytes, capacity)
 	}
-	d.previousSendTime, d.previousArrival, d.hasPrevious, d.followsLoss = sendTime, arrival, true, false
+	d.previousSendTime, d.previousArrival, d.hasPrevious, d.followsRepetition = sendTime, arrival, true, false
 }
 
 func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
@@ -173,10 +179,10 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 			d.delayedBursts.addPacket(byteCount, seconds, d.isInBurst)
 			d.holdSeconds += holdChange
 		}
-	case isInBusyPeriod && !d.followsLoss:
+	case isInBusyPeriod && !d.followsRepetition:
 		d.delayedGaps.addPacket(byteCount, seconds, false)
 	}
-	isMeasured := isInBurst || isInBusyPeriod && !d.followsLoss
+	isMeasured := isInBurst || isInBusyPeriod && !d.followsRepetition
 	if isMeasured {
 		d.busyPeriods.addPacket(byteCount, seconds-holdChange, d.isInBusyPeriod)
 	}
@@ -190,11 +196,14 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 	}
 	idleDelay := arrival - sendTime - serialization
 	if d.previousIdleDelay != unknownDelay {
-		difference := min((idleDelay - d.previousIdleDelay).Abs(), 4*d.jitter)
-		d.jitterSampleCount = min(d.jitterSampleCount+1, jitterWindowCount)
-		d.jitter = max(d.jitter+(difference-d.jitter)/time.Duration(d.jitterSampleCount), minJitter)
+		d.addJitterSample(idleDelay - d.previousIdleDelay)
 	}
 	d.previousIdleDelay = idleDelay
+}
+
+func (d *delayTracker) addJitterSample(difference time.Duration) {
+	d.jitterSampleCount = min(d.jitterSampleCount+1, jitterWindowCount)
+	d.jitter = max(d.jitter+(min(difference.Abs(), 4*d.jitter)-d.jitter)/time.Duration(d.jitterSampleCount), minJitter)
 }
 
 // updateExpectedHold returns how much longer, on average and in seconds, jitter holds this packet
@@ -216,24 +225,31 @@ func (d *delayTracker) updateExpectedHold(sendTime, serialization time.Duration)
 // finishReport ends a report with at least one received packet, and returns its capacity sample.
 // isOverloaded means that the transport has recently exceeded the capacity, which explains a delay.
 func (d *delayTracker) finishReport(now time.Duration, capacity rate, isOverloaded bool) transfer {
+	d.ownBacklog = transfer{}
 	if d.reportMinDelay != unknownDelay {
 		d.updateBaseDelay(now)
 		fillsLink := d.busyPeriods.byteCount >= ownQueueShare*float32(capacity)*(d.busyPeriods.seconds-changeDeviations*d.getSpacingNoise())
 		if d.isOwnQueue && !fillsLink {
 			// Either the capacity has fallen or other traffic has taken over the queue.
-			d.decideDelayCause()
+			d.decideDelayCause(capacity)
 			d.forgetDelayCause()
 		} else if d.delayedGaps.trainCount > 0 {
 			d.isOwnQueue = d.isOwnQueue || fillsLink && isOverloaded && !d.hasForeignQueue()
-			d.decideDelayCause()
+			d.decideDelayCause(capacity)
 		}
 		d.ownQueueDelay, d.queueDelay, d.reportMinDelay = d.reportMinDelay-d.floorDelay, d.reportMinDelay-d.baseDelay, unknownDelay
+	}
+	if d.hasForeignQueue() && d.jitterSampleCount < jitterWindowCount && d.bursts.trainCount > 0 {
+		// A transport that starts beside a download never sees an empty queue. The spread of its bursts shows the jitter too.
+		errorSeconds := (d.bursts.seconds - d.bursts.byteCount/float32(capacity)) / sqrt(d.bursts.trainCount)
+		d.addJitterSample(time.Duration(errorSeconds * float32(time.Second)))
 	}
 	sample := d.bursts
 	if d.isOwnQueue {
 		sample = d.busyPeriods
 	}
-	d.bursts, d.busyPeriods, d.isInBurst, d.isInBusyPeriod = transfer{}, transfer{}, false, false
+	// In an own queue, the train continues in the next report.
+	d.bursts, d.busyPeriods, d.isInBurst, d.isInBusyPeriod = transfer{}, transfer{}, false, d.isOwnQueue && d.isInBusyPeriod
 	return sample
 }
 
@@ -242,18 +258,26 @@ func (d *delayTracker) forgetDelayCause() {
 }
 
 // decideDelayCause sets isOwnQueue, or raises floorDelay, once the bursts are long enough to decide.
-func (d *delayTracker) decideDelayCause() {
+func (d *delayTracker) decideDelayCause(capacity rate) {
 	all := d.delayedBursts
 	all.add(d.delayedGaps)
 	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * all.seconds
 	deviation := d.getSpacingNoise() * sqrt(max(d.delayedBursts.trainCount, 1))
 	// Less than two packets of other traffic may be STUN or RTCP, whose arrival no feedback reports.
 	hasOtherPackets := d.delayedBursts.seconds*(all.byteCount+2*minBurstBytes) < all.seconds*d.delayedBursts.byteCount
-	if hasOtherPackets && d.delayedBursts.seconds < foreignQueueShare*saturatedSeconds-foreignDeviations*deviation {
+	margin := foreignDeviations * deviation
+	if all.byteCount > collapseShare*float32(capacity)*(all.seconds-d.getSpacingNoise()) {
+		margin += deviation // The known capacity leaves no room for other traffic.
+	}
+	if hasOtherPackets && d.delayedBursts.seconds < foreignQueueShare*saturatedSeconds-margin {
 		d.floorDelay, d.isOwnQueue = d.reportMinDelay, false
 	} else {
 		// In an own queue all packets are held alike, so half of the hold is between the two hypotheses.
-		d.isOwnQueue = d.isOwnQueue || d.delayedBursts.seconds-d.holdSeconds/2 > ownQueueShare*saturatedSeconds+deviation && saturatedSeconds > 4*deviation
+		isSignificant := d.delayedBursts.seconds-d.holdSeconds/2 > ownQueueShare*saturatedSeconds+deviation
+		isLikelier := all.seconds > maxUndecidedSeconds && !d.hasForeignQueue() && d.delayedBursts.seconds > ownQueueShare*saturatedSeconds
+		if !d.isOwnQueue && (isSignificant || isLikelier) && saturatedSeconds > 4*deviation {
+			d.isOwnQueue, d.ownBacklog = true, transfer{byteCount: all.byteCount, seconds: all.seconds, trainCount: 1}
+		}
 		if all.seconds < maxWindowSeconds {
 			return
 		}

@@ -66,7 +66,8 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 		}
 		r.lastSendTime = sendTime
 		if !status.IsReceived || ipBytes == 0 {
-			c.delay.followsLoss = true
+			c.delay.followsRepetition = c.delay.followsRepetition || ipBytes == 0
+			c.lostControlBytes += c.meanControlBytes
 			r.lostCount++
 			r.lostBytes += ipBytes
 			continue
@@ -78,7 +79,8 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 			// The size is clamped, so the rest of the repeated packets before it would look like other traffic.
 			c.delay.interruptSequence()
 		}
-		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate)
+		c.delay.addPacket(sendTime, status.Arrival, ipBytes+int32(c.lostControlBytes), c.capacity.estimate)
+		c.lostControlBytes = 0
 	}
 	sendSpan, arrivalSpan := c.delay.previousSendTime-previousSendTime, c.delay.previousArrival-previousArrival
 	// Longer spans mean that the transport was idle or the receiver's clock stepped.
@@ -95,6 +97,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 		hasSample = c.updateCapacity(now, r)
 		c.observeReport(r)
 		c.queue.observeLimit(r.maxDelay-c.delay.baseDelay, r.lostCount)
+		c.detectOverflow(now, r)
 	}
 	c.counters.ReceivedPackets += uint64(r.receivedCount)
 	c.counters.LostPackets += uint64(r.lostCount)
@@ -120,6 +123,9 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.setEstimate(now, min(c.pathRate, c.getCapacityShare(now)))
 	// A trial's padding must not use up the media's budget.
 	pacedRate := min(max(c.limitPacingRate(now, c.getPacedShare()), c.getTrialRate(now)), capacity)
+	if c.HasShallowQueue() && c.IsRecovering(now) {
+		pacedRate /= pacingGain // The backlog of a downshift would overflow the queue again.
+	}
 	c.pacer.burstDuration = max(burstDuration, c.GetBurstInterval())
 	c.pacer.setEstimate(pacedRate, min(c.delay.ownQueueDelay, c.projectQueueDelay(now), shortQueueDelay))
 }
@@ -131,7 +137,11 @@ func (c *Controller) updateCapacity(now time.Duration, r report) (hasSample bool
 	serialized := d.finishReport(now, min(previousCapacity, c.capacity.latest), c.getState(now) != stateSteady || c.HasLongQueue())
 	if wasOwnQueue && d.hasForeignQueue() {
 		// The earlier samples include the other traffic's packets.
-		c.capacity.sampleCount = min(c.capacity.sampleCount, 1)
+		c.capacity.sampleCount, c.contention.meanCount = min(c.capacity.sampleCount, 1), 0
+	}
+	if !d.hasForeignQueue() && d.ownBacklog.seconds > serialized.seconds && c.capacity.isRefutedBy(d.ownBacklog, d.getSpacingNoise()) {
+		// The link was busy throughout, so its delivery rate replaces the samples of single bursts.
+		serialized, c.capacity.sampleCount, c.capacity.pending = d.ownBacklog, 0, transfer{}
 	}
 	hasSample = c.capacity.addSample(now, serialized, d.getSpacingNoise(), d.ownQueueDelay > standingQueueDelay || r.lostCount > 1)
 	c.suspectTokenBucket(now, previousCapacity)

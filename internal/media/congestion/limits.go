@@ -29,17 +29,16 @@ const (
 func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 	current := c.getState(now)
 	// The last packets of a collapse's queue are as overdue, when it has already drained.
-	if c.measureOverdueTime(now) > stateDuration && (current != stateCollapsed || c.IsDraining(now) || c.isFeedbackMissing(now)) {
+	if c.measureOverdueTime(now) > stateDuration && (current != stateCollapsed || c.hasQueueOfCollapse(now) || c.isFeedbackMissing(now)) {
 		return allocation.Limits{}
 	}
 	keep, raise := c.getEnhancementLimits(current)
 	baseKeep, baseRaise := c.getBaseLimits(now, current)
+	if c.toleratesFall(now) {
+		baseKeep = max(baseKeep, c.allocatedRate/keepShare)
+	}
 	if c.isVarying(now) {
-		meanKeep, meanRaise := c.variation.meanCapacity*meanKeepShare, c.variation.meanCapacity*meanRaiseShare
-		keep, raise = min(keep, meanKeep), min(raise, meanRaise)
-		if !c.ceiling.isActive() && !c.isContended(now) && !c.HasLongQueue() {
-			baseKeep, baseRaise = meanKeep, meanRaise
-		}
+		keep, raise = min(keep, c.variation.meanCapacity*meanKeepShare), min(raise, c.variation.meanCapacity*meanRaiseShare)
 	}
 	if c.delay.hasForeignQueue() && now-c.contention.foreignStart < 2*stateDuration && !c.isContended(now) {
 		// It is not known yet whether this is a download, which would take an added layer away again.
@@ -78,7 +77,7 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 	oneTile := rateFromKbps(oneTileKbps)
 	// A viewer without video has too few samples for a tight lower bound, so its first tile needs none.
 	keep, raise = c.estimate*keepShare, min(c.estimate*baseRaiseShare, max(c.capacity.provenRate*maxBaseKeepShare, oneTile))
-	hasOwnQueue := c.delay.ownQueueDelay > standingQueueDelay
+	hasOwnQueue := c.delay.ownQueueDelay > standingQueueDelay+c.delay.jitter
 	switch {
 	case c.isContended(now) && !c.ceiling.isActive():
 		// The download yields, so no queue of the transport's own would ever reveal an estimate that is too high.
@@ -87,6 +86,10 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 		if c.stateEnd-c.stateStart >= 2*stateDuration {
 			keep = c.estimate * sheddingShare
 		}
+	case current != stateSteady && c.queue.isOverflowing(now) && c.delay.queueDelay < shortQueueDelay:
+		// The queue holds no burst, so the repairs and the backlog need more room.
+		keep = c.estimate * raiseShare
+		raise = min(raise, keep)
 	case current != stateSteady && c.delay.queueDelay > 2*standingQueueDelay:
 		keep = c.estimate * baseRaiseShare
 	case !hasOwnQueue && !c.ceiling.isActive():

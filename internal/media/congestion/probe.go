@@ -91,9 +91,19 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 	return probeBytes
 }
 
+// hasUnexplainedDelay reports whether packets wait although the estimate has room and no other traffic is known.
+// Under jitter, the media's bursts are too short to refute a stale estimate.
+func (c *Controller) hasUnexplainedDelay() bool {
+	d := &c.delay
+	if 3*d.jitter < standingQueueDelay/2 || c.shared.HasFairShare {
+		return false // The bursts or the coordinator explain it.
+	}
+	return d.queueDelay > standingQueueDelay && !d.isOwnQueue && !d.hasForeignQueue() && c.estimate > c.allocatedRate*reboundGain
+}
+
 func (c *Controller) takeTrainBytes(now time.Duration) int {
 	p := &c.prober
-	if c.delay.isCauseUndecided() && now >= p.nextCauseTime {
+	if (c.delay.isCauseUndecided() || c.hasUnexplainedDelay()) && now >= p.nextCauseTime {
 		// At the media rate this burst would take several times the noise of its measurement.
 		p.nextCauseTime = now + c.roundTripTime + probeInterval/2
 		return min(clampProbeBytes(float32(c.allocatedRate)*6*c.delay.getSpacingNoise()), maxCauseProbeBytes)

@@ -12,7 +12,19 @@ type queueModel struct {
 	coveredBytes         int32
 	// limit is the delay at which the queue drops packets, or 0 if that is unknown.
 	limit time.Duration
+	// overflowEnd is minLossDuration after the latest report of a packet that the queue has dropped.
+	overflowEnd time.Duration
 }
+
+// detectOverflow attributes loss to the queue if it comes with a delay, on a link that is busy.
+func (c *Controller) detectOverflow(now time.Duration, r report) {
+	isDelayed := r.maxDelay-c.delay.baseDelay > standingQueueDelay+3*c.delay.jitter/2
+	if r.lostCount > 0 && isDelayed && (c.capacity.estimate < hiddenLimitGain*c.allocatedRate || c.isContended(now)) {
+		c.queue.overflowEnd = now + minLossDuration
+	}
+}
+
+func (q *queueModel) isOverflowing(now time.Duration) bool { return now < q.overflowEnd }
 
 // observeLimit takes the longest queueing delay and the loss of one report.
 func (q *queueModel) observeLimit(maxQueueDelay time.Duration, lostCount int32) {

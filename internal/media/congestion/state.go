@@ -32,8 +32,8 @@ const (
 	// stateLate: pictures wait for lateQueueDelay, or stay behind by restartDelay, whatever the estimate says.
 	// Enhancement layers are shed, and base layers too if that lasts for stateDuration.
 	stateLate
-	// stateCollapsed: the path's rate has fallen below collapseShare of the layers. Keyframe requests wait until
-	// its queue is about to drain.
+	// stateCollapsed: the path's rate has fallen below collapseShare of the layers. The state lasts until its
+	// queue has drained.
 	stateCollapsed
 )
 
@@ -59,19 +59,24 @@ func (c *Controller) setEstimate(now time.Duration, estimate rate) {
 	// The layers may have followed a fall in several steps, but the packets in flight have not.
 	isFalling := estimate < c.estimate*collapseShare || c.getState(now) == stateOverloaded
 	c.estimate = estimate
+	c.fall.updateDuration(now, estimate*raiseShare > c.allocatedRate)
 	isOverloaded := estimate*keepShare < c.allocatedRate
 	if isOverloaded {
 		c.overloadEnd = now + stateDuration
 	}
 	switch {
 	case c.pathRate < c.allocatedRate*collapseShare || isFalling && c.projectQueueDelay(now) > restartDelay:
+		if c.getState(now) != stateCollapsed {
+			// The collapse explains the loss of the packets in flight.
+			c.capacityBeforeCollapse, c.loss.ignoreUntil = c.variation.meanCapacity, max(c.loss.ignoreUntil, now)
+		}
 		c.enterState(now, stateCollapsed)
 	case isOverloaded:
 		c.enterState(now, stateOverloaded)
 	case estimate > hiddenLimitGain*c.demandRate && c.delay.queueDelay < standingQueueDelay && c.getState(now) == stateCollapsed:
 		c.stateEnd = now // The link has recovered.
 	}
-	if c.getState(now) == stateCollapsed && c.IsDraining(now) {
+	if c.hasQueueOfCollapse(now) {
 		// A keyframe that leaves before the queue has drained does not end the downshift.
 		c.stateStart, c.stateEnd = now, now+stateDuration
 	}
@@ -91,11 +96,14 @@ func (c *Controller) measureOverdueTime(now time.Duration) time.Duration {
 	return now - c.history.oldestSendTime - c.roundTripTime
 }
 
-// IsDraining reports whether the packets that were sent before a collapse still block the path. A
-// keyframe would wait behind them, and the next one is granted only after an interval.
-func (c *Controller) IsDraining(now time.Duration) bool {
-	return now < c.shared.drainEnd || c.getState(now) == stateCollapsed && c.projectQueueDelay(now) > restartDelay
+// hasQueueOfCollapse reports whether the packets that were sent before a collapse still block the path.
+func (c *Controller) hasQueueOfCollapse(now time.Duration) bool {
+	return c.getState(now) == stateCollapsed && c.projectQueueDelay(now) > restartDelay
 }
+
+// IsDraining reports whether keyframe requests must wait for a shared bottleneck to make room. They do not wait
+// for the own queue, whose projection is far too long until feedback has shown at which delay it drops packets.
+func (c *Controller) IsDraining(now time.Duration) bool { return now < c.shared.drainEnd }
 
 // IsRecovering reports whether any downshift may still be under way. A receiver's request for a
 // keyframe is then part of it, and as urgent.

@@ -64,15 +64,15 @@ func TestLateFeedbackStopsSendingOnlyAfterAQueue(t *testing.T) {
 	}
 }
 
-func TestKeyframesWaitUntilOwnOrSharedQueueHasDrained(t *testing.T) {
+func TestCollapseLastsUntilOwnOrSharedQueueHasDrained(t *testing.T) {
 	own := newTestPath(400)
 	own.controller.SetRates(1300, 1300)
 	own.exchangeBursts(t, 3)
 	packet := own.sendBurst(30)
-	require.True(t, own.controller.IsDraining(own.now))
+	require.True(t, own.controller.hasQueueOfCollapse(own.now))
 	own.now += 700 * time.Millisecond
 	require.NoError(t, own.controller.HandleFeedback(own.now, packet))
-	require.False(t, own.controller.IsDraining(own.now))
+	require.False(t, own.controller.hasQueueOfCollapse(own.now))
 
 	shared := New(time.Hour, Config{})
 	for _, elapsed := range []time.Duration{0, sharedDrainDuration / 2, sharedDrainDuration} {

@@ -27,6 +27,9 @@ func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool)
 		return TilePauses
 	}
 	if backlog <= shortQueueDelay {
+		if c.needsKeyframes(now) {
+			return TileRequestsKeyframe
+		}
 		return TileContinues
 	}
 	if backlog > restartDelay && c.capacity.latest > hiddenLimitGain*c.pacingLimit.rate && now > c.pacingLimit.overflowDeadline+5*stateDuration {
@@ -54,6 +57,13 @@ func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool)
 		return TileContinues
 	}
 	return TileRequestsKeyframe
+}
+
+// needsKeyframes reports whether the pictures of all tiles will be late, although no backlog shows it yet. That is so
+// behind the queue of a collapse, and while a starting download overflows a queue that is too long for repairs.
+func (c *Controller) needsKeyframes(now time.Duration) bool {
+	return c.getState(now) == stateCollapsed && c.projectQueueDelay(now) > lateQueueDelay ||
+		c.isContended(now) && c.IsRecovering(now) && c.queue.isOverflowing(now) && c.delay.queueDelay > shortQueueDelay
 }
 
 // ProjectDelay returns the time until ipBytes have passed the bottleneck, behind its queue and beside audioKbps.

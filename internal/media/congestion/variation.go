@@ -18,13 +18,15 @@ const (
 )
 
 // variation recognizes a path whose rate changes several times per second, as a mobile link's does. Its queue
-// absorbs the falls, so the mean capacity decides which base layers fit, and a rebound is no sign of a token bucket.
+// absorbs the falls, so the mean capacity decides which enhancement layers fit, and a rebound is no sign of a token bucket.
 type variation struct {
 	// meanCapacity is weighted by time until updateTime.
 	meanCapacity rate
 	// lowestCapacity is the minimum of the fall that began at fallStart, or 0 outside a fall.
-	lowestCapacity        rate
-	updateTime, fallStart time.Duration
+	lowestCapacity rate
+	// previousLowestCapacity is that of the latest transient fall.
+	previousLowestCapacity rate
+	updateTime, fallStart  time.Duration
 	// A transient fall that ends before repetitionDeadline sets endTime.
 	repetitionDeadline, endTime time.Duration
 }
@@ -45,10 +47,12 @@ func (c *Controller) updateVariation(now time.Duration, r report) {
 	case now-v.fallStart > meanCapacityWindow:
 		v.lowestCapacity = 0
 	case v.lowestCapacity > 0 && c.capacity.lowerBound > v.lowestCapacity*transientRatio:
-		if now < v.repetitionDeadline {
+		// A token bucket that is nearly empty falls to the same rate each time.
+		isSameRate := min(v.lowestCapacity, v.previousLowestCapacity) > max(v.lowestCapacity, v.previousLowestCapacity)*keepShare
+		if now < v.repetitionDeadline && !isSameRate {
 			v.endTime = now + variationDuration
 		}
-		v.lowestCapacity, v.repetitionDeadline = 0, now+variationDuration
+		v.previousLowestCapacity, v.lowestCapacity, v.repetitionDeadline = v.lowestCapacity, 0, now+variationDuration
 	}
 	// Capacity far above the demand goes unused, and would only delay the mean's reaction to a lasting fall.
 	// The demand can rise at once, as at a change of layout.

@@ -1,0 +1,53 @@
+//go:build !race
+
+package simulator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
+)
+
+const (
+	mobileLink = "downlink_kbps: 12000, rtt_ms: [50, 200], jitter_ms: 10, "
+
+	// rareBugSeedCount replaces knownBugSeedCount for a bug that shows in as few as 1 of 20 seeds.
+	rareBugSeedCount = 200
+)
+
+var (
+	distantCollapseScenario = buildClassScenario(19, 3, 6, seminarFields, "downlink_kbps: 12000, rtt_ms: 500, jitter_ms: 30, queue_ms: 500", buildCapacityDrop(300, 900))
+	jitterExcessScenario    = buildClassScenario(19, 10, 4, galleryFields, "downlink_kbps: 20000, rtt_ms: 50, jitter_ms: 30, queue_ms: 60", buildCapacityDrop(555, 565))
+	downloadStartScenario   = buildClassScenario(16, 6, 6, galleryFields, "downlink_kbps: [950, 1500], rtt_ms: 100, jitter_ms: 12, queue_ms: 300", downloadStart)
+	bucketExcessScenario    = buildClassScenario(19, 2, 10, galleryFields, mobileLink+"queue_bytes: 4000, token_bucket_bytes: 40000", buildCapacityDrop(1200, 1550))
+)
+
+// The cases that are expected to fail accept any number of violations. This test bounds their sum over several seeds.
+func TestViolationsOnDifficultLinksAreRare(t *testing.T) {
+	t.Parallel()
+	const seedCount = 8
+	for _, c := range []struct {
+		scenario          *scenario.Scenario
+		maxViolationCount float64
+	}{
+		{parseScenario(t, "name: distant-collapse\n"+distantCollapseScenario), 24},
+		{parseScenario(t, "name: jitter-excess\n"+jitterExcessScenario), 6},
+		{parseScenario(t, "name: download-start\n"+downloadStartScenario), 24},
+		{parseScenario(t, "name: bucket-excess\n"+bucketExcessScenario), 6},
+		{parseVaryingRateScenario(t), 8},
+	} {
+		t.Run(c.scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			violationCount := 0.0
+			for offset := range uint64(seedCount) {
+				result := runPackets(t, simulator.Options{Scenario: c.scenario, Seed: *seed + offset}, t.TempDir())
+				requireCorrectDelivery(t, result)
+				violationCount += result.Metrics["promise_violation_count"]
+			}
+			require.LessOrEqual(t, violationCount, c.maxViolationCount)
+		})
+	}
+}

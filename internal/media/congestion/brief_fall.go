@@ -1,0 +1,35 @@
+package congestion
+
+import "time"
+
+// fallRecoveryRatio is how much faster the time of a fall is forgotten than it accrues.
+const fallRecoveryRatio = 2
+
+// briefFall decides for how long base layers outlast a fall of the estimate. A suspension freezes its tile until
+// a keyframe, whereas a fall that ends soon, or that only jitter has caused, merely delays some pictures.
+type briefFall struct {
+	// duration is the time until updateTime for which the estimate has left the layers no margin, up to lateQueueDelay.
+	duration, updateTime time.Duration
+	// Until upshiftEnd, a fall means that the latest upshift has failed.
+	upshiftEnd time.Duration
+}
+
+func (f *briefFall) updateDuration(now time.Duration, hasMargin bool) {
+	change := min(now-f.updateTime, lateQueueDelay)
+	if hasMargin {
+		change *= -fallRecoveryRatio
+	}
+	f.duration, f.updateTime = min(max(f.duration+change, 0), lateQueueDelay), now
+}
+
+// toleratesFall reports whether the allocated base layers can continue, whatever the estimate, without a late picture.
+func (c *Controller) toleratesFall(now time.Duration) bool {
+	f := &c.fall
+	switch {
+	case c.isUplink || c.isContended(now) || c.ceiling.isActive() || now < f.upshiftEnd && !c.isVarying(now):
+		return false
+	case c.queue.isOverflowing(now) || c.projectQueueDelay(now) > restartDelay || now < c.lastBacklogTime+2*UpdateInterval:
+		return false
+	}
+	return f.duration+now-f.updateTime < lateQueueDelay
+}
