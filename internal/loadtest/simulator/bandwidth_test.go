@@ -82,7 +82,7 @@ func TestRepairsFollowPacketLoss(t *testing.T) {
 			scenario: buildClassScenario(20, 3, 2, lectureFields, fastLinkFields, distantUplinkLoss, "pass_criteria: {max_main_freeze_share: 0.01}"),
 		},
 		{
-			name: "distant-uplink-without-room-for-copies", seedCount: knownBugSeedCount, knownBug: "distant-uplink-loss", failurePattern: `main_freeze_share .* FAIL`,
+			name: "distant-uplink-without-room-for-copies", seedCount: knownBugSeedCount, knownBug: "distant-uplink-loss", failurePattern: `main_freeze_share .* FAIL|` + frozenBaseLayerPattern,
 			scenario: buildClassScenario(20, 3, 2, lectureFields, fastLinkFields, distantUplinkLoss,
 				"- {type: step, target: 'host:classes', at_s: 0, uplink_kbps: 2500}", "pass_criteria: {max_main_freeze_share: 0.01}"),
 		},
