@@ -23,8 +23,12 @@ func (t *term) applyZoneActions(effects core.Effects) {
 	}
 }
 
+func (t *term) stopZone(ctx context.Context, zoneName string) error {
+	return provision.RunWhileLeading(ctx, t.confirmLeadership, func(ctx context.Context) error { return t.replica.provisioner.StopZone(ctx, zoneName) })
+}
+
 func (t *term) runZoneAction(ctx context.Context, action provision.Action) {
-	run := t.replica.provisioner.StopZone
+	run := t.stopZone
 	if action.IsStart {
 		run = t.replica.provisioner.StartZone
 	}

@@ -28,21 +28,22 @@ func init() {
 }
 
 // runWatchdog kills the process group that it leads when its parent's exit closes the
-// standard input, when a paused parent writes nothing to it for heartbeatTimeout, or after timeout.
+// standard input, when no line follows within the duration that the last line states, or after timeout.
 func runWatchdog(timeout time.Duration) {
 	killGroup := func() { _ = syscall.Kill(-os.Getpid(), syscall.SIGKILL) }
 	time.AfterFunc(timeout, killGroup)
 	heartbeatTimer := time.AfterFunc(heartbeatTimeout, killGroup)
 	for heartbeats := bufio.NewScanner(os.Stdin); heartbeats.Scan(); {
-		heartbeatTimer.Reset(heartbeatTimeout)
+		remainingTime, _ := time.ParseDuration(heartbeats.Text())
+		heartbeatTimer.Reset(remainingTime)
 	}
 	killGroup()
 }
 
-// sendHeartbeats writes a line to pipe every heartbeatInterval until the pipe closes.
-func sendHeartbeats(pipe io.Writer) {
+// sendHeartbeats writes the result of getRemainingTime to pipe every heartbeatInterval until the pipe closes.
+func sendHeartbeats(pipe io.Writer, getRemainingTime func() time.Duration) {
 	for range time.Tick(heartbeatInterval) {
-		if _, err := fmt.Fprintln(pipe); err != nil {
+		if _, err := fmt.Fprintln(pipe, getRemainingTime()); err != nil {
 			return
 		}
 	}
@@ -51,8 +52,8 @@ func sendHeartbeats(pipe io.Writer) {
 // runSupervised runs command in the process group of a watchdog, so that neither it nor its children can
 // change a zone after a cancellation, the timeout, or the end or a pause of this process.
 // A parent-death signal would miss the children.
-func runSupervised(command *exec.Cmd, timeout time.Duration) error {
-	watchdog, err := startWatchdog(timeout)
+func runSupervised(command *exec.Cmd, timeout time.Duration, getRemainingTime func() time.Duration) error {
+	watchdog, err := startWatchdog(timeout, getRemainingTime)
 	if err != nil {
 		return fmt.Errorf("start the command's watchdog: %w", err)
 	}
@@ -66,7 +67,7 @@ func runSupervised(command *exec.Cmd, timeout time.Duration) error {
 	return command.Run()
 }
 
-func startWatchdog(timeout time.Duration) (watchdog *exec.Cmd, err error) {
+func startWatchdog(timeout time.Duration, getRemainingTime func() time.Duration) (watchdog *exec.Cmd, err error) {
 	// This path stays valid after an upgrade has replaced the file.
 	path := "/proc/self/exe"
 	if runtime.GOOS != "linux" {
@@ -80,6 +81,6 @@ func startWatchdog(timeout time.Duration) (watchdog *exec.Cmd, err error) {
 	if err != nil {
 		return nil, err
 	}
-	go sendHeartbeats(pipe)
+	go sendHeartbeats(pipe, getRemainingTime)
 	return watchdog, watchdog.Start()
 }

@@ -101,7 +101,7 @@ func (p CommandProvisioner) runCommand(ctx context.Context, zoneName string, sel
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir, command.Env = p.Cluster.Directory, append(os.Environ(), "GALEMEET_ZONE="+zoneName)
 	command.Stdout, command.Stderr, command.WaitDelay = &output, &output, outputWaitDelay
-	err := runSupervised(command, timeout)
+	err := runSupervised(command, timeout, func() time.Duration { return getHeartbeatTimeout(ctx) })
 	if command.ProcessState != nil && command.ProcessState.Success() {
 		return nil
 	}
