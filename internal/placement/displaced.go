@@ -21,7 +21,7 @@ func (f *Fleet) AbandonShares(now time.Duration, meeting *Meeting, shares []*Sha
 
 func (f *Fleet) loseShare(share *Share) {
 	if f.failedAt = f.now; !share.IsLeaving {
-		share.Meeting.unservedKbps += max(share.load.Imminent, 1)
+		share.Meeting.unservedKbps += share.getDisplacedKbps()
 		share.markLeaving()
 	}
 }
@@ -60,6 +60,13 @@ func (f *Fleet) allotStandby(meeting *Meeting, kbps int64, maxUtilization float6
 // allotDisplacedLoad finds free capacity for members who must leave their forwarder, with a margin if possible, else up to maxUtilization.
 func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization float64) bool {
 	meeting.resetAllotments(getImminentKbps)
+	if meeting.hasUnknownCost {
+		// Layouts may have outgrown the allotments, so the meeting's other forwarders may be at the spread limit.
+		query := f.newMarginSearch(meeting, kbps, getImminentKbps)
+		if query.includesCurrent = false; f.allotLoad(zonePreference{{meeting.getZone()}}, query) {
+			return true
+		}
+	}
 	if f.placeWithMargin(meeting, f.getZonePreference(meeting.getZone()), kbps, getImminentKbps) {
 		return true
 	}

@@ -129,7 +129,7 @@ func (f *Fleet) allotGrowth(meeting *Meeting) bool {
 func (m *Meeting) resetAllotments(selected horizon) {
 	for _, share := range m.Shares {
 		if !share.IsLeaving {
-			share.AllottedKbps = selected(share.load)
+			share.AllottedKbps = m.selectLoadKbps(selected(share.load), share.AllottedKbps)
 		}
 	}
 }

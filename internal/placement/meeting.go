@@ -25,11 +25,13 @@ type Meeting struct {
 	slowGrowthZone *Zone
 	// unservedKbps is the load of lost shares that have no replacement yet.
 	unservedKbps int64
-	// unreachedIncarnations has the forwarders that the members did not reach. They are avoided.
-	unreachedIncarnations []uint64
-	minority              minorityMoves
-	moveCount             int
-	movedAt               time.Duration
+	// hasUnknownCost is true for a large meeting of an earlier leader until a report covers one of its members.
+	// Its estimated load may be a fraction of the real one, so its allotments count if they are larger.
+	hasUnknownCost bool
+	unreached      unreachedForwarders
+	minority       minorityMoves
+	moveCount      int
+	movedAt        time.Duration
 	// nextDrainAt lets members who needed a standby forwarder arrive there.
 	nextDrainAt time.Duration
 
@@ -90,6 +92,19 @@ func (m *Meeting) isLarge() bool {
 	return max(m.growth.declaredSize, m.growth.MemberCount) > largeMeetingMemberCount
 }
 
+// selectLoadKbps returns the load that new allotments must cover.
+func (m *Meeting) selectLoadKbps(estimatedKbps, allottedKbps int64) int64 {
+	if m.hasUnknownCost {
+		return max(estimatedKbps, allottedKbps)
+	}
+	return estimatedKbps
+}
+
+// getDisplacedKbps returns what other forwarders must take if the share leaves.
+func (s *Share) getDisplacedKbps() int64 {
+	return max(s.Meeting.selectLoadKbps(s.load.Imminent, s.AllottedKbps), 1)
+}
+
 // IsMoving reports whether a planned move is in progress.
 func (m *Meeting) IsMoving() bool {
 	return slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.IsLeaving })
@@ -102,6 +117,7 @@ func (s *Share) GetReportedMemberCount() int { return s.reportedMemberCount }
 // forwarders count as lost, and ServeUnservedMeetings replaces them.
 func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zone, attendance Attendance) *Meeting {
 	meeting := f.addMeeting(assignment.MeetingId, originZone, growthModel{Attendance: attendance, declaredSize: int(assignment.DeclaredSize)})
+	meeting.hasUnknownCost = meeting.isLarge()
 	for _, assigned := range assignment.Forwarders {
 		if forwarder := f.forwarders[assigned.Node.GetIncarnation()]; forwarder != nil {
 			f.attachShare(meeting, forwarder, int64(assigned.ReservedKbps)).IsLeaving = assigned.Leaving
@@ -111,7 +127,7 @@ func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zon
 	}
 	f.updateLoad(meeting)
 	if !slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return !share.IsLeaving }) {
-		meeting.unservedKbps = max(meeting.load.Imminent, 1)
+		meeting.unservedKbps = max(meeting.selectLoadKbps(meeting.load.Imminent, meeting.unservedKbps), 1)
 	}
 	if meeting.unservedKbps > 0 {
 		f.unservedMeetings[meeting.ID] = meeting

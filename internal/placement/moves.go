@@ -113,7 +113,7 @@ func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
 					moved = append(moved, share.Meeting)
 				default:
 					// The next attempt may use every forwarder.
-					share.Meeting.unreachedIncarnations = nil
+					share.Meeting.unreached.isAvoided = false
 				}
 			}
 		}
@@ -127,7 +127,7 @@ func (w *Forwarder) getUtilization() float64 {
 
 // moveShare starts the move of one share, if its load fits elsewhere. Only a forwarder that cannot keep the share moves it to a standby.
 func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float64) bool {
-	meeting, kbps := share.Meeting, max(share.load.Imminent, 1)
+	meeting, kbps := share.Meeting, share.getDisplacedKbps()
 	share.IsLeaving = true // Excludes its forwarder from the search.
 	isAllotted := f.allotDisplacedLoad(meeting, kbps, maxUtilization)
 	if !isAllotted && share.Forwarder.IsDraining && !share.Forwarder.IsStandby {

@@ -78,11 +78,16 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 
 // placeWithMargin allots kbps where it leaves a margin.
 func (f *Fleet) placeWithMargin(meeting *Meeting, preference zonePreference, kbps int64, selected horizon) bool {
+	query := f.newMarginSearch(meeting, kbps, selected)
+	return f.allotLoad(preference, query) || meeting.unreached.clearIfExpired(f.now) && f.allotLoad(preference, query)
+}
+
+func (f *Fleet) newMarginSearch(meeting *Meeting, kbps int64, selected horizon) search {
 	query := search{kbps: kbps, fitHorizon: selected, rankHorizon: getExpectedKbps, meeting: meeting, includesCurrent: true, maxUtilization: f.getComfortableUtilization()}
 	if meeting.isLarge() {
 		query.spreadUtilization = maxSpreadUtilization
 	}
-	return f.allotLoad(preference, query)
+	return query
 }
 
 // allotLoad prefers one of the meeting's forwarders, then one forwarder of the preferred zones. A large meeting

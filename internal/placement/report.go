@@ -40,6 +40,7 @@ func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
 		share.Forwarder.leavingKbps += kbps - share.reportedKbps
 	}
 	share.reportedKbps, share.reportedMemberCount = kbps, memberCount
+	share.Meeting.hasUnknownCost = share.Meeting.hasUnknownCost && memberCount == 0
 }
 
 // updateLoad estimates the meeting's load and divides it among its shares. Each

@@ -1,9 +1,6 @@
 package placement
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // maxArrivingShare of a forwarder's capacity may be moving to it when it accepts a move that can wait.
 const maxArrivingShare = 0.2
@@ -71,7 +68,7 @@ func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
 }
 
 func (f *Fleet) isAvoided(forwarder *Forwarder, meeting *Meeting) bool {
-	return f.now < forwarder.avoidedUntil || slices.Contains(meeting.unreachedIncarnations, forwarder.Incarnation)
+	return f.now < forwarder.avoidedUntil || meeting.unreached.isAvoided && meeting.HasFailedToReach(forwarder.Incarnation)
 }
 
 func (w *Forwarder) acceptsMoves() bool {

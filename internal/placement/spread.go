@@ -21,5 +21,5 @@ func (f *Fleet) SpreadMeeting(now time.Duration, meeting *Meeting, requiredKbps 
 			return true
 		}
 	}
-	return false
+	return meeting.unreached.clearIfExpired(now) && f.SpreadMeeting(now, meeting, requiredKbps)
 }

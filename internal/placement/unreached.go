@@ -7,6 +7,28 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
+// unreachedTimeout is how long after its last report a meeting's search for a reachable forwarder ends.
+// It exceeds a move plus the 10 s that the next forwarder needs for a report.
+const unreachedTimeout = 30 * time.Second
+
+// unreachedForwarders is a meeting's latest search for a forwarder that its members reach.
+type unreachedForwarders struct {
+	incarnations []uint64
+	// isAvoided keeps the meeting's load off incarnations. The members may be at fault, so
+	// beyond the search's own moves it is true only once a member has connected elsewhere.
+	isAvoided bool
+	// From expiresAt, incarnations are avoided only while the other forwarders suffice.
+	expiresAt time.Duration
+}
+
+// clearIfExpired reports whether that has made a forwarder eligible.
+func (u *unreachedForwarders) clearIfExpired(now time.Duration) (wasAvoided bool) {
+	if now >= u.expiresAt {
+		wasAvoided, *u = u.isAvoided, unreachedForwarders{}
+	}
+	return wasAvoided
+}
+
 // minorityMoves bounds the moves that members who reach no forwarder cause for the others.
 type minorityMoves struct {
 	// memberIndexes has the members for whom the meeting has moved, until they connect.
@@ -18,16 +40,30 @@ type minorityMoves struct {
 // LeaveUnreachedForwarder records that the members of meeting do not reach the forwarder with incarnation.
 // It reports whether it has started a move to one that they have not tried.
 func (f *Fleet) LeaveUnreachedForwarder(now time.Duration, meeting *Meeting, incarnation uint64) bool {
-	if f.now = now; !meeting.HasFailedToReach(incarnation) {
-		meeting.unreachedIncarnations = append(meeting.unreachedIncarnations, incarnation)
+	f.now = now
+	state := &meeting.unreached
+	state.clearIfExpired(now)
+	if state.expiresAt = now + unreachedTimeout; !meeting.HasFailedToReach(incarnation) {
+		state.incarnations = append(state.incarnations, incarnation)
 	}
 	share := meeting.FindShare(incarnation)
-	return share != nil && !share.IsLeaving && f.moveShare(share, MoveReasonDrain, 1)
+	if share == nil || share.IsLeaving {
+		return false
+	}
+	state.isAvoided = true
+	isMoved := f.moveShare(share, MoveReasonDrain, 1)
+	state.isAvoided = false
+	return isMoved
+}
+
+// ConfirmUnreachedForwarders records that a member has connected to a forwarder for which HasFailedToReach is false.
+func (m *Meeting) ConfirmUnreachedForwarders() {
+	m.unreached.isAvoided = len(m.unreached.incarnations) > 0
 }
 
 // HasFailedToReach reports whether LeaveUnreachedForwarder has recorded incarnation.
 func (m *Meeting) HasFailedToReach(incarnation uint64) bool {
-	return slices.Contains(m.unreachedIncarnations, incarnation)
+	return slices.Contains(m.unreached.incarnations, incarnation)
 }
 
 // MoveForMinority reports whether it has started a move for the unconnected members of load. Another home zone

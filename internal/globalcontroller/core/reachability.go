@@ -52,7 +52,8 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 				l.commitMoves([]*placement.Meeting{target.placement})
 			}
 		default:
-			if !target.placement.HasFailedToReach(reporter.registration.Incarnation) {
+			if len(entry.ReconnectedMemberIndexes) > 0 && !target.placement.HasFailedToReach(reporter.registration.Incarnation) {
+				target.placement.ConfirmUnreachedForwarders()
 				l.confirmSuspicions(reporter, entry)
 			}
 			if l.fleet.MoveForMinority(now, target.placement, entry) {
