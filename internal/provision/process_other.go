@@ -8,4 +8,6 @@ import (
 )
 
 // runSupervised has no process groups here, so a cancellation ends only the command itself.
-func runSupervised(command *exec.Cmd, _ time.Duration, _ func() time.Duration) error { return command.Run() }
+func runSupervised(command *exec.Cmd, _ time.Duration, _ func() time.Duration) error {
+	return command.Run()
+}
