@@ -19,3 +19,22 @@ func TestFewViewersShareLinkWithoutFreezes(t *testing.T) {
 		},
 	})
 }
+
+func TestProviderGroupFollowsDifficultSharedLinks(t *testing.T) {
+	t.Parallel()
+	requireCriteria(t, []linkCase{
+		{
+			name: "steep-decline-below-base-layers", workload: mixedProviderWorkload, durationS: 27, forwarderCount: 3,
+			linkChanges: "{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[10, 3000], [22, 600]]}",
+			criteria:    "min_downswitch_count: 300, max_downswitch_ms: 2000",
+		},
+		{
+			name: "three-large-meetings", durationS: 40, workload: `media: {audio_kbps: 0}
+meeting_groups: [{name: classes, meeting_count: 3, size: [30, 30, 30], publisher_share: 0.001, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
+provider_groups: [{name: degraded, share: 1, shared_queue_ms: 120}]
+`,
+			linkChanges: "{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[6, 2500], [6.1, 380]]}",
+			criteria:    "min_shared_link_utilization: 0.65, min_smooth_session_share: 0.97",
+		},
+	})
+}

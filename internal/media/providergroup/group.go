@@ -45,6 +45,8 @@ type group struct {
 	// sustainableKbps is the share that the latest measurement allows once the queue has drained.
 	sustainableKbps float32
 	trend           trend
+	// ditherWidth is the range of the dither within a meeting. It is constant from the first share on.
+	ditherWidth float32
 	// hasCut means that this loop has cut the share since the last ramp.
 	hasCut bool
 	// proposal is this loop's part of the fleet's latest measurement, and proposalSeconds its weight in this episode.
@@ -174,6 +176,10 @@ func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
 	if g.targetKbps == unlimitedKbps && !g.isEntryConfirmed(now, fleet) {
 		g.stopLimiting()
 		return
+	}
+	if g.targetKbps == unlimitedKbps {
+		memberCount := max(uint32(g.memberCount), fleet.CongestedCount, fleet.LimitedCount)
+		g.ditherWidth = min(max(ditherMemberCount/float32(memberCount), minDitherWidth), maxDitherWidth)
 	}
 	if g.isDelayForeign(now) {
 		g.foreignDelayEnd = now + foreignDelayHold

@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// meetingDitherWidth is the range of the dither within one meeting. Every layer switch sends a
-	// keyframe to the whole meeting, so a small change of the share should touch few meetings. The
-	// range is not zero, so that a group that consists of one meeting can still be divided.
-	meetingDitherWidth = 0.1
+	// Every layer switch sends a keyframe to the whole meeting, so a small change of the share should touch few
+	// meetings: the dither within one has the range minDitherWidth. In a group of a few meetings, one that
+	// switches as a whole overloads the link. Among n members the range is ditherMemberCount/n, up to maxDitherWidth.
+	minDitherWidth    = 0.1
+	maxDitherWidth    = 0.5
+	ditherMemberCount = 150
 
 	// toleratedMissCount is how many congestion episodes in a row a member may miss and stay limited.
 	// One episode is short enough to fall into lost feedback.
@@ -25,8 +27,9 @@ const (
 
 // Member is one viewer's state in its group. The zero value is in no group and changes nothing.
 type Member struct {
-	group  *group
-	dither float32
+	group *group
+	// meetingDither and viewerDither are uniform in [0, 1).
+	meetingDither, viewerDither float32
 	// episode is the group's latest congestion episode that this member has seen too.
 	episode uint32
 	// observedEpisode is the latest episode in which the member has reported anything.
@@ -36,10 +39,11 @@ type Member struct {
 	demand                    demand
 }
 
+func drawDither(seed uint64) float32 { return rand.New(rand.NewPCG(seed, seed)).Float32() }
+
 // computeDither returns a value that is uniform in [0, 1) and close to that of the meeting's others.
-func computeDither(meetingSeed, viewerSeed uint64) float32 {
-	draw := func(seed uint64) float32 { return rand.New(rand.NewPCG(seed, seed)).Float32() }
-	dither := draw(meetingSeed) + meetingDitherWidth*draw(viewerSeed)
+func (m *Member) computeDither() float32 {
+	dither := m.meetingDither + m.group.ditherWidth*m.viewerDither
 	if dither >= 1 {
 		dither--
 	}
@@ -58,7 +62,7 @@ func (m *Member) Allocate(
 			g.addObservation(m, observation)
 		}
 		if m.IsLimited() {
-			limits.FairShareKbps, limits.Dither = int(g.getShareKbps(m.demand)), m.dither
+			limits.FairShareKbps, limits.Dither = int(g.getShareKbps(m.demand)), m.computeDither()
 			limits.BaseShareKbps = int(g.getBaseShareKbps(now))
 			if controller.YieldsToDownload(now) {
 				// Downloads that start together on narrow lines look like a shared queue, and limits already allows for them.

@@ -22,7 +22,12 @@ func (g *group) applyMeasurement(now time.Duration) {
 	isSwitching := !isFirst && now < g.restEnd
 	isFillingFast := !m.hasPadding && !isSwitching && m.getGrowth() > overloadGrowth && m.getQueueDelay() > overloadQueueDelay && m.getAllocatedKbps() > capacityKbps
 	isExceeded := !m.hasPadding && m.getQueueDelay() > exceededQueueDelay && m.getGrowth() > drainingGrowth
+	isStillFalling := now < g.trend.steepEnd && m.getGrowth() > 1 && m.getAllocatedKbps() > capacityKbps
 	capacityKbps = m.subtractDither(capacityKbps)
+	if isStillFalling {
+		// There is no time for the fleet's agreement.
+		g.baseShareKbps = min(g.baseShareKbps, m.findShare(capacityKbps*targetLoad)*baseShareGain)
+	}
 	switch constantTime := now - g.constantDelayStart; {
 	case isOverflowing || isFillingFast:
 		g.cutShare(now, capacityKbps, overloadLoad)
@@ -35,7 +40,7 @@ func (g *group) applyMeasurement(now time.Duration) {
 	case constantTime >= decisiveCutDelay && constantTime < decisiveCutDelay+measurementDuration:
 		// A capacity that falls as fast as the share also keeps the delay constant.
 		g.cutShare(now, capacityKbps, cautiousLoad)
-	case isFirst || isExceeded:
+	case isFirst || isExceeded || isStillFalling:
 		g.cutShare(now, capacityKbps, max(targetLoad-float32(m.getQueueDelay())/float32(drainDuration), overloadLoad))
 	case !m.hasPadding && g.proposalSeconds == 0 && !g.isCongested():
 		// A delay that has passed by itself may be the stall of a host, with the link not full.

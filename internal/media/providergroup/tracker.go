@@ -69,7 +69,7 @@ func (t *Tracker) Join(member *Member, key Key, meetingSeed, viewerSeed uint64) 
 	}
 	g.memberCount++
 	// A new member of a limited group is limited until it misses a congestion episode.
-	*member = Member{group: g, dither: computeDither(meetingSeed, viewerSeed), episode: g.episode}
+	*member = Member{group: g, meetingDither: drawDither(meetingSeed), viewerDither: drawDither(viewerSeed), episode: g.episode}
 }
 
 // Leave removes member from its group, if it has one.

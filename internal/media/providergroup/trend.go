@@ -9,6 +9,8 @@ const trendHorizon = time.Second
 type trend struct {
 	shareKbps  float32
 	updateTime time.Duration
+	// Until steepEnd, the fall is expected to exceed what targetLoad leaves within trendHorizon.
+	steepEnd time.Duration
 	// isOverloaded means that shareKbps is from an overflowing queue, and too uncertain for a slope.
 	isOverloaded bool
 	// latestSlope and previousSlope are the falls before the last two agreements, in kbps per second.
@@ -20,7 +22,10 @@ func (t *trend) addShare(now time.Duration, shareKbps float32, isOverloaded bool
 	if !t.isOverloaded && !isOverloaded && shareKbps < t.shareKbps*(1-2*shareDeadband) {
 		slope = (t.shareKbps - shareKbps) / float32(max(now-t.updateTime, agreementDelay).Seconds())
 	}
-	*t = trend{shareKbps: shareKbps, updateTime: now, latestSlope: slope, isOverloaded: isOverloaded, previousSlope: t.latestSlope}
+	*t = trend{shareKbps: shareKbps, updateTime: now, latestSlope: slope, isOverloaded: isOverloaded, previousSlope: t.latestSlope, steepEnd: t.steepEnd}
+	if t.projectShare() < shareKbps*targetLoad {
+		t.steepEnd = now + 2*trendHorizon
+	}
 }
 
 // projectShare returns the share after trendHorizon. A single fall may be a step or an error, so the lower slope counts.
