@@ -26,7 +26,7 @@ func (f *briefFall) updateDuration(now time.Duration, hasMargin bool) {
 func (c *Controller) toleratesFall(now time.Duration) bool {
 	f := &c.fall
 	switch {
-	case c.isUplink || c.isContended(now) || c.ceiling.isActive() || now < f.upshiftEnd && !c.isVarying(now):
+	case c.isUplink || c.isContended(now) || c.ceiling.isActive() && !c.isVarying(now) || now < f.upshiftEnd && !c.isVarying(now):
 		return false
 	case c.queue.isOverflowing(now) || c.projectQueueDelay(now) > restartDelay || now < c.lastBacklogTime+2*UpdateInterval:
 		return false

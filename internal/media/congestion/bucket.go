@@ -20,7 +20,7 @@ type tokenBucket struct {
 	reboundEnd time.Duration
 	// tokenBytes is the most that the bucket can hold now. A negative value refutes it.
 	tokenBytes float32
-	// lowestAllocatedRate is the minimum since the overload. A bucket that has refilled meanwhile has a higher rate.
+	// lowestAllocatedRate is the lowest allocation below the demand since the overload. A bucket that has refilled meanwhile has a higher rate.
 	lowestAllocatedRate rate
 }
 

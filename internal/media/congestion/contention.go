@@ -82,6 +82,9 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 		// A full queue had cut the bursts short. They now show the fall that filled it.
 		c.attributeQueueToCollapse(now)
 	}
+	if d.isOwnQueue && t.foreignStart == 0 {
+		t.endTime = 0 // Only loss had suggested a download, and the own queue explains it.
+	}
 	c.updateContendedCapacity(now)
 	if d.queueDelay >= standingQueueDelay {
 		t.lastQueueTime = now

@@ -207,7 +207,9 @@ func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
 		c.fall.upshiftEnd = c.pacer.lastSendTime + stateDuration
 	}
 	c.allocatedRate, c.demandRate = rateFromKbps(allocatedKbps), rateFromKbps(demandKbps)
-	c.bucket.lowestAllocatedRate = min(c.bucket.lowestAllocatedRate, c.allocatedRate)
+	if allocatedKbps < demandKbps {
+		c.bucket.lowestAllocatedRate = min(c.bucket.lowestAllocatedRate, c.allocatedRate)
+	}
 }
 
 // EstimateKbps returns the estimated capacity of the path.

@@ -36,6 +36,14 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 	baseKeep, baseRaise := c.getBaseLimits(now, current)
 	if c.toleratesFall(now) {
 		baseKeep = max(baseKeep, c.allocatedRate/keepShare)
+		if c.isVarying(now) || c.allocatedRate >= c.demandRate {
+			baseRaise = max(baseRaise, c.variation.meanCapacity*meanRaiseShare) // A new tile may start during the fall.
+			baseKeep = max(baseKeep, baseRaise)
+		}
+	}
+	if current != stateSteady && now < c.bucket.reboundEnd && c.HasShallowQueue() {
+		// Faster bursts may only show the tokens that the downshift has saved.
+		baseRaise = min(baseRaise, c.bucket.rate*baseRaiseShare)
 	}
 	if c.isVarying(now) {
 		keep, raise = min(keep, c.variation.meanCapacity*meanKeepShare), min(raise, c.variation.meanCapacity*meanRaiseShare)
