@@ -93,15 +93,14 @@ func TestBaseLayersThatFitAreNotSuspended(t *testing.T) {
 	t.Parallel()
 	runRegressionCases(t, []regressionCase{
 		{name: "distant-gallery", scenario: buildClassScenario(12, 1, 18, galleryFields, "downlink_kbps: 30000, rtt_ms: 640, queue_ms: 100")},
+		{
+			name: "nearly-full-link-with-jitter", seedCount: knownBugSeedCount, knownBug: "false-suspensions", failurePattern: frozenBaseLayerPattern,
+			scenario: buildClassScenario(30, 10, 4, galleryFields, "downlink_kbps: 680, rtt_ms: 50, jitter_ms: 40, queue_ms: 200"),
+		},
 	})
 	t.Run("varying-rate", func(t *testing.T) {
 		t.Parallel()
-		parsed := parseVaryingRateScenario(t)
-		runWithKnownBug(t, "false-suspensions", frozenBaseLayerPattern, func(t *testing.T) {
-			for offset := range uint64(rareBugSeedCount) {
-				requirePassedReport(t, runPackets(t, simulator.Options{Scenario: parsed, Seed: *seed + offset}, t.TempDir()))
-			}
-		})
+		requirePassedReport(t, runPackets(t, simulator.Options{Scenario: parseVaryingRateScenario(t), Seed: *seed}, t.TempDir()))
 	})
 }
 
@@ -135,6 +134,9 @@ func TestLayersFitDifficultLinksInTime(t *testing.T) {
 		expectLateDownshift("distant-collapse-with-jitter", "long-round-trip-late-downshift", distantCollapseScenario),
 		expectLateDownshift("small-excess-with-jitter", "layers-exceed-link", jitterExcessScenario),
 		expectLateDownshift("download-start", "download-start-late-downshift", downloadStartScenario),
+		expectLateDownshift("drop-beside-download", "drop-beside-download-late-downshift",
+			buildClassScenario(19, 6, 8, seminarFields, "downlink_kbps: [3000, 100000], rtt_ms: [10, 80], jitter_ms: [0, 8], queue_ms: [50, 150]",
+				strings.Replace(buildCapacityDrop(250, 2500), "[", "[{type: tcp_cross_traffic, target: 'link_class:viewer', start_s: 5}, ", 1))),
 		expectLateDownshift("collapse-near-kill-and-address-change", "late-downshift-near-fault",
 			buildClassScenario(19, 8, 6, seminarFields, mobileLink+"queue_ms: 500", buildCapacityDrop(300, 900),
 				"churn: {address_changes_per_participant_minute: 6}", "faults: [{at_s: 13, type: kill, target: forwarder_with_most_viewers}]")),
