@@ -10,6 +10,8 @@
 
 Check 10 counts a gap as rendered only if loss on the uplink explains each of its pictures, on a round trip at which no requested repair can be in time, and an undisturbed viewer lacks them too. [The conditions](../docs/scenarios.md#promise-checks) keep any gap that the forwarder could have shortened, and any that a publisher causes by overloading its uplink.
 
+The check also charged the audio of a speaker whose link was down, so two tiles that fitted counted as too much. A model found that in `unstable-links.yaml`. It no longer does (`TestAudioOfSpeakerWithoutUplinkUsesNoCapacity`).
+
 **Failed attempt.** The first version skipped a gap that no session rendered after a loss on the source's uplink. That tester judged it less strict than the acceptance check, because one loss excused a gap of any length, also one that the forwarder prolongs. It was undone.
 
 **Cost.** None. Six histories of the tester's scenario on 476af7e have 1 violation instead of 23. The one that stays was not traced. Four histories with 86 other late downshifts keep all of them.

@@ -67,3 +67,17 @@ func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
 	requireLateDownshift("tile resumes later than the source", distantSource, freezeSource, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(13, 13.1)) })
 	requireLateDownshift("tile resumes above the capacity", distantSource, freezeSource, func(f *fixture) { f.SetLayer(viewer, sourceID, makePeriod(13, 15), 2) })
 }
+
+func TestAudioOfSpeakerWithoutUplinkUsesNoCapacity(t *testing.T) {
+	for outageS, isLate := range map[string]bool{"10": false, "0.4": true} {
+		// Two base layers fit 480 kbps with audio, and 390 kbps only without it.
+		f := historytest.Synthesize(t, historytest.Class+`link_changes:
+- {type: step, at_s: 10, hold_s: 10, downlink_kbps: 480}
+- {type: step, target: 'host:classes', at_s: 10, uplink_kbps: 0, hold_s: `+outageS+"}")
+		f.GetSession(viewer).Participant.LinkPhases[1].DownlinkKbps = 390
+		checks, _ := runChecks(f)
+		require.Equal(t, isLate, slices.ContainsFunc(checks.getResult(CheckLayerFit).Examples, func(violation Violation) bool {
+			return violation.Subject == describeSession(viewer)
+		}), "outage of %s s", outageS)
+	}
+}

@@ -179,11 +179,17 @@ func (s *Scorer) computeFairShare(members map[*scenario.Participant]*accessLink,
 	return math.Inf(1), demandKbps
 }
 
+// hearsSpeaker reports whether the scheduled speaker adds an audio stream for viewer.
+func hearsSpeaker(viewer *scenario.Participant, at time.Duration) bool {
+	speaker := viewer.Meeting.GetSpeaker(at)
+	return speaker != viewer && !speaker.IsNoisy && speaker.IsAudible(at)
+}
+
 // getPriorityKbps returns the rate that is scheduled for a viewer before its tiles: the audio of the
 // speaker, of browsers and of noisy members, as far as it has slots, and a shared screen.
 func (s *Scorer) getPriorityKbps(viewer *scenario.Participant, at time.Duration) (kbps float64) {
 	audibleCount := 0
-	if speaker := viewer.Meeting.GetSpeaker(at); speaker != viewer && !speaker.IsNoisy && speaker.IsAudible(at) {
+	if hearsSpeaker(viewer, at) {
 		audibleCount++
 	}
 	for _, joinTime := range s.browserMicrophones[viewer.Meeting] {

@@ -171,7 +171,22 @@ func (v *viewer) fitsCapacity(at time.Duration, capacityKbps float64) bool {
 			videoKbps += v.meeting.videoKbps[layer]
 		}
 	}
-	return videoKbps == 0 || videoKbps+v.meeting.getPriorityKbps(v.Participant, at) <= capacityKbps
+	priorityKbps := v.meeting.getPriorityKbps(v.Participant, at)
+	if hearsSpeaker(v.Participant, at) && v.meeting.isSpeakerOffline(at) {
+		priorityKbps -= v.meeting.audioKbps
+	}
+	return videoKbps == 0 || videoKbps+priorityKbps <= capacityKbps
+}
+
+// isSpeakerOffline reports whether the scheduled speaker has no uplink throughout the fitWindow after at.
+func (m *meeting) isSpeakerOffline(at time.Duration) bool {
+	speaker := m.records.GetSpeaker(at)
+	session := speaker.FindSession(at)
+	if session == nil || m.records.GetSpeaker(at+fitWindow) != speaker {
+		return false
+	}
+	uplinkKbps := m.findViewer(session.ID).link.uplinkKbps
+	return uplinkKbps.getValue(at) == 0 && uplinkKbps.findNextStepTime(at) >= at+fitWindow
 }
 
 // allocateCurrentLayers returns the tiles at a time and their reference for the capacity of that
