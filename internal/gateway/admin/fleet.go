@@ -90,7 +90,7 @@ func (c *Client) ReplayEvents(ctx context.Context, caller *auth.Caller, since ti
 	return backlogCount, err
 }
 
-// Prune deletes the archived days that ended over retention ago, and the delivered webhook events of that age.
+// Prune deletes the events of the days that ended over retention ago, and the delivered webhook events of that age.
 // It returns the number of deleted records.
 func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.Duration) (recordCount int, err error) {
 	var horizon time.Time
@@ -104,6 +104,14 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 	}
 	if err := c.recordFleetChange(ctx, caller, "prune", horizon.UTC().Format(time.RFC3339)); err != nil {
 		return 0, err
+	}
+	// The log comes first, because its records can move to the archive meanwhile.
+	for logKey, deletedCount := "", -1; deletedCount != 0; clock.Sleep(ctx, pruneInterval) {
+		err = callStore(ctx, func(ctx context.Context) (err error) {
+			logKey, deletedCount, err = c.events.DeleteLog(ctx, logKey, horizon)
+			return err
+		})
+		recordCount += deletedCount
 	}
 	for previousCount := -1; recordCount > previousCount && err == nil; clock.Sleep(ctx, pruneInterval) {
 		previousCount = recordCount

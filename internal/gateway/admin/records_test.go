@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -61,4 +62,22 @@ func TestEventsOfRunningLessonDoNotExpire(t *testing.T) {
 	sessions, err := client.ReadAttendance(t.Context(), "math", 0)
 	require.NoError(t, err)
 	require.Len(t, sessions, 2)
+}
+
+func TestPruneDeletesDaysThatAreNotArchived(t *testing.T) {
+	client, firstKeptTime := startTestClient(t), time.Now().Add(-23*time.Hour)
+	changes := make([]eventstore.Event, 1001)
+	for index := range changes {
+		changes[index] = eventstore.Event{MeetingID: "math", Event: roster.Event{Kind: eventstore.KindChanged, UnixMs: time.Now().Add(-48 * time.Hour).UnixMilli()}}
+	}
+	changes[0].UnixMs = firstKeptTime.UnixMilli()
+	_, err := client.events.AddChanges(t.Context(), changes)
+	require.NoError(t, err)
+	require.NoError(t, client.store.ReportClock(t.Context(), "global-1", time.Now()))
+	recordCount, err := client.Prune(t.Context(), &auth.Caller{}, 24*time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, 1000, recordCount)
+	events, err := client.events.ReadLog(t.Context(), "math", time.Now())
+	require.NoError(t, err)
+	require.Len(t, events, 1)
 }

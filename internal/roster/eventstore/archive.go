@@ -45,15 +45,21 @@ type logRun struct {
 //
 // The store visits deleted keys until its next compaction, so a read must not start before many of them.
 func (s *Store) ArchiveLog(ctx context.Context, startKey string, horizon, wallTime time.Time) (nextKey string, err error) {
+	// An upgrade restarts every gateway, so only the first step of a process can follow one.
+	isUpgraded := false
+	if !s.hasArchived.Load() {
+		if isUpgraded, err = s.hasFirstVersionWritten(ctx, wallTime); err != nil {
+			return "", err
+		}
+	}
 	err = s.runTransaction(ctx, func(t *transaction) error {
 		// The read of horizonKey makes the transaction fail if another one has moved the same records.
 		t.Get(horizonKey)
-		delay, err := t.selectArchiveDelay(wallTime)
-		if err != nil {
-			return err
+		if isUpgraded {
+			t.putNumber(rollbackWindowEndKey, uint64(wallTime.Add(rollbackWindow).UnixMilli()))
 		}
 		t.putNumber(horizonKey, uint64(horizon.UnixMilli()))
-		pairs, err := t.readPage(max(startKey, logPrefix), getLogHourPrefix(wallTime.Add(-delay)))
+		pairs, err := t.readPage(max(startKey, logPrefix), getLogHourPrefix(wallTime.Add(-t.selectArchiveDelay(wallTime))))
 		if err != nil {
 			return err
 		}
@@ -75,6 +81,7 @@ func (s *Store) ArchiveLog(ctx context.Context, startKey string, horizon, wallTi
 		}
 		return nil
 	}, horizonKey, rollbackWindowEndKey)
+	s.hasArchived.CompareAndSwap(false, err == nil)
 	return nextKey, err
 }
 
@@ -140,4 +147,25 @@ func (s *Store) DeleteArchive(ctx context.Context, horizon time.Time) (deletedCo
 		return err
 	})
 	return deletedCount, err
+}
+
+// DeleteLog is DeleteArchive for the records that are not archived yet. startKey and nextKey are as for ArchiveLog.
+func (s *Store) DeleteLog(ctx context.Context, startKey string, horizon time.Time) (nextKey string, deletedCount int, err error) {
+	err = s.runTransaction(ctx, func(t *transaction) error {
+		pairs, err := t.readPage(max(startKey, logPrefix), getLogHourPrefix(truncateToDay(horizon)), clientv3.WithKeysOnly())
+		nextKey, deletedCount = "", len(pairs)
+		for _, pair := range pairs {
+			nextKey = string(pair.Key)
+			t.Del(nextKey)
+		}
+		if deletedCount > 0 {
+			// This write makes a step of ArchiveLog fail that has read the same records.
+			t.Put(horizonKey, t.Get(horizonKey))
+		}
+		return err
+	}, horizonKey)
+	if err != nil {
+		return "", 0, err
+	}
+	return nextKey, deletedCount, nil
 }

@@ -1,6 +1,7 @@
 package eventstore
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -71,22 +73,44 @@ func (t *transaction) writeRetainedOutbox(retained retainedOutbox, queueEnd uint
 	return nil
 }
 
+// hasFirstVersionWritten reports whether the first version has written the log since the last step of
+// the archive. It examines the log's first page, and that of each hour within rollbackWindow.
+func (s *Store) hasFirstVersionWritten(ctx context.Context, wallTime time.Time) (bool, error) {
+	var lastStepRevision int64
+	err := s.runSnapshot(ctx, func(t *transaction) error {
+		if t.Get(horizonKey) != "" {
+			lastStepRevision = t.Rev(horizonKey)
+		}
+		return nil
+	}, horizonKey)
+	if err != nil {
+		return false, err
+	}
+	for startKey := logPrefix; ; {
+		var pairs []*mvccpb.KeyValue
+		err := s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+			pairs, err = store.ReadPage(ctx, member, startKey, clientv3.GetPrefixRangeEnd(logPrefix), maxStepRecordCount)
+			return err
+		})
+		if err != nil || len(pairs) == 0 {
+			return false, err
+		}
+		for _, pair := range pairs {
+			// Only the first version stores an event of the log without its index.
+			var record clusterpb.EventsRecord
+			if pair.ModRevision > lastStepRevision && store.DecodeRecord(pair.Value, &record) == nil && len(record.Events) > 0 && record.Events[0].Index == nil {
+				return true, nil
+			}
+		}
+		hour, _, _ := strings.Cut(strings.TrimPrefix(string(pairs[len(pairs)-1].Key), logPrefix), "/")
+		startKey = max(clientv3.GetPrefixRangeEnd(logPrefix+hour+"/"), getLogHourPrefix(wallTime.Add(-rollbackWindow)))
+	}
+}
+
 // selectArchiveDelay returns the age from which an hour of the log is archived.
-// The first step on a store starts the rollback window if the first version has written the log.
-func (t *transaction) selectArchiveDelay(wallTime time.Time) (time.Duration, error) {
-	if t.Get(horizonKey) == "" {
-		pairs, err := t.readPage(logPrefix, clientv3.GetPrefixRangeEnd(logPrefix))
-		if err != nil {
-			return 0, err
-		}
-		// Only the first version stores an event of the log without its index.
-		var oldest clusterpb.EventsRecord
-		if len(pairs) > 0 && store.DecodeRecord(pairs[0].Value, &oldest) == nil && len(oldest.Events) > 0 && oldest.Events[0].Index == nil {
-			t.putNumber(rollbackWindowEndKey, uint64(wallTime.Add(rollbackWindow).UnixMilli()))
-		}
-	}
+func (t *transaction) selectArchiveDelay(wallTime time.Time) time.Duration {
 	if uint64(wallTime.UnixMilli()) < t.getNumber(rollbackWindowEndKey) {
-		return rollbackWindow + archiveDelay, nil
+		return rollbackWindow + archiveDelay
 	}
-	return archiveDelay, nil
+	return archiveDelay
 }

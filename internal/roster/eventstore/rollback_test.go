@@ -43,11 +43,17 @@ func TestOutboxKeepsUndeliveredEventsForFirstVersion(t *testing.T) {
 // startUpgradedStore returns a store whose log has one record of the first version, of friday, and that was upgraded an hour later.
 func startUpgradedStore(t *testing.T) *testStore {
 	s := startTestStore(t, Options{HasLog: true})
-	value, err := store.EncodeRecord(&clusterpb.EventsRecord{MeetingId: "math", Events: []*clusterpb.EventsRecord_Event{convertEvent(new(s.newLeave(friday)))}})
-	require.NoError(t, err)
-	s.flush(clientv3.OpPut(getLogHourPrefix(friday)+"math/1", value))
-	s.archiveAll(friday.Add(-14*day), friday.Add(time.Hour))
+	s.upgradeAfterEvent(friday)
 	return s
+}
+
+// upgradeAfterEvent logs one record of the first version at eventTime, and starts a new process an hour later.
+func (s *testStore) upgradeAfterEvent(eventTime time.Time) {
+	value, err := store.EncodeRecord(&clusterpb.EventsRecord{MeetingId: "math", Events: []*clusterpb.EventsRecord_Event{convertEvent(new(s.newLeave(eventTime)))}})
+	require.NoError(s.t, err)
+	s.flush(clientv3.OpPut(getLogHourPrefix(eventTime)+"math/1", value))
+	s.Store = New(s.client)
+	s.archiveAll(friday.Add(-14*day), eventTime.Add(time.Hour))
 }
 
 func TestLogKeepsEventsDuringRollbackWindow(t *testing.T) {
@@ -67,4 +73,16 @@ func TestFirstVersionCanReadAttendanceAfterRollbackWindow(t *testing.T) {
 		s.archiveAll(friday.Add(-14*day), friday.Add(3*day))
 		require.Equal(t, len(s.readLog("math", friday.Add(3*day))), s.countKeys(logPrefix), "the first version reads only the log")
 	})
+}
+
+func TestEachUpgradeFromFirstVersionStartsRollbackWindow(t *testing.T) {
+	for _, secondTime := range []time.Time{friday.Add(day), friday.Add(5 * day)} {
+		s := startUpgradedStore(t)
+		s.upgradeAfterEvent(secondTime)
+		s.Store = New(s.client)
+		s.archiveAll(friday.Add(-14*day), secondTime.Add(rollbackWindow))
+		require.Equal(t, 1, s.countKeys(logPrefix))
+		s.archiveAll(friday.Add(-14*day), secondTime.Add(rollbackWindow+time.Hour))
+		require.Zero(t, s.countKeys(logPrefix), "a restart does not extend the window")
+	}
 }

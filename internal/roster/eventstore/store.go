@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -51,10 +52,12 @@ var errReadEnded = errors.New("the read-only transaction has ended")
 // Store is safe for concurrent use.
 type Store struct {
 	client *store.Client
+	// hasArchived is set once a step of ArchiveLog has committed.
+	hasArchived atomic.Bool
 }
 
 // New returns the Store of the cluster of client.
-func New(client *store.Client) *Store { return &Store{client} }
+func New(client *store.Client) *Store { return &Store{client: client} }
 
 func getLogHourPrefix(wallTime time.Time) string {
 	return logPrefix + wallTime.UTC().Format("2006-01-02T15") + "/"
