@@ -24,6 +24,9 @@ const (
 // ErrNotLeader is the answer of a global controller that does not lead.
 var ErrNotLeader = status.Error(codes.Unavailable, "this global controller is not the leader")
 
+// ErrRestoreHold is the answer of a leader that may not serve assignments yet.
+var ErrRestoreHold = status.Error(codes.Unavailable, "the store was restored, and the earlier generation's leases have not expired yet")
+
 // LeaderConnection is a grpc.ClientConnInterface that follows the global leader.
 //
 // A unary call tries each replica at most once, for at most leaderTimeout, and fails with
@@ -59,7 +62,7 @@ func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, r
 		err = c.replicas[index].Invoke(attemptContext, method, request, response, options...)
 		cancel()
 		c.recordAnswer(err)
-		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || errors.Is(err, ErrRestoreHold) {
 			if err == nil {
 				c.leaderIndex.Store(index)
 			}

@@ -2,7 +2,10 @@ package globalcontroller
 
 import (
 	"math"
+	"slices"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
@@ -31,8 +34,15 @@ type restoreHold struct {
 	nextWarningAt time.Duration
 }
 
-// newRestoreHold returns nil if all nodes belong to generation.
-func newRestoreHold(now time.Duration, settings config.Lease, generation uint64, nodes []*clusterpb.Node) *restoreHold {
+// isRestorePending reports whether no leader has served assignments since the last restore.
+func isRestorePending(entries map[string]store.Entry, assignments []*clusterpb.Assignment) bool {
+	marker, isMarked := entries[store.RestoreHoldKey]
+	// A leader of an earlier release leaves the key in place.
+	return isMarked && !slices.ContainsFunc(assignments, func(assignment *clusterpb.Assignment) bool { return assignment.Epoch > marker.Version })
+}
+
+// newRestoreHold returns nil if all nodes belong to generation, unless isPending.
+func newRestoreHold(now time.Duration, settings config.Lease, generation uint64, nodes []*clusterpb.Node, isPending bool) *restoreHold {
 	hold := &restoreHold{
 		unexpired: map[uint64]bool{}, margin: 2 * max(settings.NodeDuration, settings.GatewayDuration),
 		endsAt: math.MaxInt64, permitsEndAt: now + lease.AddDriftMargin(settings.OutageDuration),
@@ -42,9 +52,10 @@ func newRestoreHold(now time.Duration, settings config.Lease, generation uint64,
 			hold.unexpired[registration.Incarnation] = true
 		}
 	}
-	if len(hold.unexpired) == 0 {
+	if len(hold.unexpired) == 0 && !isPending {
 		return nil
 	}
+	hold.addExpired(now, nil)
 	return hold
 }
 
@@ -74,5 +85,10 @@ func (t *term) advanceRestoreHold(now time.Duration) bool {
 	}
 	t.leader.ExpireNodes(now, hold.expired)
 	t.restoreHold.Store(nil)
+	t.tasks.Go(t.deleteRestoreHoldKey)
 	return false
+}
+
+func (t *term) deleteRestoreHoldKey() {
+	_, _ = (*registry)(t).commit(t.ctx, clientv3.OpDelete(store.RestoreHoldKey)) // After a failure, the next leader at most holds again.
 }

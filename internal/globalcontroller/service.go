@@ -36,7 +36,7 @@ func (r *replica) getTerm(ctx context.Context, allowedRoles ...pki.Role) (*term,
 func (r *replica) getServingTerm(ctx context.Context, allowedRoles ...pki.Role) (*term, error) {
 	current, err := r.getTerm(ctx, allowedRoles...)
 	if err == nil && current.restoreHold.Load() != nil {
-		return nil, status.Error(codes.Unavailable, "the store was restored, and the earlier generation's leases have not expired yet")
+		return nil, clusternet.ErrRestoreHold
 	}
 	return current, err
 }

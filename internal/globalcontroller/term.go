@@ -155,7 +155,11 @@ func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[stri
 		return nil, fmt.Errorf("%w: %w", errUnreadableRecords, err)
 	}
 	state.Attendance, t.nodeKeys = attendance, nodeKeys
-	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes))
+	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes,
+		isRestorePending(entries, state.Assignments)))
+	if _, isMarked := entries[store.RestoreHoldKey]; isMarked && t.restoreHold.Load() == nil {
+		t.tasks.Go(t.deleteRestoreHoldKey)
+	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	state.WallTime = time.Now()
 	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.Config, random, state)

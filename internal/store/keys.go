@@ -49,6 +49,10 @@ const (
 	TokenCutoffKey = RevocationPrefix + "issued-before"
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
+	// RestoreHoldKey has an empty value. A restore writes it, and the leader deletes it once all earlier leases have expired.
+	RestoreHoldKey = ControlPrefix + "restore-hold"
+	// defragmentationKey holds the name of the member that is defragmenting.
+	defragmentationKey = "defragmentation"
 	// GenerationKey holds the cluster generation as a decimal number.
 	GenerationKey = "generation"
 	// BarrierKey has an empty value. It is written with every change that can falsify the

@@ -186,6 +186,7 @@ func raiseGeneration(ctx context.Context, database backend.Backend, minGeneratio
 	}
 	write := keys.Write(traceutil.TODO())
 	write.Put([]byte(store.GenerationKey), []byte(store.FormatGeneration(generation)), etcdlease.NoLease)
+	write.Put([]byte(store.RestoreHoldKey), nil, etcdlease.NoLease)
 	if !keepsAPITokens {
 		write.Put([]byte(store.TokenCutoffKey), strconv.AppendInt(nil, time.Now().Unix(), 10), etcdlease.NoLease)
 	}
