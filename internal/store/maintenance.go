@@ -14,7 +14,7 @@ import (
 
 const (
 	// maintenanceInterval is randomized by up to its own length, so that members
-	// rarely defragment together.
+	// rarely compete for defragmentationKey.
 	maintenanceInterval = 30 * time.Second
 	// maintenanceTimeout bounds the Raft requests of one maintenance pass.
 	maintenanceTimeout = 10 * time.Second
@@ -36,10 +36,9 @@ func (m *Member) runMaintenance(ctx context.Context) {
 func (m *Member) ReclaimSpace(ctx context.Context, minFreeBytes int64) error {
 	totalBytes, usedBytes := m.GetSize()
 	if totalBytes-usedBytes > max(minFreeBytes, usedBytes) && !m.IsLeader() && HasRoomForCopy(m.dataDirectory, usedBytes) {
-		if err := m.etcd.Server.Defragment(); err != nil {
+		if err := m.defragmentExclusively(ctx); err != nil {
 			return fmt.Errorf("defragment %d bytes with %d in use: %w", totalBytes, usedBytes, err)
 		}
-		m.logger.Info("store defragmented", "bytes_before", totalBytes, "bytes_after", m.etcd.Server.Backend().Size())
 	}
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -31,6 +32,8 @@ type Member struct {
 	logger        *slog.Logger
 	cancel        context.CancelFunc
 	tasks         sync.WaitGroup
+	// foreignLock is the last defragmentationKey of another member that this one has found.
+	foreignLock atomic.Pointer[observedLock]
 }
 
 // HasData reports whether dataDirectory holds a member's write-ahead log.
