@@ -157,18 +157,21 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 	case last.compare(choice.source.last) < 0 || last.index < state.commitIndex:
 		return fmt.Errorf("its copy ends at %+v, before its position %+v or commit index %d", last, choice.source.last, state.commitIndex)
 	}
+	stagedPath := g.directory.getDatabasePath(stagingDirectory)
+	if err := verifyMetadata(stagedPath, g.identity, state.base); err != nil {
+		return err
+	}
 	// Restores by an earlier release have no ID, so two of them can differ in one generation.
 	if !last.isRestored() || state.restoreID != 0 {
-		readers := newChecksumReaders(peers, choice.source.name)
-		if choice.source.name != own.name {
-			readers[own.name] = g.readOwnChecksums
-		}
-		if err := compareDatabase(ctx, g.directory.getDatabasePath(stagingDirectory), readers); err != nil {
+		if err := g.compareStagedDatabase(ctx, choice.source.name, peers); err != nil {
 			return err
 		}
 	}
 	state.currentTerm = max(state.currentTerm, last.term, choice.term)
 	if err := g.directory.stageLog(g.identity, state); err != nil {
+		return err
+	}
+	if err := verifyAppliedEntries(ctx, stagedPath, state.appliedEntries); err != nil {
 		return err
 	}
 	if last.isRestored() {
@@ -182,6 +185,26 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 	g.environment.Logger.Info("store state copied", "source", choice.source.name, "after_barrier", choice.action == actionCopyAfterBarrier,
 		"previous_index", own.last.index, "index", last.index, "term", state.currentTerm)
 	return g.replaceDirectory(g.directory.installStaging)
+}
+
+// compareStagedDatabase compares the copy of sourceName with the other members. The comparison omits a member
+// after one failure. If no peer remains, the copy is accepted only if the omitted ones are really absent.
+func (g *Gate) compareStagedDatabase(ctx context.Context, sourceName string, peers []peer) error {
+	readers := newChecksumReaders(peers, sourceName)
+	peerCount := len(readers)
+	if sourceName != g.options.Name {
+		readers[g.options.Name] = g.readOwnChecksums
+	}
+	err := compareDatabase(ctx, g.directory.getDatabasePath(stagingDirectory), readers)
+	omitted := slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return other.name == sourceName || readers[other.name] != nil })
+	if err != nil || len(omitted) == 0 || len(omitted) < peerCount {
+		return err
+	}
+	if statuses := collectStatuses(ctx, omitted, &clusterpb.GetLogStatusRequest{}); len(statuses) > 0 {
+		return fmt.Errorf("its comparison is incomplete, because a request to %q has failed", statuses[0].name)
+	}
+	g.environment.Logger.Warn("copy of the store is verified, but compared only with this member's previous data", "source", sourceName, "absent", omitted[0].name)
+	return ctx.Err()
 }
 
 func (g *Gate) replaceDirectory(replace func() error) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -194,7 +195,7 @@ func (g *Gate) exportState(ctx context.Context, afterBarrier bool, send sendFunc
 	if err := send(&clusterpb.ExportStateResponse{Header: header}); err != nil {
 		return err
 	}
-	for _, entry := range state.entries {
+	for _, entry := range slices.Concat(state.appliedEntries, state.entries) {
 		encoded, err := proto.Marshal(entry)
 		if err == nil {
 			err = send(&clusterpb.ExportStateResponse{Entries: [][]byte{encoded}})
@@ -223,6 +224,9 @@ func (g *Gate) openState(ctx context.Context, afterBarrier bool) (raftState, dat
 		if state, databasePath, err = g.directory.readState(); state.isDatabaseUnlogged {
 			err = status.Errorf(codes.DataLoss, "%s is damaged: its log lacks its position", databasePath)
 		} else if err == nil {
+			state.appliedEntries, err = listEntriesAfterLastRevision(databasePath, state.appliedEntries)
+		}
+		if err == nil {
 			file, err := os.Open(databasePath)
 			return state, file, err
 		}

@@ -23,6 +23,8 @@ type raftState struct {
 	base position
 	// entries are consecutive. After advanceBase, they start directly after base.
 	entries []*raftpb.Entry
+	// appliedEntries are the last ones up to base. They may be absent.
+	appliedEntries []*raftpb.Entry
 	// isDatabaseUnlogged is set if the log lacks the position of the database. base and entries are then those of the log.
 	// That position has no checksum. If it is intact, etcd has applied an entry before logging it, and another member has a higher log.
 	isDatabaseUnlogged bool
@@ -36,7 +38,7 @@ func (s *raftState) findEntry(target position) int {
 // advanceBase drops the entries that a database at base includes. It drops all of
 // them if they do not continue that database.
 func (s *raftState) advanceBase(base position) {
-	s.base = base
+	s.base, s.appliedEntries = base, s.entries[:s.findEntry(base)+1]
 	for len(s.entries) > 0 && s.entries[0].GetIndex() <= base.index {
 		if first := s.entries[0]; first.GetIndex() == base.index && first.GetTerm() != base.term {
 			s.entries = nil
