@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 )
@@ -27,8 +28,13 @@ const (
 )
 
 // ReleaseDiskReserve frees the space that the last member in dataDirectory has held for a start.
+// It leaves an empty file unless the disk is full, so that the next member may take the same space again.
 func ReleaseDiskReserve(dataDirectory string) error {
-	if err := os.Remove(filepath.Join(dataDirectory, reserveFileName)); !errors.Is(err, fs.ErrNotExist) {
+	release := os.Remove
+	if freeBytes, err := readFreeDiskBytes(dataDirectory); err == nil && freeBytes >= minHeadroomBytes {
+		release = func(path string) error { return os.Truncate(path, 0) }
+	}
+	if err := release(filepath.Join(dataDirectory, reserveFileName)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -72,7 +78,19 @@ func (m *Member) isReceivingSnapshot() bool {
 	return len(names) > 0
 }
 
-// HoldDiskReserve makes the reserve follow the size of the database. It creates none unless minHeadroomBytes
+// computeHeadroomBytes returns the space that must stay free beside a new reserve. Unless the
+// last member has run beside one, that includes the segments that the write-ahead log will still add.
+func (m *Member) computeHeadroomBytes() int64 {
+	if fileutil.Exist(filepath.Join(m.dataDirectory, reserveFileName)) {
+		return minHeadroomBytes
+	}
+	config := &m.etcd.Server.Cfg
+	names, _ := fs.Glob(os.DirFS(config.WALDir()), "*.wal") // The pattern is valid.
+	// minHeadroomBytes covers the segment beyond MaxWALFiles that exists until etcd's next purge.
+	return minHeadroomBytes + max(0, int64(config.MaxWALFiles)-int64(len(names)))*wal.SegmentSizeBytes
+}
+
+// HoldDiskReserve makes the reserve follow the size of the database. It creates none unless computeHeadroomBytes
 // stay free, so a member that has started on its reserve runs on the freed space. The member calls it periodically.
 func (m *Member) HoldDiskReserve() error {
 	if m.isReceivingSnapshot() {
@@ -80,7 +98,7 @@ func (m *Member) HoldDiskReserve() error {
 	}
 	totalBytes, _ := m.GetSize()
 	neededBytes, heldBytes := totalBytes+logSpaceBytes, m.getReserveBytes()
-	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < neededBytes+minHeadroomBytes {
+	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < neededBytes+m.computeHeadroomBytes() {
 		return nil //nolint:nilerr // Only systems that are not for production lack the figure.
 	}
 	file, err := os.OpenFile(filepath.Join(m.dataDirectory, reserveFileName), os.O_WRONLY|os.O_CREATE, 0o600)

@@ -67,7 +67,7 @@ func rerunInMountNamespace(t *testing.T) {
 func (s *testStore) mountSmallDisks() {
 	for _, member := range s.listMembers() {
 		require.NoError(s.t, os.Mkdir(s.getDirectory(member), directoryMode))
-		require.NoError(s.t, unix.Mount("tmpfs", s.getDirectory(member), "tmpfs", 0, "size=480m,mode=700"))
+		require.NoError(s.t, unix.Mount("tmpfs", s.getDirectory(member), "tmpfs", 0, "size=640m,mode=700"))
 		s.t.Cleanup(func() { require.NoError(s.t, unix.Unmount(s.getDirectory(member), 0)) })
 	}
 }
@@ -80,7 +80,7 @@ func TestMembersRestartWhileAllDisksStayFull(t *testing.T) {
 	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
 	for _, member := range s.listMembers() {
 		s.waitForReserve(member)
-		require.ErrorIs(t, os.WriteFile(filepath.Join(s.getDirectory(member), "other-data"), make([]byte, 256<<20), fileMode), unix.ENOSPC)
+		require.ErrorIs(t, os.WriteFile(filepath.Join(s.getDirectory(member), "other-data"), make([]byte, 416<<20), fileMode), unix.ENOSPC)
 	}
 	writeLargeValue := func(ctx context.Context, etcd *clientv3.Client) error {
 		_, err := etcd.Put(ctx, fmt.Sprint("large/", time.Now().UnixNano()), strings.Repeat("x", 1<<20))
@@ -171,4 +171,26 @@ func (s *testStore) waitForReserve(member int) (reserveBytes int64) {
 		}
 	}
 	return reserveBytes
+}
+
+func TestStartOnReserveLeavesRoomForWholeLog(t *testing.T) {
+	if os.Getenv(smallDiskVariable) == "" {
+		rerunInMountNamespace(t)
+		return
+	}
+	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
+	s.waitForReserve(0)
+	s.killMembers(0)
+	// This file stands for the four earlier segments that a start drops.
+	directory := dataDirectory(s.getDirectory(0))
+	require.NoError(t, os.WriteFile(directory.getPath(memberDirectory, "earlier-segments"), make([]byte, 4*wal.SegmentSizeBytes), fileMode))
+	s.limitFreeSpace(0, 64<<10)
+	gate := s.newGate(0)
+	defer gate.Close()
+	member, err := gate.StartMember(s.ctx)
+	require.NoError(t, err)
+	require.NoError(t, member.HoldDiskReserve())
+	var fileSystem unix.Statfs_t
+	require.NoError(t, unix.Statfs(string(directory), &fileSystem))
+	require.Greater(t, int64(fileSystem.Bavail)*fileSystem.Bsize, int64(member.GetServer().Cfg.MaxWALFiles)*wal.SegmentSizeBytes)
 }
