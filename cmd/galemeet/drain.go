@@ -49,6 +49,8 @@ func newDrainCommand() *cobra.Command {
 	flags.DurationVar(&options.timeout, "timeout", 2*time.Minute, "how long to wait until no meeting remains")
 	flags.BoolVar(&options.isUndo, "undo", false, "return the node or zone to service")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
+	rejectRepeatedFlag(flags.Lookup("node"))
+	rejectRepeatedFlag(flags.Lookup("zone"))
 	command.MarkFlagsOneRequired("node", "zone")
 	command.MarkFlagsMutuallyExclusive("node", "zone")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"time"
 
@@ -43,4 +44,14 @@ func normalizeFlags(command *cobra.Command) {
 func addTimeFlag(command *cobra.Command, value *time.Time, name, usage string) {
 	command.Flags().TextVar(value, name, time.Time{}, usage+" (such as 2030-09-02T08:00:00+02:00)")
 	command.Flags().Lookup(name).DefValue = ""
+}
+
+// rejectRepeatedFlag makes a second value of flag an error. By default it would replace the first.
+func rejectRepeatedFlag(flag *pflag.Flag) {
+	flag.Value = normalizedValue{flag.Value, func(text string) (string, error) {
+		if flag.Changed {
+			return "", errors.New("the flag takes one value; run the command once for each")
+		}
+		return text, nil
+	}}
 }
