@@ -6,7 +6,7 @@
 
 **Cause.** A start cuts the write-ahead log to one segment. The member took that space for a new reserve, and the log then grew back.
 
-**Fix.** A new reserve leaves room for the log's full size, from etcd's `MaxWALFiles` and segment size. A start on a disk that is not full leaves an empty `reserve` file, and takes the same space again as before.
+**Fix.** A new reserve leaves room for the log's full size, from etcd's `MaxWALFiles` and segment size. A start on a disk that is not full leaves the empty file `reserve-released`, and takes the same space again as before.
 
 **Wrong guess.** The larger headroom after every start. A rolling restart on a tight disk would then drop the reserve.
 

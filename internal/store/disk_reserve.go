@@ -19,6 +19,8 @@ const (
 	// reserveFileName is the file in the data directory that occupies the space for the member's next start.
 	// etcd ends the process when the disk is full, and every start copies the database.
 	reserveFileName = "reserve"
+	// releasedFileName is an empty file. It shows that the disk had room beside the last reserve.
+	releasedFileName = "reserve-released"
 	// logSpaceBytes has two segments of a new write-ahead log, and two steps of the database's growth.
 	logSpaceBytes = 160 << 20
 	// minHeadroomBytes must stay free beside a new reserve: one log segment and one step of the database's growth.
@@ -28,16 +30,16 @@ const (
 )
 
 // ReleaseDiskReserve frees the space that the last member in dataDirectory has held for a start.
-// It leaves an empty file unless the disk is full, so that the next member may take the same space again.
+// Unless the disk is full, it leaves releasedFileName.
 func ReleaseDiskReserve(dataDirectory string) error {
-	release := os.Remove
+	path, releasedPath := filepath.Join(dataDirectory, reserveFileName), filepath.Join(dataDirectory, releasedFileName)
+	if !fileutil.Exist(path) {
+		return nil
+	}
 	if freeBytes, err := readFreeDiskBytes(dataDirectory); err == nil && freeBytes >= minHeadroomBytes {
-		release = func(path string) error { return os.Truncate(path, 0) }
+		return errors.Join(os.Truncate(path, 0), os.Rename(path, releasedPath))
 	}
-	if err := release(filepath.Join(dataDirectory, reserveFileName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return errors.Join(os.RemoveAll(releasedPath), os.Remove(path))
 }
 
 // HasRoomForCopy reports whether the disk of dataDirectory can take a database of databaseBytes and a new log.
@@ -81,7 +83,7 @@ func (m *Member) isReceivingSnapshot() bool {
 // computeHeadroomBytes returns the space that must stay free beside a new reserve. Unless the
 // last member has run beside one, that includes the segments that the write-ahead log will still add.
 func (m *Member) computeHeadroomBytes() int64 {
-	if fileutil.Exist(filepath.Join(m.dataDirectory, reserveFileName)) {
+	if fileutil.Exist(filepath.Join(m.dataDirectory, releasedFileName)) {
 		return minHeadroomBytes
 	}
 	config := &m.etcd.Server.Cfg
