@@ -12,4 +12,4 @@
 
 **Attempts:** Making only the first version refuse such a store was examined by comparing both releases. They read the format byte, the log and the control records alike, so each marker that was considered would also stop the second release. Never archiving would undo the compression that lets 14 days fit the quota.
 
-**Cost:** One more read and one write of up to about 100 KB per step of the queue. Not measured. A gateway of the second release that takes over queues the retained events again, with the same IDs. During the 48 hours, `prune` does not delete the events of the log.
+**Cost:** One more read and one write of up to about 100 KB per step of the queue. Not measured. A gateway of the second release that takes over queues the retained events again, with the same IDs.

@@ -6,10 +6,10 @@
 
 **Cause.** Keys, text values and records of earlier releases have no checksum, so only a comparison finds their damage.
 
-**Fix.** Partly fixed. The key and value of each last write, which the others have only in their logs, are now compared with those logs. Still open after two attempts:
+**Fix.** Partly fixed. The key and value of each last write, which the others have only in their logs, are now compared with those logs. A flipped low bit of the database's index is found by applying the entries between the last revision and that index again: in an intact copy they write nothing. If there are any, a start builds etcd's key index once more; that time is not measured. Still open after three attempts:
 
 - `backup --data-directory` has one copy by definition. It is the last resort after the other disks are lost, so this needs more than one bad disk.
 - A member of an earlier release answers no comparison. It needs keys and text values as they are, so they can carry no checksum.
-- By reading: a flipped low bit of the database's index names another entry of its own log, so some entries are skipped or applied twice. Most are guarded transactions.
+- By reading: too low an index passes if no earlier entry of the log would write again, as directly after a Raft snapshot. Some entries are then applied twice; most are guarded transactions. A wrong index also passes if the last write up to it equals that of the last revision.
 
-**Test.** `TestFlippedBitOfLastWritesIsFoundInOtherLogs`; expected to fail: `TestFlippedBitWithoutSecondDatabaseIsDetected`.
+**Test.** `TestFlippedBitOfLastWritesIsFoundInOtherLogs`, `TestDatabaseIndexOfAnotherLogEntryIsDetected`; expected to fail: `TestFlippedBitWithoutSecondDatabaseIsDetected`.
