@@ -72,11 +72,15 @@ export function createEndedError() {
  * @property {(error: Error) => void} reject
  */
 
+/** @param {string} gatewayURL */
+const normalizeURL = (gatewayURL) => new URL(gatewayURL).origin;
+
 /** One session's signaling: it fails over between gateways and repeats requests until they are answered. */
 export class GatewayConnection {
   #gatewayURLs;
   #listener;
   #gatewayIndex = 0;
+  #lastAnsweredIndex = 0;
   /** @type {Map<string, string>} The zone of each announced gateway URL. */
   #gatewayZones = new Map();
   /** @type {string | undefined} The zone of the meeting's owner, until a reconnection has avoided it. */
@@ -118,7 +122,7 @@ export class GatewayConnection {
    */
   constructor(gatewayURLs, listener, counters) {
     if (counters) [this.#connectionSequence, this.#lastRequestID, this.#hasJoined] = [counters.connectionSequence, counters.lastRequestID, true];
-    this.#gatewayURLs = [...gatewayURLs];
+    this.#gatewayURLs = [...new Set(gatewayURLs.map(normalizeURL))];
     this.#listener = listener;
   }
 
@@ -127,9 +131,9 @@ export class GatewayConnection {
     return { connectionSequence: this.#connectionSequence, lastRequestID: this.#lastRequestID };
   }
 
-  /** Returns the known gateways, starting with the current one. */
-  listGatewayURLs() {
-    return [...this.#gatewayURLs.slice(this.#gatewayIndex), ...this.#gatewayURLs.slice(0, this.#gatewayIndex)];
+  /** Returns the known gateways from firstIndex on. By default, that is the last one that has accepted a join. */
+  listGatewayURLs(firstIndex = this.#lastAnsweredIndex) {
+    return [...this.#gatewayURLs.slice(firstIndex), ...this.#gatewayURLs.slice(0, firstIndex)];
   }
 
   open() {
@@ -277,8 +281,9 @@ export class GatewayConnection {
 
   /** @param {GatewayList} list */
   #addGateways({ gateway_urls: urls = [], gateway_zones: zones = [] }) {
-    this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...urls])];
-    zones.forEach((zone, index) => this.#gatewayZones.set(urls[index], zone));
+    this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...urls.map(normalizeURL)])];
+    this.#lastAnsweredIndex = this.#gatewayIndex;
+    zones.forEach((zone, index) => this.#gatewayZones.set(normalizeURL(urls[index]), zone));
     this.#ownerZone = zones[0];
   }
 
@@ -395,7 +400,7 @@ export class GatewayConnection {
    * @param {string | undefined} zone
    */
   #avoidZone(zone) {
-    const offset = this.listGatewayURLs().slice(1).findIndex((url) => this.#gatewayZones.get(url) !== zone);
+    const offset = this.listGatewayURLs(this.#gatewayIndex).slice(1).findIndex((url) => this.#gatewayZones.get(url) !== zone);
     if (zone && offset > 0) this.#gatewayIndex += offset;
   }
 

@@ -1,14 +1,17 @@
 const POLL_INTERVAL_MS = 100;
+/** A captured screen repeats its picture each second. A canvas does not, and so would answer no keyframe request. */
+const MAX_IDLE_POLL_COUNT = 12;
 
 /**
  * Chromium's encoder may drop the picture with a new slide, and the track of an unchanged screen has its next
- * picture only after 1 s. This makes the track repeat a picture that was captured but not encoded.
+ * picture only after 1 s. This makes the track repeat a picture that was captured but not encoded, or that it does not repeat itself.
  * @param {RTCRtpSender} sender
  * @returns {() => void} Stops the repetition.
  */
 export function startScreenRepetition(sender) {
   let previous = { capturedCount: 0, encodedCount: 0 };
   let isPending = false;
+  let idlePollCount = 0;
   const pollSender = async () => {
     const { track } = sender;
     if (!track) return;
@@ -20,9 +23,10 @@ export function startScreenRepetition(sender) {
     const [hasCaptured, hasEncoded] = [current.capturedCount !== previous.capturedCount, current.encodedCount !== previous.encodedCount];
     const isDropped = isPending && !hasCaptured && !hasEncoded;
     [previous, isPending] = [current, hasCaptured && !hasEncoded];
+    idlePollCount = hasCaptured ? 0 : (idlePollCount % MAX_IDLE_POLL_COUNT) + 1;
     // A new consumer of a track makes its source deliver the current picture.
     // @ts-expect-error TypeScript's DOM types lack grabFrame.
-    if (isDropped) (await new ImageCapture(track).grabFrame()).close();
+    if (isDropped || idlePollCount === MAX_IDLE_POLL_COUNT) (await new ImageCapture(track).grabFrame()).close();
   };
   // A poll fails if the track or the connection has ended.
   const timer = setInterval(() => pollSender().catch(() => {}), POLL_INTERVAL_MS);

@@ -196,3 +196,13 @@ test("a resume that the owner does not answer skips the owner's zone once", (con
   }
   connection.close(new Error('closed'));
 });
+
+test('the next page starts with the gateway that answered last, and lists each origin once', (context) => {
+  const { connection, sockets } = openConnection(context);
+  sockets[0].onopen();
+  sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://gateway.example:443', 'https://lost.example'] } }) });
+  // Firefox closes the WebSocket before pagehide.
+  sockets[0].onclose();
+  assert.deepEqual(connection.listGatewayURLs(), ['https://gateway.example', 'https://lost.example']);
+  connection.close(null);
+});
