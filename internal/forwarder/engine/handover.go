@@ -133,6 +133,8 @@ func (s *slot) hasHandOverKeyframe() bool {
 
 func (s *session) finishHandOver() {
 	s.flushMainTile()
+	// The successor starts at the report, also if this loop then stalls.
+	s.loop.flushBatch()
 	s.viewing.isHandedOver = true
 	// A slot stores its position when it releases its source.
 	s.applySubscriptions()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 )
@@ -94,6 +95,21 @@ func TestRequestNoAudioRepairAfterHandOver(t *testing.T) {
 	microphone.encodings[0].nextIndex++
 	m.advanceTime(time.Second)
 	require.Zero(t, m.loops[0].counters.RepairRequests)
+}
+
+// The successor starts at the report, so a packet that is still in the batch could arrive after newer ones.
+func TestReportHandOverAfterLastPacketIsSent(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	s := m.addViewer(0, 0).getSession()
+	var unsentCounts []int
+	s.meeting.state.EmitEvent = func(event *clusterpb.Event) {
+		if event.GetHandedOver() != nil {
+			unsentCounts = append(unsentCounts, len(s.loop.batch.messages))
+		}
+	}
+	s.loop.queueDatagram([]byte{0}, s.address)
+	s.startHandOver(true)
+	require.Equal(t, []int{0}, unsentCounts)
 }
 
 func TestKeepSimulcastOrderWithLateKeyframe(t *testing.T) {
