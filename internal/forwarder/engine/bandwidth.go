@@ -137,7 +137,8 @@ func (s *session) allocateLayers() {
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
 		backlog := slot.cursor.MeasureLinkBacklog(now)
 		keepsBacklog := controller.CanDrainBacklog(now, backlog, drainDelay)
-		slot.cursor.SetKeepsBacklog(keepsBacklog)
+		// A stalled upstream loop can deliver a long backlog at once. The next allocation decides about that.
+		slot.cursor.SetKeepsBacklog(keepsBacklog || backlog <= oldestFirstBacklog)
 		s.isCatchingUp = s.isCatchingUp || keepsBacklog
 		slot.cursor.SetLinkDelay(controller.ProjectDelay(now, backlogBytes-slot.cursor.SumBacklogBytes(rtpOverheadBytes), audioKbps))
 		switch controller.ObserveTile(now, backlog, isLinkLimited && slot.cursor.IsAwaitingDownshift() && !keepsBacklog) {
