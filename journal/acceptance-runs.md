@@ -289,4 +289,13 @@ Real processes on 26 of 32 vCPUs, at 731696d, one run each.
 | `hot-forwarder-multicore`, without its pinning, which needs 32 | 27010818 | Fails: 14% refused, 331 sessions with low enhancement, migration freeze p99 300 ms. No safety violation |
 | The same on 476af7e | 27010818 | Fails: 15% refused, 6 sessions with low enhancement, 233 ms |
 
+The difference did not recur on a quiet host. The same command in four alternating runs of each commit on another VM:
+
+| vCPU-seconds that the host withheld | Sessions with low enhancement: 476af7e | 334e8e1 | Migration freeze p99, ms: 476af7e | 334e8e1 |
+|---|---|---|---|---|
+| Under 1 | 0, 0 | 0, 0 | 200, 234 | 233, 233 |
+| 283 to 449 | 2,080, 3 | 471, 1 | 200, 333 | 367, 267 |
+
+On the quiet host nobody was refused, and the enhancement ratios were 0.984 to 0.987 for both. The control plane took 0.82 to 0.84 instead of 0.70 cores, which was not examined.
+
 docs/performance.md has the alternating runs at scale 4.8. The five violations of check 9 in one of them were not traced.

@@ -1,9 +1,22 @@
 # crash-of-20000-viewers
 
-**Open.** Found by a model that read this journal, and in a model tester's run.
+**Open, as a lack of capacity.** Found by a model that read this journal, and in a model tester's run.
 
-**How it shows.** `forwarder-crash-20k.yaml` refuses a quarter to a third of its viewers before the crash.
+**How it shows.** `forwarder-crash-20k.yaml` refuses viewers before the crash. Real processes on 32 AMD EPYC vCPUs, seed 27010841, alternating runs:
 
-**Cause.** The budget of 13 cores does not hold 20,000 viewers. A simulation at the same load per core refuses 6% even on reference cores. No fix was attempted, because it takes a faster forwarder or more cores.
+| Code | vCPU-seconds that the host withheld | Refused | Viewers at the crash | Fault freeze p99, longest | Violations |
+|---|---|---|---|---|---|
+| 334e8e1 | 0.4 | 14% | 18,876 | 1.4 s, 1.6 s | 0 |
+| 3e72558 | 0.8 | 16% | 18,569 | 1.4 s, 1.8 s | 0 |
+| 3e72558 | 0.4 | 16% | 18,671 | 1.1 s, 1.5 s | 1 |
+| 334e8e1, invalid | 130 | 25% | 17,783 | 1.0 s, 1.4 s | 0 |
+| 3e72558, invalid | 318 | 27% | 16,785 | 3.7 s, 5.5 s | 132, mostly unanswered joins |
+| 334e8e1, invalid | 378 | 60% | 10,307 | 7.6 s, never | 92,967, mostly unanswered joins |
 
-**Test.** `TestKnownBugsOfOverloadAndFailover/crash-at-1540-viewers-per-core`. It shows the refusals, and not the load of 20,000 offers on the gateways.
+**The recovery holds** in the three valid runs: no re-homing is refused, a publisher sends 5 keyframes at p99, and no uplink drops a packet. The one violation is a freeze of 466 ms before the crash, 0.7 s after eight forwarders had begun to start on the full forwarder's cores. It was not traced.
+
+**The refusals are explicit.** About 16,800 smooth viewers take 11.5 to 11.7 of the 13 cores, so in proportion the scenario's 20,157 need about 13.9. Batching makes a fuller loop cheaper, so this is an estimate and no proof. An earlier version that admitted them all froze base layers (large-scenarios.md).
+
+**Fixed with rehoming-refused.** In the scaled simulation, which has only one successor, all of 20 seeds refused re-homing and froze tiles for 1.6 to 3.5 s. Now none does, and the longest freeze is 0.6 s.
+
+**Test.** `TestSurvivorCarriesMembersBeyondTheReserve/crash-of-a-full-core`. The refused joins: `TestKnownBugsOfOverloadAndFailover/crash-at-1540-viewers-per-core`. Neither shows the load of 20,000 offers on the gateways.
