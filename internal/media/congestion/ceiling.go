@@ -70,10 +70,16 @@ func (c *Controller) getTrialRate(sendTime time.Duration) rate {
 	startRate, elapsed, doublingTime := l.limit, sendTime-l.trialStart, trialDoublingTime+2*c.roundTripTime
 	if !l.isShared && l.hasFailedTrial {
 		excessRate := rateFromTransfer(bucketQueueBytes, c.roundTripTime+twcc.FeedbackInterval)
-		startRate, elapsed, doublingTime = startRate+excessRate, max(elapsed-excessRate.getDuration(maxBucketBytes), 0), doublingTime/2
+		startRate, elapsed, doublingTime = startRate+excessRate, max(elapsed-excessRate.getDuration(c.getRefilledBytes()), 0), doublingTime/2
 	}
 	doublingCount := min(float64(elapsed)/float64(doublingTime), 10)
 	return min(startRate*rate(math.Exp2(doublingCount)), c.demandRate*trialHeadroom)
+}
+
+// getRefilledBytes bounds the tokens at the start of a trial. The failure of the previous one had emptied the bucket.
+func (c *Controller) getRefilledBytes() float32 {
+	l := &c.ceiling
+	return min(max(l.limit*pacingGain-c.allocatedRate, 0).getBytesIn(l.trialStart-l.setTime)+2*bucketQueueBytes, maxBucketBytes)
 }
 
 func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) {
