@@ -4,9 +4,10 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { launchFirefox, waitUntil } from '../support/browser.js';
 import { callFixture, openClientPage } from '../support/client_page.js';
 import { expectFailure } from '../support/known_bug.js';
-import { deploySite } from '../support/site.js';
+import { createHomeNetwork, deploySite } from '../support/site.js';
 
 test('a Firefox page that navigates away turns its sources off', async (context) => {
+  await createHomeNetwork(context);
   const site = await deploySite(context);
   const browser = await launchFirefox(context);
   const [viewer, teacher] = [await openClientPage(browser, site), await openClientPage(browser, site)];
