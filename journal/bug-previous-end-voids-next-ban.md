@@ -8,4 +8,6 @@
 
 **Fix.** The end of such a lesson without students keeps its bans, as decisions between lessons. Like those, they last until the meeting has been unused for 10 minutes. The lesson model has the same rule.
 
-**Test.** `TestEndByPreviousTeacherKeepsBansOfNextLesson`.
+**First version.** The model tester `t-data` showed that it kept a ban that the portal later withdrew from the policy (end-keeps-withdrawn-policy-ban), and lost bans at a second `end`, those of the previous lesson and those of a teacher's token (end-voids-bans). These are fixed.
+
+**Test.** `TestEndsKeepEveryBanOfUnusedLessonExceptThoseOfItsPolicy`, `TestEndByPreviousTeacherKeepsBansOfNextLesson`.

@@ -83,3 +83,14 @@ func TestStartPolicyKeepsPermissionGivenBeforeLesson(t *testing.T) {
 	w.requireCode("", w.makeUnmute("a"))
 	w.requireCode(signaling.CodeForbidden, w.makeUnmute("revoked"))
 }
+
+func TestLessonThatBeginsLateInMoveFollowsNewStart(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	w.storeSchedules(scheduleSet{0: openPolicy})
+	w.storeSchedules(scheduleSet{0: openPolicy, 3: openPolicy})
+	w.advanceWallTime(time.Minute)
+	w.addMembers(signaling.RoleStudent, "a")
+	w.storeSchedules(scheduleSet{3: openPolicy})
+	w.advanceWallTime(5 * time.Minute)
+	require.True(t, w.FindParticipant("a").IsMember())
+}

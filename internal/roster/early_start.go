@@ -54,8 +54,9 @@ func (d *draft) admitsNewcomer(request *Request) bool {
 		action == signaling.ActionAdmitAll && slices.ContainsFunc(request.LobbyIDs, isNewcomer)
 }
 
-// editPreviousBans follows endLesson. It calls edit with the records that the ended lesson has banned, as many as fit in the draft.
-func (d *draft) editPreviousBans(edit func(*Participant)) {
+// editPreviousBans follows endLesson. It calls edit with the previous and the new record of
+// each participant who had any ban, as many as fit in the draft.
+func (d *draft) editPreviousBans(edit func(previous Participant, edited *Participant)) {
 	candidates := slices.Clone(d.edited)
 	for element := d.roster.history.Back(); element != nil; element = element.Prev() {
 		if participant := element.Value.(*Participant); d.editedByID[participant.ID] == nil {
@@ -63,15 +64,17 @@ func (d *draft) editPreviousBans(edit func(*Participant)) {
 		}
 	}
 	for _, participant := range candidates {
-		if participant.IsBanned && !d.isFull() {
-			edit(d.editRecord(participant.ID))
+		if previous := *participant; (previous.IsBanned || previous.HasPreviousBan || previous.IsBannedAsTeacher) && !d.isFull() {
+			edit(previous, d.editRecord(participant.ID))
 		}
 	}
 }
 
 // hasPreviousBanFor reports whether a ban of the previous lesson still refuses a token with role. participant may be nil.
 func (d *draft) hasPreviousBanFor(participant *Participant, role signaling.Role) bool {
-	return participant != nil && participant.HasPreviousBan && participant.isBanApplicable(role) && d.head.Lesson.isBeforeStart(d.unixMs)
+	lesson := &d.head.Lesson
+	isBeforeStart := lesson.isBeforeStart(d.unixMs) || lesson.ID == 0 && d.unixMs < lesson.NextStartUnixMs
+	return participant != nil && participant.HasPreviousBan && participant.isBanApplicable(role) && isBeforeStart
 }
 
 // isJoinForNextLesson reports whether join starts the lesson of next before its time. participant may be nil.

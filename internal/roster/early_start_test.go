@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 func (w *writer) countChatBatches() int {
@@ -221,4 +222,25 @@ func TestEndByPreviousTeacherKeepsBansOfNextLesson(t *testing.T) {
 	w.addMembers(signaling.RoleTeacher, "next-teacher")
 	w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
 	w.requireCode("", w.makeRejoin("earlier", "1"))
+}
+
+func TestEndsKeepEveryBanOfUnusedLessonExceptThoseOfItsPolicy(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{OpenWithoutTeacher: true, BannedIDs: []string{"withdrawn"}})
+	w.moderate(signaling.ActionBan, "a")
+	w.addMembers(signaling.RoleStudent, "early")
+	w.leaveMeeting("early")
+	w.moderateAsOperator(signaling.ActionBan, "banned")
+	w.moderateAsOperator(signaling.ActionBan, "colleague")
+	w.moderate(signaling.ActionUnban, "colleague")
+	w.moderate(signaling.ActionEnd, "")
+	w.moderateAsOperator(signaling.ActionEnd, "")
+	w.storeSchedules(scheduleSet{0: openPolicy, 60: openPolicy})
+	colleague := w.makeRejoin("colleague", "1")
+	colleague.Join.Member.Role = signaling.RoleTeacher
+	for _, request := range []*roster.Request{w.makeRejoin("a", "second"), w.makeRejoin("banned", "1"), colleague} {
+		w.requireCode(signaling.CodeBanned, request)
+	}
+	w.requireCode("", w.makeRejoin("withdrawn", "1"))
+	w.advanceWallTime(2 * time.Minute)
+	w.requireCode("", w.makeRejoin("a", "third"))
 }

@@ -146,7 +146,7 @@ func (d *draft) startNextLesson(next *schedule) {
 	}
 	if d.roster.head.Lesson.LastEviction == ReasonBanned && !next.hasStarted(d.unixMs) {
 		// An early start must not shorten the bans.
-		d.editPreviousBans(func(p *Participant) { p.HasPreviousBan = true })
+		d.editPreviousBans(func(previous Participant, edited *Participant) { edited.HasPreviousBan = previous.IsBanned })
 	}
 	d.bindSchedule(next)
 }
@@ -192,6 +192,11 @@ func (d *draft) closeLesson() {
 	d.head.ClosedLessonID = max(d.head.ClosedLessonID, d.head.Lesson.ID)
 	lesson := &d.head.Lesson
 	isUnused := lesson.isProvisional(d.unixMs) && d.countStudents() == 0
+	keepsBans := isUnused || lesson.ID == 0
+	var policyBannedIDs []string // The next start applies those that the policy still has.
+	if own := d.matchSchedules().own; own != nil {
+		policyBannedIDs = own.policy.BannedIDs
+	}
 	if isUnused {
 		// Its schedule announces a later lesson again.
 		lesson.ScheduleStartUnixMs, lesson.NextStartUnixMs = lesson.PreviousStartUnixMs, lesson.ScheduleStartUnixMs
@@ -208,8 +213,13 @@ func (d *draft) closeLesson() {
 		}
 	}
 	d.endLesson()
-	if isUnused {
-		d.editPreviousBans(func(p *Participant) { p.IsBanned = true })
+	if keepsBans {
+		d.editPreviousBans(func(previous Participant, edited *Participant) {
+			edited.HasPreviousBan = previous.HasPreviousBan
+			if !slices.Contains(policyBannedIDs, previous.ID) {
+				edited.IsBanned, edited.IsBannedAsTeacher = previous.IsBanned, previous.IsBannedAsTeacher
+			}
+		})
 	}
 }
 

@@ -23,8 +23,10 @@ func callLeaderWithTicket[Request, Response any](ctx context.Context, leader clu
 			if *ticket, err = leader.GetWriteTicket(ctx, &clusterpb.GetWriteTicketRequest{}); err != nil && status.Code(err) != codes.Unimplemented {
 				return response, err
 			}
-			if response, err = method(ctx, request, options...); status.Code(err) != codes.Aborted {
-				mayHaveApplied = mayHaveApplied || status.Code(err) == codes.Unavailable
+			response, err = method(ctx, request, options...)
+			// The connection repeats a call whose answer was lost, and the ticket is then stale.
+			mayHaveApplied = mayHaveApplied || status.Code(err) == codes.Unavailable || status.Code(err) == codes.Aborted
+			if status.Code(err) != codes.Aborted {
 				return response, err
 			}
 		}

@@ -70,9 +70,10 @@ func (m *meetingModel) resetLesson() {
 }
 
 func (m *meetingModel) startLesson() {
-	bannedIDs := m.bannedIDs
+	previous := m.modelLesson
 	m.resetLesson()
-	maps.Copy(m.bannedIDs, bannedIDs)
+	maps.Copy(m.bannedIDs, previous.bannedIDs)
+	m.previousBannedIDs = previous.previousBannedIDs
 	m.isRunning, m.schedule, m.hasExpiredLobby = true, m.nearest, false
 	if m.schedule != nil {
 		m.applyPolicyEdit(signaling.LessonPolicy{})
@@ -224,7 +225,7 @@ func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 	if !m.isRunning {
 		isNextOpen := m.isNearestImminent && m.endedSchedule != m.nearest && m.nearest.policy.OpenWithoutTeacher
 		started := meetingModel{wasEnded: m.wasEnded && !isNextOpen, nearest: m.nearest, statuses: map[string]sessionStatus{}}
-		started.bannedIDs = m.bannedIDs
+		started.bannedIDs, started.previousBannedIDs = m.bannedIDs, m.previousBannedIDs
 		started.startLesson()
 		started.statuses = m.statuses
 		outcomes := started.listJoinOutcomes(claims)
@@ -382,9 +383,15 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 		}
 	case signaling.ActionEnd:
 		m.wasEnded, m.endedSchedule = true, m.schedule
-		bannedIDs, isUnused := m.bannedIDs, m.isProvisional() && m.countStudents() == 0
-		if m.resetLesson(); isUnused {
-			m.endedSchedule, m.bannedIDs = nil, bannedIDs
+		ended, isUnused := m.modelLesson, m.isProvisional() && m.countStudents() == 0
+		if m.resetLesson(); isUnused || !ended.isRunning {
+			m.bannedIDs, m.previousBannedIDs = ended.bannedIDs, ended.previousBannedIDs
+		}
+		if isUnused {
+			m.endedSchedule = nil
+			for _, id := range ended.schedule.policy.BannedIDs {
+				delete(m.bannedIDs, id)
+			}
 		}
 		for id := range m.statuses {
 			m.endSession(id, signaling.CodeMeetingEnded)

@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galewood-learning/galemeet/internal/knownbug"
@@ -154,11 +156,21 @@ func TestFlippedBitWithoutSecondDatabaseIsDetected(t *testing.T) {
 
 func TestFlippedBitOfLastWritesIsFoundInOtherLogs(t *testing.T) {
 	t.Parallel()
-	for name, text := range map[string]string{"key": "revocation", "value": "text-value", "intact": ""} {
+	for name, text := range map[string]string{"key": "revocation", "value": "text-value", "intact": "", "damaged peers": ""} {
 		t.Run(name, func(t *testing.T) {
 			s := startTestStore(t, 3)
 			earlier := dataDirectory(t.TempDir())
 			require.NoError(t, stageBackup(earlier, s.writeBackup()))
+			if name == "damaged peers" {
+				database, err := bbolt.Open(earlier.getDatabasePath(stagingDirectory), fileMode, nil)
+				require.NoError(t, err)
+				require.NoError(t, database.Update(func(transaction *bbolt.Tx) error {
+					cursor := transaction.Bucket(schema.Key.Name()).Cursor()
+					cursor.Last()
+					return cursor.Delete()
+				}))
+				require.NoError(t, database.Close())
+			}
 			earlierDatabase, err := os.ReadFile(earlier.getDatabasePath(stagingDirectory))
 			require.NoError(t, err)
 			for _, operation := range []clientv3.Op{
