@@ -106,7 +106,15 @@ func (a Answer) GetNextPollDelay() time.Duration {
 // HandlePoll records a forwarder's report. The caller answers it from the Directory
 // that is current after the next AdvanceClock, or from a later one.
 func (m *Machine) HandlePoll(now time.Duration, poll Poll) {
-	if member := m.members[poll.Incarnation]; member != nil && !member.IsGateway && m.witnesses.recordPoll(now, member.Member, poll) {
+	member := m.members[poll.Incarnation]
+	if member == nil || member.IsGateway {
+		return
+	}
+	// An active forwarder gets its name back from another machine whose registration has ended.
+	if latest := m.witnesses.witnesses[member.Name]; member.FencedVersion == 0 && m.members[latest.poll.Incarnation] == nil && latest.host != getHost(member.Member) {
+		delete(m.witnesses.witnesses, member.Name)
+	}
+	if m.witnesses.recordPoll(now, member.Member, poll) {
 		m.isDirectoryStale = true
 	}
 }

@@ -30,3 +30,12 @@ func TestRestoredNodesExpireWithOneOfTwoHomeZonesLost(t *testing.T) {
 		require.NotEmpty(t, expired, "the nodes of the lost zone have expired")
 	})
 }
+
+// Forwarder 6 receives nothing on its relay port, and has no witness to probe.
+func TestBlockedRelayPortFencesNoPeerWithoutWitnesses(t *testing.T) {
+	knownbug.ExpectFailure(t, "blocked-relay-port-fences-peer", "the peer is healthy", func(t *testing.T) {
+		c := newPathCluster(map[uint64][]uint64{6: {4}}, func(reporter, _ uint64) bool { return reporter == 6 })
+		c.runComplaints(20 * time.Second)
+		require.NotContains(t, c.listFenced(), uint64(4), "the peer is healthy")
+	})
+}

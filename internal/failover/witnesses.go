@@ -61,7 +61,7 @@ type witnessPool struct {
 	// seats holds the forwarders that are to form the committee, with their latest incarnation.
 	seats          map[string]Member
 	seatsChangedAt time.Duration
-	// pollsResumedAt is the first poll after the latest reportTimeout without any.
+	// pollsResumedAt is the first poll after the latest getPollGapTimeout without any.
 	lastPollAt, pollsResumedAt time.Duration
 	// committees is the stored list, oldest first. supersededAt, by ID, is when this leader first saw a newer one.
 	committees   []Committee
@@ -107,12 +107,17 @@ func (p *witnessPool) isRetired(now time.Duration, committee Committee) bool {
 	return isSuperseded && now-supersededAt >= lease.AddDriftMargin(p.permitDuration)
 }
 
+// getPollGapTimeout returns the time without any poll that shows a partition. Without a committee, all forwarders may pause at once.
+func (p *witnessPool) getPollGapTimeout() time.Duration {
+	return reportTimeout + Answer{IsWitness: len(p.getCurrentNames()) > 0}.GetNextPollDelay()
+}
+
 // recordPoll reports whether member has taken a seat.
 func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (isSeated bool) {
 	if poll.Incarnation < p.witnesses[member.Name].poll.Incarnation {
 		return false
 	}
-	if now-p.lastPollAt >= reportTimeout {
+	if now-p.lastPollAt >= p.getPollGapTimeout() {
 		p.pollsResumedAt = now
 	}
 	p.lastPollAt = now
