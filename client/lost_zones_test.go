@@ -54,3 +54,25 @@ func TestResumeThatTheOwnerDoesNotAnswerSkipsItsZoneOnce(t *testing.T) {
 		joined.RequestID = h.messages[len(h.messages)-1].RequestID
 	}
 }
+
+func TestLeaveAZoneThatClosesTheConnectionDuringSilence(t *testing.T) {
+	h, forwarder := startConnected(t)
+	h.engine.HandleAddressChange(h.now)
+	h.advanceTime(time.Millisecond)
+	joined := buildJoined(h.takeMessage())
+	joined.Assignment.Forwarders[0].Zone = "north"
+	joined.Assignment.Epoch++
+	announced := joined.Joined
+	announced.GatewayURLs, announced.GatewayZones = []string{"https://south"}, []string{"south"}
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g"} {
+		announced.GatewayURLs, announced.GatewayZones = append(announced.GatewayURLs, "https://"+name), append(announced.GatewayZones, "north")
+	}
+	h.receive(joined)
+	forwarder.sendPicture(1, 1, true)
+	forwarder.isSilent = true
+	h.advanceTime(signaling.HeartbeatTimeout)
+	h.openedURLs = nil
+	h.receive(&signaling.ServerMessage{Error: &signaling.Error{Code: signaling.CodeOutcomeUnknown, RetryAfterMs: 1}})
+	h.advanceTime(time.Millisecond)
+	require.Equal(t, []string{"https://south"}, h.openedURLs)
+}

@@ -106,6 +106,8 @@ func (m *membership) handleConnectionError(now time.Duration, refusal *signaling
 	if refusal.Code == signaling.CodeOutcomeUnknown {
 		if refusal.SameGateway && m.connection.isJoined {
 			m.connection.keepGateway()
+		} else if m.connection.isJoined {
+			m.connection.avoidZone(m.media.findSilentForwarder().Zone)
 		}
 		m.replaceConnection(now, refusal, 0)
 		return

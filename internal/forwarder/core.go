@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
@@ -78,18 +79,19 @@ func NewCore(options CoreOptions) *Core {
 	})
 	c := &Core{relays: newRelaySocket(options.SendRelayDatagram, options.ClusterKey, options.Lease), onPanic: options.OnPanic}
 	loopConfig := engine.Config{
-		System:             options.System,
-		Host:               c.relays,
-		Certificate:        options.Certificate,
-		StartHandshake:     options.StartHandshake,
-		Egress:             overload.NewEgressLimiter(uint64(limitKbps)),
-		Cores:              options.Cores,
-		MaxPaddingShare:    settings.MaxPaddingShare,
-		IsZoneCutOff:       options.IsZoneCutOff,
-		OnOverload:         options.OnOverload,
-		FindBridgedClient:  options.FindBridgedClient,
-		OnPanic:            options.OnPanic,
-		CloseBridgedClient: options.CloseBridgedClient,
+		System:              options.System,
+		Host:                c.relays,
+		Certificate:         options.Certificate,
+		StartHandshake:      options.StartHandshake,
+		Egress:              overload.NewEgressLimiter(uint64(limitKbps)),
+		Cores:               options.Cores,
+		MaxPaddingShare:     settings.MaxPaddingShare,
+		IsZoneCutOff:        options.IsZoneCutOff,
+		CutOffDetectionTime: lease.GetCutOffDetectionTime(options.Cluster.Lease.ZoneDuration),
+		OnOverload:          options.OnOverload,
+		FindBridgedClient:   options.FindBridgedClient,
+		OnPanic:             options.OnPanic,
+		CloseBridgedClient:  options.CloseBridgedClient,
 	}
 	if !settings.DisableProviderGroups {
 		loopConfig.Providers = options.Providers

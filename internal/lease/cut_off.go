@@ -19,6 +19,11 @@ const (
 // leaderContactTimeout is two intervals between a leader's queries.
 const leaderContactTimeout = 500 * time.Millisecond
 
+// GetCutOffDetectionTime bounds the time from a partition to the first grants with cutOffFlag.
+func GetCutOffDetectionTime(zoneLeaseDuration time.Duration) time.Duration {
+	return 2 * (leaderContactTimeout + zoneLeaseDuration/zoneRenewalsPerLease)
+}
+
 type leaderContact struct {
 	queryTime time.Duration
 	// voterTimes has, for each zone lease voter, the latest request that it granted with

@@ -339,6 +339,8 @@ export class GatewayConnection {
         // The owner may be lost with its zone. Later attempts include that zone, which may be the only one that reaches it.
         this.#avoidZone(this.#ownerZone);
         this.#ownerZone = undefined;
+      } else if (this.#isJoined && error.code === 'outcome_unknown' && !error.sameGateway) {
+        this.#avoidZone(this.#listener.findSilentZone());
       }
       if (error.retryAfterMs > 0) this.#reconnect(error);
       else this.#listener.onFailed(error);

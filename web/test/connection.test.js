@@ -125,6 +125,17 @@ test('a silent gateway and silent media lead to a gateway of another zone', (con
   connection.close(new Error('closed'));
 });
 
+test('a gateway that closes the connection during silent media leads to a gateway of another zone', (context) => {
+  const { connection, sockets } = openConnection(context, 'north');
+  const receive = (message) => sockets[0].onmessage({ data: JSON.stringify(message) });
+  sockets[0].onopen();
+  receive({ joined: { gateway_urls: ['https://a.example', 'https://b.example', 'https://c.example'], gateway_zones: ['north', 'north', 'south'] } });
+  receive({ error: { code: 'outcome_unknown', retry_after_ms: 1 } });
+  context.mock.timers.tick(1);
+  assert.equal(sockets[1].url.host, 'c.example');
+  connection.close(new Error('closed'));
+});
+
 test('a message whose fragments take 10 s keeps its WebSocket, and the gateway hears of the progress', (context) => {
   const { connection, sockets, errors } = openConnection(context);
   let nowMs = performance.now();

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
@@ -65,6 +66,8 @@ type Config struct {
 	CloseBridgedClient func(origin netip.AddrPort)
 	// IsZoneCutOff, unless nil, is membership.Membership.IsZoneCutOff.
 	IsZoneCutOff func() bool
+	// CutOffDetectionTime is lease.GetCutOffDetectionTime.
+	CutOffDetectionTime time.Duration
 	// OnOverload, unless nil, is called when a loop's statistics ask for relief. It must not block.
 	OnOverload func()
 	// OnPanic records a panic that has ended a session or a meeting. With nil, a panic ends the process.

@@ -23,17 +23,21 @@ type contactState struct {
 	nextSequence uint16
 	// unansweredSince is the first check that found media sent and nothing received, or zero.
 	unansweredSince time.Duration
+	// hasDeparted means that the client stopped answering too early for a partition of the zone to be the cause.
+	hasDeparted bool
 }
 
 func (s *session) canSend() bool { return s.isConnected() && !s.meeting.quorum.isLost }
 
 // updateContact reports whether the client answers.
-func (s *session) updateContact() bool {
+func (s *session) updateContact(isZoneCutOff bool) bool {
 	c, now, nextSequence := &s.contact, s.loop.now, s.bandwidth.controller.GetNextSequence()
 	if s.lastReceiveTime > c.checkTime {
-		c.unansweredSince = 0
+		c.unansweredSince, c.hasDeparted = 0, false
 	} else if c.unansweredSince == 0 && nextSequence != c.nextSequence {
 		c.unansweredSince = now
+	} else if c.unansweredSince != 0 && !isZoneCutOff && now-c.unansweredSince >= s.loop.config.CutOffDetectionTime {
+		c.hasDeparted = true
 	}
 	c.checkTime, c.nextSequence = now, nextSequence
 	return c.unansweredSince == 0 || now-c.unansweredSince < unansweredMediaTimeout
@@ -48,9 +52,10 @@ func (m *meeting) setQuorumMargin(margin int64) {
 
 func (m *meeting) updateQuorum() {
 	var margin int64
+	isZoneCutOff := m.loop.config.IsZoneCutOff != nil && m.loop.config.IsZoneCutOff()
 	for _, session := range m.sessions {
-		switch isAnswering := session.updateContact(); {
-		case !session.isConnected() || !session.isWatching():
+		switch isAnswering := session.updateContact(isZoneCutOff); {
+		case !session.isConnected() || !session.isWatching() || session.contact.hasDeparted:
 		case isAnswering:
 			margin++
 		default:
@@ -58,8 +63,8 @@ func (m *meeting) updateQuorum() {
 		}
 	}
 	m.setQuorumMargin(margin)
-	wasLost, isZoneCutOff := m.quorum.isLost, m.loop.config.IsZoneCutOff
-	m.quorum.isLost = m.state.Usage.quorumMargin.Load() < 0 && isZoneCutOff != nil && isZoneCutOff()
+	wasLost := m.quorum.isLost
+	m.quorum.isLost = m.state.Usage.quorumMargin.Load() < 0 && isZoneCutOff
 	if wasLost && !m.quorum.isLost {
 		for _, session := range m.listSessions() {
 			session.scheduleService(m.loop.now)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
@@ -23,6 +24,7 @@ func newQuorumFixture(t *testing.T) *quorumFixture {
 	f := &quorumFixture{wireMeeting: newWireMeeting(t, 1)}
 	for _, loop := range f.loops {
 		loop.config.IsZoneCutOff = func() bool { return f.isZoneCutOff }
+		loop.config.CutOffDetectionTime = 3 * time.Second
 	}
 	f.microphone = f.addPublisher(signaling.SourceMicrophone, 1)
 	f.listener = f.addViewer(0, 0)
@@ -74,4 +76,31 @@ func TestIdleClientsCountTowardTheQuorum(t *testing.T) {
 	f.advanceTime(5 * time.Second)
 	f.microphone.isPaused = false
 	require.True(t, f.hasMediaAfter(0))
+}
+
+func TestClientsThatDepartedBeforeAPartitionPauseNoMeeting(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.disconnectListeners(4)
+	f.advanceTime(5 * time.Second)
+	f.isZoneCutOff = true
+	require.True(t, f.hasMediaAfter(2*time.Second))
+}
+
+func TestClientsLostWithAPartitionCountUntilItEnds(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.disconnectListeners(4)
+	f.advanceTime(1500 * time.Millisecond)
+	f.isZoneCutOff = true
+	require.False(t, f.hasMediaAfter(10*time.Second))
+}
+
+// A closed client sends nothing, so only its gateway could tell the forwarder that no partition is the cause.
+func TestClientsThatCloseJustBeforeAPartitionPauseNoMeeting(t *testing.T) {
+	knownbug.ExpectFailure(t, "departed-members-pause-class", "the remaining listener has media", func(t *testing.T) {
+		f := newQuorumFixture(t)
+		f.disconnectListeners(4)
+		f.advanceTime(2 * time.Second)
+		f.isZoneCutOff = true
+		require.True(t, f.hasMediaAfter(time.Second), "the remaining listener has media")
+	})
 }

@@ -51,12 +51,22 @@ func (f *forwarder) isSilent(now time.Duration) bool {
 	}
 	silentCount := 0
 	for t := range f.transports {
-		// A client reports a silence once, and then replaces its transport. The silence lasts until a handshake completes.
-		if t.silenceTime != 0 && now-t.silenceTime <= silenceWindow || t.member.silentForwarder == f && t.member.isAwaitingHandshake() {
+		if t.isSilent(now) {
 			silentCount++
 		}
 	}
 	return 2*silentCount > len(f.transports)
+}
+
+// A client reports a silence once, and then replaces its transport. The silence lasts until a handshake completes.
+func (t *transport) isSilent(now time.Duration) bool {
+	return t.silenceTime != 0 && now-t.silenceTime <= silenceWindow || t.forwarder != nil && t.member.silentForwarder == t.forwarder && t.member.isAwaitingHandshake()
+}
+
+// IsSilent reports whether a report of silence by the member with index still counts.
+func (c *Coordinator) IsSilent(now time.Duration, index uint32) bool {
+	m := c.members[index]
+	return m != nil && m.findTransport(func(t *transport) bool { return t.isSilent(now) }) != nil
 }
 
 func (m *member) isAwaitingHandshake() bool {

@@ -8,7 +8,7 @@ var ErrZoneCutOff = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message
 
 func (m *Meeting) closeSilentClients() {
 	for client := range sortClients(m.clients) {
-		if client.hasReportedSilence {
+		if client.hasReportedSilence && client.isJoined && m.media.IsSilent(m.now, client.session.index) {
 			m.closeClient(client, ErrZoneCutOff)
 		}
 	}
