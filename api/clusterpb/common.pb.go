@@ -653,7 +653,9 @@ type AssignedForwarder struct {
 	ReservedKbps uint64 `protobuf:"varint,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
 	// Implies leaving. The forwarder does not answer, so the owner moves its clients
 	// as after a failure. It may still send, and stays until it stops or its lease expires.
-	Abandoned     bool `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// The forwarder is only for members who have completed no handshake with the others.
+	IsFallback    bool `protobuf:"varint,6,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *AssignedForwarder) GetReservedKbps() uint64 {
 func (x *AssignedForwarder) GetAbandoned() bool {
 	if x != nil {
 		return x.Abandoned
+	}
+	return false
+}
+
+func (x *AssignedForwarder) GetIsFallback() bool {
+	if x != nil {
+		return x.IsFallback
 	}
 	return false
 }
@@ -1186,12 +1195,14 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x1f\n" +
 	"\vextra_share\x18\x03 \x01(\x01R\n" +
-	"extraShare\"\xa5\x01\n" +
+	"extraShare\"\xc6\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +
 	"\rreserved_kbps\x18\x03 \x01(\x04R\freservedKbps\x12\x1c\n" +
-	"\tabandoned\x18\x05 \x01(\bR\tabandonedJ\x04\b\x04\x10\x05\"]\n" +
+	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1f\n" +
+	"\vis_fallback\x18\x06 \x01(\bR\n" +
+	"isFallbackJ\x04\b\x04\x10\x05\"]\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

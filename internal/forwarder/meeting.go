@@ -21,6 +21,8 @@ type meeting struct {
 	// events is the stream that sent the last SyncMeeting. The loops read it without the mutex.
 	events     atomic.Pointer[eventQueue]
 	publishers []*clusterpb.Publisher
+	// isFallback means that the members here have failed to reach another forwarder, so their failures show nothing about this one.
+	isFallback bool
 	// otherForwarders lists the assignment's incarnations besides this one.
 	otherForwarders []uint64
 	transports      map[engine.SessionKey]*transport
@@ -50,9 +52,12 @@ func (m *meeting) emitEvent(event *clusterpb.Event) {
 
 func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.SyncMeeting, queue *eventQueue, sendAnswer func(*clusterpb.Event)) {
 	var others []*clusterpb.Node
+	isFallback := false
 	for _, assigned := range sync.GetAssignment().GetForwarders() {
 		if assigned.GetNode().GetIncarnation() != r.incarnation {
 			others = append(others, assigned.GetNode())
+		} else {
+			isFallback = assigned.GetIsFallback()
 		}
 	}
 	if len(others) == len(sync.GetAssignment().GetForwarders()) {
@@ -64,7 +69,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	m.events.Store(queue)
 	reserve := sync.GetAssignment().GetReserve()
 	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare()})
-	m.otherForwarders = nil
+	m.otherForwarders, m.isFallback = nil, isFallback
 	for _, node := range others {
 		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())
 	}

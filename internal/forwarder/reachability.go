@@ -126,6 +126,9 @@ func (r *registry) reportReachability(now time.Time, report *clusterpb.Forwarder
 func (r *registry) listMembersAdmittedBetween(startTime, endTime time.Time, report *clusterpb.ForwarderLoad) (members map[*clusterpb.MeetingLoad][]uint32, memberCount int) {
 	members = map[*clusterpb.MeetingLoad][]uint32{}
 	for _, load := range report.Meetings {
+		if r.meetings[load.MeetingId].isFallback {
+			continue
+		}
 		memberIndexes := map[uint32]bool{}
 		for key, admitted := range r.meetings[load.MeetingId].transports {
 			if admitted.parameters != nil && admitted.isCommitted && admitted.admitTime.After(startTime) && !admitted.admitTime.After(endTime) {

@@ -11,7 +11,7 @@ import (
 // A member whose newest transport has connected and then ended has probably left, and does not count.
 func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retryingIndexes []uint32) {
 	c := &m.connections
-	if len(c.connectTimes) == len(m.transports) {
+	if m.isFallback || len(c.connectTimes) == len(m.transports) {
 		c.handshakeStartTimes = nil
 		return false, nil
 	}

@@ -55,3 +55,18 @@ func TestMinorityThatDoesNotReachItsForwarderIsReported(t *testing.T) {
 	require.Equal(t, []uint32{2}, load.UnconnectedMemberIndexes)
 	require.False(t, load.HasUnconnectedMajority)
 }
+
+func TestUnconnectedMembersDoNotMakeTheirFallbackUnreachable(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 0)
+	syncAll([]*testForwarder{f})
+	admitWithoutHandshake(t, f, 1, 2)
+	admitWithoutHandshake(t, f, 2, 2)
+	for _, isFallback := range []bool{true, false} {
+		assignment := &clusterpb.Assignment{Forwarders: []*clusterpb.AssignedForwarder{{Node: f.node, IsFallback: isFallback}}}
+		require.Nil(t, f.executeSync(&clusterpb.SyncMeeting{Assignment: assignment}).GetRefusal())
+		f.registry.collectLoad(time.Now())
+		report := f.registry.collectLoad(time.Now().Add(firstConnectionTimeout))
+		require.Equal(t, !isFallback, report.Unreachable)
+		require.Equal(t, !isFallback, report.Meetings[0].HasUnconnectedMajority)
+	}
+}

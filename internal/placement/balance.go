@@ -47,6 +47,9 @@ func (f *Fleet) consolidateMeeting(meeting *Meeting) bool {
 	bestRank := math.Inf(1)
 	for _, source := range meeting.Shares {
 		for _, target := range meeting.Shares {
+			if target.IsFallback || source.IsFallback && source.reportedMemberCount > 0 {
+				continue
+			}
 			query := search{kbps: source.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: 1, meeting: meeting, includesCurrent: true}
 			if rank := f.getRank(target.Forwarder, &query); source != target && rank < bestRank && f.isEligible(target.Forwarder, &query) {
 				bestSource, bestTarget, bestRank = source, target, rank

@@ -29,7 +29,6 @@ type Meeting struct {
 	// Its estimated load may be a fraction of the real one, so its allotments count if they are larger.
 	hasUnknownCost bool
 	unreached      unreachedForwarders
-	minority       minorityMoves
 	moveCount      int
 	movedAt        time.Duration
 	// nextDrainAt lets members who needed a standby forwarder arrive there.
@@ -46,6 +45,8 @@ type Share struct {
 	AllottedKbps int64
 	// IsLeaving is set from the start of a planned move until the forwarder has stopped.
 	IsLeaving bool
+	// IsFallback marks a share of AddFallback. A search treats its forwarder as one that the meeting does not have.
+	IsFallback bool
 	// SignalingOnlyCount is the number of reported members without media.
 	SignalingOnlyCount int
 
@@ -71,7 +72,7 @@ func (m *Meeting) GetZoneName() string { return m.getZone().Name }
 func (m *Meeting) getZone() *Zone {
 	zone, largestKbps := m.originZone, int64(-1)
 	for _, share := range m.Shares {
-		if !share.IsLeaving && share.AllottedKbps > largestKbps {
+		if !share.IsLeaving && !share.IsFallback && share.AllottedKbps > largestKbps {
 			zone, largestKbps = share.Forwarder.zone, share.AllottedKbps
 		}
 	}
@@ -120,13 +121,14 @@ func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zon
 	meeting.hasUnknownCost = meeting.isLarge()
 	for _, assigned := range assignment.Forwarders {
 		if forwarder := f.forwarders[assigned.Node.GetIncarnation()]; forwarder != nil {
-			f.attachShare(meeting, forwarder, int64(assigned.ReservedKbps)).IsLeaving = assigned.Leaving
+			share := f.attachShare(meeting, forwarder, int64(assigned.ReservedKbps))
+			share.IsLeaving, share.IsFallback = assigned.Leaving, assigned.IsFallback
 		} else if !assigned.Leaving {
 			meeting.unservedKbps += max(int64(assigned.ReservedKbps), 1)
 		}
 	}
 	f.updateLoad(meeting)
-	if !slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return !share.IsLeaving }) {
+	if !slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return !share.IsLeaving && !share.IsFallback }) {
 		meeting.unservedKbps = max(meeting.selectLoadKbps(meeting.load.Imminent, meeting.unservedKbps), 1)
 	}
 	if meeting.unservedKbps > 0 {
@@ -176,10 +178,12 @@ func (f *Fleet) listAsGrowing(meeting *Meeting) {
 	}
 }
 
-// attachShare raises the meeting's allotment on forwarder. The caller then calls updateLoad.
+// attachShare raises the meeting's allotment on forwarder. A fallback becomes the newest ordinary share. The caller then calls updateLoad.
 func (f *Fleet) attachShare(meeting *Meeting, forwarder *Forwarder, allottedKbps int64) *Share {
 	if share := meeting.FindShare(forwarder.Incarnation); share != nil {
-		share.AllottedKbps += allottedKbps
+		if share.AllottedKbps += allottedKbps; share.IsFallback {
+			share.IsFallback, meeting.Shares = false, append(removeElement(meeting.Shares, share), share)
+		}
 		return share
 	}
 	share := &Share{Forwarder: forwarder, AllottedKbps: allottedKbps, Meeting: meeting}

@@ -94,7 +94,7 @@ func (f *Fleet) newMarginSearch(meeting *Meeting, kbps int64, selected horizon) 
 // spans several of those before it goes to another zone. A class stays whole: a relay costs as much as several members.
 func (f *Fleet) allotLoad(preference zonePreference, query search) bool {
 	for _, share := range query.meeting.Shares {
-		if f.isEligible(share.Forwarder, &query) {
+		if !share.IsFallback && f.isEligible(share.Forwarder, &query) {
 			share.AllottedKbps += query.kbps
 			return true
 		}

@@ -55,7 +55,9 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 			reportedKbps += share.reportedKbps
 			reportedMemberCount += share.reportedMemberCount
 			openKbps += share.getOpenKbps()
-			lastShare = share
+			if lastShare == nil || !share.IsFallback {
+				lastShare = share
+			}
 		}
 	}
 	retainedShare := 1.0

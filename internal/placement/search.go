@@ -64,7 +64,7 @@ func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
 		return false
 	}
 	share := query.meeting.FindShare(forwarder.Incarnation)
-	return (share == nil || query.includesCurrent && !share.IsLeaving) && (query.accepts == nil || query.accepts(forwarder))
+	return (share == nil || (query.includesCurrent || share.IsFallback) && !share.IsLeaving) && (query.accepts == nil || query.accepts(forwarder))
 }
 
 func (f *Fleet) isAvoided(forwarder *Forwarder, meeting *Meeting) bool {

@@ -3,8 +3,6 @@ package placement
 import (
 	"slices"
 	"time"
-
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
 // unreachedTimeout is how long after its last report a meeting's search for a reachable forwarder ends.
@@ -27,14 +25,6 @@ func (u *unreachedForwarders) clearIfExpired(now time.Duration) (wasAvoided bool
 		wasAvoided, *u = u.isAvoided, unreachedForwarders{}
 	}
 	return wasAvoided
-}
-
-// minorityMoves bounds the moves that members who reach no forwarder cause for the others.
-type minorityMoves struct {
-	// memberIndexes has the members for whom the meeting has moved, until they connect.
-	memberIndexes map[uint32]bool
-	// cooldown doubles with each such move.
-	cooldown time.Duration
 }
 
 // LeaveUnreachedForwarder records that the members of meeting do not reach the forwarder with incarnation.
@@ -64,34 +54,4 @@ func (m *Meeting) ConfirmUnreachedForwarders() {
 // HasFailedToReach reports whether LeaveUnreachedForwarder has recorded incarnation.
 func (m *Meeting) HasFailedToReach(incarnation uint64) bool {
 	return slices.Contains(m.unreached.incarnations, incarnation)
-}
-
-// MoveForMinority reports whether it has started a move for the unconnected members of load. Another home zone
-// is preferred, because it shares less of their path. If meeting has several forwarders, its owner tries each instead.
-func (f *Fleet) MoveForMinority(now time.Duration, meeting *Meeting, load *clusterpb.MeetingLoad) bool {
-	f.now = now
-	state := &meeting.minority
-	for _, index := range load.ReconnectedMemberIndexes {
-		delete(state.memberIndexes, index)
-	}
-	indexes := slices.DeleteFunc(slices.Clone(load.UnconnectedMemberIndexes), func(index uint32) bool { return state.memberIndexes[index] })
-	if len(indexes)*largeMeetingMemberCount < max(meeting.GetMemberCount(), 1) || len(meeting.Shares) != 1 || !meeting.canMove(now, state.cooldown) {
-		return false
-	}
-	share := meeting.Shares[0]
-	otherHomeZones := slices.DeleteFunc(slices.Clone(f.zones), func(zone *Zone) bool { return zone == share.Forwarder.zone || zone.IsOverflow })
-	share.IsLeaving = true // Excludes its forwarder from the search.
-	isAllotted := f.placeWithMargin(meeting, zonePreference{otherHomeZones, {share.Forwarder.zone}}, max(share.load.Imminent, 1), getImminentKbps)
-	if share.IsLeaving = false; !isAllotted {
-		return false
-	}
-	f.startMove(share, MoveReasonDrain)
-	state.cooldown = min(2*max(state.cooldown, urgentMoveCooldown), optionalMoveCooldown)
-	if state.memberIndexes == nil {
-		state.memberIndexes = map[uint32]bool{}
-	}
-	for _, index := range load.UnconnectedMemberIndexes {
-		state.memberIndexes[index] = true
-	}
-	return true
 }

@@ -251,7 +251,7 @@ func (c *Coordinator) placeWaiting(now time.Duration) {
 func (c *Coordinator) selectForwarder(now time.Duration, t *transport) (selected *forwarder, areAllFull bool) {
 	areAllFull = true
 	for _, f := range c.forwarders {
-		if f.isLeaving || now < *f.findFullUntil(t) || slices.Contains(t.refusedBy, f.incarnation) {
+		if f.isLeaving || f.isFallback && len(t.member.triedForwarders) == 0 || now < *f.findFullUntil(t) || slices.Contains(t.refusedBy, f.incarnation) {
 			continue
 		}
 		areAllFull = false
@@ -269,6 +269,9 @@ func (c *Coordinator) isPreferred(candidate, earlier *forwarder, m *member) bool
 	}
 	if order := slices.Index(m.triedForwarders, candidate.incarnation) - slices.Index(m.triedForwarders, earlier.incarnation); order != 0 {
 		return order < 0
+	}
+	if candidate.isFallback != earlier.isFallback {
+		return earlier.isFallback
 	}
 	costKbps := m.cost.Full.Kbps
 	if len(c.members) <= smallMeetingSize && earlier.getFreeKbps() >= costKbps {

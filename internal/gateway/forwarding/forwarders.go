@@ -25,7 +25,7 @@ const (
 
 type forwarder struct {
 	incarnation                uint64
-	isLeaving                  bool
+	isLeaving, isFallback      bool
 	reservedKbps, capacityKbps int64
 	// admittedCost is the cost of transports.
 	admittedCost budget.Cost
@@ -113,6 +113,7 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 			c.sendClose(now, f)
 		}
 		f.reservedKbps, f.capacityKbps = int64(assigned.ReservedKbps), int64(assigned.Node.CapacityKbps)
+		f.isFallback = assigned.IsFallback
 		c.setLeaving(f, assigned.Leaving)
 	}
 	c.publishers.isUnsent = false

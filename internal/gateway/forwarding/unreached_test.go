@@ -20,3 +20,15 @@ func TestMemberWhoseTransportsDoNotConnectTriesEachForwarderInTurn(t *testing.T)
 	f.reportConnected(1, viewerIndex, 5, false)
 	require.Equal(t, uint64(1), replaceTransport(6))
 }
+
+func TestFallbackTakesOnlyMembersWhoHaveTriedTheOtherForwarders(t *testing.T) {
+	f := newMoveFixture(false)
+	assignment := assignForwarders(1, 1, 2, 3)
+	assignment.Forwarders[1].IsFallback = true
+	f.setAssignment(assignment)
+	f.findForwarder(3).isSuspect = true
+	for index, expectedForwarder := range []uint64{3, 2, 3} {
+		f.openTransport(viewerIndex, uint16(index+2), nil)
+		require.Equal(t, expectedForwarder, f.members[viewerIndex].findNewestTransport().forwarder.incarnation)
+	}
+}

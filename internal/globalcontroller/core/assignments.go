@@ -110,7 +110,7 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 	target.forgetEndedAbandonments()
 	for _, share := range target.placement.Shares {
 		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{
-			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving,
+			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving, IsFallback: share.IsFallback,
 			ReservedKbps: uint64(share.AllottedKbps), Abandoned: slices.Contains(target.abandoned, share.Forwarder.Incarnation),
 		})
 	}

@@ -56,8 +56,8 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 				target.placement.ConfirmUnreachedForwarders()
 				l.confirmSuspicions(reporter, entry)
 			}
-			if l.fleet.MoveForMinority(now, target.placement, entry) {
-				l.commitMoves([]*placement.Meeting{target.placement})
+			if l.fleet.AddFallback(now, target.placement, len(entry.UnconnectedMemberIndexes)) {
+				l.commitMeeting(target, nil)
 			}
 		}
 	}

@@ -7,47 +7,80 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 )
 
-// reportUnconnected completes the move that the report starts, if any.
-func (l *testLeader) reportUnconnected(load *clusterpb.MeetingLoad) (hasMoved bool) {
-	load.MeetingId = "class"
-	forwarder := listIncarnations(l.assignments["class"])[0]
-	l.reportReachability(forwarder, &clusterpb.ForwarderLoad{HasConnectedClient: true, Meetings: []*clusterpb.MeetingLoad{load}})
-	if hasMoved = l.assignments["class"].Forwarders[0].Leaving; hasMoved {
-		l.confirmStopped(l.assignments["class"], forwarder)
-	}
-	require.Equal(l.t, "active", l.GetNodeStatus(forwarder).State)
-	return hasMoved
+func (l *testLeader) reportClassMembers(incarnation uint64, memberCount uint32, unconnectedIndexes ...uint32) {
+	l.reportReachability(incarnation, &clusterpb.ForwarderLoad{HasConnectedClient: true, Meetings: []*clusterpb.MeetingLoad{
+		{MeetingId: "class", MemberCount: memberCount, CommittedKbps: 1000 * uint64(memberCount), UnconnectedMemberIndexes: unconnectedIndexes},
+	}})
 }
 
-func TestClassMovesOnceForAMemberWhoDoesNotReachItsForwarder(t *testing.T) {
-	leader := newTestLeader(t, 2)
-	leader.register(forwarderRole, "south-forwarder", "south")
-	leader.createMeeting("class", 20)
-	unconnected := &clusterpb.MeetingLoad{UnconnectedMemberIndexes: []uint32{7}}
-	require.True(t, leader.reportUnconnected(unconnected))
-	require.Equal(t, "south", leader.assignments["class"].Forwarders[0].Node.Zone)
-	leader.now += time.Hour
-	require.False(t, leader.reportUnconnected(unconnected), "the member reaches no forwarder")
-	require.False(t, leader.reportUnconnected(&clusterpb.MeetingLoad{ReconnectedMemberIndexes: []uint32{7}}))
-	require.True(t, leader.reportUnconnected(unconnected), "this is another fault")
-}
-
-func TestMemberWhoKeepsRejoiningCausesFewMoves(t *testing.T) {
-	leader, moveCount := newTestLeader(t, 2), 0
-	leader.createMeeting("class", 20)
-	for index := range uint32(45 * 6) {
-		if leader.now += 10 * time.Second; leader.reportUnconnected(&clusterpb.MeetingLoad{UnconnectedMemberIndexes: []uint32{index}}) {
-			moveCount++
+// describeClassForwarders returns the zone and state of each forwarder of the class.
+func (l *testLeader) describeClassForwarders() (descriptions []string) {
+	for _, assigned := range l.assignments["class"].Forwarders {
+		description := assigned.Node.Zone
+		if assigned.Leaving {
+			description += " leaving"
+		} else if assigned.IsFallback {
+			description += " fallback"
 		}
+		descriptions = append(descriptions, description)
 	}
-	require.Equal(t, 8, moveCount)
+	return descriptions
 }
 
-func TestAssemblyDoesNotMoveForOneMember(t *testing.T) {
-	leader := newTestLeader(t, 8)
-	leader.createMeeting("class", 60)
-	require.False(t, leader.reportUnconnected(&clusterpb.MeetingLoad{UnconnectedMemberIndexes: []uint32{7}}))
-	require.True(t, leader.reportUnconnected(&clusterpb.MeetingLoad{UnconnectedMemberIndexes: []uint32{7, 8}}))
+func startClassWithFallback(t *testing.T, northForwarderCount int, memberCount uint32) (leader *testLeader, primary, fallback uint64) {
+	leader = newTestLeader(t, northForwarderCount)
+	fallback = leader.register(forwarderRole, "south-forwarder", "south")
+	primary = listIncarnations(leader.createMeeting("class", int(memberCount)))[0]
+	leader.reportClassMembers(primary, memberCount, 7)
+	require.Equal(t, []string{"north", "south fallback"}, leader.describeClassForwarders())
+	return leader, primary, fallback
+}
+
+func TestUnconnectedMemberGetsAFallbackAndMovesNobodyElse(t *testing.T) {
+	for _, memberCount := range []uint32{20, 60} {
+		leader, primary, fallback := startClassWithFallback(t, 2, memberCount)
+		for index := range uint32(4) {
+			if leader.now += time.Hour; index == 2 {
+				leader.startTerm()
+				leader.SetMemberCount(leader.now, "class", int(memberCount))
+			}
+			leader.reportClassMembers(primary, memberCount-1, index)
+			leader.reportClassMembers(fallback, 1, 7)
+			leader.advance(10 * time.Second)
+			require.Equal(t, []string{"north", "south fallback"}, leader.describeClassForwarders()[:2], "growth may add a third to an assembly")
+		}
+		require.Equal(t, "active", leader.GetNodeStatus(primary).State)
+	}
+}
+
+func TestUnusedFallbackIsReleased(t *testing.T) {
+	leader, primary, fallback := startClassWithFallback(t, 2, 20)
+	reportAfter := func(delay time.Duration, unconnectedIndexes ...uint32) []string {
+		leader.now += delay
+		leader.reportClassMembers(primary, 20, unconnectedIndexes...)
+		leader.reportClassMembers(fallback, 0)
+		leader.advance(10 * time.Second)
+		return leader.describeClassForwarders()
+	}
+	require.Equal(t, []string{"north", "south fallback"}, reportAfter(time.Minute))
+	require.Equal(t, []string{"north", "south leaving"}, reportAfter(10*time.Minute))
+	leader.confirmStopped(leader.assignments["class"], fallback)
+	require.Equal(t, []string{"north", "south fallback"}, reportAfter(time.Minute, 7))
+}
+
+func TestClassFailsOverWithinItsZoneDespiteAFallback(t *testing.T) {
+	leader, primary, _ := startClassWithFallback(t, 2, 20)
+	leader.ExpireNodes(leader.now, []uint64{primary})
+	leader.commitAll()
+	require.Equal(t, []string{"south fallback", "north"}, leader.describeClassForwarders())
+}
+
+func TestFallbackTakesTheClassFromTheOnlyOtherForwarder(t *testing.T) {
+	leader, _, _ := startClassWithFallback(t, 1, 20)
+	leader.commitDrain(core.DrainTarget{Zone: "north"})
+	leader.advance(2 * time.Second)
+	require.Equal(t, []string{"north leaving", "south"}, leader.describeClassForwarders())
 }

@@ -9,6 +9,18 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
+// reportUnconnected completes the move that the report starts, if any.
+func (l *testLeader) reportUnconnected(load *clusterpb.MeetingLoad) (hasMoved bool) {
+	load.MeetingId = "class"
+	forwarder := listIncarnations(l.assignments["class"])[0]
+	l.reportReachability(forwarder, &clusterpb.ForwarderLoad{HasConnectedClient: true, Meetings: []*clusterpb.MeetingLoad{load}})
+	if hasMoved = l.assignments["class"].Forwarders[0].Leaving; hasMoved {
+		l.confirmStopped(l.assignments["class"], forwarder)
+	}
+	require.Equal(l.t, "active", l.GetNodeStatus(forwarder).State)
+	return hasMoved
+}
+
 func (l *testLeader) reportUnconnectedMajority() (hasMoved bool) {
 	return l.reportUnconnected(&clusterpb.MeetingLoad{HasUnconnectedMajority: true})
 }
