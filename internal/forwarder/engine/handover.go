@@ -212,7 +212,7 @@ func (s *slot) seekKeyframe(now time.Duration, stream *stream) {
 	if session.loop.isDenied() && s.cursor.IsAwaitingDownshift() {
 		// The replay is smaller than the backlog that it replaces.
 		budgetBytes = math.MaxInt
-	} else if session.loop.governor.AllowsReplays() {
+	} else if session.loop.governor.AllowsReplays() || s.hasDelayedKeyframe() {
 		budgetBytes = bandwidth.getReplayBudget(now)
 	}
 	// The keyframe of a move is a round trip old when the viewer connects, and the next one may take 500 ms.

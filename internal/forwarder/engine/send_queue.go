@@ -27,6 +27,8 @@ type sendQueue struct {
 	isCatchingUp bool
 	// nextSlotIndex is where the round-robin over video slots continues.
 	nextSlotIndex uint8
+	// seekTime is when the slots last looked for a keyframe.
+	seekTime time.Duration
 }
 
 func (q *sendQueue) seekReadySlots(now time.Duration) {
@@ -35,6 +37,7 @@ func (q *sendQueue) seekReadySlots(now time.Duration) {
 			slot.seekNewestStream(now)
 		}
 	}
+	q.seekTime = now
 }
 
 // collectAudio adds all ready audio to the burst, regardless of the pacer, and returns its IP size.

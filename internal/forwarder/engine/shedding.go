@@ -145,7 +145,18 @@ func (s *slot) isFirstTile() bool {
 func (s *slot) isStartDeferred() bool {
 	session := s.session
 	return s.cursor.GetLog() == nil && !s.isFirstTile() &&
-		(!session.loop.governor.AllowsStarts() || session.hasNarrowLink && session.mainSlot != nil && session.mainSlot.isYieldingBandwidth())
+		(!session.loop.governor.AllowsStarts() && !s.hasDelayedKeyframe() || session.hasNarrowLink && session.mainSlot != nil && session.mainSlot.isYieldingBandwidth())
+}
+
+// hasDelayedKeyframe reports whether a slot without a picture has a keyframe that only the loop's lateness has aged.
+// The keyframes of other sources can make the loop as late at each further one, so that the tile would never start.
+func (s *slot) hasDelayedKeyframe() bool {
+	stream := s.source.findActiveStream()
+	if stream == nil || s.cursor.GetLog() != nil || s.session.loop.isStarved() {
+		return false
+	}
+	start := stream.log.FindKeyframe()
+	return start != nil && s.session.seekTime-start.ArrivalTime <= packetlog.FreshKeyframeAge && s.session.loop.now-start.ArrivalTime <= maxTimelyBacklog
 }
 
 // isYieldingBandwidth is isYieldingLayer, unless the source has stopped that layer. No keyframe is requested for such a downshift.
