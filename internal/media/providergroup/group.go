@@ -72,6 +72,8 @@ type group struct {
 	// The delay has been about constantDelay since constantDelayStart.
 	constantDelay, constantDelayStart time.Duration
 	foreignDelayEnd                   time.Duration
+	// wasSeparate means that the delays of the previous measurement differed. One alone may span the end of a drain.
+	wasSeparate bool
 }
 
 func (g *group) addObservation(m *Member, o congestion.Observation) {
@@ -212,7 +214,9 @@ func (g *group) isDelayForeign(now time.Duration) bool {
 	// A ramp proves that the cuts have drained the queue before.
 	isSeparate := !isOneQueue && g.measurement.getVariation()*float32(delay) > float32(congestedQueueDelay/2) &&
 		g.rampStart == 0 && duration >= 2*measurementDuration && isWithin(g.measurement.getGrowth(), 1, 1-drainingGrowth)
-	return g.isCongested() && (isUnchanged || isSeparate)
+	wasSeparate := g.wasSeparate
+	g.wasSeparate = isSeparate
+	return g.isCongested() && (isUnchanged || isSeparate && wasSeparate)
 }
 
 func (g *group) continueRamp(now time.Duration) {

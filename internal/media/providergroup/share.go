@@ -24,8 +24,9 @@ func (g *group) applyMeasurement(now time.Duration) {
 	isExceeded := !m.hasPadding && m.getQueueDelay() > exceededQueueDelay && m.getGrowth() > drainingGrowth
 	isStillFalling := now < g.trend.steepEnd && m.getGrowth() > 1 && m.getAllocatedKbps() > capacityKbps
 	capacityKbps = m.subtractDither(capacityKbps)
-	if isStillFalling {
-		// There is no time for the fleet's agreement.
+	isBaseLoadHigh := m.computeLoadKbps(0, g.baseShareKbps) > capacityKbps*cautiousLoad
+	if isStillFalling && isBaseLoadHigh {
+		// Enhancement layers cannot absorb the fall until the fleet agrees.
 		g.baseShareKbps = min(g.baseShareKbps, m.findShare(capacityKbps*targetLoad)*baseShareGain)
 	}
 	switch constantTime := now - g.constantDelayStart; {

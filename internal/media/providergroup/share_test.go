@@ -102,7 +102,8 @@ func TestJitterAtDrainedQueueDoesNotCountAsSeparateDownloads(t *testing.T) {
 		g.measurement.addReport(&Member{demand: speaker}, congestion.Observation{SendSpan: measurementDuration, ArrivalSpan: measurementDuration, QueueDelay: delayUnit * 9 / 5})
 		g.congested, g.limitedSeconds = g.measurement.signals, g.measurement.sendSeconds
 		require.False(t, g.isDelayForeign(0))
-		require.Equal(t, isForeign, g.isDelayForeign(2*measurementDuration), "delays from %v", delayUnit)
+		require.False(t, g.isDelayForeign(2*measurementDuration), "first measurement with different delays")
+		require.Equal(t, isForeign, g.isDelayForeign(3*measurementDuration), "delays from %v", delayUnit)
 	}
 }
 
