@@ -50,11 +50,20 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 	publisherCost := senders.ComputeCost().Subtract(m.senders.ComputeCost())
 	r.setIdleTiles(added, cost, admit.Tiles)
 	r.setIdleCamera(added, admit.HasNoSource)
+	// A retained reservation is part of the committed cost, so it cannot be refused.
+	member, addedCost := memberKey{m.id, admit.Transport.GetMemberIndex()}, cost.Add(publisherCost)
+	retained, isRetained := r.retainedReservations[member]
+	if isRetained = isRetained && retained.cost.Max(cost) == retained.cost; isRetained {
+		r.dropRetainedReservation(member)
+		r.budget.ReplaceCost(budget.Cost{}, addedCost)
+		addedCost = budget.Cost{}
+	}
+	added.isPreemptible = admit.IsPreemptible && !isRetained
 	var err error
 	if kind := convertAdmissionClass(admit); added.parameters == nil || added.isAdopted {
-		err = r.budget.Admit(kind, cost.Add(publisherCost))
+		err = r.budget.Admit(kind, addedCost)
 	} else {
-		err = r.budget.AdmitHandshake(r.system.ReadClock(), kind, cost.Add(publisherCost))
+		err = r.budget.AdmitHandshake(r.system.ReadClock(), kind, addedCost)
 	}
 	if err != nil {
 		r.clearIdleCosts(added)
@@ -66,13 +75,14 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 	return nil
 }
 
-// freeTransport undoes reserveTransport and all later changes of the layout.
-func (r *registry) freeTransport(m *meeting, t *transport) {
+// freeTransport undoes reserveTransport and all later changes of the layout, and returns their cost.
+func (r *registry) freeTransport(m *meeting, t *transport) budget.Cost {
 	previous := m.computeCost()
 	m.senders.Count -= t.countPublishers()
 	r.setViewerCost(m, t, budget.Cost{})
 	r.clearIdleCosts(t)
 	r.budget.ReplaceCost(previous, m.computeCost())
+	return previous.Subtract(m.computeCost())
 }
 
 func (r *registry) setViewerCost(m *meeting, t *transport, cost budget.Cost) {

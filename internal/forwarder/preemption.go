@@ -47,7 +47,11 @@ func (r *registry) isReleased(p preemptibleTransport) bool {
 
 // updatePreemptible follows each calibration. Once all reservations fit the capacity, no transport is preemptible.
 func (r *registry) updatePreemptible() {
+	r.expireRetainedReservations()
 	if r.preemptible = slices.DeleteFunc(r.preemptible, r.isReleased); !r.budget.IsOvercommitted() {
+		for _, p := range r.preemptible {
+			p.transport.isPreemptible = false
+		}
 		r.preemptible = nil
 	}
 	r.preemptTransports()

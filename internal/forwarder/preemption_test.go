@@ -63,9 +63,65 @@ func TestReservedTilesPreemptTheNewestPreemptibleTransport(t *testing.T) {
 
 func TestPreemptibleTransportGetsAReservationOnceItFits(t *testing.T) {
 	f := startOvercommittedForwarder(t)
+	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Commit{Commit: makeGalleryKey(4)}})
 	for _, memberIndex := range []uint32{1, 2, 3} {
-		f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: makeGalleryKey(memberIndex)}})
+		f.releaseGallery(memberIndex)
 	}
 	require.Equal(t, 1, f.subscribeGallery(4, 1))
+	require.Len(t, f.registry.preemptible, 1, "member 1 may reconnect")
+	f.registry.collectLoad(time.Now().Add(reservationRetentionTime))
+	require.Equal(t, 1, f.subscribeGallery(4, 1))
 	require.Empty(t, f.registry.preemptible)
+	require.Empty(t, f.registry.retainedReservations)
+}
+
+func (f *testForwarder) releaseGallery(memberIndex uint32) {
+	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: makeGalleryKey(memberIndex)}})
+}
+
+func (f *testForwarder) findLastPreemptedMember() int {
+	event := f.findLastEvent(func(event *clusterpb.Event) bool { return event.GetTransportState().GetIsPreempted() })
+	return int(event.GetTransportState().GetTransport().GetMemberIndex())
+}
+
+func TestReplacedTransportKeepsItsReservation(t *testing.T) {
+	// A gateway skips the request for a reservation just after the forwarder has refused one to another member.
+	for _, isPreemptible := range []bool{true, false} {
+		f := startOvercommittedForwarder(t)
+		for range 2 {
+			f.releaseGallery(1)
+			f.registry.collectLoad(time.Now())
+			require.NotNil(t, f.admitGallery(1, isPreemptible).GetAdmitted())
+		}
+		require.Equal(t, 3, f.subscribeGallery(1, gallerySlotCount))
+		require.Equal(t, 4, f.findLastPreemptedMember())
+	}
+}
+
+func TestReplacedTransportPreemptsTheMemberThatTookItsCapacity(t *testing.T) {
+	f := startOvercommittedForwarder(t)
+	require.Equal(t, 3, f.subscribeGallery(2, gallerySlotCount))
+	f.releaseGallery(1)
+	require.NotNil(t, f.admitGallery(5, true).GetAdmitted())
+	require.NotNil(t, f.admitGallery(1, false).GetAdmitted())
+	require.Equal(t, 5, f.findLastPreemptedMember())
+}
+
+func TestReplacedPreemptibleTransportGetsNoReservation(t *testing.T) {
+	f := startOvercommittedForwarder(t)
+	f.releaseGallery(2)
+	requireRefusal(t, f.admitGallery(2, false), signaling.CodeOverloaded, "base egress")
+}
+
+func TestFirstTransportTakesOverTheReservationWithoutMedia(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, galleryEgressKbps)
+	syncAll([]*testForwarder{f})
+	key := &clusterpb.TransportKey{MemberIndex: 1}
+	require.NotNil(t, f.executeAdmit(&clusterpb.Admit{Transport: key, AdmissionClass: rehomingClass, SlotLayers: make([]uint32, gallerySlotCount)}).GetAdmitted())
+	require.NotNil(t, f.admitGallery(2, true).GetAdmitted())
+	require.NotNil(t, f.admitGallery(1, true).GetAdmitted())
+	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: key}})
+	f.subscribeGallery(2, gallerySlotCount)
+	require.Equal(t, 1, f.subscribeGallery(1, gallerySlotCount))
+	require.Equal(t, 2, f.findLastPreemptedMember())
 }

@@ -51,7 +51,8 @@ type registry struct {
 	isStopped      bool
 	refusalCount   uint64
 	// preemptible is in the order of admission.
-	preemptible []preemptibleTransport
+	preemptible          []preemptibleTransport
+	retainedReservations map[memberKey]retainedReservation
 }
 
 // epochs orders the senders of a meeting's commands.
@@ -68,12 +69,13 @@ type closedMeeting struct {
 
 func newRegistry(config registryConfig) *registry {
 	return &registry{
-		registryConfig: config,
-		meetings:       map[string]*meeting{},
-		closedMeetings: map[string]closedMeeting{},
-		balancer:       newLoopBalancer(len(config.loops), config.budget.GetLoopKbps),
-		meter:          newWorkMeter(len(config.loops), config.system.ReadProcessCPUTime()),
-		loadTime:       config.system.ReadWallClock(),
+		registryConfig:       config,
+		meetings:             map[string]*meeting{},
+		closedMeetings:       map[string]closedMeeting{},
+		balancer:             newLoopBalancer(len(config.loops), config.budget.GetLoopKbps),
+		meter:                newWorkMeter(len(config.loops), config.system.ReadProcessCPUTime()),
+		retainedReservations: map[memberKey]retainedReservation{},
+		loadTime:             config.system.ReadWallClock(),
 	}
 }
 

@@ -31,6 +31,8 @@ type transport struct {
 	admitTime    time.Time
 	isAdopted    bool
 	isCommitted  bool
+	// isPreemptible is false for a transport with a reservation.
+	isPreemptible bool
 	// hasEverConnected is set by the first load report that finds the transport connected.
 	hasEverConnected bool
 }
@@ -90,11 +92,14 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 		return newRefusal(signaling.CodeOverloaded, "the forwarder is full: %v", err)
 	}
 	m.transports[key], m.pendingKeys[key] = added, struct{}{}
-	if admit.IsPreemptible {
+	if added.isPreemptible {
 		r.preemptible = append(r.preemptible, preemptibleTransport{m, key, added})
 	}
 	if added.parameters != nil {
 		r.startSession(m, key, added, admit)
+	}
+	if !added.isPreemptible {
+		r.preemptTransports()
 	}
 	return r.describeTransport(added)
 }
@@ -186,7 +191,11 @@ func (r *registry) releaseTransport(m *meeting, key engine.SessionKey) {
 		return
 	}
 	delete(m.transports, key)
-	r.freeTransport(m, transport)
+	isOvercommitted := r.budget.IsOvercommitted()
+	freedCost := r.freeTransport(m, transport)
+	if isOvercommitted && len(r.preemptible) > 0 && !transport.isPreemptible {
+		r.retainReservation(m, key.MemberIndex, freedCost)
+	}
 	r.loops[transport.loopIndex].RemoveSession(m.key, key)
 	if m.hasPublisher(key) {
 		r.syncLoops(m, false)
