@@ -115,6 +115,7 @@ func (s *stream) sendSubscription() {
 	if start := s.log.FindKeyframe(); start != nil {
 		state.last.KeyframeEnd = start.Sequence + 1
 	}
+	state.last.KeyframeRecoveryDelay = max(s.keyframeRecoveryTime-loop.now, 0)
 	state.sendTime, loop.relayScratch.outgoing.Subscription = loop.now, state.last
 	s.sendRelayMessage(relay.KindSubscribe, s.upstream)
 }
@@ -183,6 +184,7 @@ func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) 
 	if isRaised {
 		s.propagateDemand()
 	}
+	s.keyframeRecoveryTime = max(s.keyframeRecoveryTime, loop.now+subscription.KeyframeRecoveryDelay)
 	if !isKeyframeInTransit {
 		s.requestKeyframe(subscription.KeyframePriority)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
@@ -20,7 +21,18 @@ const (
 	// A newcomer may not replay an earlier keyframe, so that interval bounds its wait.
 	earlyKeyframeBurstCount = 2
 	earlyKeyframeInterval   = 2 * time.Second
+	// congestedKeyframeInterval applies as well before stream.keyframeRecoveryTime. A viewer whose link
+	// needs earlyKeyframeInterval for a keyframe would otherwise receive no other picture.
+	congestedKeyframeInterval = 30 * time.Second
 )
+
+// earlyKeyframeBudget limits the requests that precede packetlog.Log.AllowsKeyframeRequest.
+type earlyKeyframeBudget struct{ all, congested overload.Bucket }
+
+func (b *earlyKeyframeBudget) chargeRequest(now time.Duration, isCongested bool) bool {
+	return b.all.ChargeCost(now, earlyKeyframeInterval, earlyKeyframeBurstCount*earlyKeyframeInterval) &&
+		(!isCongested || b.congested.ChargeCost(now, congestedKeyframeInterval, earlyKeyframeBurstCount*congestedKeyframeInterval))
+}
 
 // fitScreens gives the base layer of each screen a rate that fits availableKbps. It takes more than quietScreenKbps only
 // from enhancement layers. A screen that needs more is queued, so it arrives later instead of being suspended.
@@ -68,13 +80,13 @@ func (s *stream) allowsReplay(admissionTime time.Duration) bool {
 
 // pollKeyframeRequest reports whether a keyframe request must go to the publisher now, and records it as sent.
 func (u *uplink) pollKeyframeRequest(now time.Duration) bool {
-	requests, bucket := &u.stream.keyframes, u.earlyKeyframeBucket
+	requests, remaining := &u.stream.keyframes, u.earlyKeyframes
 	// A retry asks for the keyframe that the first request has paid for.
 	isAllowed := requests.HasUnansweredRequest() || u.stream.log.AllowsKeyframeRequest(now) || requests.GetPendingPriority(now) == keyframe.PriorityUrgent &&
-		bucket.ChargeCost(now, earlyKeyframeInterval, earlyKeyframeBurstCount*earlyKeyframeInterval)
+		remaining.chargeRequest(now, now < u.stream.keyframeRecoveryTime)
 	if !isAllowed || !requests.PollRequest(now) {
 		return false
 	}
-	u.earlyKeyframeBucket = bucket
+	u.earlyKeyframes = remaining
 	return true
 }

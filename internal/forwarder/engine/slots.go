@@ -203,6 +203,9 @@ func (s *session) requestKeyframes() {
 				priority = keyframe.PriorityUrgent
 			}
 			stream.requestKeyframe(priority)
+			if slot.source.isScreen {
+				stream.keyframeRecoveryTime = max(stream.keyframeRecoveryTime, slot.cursor.GetKeyframeRecoveryTime())
+			}
 		}
 	}
 }

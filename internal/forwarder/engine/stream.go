@@ -40,6 +40,8 @@ type stream struct {
 
 	// reorderDeadline is when the cursors of an audio stream stop waiting for a missing packet, or zero.
 	reorderDeadline time.Duration
+	// keyframeRecoveryTime is the latest packetlog.Cursor.GetKeyframeRecoveryTime of a screen's viewers, here and downstream.
+	keyframeRecoveryTime time.Duration
 	// isTeacher gives an audio stream priority while it has speech.
 	isTeacher bool
 	// isRouted means that the gateway lists the stream as enabled.

@@ -64,10 +64,11 @@ type uplink struct {
 	senderReport     rtcppacket.ClockMapping
 	senderReportTime time.Duration
 
-	workBucket, earlyKeyframeBucket overload.Bucket
-	adopted                         adoptedUplink
-	clock                           uplinkClock
-	audio                           audioReception
+	workBucket     overload.Bucket
+	earlyKeyframes earlyKeyframeBudget
+	adopted        adoptedUplink
+	clock          uplinkClock
+	audio          audioReception
 }
 
 func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
@@ -191,7 +192,6 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 
 // discardPackets removes what the publisher has sent while its source was not forwarded.
 func (u *uplink) discardPackets() {
-	// The publisher's clock may have stood still meanwhile.
 	u.adopted.earlierTimestamps = timestampRange{}
 	u.stream.log.DiscardPackets()
 	if u.merger != nil {

@@ -43,8 +43,10 @@ type wireSource struct {
 	clockDelay time.Duration
 	// frameBytes has the payload size of each layer's frame.
 	frameBytes []int
-	audioLevel uint8
-	encodings  []*wireEncoding
+	// keyframeBytes is the least payload size of a keyframe's layers.
+	keyframeBytes int
+	audioLevel    uint8
+	encodings     []*wireEncoding
 	// computeDelay, if set, returns the uplink delay of a packet.
 	computeDelay func(stamp wireStamp, isRepair bool) time.Duration
 
@@ -105,6 +107,9 @@ func (s *wireSource) sendFrame() {
 	now, isKeyframe := s.client.meeting.now, s.needsKeyframe
 	s.nextTime, s.needsKeyframe = now+s.interval, false
 	for layer, frameBytes := range s.frameBytes {
+		if isKeyframe {
+			frameBytes = max(frameBytes, s.keyframeBytes)
+		}
 		encodingIndex := min(layer, len(s.encodings)-1)
 		encoding, partCount := s.encodings[encodingIndex], (frameBytes+maxPacketBytes-1)/maxPacketBytes
 		if layer == encodingIndex {

@@ -74,6 +74,9 @@ type Subscription struct {
 	KeyframePriority keyframe.Priority
 	// KeyframeEnd is one more than the sequence number of the newest keyframe downstream, or zero.
 	KeyframeEnd uint32
+	// KeyframeRecoveryDelay is the time until every viewer of a screen downstream can take another keyframe.
+	// Zero is not encoded, and earlier releases ignore it.
+	KeyframeRecoveryDelay time.Duration
 }
 
 // Message is a decoded message. Only the body field of its Kind is meaningful.
@@ -113,6 +116,9 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 	case KindSubscribe:
 		buffer = append(buffer, m.Subscription.LayerCount, byte(m.Subscription.KeyframePriority))
 		buffer = order.AppendUint32(buffer, m.Subscription.KeyframeEnd)
+		if delay := m.Subscription.KeyframeRecoveryDelay; delay > 0 {
+			buffer = order.AppendUint64(buffer, uint64(delay))
+		}
 	case KindStatus:
 		buffer = order.AppendUint32(order.AppendUint64(buffer, m.ClockMapping.NTPTime), m.ClockMapping.Timestamp)
 		buffer = order.AppendUint32(buffer, m.NextSequence)
@@ -154,7 +160,10 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 		}
 	case m.Kind == KindSubscribe && len(body) >= subscribeBytes &&
 		body[0] <= packetlog.LayerCount && keyframe.Priority(body[1]) <= keyframe.PriorityUrgent:
-		m.Subscription = Subscription{body[0], keyframe.Priority(body[1]), order.Uint32(body[2:])}
+		m.Subscription = Subscription{body[0], keyframe.Priority(body[1]), order.Uint32(body[2:]), 0}
+		if len(body) >= subscribeBytes+8 {
+			m.Subscription.KeyframeRecoveryDelay = time.Duration(order.Uint64(body[subscribeBytes:]))
+		}
 	case m.Kind == KindStatus && len(body) >= statusBytes:
 		m.ClockMapping = rtcppacket.ClockMapping{NTPTime: order.Uint64(body), Timestamp: order.Uint32(body[8:])}
 		if m.NextSequence = 0; len(body) >= statusBytes+4 {

@@ -64,6 +64,8 @@ type Cursor struct {
 	nextCopyIndex uint64
 	// A queueing cursor began its latest picture at pictureTime, and IsSendingSlowly until slowPictureEnd.
 	pictureTime, slowPictureEnd time.Duration
+	// keyframeRecoveryTime is the result of GetKeyframeRecoveryTime.
+	keyframeRecoveryTime time.Duration
 
 	rewriter
 }

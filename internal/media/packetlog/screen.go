@@ -119,12 +119,18 @@ func (c *Cursor) IsScreenUnchanged(now time.Duration) bool {
 	return c.IsQueueing() && now-c.pictureTime > maxScreenPictureInterval
 }
 
+// GetKeyframeRecoveryTime returns when a queueing cursor has had as long for other pictures as its latest keyframe took.
+func (c *Cursor) GetKeyframeRecoveryTime() time.Duration { return c.keyframeRecoveryTime }
+
 // NoteRepair records a retransmission, which prolongs the transfer of a queueing cursor's picture.
 func (c *Cursor) NoteRepair(now time.Duration) { c.slowPictureEnd = now + slowPictureHoldTime }
 
 // manageQueue runs before a queueing cursor sends packet. It returns the packet to send instead, which is a newer keyframe's if it is late.
 func (c *Cursor) manageQueue(now time.Duration, packet *Packet) *Packet {
 	if c.insidePicture {
+		if packet.Intra {
+			c.keyframeRecoveryTime = now + min(now-c.pictureTime, maxScreenKeyframeSpacing)
+		}
 		if now-c.pictureTime > slowPictureDuration {
 			c.slowPictureEnd = now + slowPictureHoldTime
 		}

@@ -1,0 +1,34 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// A keyframe takes 2.7 s on the viewer's link, which is longer than earlyKeyframeInterval.
+func TestJoinsLeaveNarrowScreenViewerTimeForDeltaPictures(t *testing.T) {
+	for loopIndex := range 2 {
+		t.Run(fmt.Sprint("viewer on loop ", loopIndex), func(t *testing.T) {
+			m := newWireMeeting(t, 1)
+			screen := m.addPublisher(signaling.SourceScreen, 1)
+			screen.frameBytes, screen.keyframeBytes = []int{500}, 200_000
+			viewer := m.addViewer(loopIndex, 0, screen)
+			viewer.link.capacityKbps = 600
+			m.advanceTime(10 * time.Second)
+			startTime := m.now
+			for range 20 {
+				newcomer := m.addViewer(0, 0, screen)
+				m.scheduleTask(5*time.Second, func() { require.NotEmpty(t, newcomer.stampsBySource[screen.id]) })
+				m.advanceTime(1500 * time.Millisecond)
+			}
+			deltas := slices.DeleteFunc(viewer.listStampsSince(screen, startTime), func(stamp wireStamp) bool { return stamp.IsKeyframe })
+			require.Greater(t, len(deltas), 90, "of 150 pictures")
+		})
+	}
+}
