@@ -192,7 +192,7 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 
 // discardPackets removes what the publisher has sent while its source was not forwarded.
 func (u *uplink) discardPackets() {
-	u.adopted.earlierTimestamps = timestampRange{}
+	u.resetClock()
 	u.stream.log.DiscardPackets()
 	if u.merger != nil {
 		u.merger.DiscardPackets()

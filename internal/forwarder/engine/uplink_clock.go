@@ -29,11 +29,11 @@ type uplinkClock struct {
 	isReported bool
 }
 
-// timestampRange holds the tickCount timestamps after start.
+// timestampRange holds the tickCount timestamps from start on.
 type timestampRange struct{ start, tickCount uint32 }
 
 func (r timestampRange) containsTimestamp(timestamp uint32) bool {
-	return timestamp-r.start-1 < r.tickCount
+	return timestamp-r.start < r.tickCount
 }
 
 func (c *uplinkClock) isRunning(now time.Duration) bool {
@@ -48,6 +48,16 @@ func (u *uplink) observeTimestamp(timestamp uint32, arrivalTime time.Duration) {
 		dueTime = min(max(clock.dueTime+step+step/clockDriftDivisor, arrivalTime-maxUplinkQueueDelay), arrivalTime)
 	}
 	clock.timestamp, clock.arrivalTime, clock.dueTime = timestamp, arrivalTime, dueTime
+	u.reportClockChange()
+}
+
+// resetClock follows the enabling of a source. Its timestamps may have stood still, which is no queueing delay.
+func (u *uplink) resetClock() {
+	u.adopted.earlierTimestamps, u.clock.arrivalTime = timestampRange{}, 0
+	u.reportClockChange()
+}
+
+func (u *uplink) reportClockChange() {
 	if u.needsClockReport() && u.session.connection.keys != nil {
 		u.session.reportTransportState()
 	}
@@ -76,11 +86,12 @@ func (s *session) collectUplinkClocks() map[uint32]*clusterpb.UplinkClock {
 }
 
 // extrapolateClock returns the timestamps that the publisher has used from the report of adopted until the adoption began.
+// That includes the reported one, because the report may precede the last packet of its picture.
 func (u *uplink) extrapolateClock(adopted *clusterpb.Association) timestampRange {
 	clock := adopted.UplinkClocks[u.ssrc]
 	if clock == nil {
 		return timestampRange{}
 	}
 	age := time.Duration(adopted.AgeMs+uint64(clock.AgeMs)) * time.Millisecond
-	return timestampRange{clock.Timestamp, u.getLog().ConvertToTicks(min(age, maxClockExtrapolation))}
+	return timestampRange{clock.Timestamp, u.getLog().ConvertToTicks(min(age, maxClockExtrapolation)) + 1}
 }

@@ -166,3 +166,43 @@ func TestSuccessorIgnoresAudioRepairsForRunningPredecessor(t *testing.T) {
 		})
 	}
 }
+
+// The start of a stream is reported at its first packet, so the reported index excludes the rest of that picture.
+func TestSuccessorRejectsReplayFromTheRestOfTheReportedPicture(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	camera := m.addPublisher(signaling.SourceCamera, 1)
+	viewer, encoding := m.addViewer(0, 0, camera), camera.encodings[0]
+	firstIndex := encoding.nextIndex
+	m.advanceTime(time.Second)
+	camera.needsKeyframe = true
+	m.advanceTime(200 * time.Millisecond)
+	camera.nextTime = m.now + 500*time.Millisecond
+	m.advanceTime(400 * time.Millisecond)
+	camera.client.connectTo(1)
+	for index := firstIndex; index < encoding.nextIndex; index++ {
+		camera.sendPacket(encoding.history[uint16(index)], false)
+	}
+	m.advanceTime(2 * time.Second)
+	require.Greater(t, len(viewer.listStampsSince(camera, m.now-time.Second)), 25)
+}
+
+func TestSuccessorAcceptsAudioAfterMutesBelowClockIdleTimeout(t *testing.T) {
+	for _, speechDuration := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		const muteDuration = 350 * time.Millisecond
+		m := newWireMeeting(t, 1)
+		microphone := m.addPublisher(signaling.SourceMicrophone, 1)
+		viewer := m.addViewer(0, 0)
+		m.advanceTime(time.Second)
+		for range 2 {
+			microphone.isPaused, microphone.clockDelay = true, microphone.clockDelay+muteDuration
+			microphone.setEnabled(false)
+			m.advanceTime(muteDuration)
+			microphone.isPaused = false
+			microphone.setEnabled(true)
+			m.advanceTime(speechDuration)
+		}
+		microphone.client.connectTo(1)
+		m.advanceTime(20 * audioFrameDuration)
+		require.Greater(t, len(viewer.listStampsSince(microphone, m.now-20*audioFrameDuration)), 15)
+	}
+}
