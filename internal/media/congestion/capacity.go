@@ -102,6 +102,12 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	return true
 }
 
+// discountSamples replaces all samples by the smallest one at the estimate, which the next ones outweigh.
+func (e *capacityEstimator) discountSamples() {
+	e.sampleCount = min(e.sampleCount, 1)
+	e.samples[e.newestIndex].transfer = transfer{byteCount: minSampleBytes, seconds: minSampleBytes / float32(e.estimate), trainCount: 1}
+}
+
 // getUncertainty returns the ratio of the estimate to its lower bound.
 func (e *capacityEstimator) getUncertainty() rate { return e.estimate / e.lowerBound }
 

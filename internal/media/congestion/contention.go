@@ -105,7 +105,9 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 	hasGrown := foreignDelay > t.lowestDelay+standingQueueDelay/2+d.jitter
 	// The first packets of a download can pass for a collapse, until bursts show the previous capacity again.
 	hasCollapsed := c.getState(now) == stateCollapsed && c.capacity.estimate < c.capacityBeforeCollapse*collapseShare
-	isExplained := c.shared.IsCongested || hasCollapsed && !t.hasLastingForeignQueue(now)
+	// A coordinator's cut would have drained the queue by now, so it is no reason to let a contention expire.
+	hasOutlastedCut := c.isContended(now) && now-t.lastEmptyTime > 2*stateDuration
+	isExplained := c.shared.IsCongested && !hasOutlastedCut || hasCollapsed && !t.hasLastingForeignQueue(now)
 	if !isExplained && (hasGrown || r.lostCount > 0 && (c.loss.meanShare > queueLossShare || c.IsRecovering(now))) {
 		t.endTime, t.lowestDelay = now+contentionDuration, foreignDelay
 	}

@@ -215,8 +215,10 @@ func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
 // EstimateKbps returns the estimated capacity of the path.
 func (c *Controller) EstimateKbps() int { return c.estimate.toKbps() }
 
-// GetProvenKbps returns the part of the estimate that two consecutive samples have shown beyond their noise.
-func (c *Controller) GetProvenKbps() int { return min(c.estimate, c.capacity.provenRate).toKbps() }
+// GetProvenKbps returns the part of the estimate that two consecutive samples have shown beyond twice their noise.
+func (c *Controller) GetProvenKbps() int {
+	return min(c.estimate, c.capacity.provenRate/min(c.capacity.getUncertainty(), reboundGain)).toKbps()
+}
 
 // GetRoundTripTime returns the smoothed round-trip time, including queueing.
 func (c *Controller) GetRoundTripTime() time.Duration { return c.roundTripTime + c.delay.ownQueueDelay }

@@ -245,7 +245,7 @@ func (d *delayTracker) finishReport(now time.Duration, capacity rate, isOverload
 		d.addJitterSample(time.Duration(errorSeconds * float32(time.Second)))
 	}
 	sample := d.bursts
-	if d.isOwnQueue {
+	if d.isOwnQueue && !d.hasForeignQueue() {
 		sample = d.busyPeriods
 	}
 	// In an own queue, the train continues in the next report.

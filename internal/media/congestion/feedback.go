@@ -133,11 +133,12 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 // updateCapacity finishes the report's sample, and reports whether the estimator has used it.
 func (c *Controller) updateCapacity(now time.Duration, r report) (hasSample bool) {
 	d, previousCapacity := &c.delay, c.capacity.estimate
-	wasOwnQueue := d.isOwnQueue && !d.hasForeignQueue()
+	wasOwnQueue := d.isOwnQueue
 	serialized := d.finishReport(now, min(previousCapacity, c.capacity.latest), c.getState(now) != stateSteady || c.HasLongQueue())
-	if wasOwnQueue && d.hasForeignQueue() {
+	if wasOwnQueue && !d.isOwnQueue && d.hasForeignQueue() {
 		// The earlier samples include the other traffic's packets.
-		c.capacity.sampleCount, c.contention.meanCount = min(c.capacity.sampleCount, 1), 0
+		c.capacity.discountSamples()
+		c.contention.meanCount = 0
 	}
 	if !d.hasForeignQueue() && d.ownBacklog.seconds > serialized.seconds && c.capacity.isRefutedBy(d.ownBacklog, d.getSpacingNoise()) {
 		// The link was busy throughout, so its delivery rate replaces the samples of single bursts.
