@@ -10,4 +10,4 @@
 
 **Cost.** Without witnesses, a gap of under 3.5 s no longer delays a resignation.
 
-**Test.** `TestPollsOfForwardersWithoutWitnessesCountAsContinuous`.
+**Test.** `TestPollsOfForwardersWithoutWitnessesCountAsContinuous`. In six runs of the tester's script, the leader resigned after 6.5 to 6.7 s.

@@ -12,4 +12,6 @@ Cancelling a failed move was rejected: the old transport stops before the client
 
 **Cost.** The meeting spans two forwarders, so it has a relay, is not balanced, and a mute waits for both. A member who reached only the fallback had video after 20.8 s. A partition of the fallback's zone for 2.9 s, and its kill, froze nobody else. A lasting partition between just the two forwarders fenced the first, with a freeze of 0.4 s (one or two runs each).
 
+Beside gateways or forwarders of `476af7e`, nobody froze either (three runs). Two firewalled students made the idle fallbacks of that release fail `/readyz`, one after the other.
+
 **Test.** `TestUnconnectedMemberGetsAFallbackAndMovesNobodyElse` and the others in its file, `TestFallbackTakesOnlyMembersWhoHaveTriedTheOtherForwarders`, `TestUnconnectedMembersDoNotMakeTheirFallbackUnreachable`. The tester's script shows no freeze.
