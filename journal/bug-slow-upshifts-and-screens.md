@@ -4,8 +4,17 @@
 
 **How it showed.** 15% of the upshifts on random links take over 2 s, and over 80% at 25 ms of jitter and a round trip of 150 ms. A moving screen is seconds late on a link below its rate.
 
-**Cause.** By reading only: under jitter, probes are twice as far apart, and several must prove the rate. A screen has one layer, and its keyframes are spaced by their size.
+**Token buckets: partly fixed.** They had 73% of the slow upshifts on random links. Each trial sent 64 kB slowly, although the previous one had emptied the bucket. It now sends what can have refilled. Upshifts within 2 s rose from 31 to 68% behind token buckets, and from 85.5 to 89.1% on random links, with no measured cost. Trials every 350 ms reached 84%, but smooth sessions fell from 87 to 79%.
 
-**Fix.** **Open.** None was tried.
+**Jitter: open after failed attempts.** The estimate needs 1 to 1.5 s. The step to layer 1 has used a keyframe by then, and the next is granted 950 ms later.
 
-**Test.** `TestLayersFitDifficultLinksInTime/recovery-with-jitter` and `TestMovingScreenStaysCurrentOnNarrowLink`, expected to fail.
+| Attempt | Within 2 s | Why it was not kept |
+|---|---|---|
+| None | 43% | |
+| No intermediate layer while the estimate rises | 42 to 44% | No gain |
+| Follow-up probes of twice the size, and sooner | 71% | No gain on random links, and fewer smooth sessions: 97.4% against 98.4% |
+| Keyframes for upshifts every 500 ms | 79%; with the probes 93% | Every viewer of the meeting pays for them, and `forwarder-crash.yaml` allows 12 in 10 s |
+
+**Screens: open.** A screen has one layer. On the test's link of 250 kbps, a keyframe of 50 kB takes 1.6 s, so even with keyframes alone the picture is 3.2 s old before the next replaces it. Pausing until a keyframe would shorten the packets' delay, which the test measures, and show nothing newer. A fix needs a second layer or a lower rate from the publisher, and was not built.
+
+**Test.** `TestUpshiftBehindTokenBucketSendsOnlyTheRefilledTokens`. Expected to fail: `TestLayersFitDifficultLinksInTime/recovery-with-jitter` and `TestMovingScreenStaysCurrentOnNarrowLink`.

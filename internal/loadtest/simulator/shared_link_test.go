@@ -2,7 +2,11 @@
 
 package simulator_test
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 func TestFewViewersShareLinkWithoutFreezes(t *testing.T) {
 	t.Parallel()
@@ -35,6 +39,39 @@ provider_groups: [{name: degraded, share: 1, shared_queue_ms: 120}]
 `,
 			linkChanges: "{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[6, 2500], [6.1, 380]]}",
 			criteria:    "min_shared_link_utilization: 0.65, min_smooth_session_share: 0.97",
+		},
+	})
+}
+
+func TestSmallProviderGroupKeepsItsLayers(t *testing.T) {
+	t.Parallel()
+	runRegressionCases(t, []regressionCase{{
+		name: "three-large-meetings", seedCount: knownBugSeedCount, knownBug: "small-group-oscillates", failurePattern: `layer_reversals_per_subscription_minute_p95 .* FAIL`,
+		scenario: buildClassScenario(40, 3, 30, lectureFields, fastLinkFields, `media: {audio_kbps: 0}
+provider_groups: [{name: degraded, share: 1, shared_queue_ms: 120}]
+link_changes: [{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[6, 2500], [6.1, 380]]}]
+pass_criteria: {max_layer_reversals_per_subscription_minute_p95: 2}`),
+	}})
+}
+
+func TestShareFollowsDeclineWithFewViewersPerForwarder(t *testing.T) {
+	t.Parallel()
+	buildDecline := func(durationS int, curve string) string {
+		return fmt.Sprintf(`duration_s: %d
+cluster: {zones: [{name: north, role: home, forwarder_count: 3, origin_share: 1}]}
+link_changes: [{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: %s}]
+`, durationS, curve) + strings.Replace(mixedProviderWorkload, "meeting_count: 16", "meeting_count: 6", 1)
+	}
+	// A wrong share of the base layers causes both: a suspended reference tile also delays a downshift.
+	const wrongSharePattern = "PROMISE 10 BROKEN|reference tile .* was suspended"
+	runRegressionCases(t, []regressionCase{
+		{
+			name: "far-below-base-layers", scenario: buildDecline(16, "[[5, 1800], [11, 400]]"),
+			seedCount: knownBugSeedCount, knownBug: "shared-link-late-downshift", failurePattern: wrongSharePattern,
+		},
+		{
+			name: "near-base-layers", scenario: buildDecline(22, "[[5, 1700], [18, 900]]"),
+			seedCount: 4 * knownBugSeedCount, knownBug: "shared-link-freezes", failurePattern: wrongSharePattern,
 		},
 	})
 }
