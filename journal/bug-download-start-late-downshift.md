@@ -8,10 +8,16 @@
 
 **Fix.** In a queue of over 120 ms, a backlog leaves at 75% of the capacity. A group takes no base layer from a viewer who already yields to a download. Counts are violations in 8 unused seeds of the tester's scenarios, in the simulator, before and after. 86 and 0, of 514 downshifts.
 
-**Still open.** With a queue of 300 ms, a round trip of 100 ms and jitter, 34 of 120 are late, against 94 before.
+**Second cause.** The download's growth counted only after 500 ms. Its queue overflows until about 1.4 s, and a repair through it comes too late. Short bursts let the share wander by 15% or more, which also ended the contention.
+
+**Second fix.** Growth counts after 200 ms, the share follows a mean, and tiles request keyframes while the queue overflows. A provider group that does not drain the queue lets no contention expire. In 32 unused seeds of the test's case, late downshifts fell from 314 to 42 of 960. The tester's scenario has 1 of 514, against 0.
+
+**Still open.** Most of the rest take under 2.1 s. In traced ones the queue overflowed for longer.
+
+**Cost of the second fix.** In the test's case, main tiles are frozen for 0.9% of the time instead of 0.3%, and thumbnails for 0.3% instead of 0.4%. Copies, smaller bursts and sending no repairs were tried, and did worse than the keyframes.
 
 **Failed attempts.** Faster pacing in every queue lowered the smooth share of `busy-households.yaml` from 99.4% to 98.5%.
 
 **Cost.** `busy-households.yaml --scale 0.5` had 2 violations in 20 seeds, against 4. The download's throughput was not measured.
 
-**Test.** `TestPacingExceedsShareInLongQueueOfDownload`. The group's rule has no test of its own. `TestLayersFitDifficultLinksInTime/download-start` is expected to fail.
+**Test.** `TestPacingExceedsShareInLongQueueOfDownload`. The group's rule has no test of its own. `TestLayersFitDifficultLinksInTime/download-start` is expected to fail. `TestViolationsOnDifficultLinksAreRare/download-start` fails without the second fix.

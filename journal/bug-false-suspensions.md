@@ -8,10 +8,12 @@
 
 **Fix.** The default estimate rises to the requested base layers. After two brief falls, layers follow the mean capacity, and a rebound sets no ceiling. Counts are violations in 8 unused seeds of the tester's scenarios, in the simulator, before and after. Join: 76 and 0. Varying rate: 395 and 20. Three further synthetic traces, 4 seeds each: 3,000 and 466.
 
-**Still open.** A fall of a few hundred milliseconds, or heavy jitter on a nearly full link, still suspends the last tiles.
+**Second fix.** One low estimate had sufficed for a suspension, although no picture was near its deadline. Base layers now outlast any fall for 400 ms, unless the queue overflows or a picture is 270 ms behind. That replaces the mean capacity for keeping them. In 32 unused seeds of `varying-rate`, violations fell from 108 to 0, and in 8 of the tester's trace from 37 to 0. On that trace, thumbnails are frozen for 1.6% of the time instead of 1.2%. A needed suspension comes up to 0.4 s later.
+
+**Still open.** With 40 ms of jitter on a link that is 84% full, 8 seeds have 34 violations, against 369. The jitter is underestimated there, so the estimate is up to 20% too low. In `busy-households.yaml --scale 0.5`, seed 3006, loss beside a download set a ceiling that suspended a tile for 4 s.
 
 **Failed attempts.** Using the mean for pacing and enhancement layers too froze main tiles for 1.6% of the time, and 2.2% with a window of 1 s.
 
 **Cost.** On the tester's trace main tiles are frozen for 1.4% of the time instead of 0.8%, and thumbnails for 1.4% instead of 2.9%. Recorded traces were not run. A large gallery on a narrow link exceeds it further during its first round trip.
 
-**Test.** `TestBaseLayersThatFitAreNotSuspended/distant-gallery` and `TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall`. The case `varying-rate` is expected to fail.
+**Test.** `TestBaseLayersThatFitAreNotSuspended/distant-gallery` and `TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall`. The case `nearly-full-link-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/varying-rate` fails without the second fix.

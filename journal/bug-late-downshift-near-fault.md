@@ -6,6 +6,8 @@
 
 **Cause.** In two traced cases the forwarder was killed 0.7 to 0.8 s after the drop, so the failover's time was added. In the one of 4 s, the address also changed before the failover, and the client needed 1.6 s to notice its dead WebSocket.
 
-**Fix.** **Open.** None was tried.
+**Fix.** **Open.** The fixes of the estimator shorten the downshift around a kill: `random-links-kills.yaml` had 18 late ones in 16 seeds before, and 8 after. It has 27 of 22,235 in 48 unused seeds, which is the rate of earlier sweeps. The test's case, with address changes, has 73 of 1,280, against 65.
+
+**Failed attempt.** A client whose media is silent replaced its WebSocket 1 s sooner. That left 33 of 41 late downshifts and the same maximum, because the resume and the new transport take another second. It was not kept.
 
 **Test.** `TestLayersFitDifficultLinksInTime/collapse-near-kill-and-address-change`, expected to fail.

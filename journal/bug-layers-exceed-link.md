@@ -8,8 +8,14 @@
 
 **Fix.** Beside a download, base layers have the usual margin of 4%.
 
-**Still open.** With 30 ms of jitter, 12 of 120 drops to just below the layers took over 2 s. No fix was tried: the same error already suspends tiles that fit.
+**Second cause.** Under jitter a standing delay was rarely proven to be the own queue, and then only one report's delivery rate was used. Short, noisy bursts kept the estimate 10 to 30% too high.
+
+**Second fix.** Samples are weighted by their length. An unexplained delay gets a probe, and after 200 ms its likelier cause. The delivery rate of the whole busy period replaces the samples that it refutes. In 32 unused seeds of the test's case, late downshifts fell from 99 to 0 of 960.
+
+**Still open.** Other seeds have about 1 in 1,000. In three of four traced ones the own queue passed for a download. `random-links.yaml` is unchanged at 9 of 52,289; those were not traced.
+
+**Failed attempts.** A likelihood test for the time of the fall added nothing to the fix. Neither did a limit at the estimate's lower bound. The weights at first let a publisher's keyframes outgrow its uplink (`TestProvenRateStaysBelowCapacityUnderJitter`), and the probes made a provider group's throughput vary, so a limited group gets none.
 
 **Cost.** None measured in 20 seeds of `busy-households.yaml --scale 0.5`.
 
-**Test.** `TestBaseLayersBesideDownloadTolerateEstimateError`. `TestLayersFitDifficultLinksInTime/small-excess-with-jitter` is expected to fail.
+**Test.** `TestBaseLayersBesideDownloadTolerateEstimateError`. `TestLayersFitDifficultLinksInTime/small-excess-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/jitter-excess` fails without the second fix.

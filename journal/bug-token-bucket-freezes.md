@@ -8,10 +8,16 @@
 
 **Fix.** After a burst overflows at a much lower rate, the pacer keeps that rate for 1 minute. In 8 unused seeds of the tester's scenarios, smooth sessions rose from 71% to 100% for the downlink, and from 49% to 100% for the Go client's uplink. A browser paces its own uplink.
 
-**Still open.** If a bucket's rate falls to up to 25% below a gallery's base layers, 77 of 337 downshifts are late, against 80 of 344 before. Samples that include tokens overstate the rate.
+**Second cause.** If the rate fell slightly below the base layers, samples that include tokens overstated it. The backlog then overflowed the short queue again, and saved tokens brought tiles back.
+
+**Second fix.** The delivery rate of bug-layers-exceed-link.md. While a short queue overflows, base layers use 88.5% and are paced without gain. No tile is added on a rebound within 1 s, and repeated falls to one rate are no varying link. In 32 unused seeds, late downshifts fell from 141 to 2 of 576.
+
+**Still open.** About 1 in 250, mostly at an excess below 10%, whose first delays jitter hides for up to 1.7 s.
+
+**Cost of the second fix.** More real rises of a full link pass for a bucket, and need a trial. After 150 to 300 kbps at a round trip of 300 ms, upshifts within 2 s fell from 63% to 58%.
 
 **Failed attempts.** A floor of 1.3 times the layers' rate still overflowed a bucket of 20 kB.
 
 **Cost.** Keyframes stay slower for up to 1 minute after such a link recovers. Not measured.
 
-**Test.** `TestKeyframesDoNotFreezeNarrowLinks/policed-downlink` and `policed-uplink`. `TestLayersFitDifficultLinksInTime/small-excess-behind-token-bucket` is expected to fail.
+**Test.** `TestKeyframesDoNotFreezeNarrowLinks/policed-downlink` and `policed-uplink`. `TestLayersFitDifficultLinksInTime/small-excess-behind-token-bucket` is expected to fail. `TestViolationsOnDifficultLinksAreRare/bucket-excess` fails without the second fix.
