@@ -21,6 +21,15 @@ func (r *Roster) GetEmptyDurations(wallTime time.Time) (emptyDuration, unusedDur
 	return emptyDuration, emptyDuration
 }
 
+// HasBansForStartAfter reports whether a lesson that began early has bans, or has left them
+// at its end, and its scheduled start is after wallTime.
+func (r *Roster) HasBansForStartAfter(wallTime time.Time) bool {
+	lesson := &r.head.Lesson
+	// A start that is further from the last departure is that of a later lesson.
+	isEndedEarly := lesson.ID == 0 && wallTime.UnixMilli() < lesson.NextStartUnixMs && lesson.NextStartUnixMs <= r.head.EmptySinceUnixMs+earlyArrivalMs
+	return r.HasBans() && (isEndedEarly || lesson.isProvisional(wallTime.UnixMilli()))
+}
+
 // SetLobbyEmpty reports whether no join waits, so that the next commit stores the end of the last wait for a later owner.
 func (r *Roster) SetLobbyEmpty(isEmpty bool) {
 	r.lessonInput.hasLastWaitEnded = isEmpty && r.head.EmptySinceUnixMs != 0 && r.hasAnyLobbyEntry()
@@ -48,7 +57,7 @@ func (d *draft) recordEmptiness() {
 	}
 	if d.memberCount > 0 || !d.roster.lessonInput.hasLastWaitEnded {
 		d.head.LobbyEmptySinceUnixMs = 0
-	} else if d.head.LobbyEmptySinceUnixMs == 0 {
+	} else if d.head.LobbyEmptySinceUnixMs == 0 || slices.ContainsFunc(d.edited, func(p *Participant) bool { return p.LobbyEntry.Version > d.roster.version }) {
 		d.head.LobbyEmptySinceUnixMs = d.unixMs
 	}
 }

@@ -23,6 +23,8 @@ type Lesson struct {
 	// ScheduleStartUnixMs stays until the next lesson starts, if the lesson was bound to it.
 	ScheduleStartUnixMs int64
 	ScheduleDigest      uint64
+	// ScheduleAddedUnixMs is when the schedule with which the lesson began was first stored, or zero.
+	ScheduleAddedUnixMs int64
 	// HasReachedStart is set if the schedule was edited or moved after its start.
 	HasReachedStart bool
 	// IsScheduleBound is set once that schedule was matched with the running lesson, however early the lesson began.
@@ -176,7 +178,7 @@ func (d *draft) editAbsentSpeakers() []*Participant {
 // bindSchedule gives a new lesson its schedule.
 func (d *draft) bindSchedule(own *schedule) {
 	lesson := &d.head.Lesson
-	lesson.PreviousStartUnixMs, lesson.NextStartUnixMs = 0, 0
+	lesson.PreviousStartUnixMs, lesson.NextStartUnixMs, lesson.ScheduleAddedUnixMs = 0, 0, own.addedUnixMs
 	for _, s := range d.roster.lessonInput.schedules {
 		if s.startUnixMs < own.startUnixMs {
 			lesson.PreviousStartUnixMs = s.startUnixMs

@@ -56,7 +56,7 @@ func (r *Roster) matchSchedules(lesson Lesson, unixMs int64) (match scheduleMatc
 	switch {
 	case !isStored:
 		for _, neighborUnixMs := range []*int64{&lesson.PreviousStartUnixMs, &lesson.NextStartUnixMs} {
-			if s := input.findSchedule(*neighborUnixMs); s != nil && lesson.ID < s.addedUnixMs+earlyArrivalMs && unixMs < lesson.ID+moveTimeoutMs {
+			if s := input.findSchedule(*neighborUnixMs); s != nil && s.addedUnixMs > max(lesson.ScheduleAddedUnixMs, lesson.ID-earlyArrivalMs) && unixMs < lesson.ID+moveTimeoutMs {
 				// The lesson began between the two calls of a move to s.
 				*neighborUnixMs = 0
 			}

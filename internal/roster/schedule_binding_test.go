@@ -28,7 +28,7 @@ var (
 type scheduleSet map[int]signaling.LessonPolicy
 
 // storeSchedules replaces the owner, and reports the nearest of schedules and its neighbors, as the global leader does.
-// The schedules of the first call were added an hour earlier.
+// The schedules of the first call were added 10 minutes earlier.
 func (w *writer) storeSchedules(schedules scheduleSet) {
 	var nearest, previous *clusterpb.ScheduledLesson
 	getDistance := func(scheduled *clusterpb.ScheduledLesson) time.Duration {
@@ -36,7 +36,7 @@ func (w *writer) storeSchedules(schedules scheduleSet) {
 	}
 	addedTime, addedUnixMs := w.wallTime, map[int]int64{}
 	if w.addedUnixMs == nil {
-		addedTime = addedTime.Add(-time.Hour)
+		addedTime = addedTime.Add(-10 * time.Minute)
 	}
 	for _, minute := range slices.Sorted(maps.Keys(schedules)) {
 		addedUnixMs[minute] = cmp.Or(w.addedUnixMs[minute], addedTime.UnixMilli())

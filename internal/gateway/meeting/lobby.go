@@ -38,6 +38,7 @@ func (l *lobbyState) checkEntry(s *session) *signaling.Error {
 // enterLobby requires that checkEntry has returned nil.
 func (m *Meeting) enterLobby(s *session) {
 	l, client := &m.lobby, s.client
+	m.ending.lastUseTime = m.now
 	m.releaseIndex(s)
 	m.endJoinCount(s)
 	if other := l.byParticipant[s.key.participantID]; other != s {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -35,4 +36,39 @@ func TestNewOwnerCountsWaitAfterEndFromLastLobbyEntry(t *testing.T) {
 		c.advance(2 * time.Minute)
 		require.Equal(t, 1, c.endCount)
 	})
+}
+
+func TestWaitBetweenTwoTicksProlongsWaitAfterEnd(t *testing.T) {
+	for _, changesOwner := range []bool{false, true} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			c.addTeacher().moderate(signaling.ActionEnd, "")
+			for _, participantID := range []string{"a", "b", "c"} {
+				c.addWaitingStudent(participantID).upstream.Detach()
+				if c.advance(time.Minute); changesOwner {
+					c.replaceOwner()
+				}
+				c.advance(restrictedTimeout - 2*time.Minute)
+				require.Zero(t, c.endCount)
+			}
+		})
+	}
+}
+
+func TestBanForNextLessonOutlastsEmptyMeetingBeforeItsStart(t *testing.T) {
+	for _, message := range []signaling.ClientMessage{{Moderate: &signaling.Moderate{Action: signaling.ActionEnd}}, {Leave: &signaling.Empty{}}} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			teacher := c.addTeacher()
+			c.advance(40 * time.Minute)
+			c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(14 * time.Minute).UnixMilli()})
+			teacher.moderate(signaling.ActionBan, "banned")
+			teacher.request(message)
+			c.advance(16 * time.Minute)
+			require.Zero(t, c.endCount)
+			banned := c.newParticipant("banned", signaling.RoleStudent)
+			banned.sendJoin()
+			require.Equal(t, signaling.CodeBanned, banned.findErrorCode())
+			c.advance(restrictedTimeout)
+			require.Equal(t, 1, c.endCount)
+		})
+	}
 }
