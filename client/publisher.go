@@ -20,6 +20,8 @@ const (
 	maxQueueAge = time.Second
 	// maxQueuedBytes bounds the pacer's queue for an encoder that ignores EncoderTarget.QueueDelay.
 	maxQueuedBytes = 4 << 20
+	// minKeyframeTransferTime keeps EncoderTarget.MaxKeyframeBytes usable for an encoder when the pacer's queue is long.
+	minKeyframeTransferTime = keyframe.MaxTransferTime / 3
 )
 
 // ErrPictureDiscarded means that no transport could take a picture. Follow EncoderTarget to avoid it.
@@ -143,13 +145,16 @@ func (e *Engine) PublishAudio(now time.Duration, frame AudioFrame) error {
 	return nil
 }
 
-// computeMaxKeyframeBytes returns the payload that the uplink carries in keyframe.MaxTransferTime beside the audio.
+// computeMaxKeyframeBytes returns the payload that the uplink carries in keyframe.MaxTransferTime beside the audio
+// and the pacer's queue, behind which a keyframe waits.
 func (s *sender) computeMaxKeyframeBytes(now time.Duration) int {
 	videoKbps, payloadBytes := s.controller.GetProvenKbps(), s.transport.media.config.MaxPayloadBytes
 	if s.audio.isActive(now) {
 		videoKbps -= s.audioKbps
 	}
-	return max(videoKbps, 1) * int(keyframe.MaxTransferTime.Milliseconds()) / 8 * payloadBytes / (payloadBytes + uplinkOverheadBytes)
+	convertToBytes := func(duration time.Duration) int { return max(videoKbps, 1) * int(duration.Milliseconds()) / 8 }
+	ipBytes := max(convertToBytes(keyframe.MaxTransferTime)-s.queuedBytes, convertToBytes(minKeyframeTransferTime))
+	return ipBytes * payloadBytes / (payloadBytes + uplinkOverheadBytes)
 }
 
 // allocateLayers divides the uplink among the audio and the video sources that are being published.

@@ -192,3 +192,13 @@ func TestStartWithBaseLayerAsChromiumDoes(t *testing.T) {
 	require.Equal(t, 300, target.UplinkKbps)
 	require.Equal(t, 1, target.LayerCount)
 }
+
+func TestMaxKeyframeBytesLeavesTimeForQueuedPictures(t *testing.T) {
+	h, _ := startConnected(t)
+	h.raiseUplinkEstimate()
+	idleBytes := h.getCameraTarget().MaxKeyframeBytes
+	require.NoError(t, h.publishPicture(buildTestPicture(true, idleBytes/2)))
+	require.InEpsilon(t, idleBytes/2, h.getCameraTarget().MaxKeyframeBytes, 0.15, "only the first burst has left the pacer")
+	require.NoError(t, h.publishPicture(buildTestPicture(false, idleBytes)))
+	require.InDelta(t, idleBytes/3, h.getCameraTarget().MaxKeyframeBytes, 2)
+}
