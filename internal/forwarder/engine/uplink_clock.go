@@ -53,7 +53,7 @@ func (u *uplink) observeTimestamp(timestamp uint32, arrivalTime time.Duration) {
 
 // resetClock follows the enabling of a source. Its timestamps may have stood still, which is no queueing delay.
 func (u *uplink) resetClock() {
-	u.adopted.earlierTimestamps, u.clock.arrivalTime = timestampRange{}, 0
+	u.clock.arrivalTime = 0
 	u.reportClockChange()
 }
 

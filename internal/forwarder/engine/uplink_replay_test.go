@@ -169,6 +169,14 @@ func TestSuccessorIgnoresAudioRepairsForRunningPredecessor(t *testing.T) {
 
 // The start of a stream is reported at its first packet, so the reported index excludes the rest of that picture.
 func TestSuccessorRejectsReplayFromTheRestOfTheReportedPicture(t *testing.T) {
+	replayWholeStream(t, false)
+}
+
+func TestSuccessorRejectsReplayIfTheCheckPrecedesTheRoute(t *testing.T) {
+	replayWholeStream(t, true)
+}
+
+func replayWholeStream(t *testing.T, isCheckBeforeRoutes bool) {
 	m := newWireMeeting(t, 1)
 	camera := m.addPublisher(signaling.SourceCamera, 1)
 	viewer, encoding := m.addViewer(0, 0, camera), camera.encodings[0]
@@ -178,6 +186,7 @@ func TestSuccessorRejectsReplayFromTheRestOfTheReportedPicture(t *testing.T) {
 	m.advanceTime(200 * time.Millisecond)
 	camera.nextTime = m.now + 500*time.Millisecond
 	m.advanceTime(400 * time.Millisecond)
+	camera.client.isCheckBeforeRoutes = isCheckBeforeRoutes
 	camera.client.connectTo(1)
 	for index := firstIndex; index < encoding.nextIndex; index++ {
 		camera.sendPacket(encoding.history[uint16(index)], false)

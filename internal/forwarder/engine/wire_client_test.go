@@ -39,6 +39,8 @@ type wireClient struct {
 	cipher        *srtp.Context
 	rtcpIndex     uint32
 	downlinkDelay time.Duration
+	// isCheckBeforeRoutes makes a successor learn of the client's sources only after its connectivity check.
+	isCheckBeforeRoutes bool
 	// dropsPacket, if set, selects the downlink packets that are lost.
 	dropsPacket func(rtpheader.Header) bool
 	// omitsFeedback, if set, selects the received packets that transport-wide feedback does not report.
@@ -98,6 +100,14 @@ func (c *wireClient) connectTo(loopIndex int) {
 	if len(c.sessions) > 0 {
 		config.IsSuccessor, config.Adopted = true, c.association
 		c.association.AgeMs = uint64((c.meeting.now - c.associationTime).Milliseconds())
+		// A gateway omits the clocks of sources that are off.
+		for _, source := range c.sources {
+			for _, encoding := range source.encodings {
+				if !source.isOn {
+					delete(c.association.UplinkClocks, encoding.ssrc)
+				}
+			}
+		}
 	}
 	owner := c.meeting.loops[loopIndex].meetings[wireMeetingKey]
 	owner.addSession(config)
@@ -106,7 +116,11 @@ func (c *wireClient) connectTo(loopIndex int) {
 	s.selectAddress(getWireAddress(c.index))
 	s.connection.isChecked = true
 	s.commit()
-	c.meeting.syncRoutes()
+	if c.isCheckBeforeRoutes {
+		defer c.meeting.syncRoutes()
+	} else {
+		c.meeting.syncRoutes()
+	}
 	if config.Adopted != nil {
 		s.completeAdoption()
 	} else {

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"maps"
 	"math"
 	"net/netip"
 	"time"
@@ -71,12 +72,27 @@ func (c *Coordinator) startAdoption(now time.Duration, m *member) {
 			Keys:                  association.Keys,
 			TransportSequence:     association.TransportSequence,
 			NextUplinkIndexes:     association.NextUplinkIndexes,
-			UplinkClocks:          association.UplinkClocks,
+			UplinkClocks:          selectEnabledClocks(association, m.Sources),
 			AgeMs:                 uint64((now - m.adoption.reportTime).Milliseconds()),
 			IsPredecessorAssigned: c.findForwarder(m.adoption.incarnation) != nil,
 		},
 	})
 	t.isAdopted = true
+}
+
+// selectEnabledClocks omits the clocks of sources that are off. They may have stopped after the last report of a failed forwarder.
+func selectEnabledClocks(association *clusterpb.Association, sources signaling.MemberState) map[uint32]*clusterpb.UplinkClock {
+	isEnabled := map[signaling.SourceKind]bool{signaling.SourceMicrophone: sources.Microphone, signaling.SourceCamera: sources.Camera, signaling.SourceScreen: sources.Screen}
+	clocks := maps.Clone(association.UplinkClocks)
+	for _, stream := range association.Parameters.GetUplinkStreams() {
+		if !isEnabled[signaling.SourceKind(stream.Kind)] {
+			delete(clocks, stream.Ssrc)
+			for _, encoding := range stream.UpperEncodings {
+				delete(clocks, encoding.Ssrc)
+			}
+		}
+	}
+	return clocks
 }
 
 // isMoveCancelled reports whether t would adopt a transport that may stay, as when the target of its move has refused it.
