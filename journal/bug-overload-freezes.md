@@ -1,13 +1,32 @@
 # overload-freezes
 
-**Open.** Found by a model that read this journal, and by a model tester.
+**Partly fixed.** Found by a model that read this journal, and by a model tester.
 
-**Within the reserve,** seeds 7112, 7359 and 880102 of `random-overload` passed before any change to shedding, so their cause is unknown. After the fixes of `keyframe-fan-out` and `denial-rule-freezes-base-layers`, 129 of the first 130 such seeds from 991000 passed, which is no evidence of a gain. Seed 991199 had two freezes after a throttle, which were not traced.
+| Cause | Fix | Result in `random-overload` |
+|---|---|---|
+| A new thumbnail on a full loop missed keyframe after keyframe. Those of other sources made the loop over 80 ms late every 500 ms, and afterwards its own was too old | A tile takes a keyframe that only the loop's lateness has aged, unless the loop is starved | Seeds 7359 and 880102 pass. Of 47 small fleets with a surge and faults, 7 instead of 9 fail |
+| In a fleet of two, a starved forwarder's meetings could not use the other's base reserve of 15% | They can, as in a larger fleet | 40 small fleets with one throttle have 347 instead of 1,144 freezes, in 7 instead of 6 seeds |
 
-**Beyond it,** 11 of 15 small fleets with kills and a camera surge failed. No viewer froze unless a fault had touched it or its source.
+**Cost.** A second throttle hits a fuller forwarder: seed 4100014 went from 199 to 1,018 freezes.
 
-**Causes.** In each of six traced freezes, the viewer or its source had been refused re-homing: the survivors were full. In the other kind, a throttle leaves a forwarder less CPU time than its base layers need, and no other has room for its meetings.
+| Unused seeds | Failed within the reserve | Failed beyond it |
+|---|---|---|
+| 101 from 4100000, before these fixes and that of rehoming-refused | 0 of 58 | 21 of 43 |
+| 95 from 4400000 and 4400250, after them | 0 of 62 | 11 of 33 |
+
+**Still open, beyond the reserve.** In 2,099 of the second row's 2,249 freezes, the viewer or its source had been refused re-homing by full survivors. The other 150 were on a throttled forwarder. No viewer froze unless a fault had touched it or its source.
+
+Some of these cases are impossible at the present reserves. Nobody else has checked this yet, and it was not computed for each seed.
+
+- In a fleet of two, joins may fill 0.9 × 0.85 × 0.85 = 65% of each egress limit with base layers. With every camera on, one survivor needs 130% of its limit. Its CPU needs 2 × 0.9 × 0.85 × 0.765 × 0.8 + 0.2 = 114%.
+- Base layers take from 56% (a speaker with thumbnails) to 100% (a gallery) of the CPU time. A throttle below that share freezes them unless another forwarder has room.
+
+**Seen in the traces, and not changed.**
+
+- The governor withdraws a downshift if the lateness falls below 60 ms before its keyframe. A full loop can then request keyframes every 500 ms without shedding.
+- The generator's client drops a tile for 0.2 to 0.5 s if it learns of a camera before the change of speaker. Check 9 counts that on a loaded forwarder (seeds 4200017 and 4100375).
+- Before the first fix, a newcomer in seed 7359 sent its first picture 1.7 s after its admission, which froze one new tile for 280 ms.
 
 **Failed attempt.** A throttled loop adds layers whenever it has caught up, and falls behind again. Without upshifts for 4 s after a shortage, 4 instead of 3 of 20 seeds with throttles failed, with 585 instead of 688 freezes. That was not kept.
 
-**Test.** `TestKnownBugsOfOverloadAndFailover/only-survivor-is-throttled`.
+**Test.** `TestThumbnailStartsAtAKeyframeThatHasWaitedForALateLoop`, `TestOtherOfTwoForwardersUsesItsBaseReserveForAStarvedOne`. The open part: `TestKnownBugsOfOverloadAndFailover/only-survivor-is-throttled`.
