@@ -2,12 +2,19 @@
 
 **Found by** a model in a sweep of `narrow-uplink.yaml` in the simulator.
 
-**How it showed.** In about 1 of 50 seeds, a whole class froze for 200 to 233 ms on unimpaired links.
+**How it showed.** In 1 to 2 of 100 runs, a whole class froze for 200 to 233 ms on unimpaired links.
 
-**Cause.** In both traced seeds, a Go publisher with 1.5 Mbit/s added its third layer, and sent another keyframe 0.3 to 0.4 s later. `EncoderTarget.MaxKeyframeBytes` gave that one the whole 450 ms, although it waited in the pacer behind the backlog of the first. It arrived after 515 ms, and the encoder skipped pictures. A viewer's wait for a keyframe's layer was suspected, but both seeds freeze without it.
+**Cause.** In all three traced seeds, a publisher with 1.5 Mbit/s added its third layer with a keyframe, and sent another one 0.3 to 0.4 s later. That waited behind the backlog of the first, arrived after about 500 ms, and made the encoder skip pictures. The forwarder spaced its requests by a keyframe's transfer time only once the transfer had ended, so it could ask during it. The Go client's `EncoderTarget.MaxKeyframeBytes` also ignored the pacer's queue.
 
-**Fix.** The limit subtracts the pacer's queue, down to a third. Neither seed then has a violation of check 9. In 200 unused seeds of a smaller variant (4 classes of 12 for 20 s, uplinks of 1,400 to 1,900 kbps), check 9 had 3 violations, each in its own seed, against 17.
+**Fix.** Each packet of a keyframe postpones the next request. The client's limit subtracts its queue, down to a third.
 
-**Cost.** Such a keyframe loses a layer or quality. The enhancement ratio of that sweep stayed at 0.936. A browser does not use the limit, and was not measured.
+| Violations in unused seeds of 4 classes of 12 for 20 s, with uplinks of 1,400 to 1,900 kbps | Check 9 | Check 10 |
+|---|---|---|
+| 200 seeds, before and after the client's change | 17, 3 | 4, 4 |
+| 600 further seeds, before and after the forwarder's | 29, 6 in as many seeds | 14, 19 |
 
-**Test.** `TestMaxKeyframeBytesLeavesTimeForQueuedPictures`.
+**Wrong guesses.** A viewer's wait for a keyframe's layer was suspected, but two of the seeds freeze without it. The client's change alone left a frozen class in 1 of 72 seeds.
+
+**Cost.** A downshift that is decided during a slow keyframe now waits for the documented spacing. The enhancement ratio did not change. Browsers were not measured.
+
+**Test.** `TestKeyframeRequestWaitsForTheTransferOfThePreviousKeyframe`, `TestMaxKeyframeBytesLeavesTimeForQueuedPictures`.

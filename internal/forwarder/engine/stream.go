@@ -165,9 +165,13 @@ func (s *stream) measureKeyframe(now time.Duration, entry *packetlog.Packet, ipB
 	if entry.Timestamp == start.Timestamp && !s.source.isScreen {
 		s.keyframeSizes.AddPacket(int(entry.Layer), ipBytes)
 	}
-	if entry.Sequence >= start.Sequence && (entry.Marker || entry.Timestamp != start.Timestamp) {
+	if entry.Sequence < start.Sequence {
+		return
+	}
+	spacing := s.keyframes.ObserveTransfer(now, entry.ArrivalTime-start.ArrivalTime)
+	if entry.Marker || entry.Timestamp != start.Timestamp {
 		s.isReceivingKeyframe = false
-		s.log.SetKeyframeSpacing(s.keyframes.ObserveTransfer(now, entry.ArrivalTime-start.ArrivalTime))
+		s.log.SetKeyframeSpacing(spacing)
 		s.keyframeSizes.FinishKeyframe(s.log.IsIndependent())
 		s.log.SetKeyframeKbps(s.keyframeSizes.GetKbps())
 		s.log.SetMaxKeyframeBytes(s.keyframeSizes.GetMaxBytes())

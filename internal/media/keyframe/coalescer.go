@@ -74,7 +74,7 @@ func (c *Coalescer) ObserveKeyframe(now time.Duration) {
 	c.earliestSendTimes[PriorityDeferred] = max(requestTime+DeferredInterval, c.budgetTime-budgetTolerance)
 }
 
-// ObserveTransfer records that the latest keyframe has just arrived completely, after occupying the
+// ObserveTransfer follows each packet of the latest keyframe, which has so far occupied the
 // publisher's uplink for transferTime. All viewers' pictures have waited behind it, so even an urgent
 // request first lets that queue drain. The result is the least time between the starts of this
 // keyframe and a deferred one that follows from transferTime.
