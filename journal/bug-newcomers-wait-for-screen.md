@@ -11,3 +11,5 @@
 **Cost.** While members keep joining, all viewers get a keyframe every 2 s instead of every 4.5 s. In one run each of the engine's test harness, with 100 kB and one join per second, a viewer with 300 kbps was up to 4.7 s behind, against 3.7 s. With 500 kbps it was 2.4 s against 3.1 s, and with 1,000 kbps 0.8 s both times. Larger keyframes [starved narrow links](bug-newcomers-starve-screen-viewers.md), so beside those the earlier budget applies again.
 
 **Test.** `TestConsecutiveNewcomersReceiveScreenWithinThreeSeconds`. `TestLimitScreenKeyframesOfConsecutiveJoins` required the spacing of 4.5 s, which is the bug. It now requires 2 s, under six times as many joins.
+
+**Still open** beside a viewer who needs over 1 s for a keyframe, because all share one encoding: `TestNewcomersReceiveScreenWithinThreeSecondsBesideNarrowViewer` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 // A keyframe takes 2.7 s on the viewer's link, which is longer than earlyKeyframeInterval.
@@ -31,4 +32,18 @@ func TestJoinsLeaveNarrowScreenViewerTimeForDeltaPictures(t *testing.T) {
 			require.Greater(t, len(deltas), 90, "of 150 pictures")
 		})
 	}
+}
+
+func TestNewcomersReceiveScreenWithinThreeSecondsBesideNarrowViewer(t *testing.T) {
+	knownbug.ExpectFailure(t, "newcomers-wait-for-screen", `newcomer \d+ has no screen packet`, func(t *testing.T) {
+		m := newWireMeeting(t, 1)
+		screen := m.addPublisher(signaling.SourceScreen, 1)
+		screen.frameBytes, screen.keyframeBytes = []int{500}, 200_000
+		m.addViewer(0, 0, screen).link.capacityKbps = 600
+		for index := range 10 {
+			newcomer := m.addViewer(0, 0, screen)
+			m.advanceTime(3 * time.Second)
+			require.NotEmpty(t, newcomer.stampsBySource[screen.id], "newcomer %d has no screen packet", index)
+		}
+	})
 }
