@@ -80,7 +80,8 @@ export class GatewayConnection {
   #gatewayURLs;
   #listener;
   #gatewayIndex = 0;
-  #lastAnsweredIndex = 0;
+  /** @type {number | undefined} The gateway of the last message, until it has timed out. */
+  #lastAnsweredIndex;
   /** @type {Map<string, string>} The zone of each announced gateway URL. */
   #gatewayZones = new Map();
   /** @type {string | undefined} The zone of the meeting's owner, until a reconnection has avoided it. */
@@ -131,8 +132,8 @@ export class GatewayConnection {
     return { connectionSequence: this.#connectionSequence, lastRequestID: this.#lastRequestID };
   }
 
-  /** Returns the known gateways from firstIndex on. By default, that is the last one that has accepted a join. */
-  listGatewayURLs(firstIndex = this.#lastAnsweredIndex) {
+  /** Returns the known gateways from firstIndex on. By default, that is the one most likely to answer. */
+  listGatewayURLs(firstIndex = this.#lastAnsweredIndex ?? this.#gatewayIndex) {
     return [...this.#gatewayURLs.slice(firstIndex), ...this.#gatewayURLs.slice(0, firstIndex)];
   }
 
@@ -282,7 +283,6 @@ export class GatewayConnection {
   /** @param {GatewayList} list */
   #addGateways({ gateway_urls: urls = [], gateway_zones: zones = [] }) {
     this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...urls.map(normalizeURL)])];
-    this.#lastAnsweredIndex = this.#gatewayIndex;
     zones.forEach((zone, index) => this.#gatewayZones.set(normalizeURL(urls[index]), zone));
     this.#ownerZone = zones[0];
   }
@@ -304,6 +304,7 @@ export class GatewayConnection {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
+    this.#lastAnsweredIndex = this.#gatewayIndex;
     this.#heartbeatIntervalMs = message.heartbeat_interval_ms ?? this.#heartbeatIntervalMs;
     this.#setRemainingSilence(this.#getSilenceTimeoutMs());
     const requestID = message.request_id ?? 0;
@@ -387,6 +388,7 @@ export class GatewayConnection {
     const elapsedMs = globalThis.document?.hidden ? Math.min(performance.now() - this.#livenessTimeMs, HIDDEN_TIMER_INTERVAL_MS) : LIVENESS_INTERVAL_MS;
     this.#setRemainingSilence(this.#remainingSilenceMs - elapsedMs);
     if (!this.#socket || this.#remainingSilenceMs >= 0) return;
+    if (this.#lastAnsweredIndex === this.#gatewayIndex) this.#lastAnsweredIndex = undefined;
     if (this.#socket.readyState === WebSocket.CONNECTING) {
       this.#connectTimeoutMs = Math.min(this.#connectTimeoutMs + CONNECT_TIMEOUT_MS, MAX_CONNECT_TIMEOUT_MS);
       this.#avoidZone(this.#gatewayZones.get(this.#gatewayURLs[this.#gatewayIndex]));

@@ -217,3 +217,13 @@ test('the next page starts with the gateway that answered last, and lists each o
   assert.deepEqual(connection.listGatewayURLs(), ['https://gateway.example', 'https://lost.example']);
   connection.close(null);
 });
+
+test('the next page does not start with a gateway that has become silent', (context) => {
+  const { connection, sockets, errors } = openConnection(context);
+  sockets[0].readyState = 1;
+  sockets[0].onopen();
+  sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://other.example'] } }) });
+  while (errors.length === 0) context.mock.timers.tick(100);
+  assert.equal(connection.listGatewayURLs()[0], 'https://other.example');
+  connection.close(null);
+});
