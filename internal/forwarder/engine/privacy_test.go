@@ -141,7 +141,7 @@ func TestLimitScreenKeyframesOfConsecutiveJoins(t *testing.T) {
 	}
 	starts := slices.DeleteFunc(m.clients[1].listStampsSince(screen, 0), func(stamp wireStamp) bool { return !stamp.IsKeyframe || !stamp.IsFirst })
 	require.LessOrEqual(t, len(starts), 8, "two early keyframes, then one per 2 s")
-	require.LessOrEqual(t, screen.keyframeRequestCount, 2*len(starts), "one retry per keyframe")
+	require.LessOrEqual(t, screen.keyframeRequestCount, 2*(len(starts)+1), "one retry per keyframe, of which one may be pending")
 	m.advanceTime(2750 * time.Millisecond)
 	require.NotEmpty(t, viewer.stampsBySource[screen.id])
 }
