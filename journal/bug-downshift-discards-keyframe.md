@@ -16,6 +16,6 @@ A layer that has begun cannot be left out, and over a narrow uplink its size is 
 
 **Cost.** The enhancement ratio fell by up to 0.007. With all fixes of that commit, `unstable-links.yaml --scale 0.5` had 19 violations in 40 seeds, against 13 before. In 96 further seeds, with the later fixes, it had 39 against 41. `random-links`, `distant-links` and `narrow-uplink` had the same number in 12 seeds.
 
-The wait idles the link, so more keyframes lose a layer. In the case above, the enhancement ratio fell from 0.91 to 0.75, and the smooth sessions from 83% to 60%. In 48 seeds of `narrow-uplink.yaml` they fell from 98.0% to 97.7%, and 6 seeds had violations, against 3. One of them froze a whole class twice, which was not traced. In three others, the keyframes that were traced near the freeze show no wait.
+The wait idles the link, so more keyframes lose a layer. In the case above, the enhancement ratio fell from 0.91 to 0.75, and the smooth sessions from 83% to 60%. In 48 seeds of `narrow-uplink.yaml` they fell from 98.0% to 97.7%, and 6 seeds had violations, against 3. One of them [froze a whole class](bug-queued-keyframe-freezes-class.md), which also happens without the wait. In 172 further seeds on three builds, each run with and without the wait, check 9 had 10 violations against 8, besides one frozen class on each side, and check 10 had 9 on both. So the wait has no measurable effect in that scenario, and stays.
 
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/downshift-during-keyframe` and `packetlog/keyframe_layers_test.go`. The case `oversized-keyframe-from-narrow-uplink` is expected to fail.

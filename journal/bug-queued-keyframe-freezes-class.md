@@ -15,6 +15,8 @@
 
 **Wrong guesses.** A viewer's wait for a keyframe's layer was suspected, but two of the seeds freeze without it. The client's change alone left a frozen class in 1 of 72 seeds.
 
+**Remainder.** No class froze in 70 further seeds of `narrow-uplink.yaml`, but 7 of them froze one viewer once. Two such freezes were looked at: both followed a late picture within 4 s of the viewer's link recovering. Their cause is not known.
+
 **Cost.** A downshift that is decided during a slow keyframe now waits for the documented spacing. The enhancement ratio did not change. Browsers were not measured.
 
 **Test.** `TestKeyframeRequestWaitsForTheTransferOfThePreviousKeyframe`, `TestMaxKeyframeBytesLeavesTimeForQueuedPictures`.

@@ -7,7 +7,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
-	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
@@ -197,12 +196,7 @@ func (s *session) requestKeyframes() {
 	}
 	for _, slot := range s.viewing.tileSlots {
 		if stream := slot.source.findActiveStream(); stream != nil && !slot.isStartDeferred() {
-			priority := slot.cursor.GetKeyframePriority(stream.log, int(slot.source.rates.TopLayer)+1)
-			if priority == keyframe.PriorityDeferred && slot.source.isScreen && slot.cursor.GetLog() == nil {
-				// uplink.pollKeyframeRequest bounds the cost of a screen's keyframes.
-				priority = keyframe.PriorityUrgent
-			}
-			stream.requestKeyframe(priority)
+			stream.requestKeyframe(slot.cursor.GetKeyframePriority(stream.log, int(slot.source.rates.TopLayer)+1))
 			if slot.source.isScreen {
 				stream.keyframeRecoveryTime = max(stream.keyframeRecoveryTime, slot.cursor.GetKeyframeRecoveryTime())
 			}

@@ -9,7 +9,7 @@ type Priority uint8
 const (
 	// PriorityNone is no request.
 	PriorityNone Priority = iota
-	// PriorityDeferred is for upshifts, for viewers' own requests, and for newcomers to a source whose keyframes are expensive.
+	// PriorityDeferred is for upshifts and for viewers' own requests.
 	PriorityDeferred
 	// PriorityUrgent is for downshifts and for viewers that receive no picture.
 	PriorityUrgent
@@ -36,8 +36,7 @@ const (
 	// senderInterval is the time after a keyframe in which Chromium discards a request.
 	senderInterval = 300 * time.Millisecond
 	// A keyframe that takes longer than harmlessTransferTime on the uplink makes pictures late. Deferred
-	// requests then wait for transferSpacingRatio times the excess. maxSpacing still gives a newcomer
-	// who cannot take a replay its first picture within 5 s.
+	// requests then wait for transferSpacingRatio times the excess, and at most for maxSpacing.
 	harmlessTransferTime = 280 * time.Millisecond
 	transferSpacingRatio = 30
 	maxSpacing           = 3500 * time.Millisecond

@@ -36,6 +36,6 @@ func TestLogServesNewcomersBetweenExpensiveKeyframes(t *testing.T) {
 	for index := range pictureCount {
 		sender.sendPicture(index == 0)
 	}
-	require.Equal(t, keyframe.PriorityDeferred, new(Cursor).GetKeyframePriority(sender.log, LayerCount))
+	require.Equal(t, keyframe.PriorityUrgent, new(Cursor).GetKeyframePriority(sender.log, LayerCount), "a cursor that may not replay")
 	require.Len(t, sender.readOutputs(new(Cursor)), pictureCount)
 }

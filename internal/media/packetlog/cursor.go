@@ -139,9 +139,6 @@ func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe
 	switch {
 	case c.target == NoLayer || c.handOverTime != 0 || (c.log == newest && newest.keyframe >= c.next):
 		return keyframe.PriorityNone
-	case c.log == nil && c.position == 0 && newest.replayExtension > 0:
-		// One newcomer must not cost all viewers an expensive keyframe.
-		return keyframe.PriorityDeferred
 	case c.log != newest || min(int8(c.layer), activeLayer) > c.target:
 		return keyframe.PriorityUrgent
 	case newest.isIndependent && activeLayer >= 0 && int8(c.layer) > activeLayer:
