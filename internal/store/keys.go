@@ -49,7 +49,7 @@ const (
 	TokenCutoffKey = RevocationPrefix + "issued-before"
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
-	// RestoreHoldKey has an empty value. A restore writes it, and the leader deletes it once all earlier leases have expired.
+	// RestoreHoldKey has an empty value. The restore of a backup without nodes writes it, and the leader deletes it once all earlier leases have expired.
 	RestoreHoldKey = ControlPrefix + "restore-hold"
 	// defragmentationKey holds the name of the member that is defragmenting.
 	defragmentationKey = "defragmentation"

@@ -1,12 +1,16 @@
 package gate
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 func (s *testStore) writeBackup() (path string) {
@@ -94,4 +98,20 @@ func TestFourStoppedMembersWaitForFifthThatMayHoldRestore(t *testing.T) {
 	s.startMembers(startGated, 1, 2, 3, 4)
 	s.writeKeys(1)
 	require.GreaterOrEqual(t, time.Since(startTime), absentMemberTimeout)
+}
+
+// An earlier release would leave the key, and the next upgrade would hold again.
+func TestRestoreWithRegisteredNodesWritesNoHoldKey(t *testing.T) {
+	s := startTestStore(t, 1)
+	require.NoError(t, s.client.Retry(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+		_, err := etcd.Put(ctx, store.NodePrefix+"forwarder", "")
+		return err
+	}))
+	path := s.writeBackup()
+	s.killMembers(0)
+	s.restoreBackup(0, path)
+	s.startMembers(startGated, 0)
+	snapshot, err := s.client.Read(s.ctx, store.RestoreHoldKey)
+	require.NoError(t, err)
+	require.Empty(t, snapshot.Entries)
 }

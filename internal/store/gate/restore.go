@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	etcdlease "go.etcd.io/etcd/server/v3/lease"
@@ -184,9 +185,15 @@ func raiseGeneration(ctx context.Context, database backend.Backend, minGeneratio
 	if err != nil || generation > store.MaxGeneration {
 		return 0, fmt.Errorf("generation %q cannot be raised to %d; the limit is %d", result.KVs[0].Value, generation, store.MaxGeneration)
 	}
+	nodes, err := keys.Range(ctx, []byte(store.NodePrefix), []byte(clientv3.GetPrefixRangeEnd(store.NodePrefix)), mvcc.RangeOptions{Limit: 1})
+	if err != nil {
+		return 0, err
+	}
 	write := keys.Write(traceutil.TODO())
 	write.Put([]byte(store.GenerationKey), []byte(store.FormatGeneration(generation)), etcdlease.NoLease)
-	write.Put([]byte(store.RestoreHoldKey), nil, etcdlease.NoLease)
+	if len(nodes.KVs) == 0 { // Otherwise their registrations start the hold.
+		write.Put([]byte(store.RestoreHoldKey), nil, etcdlease.NoLease)
+	}
 	if !keepsAPITokens {
 		write.Put([]byte(store.TokenCutoffKey), strconv.AppendInt(nil, time.Now().Unix(), 10), etcdlease.NoLease)
 	}
