@@ -8,14 +8,37 @@ import (
 )
 
 // isDisplacedByRecoveredTile reports whether the forwarder suspended the tile for earlier ones that the reference omits,
-// and the downlink's reference share cannot carry both. A tile returns to the reference only 5 s after its publisher's uplink.
+// and the downlink's reference share cannot carry both. A tile leaves the reference as soon as its publisher's uplink
+// fails, and returns only 5 s after that uplink.
 func (v *viewer) isDisplacedByRecoveredTile(freeze Freeze) bool {
 	if !v.isSuspended(freeze.Source, (freeze.Start+freeze.End)/2) {
 		return false
 	}
-	budgetKbps := v.link.getLowestDownlinkKbps(freeze.Start, referenceWindow)*referenceCapacityShare - v.meeting.getPriorityKbps(v.Participant, freeze.Start)
-	for _, s := range v.findSpans(freeze.Start) {
-		if s.source.getUplinkLayer(freeze.Start, referenceWindow) != noLayer || len(v.pictures[s.source.ID].selectCaptured(freeze.Interval)) > 0 {
+	return v.exceedsReferenceShare(freeze, freeze.Start) || v.exceedsReferenceShare(freeze, v.findSuspensionTime(freeze))
+}
+
+// findSuspensionTime returns when the tile's suspension was announced, if the first missing picture of freeze was still
+// in flight then, and otherwise freeze.Start. That is a capture time, so it precedes the change that caused the suspension.
+func (v *viewer) findSuspensionTime(freeze Freeze) time.Duration {
+	inFlight := makeInterval(freeze.Start, v.getFirstDeadline(v.meeting.findViewer(freeze.Source), freeze.Start))
+	index := slices.IndexFunc(v.Suspensions, func(status history.Suspension) bool {
+		return inFlight.Contains(status.At) && slices.Contains(status.Sources, freeze.Source)
+	})
+	if index < 0 || v.isSuspended(freeze.Source, freeze.Start) {
+		return freeze.Start
+	}
+	return v.Suspensions[index].At
+}
+
+// exceedsReferenceShare reports whether, at a time, the base layers of the frozen tile and of the earlier tiles
+// that hold bandwidth during freeze exceed the downlink's reference share.
+func (v *viewer) exceedsReferenceShare(freeze Freeze, at time.Duration) bool {
+	budgetKbps := v.link.getLowestDownlinkKbps(at, referenceWindow)*referenceCapacityShare - v.meeting.getPriorityKbps(v.Participant, at)
+	for _, s := range v.findSpans(at) {
+		isDelivered := len(v.pictures[s.source.ID].selectCaptured(freeze.Interval)) > 0
+		// A forwarder must detect an outage and request a keyframe before another tile can use the bandwidth.
+		isReserved := s.source.hasUplinkFailure(freeze.End-changeExclusion, at)
+		if s.source.getUplinkLayer(at, referenceWindow) != noLayer || isDelivered || isReserved {
 			budgetKbps -= v.meeting.videoKbps[0]
 		}
 		if s.source.ID == freeze.Source {
@@ -23,6 +46,11 @@ func (v *viewer) isDisplacedByRecoveredTile(freeze Freeze) bool {
 		}
 	}
 	return false
+}
+
+// hasUplinkFailure reports whether the publisher's uplink carries the base layer at start, and no longer at a later end.
+func (v *viewer) hasUplinkFailure(start, end time.Duration) bool {
+	return start < end && v.getUplinkLayer(start, 0) != noLayer && v.getUplinkLayer(end, 0) == noLayer
 }
 
 // isDisplacedByUnheardSpeaker reports whether the client did not subscribe to the tile while the scheduled speaker had no link
