@@ -30,3 +30,31 @@ func TestKeyframeRequestWaitsForTheTransferOfThePreviousKeyframe(t *testing.T) {
 	m.advanceTime(3 * time.Second)
 	require.Equal(t, 1, camera.keyframeRequestCount)
 }
+
+func TestUplinkInterruptionInsideKeyframeDoesNotDelayNewViewer(t *testing.T) {
+	for name, isLossy := range map[string]bool{"packets are lost": true, "packets are delayed": false} {
+		t.Run(name, func(t *testing.T) {
+			m := newWireMeeting(t, 1)
+			camera := m.addPublisher(signaling.SourceCamera, 1)
+			camera.frameBytes = []int{500}
+			m.advanceTime(3 * time.Second)
+			recoveryTime := m.now + 630*time.Millisecond
+			camera.computeDelay = func(stamp wireStamp, _ bool) time.Duration {
+				switch {
+				case stamp.IsKeyframe && stamp.IsFirst, m.now >= recoveryTime:
+					return 0
+				case isLossy:
+					return lostDelay
+				}
+				return recoveryTime - m.now
+			}
+			camera.keyframeBytes, camera.needsKeyframe = 4000, true
+			camera.sendFrame()
+			m.advanceTime(time.Second)
+			joinTime, viewer := m.now, m.addViewer(0, 0, camera)
+			m.advanceTime(500 * time.Millisecond)
+			require.NotEmpty(t, viewer.listStampsSince(camera, joinTime))
+			require.Equal(t, 1, camera.keyframeRequestCount)
+		})
+	}
+}

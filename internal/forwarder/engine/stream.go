@@ -29,6 +29,7 @@ type stream struct {
 	policer       overload.Policer
 	keyframes     keyframe.Coalescer
 	keyframeSizes keyframe.Sizes
+	keyframeTimer keyframe.TransferTimer
 	clockMapping  rtcppacket.ClockMapping
 
 	// uplink is nil unless the publisher's transport is on this loop.
@@ -140,6 +141,7 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 		s.source.limitFanOut()
 		s.isReceivingKeyframe = true
 		s.keyframeSizes.StartKeyframe()
+		s.keyframeTimer.StartKeyframe(entry.ArrivalTime)
 		s.meter.ObserveKeyframe()
 	} else if entry.ActiveLayerCount > 0 {
 		if start := s.log.FindKeyframe(); start != nil && entry.ActiveLayerCount > start.ActiveLayerCount {
@@ -168,7 +170,7 @@ func (s *stream) measureKeyframe(now time.Duration, entry *packetlog.Packet, ipB
 	if entry.Sequence < start.Sequence {
 		return
 	}
-	spacing := s.keyframes.ObserveTransfer(now, entry.ArrivalTime-start.ArrivalTime)
+	spacing := s.keyframes.ObserveTransfer(now, s.keyframeTimer.AddPacket(entry.ArrivalTime))
 	if entry.Marker || entry.Timestamp != start.Timestamp {
 		s.isReceivingKeyframe = false
 		s.log.SetKeyframeSpacing(spacing)
