@@ -7,7 +7,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - Probably a regression: in one run each of `hot-forwarder-multicore`, 331 sessions had low enhancement, against 6 on 476af7e (acceptance-runs.md). Start with the fan-out limit and keyframe-bursts-shed-layers.
 - A soak with two loops, a 300 ms round trip and link outages reported 3 packets out of order across two transports, and a frozen microphone. Its harness may explain both.
 - Seed 2102 of the lesson model gets `removed` where the model expects `banned`.
-- `simulate scenarios/unstable-links.yaml --packets --scale 0.5`: a new publisher sent no keyframe for 3.5 s after its reconnection (seed 1004), and a reference tile stayed suspended for 4.5 s (1014). `random-overload` 991199 has 2 freezes. Seeds repeat only on one binary.
+- `simulate scenarios/unstable-links.yaml --packets --scale 0.5`: an address change during a WebSocket's handshakes costs the Go client that connection's whole timeout. After an outage in which its forwarder was killed, that left a viewer without media for 9 s (seed 4010). Two such changes delayed a join to 5.2 s (4021). `random-overload` 991199 has 2 freezes. Seeds repeat only on one binary.
 - A healthy leader resigned once just after its partition had ended (`failover/resignation.go`).
 - After 70 s without controllers and gateways, media once returned 7.6 s after their restart. The recovery of 28 s did not recur in 30 runs.
 - The evictions on a starved machine did not recur in 7 small runs (bug-unexamined-violations.md).
