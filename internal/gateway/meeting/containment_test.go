@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,26 @@ func TestStopMeetingAfterPanicAndResumeFromStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPanicInDeliverClosesOnlyItsConnection(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		sender, other, panicCount := c.addStudent("sender"), c.addStudent("other"), 0
+		c.owner.services.OnPanic = func(any) { panicCount++ }
+
+		// No known payload makes ParseMessage panic, but a closed parseSlots does.
+		require.NotPanics(t, func() {
+			defer func(original chan struct{}) { parseSlots = original }(parseSlots)
+			parseSlots = make(chan struct{})
+			close(parseSlots)
+			sender.upstream.Deliver(bytes.Repeat([]byte(" "), minPacedMessageBytes))
+		})
+		c.advance(stepDuration)
+
+		require.Equal(t, 1, panicCount)
+		require.Equal(t, ErrReconnect.Code, sender.findErrorCode())
+		require.True(t, sender.connection.isClosed)
+		require.False(t, other.connection.isClosed)
+		require.NotNil(t, sender.resume().Joined)
+	})
 }
