@@ -49,26 +49,56 @@ func omitTile(f *fixture, period scenario.Interval) {
 	session.Subscriptions = append(session.Subscriptions, history.Subscription{At: period.Start, Tiles: others}, history.Subscription{At: period.End, Tiles: tiles})
 }
 
-func TestTileThatTheClientDropsAtScheduledChangeIsExplained(t *testing.T) {
-	// The change at 20 s divides the period of another member's camera, and so alters no reference.
-	inject := func(omission, freeze scenario.Interval) func(*fixture) {
+// omitTileAtChange schedules a change at 20 s. It divides the period of another member's camera, and so alters no reference.
+func omitTileAtChange(omission, freeze scenario.Interval) func(*fixture) {
+	return func(f *fixture) {
+		other := f.GetSession(2).Participant
+		other.Camera = []scenario.Interval{{Start: other.Camera[0].Start, End: 20 * time.Second}, {Start: 20 * time.Second, End: other.Camera[0].End}}
+		omitTile(f, omission)
+		f.DropPictures(viewer, 1, freeze)
+	}
+}
+
+func TestUnsubscribedTileIsExplainedOnLoadedForwarder(t *testing.T) {
+	inject := func(omission, freeze scenario.Interval, keyframeTimesS ...float64) func(*fixture) {
 		return func(f *fixture) {
-			other := f.GetSession(2).Participant
-			other.Camera = []scenario.Interval{{Start: other.Camera[0].Start, End: 20 * time.Second}, {Start: 20 * time.Second, End: other.Camera[0].End}}
-			omitTile(f, omission)
-			f.DropPictures(viewer, 1, freeze)
+			omitTileAtChange(omission, freeze)(f)
+			loadForwarder(f, historytest.FirstForwarder, int(freeze.Start.Seconds()))
+			pictures := f.GetSession(1).SentPictures
+			for index, sent := range pictures {
+				if makePeriod(19, 23).Contains(sent.CapturedAt) {
+					pictures[index].IsKeyframe = slices.ContainsFunc(keyframeTimesS, func(timeS float64) bool { return makePeriod(timeS, timeS+0.03).Contains(sent.CapturedAt) })
+				}
+			}
 		}
 	}
+	reportLoad := func(name string, edit func(*fixture)) injection {
+		return injection{name: name, edit: edit, check: CheckBaseLayer, message: "was loaded"}
+	}
+	omission := makePeriod(20.1, 20.4)
+	runInjections(t, []injection{
+		{name: "the tile returns at the next keyframe", edit: inject(omission, makePeriod(20, 20.6), 20.6)},
+		{name: "the tile returns with a replay", edit: inject(omission, makePeriod(20, 20.3), 20.3)},
+		reportLoad("the forwarder skips a keyframe", inject(omission, makePeriod(20, 21.1), 20.6, 21.1)),
+		reportLoad("the keyframe follows the exclusion", inject(omission, makePeriod(20, 22.2), 22.2)),
+		reportLoad("a picture was late before the omission", inject(omission, makePeriod(19.5, 20.6), 20.6)),
+		reportLoad("the freeze ends before the omission", inject(omission, makePeriod(19.8, 20.05), 20.05)),
+		reportLoad("the freeze starts after the omission", inject(omission, makePeriod(20.5, 21), 21)),
+		reportLoad("no scheduled change precedes the omission", inject(makePeriod(19.6, 19.9), makePeriod(19.6, 20), 20)),
+	})
+}
+
+func TestTileThatTheClientDropsAtScheduledChangeIsExplained(t *testing.T) {
 	reportUnexplained := func(name string, edit func(*fixture)) injection {
 		return injection{name: name, edit: edit, check: CheckBaseLayer, message: "no fault or move"}
 	}
 	runInjections(t, []injection{
-		{name: "pictures are in flight at the change", edit: inject(makePeriod(20.1, 20.2), makePeriod(19.8, 21))},
-		{name: "the subscription arrives late", edit: inject(makePeriod(20.1, 20.2), makePeriod(20.5, 21.9))},
-		reportUnexplained("the freeze outlasts the exclusion", inject(makePeriod(20.1, 20.2), makePeriod(20.1, 22.2))),
-		reportUnexplained("the freeze is older than the change", inject(makePeriod(20.1, 20.2), makePeriod(19, 21))),
-		reportUnexplained("the client drops the tile before the change", inject(makePeriod(19.8, 19.9), makePeriod(19.8, 21))),
-		reportUnexplained("the client drops the tile after the freeze", inject(makePeriod(21.5, 21.6), makePeriod(20.1, 21))),
+		{name: "pictures are in flight at the change", edit: omitTileAtChange(makePeriod(20.1, 20.2), makePeriod(19.8, 21))},
+		{name: "the subscription arrives late", edit: omitTileAtChange(makePeriod(20.1, 20.2), makePeriod(20.5, 21.9))},
+		reportUnexplained("the freeze outlasts the exclusion", omitTileAtChange(makePeriod(20.1, 20.2), makePeriod(20.1, 22.2))),
+		reportUnexplained("the freeze is older than the change", omitTileAtChange(makePeriod(20.1, 20.2), makePeriod(19, 21))),
+		reportUnexplained("the client drops the tile before the change", omitTileAtChange(makePeriod(19.8, 19.9), makePeriod(19.8, 21))),
+		reportUnexplained("the client drops the tile after the freeze", omitTileAtChange(makePeriod(21.5, 21.6), makePeriod(20.1, 21))),
 	})
 }
 

@@ -73,6 +73,8 @@ func (v *viewer) findDirectCause(source *viewer, freeze Freeze) string {
 		return "forwarder lost in flight"
 	case slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }):
 		return "planned move"
+	case v.isUnsubscribedUntilKeyframe(source, freeze):
+		return "client's subscription"
 	}
 	return ""
 }
@@ -183,9 +185,34 @@ func (v *viewer) findGapStart(freeze Freeze) time.Duration {
 // The freeze can start after that subscription, which takes time to reach the forwarder, or with a picture in flight.
 func (v *viewer) isExplainedBySubscription(source *viewer, freeze Freeze) bool {
 	return slices.ContainsFunc(v.Subscriptions, func(subscription history.Subscription) bool {
-		return subscription.At < min(freeze.End, v.getFirstDeadline(source, freeze.Start)) && !hasTile(&subscription, freeze.Source) &&
-			slices.ContainsFunc(v.meeting.changeTimes, func(at time.Duration) bool { return at <= subscription.At && freeze.End-changeExclusion <= at })
+		return v.dropsTileAtChange(&subscription, source, freeze)
 	})
+}
+
+// dropsTileAtChange reports whether subscription omits the frozen tile before any of its pictures is late,
+// and follows a scheduled change whose exclusion outlasts freeze.
+func (v *viewer) dropsTileAtChange(subscription *history.Subscription, source *viewer, freeze Freeze) bool {
+	return subscription.At < min(freeze.End, v.getFirstDeadline(source, freeze.Start)) && !hasTile(subscription, freeze.Source) &&
+		slices.ContainsFunc(v.meeting.changeTimes, func(at time.Duration) bool { return at <= subscription.At && freeze.End-changeExclusion <= at })
+}
+
+// isUnsubscribedUntilKeyframe is isExplainedBySubscription for a freeze that starts before the client
+// requests the tile again, and in which the forwarder has skipped no later keyframe.
+func (v *viewer) isUnsubscribedUntilKeyframe(source *viewer, freeze Freeze) bool {
+	isDropped := false
+	for index := range v.Subscriptions {
+		switch subscription := &v.Subscriptions[index]; {
+		case !hasTile(subscription, freeze.Source):
+			isDropped = isDropped || v.dropsTileAtChange(subscription, source, freeze)
+		case isDropped && subscription.At > freeze.Start:
+			return !slices.ContainsFunc(source.SentPictures, func(sent history.SentPicture) bool {
+				return sent.IsKeyframe && makeInterval(subscription.At, freeze.End).Contains(sent.CapturedAt)
+			})
+		default:
+			isDropped = false
+		}
+	}
+	return false
 }
 
 // isExplainedByFault reports whether freeze can be the result of a fault on the viewer's media path, or of one in
