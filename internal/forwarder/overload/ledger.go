@@ -39,6 +39,9 @@ type Claim struct {
 	forwardedKbps int32
 	// Rank, below RankCount, orders the viewers within a tier; the highest loses its layer first. It must not change.
 	Rank uint8
+	// revokedTiers has a bit for each tier in which the ledger has taken a layer that continues until its keyframe.
+	// Such a layer returns only within the raise limit: a full loop that catches up briefly must still shed it.
+	revokedTiers uint8
 }
 
 // HasExcess reports whether the viewer's tiles exceed their reservation.
@@ -121,7 +124,8 @@ func (l *Ledger) LimitTiles(claim *Claim, tiles []allocation.Tile, subscriptions
 	if l.areCutoffsStale {
 		l.keepCutoff, l.raiseCutoff, l.areCutoffsStale = l.findCutoff(l.keepLimitKbps), l.findCutoff(l.raiseLimitKbps), false
 	}
-	spareKbps := l.raiseLimitKbps - l.forwardedKbps
+	spareKbps, revokedTiers := l.raiseLimitKbps-l.forwardedKbps, claim.revokedTiers
+	claim.revokedTiers = 0
 	for index, subscription := range subscriptions {
 		tile := &tiles[index]
 		rates := &tile.Rates
@@ -131,7 +135,7 @@ func (l *Ledger) LimitTiles(claim *Claim, tiles []allocation.Tile, subscriptions
 		}
 		for layer := range min(subscription.PermittedLayer, rates.TopLayer) + 1 {
 			tier, cutoff := subscription.classifyLayer(rates, layer), l.raiseCutoff
-			if layer <= tile.Layer && tier != tierExcess {
+			if layer <= tile.Layer && tier != tierExcess && revokedTiers&(1<<tier) == 0 {
 				cutoff = l.keepCutoff
 			}
 			isGranted := tier*RankCount+int(claim.Rank) < cutoff
@@ -140,6 +144,9 @@ func (l *Ledger) LimitTiles(claim *Claim, tiles []allocation.Tile, subscriptions
 				isGranted = spareKbps >= 0
 			}
 			if !isGranted {
+				if layer <= tile.Layer {
+					claim.revokedTiers |= 1 << tier
+				}
 				tile.MaxLayer = layer - 1
 				break
 			}
@@ -149,7 +156,7 @@ func (l *Ledger) LimitTiles(claim *Claim, tiles []allocation.Tile, subscriptions
 
 // RecordTiles replaces claim with the allocated tiles. spareLinkKbps is what the viewer's link could carry besides.
 func (l *Ledger) RecordTiles(claim *Claim, tiles []allocation.Tile, subscriptions []Subscription, audioKbps, spareLinkKbps int) {
-	updated := Claim{Rank: claim.Rank, forwardedKbps: int32(audioKbps)}
+	updated := Claim{Rank: claim.Rank, revokedTiers: claim.revokedTiers, forwardedKbps: int32(audioKbps)}
 	updated.tierKbps[tierReservedBase] = int32(audioKbps)
 	for index, subscription := range subscriptions {
 		tile := &tiles[index]

@@ -61,3 +61,21 @@ func TestNewViewersGetOnlyTheLayersThatRemain(t *testing.T) {
 	require.Equal(t, []int8{2, 2, 2, 2}, allocateViewers(&ledger, viewers))
 	require.False(t, ledger.IsShedding())
 }
+
+func TestShedLayerReturnsBeforeItsKeyframeOnlyWithinTheRaiseLimit(t *testing.T) {
+	ledger, viewers := NewLedger(), newTestViewers(3)
+	allocateBeforeKeyframe := func(keepKbps, raiseKbps int) []int8 {
+		for index := range viewers {
+			viewers[index].tile[0].Layer = 2 // The forwarded layer counts as held.
+		}
+		ledger.SetLimits(keepKbps, raiseKbps)
+		return allocateViewers(&ledger, viewers)
+	}
+	require.Equal(t, []int8{2, 2, 2}, allocateBeforeKeyframe(NoLimit, NoLimit))
+	require.Equal(t, []int8{2, 2, 1}, allocateBeforeKeyframe(3500, 3500))
+	for range 2 {
+		require.Equal(t, []int8{2, 2, 1}, allocateBeforeKeyframe(NoLimit, 1000), "the loop is on time, but full")
+	}
+	require.Equal(t, []int8{2, 2, 2}, allocateBeforeKeyframe(NoLimit, 6000), "the loop has spare time")
+	require.Equal(t, []int8{2, 2, 2}, allocateBeforeKeyframe(NoLimit, 1000), "a restored layer is kept like any other")
+}
