@@ -20,4 +20,4 @@
 
 **Cost.** `busy-households.yaml --scale 0.5` had 2 violations in 20 seeds, against 4. The download's throughput was not measured.
 
-**Test.** `TestPacingExceedsShareInLongQueueOfDownload`. The group's rule has no test of its own. `TestLayersFitDifficultLinksInTime/download-start` is expected to fail. `TestViolationsOnDifficultLinksAreRare/download-start` fails without the second fix.
+**Test.** `TestPacingExceedsShareInLongQueueOfDownload`. The group's rule: `TestBaseShareExemptsOnlyViewersThatYieldToADownload`. `TestLayersFitDifficultLinksInTime/download-start` is expected to fail. `TestViolationsOnDifficultLinksAreRare/download-start` fails without the second fix.

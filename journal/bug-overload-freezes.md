@@ -21,11 +21,7 @@ Some of these cases are impossible at the present reserves. Nobody else has chec
 - In a fleet of two, joins may fill 0.9 × 0.85 × 0.85 = 65% of each egress limit with base layers. With every camera on, one survivor needs 130% of its limit. Its CPU needs 2 × 0.9 × 0.85 × 0.765 × 0.8 + 0.2 = 114%.
 - Base layers take from 56% (a speaker with thumbnails) to 100% (a gallery) of the CPU time. A throttle below that share freezes them unless another forwarder has room.
 
-**Seen in the traces, and not changed.**
-
-- The governor withdraws a downshift if the lateness falls below 60 ms before its keyframe. A full loop can then request keyframes every 500 ms without shedding.
-- The generator's client drops a tile for 0.2 to 0.5 s if it learns of a camera before the change of speaker. Check 9 counts that on a loaded forwarder (seeds 4200017 and 4100375).
-- Before the first fix, a newcomer in seed 7359 sent its first picture 1.7 s after its admission, which froze one new tile for 280 ms.
+**Seen in the traces.** [withdrawn-downshift](bug-withdrawn-downshift.md) and [unsubscribed-tile-counts-as-freeze](bug-unsubscribed-tile-counts-as-freeze.md) are fixed. Before the first fix, a newcomer in seed 7359 sent its first picture 1.7 s after its admission, which froze one new tile for 280 ms.
 
 **Failed attempt.** A throttled loop adds layers whenever it has caught up, and falls behind again. Without upshifts for 4 s after a shortage, 4 instead of 3 of 20 seeds with throttles failed, with 585 instead of 688 freezes. That was not kept.
 

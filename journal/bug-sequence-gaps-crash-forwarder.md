@@ -12,4 +12,4 @@
 
 **Cost.** Not measured.
 
-**Test.** `TestRepairOnlySentPacketsAcrossSequenceGaps`, `TestContainPanicInItsSessionOrMeeting`, `TestStopMeetingAfterPanicAndResumeFromStore`, and the property test `TestForwardIrregularMediaInOrder` (`-irregular-seed-count`).
+**Test.** `TestRepairOnlySentPacketsAcrossSequenceGaps`, `TestContainPanicInItsSessionOrMeeting`, `TestStopMeetingAfterPanicAndResumeFromStore`, `TestPanicInDeliverClosesOnlyItsConnection`, and the property test `TestForwardIrregularMediaInOrder` (`-irregular-seed-count`).
