@@ -102,15 +102,15 @@ func TestFourStoppedMembersWaitForFifthThatMayHoldRestore(t *testing.T) {
 
 // An earlier release would leave the key, and the next upgrade would hold again.
 func TestRestoreWithRegisteredNodesWritesNoHoldKey(t *testing.T) {
-	s := startTestStore(t, 1)
+	s := startTestStore(t, 3)
 	require.NoError(t, s.client.Retry(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
 		_, err := etcd.Put(ctx, store.NodePrefix+"forwarder", "")
 		return err
 	}))
 	path := s.writeBackup()
-	s.killMembers(0)
+	s.killMembers(0, 1, 2)
 	s.restoreBackup(0, path)
-	s.startMembers(startGated, 0)
+	s.startMembers(startGated, 0, 1, 2)
 	snapshot, err := s.client.Read(s.ctx, store.RestoreHoldKey)
 	require.NoError(t, err)
 	require.Empty(t, snapshot.Entries)
