@@ -64,3 +64,17 @@ func TestSuspensionAtTileChangeBesideRecoveredTileIsExplained(t *testing.T) {
 		{name: "a picture is late before the change", check: CheckBaseLayer, message: "was suspended", edit: inject(makePeriod(17.2, 40), 18050*time.Millisecond)},
 	})
 }
+
+func TestPicturesInFlightAtUnsubscriptionForUnheardSpeakerAreExplained(t *testing.T) {
+	inject := func(omission scenario.Interval) func(*fixture) {
+		return func(f *fixture) {
+			cutHostLink(f, makePeriod(20, 25))
+			omitTile(f, omission)
+			f.DropPictures(viewer, 1, makePeriod(23, 25))
+		}
+	}
+	runInjections(t, []injection{
+		{name: "no picture is late at the unsubscription", edit: inject(makePeriod(23.1, 25))},
+		{name: "a picture is late before the unsubscription", check: CheckBaseLayer, message: "no fault or move", edit: inject(makePeriod(23.6, 25))},
+	})
+}

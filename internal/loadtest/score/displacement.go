@@ -56,9 +56,9 @@ func (v *viewer) hasUplinkFailure(start, end time.Duration) bool {
 // isDisplacedByUnheardSpeaker reports whether the client did not subscribe to the tile while the scheduled speaker had no link
 // or no transport, or within changeExclusion after that. No server could announce the speaker, on whom the other tiles depend.
 func (v *viewer) isDisplacedByUnheardSpeaker(freeze Freeze) bool {
-	subscription := findLatest(v.Subscriptions, freeze.Start, func(subscription *history.Subscription) time.Duration { return subscription.At })
+	deadline := min(freeze.End, v.getFirstDeadline(v.meeting.findViewer(freeze.Source), freeze.Start))
 	scheduled := v.meeting.findSpeaker(freeze.Start)
-	if subscription == nil || scheduled == nil || hasTile(subscription, freeze.Source) {
+	if scheduled == nil || !v.omitsTile(freeze.Source, freeze.Start) && !v.omitsTile(freeze.Source, deadline) {
 		return false
 	}
 	session := scheduled.FindSession(freeze.Start)
@@ -68,6 +68,12 @@ func (v *viewer) isDisplacedByUnheardSpeaker(freeze Freeze) bool {
 	speaker := v.meeting.findViewer(session.ID)
 	followsOutage := func(at time.Duration) bool { return speaker.link.uplinkKbps.getLowest(at, changeExclusion) == 0 }
 	return followsOutage(freeze.Start) && followsOutage(freeze.End) || freeze.End <= speaker.getConnectionTime()+changeExclusion
+}
+
+// omitsTile reports whether the client's subscription at a time lacks source.
+func (v *viewer) omitsTile(source history.SessionID, at time.Duration) bool {
+	subscription := findLatest(v.Subscriptions, at, func(subscription *history.Subscription) time.Duration { return subscription.At })
+	return subscription != nil && !hasTile(subscription, source)
 }
 
 func hasTile(subscription *history.Subscription, source history.SessionID) bool {
