@@ -145,7 +145,10 @@ func (s *session) allocateLayers() {
 		case congestion.TilePauses:
 			slot.cursor.Pause()
 		case congestion.TileRequestsKeyframe:
-			slot.cursor.ExpediteViewerRequest()
+			// A screen's keyframe takes longer than any queue of the link, so it replaces only a backlog.
+			if !slot.source.isScreen || backlog > oldestFirstBacklog {
+				slot.cursor.ExpediteViewerRequest()
+			}
 		case congestion.TileContinues:
 		}
 		if s.mainSlot == nil && tiles[index].Layer != packetlog.NoLayer && slot.source.rates.TopLayer != allocation.Suspended {
