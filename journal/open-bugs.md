@@ -4,40 +4,41 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## Seen, not diagnosed
 
-- Probably a regression: in one run each of `hot-forwarder-multicore`, 331 sessions had low enhancement, against 6 on 476af7e (acceptance-runs.md). Start with the fan-out limit and keyframe-bursts-shed-layers.
-- A soak with two loops, a 300 ms round trip and link outages reported 3 packets out of order across two transports, and a frozen microphone. Its harness may explain both.
-- Seed 2102 of the lesson model gets `removed` where the model expects `banned`.
-- `simulate scenarios/unstable-links.yaml --packets --scale 0.5`: an address change during a WebSocket's handshakes costs the Go client that connection's whole timeout. After an outage in which its forwarder was killed, that left a viewer without media for 9 s (seed 4010). Two such changes delayed a join to 5.2 s (4021). `random-overload` 991199 has 2 freezes. Seeds repeat only on one binary.
-- A healthy leader resigned once just after its partition had ended (`failover/resignation.go`).
-- After 70 s without controllers and gateways, media once returned 7.6 s after their restart. The recovery of 28 s did not recur in 30 runs.
+- Sweeps of `random-links`, `random-links-kills`, `unstable-links`, `busy-households` and `narrow-uplink` have violations that are classified only by their link and timing. Some fit no named bug: late downshifts on wireless links below 230 kbps, and single freezes (7 of 70 seeds of `narrow-uplink`, which may be a regression). `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
+- The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bug-screen-keyframe-loop.md).
+- In 2 of 21 soaks with a 300 ms round trip, tiles stayed suspended for over 6 s after their link had recovered.
+- A run whose viewers were frozen for 87% of the time on a shared link had no violation of check 9.
+- Lesson model: seed 2102 gets `removed` for a ban whose lesson the same edit ends. Seeds 1028 and 2796 failed on one build.
+- With five store members and 30 ms between zones, one recovery from a kill of all nodes took 12 s, on shared cores. The recovery of 28 s did not recur in 30 runs.
+- With 20 to 30% loss at a third store member, one timeout of the comparison discarded a whole copy, in 1 of 9 starts.
 - The evictions on a starved machine did not recur in 7 small runs (bug-unexamined-violations.md).
-- With far more runnable threads than cores, `TestLargestTransactionCommitsBesideFullGroup` and `TestReadReturnsEveryPageOfOnePrefix` reached etcd's timeout, and `audio_loss.test.js` and `video_switch.test.js` failed once.
+- With far more runnable threads than cores, `TestLargestTransactionCommitsBesideFullGroup` and `TestReadReturnsEveryPageOfOnePrefix` reached etcd's timeout, and `audio_loss.test.js`, `video_switch.test.js` and `screen.test.js` failed.
 
 ## By reading
 
-- An owner gateway whose clock is behind by more than `event_retention` writes events that expire at once.
+- An owner gateway whose clock is behind by more than `event_retention` writes events that expire with their lesson.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
-- An audit record is deleted if an attempt applied and its internal retry is then refused (`admin/audit.go`).
-- An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied.
-- After one full disk, a member may exit each time its log regrows (`store/disk_reserve.go`).
-- A quota alarm fails each term's start, so leadership would move every second (`globalcontroller/run.go`).
-- Shed connections, also without a token, defer every expiry for up to 2 minutes (`gateway/refusal_period.go`). `acquireSlot` trusts a join's `resume` flag (`gateway/connection_slots.go`).
-- One unenforced path lifts the limit on demotions in every zone (`failover/complaints.go`).
-- `isSuperseded` is never cleared, so a node whose name was briefly reused gets no more meetings.
-- A lost zone takes 3 of 9 witnesses, so nobody holds a witness lease until the next committee.
+- After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
+- An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.
+- The hold after a restore waits for fences only in zones that have a node in the backup.
+- A lost zone takes 3 of 9 witnesses, so for up to 8.5 s nobody holds a witness lease.
+- Only the gateway that refuses resumes defers expiry, so a member whom only others refuse expires.
+- The preemption of re-homed members ignores their roles.
 - An `admit_all` that is retried across two takeovers admits those who arrived between them.
-- `path_monitor.js` counts ticks, which a hidden tab slows down. In Go, a rate-limited chat delays `Change` and `Leave`.
-- `drain --node N --undo` prints "takes meetings again" while N's zone is drained.
+- The `end` of a lesson that began early drops an API's ban if the policy names the same participant and later withdraws that.
+- `path_monitor.js` counts ticks, which a hidden tab slows down. A probe's timeout in Firefox does not avoid the gateway's zone. In Go, a rate-limited chat delays `Change` and `Leave`.
+- Opus at 160 kbps in frames of 10 ms reaches `maxMicrophoneKbps`. The quota of schedules omits writes in flight.
 
 ## Tests and promises to revisit
 
-- A marked simulator case accepts further violations of checks 8 to 11 beside its own, and `knownbug` does not pass `-seed` and `-scale` to its child process.
-- `TestRFC8867/pause-and-resume` and `decline-and-second-collapse` must meet their criteria on seed 1, but fail on 7 and 5 of 16 seeds. Any change of the engine's timing can fail them until their bugs are fixed.
-- Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a gateway's meetings get a new owner after about 1.7 s instead of 1.6 s.
+- Three simulator cases of shared links must pass on one seed, and fail on an estimated 2 to 12% of seeds. A change of the engine's timing can fail them.
+- The lesson model was extended together with the rules for early starts, so it is no independent check of those.
+- Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a lesson that began early keeps its bans until 10 minutes after that time.
+- A model tester found the arguments in bug-running-classes-refused.md and bug-restore-waits-for-lost-zone.md valid, but narrower than their bugs.
 
 ## Not tested by an independent tester
 
-- The latest repairs: missing store entries, the early start of lessons, the spreading of assemblies, a paused leader's commands, screens over two relays, forwarders that only one client reaches.
-- Connection slots, unequal lease settings, the restore hold, and failover with mixed versions.
-- Clients near the limits on ICE-TCP, microphones and RTCP; schedule quotas.
-- A step of the wall clock on real processes; retention over days; stores above 1.3 GB; a real systemd or container engine; saturated gateways; full scale.
+- The latest repairs in `internal/media/congestion` and of the Go client's copies; shedding and stalls on saturated forwarders.
+- Store alarms, reused node names, the takeover of the defragmentation lock, a second upgrade from the first version, failover beside the first version.
+- Clients near the limits on pending ICE-TCP connections, microphones and RTCP.
+- A step of the wall clock on real processes; stores above 4 GB; a real systemd or container engine; full scale.
