@@ -1,0 +1,73 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+)
+
+// waitForNextConnection delivers nothing until the engine opens another connection.
+func (h *monitoredHost) waitForNextConnection() {
+	deadline := h.now + time.Minute
+	for openedCount := len(h.openedURLs); openedCount == len(h.openedURLs); h.advanceTime(time.Millisecond) {
+		require.Less(h.t, h.now, deadline, "the engine opens no further connection")
+	}
+	h.progress = HandshakeProgress{}
+}
+
+// acknowledgeJoin completes the TCP, TLS and WebSocket handshakes, and answers the latest join after another roundTripTime.
+func (h *monitoredHost) acknowledgeJoin(roundTripTime time.Duration) {
+	connection := h.connection
+	for range 3 {
+		h.completeHandshake(roundTripTime, roundTripTime)
+	}
+	h.advanceTime(roundTripTime)
+	require.Equal(h.t, connection, h.connection, "the engine keeps a working connection")
+	h.events = nil
+	h.receive(buildJoined(h.messages[len(h.messages)-1]))
+	require.Len(h.t, filterEvents[JoinedEvent](h.events), 1)
+}
+
+// A NAT's address change ends a connection without notice, so here it is a connection that makes no further progress.
+func TestAddressChangeDuringHandshakesDoesNotDelayJoin(t *testing.T) {
+	// maxAnswerDelay is the checker's limit for an unanswered join and for an outdated roster.
+	const maxAnswerDelay = 5 * time.Second
+	runCase := func(name string, measureAnswerDelay func(h *monitoredHost) time.Duration) {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "address-change-stalls-handshake", `the join was answered after \S+`, func(t *testing.T) {
+				delay := measureAnswerDelay(startMonitoredEngine(t))
+				require.LessOrEqual(t, delay, maxAnswerDelay, "the join was answered after %v", delay)
+			})
+		})
+	}
+	measureJoinDelay := func(h *monitoredHost, roundTripTime time.Duration, changeCount int) time.Duration {
+		startTime := h.now
+		for range changeCount {
+			// The address changes after the TCP and TLS handshakes.
+			h.completeHandshake(roundTripTime, roundTripTime)
+			h.completeHandshake(roundTripTime, roundTripTime)
+			h.waitForNextConnection()
+		}
+		h.acknowledgeJoin(roundTripTime)
+		return h.now - startTime
+	}
+
+	runCase("one-change-with-long-round-trip", func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 400*time.Millisecond, 1) })
+	runCase("two-changes", func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 100*time.Millisecond, 2) })
+	runCase("resume-after-outage", func(h *monitoredHost) time.Duration {
+		// The outage ends two connections. The third one's TCP handshake succeeds with its second retransmission.
+		const handshakeDuration = 3 * initialRetransmissionTimeout
+		h.acknowledgeJoin(testRoundTripTime)
+		h.waitForNextConnection()
+		h.waitForNextConnection()
+		h.completeHandshake(handshakeDuration, handshakeDuration)
+
+		changeTime := h.now
+		h.waitForNextConnection()
+		h.acknowledgeJoin(testRoundTripTime)
+		return h.now - changeTime
+	})
+}
