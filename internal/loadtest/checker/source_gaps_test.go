@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history/historytest"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
@@ -48,12 +49,18 @@ func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
 		checks, _ := runChecks(f)
 		return checks.getResult(CheckLayerFit).Examples
 	}
-	require.Empty(t, listLateDownshifts(distantSource, freezeSource), "uplink freezes all viewers")
+	t.Run("uplink loses every packet", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "checker-blames-wrong-viewer", "time until the layers fit", func(t *testing.T) {
+			totalLoss := history.LinkCounters{OfferedPacketCount: 600, LostPacketCount: 600}
+			require.Empty(t, listLateDownshifts(distantSource, freezeSource, impairUplink(makePeriod(10, 13), totalLoss)))
+		})
+	})
 	requireLateDownshift := func(name, sections string, edits ...func(*fixture)) {
 		require.True(t, slices.ContainsFunc(listLateDownshifts(sections, edits...), func(violation Violation) bool {
 			return violation.Subject == describeSession(viewer)
 		}), name)
 	}
+	requireLateDownshift("one lost packet cannot explain the gap", distantSource, freezeSource)
 	requireLateDownshift("other viewer has a queue", distantSource, freezeSource, func(f *fixture) {
 		f.GetSession(undisturbedID).LinkSamples = []history.LinkSample{{Interval: makePeriod(10, 11), Downlink: history.LinkCounters{DroppedPacketCount: 1}}}
 	})

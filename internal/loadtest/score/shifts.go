@@ -161,7 +161,7 @@ func (v *viewer) fitsCapacity(at time.Duration, capacityKbps float64) bool {
 		if v.isSuspended(s.source.ID, at) || s.isStarting(at) {
 			layer = noLayer
 		}
-		for _, current := range v.getDownshiftPictures(s.source).selectCompleted(makeInterval(at, at+fitWindow)) {
+		for _, current := range v.pictures[s.source.ID].selectCompleted(makeInterval(at, at+fitWindow)) {
 			// Pictures that were queued before a suspension do not show what is selected now.
 			if !v.isSuspended(s.source.ID, at) || current.capturedAt > at {
 				layer = max(layer, int(current.layer))
@@ -203,7 +203,7 @@ func (v *viewer) rendersReference(at, end time.Duration, maxKbps float64) bool {
 		if layers[index] == noLayer || s.isStarting(at) || at >= s.End-fitWindow {
 			continue
 		}
-		pictures := v.getDownshiftPictures(s.source).selectCompleted(makeInterval(at, Never))
+		pictures := v.pictures[s.source.ID].selectCompleted(makeInterval(at, Never))
 		first := slices.IndexFunc(pictures, func(current picture) bool { return current.isRendered })
 		if first < 0 || pictures[first].completedAt-at >= freezeThreshold {
 			return false

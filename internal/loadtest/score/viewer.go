@@ -31,10 +31,8 @@ type viewer struct {
 	// scoredFrom is the scheduled arrival, or the start of the accepted attempt after a late admission.
 	scoredFrom time.Duration
 	// listedAt is the earliest time at which the roster can have listed the session.
-	listedAt time.Duration
-	// uplinkLosses caches the result of findUplinkLosses.
-	uplinkLosses map[time.Duration]bool
-	transports   []history.Transport
+	listedAt   time.Duration
+	transports []history.Transport
 
 	phases []phase
 	spans  []*span
@@ -42,8 +40,6 @@ type viewer struct {
 	rampChanges []capacityChange
 	// pictures has the complete pictures of each source, in ascending order of both their times.
 	pictures map[history.SessionID]pictureList
-	// downshiftPictures caches the results of getDownshiftPictures.
-	downshiftPictures map[history.SessionID]pictureList
 	// mainPictures are those that completed while the client displayed their source as its main tile.
 	mainPictures pictureList
 	// faults are those whose target was on the viewer's media path.
@@ -112,7 +108,7 @@ func (v *viewer) analyzeSession() {
 	}
 	v.buildSpans()
 	v.rampChanges = v.listRampChanges()
-	v.pictures, v.downshiftPictures = map[history.SessionID]pictureList{}, map[history.SessionID]pictureList{}
+	v.pictures = map[history.SessionID]pictureList{}
 	for id, received := range v.Pictures {
 		if source := v.meeting.findViewer(id); source != nil {
 			v.pictures[id] = v.decodePictures(source, received)
@@ -127,9 +123,7 @@ func (v *viewer) analyzeSession() {
 }
 
 // release frees what analyzeSession built; a large meeting could not hold it for all its viewers.
-func (v *viewer) release() {
-	v.phases, v.spans, v.pictures, v.downshiftPictures, v.mainPictures = nil, nil, nil, nil, nil
-}
+func (v *viewer) release() { v.phases, v.spans, v.pictures, v.mainPictures = nil, nil, nil, nil }
 
 // decodePictures follows the reference chain: a delta picture needs its predecessor at the same
 // layer or a higher one.
