@@ -3,45 +3,25 @@ package client
 import "time"
 
 const (
-	// copyHeadroom is the rate that the estimate must have left beside the layers and their copies, relative to the layers' rate.
-	copyHeadroom = 0.5
+	// copyHeadroom is the least ratio of the estimate to the layers' rate at which packets are sent twice.
+	copyHeadroom = 2.5
 	// maxCopyAge is the age of a packet from which a copy is no faster than a requested retransmission.
 	maxCopyAge = 200 * time.Millisecond
-	// Above maxRepairRoundTripTime, every requested retransmission misses its picture's deadline. So do
-	// those of a whole round trip before the first loss is reported, and copies cannot wait for that report.
-	maxRepairRoundTripTime = 400 * time.Millisecond
-	// maxCopyCount leaves 1 of 37,000 packets to a request at 3% loss.
-	maxCopyCount = 2
 )
 
-// computeCopyCount returns how often each packet is repeated unasked.
-func (s *sender) computeCopyCount(now time.Duration) (copyCount int) {
-	if s.transport.checker.roundTripTime > maxRepairRoundTripTime && !s.controller.IsRecovering(now) {
-		copyCount = maxCopyCount
-	} else if s.controller.NeedsProtection(now) {
-		copyCount = 1
-	}
-	for copyCount > 0 && !s.controller.HasHeadroom(float32(1+copyCount)+copyHeadroom) {
-		copyCount--
-	}
-	return copyCount
-}
-
-// sendCopies repeats the packets of earlier bursts. Each copy of a packet leaves with another burst.
+// sendCopies repeats the packets of earlier bursts once, on a lossy uplink whose requested retransmissions are late.
 func (s *sender) sendCopies(now time.Duration, stream *videoStream) {
+	if !s.controller.NeedsProtection(now) || !s.controller.HasHeadroom(copyHeadroom) {
+		return
+	}
 	endIndex := stream.firstIndex + uint64(stream.sentCount)
-	for copyIndex := range s.computeCopyCount(now) {
-		nextIndex := &stream.nextCopyIndexes[copyIndex]
-		startIndex := max(*nextIndex, stream.firstIndex)
-		for *nextIndex = startIndex; *nextIndex < endIndex; *nextIndex++ {
-			packet := stream.packets[*nextIndex-stream.firstIndex]
-			if packet.sendTime == now || s.controller.GetSendBudget(now) <= 0 {
-				break
-			}
-			if now-packet.sendTime < maxCopyAge {
-				s.sendRTX(now, stream, uint16(*nextIndex), packet)
-			}
+	for stream.nextCopyIndex = max(stream.nextCopyIndex, stream.firstIndex); stream.nextCopyIndex < endIndex; stream.nextCopyIndex++ {
+		packet := stream.packets[stream.nextCopyIndex-stream.firstIndex]
+		if packet.sendTime == now || s.controller.GetSendBudget(now) <= 0 {
+			return
 		}
-		endIndex = startIndex
+		if now-packet.sendTime < maxCopyAge {
+			s.sendRTX(now, stream, uint16(stream.nextCopyIndex), packet)
+		}
 	}
 }

@@ -56,10 +56,10 @@ type videoStream struct {
 	packets    []*outgoingPacket
 	firstIndex uint64
 	sentCount  int
-	// nextCopyIndexes has the RTP index at which sendCopies continues with each copy.
-	nextCopyIndexes [maxCopyCount]uint64
-	rtx             rtpStream
-	pictureID       uint16
+	// nextCopyIndex is the RTP index at which sendCopies continues.
+	nextCopyIndex uint64
+	rtx           rtpStream
+	pictureID     uint16
 	// layerCount is the number of layers of the previous picture. It is zero before the first keyframe.
 	layerCount          int
 	isKeyframeRequested bool

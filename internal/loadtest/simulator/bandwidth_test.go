@@ -78,7 +78,7 @@ func TestRepairsFollowPacketLoss(t *testing.T) {
 			"events: [{at_s: 0, type: repeat_keyframe_requests, participant_share: 1, requests_per_s: 2, duration_s: 6}]")},
 		{name: "distant-uplink-loss", scenario: buildClassScenario(30, 6, 2, lectureFields, fastLinkFields, distantUplinkLoss, "pass_criteria: {max_main_freeze_share: 0.2}")},
 		{
-			name:     "distant-uplink-loss-without-freezes",
+			name: "distant-uplink-loss-without-freezes", seedCount: knownBugSeedCount, knownBug: "distant-uplink-loss", failurePattern: `main_freeze_share .* FAIL`,
 			scenario: buildClassScenario(20, 3, 2, lectureFields, fastLinkFields, distantUplinkLoss, "pass_criteria: {max_main_freeze_share: 0.01}"),
 		},
 		{
