@@ -8,12 +8,14 @@
 
 **Fix.** The timeout follows the measured time of slow repairs, up to 900 ms. The Go client sends copies on such an uplink, as the forwarder does on a downlink. Counts are violations in 8 unused seeds of the tester's scenarios, in the simulator, before and after. 486 and 0, and frozen for 4.3% of the time.
 
-Copies that start at the first reported loss leave a round trip of packets unprotected, which is a freeze of 1.2 s. Above a round trip of 400 ms, the Go client now sends two copies from the start. A paused cursor also resumes at a repair that has missed its timeout. The tester's scenario is then frozen for 0.01% of the time in 8 unused seeds. 99 of 100 seeds of `distant-uplink-loss-without-freezes` stay below 1%, against none of 20.
+A paused cursor also resumes at a repair that has missed its timeout.
 
-**Still open** for a publisher that sends no copies: its uplink has no room, or it is a browser, which was not measured. Each repair then takes a round trip, and so misses the deadline of 400 ms. With 2.5 Mbit/s, 560 ms and 3% loss, viewers count as frozen for 53% of the time. That needs forward error correction, or fewer layers under loss.
+**Still open.** Copies that start at the first reported loss leave a round trip of packets unprotected. `distant-uplink-loss-without-freezes` is frozen for 3.1 to 9.4% of the time in the 40 seeds from 88100, against a limit of 1%.
 
-**Failed attempts.** A second copy only after a loss left 8.6% of that case frozen, against 11.5%. One copy from the start and two after a loss left 0.6%. Both were measured before cursors could resume.
+It is worse for a publisher that sends no copies: its uplink has no room, or it is a browser, which was not measured. Each repair then takes a round trip, and so misses the deadline of 400 ms. With 2.5 Mbit/s, 560 ms and 3% loss, viewers count as frozen for 53% of the time. That needs forward error correction, or fewer layers under loss.
 
-**Cost.** Up to three times the Go client's uplink rate on such a link, also without loss, and up to 400 ms more before a keyframe request.
+**Failed attempts.** A second copy only after a loss left 8.6% of that case frozen, against 11.5%. One copy from the start and two after a loss left 0.6%. Both were measured before cursors could resume. Two copies from the start kept 99 of 100 seeds below 1%, but [flooded clean uplinks](bug-copies-on-clean-uplink.md) and were undone.
 
-**Test.** `TestRepairsFollowPacketLoss`, `TestCursorWaitsForRepairsOfDistantSender` and `TestViewerResumesAtRepairAfterTimeout`. The case `distant-uplink-without-room-for-copies` is expected to fail.
+**Cost.** Up to twice the Go client's uplink rate on a distant lossy link, and up to 400 ms more before a keyframe request.
+
+**Test.** `TestRepairsFollowPacketLoss`, `TestCursorWaitsForRepairsOfDistantSender` and `TestViewerResumesAtRepairAfterTimeout`. The cases `distant-uplink-loss-without-freezes` and `distant-uplink-without-room-for-copies` are expected to fail. The latter's mark was widened to accept violations of check 9 too, and bounds neither them nor the frozen time.

@@ -10,4 +10,4 @@
 
 **Failed attempts.** Of 17 late downshifts in 757, probes under the ceiling left 12 to 14. Yielding as soon as later packets showed the download left 17.
 
-**Test.** `TestLayersFitDifficultLinksInTime/drop-beside-download`, expected to fail.
+**Test.** `TestLayersFitDifficultLinksInTime/drop-beside-download`, expected to fail on one of 200 seeds. No test bounds the rate, so CI would not notice a rise.

@@ -16,4 +16,4 @@
 
 **Cost.** On the tester's trace main tiles are frozen for 1.4% of the time instead of 0.8%, and thumbnails for 1.4% instead of 2.9%. Recorded traces were not run. A large gallery on a narrow link exceeds it further during its first round trip.
 
-**Test.** `TestBaseLayersThatFitAreNotSuspended/distant-gallery` and `TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall`. The case `nearly-full-link-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/varying-rate` fails without the second fix.
+**Test.** `TestBaseLayersThatFitAreNotSuspended/distant-gallery` and `TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall`. The case `nearly-full-link-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/varying-rate` fails without the second fix. It allows 8 violations in 8 seeds where about none occur, so it detects only a large regression.

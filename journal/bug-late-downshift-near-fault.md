@@ -10,4 +10,4 @@
 
 **Failed attempt.** A client whose media is silent replaced its WebSocket 1 s sooner. That left 33 of 41 late downshifts and the same maximum, because the resume and the new transport take another second. It was not kept.
 
-**Test.** `TestLayersFitDifficultLinksInTime/collapse-near-kill-and-address-change`, expected to fail.
+**Test.** `TestLayersFitDifficultLinksInTime/collapse-near-kill-and-address-change`, expected to fail on one of 200 seeds. No test bounds the rate, so CI would not notice a rise.

@@ -18,4 +18,4 @@
 
 **Cost.** None measured in 20 seeds of `busy-households.yaml --scale 0.5`.
 
-**Test.** `TestBaseLayersBesideDownloadTolerateEstimateError`. `TestLayersFitDifficultLinksInTime/small-excess-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/jitter-excess` fails without the second fix.
+**Test.** `TestBaseLayersBesideDownloadTolerateEstimateError`. `TestLayersFitDifficultLinksInTime/small-excess-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/jitter-excess` fails without the second fix. It allows 6 violations in 8 seeds where about none occur, so it detects only a large regression.

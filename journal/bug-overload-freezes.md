@@ -16,7 +16,7 @@
 
 **Still open, beyond the reserve.** In 2,099 of the second row's 2,249 freezes, the viewer or its source had been refused re-homing by full survivors. The other 150 were on a throttled forwarder. No viewer froze unless a fault had touched it or its source.
 
-Some of these cases are impossible at the present reserves. Nobody else has checked this yet, and it was not computed for each seed.
+Two kinds of case exceed the present reserves, which are a choice. The model tester `t-media` checked the products and the logic, but compared neither the factors nor the 56% with the code. This was not computed for each seed, and does not cover refusals at 60 to 89% CPU use.
 
 - In a fleet of two, joins may fill 0.9 × 0.85 × 0.85 = 65% of each egress limit with base layers. With every camera on, one survivor needs 130% of its limit. Its CPU needs 2 × 0.9 × 0.85 × 0.765 × 0.8 + 0.2 = 114%.
 - Base layers take from 56% (a speaker with thumbnails) to 100% (a gallery) of the CPU time. A throttle below that share freezes them unless another forwarder has room.

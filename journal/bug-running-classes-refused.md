@@ -37,7 +37,7 @@ None was kept. The only rule that reaches 95% in both columns refuses 36% of the
 
 The order of refusals does hold: in all 20 runs of the present rule, the leader placed its last new meeting at least 14 s before it first refused a member.
 
-## Why no admission rule removes the bug
+## A workload that no admission rule can serve
 
 Assume that the leader decides from past events only, ends no admitted meeting, and keeps the load within the capacity.
 
@@ -46,4 +46,4 @@ Assume that the leader decides from past events only, ends no admitted meeting, 
 3. The running meetings now have about 525 + 160 × 24 = 4,365 members. The fleet holds about 1,790 of them at 95% (seed 8101, with that group's size set to 24), so under 1,900 at 100%.
 4. Over half of the members of running meetings are refused, whatever the rule.
 
-This covers classes whose first joins equal those of small meetings that must be admitted. It does not show that 57% and 86% are the best possible: there, some evidence exists, and the table shows the price of acting on it earlier. A declared size or a schedule supplies the missing information.
+This covers classes whose first joins equal those of small meetings that must be admitted. The model tester `t-media` confirmed it for this constructed workload. It does not apply to the workload of the test that is expected to fail. It does not show that 57% and 86% are the best possible: there, some evidence exists, and the table shows the price of acting on it earlier. A declared size or a schedule supplies the missing information.

@@ -15,6 +15,6 @@
 | Follow-up probes of twice the size, and sooner | 71% | No gain on random links, and fewer smooth sessions: 97.4% against 98.4% |
 | Keyframes for upshifts every 500 ms | 79%; with the probes 93% | Every viewer of the meeting pays for them, and `forwarder-crash.yaml` allows 12 in 10 s |
 
-**Screens: open.** A screen has one layer. On the test's link of 250 kbps, a keyframe of 50 kB takes 1.6 s, so even with keyframes alone the picture is 3.2 s old before the next replaces it. Pausing until a keyframe would shorten the packets' delay, which the test measures, and show nothing newer. A fix needs a second layer or a lower rate from the publisher, and was not built.
+**Screens: open.** A screen has one layer. On the test's link of 250 kbps, a keyframe of 50 kB takes 1.6 s, so even with keyframes alone the picture is 3.2 s old before the next replaces it. That holds only while the keyframe's size is fixed. Pausing until a keyframe would shorten the packets' delay, which the test measures, and show nothing newer. A fix needs a second layer or a lower rate from the publisher, and was not built.
 
 **Test.** `TestUpshiftBehindTokenBucketSendsOnlyTheRefilledTokens`. Expected to fail: `TestLayersFitDifficultLinksInTime/recovery-with-jitter` and `TestMovingScreenStaysCurrentOnNarrowLink`.

@@ -20,4 +20,4 @@
 
 **Cost.** Keyframes stay slower for up to 1 minute after such a link recovers. Not measured.
 
-**Test.** `TestKeyframesDoNotFreezeNarrowLinks/policed-downlink` and `policed-uplink`. `TestLayersFitDifficultLinksInTime/small-excess-behind-token-bucket` is expected to fail. `TestViolationsOnDifficultLinksAreRare/bucket-excess` fails without the second fix.
+**Test.** `TestKeyframesDoNotFreezeNarrowLinks/policed-downlink` and `policed-uplink`. `TestLayersFitDifficultLinksInTime/small-excess-behind-token-bucket` is expected to fail. `TestViolationsOnDifficultLinksAreRare/bucket-excess` fails without the second fix. It allows 6 violations in 8 seeds where about none occur, so it detects only a large regression.
