@@ -15,7 +15,9 @@ test('Chromium follows a kernel rate limit down and up', async (context) => {
   await waitForVideo(student, 'teacher', { isExpected: ({ height }) => height === 720 });
   const getFreezeSeconds = async () => (await getStatistics(student, 'inbound-rtp')).reduce((sum, entry) => sum + (entry.totalFreezesDuration ?? 0), 0);
 
-  const steps = [[750, 360], [10_000, 720], [330, 180], [10_000, 720]];
+  // At Chromium's full rate, 360p and audio need up to 680 kbps. That is 85% of the IP rate of the first step,
+  // and a layer is added up to 88.5%.
+  const steps = [[820, 360], [10_000, 720], [330, 180], [10_000, 720]];
   for (const [rateKbps, expectedHeight] of Array(ROUND_COUNT).fill(steps).flat()) {
     const initialFreezeSeconds = await getFreezeSeconds();
     runShell(`tc qdisc replace dev site root tbf rate ${rateKbps}kbit burst 6000 latency 200ms`);
