@@ -18,6 +18,8 @@ type tokenBucket struct {
 	// rate is the capacity during the overload. A rebound until reboundEnd sets a ceiling at it.
 	rate       rate
 	reboundEnd time.Duration
+	// previousRate is the rate of the latest overload that ended in a rebound.
+	previousRate rate
 	// tokenBytes is the most that the bucket can hold now. A negative value refutes it.
 	tokenBytes float32
 	// lowestAllocatedRate is the lowest allocation below the demand since the overload. A bucket that has refilled meanwhile has a higher rate.
@@ -25,7 +27,7 @@ type tokenBucket struct {
 }
 
 func (b *tokenBucket) recordOverload(now time.Duration, capacity rate) {
-	*b = tokenBucket{rate: capacity, reboundEnd: now + stateDuration, tokenBytes: minBurstBytes, lowestAllocatedRate: rateFromKbps(MaxKbps)}
+	*b = tokenBucket{rate: capacity, previousRate: b.previousRate, reboundEnd: now + stateDuration, tokenBytes: minBurstBytes, lowestAllocatedRate: rateFromKbps(MaxKbps)}
 }
 
 // suspectTokenBucket starts the padding that verifies one slow sample after previousCapacity.
@@ -54,12 +56,15 @@ func (c *Controller) detectTokenBucket(now time.Duration, r report, hasSample bo
 	switch {
 	case hasSample && isDelayed && isLimited:
 		b.recordOverload(now, capacity)
-	case b.tokenBytes < 0 || c.isVarying(now):
+	case b.tokenBytes < 0:
 		b.reboundEnd = now
 	case now < b.reboundEnd && capacity > b.rate*hiddenLimitGain && c.capacity.provenRate > b.rate:
 		b.reboundEnd = now
+		// A bucket that runs empty can pass for a varying path, but each overload shows the same rate.
+		isVariation := c.isVarying(now) && !isSameRate(b.rate, b.previousRate)
+		b.previousRate = b.rate
 		// A bucket refills only while its queue is empty.
-		if !d.hasForeignQueue() && max(b.rate*raiseShare, b.lowestAllocatedRate/keepShare) < c.demandRate {
+		if !isVariation && !d.hasForeignQueue() && max(b.rate*raiseShare, b.lowestAllocatedRate/keepShare) < c.demandRate {
 			c.setCeiling(now, max(b.rate, b.lowestAllocatedRate/baseRaiseShare))
 			// The bucket is nearly empty now, so the trial needs the fewest bytes.
 			c.ceiling.trialStart = now

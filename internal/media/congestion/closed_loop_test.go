@@ -26,6 +26,8 @@ type closedLoop struct {
 	tiles      [1]allocation.Tile
 	// arrivals and feedback are in flight.
 	arrivals, feedback []timedPacket
+	// aggregateBytes is the largest part of a burst that arrives at once, as a GSO packet does behind Linux's tbf.
+	aggregateBytes int
 	// stallEnd is the time until which the receiver reads no packet.
 	stallEnd time.Duration
 	// lowestKbps and highestKbps are the extremes of the allocated rate since resetExtremes.
@@ -83,12 +85,16 @@ func (l *closedLoop) sendPicture() {
 }
 
 func (l *closedLoop) sendBytes(byteCount int) {
+	firstIndex, isAggregated := len(l.arrivals), byteCount <= l.aggregateBytes
 	for ; byteCount > 0; byteCount -= testPacketBytes {
 		ipBytes := min(byteCount, testPacketBytes)
 		sequence := l.controller.RecordSentPacket(l.now, ipBytes)
 		if arrivalTime, outcome := l.link.Send(l.now, ipBytes); outcome.IsDelivered() {
 			l.arrivals = append(l.arrivals, timedPacket{arrivalTime: arrivalTime, sequence: sequence})
 		}
+	}
+	for index := firstIndex; isAggregated && index < len(l.arrivals); index++ {
+		l.arrivals[index].arrivalTime = l.arrivals[len(l.arrivals)-1].arrivalTime
 	}
 }
 

@@ -33,6 +33,8 @@ type variation struct {
 
 func (c *Controller) isVarying(now time.Duration) bool { return now < c.variation.endTime }
 
+func isSameRate(a, b rate) bool { return min(a, b) > max(a, b)*keepShare }
+
 func (c *Controller) updateVariation(now time.Duration, r report) {
 	v, capacity := &c.variation, c.capacity.estimate
 	switch {
@@ -48,8 +50,7 @@ func (c *Controller) updateVariation(now time.Duration, r report) {
 		v.lowestCapacity = 0
 	case v.lowestCapacity > 0 && c.capacity.lowerBound > v.lowestCapacity*transientRatio:
 		// A token bucket that is nearly empty falls to the same rate each time.
-		isSameRate := min(v.lowestCapacity, v.previousLowestCapacity) > max(v.lowestCapacity, v.previousLowestCapacity)*keepShare
-		if now < v.repetitionDeadline && !isSameRate {
+		if now < v.repetitionDeadline && !isSameRate(v.lowestCapacity, v.previousLowestCapacity) {
 			v.endTime = now + variationDuration
 		}
 		v.previousLowestCapacity, v.lowestCapacity, v.repetitionDeadline = v.lowestCapacity, 0, now+variationDuration
