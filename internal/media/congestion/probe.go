@@ -116,6 +116,11 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if c.backoff.isDraining() && c.delay.queueDelay > shortQueueDelay {
 		return 0
 	}
+	if c.shared.HasFairShare && c.estimate > hiddenLimitGain*c.allocatedRate {
+		// The share limits the layers, not the estimate, and the coordinator's padding tests it. A probe is sized for
+		// the whole link, so those of a few transports would keep the shared queue full.
+		return 0
+	}
 	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain && now >= c.bucket.reboundEnd
 	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() && c.ceiling.isHiddenFromBursts() || now < p.nextTime && !isRising {
 		return 0

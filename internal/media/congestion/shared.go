@@ -37,6 +37,8 @@ type SharedControl struct {
 	PaddingKbps int
 	// HasFairShare means that the coordinator limits the layers, which replaces the transport's own backoff.
 	HasFairShare bool
+	// HasSeparateQueue means that the coordinator knows of no other transport with the same queueing delay.
+	HasSeparateQueue bool
 	// IsCongested means that the coordinator reacts to the current loss, so the transport does not.
 	IsCongested bool
 	// IsOverloaded means that the bottleneck drops much of its traffic, so tiles that await a

@@ -36,6 +36,12 @@ func (g *group) isCongestionWidespread() bool {
 	return g.congested.sendSeconds > min(entryShare+entrySamplingError/g.getSampleRoot(), maxEntryShare)*g.allSeconds
 }
 
+// detectCommonQueue reports whether several members have the same delay, even if they are too few to limit the group.
+func (g *group) detectCommonQueue(fleet Summary) bool {
+	localCount := min(countMembers(g.congested.sendSeconds), uint32(g.memberCount))
+	return max(localCount, fleet.CongestedCount) > 1 && g.isCongestionWidespread() && g.congested.getVariation() <= sharpQueueVariation
+}
+
 // getSampleRoot returns the divisor of a sampling error among the local members.
 func (g *group) getSampleRoot() float32 { return float32(math.Sqrt(float64(g.memberCount))) }
 

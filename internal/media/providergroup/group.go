@@ -74,6 +74,8 @@ type group struct {
 	foreignDelayEnd                   time.Duration
 	// wasSeparate means that the delays of the previous measurement differed. One alone may span the end of a drain.
 	wasSeparate bool
+	// hasCommonQueue is the result of detectCommonQueue at the latest tick.
+	hasCommonQueue bool
 }
 
 func (g *group) addObservation(m *Member, o congestion.Observation) {
@@ -111,6 +113,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 		g.adoptFleetShare(now, fleet)
 	}
 	g.raiseShare(now)
+	g.hasCommonQueue = g.detectCommonQueue(fleet)
 	switch {
 	case g.phase == phaseIdle:
 		if g.shouldEnter(now, fleet) {

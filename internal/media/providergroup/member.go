@@ -71,6 +71,8 @@ func (m *Member) Allocate(
 			limits.EnhancementRaiseKbps = min(limits.EnhancementRaiseKbps, int(max(g.shareKbps, ownLinkShare*float32(controller.EstimateKbps()))))
 			control = g.getControl()
 			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())
+		} else {
+			control.HasSeparateQueue = !g.hasCommonQueue
 		}
 	}
 	result := allocation.Allocate(tiles, audioKbps, limits)

@@ -1,0 +1,61 @@
+//go:build !race
+
+package simulator_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+// buildBackoffScenario returns classes of one publisher, whose viewers' links have linkFields and linkChange.
+func buildBackoffScenario(meetingCount, size int, linkFields, linkChange, criteria string) string {
+	return fmt.Sprintf(`duration_s: 60
+cluster: {zones: [{name: north, role: home, forwarder_count: 1, origin_share: 1}]}
+meeting_groups: [{name: classes, meeting_count: %d, size: [%d, %[2]d, %[2]d], publisher_share: 0.001, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [3, 1]]}]
+link_classes:
+  host: {share: 0, downlink_kbps: 100000, uplink_kbps: 100000, rtt_ms: 10, queue_ms: 50}
+  viewer: {share: 1, uplink_kbps: 5000, jitter_ms: 3, %s}
+link_changes: [%s]
+pass_criteria: {%s}
+`, meetingCount, size, linkFields, linkChange, criteria)
+}
+
+func TestViewersKeepLayersAtDelayOfTheirOwnLinks(t *testing.T) {
+	t.Parallel()
+	const (
+		distantLink = "downlink_kbps: [5000, 10000], rtt_ms: [120, 200], queue_ms: 150"
+		download    = "{type: tcp_cross_traffic, target: 'link_class:viewer', start_s: 6}"
+	)
+	runRegressionCases(t, []regressionCase{
+		{
+			name: "repeated-downloads", seedCount: 3,
+			scenario: buildBackoffScenario(1, 2, "downlink_kbps: 8000, rtt_ms: 20, queue_ms: 300",
+				"{type: tcp_cross_traffic, target: 'link_class:viewer', start_s: 6, on_s: 2, off_s: 3}", "min_aggregate_enhancement_ratio: 0.9"),
+		},
+		{
+			name: "longer-route-with-random-loss",
+			scenario: buildBackoffScenario(3, 6, "downlink_kbps: [3000, 9000], rtt_ms: [25, 90], queue_ms: 180, loss_rate: 0.03",
+				"{type: step, target: 'link_class:viewer', at_s: 10, added_rtt_ms: 260}", "min_aggregate_enhancement_ratio: 0.97"),
+		},
+		{
+			name: "simultaneous-downloads", seedCount: knownBugSeedCount, knownBug: "downloads-drop-layers", failurePattern: `aggregate_enhancement_ratio .* FAIL`,
+			scenario: buildBackoffScenario(2, 6, distantLink, download, "min_aggregate_enhancement_ratio: 0.95"),
+		},
+	})
+}
+
+func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
+	t.Parallel()
+	buildCollapse := func(criteria string) string {
+		return buildBackoffScenario(1, 6, "downlink_kbps: [3000, 9000], rtt_ms: [25, 90], queue_ms: 180",
+			"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 3000], [10.1, 300]]}", criteria) +
+			"provider_groups: [{name: home, share: 1, shared_queue_ms: 500}]\n"
+	}
+	runRegressionCases(t, []regressionCase{
+		{name: "freezes-end", scenario: buildCollapse("max_main_freeze_share: 0.15")},
+		{
+			name: "freezes-are-brief", scenario: buildCollapse("max_main_freeze_share: 0.02"),
+			seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL|PROMISE 10 BROKEN`,
+		},
+	})
+}
