@@ -29,8 +29,8 @@ func TestViewersKeepLayersAtDelayOfTheirOwnLinks(t *testing.T) {
 	runRegressionCases(t, []regressionCase{
 		{
 			name: "repeated-downloads", seedCount: 3,
-			scenario: buildBackoffScenario(1, 2, "downlink_kbps: 8000, rtt_ms: 20, queue_ms: 300",
-				"{type: tcp_cross_traffic, target: 'link_class:viewer', start_s: 6, on_s: 2, off_s: 3}", "min_aggregate_enhancement_ratio: 0.9"),
+			scenario: buildBackoffScenario(1, 2, "downlink_kbps: 20000, rtt_ms: 40, queue_ms: 200",
+				"{type: tcp_cross_traffic, target: 'link_class:viewer', start_s: 6, on_s: 4, off_s: 4}", "min_aggregate_enhancement_ratio: 0.9, min_smooth_session_share: 1"),
 		},
 		{
 			name: "longer-route-with-random-loss",
