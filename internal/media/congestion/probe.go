@@ -113,7 +113,7 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		p.nextTime = now + twcc.FeedbackInterval
 		return min(clampProbeBytes(c.estimate.getBytesIn(probeDuration)), initialProbeBytes)
 	}
-	if c.backoff.isDraining() && c.delay.queueDelay > shortQueueDelay {
+	if c.backoff.limit > 0 && c.delay.queueDelay > standingQueueDelay {
 		return 0
 	}
 	if c.shared.HasFairShare && c.estimate > hiddenLimitGain*c.allocatedRate {
