@@ -107,8 +107,9 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	}
 	switch limit := c.measureLossyRate(now, r); {
 	case limit == 0:
-	case c.delay.queueDelay > standingQueueDelay && now-c.contention.lossTime > 2*stateDuration && suspectRatio*c.allocatedRate > c.capacity.estimate && !l.isActive():
-		// On a link of this size, a download that starts is the likeliest cause. Its share may suffice.
+	case c.delay.queueDelay > standingQueueDelay && now-c.contention.lossTime > 2*stateDuration && !l.isActive() &&
+		(suspectRatio*c.allocatedRate > c.capacity.estimate || c.shared.HasSeparateQueue):
+		// On a link of this size, or without other viewers, a download that starts is the likeliest cause. Its share may suffice.
 		c.contention.endTime, c.contention.lossTime = now+contentionDuration, now
 		c.loss.score, c.loss.ignoreUntil = 0, now
 	default:
