@@ -14,7 +14,7 @@
 - Ending every limit after 30 s: all flows raised together.
 - Cutting at the first loss, which every download's slow start causes.
 
-**Cost.** A download's start can take one layer for 2.5 s. After a download of 2 s on a link of 2 Mbps, no upshift is within 2 s, against 82% before, and 85% are within 5 s. In `busy-households.yaml`, that share fell from about 90% to 88%. With `disable_provider_groups`, `provider-collapse.yaml --scale 0.15` fails as before: on one seed it drops 22% instead of 15%, with 31 safety violations instead of 171.
+**Cost.** A download's start can [take layers](bug-downloads-drop-layers.md) for 2.5 s. After a download of 2 s on a link of 2 Mbps, no upshift is within 2 s, against 82% before, and 85% are within 5 s. In `busy-households.yaml`, that share fell from about 90% to 88%. With `disable_provider_groups`, `provider-collapse.yaml --scale 0.15` fails as before: on one seed it drops 22% instead of 15%, with 31 safety violations instead of 171.
 
 **Test.** `TestFewViewersShareLinkWithoutFreezes`, `TestRFC8867/pause-and-resume`. On 100 unused seeds the latter is frozen for at most 0.1% of the time, against a mean of 21%. One run on real processes had no freeze.
 
