@@ -23,6 +23,8 @@ type meeting struct {
 	publishers []*clusterpb.Publisher
 	// isFallback means that the members here have failed to reach another forwarder, so their failures show nothing about this one.
 	isFallback bool
+	// hasFallback means that one of the assignment's forwarders is a fallback.
+	hasFallback bool
 	// otherForwarders lists the assignment's incarnations besides this one.
 	otherForwarders []uint64
 	transports      map[engine.SessionKey]*transport
@@ -70,6 +72,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	reserve := sync.GetAssignment().GetReserve()
 	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare()})
 	m.otherForwarders, m.isFallback = nil, isFallback
+	m.hasFallback = slices.ContainsFunc(sync.GetAssignment().GetForwarders(), (*clusterpb.AssignedForwarder).GetIsFallback)
 	for _, node := range others {
 		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())
 	}

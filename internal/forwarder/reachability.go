@@ -30,8 +30,8 @@ type connectionTracker struct {
 	changes sync.Map
 	// connectTimes has, for each connected transport, the first load report after it connected.
 	connectTimes map[engine.SessionKey]time.Time
-	// handshakeStartTimes has, for each member index whose newest transport has never connected, the first load report in that state.
-	handshakeStartTimes map[uint32]time.Time
+	// unconnectedMembers is keyed by member index.
+	unconnectedMembers map[uint32]unconnectedMember
 }
 
 func (c *connectionTracker) recordEvent(event *clusterpb.Event) {

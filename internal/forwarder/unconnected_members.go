@@ -6,13 +6,24 @@ import (
 	"time"
 )
 
+// absentMemberTimeout is how long an unconnectedMember outlives its last transport. It exceeds a client's handshake timeout on a fallback.
+const absentMemberTimeout = 2 * firstConnectionTimeout
+
+// unconnectedMember is the state of a member whose newest transport has never connected.
+type unconnectedMember struct {
+	// startTime and lastSeenTime are those of the first and the latest load report with such a transport.
+	startTime, lastSeenTime time.Time
+	// isAbsent means that the member has no transport here. It may have connected to the fallback, so it counts only if it hasReturned before.
+	isAbsent, hasReturned bool
+}
+
 // updateUnconnectedMembers follows updateConnections, and returns the values of MeetingLoad.HasUnconnectedMajority and UnconnectedMemberIndexes.
 // A client that receives nothing replaces its transport, so the newest one shows whether it reaches the forwarder.
 // A member whose newest transport has connected and then ended has probably left, and does not count.
 func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retryingIndexes []uint32) {
 	c := &m.connections
-	if m.isFallback || len(c.connectTimes) == len(m.transports) {
-		c.handshakeStartTimes = nil
+	if m.isFallback || len(c.connectTimes) == len(m.transports) && len(c.unconnectedMembers) == 0 {
+		c.unconnectedMembers = nil
 		return false, nil
 	}
 	newestTransports := map[uint32]*transport{}
@@ -21,22 +32,33 @@ func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retr
 			newestTransports[key.MemberIndex] = candidate
 		}
 	}
-	startTimes, connectedCount, overdueCount := map[uint32]time.Time{}, 0, 0
+	members, memberCount, overdueCount := map[uint32]unconnectedMember{}, 0, 0
 	for key, candidate := range m.transports {
 		switch index := key.MemberIndex; {
 		case candidate != newestTransports[index]:
 		case !c.connectTimes[key].IsZero():
-			connectedCount++
+			memberCount++
 		case !candidate.hasEverConnected:
-			startTimes[index] = cmp.Or(c.handshakeStartTimes[index], now)
-			if now.Sub(startTimes[index]) >= firstConnectionTimeout {
-				if overdueCount++; candidate.admitTime.After(startTimes[index]) {
+			memberCount++
+			previous := c.unconnectedMembers[index]
+			startTime := cmp.Or(previous.startTime, now)
+			members[index] = unconnectedMember{startTime: startTime, lastSeenTime: now, hasReturned: previous.hasReturned || previous.isAbsent}
+			if now.Sub(startTime) >= firstConnectionTimeout {
+				if overdueCount++; candidate.admitTime.After(startTime) {
 					retryingIndexes = append(retryingIndexes, index)
 				}
 			}
 		}
 	}
-	c.handshakeStartTimes = startTimes
+	for index, member := range c.unconnectedMembers {
+		if m.hasFallback && newestTransports[index] == nil && now.Sub(member.lastSeenTime) < absentMemberTimeout {
+			member.isAbsent = true
+			if members[index] = member; member.hasReturned {
+				memberCount, overdueCount = memberCount+1, overdueCount+1
+			}
+		}
+	}
+	c.unconnectedMembers = members
 	slices.Sort(retryingIndexes)
-	return overdueCount >= minUnansweredMemberCount && 2*overdueCount > connectedCount+len(startTimes), retryingIndexes
+	return overdueCount >= minUnansweredMemberCount && 2*overdueCount > memberCount, retryingIndexes
 }
