@@ -5,11 +5,15 @@ import (
 	"time"
 )
 
+// minFallbackBackoff separates a meeting's first two fallbacks, and doubles up to optionalMoveCooldown.
+// The relay of each new fallback can get forwarders fenced while the path between their zones is blocked.
+const minFallbackBackoff = 30 * time.Second
+
 // AddFallback reports whether it has added a forwarder for memberCount members who do not reach the only one of meeting.
 // The others stay, because they may not reach the new one. Another home zone is preferred, because it shares less of the failed path.
 func (f *Fleet) AddFallback(now time.Duration, meeting *Meeting, memberCount int) bool {
 	f.now = now
-	if memberCount == 0 || len(meeting.Shares) != 1 || !meeting.canMove(now, urgentMoveCooldown) {
+	if memberCount == 0 || len(meeting.Shares) != 1 || now < meeting.nextFallbackAt || !meeting.canMove(now, urgentMoveCooldown) {
 		return false
 	}
 	query := search{
@@ -24,6 +28,8 @@ func (f *Fleet) AddFallback(now time.Duration, meeting *Meeting, memberCount int
 			f.attachShare(meeting, forwarder, 1).IsFallback = true
 			// This counts as a move, so that consolidation waits for the members.
 			meeting.moveCount, meeting.movedAt = meeting.moveCount+1, now
+			meeting.fallbackBackoff = min(max(2*meeting.fallbackBackoff, minFallbackBackoff), optionalMoveCooldown)
+			meeting.nextFallbackAt = now + meeting.fallbackBackoff
 			f.updateLoad(meeting)
 			return true
 		}

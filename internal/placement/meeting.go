@@ -33,6 +33,8 @@ type Meeting struct {
 	movedAt        time.Duration
 	// nextDrainAt lets members who needed a standby forwarder arrive there.
 	nextDrainAt time.Duration
+	// nextFallbackAt is fallbackBackoff after the latest fallback was added.
+	nextFallbackAt, fallbackBackoff time.Duration
 
 	isListedAsGrowing, isRemoved bool
 }
