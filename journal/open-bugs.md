@@ -6,6 +6,8 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 - Sweeps of `random-links`, `random-links-kills`, `unstable-links`, `busy-households` and `narrow-uplink` have violations that are classified only by their link and timing. Some fit no named bug: late downshifts on wireless links below 230 kbps, and single freezes (7 of 70 seeds of `narrow-uplink`, which may be a regression). `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
 - The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bug-screen-keyframe-loop.md).
+- In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
+- Once, on a loaded machine, a client in the lobby reconnected 35 times during a pause of the store of 3 s.
 - In 2 of 21 soaks with a 300 ms round trip, tiles stayed suspended for over 6 s after their link had recovered.
 - A run whose viewers were frozen for 87% of the time on a shared link had no violation of check 9.
 - Lesson model: seed 2102 gets `removed` for a ban whose lesson the same edit ends. Seeds 1028 and 2796 failed on one build.
@@ -31,14 +33,16 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## Tests and promises to revisit
 
-- Three simulator cases of shared links must pass on one seed, and fail on an estimated 2 to 12% of seeds. A change of the engine's timing can fail them.
+- Three simulator cases of shared links must pass on one seed, and fail on an estimated 2 to 12% of seeds; `five-viewers-after-collapse-and-recovery` fails on 5 of 24. A change of the engine's timing can fail them.
+- Check 6 counts only downlinks.
+- `rate_limit.test.js` times out if a starved Chromium encodes 720p at a rate that fits its link.
 - The lesson model was extended together with the rules for early starts, so it is no independent check of those.
 - Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a lesson that began early keeps its bans until 10 minutes after that time.
 - A model tester found the arguments in bug-running-classes-refused.md and bug-restore-waits-for-lost-zone.md valid, but narrower than their bugs.
 
 ## Not tested by an independent tester
 
-- The latest repairs in `internal/media/congestion` and of the Go client's copies; shedding and stalls on saturated forwarders.
+- The latest repairs in `internal/media/congestion` and of the fallback forwarder; shedding and stalls on saturated forwarders.
 - Store alarms, reused node names, the takeover of the defragmentation lock, a second upgrade from the first version, failover beside the first version.
 - Clients near the limits on pending ICE-TCP connections, microphones and RTCP.
 - A step of the wall clock on real processes; stores above 4 GB; a real systemd or container engine; full scale.

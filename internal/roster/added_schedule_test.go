@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -93,4 +94,16 @@ func TestLessonThatBeginsLateInMoveFollowsNewStart(t *testing.T) {
 	w.storeSchedules(scheduleSet{3: openPolicy})
 	w.advanceWallTime(5 * time.Minute)
 	require.True(t, w.FindParticipant("a").IsMember())
+}
+
+func TestEarlyDeletionDoesNotBindLessonToRecentlyAddedPeriod(t *testing.T) {
+	knownbug.ExpectFailure(t, "early-deletion-rebinds-lesson", "the lesson has the settings of another schedule", func(t *testing.T) {
+		w := newWriter(t, roster.Options{})
+		w.storeSchedules(scheduleSet{0: {}})
+		w.storeSchedules(scheduleSet{0: {}, 10: lobbyPolicy})
+		w.advanceWallTime(time.Minute)
+		w.addMembers(signaling.RoleTeacher, "teacher")
+		w.storeSchedules(scheduleSet{10: lobbyPolicy})
+		require.False(t, w.GetSettings().Lobby, "the lesson has the settings of another schedule")
+	})
 }
