@@ -18,6 +18,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
@@ -55,7 +56,7 @@ func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength in
 			return nil, err
 		}
 	}
-	scheme, gateOptions := "http", socket.GateOptions{MaxQueueLength: maxQueueLength, Refusal: plainOverloadResponse, ReportShed: reportShed}
+	scheme, gateOptions := "http", socket.GateOptions{MaxQueueLength: maxQueueLength, Refusal: plainOverloadResponse, ReportShed: reportShed, WaitForBacklog: meeting.WaitForQueuedParses}
 	var certificate *pki.CertificateReloader
 	if !options.PlainHTTP {
 		if certificate, err = pki.NewCertificateReloader(cluster.ResolvePath(cluster.Gateway.TLSCertificateFile), cluster.ResolvePath(cluster.Gateway.TLSKeyFile)); err != nil {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -113,6 +114,10 @@ func (r *relay) handlePayload(payload []byte) {
 
 // findSilentForwarder returns the forwarder of a report_silence, and zero for any other payload.
 func findSilentForwarder(payload []byte) uint64 {
+	// A repeated join would wait for a parse slot, and the relay would not notice the end of its connection.
+	if !bytes.Contains(payload, []byte(`"report_silence"`)) {
+		return 0
+	}
 	if message, _ := meeting.ParseMessage(payload); message.ReportSilence != nil {
 		return message.ReportSilence.Forwarder
 	}
@@ -128,7 +133,7 @@ func namesSilentForwarder(payload []byte) bool {
 func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	defer r.containPanic()
 	var upstream proxy.Upstream
-	join, requestID, refusal := r.endpoint.router.parseJoin(payload)
+	join, requestID, refusal := r.endpoint.router.parseJoin(ctx, payload)
 	if refusal == nil && !r.slot.acquireSlot(join.message.Join.Resume) {
 		if join.message.Join.Resume {
 			r.endpoint.refusals.recordRefusal(clock.ReadBootTime())

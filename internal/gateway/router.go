@@ -61,8 +61,8 @@ type joinRequest struct {
 }
 
 // parseJoin returns the request's ID also with an error.
-func (r *router) parseJoin(payload []byte) (*joinRequest, uint64, *signaling.Error) {
-	message, refusal := meeting.ParseMessage(payload)
+func (r *router) parseJoin(ctx context.Context, payload []byte) (*joinRequest, uint64, *signaling.Error) {
+	message, refusal := meeting.ParseMessageContext(ctx, payload)
 	if refusal != nil {
 		return nil, message.RequestID, refusal
 	}
@@ -179,7 +179,7 @@ func attachLocally(owned *meeting.Meeting, connection meeting.Connection, join *
 // depends on no other gateway's checks.
 func (r *router) attachProxied(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) proxy.Upstream {
 	defer func() { r.onPanic.ReportPanic(recover()) }()
-	join, _, refusal := r.parseJoin(open.Payload)
+	join, _, refusal := r.parseJoin(ctx, open.Payload)
 	if refusal != nil {
 		return nil
 	}

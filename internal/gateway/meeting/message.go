@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,7 +44,17 @@ type Message struct {
 // ParseMessage decodes payload and checks every limit that does not depend on the meeting.
 // With an error, the message is still returned for its RequestID.
 func ParseMessage(payload []byte) (*Message, *signaling.Error) {
-	defer acquireParseSlot(len(payload))()
+	return ParseMessageContext(context.Background(), payload)
+}
+
+// ParseMessageContext is ParseMessage, but returns ErrTooManyJoins if ctx ends while it waits for a parse slot.
+func ParseMessageContext(ctx context.Context, payload []byte) (*Message, *signaling.Error) {
+	if len(payload) >= minPacedMessageBytes {
+		if !acquireParseSlot(ctx) {
+			return &Message{}, ErrTooManyJoins
+		}
+		defer releaseParseSlot()
+	}
 	message := &Message{}
 	err := json.Unmarshal(payload, &message.ClientMessage)
 	if err == nil {

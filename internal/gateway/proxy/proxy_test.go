@@ -48,7 +48,11 @@ func (o *fakeOwner) Proxy(stream clusterpb.Gateway_ProxyServer) error {
 		<-stream.Context().Done()
 		return nil
 	}
-	return Serve(stream.Context(), stream, func(_ context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) Upstream {
+	return Serve(stream.Context(), stream, func(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) Upstream {
+		if string(open.Payload) == "queued" {
+			<-ctx.Done()
+			o.upstream <- "cancelled"
+		}
 		if string(open.Payload) != "owned" {
 			return nil
 		}
@@ -95,6 +99,17 @@ func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
 		require.Equal(t, []string{"answer", "close reason"}, []string{<-first, <-second})
 		firstUpstream.Detach()
 		require.Equal(t, "detach", <-owner.upstream)
+	})
+}
+
+func TestOwnerCancelsTheJoinOfAConnectionThatHasEnded(t *testing.T) {
+	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := pool.Open(ctx, ownerNode, newRecorder(), []byte("queued"), 0)
+		require.ErrorIs(t, err, ErrUnanswered)
+		time.Sleep(time.Second)
+		require.Len(t, owner.upstream, 1)
 	})
 }
 

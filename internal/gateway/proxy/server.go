@@ -10,7 +10,7 @@ import (
 )
 
 // AttachFunc gives connection to the meeting that the join in its KIND_OPEN frame names.
-// It returns nil if this gateway does not own that meeting. It may block.
+// It returns nil if this gateway does not own that meeting. It may block until ctx ends with the connection.
 type AttachFunc func(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) Upstream
 
 type server struct {
@@ -18,9 +18,17 @@ type server struct {
 	attach AttachFunc
 
 	tableMutex sync.Mutex
-	// upstreams has nil for a connection that is being attached. It is nil after the stream has ended.
+	// upstreams is nil after the stream has ended.
 	upstreams map[uint64]Upstream
 }
+
+// pendingUpstream stands for a connection that is being attached, and cancels that when the connection ends.
+type pendingUpstream struct{ cancelAttach context.CancelFunc }
+
+// Deliver is not reached, because the caller forwards nothing before KIND_ACCEPT.
+func (p pendingUpstream) Deliver([]byte)                   {}
+func (p pendingUpstream) Detach()                          { p.cancelAttach() }
+func (p pendingUpstream) DetachAfterSilence(time.Duration) { p.cancelAttach() }
 
 type proxiedConnection struct {
 	server *server
@@ -35,9 +43,7 @@ func Serve(ctx context.Context, stream clusterpb.Gateway_ProxyServer, attach Att
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
 	for _, upstream := range s.upstreams {
-		if upstream != nil {
-			upstream.Detach()
-		}
+		upstream.Detach()
 	}
 	s.upstreams = nil
 	return err
@@ -47,8 +53,12 @@ func (s *server) handleFrame(frame *clusterpb.ProxyFrame, connectionID uint64) {
 	s.tableMutex.Lock()
 	upstream, isKnown := s.upstreams[connectionID]
 	if frame.Kind == clusterpb.ProxyFrame_KIND_OPEN && !isKnown && s.upstreams != nil {
-		s.upstreams[connectionID] = nil
-		go s.openConnection(connectionID, frame)
+		ctx, cancel := context.WithCancel(s.ctx)
+		s.upstreams[connectionID] = pendingUpstream{cancel}
+		go func() {
+			defer cancel()
+			s.openConnection(ctx, connectionID, frame)
+		}()
 	} else if frame.Kind == clusterpb.ProxyFrame_KIND_CLOSE {
 		delete(s.upstreams, connectionID)
 	}
@@ -62,8 +72,8 @@ func (s *server) handleFrame(frame *clusterpb.ProxyFrame, connectionID uint64) {
 	}
 }
 
-func (s *server) openConnection(connectionID uint64, frame *clusterpb.ProxyFrame) {
-	upstream := s.attach(s.ctx, proxiedConnection{s, connectionID}, frame)
+func (s *server) openConnection(ctx context.Context, connectionID uint64, frame *clusterpb.ProxyFrame) {
+	upstream := s.attach(ctx, proxiedConnection{s, connectionID}, frame)
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
 	_, isOpen := s.upstreams[connectionID]
@@ -73,7 +83,6 @@ func (s *server) openConnection(connectionID uint64, frame *clusterpb.ProxyFrame
 		s.queueFrame(clusterpb.ProxyFrame_KIND_REJECT, connectionID, nil)
 	case isOpen:
 		s.upstreams[connectionID] = upstream
-		// The caller forwards nothing before this frame, so no message finds a nil upstream.
 		s.queueFrame(clusterpb.ProxyFrame_KIND_ACCEPT, connectionID, nil)
 	default:
 		upstream.Detach()

@@ -60,6 +60,8 @@ type GateOptions struct {
 	Refusal string
 	// ReportShed is called for each refusal and for each failed accept.
 	ReportShed func()
+	// WaitForBacklog returns when the work that is queued outside the Go scheduler has had its turn.
+	WaitForBacklog func()
 }
 
 var requestBuffers = sync.Pool{New: func() any { return new([requestBufferBytes]byte) }}
@@ -142,6 +144,7 @@ func (g *Gate) takeConnection(index int) net.Conn {
 
 // Accept implements net.Listener. Only one goroutine may call it.
 func (g *Gate) Accept() (net.Conn, error) {
+	g.options.WaitForBacklog()
 	runtime.Gosched()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -189,7 +189,7 @@ func TestCongestedGateServesNewestAndRefusesOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var shedCount atomic.Int32
 		listener := make(pipeListener)
-		gate := NewGate(listener, GateOptions{MaxQueueLength: 3, Refusal: "refusal", ReportShed: func() { shedCount.Add(1) }})
+		gate := NewGate(listener, GateOptions{MaxQueueLength: 3, Refusal: "refusal", ReportShed: func() { shedCount.Add(1) }, WaitForBacklog: func() {}})
 		clientEnds := map[net.Conn]net.Conn{}
 		addConnection := func(followingPause time.Duration) net.Conn {
 			connection, clientEnd := net.Pipe()
@@ -236,5 +236,28 @@ func TestCongestedGateServesNewestAndRefusesOldest(t *testing.T) {
 		require.True(t, gate.IsCongested(), "the congestion outlasts the queue")
 		time.Sleep(minCongestionTime)
 		require.False(t, gate.IsCongested())
+	})
+}
+
+func TestGateRefusesConnectionsWhileABacklogLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, backlog, accepted := make(pipeListener), make(chan struct{}), make(chan net.Conn, 1)
+		gate := NewGate(listener, GateOptions{MaxQueueLength: 3, Refusal: "refusal", ReportShed: func() {}, WaitForBacklog: func() { <-backlog }})
+		defer func() { _ = gate.Close() }()
+		go func() {
+			connection, _ := gate.Accept()
+			accepted <- connection
+		}()
+		first, firstClientEnd := net.Pipe()
+		second, _ := net.Pipe()
+		listener <- first
+		time.Sleep(2 * maxQueueDelay)
+		listener <- second
+		require.Empty(t, accepted)
+		received, err := io.ReadAll(firstClientEnd)
+		require.NoError(t, err)
+		require.Equal(t, "refusal", string(received))
+		close(backlog)
+		require.Same(t, second, <-accepted)
 	})
 }
