@@ -167,5 +167,6 @@ func (s *sender) retransmitAudio(now time.Duration, sequence uint16) {
 	if entry.datagram != nil && entry.sequence == sequence && now >= entry.nextRetransmissionTime {
 		entry.nextRetransmissionTime = now + t.checker.roundTripTime
 		t.media.host.SendDatagram(t.remote, entry.datagram)
+		s.reportAudioPacket(len(entry.datagram), SendRepair)
 	}
 }

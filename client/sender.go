@@ -123,7 +123,8 @@ func (s *sender) discardStalePictures(now time.Duration) {
 func (s *sender) publishAudio(now time.Duration, frame AudioFrame) {
 	s.audioKbps = (len(frame.Data) + uplinkOverheadBytes) * 8 * audioFramesPerSecond / 1000
 	s.audio.lastTimestamp, s.audio.lastTimestampTime = frame.Timestamp, now
-	s.sendRTP(now, &s.audio, rtpheader.Header{Timestamp: frame.Timestamp, AudioLevel: frame.Level}, nil, frame.Data)
+	datagramBytes := s.sendRTP(now, &s.audio, rtpheader.Header{Timestamp: frame.Timestamp, AudioLevel: frame.Level}, nil, frame.Data)
+	s.reportAudioPacket(datagramBytes, SendFirstTransmission)
 }
 
 // sendQueuedPackets sends one burst, oldest picture first, and schedules the next.
@@ -138,7 +139,8 @@ func (s *sender) sendQueuedPackets(now time.Duration) {
 		packet.sendTime = now
 		stream.sentCount++
 		s.queuedBytes -= len(packet.payload) + uplinkOverheadBytes
-		s.sendRTP(now, &stream.rtpStream, rtpheader.Header{Timestamp: packet.timestamp, Marker: packet.marker}, nil, packet.payload)
+		datagramBytes := s.sendRTP(now, &stream.rtpStream, rtpheader.Header{Timestamp: packet.timestamp, Marker: packet.marker}, nil, packet.payload)
+		s.reportVideoPacket(stream, packet, datagramBytes, SendFirstTransmission)
 	}
 	s.pacingDeadline = never
 	if s.queuedBytes > 0 {
@@ -154,7 +156,7 @@ func (s *sender) sendQueuedPackets(now time.Duration) {
 func (s *sender) sendProbe(now time.Duration, stream *videoStream) {
 	packet := stream.packets[stream.sentCount-1]
 	for probeBytes := s.controller.TakeProbeBytes(now); probeBytes > 0; probeBytes -= len(packet.payload) + uplinkOverheadBytes {
-		s.sendRTX(now, stream, uint16(stream.nextIndex-1), packet)
+		s.sendDuplicate(now, stream, uint16(stream.nextIndex-1), packet, SendProbe)
 	}
 }
 
@@ -173,13 +175,18 @@ func (s *sender) retransmitPacket(now time.Duration, stream *videoStream, sequen
 }
 
 func (s *sender) sendRTX(now time.Duration, stream *videoStream, sequence uint16, packet *outgoingPacket) {
+	s.sendDuplicate(now, stream, sequence, packet, SendRepair)
+}
+
+func (s *sender) sendDuplicate(now time.Duration, stream *videoStream, sequence uint16, packet *outgoingPacket, reason SendReason) {
 	var prefix [originalSequenceBytes]byte
 	binary.BigEndian.PutUint16(prefix[:], sequence)
-	s.sendRTP(now, &stream.rtx, rtpheader.Header{Timestamp: packet.timestamp, Marker: packet.marker}, prefix[:], packet.payload)
+	datagramBytes := s.sendRTP(now, &stream.rtx, rtpheader.Header{Timestamp: packet.timestamp, Marker: packet.marker}, prefix[:], packet.payload)
+	s.reportVideoPacket(stream, packet, datagramBytes, reason)
 }
 
 // sendRTP completes header and sends it with prefix and payload as the stream's next packet.
-func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.Header, prefix, payload []byte) {
+func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.Header, prefix, payload []byte) (datagramBytes int) {
 	t := s.transport
 	extensionIDs := t.description.extensionIDs
 	if ipBytes := len(prefix) + len(payload) + uplinkOverheadBytes; stream == &s.audio {
@@ -211,6 +218,7 @@ func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.
 		s.reportDeadline = now + videoReportInterval/4
 		t.media.scheduleTimer(s.reportDeadline)
 	}
+	return len(packet)
 }
 
 func (s *sender) handleTransportFeedback(now time.Duration, packet []byte) {

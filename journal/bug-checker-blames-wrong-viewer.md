@@ -8,7 +8,7 @@
 
 **Fix.** The deadline and `join_to_first_frame` pause while no main tile is due. Thumbnails keep the unpaused deadline: a second model tester found that the first version hid their freezes.
 
-**Still open.** Check 10 blames a viewer for a gap that its publisher's uplink caused. Histories count losses per second, so they cannot show which picture a loss hit.
+The generator now records each lost transmission of a camera's base-layer packet, and the first one that passes. Check 10 omits a picture only if, at the last moment for forwarding it, a packet that it depends on was missing and had been lost less than one round trip earlier. The rest of a gap is summed, and counts from 183 ms. So the time that a forwarder takes to request a repair is never omitted, nor are drops by the uplink's queue.
 
 The check also charged the audio of a speaker whose link was down, so two tiles that fitted counted as too much. A model found that in `unstable-links.yaml`. It no longer does (`TestAudioOfSpeakerWithoutUplinkUsesNoCapacity`).
 
@@ -16,6 +16,10 @@ The check also charged the audio of a speaker whose link was down, so two tiles 
 
 The second counted a gap as rendered if the publisher's round trip was at least 400 ms, its uplink lost a packet in each second of the gap, and no viewer had the pictures. The model tester `t-media` found that every second has a loss at a rate of 3%, so a gap of any length that the forwarder causes for all viewers would pass. It was undone too.
 
-**Cost.** False reports remain: six histories of the tester's scenario on 476af7e had 23 violations without the second attempt, and 1 with it.
+Omitting all time until a picture actually got through was measured and not adopted, because the service decides when a repair is sent. It leaves 9 of 53 reports in 12 histories.
 
-**Test.** `TestFirstPictureDeadlinePausesWithoutSource`, `TestPausedFirstPictureDeadlineHidesNoThumbnailFreeze`. In `TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink`, the case of an uplink that loses every packet is expected to fail. It replaces a case in which one lost packet excused 3 s. That case now requires a violation, and fails with the second attempt.
+**Result.** The tester's scenario passes 40 of 40 seeds with or without the records, because publishers now send copies. With uplinks of 400 kbps and 4% loss, 30 seeds had 230 late downshifts before and have 138 now. In the two of those that were examined, the layers fit within 1 s and repairs are slower than one round trip: that is bug-distant-uplink-loss.md.
+
+**Cost.** Earlier binaries cannot read the new records. Histories without them omit no picture.
+
+**Test.** `TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink`, `TestUplinkRecordsAgreeWithReceivedPictures`, `TestFirstPictureDeadlinePausesWithoutSource`, `TestPausedFirstPictureDeadlineHidesNoThumbnailFreeze`.

@@ -283,6 +283,11 @@ func TestStaleDeliveryIsReported(t *testing.T) {
 }
 
 func TestReorderingAndDuplicatesAreReported(t *testing.T) {
+	addUplinkRepair := func(f *fixture, share float64) {
+		for _, session := range f.Meetings[0].Sessions {
+			session.SentBytes.RepairBytes = int64(float64(session.SentBytes.MediaBytes) * share / (1 - share))
+		}
+	}
 	addRepair := func(f *fixture, share float64) {
 		for _, session := range f.Meetings[0].Sessions {
 			session.ReceivedBytes.RepairBytes = int64(float64(session.ReceivedBytes.MediaBytes) * share / (1 - share))
@@ -307,6 +312,8 @@ func TestReorderingAndDuplicatesAreReported(t *testing.T) {
 		}},
 		{name: "repair is 0.9% on clean links", edit: func(f *fixture) { addRepair(f, 0.009) }},
 		{name: "repair is 1.1% on clean links", check: CheckOrder, message: "1.1 percent", edit: func(f *fixture) { addRepair(f, 0.011) }},
+		{name: "repair is 0.9% on a clean uplink", edit: func(f *fixture) { addUplinkRepair(f, 0.009) }},
+		{name: "repair is 1.1% on a clean uplink", check: CheckOrder, message: "1.1 percent of the sent", edit: func(f *fixture) { addUplinkRepair(f, 0.011) }},
 		{name: "repair is 20% on a lossy link", edit: func(f *fixture) {
 			session := f.GetSession(viewer)
 			session.ReceivedBytes.RepairBytes = session.ReceivedBytes.MediaBytes / 4

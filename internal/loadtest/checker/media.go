@@ -53,6 +53,9 @@ func (c *Checker) checkRepair(summary *score.Summary) {
 	if share := summary.Metrics["clean_link_repair_share"]; share >= maxCleanRepairShare {
 		c.reportViolation(CheckOrder, 0, "all sessions on clean links", "retransmissions and redundancy are %.1f percent of the received bytes", 100*share)
 	}
+	if share := summary.Metrics["clean_uplink_repair_share"]; share >= maxCleanRepairShare {
+		c.reportViolation(CheckOrder, 0, "all sessions on clean links", "retransmissions and redundancy are %.1f percent of the sent bytes", 100*share)
+	}
 }
 
 func describeStream(stream history.Stream) string {

@@ -3,10 +3,10 @@ package checker
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history/historytest"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
@@ -18,6 +18,7 @@ func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
 		nearSource              = "link_changes: [" + step + "]"
 		distantSource           = "link_changes: [{type: step, target: 'host:classes', at_s: 0, rtt_ms: 520}, " + step + "]"
 		sourceID, undisturbedID = 0, 4
+		roundTripTime           = 520 * time.Millisecond
 	)
 	freezeAllViewers := func(f *fixture) {
 		for _, session := range f.Meetings[0].Sessions {
@@ -49,12 +50,37 @@ func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
 		checks, _ := runChecks(f)
 		return checks.getResult(CheckLayerFit).Examples
 	}
-	t.Run("uplink loses every packet", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "checker-blames-wrong-viewer", "time until the layers fit", func(t *testing.T) {
-			totalLoss := history.LinkCounters{OfferedPacketCount: 600, LostPacketCount: 600}
-			require.Empty(t, listLateDownshifts(distantSource, freezeSource, impairUplink(makePeriod(10, 13), totalLoss)))
-		})
-	})
+	// loseTransmissions loses a packet of each picture captured in period, at its capture and then retransmissionCount times
+	// at retransmissionInterval. With isRepaired, the transmission after those passes.
+	loseTransmissions := func(period scenario.Interval, retransmissionInterval time.Duration, retransmissionCount int, isRepaired bool) func(*fixture) {
+		return func(f *fixture) {
+			source := f.GetSession(sourceID)
+			for _, sent := range source.SentPictures {
+				if !period.Contains(sent.CapturedAt) {
+					continue
+				}
+				transmission := history.UplinkTransmission{Number: sent.Number, SentAt: sent.CapturedAt}
+				for range 1 + retransmissionCount {
+					source.UplinkTransmissions = append(source.UplinkTransmissions, transmission)
+					transmission.SentAt += retransmissionInterval
+				}
+				if transmission.ArrivedAt = transmission.SentAt + roundTripTime/2; isRepaired {
+					source.UplinkTransmissions = append(source.UplinkTransmissions, transmission)
+				}
+			}
+		}
+	}
+	removeKeyframes := func(f *fixture) {
+		pictures := f.GetSession(sourceID).SentPictures
+		for index := range pictures {
+			pictures[index].IsKeyframe = pictures[index].IsKeyframe && !makePeriod(10.1, 13).Contains(pictures[index].CapturedAt)
+		}
+	}
+	firstPicture := makePeriod(10, 10.01)
+	loseEveryPicture, loseEveryRepair := loseTransmissions(makePeriod(10, 13), 0, 0, false), loseTransmissions(firstPicture, roundTripTime, 6, false)
+	require.Empty(t, listLateDownshifts(distantSource, freezeSource, loseEveryPicture), "uplink loses every picture")
+	require.Empty(t, listLateDownshifts(distantSource, freezeSource, removeKeyframes, loseEveryRepair), "uplink loses every repair")
+
 	requireLateDownshift := func(name, sections string, edits ...func(*fixture)) {
 		require.True(t, slices.ContainsFunc(listLateDownshifts(sections, edits...), func(violation Violation) bool {
 			return violation.Subject == describeSession(viewer)
@@ -73,6 +99,19 @@ func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
 	requireLateDownshift("other viewers render the source", distantSource, losePackets, keepOneLink, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(10, 13)) })
 	requireLateDownshift("tile resumes later than the source", distantSource, freezeSource, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(13, 13.1)) })
 	requireLateDownshift("tile resumes above the capacity", distantSource, freezeSource, func(f *fixture) { f.SetLayer(viewer, sourceID, makePeriod(13, 15), 2) })
+
+	requireLateDownshift("every picture could have been repaired in time", nearSource, freezeSource, loseEveryPicture)
+	for name, edit := range map[string]func(*fixture){
+		"forwarder requests no repair":           combineEdits(removeKeyframes, loseTransmissions(firstPicture, 0, 0, false)),
+		"forwarder requests the repair late":     combineEdits(removeKeyframes, loseTransmissions(firstPicture, 3400*time.Millisecond, 0, true)),
+		"forwarder repeats its requests late":    combineEdits(removeKeyframes, loseTransmissions(firstPicture, roundTripTime+150*time.Millisecond, 5, false)),
+		"keyframe passes the uplink":             loseEveryRepair,
+		"copies pass the uplink in time":         loseTransmissions(makePeriod(10, 13), 50*time.Millisecond, 0, true),
+		"tile resumes 200 ms after the losses":   combineEdits(loseEveryPicture, func(f *fixture) { f.DropPictures(viewer, sourceID, makePeriod(13, 13.2)) }),
+		"tile exceeds the link after the losses": combineEdits(loseEveryPicture, func(f *fixture) { f.SetLayer(viewer, sourceID, makePeriod(13, 15), 2) }),
+	} {
+		requireLateDownshift(name, distantSource, freezeSource, edit)
+	}
 }
 
 func TestAudioOfSpeakerWithoutUplinkUsesNoCapacity(t *testing.T) {
@@ -87,4 +126,20 @@ func TestAudioOfSpeakerWithoutUplinkUsesNoCapacity(t *testing.T) {
 			return violation.Subject == describeSession(viewer)
 		}), "outage of %s s", outageS)
 	}
+}
+
+func TestQueueExplainsOnlyFreezesThatItAccompanies(t *testing.T) {
+	freezeWithQueues := func(periods ...scenario.Interval) func(*fixture) {
+		return func(f *fixture) {
+			f.DropPictures(viewer, 0, makePeriod(10, 20))
+			for _, period := range periods {
+				f.GetSession(viewer).LinkSamples = append(f.GetSession(viewer).LinkSamples, history.LinkSample{Interval: period, Downlink: history.LinkCounters{DroppedPacketCount: 1}})
+			}
+		}
+	}
+	runInjections(t, []injection{
+		{name: "queue throughout", edit: freezeWithQueues(makePeriod(10, 14), makePeriod(15, 19))},
+		{name: "queue only at the end", check: CheckBaseLayer, message: "froze for", edit: freezeWithQueues(makePeriod(19, 20))},
+		{name: "queue only at both ends", check: CheckBaseLayer, message: "froze for", edit: freezeWithQueues(makePeriod(10, 11), makePeriod(19, 20))},
+	})
 }

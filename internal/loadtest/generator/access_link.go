@@ -94,9 +94,13 @@ func (l *scheduledLink) isDown() bool {
 // SendDatagram implements client.Host.
 func (s *session) SendDatagram(remote netip.AddrPort, datagram []byte) {
 	if s.endpoint == nil {
+		s.lastDatagram = datagramOutcome{}
 		return
 	}
-	deliveryTime, copyCount := s.uplink.passPacket(s.now, 0, len(datagram)+ipOverheadBytes, &s.getLinkSample(s.now).Uplink)
+	counters := &s.getLinkSample(s.now).Uplink
+	previousLostCount := counters.LostPacketCount
+	deliveryTime, copyCount := s.uplink.passPacket(s.now, 0, len(datagram)+ipOverheadBytes, counters)
+	s.lastDatagram = datagramOutcome{deliveryTime: deliveryTime, isDelivered: copyCount > 0, isLostAtRandom: counters.LostPacketCount > previousLostCount}
 	for range copyCount {
 		s.loop.wheel.schedule(deliveryTime, event{kind: eventUplinkPacket, packet: s.loop.packets.copyPacket(s.endpoint, remote, datagram)})
 	}

@@ -20,6 +20,7 @@ type publisher struct {
 	nextCaptureTime time.Duration
 	// captureTask is capturePicture, bound once so that scheduling it does not allocate.
 	captureTask func(now time.Duration)
+	uplinkLog
 }
 
 // NewEncoderConfig returns the encoder settings of a scenario's media section.

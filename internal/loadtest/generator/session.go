@@ -230,6 +230,7 @@ func (s *session) releaseSession() {
 	s.closeEndpoint()
 	s.writeLinkSample()
 	s.flushStreams()
+	s.writeSentBytes()
 	s.setForwarder("")
 	s.setOwnerGateway("")
 	delete(s.loop.sessions, s)

@@ -21,12 +21,14 @@ type Session struct {
 	ConnectedTransports []TransportConnected
 	LinkSaturations     []LinkSaturation
 	Duplicates          []Duplicates
+	UplinkTransmissions []UplinkTransmission
 	ScreenPictures      []ScreenPicture
 	// Pictures has the received pictures of each source.
 	Pictures map[SessionID][]ReceivedPicture
 	// Audio has the received audio frames of each source.
 	Audio         map[SessionID][]AudioFrame
 	ReceivedBytes ReceivedBytes
+	SentBytes     SentBytes
 	// FileName is the history file of the generator loop that ran the session. The Reader sets it.
 	FileName string
 }
@@ -92,6 +94,11 @@ func (r *TransportConnected) addToSession(s *Session) {
 	s.ConnectedTransports = append(s.ConnectedTransports, *r)
 }
 
+func (r *UplinkTransmission) addToSession(s *Session) {
+	s.UplinkTransmissions = append(s.UplinkTransmissions, *r)
+}
+
+func (r *SentBytes) addToSession(s *Session)      { s.SentBytes = *r }
 func (r *LinkSaturation) addToSession(s *Session) { s.LinkSaturations = append(s.LinkSaturations, *r) }
 func (r *ScreenPicture) addToSession(s *Session)  { s.ScreenPictures = append(s.ScreenPictures, *r) }
 func (r *Duplicates) addToSession(s *Session)     { s.Duplicates = append(s.Duplicates, *r) }

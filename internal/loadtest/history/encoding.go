@@ -49,6 +49,8 @@ const (
 	kindReceivedBytes
 	kindBrowserSample
 	kindScreenPicture
+	kindSentBytes
+	kindUplinkTransmission
 	kindCount
 )
 
@@ -84,6 +86,8 @@ var recordConstructors = [kindCount]func() record{
 	kindReceivedBytes:      func() record { return new(ReceivedBytes) },
 	kindBrowserSample:      func() record { return new(BrowserSample) },
 	kindScreenPicture:      func() record { return new(ScreenPicture) },
+	kindSentBytes:          func() record { return new(SentBytes) },
+	kindUplinkTransmission: func() record { return new(UplinkTransmission) },
 }
 
 func (*Attempt) getKind() recordKind            { return kindAttempt }
@@ -117,6 +121,8 @@ func (*Duplicates) getKind() recordKind         { return kindDuplicates }
 func (*ReceivedBytes) getKind() recordKind      { return kindReceivedBytes }
 func (*BrowserSample) getKind() recordKind      { return kindBrowserSample }
 func (*ScreenPicture) getKind() recordKind      { return kindScreenPicture }
+func (*SentBytes) getKind() recordKind          { return kindSentBytes }
+func (*UplinkTransmission) getKind() recordKind { return kindUplinkTransmission }
 
 func (r *Attempt) codeFields(c *codec) {
 	codeInteger(c, &r.Operation)
@@ -245,6 +251,15 @@ func (r *Duplicates) codeFields(c *codec) {
 	codeInteger(c, &r.ReplayCount)
 	codeInteger(c, &r.OverlapCount)
 }
+
+func (r *UplinkTransmission) codeFields(c *codec) {
+	codeInteger(c, &r.Number)
+	codeInteger(c, &r.PacketIndex)
+	c.codeTime(&r.SentAt)
+	c.codeTime(&r.ArrivedAt)
+}
+
+func (r *SentBytes) codeFields(c *codec) { (*ReceivedBytes)(r).codeFields(c) }
 
 func (r *ReceivedBytes) codeFields(c *codec) {
 	codeInteger(c, &r.MediaBytes)

@@ -276,6 +276,19 @@ type ReceivedBytes struct {
 	MediaBytes, RepairBytes int64
 }
 
+// SentBytes is ReceivedBytes for what the session published. Probes are padding.
+type SentBytes ReceivedBytes
+
+// UplinkTransmission is one transmission of a base-layer packet of the camera whose first transmission the
+// uplink lost at random. Each random loss of that packet has a record, and so has the first transmission that passes.
+type UplinkTransmission struct {
+	// Number is the SentPicture's number.
+	Number      uint32
+	PacketIndex uint16
+	// ArrivedAt is when the packet left the uplink, or 0 if it was lost.
+	SentAt, ArrivedAt time.Duration
+}
+
 // LinkSaturation records the first packet that a downlink with a token bucket delayed or dropped
 // after a change of its parameters.
 type LinkSaturation struct{ At time.Duration }

@@ -88,6 +88,7 @@ link_changes:
 	moved.AssignmentViews[0].Forwarders = []history.Forwarder{historytest.FirstForwarder, historytest.SecondForwarder}
 	moved.OpenedTransports = append(moved.OpenedTransports, history.TransportOpened{At: 12 * time.Second, TransportID: 2, Forwarder: historytest.SecondForwarder.Incarnation, IsPlanned: true})
 	f.GetSession(35).Attempts[0].Outcome = history.OutcomeRefused
+	f.GetSession(35).SentBytes.MediaBytes = 1000
 	f.GetSession(5).LinkSamples = []history.LinkSample{{Interval: historytest.MakePeriod(5, 6), Uplink: history.LinkCounters{OfferedPacketCount: 20}}}
 	f.Manifest.BrowserCount = 2
 	f.Run.BrowserSamples = []history.BrowserSample{

@@ -26,7 +26,7 @@ var scalarMetrics = []string{
 	"admitted_smooth_session_share", "admitted_smooth_session_share_before_event",
 	"refused_session_share", "unanswered_join_count", "admission_share_for_members_of_active_classes",
 	"aggregate_enhancement_ratio", "enhancement_ratio_at_nominal_rates", "rendered_picture_share", "main_freeze_share", "thumbnail_freeze_share",
-	"timely_audio_share", "timely_screen_share", "clean_link_repair_share",
+	"timely_audio_share", "timely_screen_share", "clean_link_repair_share", "clean_uplink_repair_share",
 	"peak_smooth_viewers", "smooth_viewers_per_core", "viewers_per_forwarder_core",
 	"payload_mbps_per_forwarder_core", "media_packets_per_s_per_forwarder_core",
 	"server_cpu_cores", "forwarder_cpu_cores", "control_cpu_cores", "server_memory_bytes", "forwarder_memory_bytes", "control_memory_bytes",

@@ -114,11 +114,22 @@ func isCongested(counters history.LinkCounters) bool {
 	return counters.DroppedPacketCount > 0 || counters.MaxQueueDelay >= congestedQueueDelay
 }
 
-// isExplainedByLinks reports whether a queue on receiver's downlink or sender's uplink within maxLossFreeze of the
-// freeze's end, or a random loss there at the start of a short freeze, can have frozen the tile of source.
+// isCongestedThroughout reports whether receiver's downlink or sender's uplink had a queue in each maxLossFreeze of the
+// freeze. For a shorter freeze, that time ends with it.
+func isCongestedThroughout(receiver, sender *viewer, freeze interval) bool {
+	for end := freeze.End; end == freeze.End || end-maxLossFreeze >= freeze.Start; end -= freezeThreshold {
+		if !hasLinkSample(receiver, sender, makeInterval(end-maxLossFreeze, end), isCongested) {
+			return false
+		}
+	}
+	return true
+}
+
+// isExplainedByLinks reports whether a queue on receiver's downlink or sender's uplink throughout the
+// freeze, or a random loss there at the start of a short freeze, can have frozen the tile of source.
 // Most home links lose a packet every few seconds.
 func (v *viewer) isExplainedByLinks(receiver, sender, source *viewer, freeze interval) bool {
-	if hasLinkSample(receiver, sender, makeInterval(freeze.End-maxLossFreeze, freeze.End), isCongested) {
+	if isCongestedThroughout(receiver, sender, freeze) {
 		return true
 	}
 	earliestStart := freeze.Start - hiddenOnset

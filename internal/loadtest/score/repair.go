@@ -19,4 +19,5 @@ func (t *Tally) addRepair(v *viewer) {
 		return
 	}
 	t.addRatio("clean_link_repair_share", float64(v.ReceivedBytes.RepairBytes), float64(v.ReceivedBytes.MediaBytes+v.ReceivedBytes.RepairBytes))
+	t.addRatio("clean_uplink_repair_share", float64(v.SentBytes.RepairBytes), float64(v.SentBytes.MediaBytes+v.SentBytes.RepairBytes))
 }

@@ -203,17 +203,22 @@ func (v *viewer) rendersReference(at, end time.Duration, maxKbps float64) bool {
 		if layers[index] == noLayer || s.isStarting(at) || at >= s.End-fitWindow {
 			continue
 		}
-		pictures := v.pictures[s.source.ID].selectCompleted(makeInterval(at, Never))
-		first := slices.IndexFunc(pictures, func(current picture) bool { return current.isRendered })
-		if first < 0 || pictures[first].completedAt-at >= freezeThreshold {
-			return false
-		}
-		window := makeInterval(pictures[first].capturedAt, min(pictures[first].capturedAt+end-at, v.getLastCapture(s)))
-		if len(pictures.findGaps(intervals{window}, freezeThreshold)) > 0 {
+		if !v.rendersTile(s, at, end) && !v.rendersAvailablePictures(s, at, end) {
 			return false
 		}
 	}
 	return true
+}
+
+// rendersTile reports whether one tile renders without a freeze from at until end.
+func (v *viewer) rendersTile(s *span, at, end time.Duration) bool {
+	pictures := v.pictures[s.source.ID].selectCompleted(makeInterval(at, Never))
+	first := slices.IndexFunc(pictures, func(current picture) bool { return current.isRendered })
+	if first < 0 || pictures[first].completedAt-at >= freezeThreshold {
+		return false
+	}
+	window := makeInterval(pictures[first].capturedAt, min(pictures[first].capturedAt+end-at, v.getLastCapture(s)))
+	return len(pictures.findGaps(intervals{window}, freezeThreshold)) == 0
 }
 
 // reachesReference reports whether every tile has just rendered its reference layer or a higher one.

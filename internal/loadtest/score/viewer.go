@@ -31,8 +31,10 @@ type viewer struct {
 	// scoredFrom is the scheduled arrival, or the start of the accepted attempt after a late admission.
 	scoredFrom time.Duration
 	// listedAt is the earliest time at which the roster can have listed the session.
-	listedAt   time.Duration
-	transports []history.Transport
+	listedAt time.Duration
+	// unavailableTime is the result of listUnavailableTime.
+	unavailableTime intervals
+	transports      []history.Transport
 
 	phases []phase
 	spans  []*span
@@ -70,7 +72,7 @@ func (s *Scorer) newMeeting(records *history.Meeting) *meeting {
 			v.link.shared = s.sharedLinks[session.Participant.Provider.Index]
 		}
 		v.admittedAt, v.isAdmitted = session.FindAdmission()
-		v.scoredFrom = v.Start
+		v.scoredFrom, v.unavailableTime = v.Start, v.listUnavailableTime()
 		for _, attempt := range session.Attempts {
 			if v.isAdmitted && attempt.Operation == history.OperationJoin && attempt.End == v.admittedAt && !v.isAdmittedOnTime() {
 				v.scoredFrom = attempt.Start

@@ -11,7 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
 
-// Check 6 bounds the repairs of downlinks only.
+// Unlike check 6, this also counts the probes.
 func TestDistantUplinkWithoutLossCarriesNoCopies(t *testing.T) {
 	t.Parallel()
 	countUplinkPackets := func(linkFields string) (packetCount int) {

@@ -55,7 +55,9 @@ func writeSession(writer *history.Writer, session *history.Session) {
 	writeAll(session.LinkSaturations, write)
 	writeAll(session.Duplicates, write)
 	writeAll(session.ScreenPictures, write)
+	writeAll(session.UplinkTransmissions, write)
 	write(&session.ReceivedBytes)
+	write(&session.SentBytes)
 	for source, frames := range session.Audio {
 		write(&history.ReceivedAudio{Source: source, Frames: frames})
 	}

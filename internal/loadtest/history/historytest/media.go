@@ -29,6 +29,7 @@ func synthesizeMedia(meeting *history.Meeting, media scenario.Media) {
 					Number: uint32(len(session.SentPictures)), CapturedAt: at, IsKeyframe: isKeyframe, LayerCount: uint8(len(media.CumulativeLayerKbps)),
 					BaseBytes: getPictureBytes(media, 0),
 				})
+				session.SentBytes.MediaBytes += int64(getPictureBytes(media, len(media.CumulativeLayerKbps)-1))
 			}
 		}
 		for _, viewer := range meeting.Sessions {
