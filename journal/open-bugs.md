@@ -9,7 +9,6 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
 - Once, on a loaded machine, a client in the lobby reconnected 35 times during a pause of the store of 3 s.
 - In 2 of 21 soaks with a 300 ms round trip, tiles stayed suspended for over 6 s after their link had recovered.
-- A run whose viewers were frozen for 87% of the time on a shared link had no violation of check 9.
 - Lesson model: seed 2102 gets `removed` for a ban whose lesson the same edit ends. Seeds 1028 and 2796 failed on one build.
 - With five store members and 30 ms between zones, one recovery from a kill of all nodes took 12 s, on shared cores. The recovery of 28 s did not recur in 30 runs.
 - With 20 to 30% loss at a third store member, one timeout of the comparison discarded a whole copy, in 1 of 9 starts.
@@ -34,7 +33,6 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 ## Tests and promises to revisit
 
 - Three simulator cases of shared links must pass on one seed, and fail on an estimated 2 to 12% of seeds; `five-viewers-after-collapse-and-recovery` fails on 5 of 24. A change of the engine's timing can fail them.
-- Check 6 counts only downlinks.
 - `rate_limit.test.js` times out if a starved Chromium encodes 720p at a rate that fits its link.
 - The lesson model was extended together with the rules for early starts, so it is no independent check of those.
 - Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a lesson that began early keeps its bans until 10 minutes after that time.
