@@ -56,7 +56,7 @@ func StartMember(ctx context.Context, options MemberOptions) (*Member, error) {
 }
 
 // LaunchMember starts a member without waiting for a quorum.
-func LaunchMember(options MemberOptions) (*Member, error) {
+func LaunchMember(options MemberOptions) (_ *Member, err error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -64,7 +64,13 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 		return nil, fmt.Errorf("store member %q: data directory %s holds no store, and bootstrap was not requested",
 			options.Name, options.DataDirectory)
 	}
-	config, err := newEtcdConfig(options)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			cancel()
+		}
+	}()
+	config, err := newEtcdConfig(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +81,6 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
 	}
 	guard.server.Store(etcd.Server)
-	ctx, cancel := context.WithCancel(context.Background())
 	member := &Member{etcd: etcd, dataDirectory: options.DataDirectory, logger: options.Logger, cancel: cancel}
 	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, options.RequestTimeout)
 	member.tasks.Go(func() { member.runMaintenance(ctx) })
@@ -110,6 +115,8 @@ func (m *Member) Close() {
 	_ = m.client.Close() // An in-process client has no connection whose closing could fail.
 	select {
 	case <-m.etcd.Server.ReadyNotify():
+		// etcd's Close repeats this, but first waits 6 s for the connection of any lost client.
+		_ = m.etcd.Server.TryTransferLeadershipOnShutdown()
 	default:
 		// etcd's Close waits until the server is ready or stopping, and without a quorum it never becomes ready.
 		m.etcd.Server.HardStop()

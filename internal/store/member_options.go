@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -10,6 +11,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 )
 
 const (
@@ -88,6 +91,8 @@ type MemberOptions struct {
 	RequestTimeout time.Duration
 	// Logger receives etcd's errors, and its warnings at debug level.
 	Logger *slog.Logger
+	// AcceptSnapshot may be nil, which accepts every snapshot.
+	AcceptSnapshot SnapshotFilter
 }
 
 // GetURL returns the URL under which etcd knows address.
@@ -98,7 +103,7 @@ func (o *MemberOptions) GetURL(address string) url.URL {
 	return url.URL{Scheme: "https", Host: address}
 }
 
-func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
+func newEtcdConfig(ctx context.Context, options MemberOptions) (*embed.Config, error) {
 	config := embed.NewConfig()
 	config.Name, config.Dir = options.Name, options.DataDirectory
 	if err := setAddresses(config, &options); err != nil {
@@ -130,7 +135,8 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	config.CompactionBatchLimit, config.CompactionSleepInterval = compactionBatchKeyCount, compactionPause
 	config.EnableGRPCGateway = false
 	config.SocketOpts.ReuseAddress = true
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger))
+	guard := &snapshotGuard{Core: zapcore.NewNopCore(), ctx: ctx, dataDirectory: options.DataDirectory, filter: options.AcceptSnapshot}
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(newEtcdLogger(options.Logger).Core(), guard)))
 	return config, nil
 }
 

@@ -132,7 +132,7 @@ func (d dataDirectory) readState() (state raftState, databasePath string, err er
 	metadata, err := readDatabaseMetadata(databasePath)
 	if err == nil && metadata.base.index < state.base.index {
 		// The member stopped while it installed a snapshot from its leader.
-		databasePath = d.getPath(memberDirectory, "snap", fmt.Sprintf("%016x.snap.db", state.base.index))
+		databasePath = store.GetSnapshotPath(string(d), state.base.index)
 		metadata, err = readDatabaseMetadata(databasePath)
 	}
 	if err != nil {

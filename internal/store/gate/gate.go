@@ -61,6 +61,8 @@ type Gate struct {
 	absentMemberDeadline time.Time
 	// unusableWarning paces the warning of an unusable data directory.
 	unusableWarning rate.Sometimes
+	// snapshotWarning paces the warning of a Raft snapshot that cannot be verified.
+	snapshotWarning rate.Sometimes
 
 	// mutex is held for writing while the directory is replaced or the member starts or stops.
 	mutex sync.RWMutex
@@ -80,7 +82,7 @@ func New(environment *node.Environment, options store.MemberOptions) (*Gate, err
 	options.TLS.CertificateFile, options.TLS.KeyFile = environment.Secrets.CertificateFile, environment.Secrets.KeyFile
 	options.TLS.AuthorityFile, options.Logger = environment.Secrets.AuthorityFile, environment.Logger
 	gate := &Gate{environment: environment, options: options, directory: dataDirectory(options.DataDirectory)}
-	gate.unusableWarning.Interval = logInterval
+	gate.unusableWarning.Interval, gate.snapshotWarning.Interval = logInterval, logInterval
 	if gate.identity, err = computeIdentity(options); err != nil {
 		return nil, err
 	}
@@ -151,7 +153,7 @@ func (g *Gate) launchMember(mode store.StartMode) (*store.Member, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	options, isEmulated := g.options, g.environment.Network.Emulation != nil
-	options.Mode = mode
+	options.Mode, options.AcceptSnapshot = mode, g.acceptSnapshot
 	if isEmulated {
 		options.PeerListenAddress = netip.AddrPortFrom(g.environment.Address, 0).String()
 	}

@@ -24,6 +24,8 @@ const (
 	transferIdleTimeout = 15 * time.Second
 	// absentMemberTimeout is how long stopped members that could start wait for the last one, which may hold a restore.
 	absentMemberTimeout = 5 * time.Second
+
+	damagedCopyMessage = "copy of the store is damaged; restart its source"
 )
 
 // prepareDirectory makes one attempt to bring the data directory up to date, and
@@ -70,7 +72,7 @@ func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartM
 	if err := g.copyState(ctx, own, choice, peers); err != nil {
 		if errors.Is(err, errDamaged) || status.Code(err) == codes.DataLoss {
 			g.damagedSourceName = choice.source.name
-			g.environment.Logger.Error("copy of the store is damaged; restart its source", "source", choice.source.name, "error", err)
+			g.environment.Logger.Error(damagedCopyMessage, "source", choice.source.name, "error", err)
 		}
 		return 0, errors.Join(fmt.Errorf("copy the store from %q: %w", choice.source.name, err), g.directory.removeStaging())
 	}
@@ -163,7 +165,7 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 	}
 	// Restores by an earlier release have no ID, so two of them can differ in one generation.
 	if !last.isRestored() || state.restoreID != 0 {
-		if err := g.compareStagedDatabase(ctx, choice.source.name, peers); err != nil {
+		if err := g.compareCopy(ctx, stagedPath, choice.source.name, peers); err != nil {
 			return err
 		}
 	}
@@ -187,15 +189,15 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 	return g.replaceDirectory(g.directory.installStaging)
 }
 
-// compareStagedDatabase compares the copy of sourceName with the other members. The comparison omits a member
+// compareCopy compares the copy of sourceName at path with the other members. The comparison omits a member
 // after one failure. If no peer remains, the copy is accepted only if the omitted ones are really absent.
-func (g *Gate) compareStagedDatabase(ctx context.Context, sourceName string, peers []peer) error {
+func (g *Gate) compareCopy(ctx context.Context, path, sourceName string, peers []peer) error {
 	readers := newChecksumReaders(peers, sourceName)
 	peerCount := len(readers)
 	if sourceName != g.options.Name {
 		readers[g.options.Name] = g.readOwnChecksums
 	}
-	err := compareDatabase(ctx, g.directory.getDatabasePath(stagingDirectory), readers)
+	err := compareDatabase(ctx, path, readers)
 	omitted := slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return other.name == sourceName || readers[other.name] != nil })
 	if err != nil || len(omitted) == 0 || len(omitted) < peerCount {
 		return err
