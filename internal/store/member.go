@@ -32,6 +32,7 @@ type Member struct {
 	logger        *slog.Logger
 	cancel        context.CancelFunc
 	tasks         sync.WaitGroup
+	closeOnce     sync.Once
 	// foreignLock is the last defragmentationKey of another member that this one has found.
 	foreignLock atomic.Pointer[observedLock]
 }
@@ -108,8 +109,10 @@ func (m *Member) WaitUntilReady(ctx context.Context) error {
 	})
 }
 
-// Close hands over leadership if the member has it, and stops the member.
-func (m *Member) Close() {
+// Close hands over leadership if the member has it, and stops the member. It may be repeated.
+func (m *Member) Close() { m.closeOnce.Do(m.stopServer) }
+
+func (m *Member) stopServer() {
 	m.cancel()
 	m.tasks.Wait()
 	_ = m.client.Close() // An in-process client has no connection whose closing could fail.
