@@ -940,8 +940,10 @@ type MeetingLoad struct {
 	HasUnconnectedMajority bool `protobuf:"varint,44,opt,name=has_unconnected_majority,json=hasUnconnectedMajority,proto3" json:"has_unconnected_majority,omitempty"`
 	// Members that keep replacing their transport and complete no handshake.
 	UnconnectedMemberIndexes []uint32 `protobuf:"varint,45,rep,packed,name=unconnected_member_indexes,json=unconnectedMemberIndexes,proto3" json:"unconnected_member_indexes,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The relay between the meeting's fallback and another of its forwarders fails. The fallback should be replaced.
+	HasFailedFallbackRelay bool `protobuf:"varint,46,opt,name=has_failed_fallback_relay,json=hasFailedFallbackRelay,proto3" json:"has_failed_fallback_relay,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MeetingLoad) Reset() {
@@ -1049,6 +1051,13 @@ func (x *MeetingLoad) GetUnconnectedMemberIndexes() []uint32 {
 		return x.UnconnectedMemberIndexes
 	}
 	return nil
+}
+
+func (x *MeetingLoad) GetHasFailedFallbackRelay() bool {
+	if x != nil {
+		return x.HasFailedFallbackRelay
+	}
+	return false
 }
 
 type GatewayLoad struct {
@@ -1218,7 +1227,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
 	"\rnever_reached\x18) \x01(\bR\fneverReached\x120\n" +
-	"\x14has_connected_client\x18* \x01(\bR\x12hasConnectedClientJ\x04\b\x05\x10\x06\"\xf5\x03\n" +
+	"\x14has_connected_client\x18* \x01(\bR\x12hasConnectedClientJ\x04\b\x05\x10\x06\"\xb0\x04\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1233,7 +1242,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x1areconnected_member_indexes\x18* \x03(\rR\x18reconnectedMemberIndexes\x120\n" +
 	"\x14signaling_only_count\x18+ \x01(\rR\x12signalingOnlyCount\x128\n" +
 	"\x18has_unconnected_majority\x18, \x01(\bR\x16hasUnconnectedMajority\x12<\n" +
-	"\x1aunconnected_member_indexes\x18- \x03(\rR\x18unconnectedMemberIndexes\"\xf3\x01\n" +
+	"\x1aunconnected_member_indexes\x18- \x03(\rR\x18unconnectedMemberIndexes\x129\n" +
+	"\x19has_failed_fallback_relay\x18. \x01(\bR\x16hasFailedFallbackRelay\"\xf3\x01\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +

@@ -80,6 +80,7 @@ func (m *Machine) SetHasConnectedClient(incarnation uint64, hasConnectedClient b
 
 // collectFailedPaths also updates complaintState.failedPeers.
 func (m *Machine) collectFailedPaths(now time.Duration) (report pathReport) {
+	probes := relayProbes{}
 	for _, complaint := range m.listComplaints(now) {
 		incarnation := complaint.Suspect & lease.IncarnationMask
 		reporter, suspect := m.members[complaint.Reporter], m.members[incarnation]
@@ -90,8 +91,8 @@ func (m *Machine) collectFailedPaths(now time.Duration) (report pathReport) {
 		case complaint.Suspect == lease.StoreSuspect:
 			report.paths = append(report.paths, failedPath{suspect: reporter, duration: complaint.Duration})
 			m.recordFailedPeer(now, reporter, storePeer)
-		case complaint.Suspect == lease.WitnessesSuspect:
-			m.recordFailedPeer(now, reporter, witnessesPeer)
+		case incarnation == 0:
+			probes[relayProbe{reporter, complaint.Suspect}] = complaint.Duration
 		case !m.isActive(incarnation) || !m.isSettled(now, m.findZone(suspect.Zone)):
 		case suspect == reporter:
 			report.leaderPaths = append(report.leaderPaths, failedPath{suspect: reporter, duration: complaint.Duration})
@@ -107,6 +108,7 @@ func (m *Machine) collectFailedPaths(now time.Duration) (report pathReport) {
 			m.recordFailedPeer(now, suspect, reporter.getPeerID())
 		}
 	}
+	report.paths = append(report.paths, m.assessRelayProbes(now, probes)...)
 	m.expireFailedPeers(now)
 	return report
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
@@ -41,15 +42,24 @@ type testForwarder struct {
 	queue       *eventQueue
 	isUnleased  atomic.Bool
 	isSuspected atomic.Bool
-	epochs      epochs
+	// probeEntries is the union of the reported suspects that name no node.
+	probeEntries atomic.Uint64
+	epochs       epochs
 
 	mutex         sync.Mutex
 	events        []*clusterpb.Event
 	lastRequestID uint64
 }
 
-func (f *testForwarder) HoldsLease() bool       { return !f.isUnleased.Load() }
-func (f *testForwarder) ReportSuspicion(uint64) { f.isSuspected.Store(true) }
+func (f *testForwarder) HoldsLease() bool { return !f.isUnleased.Load() }
+
+func (f *testForwarder) ReportSuspicion(suspect uint64) {
+	if suspect&lease.IncarnationMask == 0 {
+		f.probeEntries.Or(suspect)
+	} else {
+		f.isSuspected.Store(true)
+	}
+}
 
 func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKbps uint64) *testForwarder {
 	t.Helper()

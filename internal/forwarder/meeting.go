@@ -53,11 +53,11 @@ func (m *meeting) emitEvent(event *clusterpb.Event) {
 }
 
 func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.SyncMeeting, queue *eventQueue, sendAnswer func(*clusterpb.Event)) {
-	var others []*clusterpb.Node
+	var others []*clusterpb.AssignedForwarder
 	isFallback := false
 	for _, assigned := range sync.GetAssignment().GetForwarders() {
 		if assigned.GetNode().GetIncarnation() != r.incarnation {
-			others = append(others, assigned.GetNode())
+			others = append(others, assigned)
 		} else {
 			isFallback = assigned.GetIsFallback()
 		}
@@ -73,8 +73,8 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare()})
 	m.otherForwarders, m.isFallback = nil, isFallback
 	m.hasFallback = slices.ContainsFunc(sync.GetAssignment().GetForwarders(), (*clusterpb.AssignedForwarder).GetIsFallback)
-	for _, node := range others {
-		m.otherForwarders = append(m.otherForwarders, node.GetIncarnation())
+	for _, assigned := range others {
+		m.otherForwarders = append(m.otherForwarders, assigned.GetNode().GetIncarnation())
 	}
 	if !sync.KeepPublishers {
 		m.publishers = sync.Publishers
@@ -86,7 +86,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	}
 	// The answer precedes the events that the loops repeat.
 	sendAnswer(answer)
-	r.relays.setMeeting(m.key, r.loops[m.loopIndexes[0]], others)
+	r.relays.setMeeting(m.key, r.loops[m.loopIndexes[0]], others, isFallback)
 	r.syncLoops(m, sync.Roster != nil)
 }
 

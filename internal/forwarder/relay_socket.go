@@ -33,11 +33,14 @@ type relayPeer struct {
 	cipher      *relay.Cipher
 	// meetingCount is the number of meetings that name the peer.
 	meetingCount int
+	fallback     fallbackRelay
 }
 
 type relayedMeeting struct {
 	primaryLoop *engine.Loop
 	peers       []*relayPeer
+	// fallbackPeers is the part of peers whose relay has the meeting's fallback at one end.
+	fallbackPeers []*relayPeer
 }
 
 func newRelaySocket(sendDatagram func([]byte, netip.AddrPort), clusterKey []byte, lease Lease) *relaySocket {
@@ -59,11 +62,13 @@ func (r *relaySocket) setIncarnation(incarnation uint64) {
 }
 
 // setMeeting replaces the forwarders with which a meeting is shared. One without a valid relay address is unreachable.
-func (r *relaySocket) setMeeting(key relay.MeetingKey, primaryLoop *engine.Loop, nodes []*clusterpb.Node) {
+// isFallback describes this forwarder.
+func (r *relaySocket) setMeeting(key relay.MeetingKey, primaryLoop *engine.Loop, others []*clusterpb.AssignedForwarder, isFallback bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	meeting := relayedMeeting{primaryLoop: primaryLoop}
-	for _, node := range nodes {
+	for _, assigned := range others {
+		node := assigned.GetNode()
 		address, err := netip.ParseAddrPort(node.GetRelayAddress())
 		if err != nil {
 			continue
@@ -75,6 +80,13 @@ func (r *relaySocket) setMeeting(key relay.MeetingKey, primaryLoop *engine.Loop,
 		}
 		peer.meetingCount++
 		meeting.peers = append(meeting.peers, peer)
+		if isFallback || assigned.GetIsFallback() {
+			peer.fallback.meetingCount++
+			meeting.fallbackPeers = append(meeting.fallbackPeers, peer)
+		}
+	}
+	for _, peer := range r.meetings[key].fallbackPeers {
+		peer.fallback.meetingCount--
 	}
 	for _, peer := range r.meetings[key].peers {
 		if peer.meetingCount--; peer.meetingCount == 0 {
@@ -86,7 +98,7 @@ func (r *relaySocket) setMeeting(key relay.MeetingKey, primaryLoop *engine.Loop,
 	}
 }
 
-func (r *relaySocket) removeMeeting(key relay.MeetingKey) { r.setMeeting(key, nil, nil) }
+func (r *relaySocket) removeMeeting(key relay.MeetingKey) { r.setMeeting(key, nil, nil, false) }
 
 func (r *relaySocket) findPeer(incarnation uint64) *relayPeer {
 	r.mutex.RLock()

@@ -6,14 +6,36 @@ import (
 )
 
 // minFallbackBackoff separates a meeting's first two fallbacks, and doubles up to optionalMoveCooldown.
-// The relay of each new fallback can get forwarders fenced while the path between their zones is blocked.
+// It bounds the assignments and handshakes of a meeting with which no fallback works.
 const minFallbackBackoff = 30 * time.Second
 
 // AddFallback reports whether it has added a forwarder for memberCount members who do not reach the only one of meeting.
-// The others stay, because they may not reach the new one. Another home zone is preferred, because it shares less of the failed path.
+// The others stay, because they may not reach the new one.
 func (f *Fleet) AddFallback(now time.Duration, meeting *Meeting, memberCount int) bool {
 	f.now = now
-	if memberCount == 0 || len(meeting.Shares) != 1 || now < meeting.nextFallbackAt || !meeting.canMove(now, urgentMoveCooldown) {
+	return memberCount > 0 && len(meeting.Shares) == 1 && meeting.canMove(now, urgentMoveCooldown) && f.attachFallback(meeting, memberCount)
+}
+
+// ReplaceFallback reports whether it has withdrawn the fallback of meeting, whose relay fails. Within the
+// backoff, the successor is left to AddFallback. A move or a forwarder that may have failed explains the relay's failure.
+func (f *Fleet) ReplaceFallback(now time.Duration, meeting *Meeting) bool {
+	f.now = now
+	index := slices.IndexFunc(meeting.Shares, func(share *Share) bool { return share.IsFallback })
+	isExplained := slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return share.IsLeaving || share.Forwarder.IsUnavailable })
+	if index < 0 || len(meeting.Shares) == 1 || isExplained {
+		return false
+	}
+	failed := meeting.Shares[index]
+	meeting.failedFallbacks = append(meeting.failedFallbacks, failed.Forwarder)
+	f.startMove(failed, MoveReasonDrain)
+	f.attachFallback(meeting, max(failed.reportedMemberCount, 1))
+	return true
+}
+
+// attachFallback reports whether the backoff has ended and a forwarder has room for memberCount members.
+// Another home zone is preferred, because it shares less of the failed path.
+func (f *Fleet) attachFallback(meeting *Meeting, memberCount int) bool {
+	if f.now < meeting.nextFallbackAt {
 		return false
 	}
 	query := search{
@@ -23,16 +45,35 @@ func (f *Fleet) AddFallback(now time.Duration, meeting *Meeting, memberCount int
 	ownZone := meeting.getZone()
 	otherHomeZones := slices.DeleteFunc(slices.Clone(f.zones), func(zone *Zone) bool { return zone == ownZone || zone.IsOverflow })
 	for _, zones := range (zonePreference{otherHomeZones, {ownZone}}) {
-		if forwarder := f.findInZones(zones, &query); forwarder != nil {
+		if forwarder := f.findFallback(zones, query); forwarder != nil {
 			// An owner of an earlier release ignores IsFallback, and distributes members in proportion to the allotments.
 			f.attachShare(meeting, forwarder, 1).IsFallback = true
 			// This counts as a move, so that consolidation waits for the members.
-			meeting.moveCount, meeting.movedAt = meeting.moveCount+1, now
+			meeting.moveCount, meeting.movedAt = meeting.moveCount+1, f.now
 			meeting.fallbackBackoff = min(max(2*meeting.fallbackBackoff, minFallbackBackoff), optionalMoveCooldown)
-			meeting.nextFallbackAt = now + meeting.fallbackBackoff
+			meeting.nextFallbackAt = f.now + meeting.fallbackBackoff
+			if slices.Contains(meeting.failedFallbacks, forwarder) {
+				// Every candidate has failed, so each gets another attempt.
+				meeting.failedFallbacks = nil
+			}
 			f.updateLoad(meeting)
 			return true
 		}
 	}
 	return false
+}
+
+// findFallback prefers a zone, and then a forwarder, in which no fallback of query.meeting has failed.
+func (f *Fleet) findFallback(zones []*Zone, query search) *Forwarder {
+	failed := query.meeting.failedFallbacks
+	isZoneUntried := func(candidate *Forwarder) bool {
+		return !slices.ContainsFunc(failed, func(forwarder *Forwarder) bool { return forwarder.zone == candidate.zone })
+	}
+	isUntried := func(candidate *Forwarder) bool { return !slices.Contains(failed, candidate) }
+	for _, query.accepts = range []func(*Forwarder) bool{isZoneUntried, isUntried, nil} {
+		if forwarder := f.findInZones(zones, &query); forwarder != nil {
+			return forwarder
+		}
+	}
+	return nil
 }

@@ -35,6 +35,8 @@ type Meeting struct {
 	nextDrainAt time.Duration
 	// nextFallbackAt is fallbackBackoff after the latest fallback was added.
 	nextFallbackAt, fallbackBackoff time.Duration
+	// failedFallbacks has the forwarders that ReplaceFallback has withdrawn.
+	failedFallbacks []*Forwarder
 
 	isListedAsGrowing, isRemoved bool
 }

@@ -40,6 +40,9 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 		if entry.Unanswered {
 			l.suspectForwarder(now, reporter, entry).isConfirmable = load.NeverReached
 		}
+		if entry.HasFailedFallbackRelay {
+			l.replaceFallback(now, entry)
+		}
 		needsMove := entry.Unanswered || entry.HasUnconnectedMajority
 		if !needsMove && len(entry.ReconnectedMemberIndexes)+len(entry.UnconnectedMemberIndexes) == 0 {
 			continue
@@ -71,6 +74,15 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 		current.isExcluded = true
 		l.updateNodeState(reporter)
 		l.startDrains(now)
+	}
+}
+
+// replaceFallback ignores a report under an earlier assignment, which may be about an earlier fallback.
+func (l *Leader) replaceFallback(now time.Duration, entry *clusterpb.MeetingLoad) {
+	target := l.meetings[entry.MeetingId]
+	isCurrent := target != nil && !target.isEnding && target.inFlight == nil && entry.Epoch == target.committed.GetEpoch()
+	if isCurrent && l.fleet.ReplaceFallback(now, target.placement) {
+		l.commitMoves([]*placement.Meeting{target.placement})
 	}
 }
 
