@@ -49,7 +49,12 @@ func (e *Engine) Start(now time.Duration) {
 }
 
 // Close ends the session at once and sends nothing. The gateway removes the member after a timeout.
-func (e *Engine) Close(now time.Duration) { e.closeSession(now, nil) }
+func (e *Engine) Close(now time.Duration) {
+	for _, transport := range e.media.transports {
+		transport.sendBye()
+	}
+	e.closeSession(now, nil)
+}
 
 // IsClosed reports whether the session has ended.
 func (e *Engine) IsClosed() bool { return e.environment.isClosed }

@@ -6,3 +6,6 @@ import "time"
 func (c *Client) GetDownlinkKey() []byte {
 	return callEngine(c, func(_ time.Duration, e *Engine) []byte { return e.media.getNewestTransport().inboundKey.Key[:] })
 }
+
+// CloseMediaSocket cuts the client off from its forwarder.
+func (c *Client) CloseMediaSocket() error { return c.host.socket.Close() }

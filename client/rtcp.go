@@ -49,6 +49,13 @@ func (t *transport) sendPLI(ssrc uint32) {
 	t.sendRTCPPacket(&rtcp.PictureLossIndication{SenderSSRC: feedbackSSRC, MediaSSRC: t.receiver.ssrcBase + ssrc})
 }
 
+// sendBye keeps the forwarder from taking the client's silence for a partition.
+func (t *transport) sendBye() {
+	if t.state == TransportConnected {
+		t.sendRTCPPacket(&rtcp.Goodbye{Sources: []uint32{feedbackSSRC}})
+	}
+}
+
 func (t *transport) handleRTCP(now time.Duration, datagram []byte) {
 	compound, index, err := t.receiver.inbound.OpenRTCP(datagram)
 	if err != nil || !t.receiver.acceptRTCPIndex(binary.BigEndian.Uint32(compound[rtcpHeaderBytes:]), index) {

@@ -52,6 +52,7 @@ func TestMinorityInACutOffZoneIsSentToAnotherZone(t *testing.T) {
 
 	cluster.Partition(cluster.SelectZone("north"), cluster.Select(func(process *localcluster.Process) bool { return process.Zone != "north" }), localcluster.DirectionBoth)
 	for _, student := range students {
+		require.NoError(t, student.CloseMediaSocket())
 		student.Close()
 	}
 	waitForEvent(teacher.Client, func(event client.Event) bool {

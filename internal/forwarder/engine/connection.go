@@ -18,6 +18,7 @@ const (
 	// addressHoldTime is how long a delayed STUN request cannot move a session back to its previous address.
 	addressHoldTime      = 2 * time.Second
 	maxSTUNResponseBytes = 128
+	dtlsAlertContentType = 21
 )
 
 // connection is the ICE and DTLS state of a session.
@@ -78,6 +79,9 @@ func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin 
 		return s.handleRTCP(datagram, origin)
 	case connection.handshake == nil:
 		// After the handshake, DTLS carries only retransmissions and close_notify.
+		if protocol == ice.ProtocolDTLS && datagram[0] == dtlsAlertContentType {
+			s.handleCloseNotification()
+		}
 		return protocol == ice.ProtocolDTLS
 	case protocol == ice.ProtocolDTLS:
 		return s.queueHandshakeInput(datagram)

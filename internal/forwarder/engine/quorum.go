@@ -25,6 +25,33 @@ type contactState struct {
 	unansweredSince time.Duration
 	// hasDeparted means that the client stopped answering too early for a partition of the zone to be the cause.
 	hasDeparted bool
+	// wasUnreachable means that the client has counted against the quorum in the current partition.
+	wasUnreachable bool
+	// feedbackSequence is the next transport sequence number as of feedbackTime, the latest transport-wide feedback.
+	feedbackSequence uint16
+	feedbackTime     time.Duration
+	// closeTime is when the client announced its departure, or zero.
+	closeTime time.Duration
+}
+
+func (s *session) recordFeedback() {
+	s.contact.feedbackTime, s.contact.feedbackSequence = s.loop.now, s.bandwidth.controller.GetNextSequence()
+}
+
+// handleCloseNotification handles a DTLS alert or an RTCP BYE. A browser also closes a transport that has gone silent,
+// to continue on another forwarder, so only a client that received its media until now has departed.
+// The alert is not authenticated, because the DTLS keys are discarded. It therefore affects nothing but the quorum.
+func (s *session) handleCloseNotification() {
+	c := &s.contact
+	isReceiving := s.loop.now-c.feedbackTime < unansweredMediaTimeout || s.bandwidth.controller.GetNextSequence() == c.feedbackSequence
+	if isReceiving && !c.wasUnreachable {
+		c.closeTime = s.loop.now
+	}
+}
+
+// hasClientClosed tolerates reordered datagrams. Later ones show that the notification was forged, or a BYE for one stream.
+func (s *session) hasClientClosed() bool {
+	return s.contact.closeTime != 0 && s.lastReceiveTime-s.contact.closeTime < maintenanceInterval
 }
 
 func (s *session) canSend() bool { return s.isConnected() && !s.meeting.quorum.isLost }
@@ -39,7 +66,7 @@ func (s *session) updateContact(isZoneCutOff bool) bool {
 	} else if c.unansweredSince != 0 && !isZoneCutOff && now-c.unansweredSince >= s.loop.config.CutOffDetectionTime {
 		c.hasDeparted = true
 	}
-	c.checkTime, c.nextSequence = now, nextSequence
+	c.checkTime, c.nextSequence, c.wasUnreachable = now, nextSequence, c.wasUnreachable && isZoneCutOff
 	return c.unansweredSince == 0 || now-c.unansweredSince < unansweredMediaTimeout
 }
 
@@ -58,8 +85,9 @@ func (m *meeting) updateQuorum() {
 		case !session.isConnected() || !session.isWatching() || session.contact.hasDeparted:
 		case isAnswering:
 			margin++
-		default:
+		case !session.hasClientClosed():
 			margin--
+			session.contact.wasUnreachable = isZoneCutOff
 		}
 	}
 	m.setQuorumMargin(margin)

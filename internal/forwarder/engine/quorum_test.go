@@ -94,8 +94,67 @@ func TestClientsLostWithAPartitionCountUntilItEnds(t *testing.T) {
 	require.False(t, f.hasMediaAfter(10*time.Second))
 }
 
-// A closed client sends nothing, so only its gateway could tell the forwarder that no partition is the cause.
+// sendCloseNotify sends the start of an encrypted DTLS alert, as a browser does.
+func (c *wireClient) sendCloseNotify() { c.sendDatagram([]byte{21, 0xfe, 0xfd, 0, 1}, 0) }
+
+func (c *wireClient) sendBye() { c.sendRTCP([]byte{0x81, 203, 0, 1, 0, 0, 0, wireFeedbackSSRC}) }
+
+func (f *quorumFixture) notifyFromListeners(sendNotification func(*wireClient)) {
+	for _, listener := range f.distantListeners {
+		sendNotification(listener)
+	}
+}
+
 func TestClientsThatCloseJustBeforeAPartitionPauseNoMeeting(t *testing.T) {
+	for name, sendNotification := range map[string]func(*wireClient){"close_notify": (*wireClient).sendCloseNotify, "BYE": (*wireClient).sendBye} {
+		for _, delay := range []time.Duration{0, 2 * time.Second} {
+			f := newQuorumFixture(t)
+			f.notifyFromListeners(sendNotification)
+			f.disconnectListeners(4)
+			f.advanceTime(delay)
+			f.isZoneCutOff = true
+			for range 4 {
+				require.True(t, f.hasMediaAfter(0), "the remaining listener has media after %s, %v before the partition", name, delay)
+			}
+		}
+	}
+}
+
+func TestClientsThatCloseASilentTransportCountAgainstTheQuorum(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.disconnectListeners(4)
+	f.advanceTime(time.Second)
+	f.notifyFromListeners((*wireClient).sendCloseNotify)
+	f.isZoneCutOff = true
+	require.False(t, f.hasMediaAfter(2*time.Second), "the majority continues on another forwarder")
+}
+
+func TestClientsThatCloseAfterAnOutageInThePartitionCountAgainstTheQuorum(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.isZoneCutOff = true
+	f.disconnectListeners(3)
+	f.advanceTime(2 * time.Second)
+	for _, listener := range f.distantListeners {
+		listener.dropsPacket = nil
+	}
+	require.True(t, f.hasMediaAfter(0))
+	f.notifyFromListeners((*wireClient).sendCloseNotify)
+	f.disconnectListeners(4)
+	require.False(t, f.hasMediaAfter(2*time.Second), "their reports of silence may have moved the meeting")
+}
+
+func TestCloseNotificationOfAClientThatContinuesIsIgnored(t *testing.T) {
+	f := newQuorumFixture(t)
+	f.notifyFromListeners((*wireClient).sendCloseNotify)
+	f.advanceTime(time.Second)
+	require.NotEmpty(t, f.distantListeners[0].listStampsSince(f.microphone, f.now-maintenanceInterval))
+	f.isZoneCutOff = true
+	f.disconnectListeners(4)
+	require.False(t, f.hasMediaAfter(2*time.Second))
+}
+
+// The forwarder receives the same as in TestClientsLostWithAPartitionCountUntilItEnds.
+func TestClientsThatCrashJustBeforeAPartitionPauseNoMeeting(t *testing.T) {
 	knownbug.ExpectFailure(t, "departed-members-pause-class", "the remaining listener has media", func(t *testing.T) {
 		f := newQuorumFixture(t)
 		f.disconnectListeners(4)

@@ -18,11 +18,13 @@ const (
 	KindTransportFeedback
 	// KindKeyframeRequest is a picture loss indication or a full intra request.
 	KindKeyframeRequest
+	KindBye
 )
 
 const (
 	typeSenderReport      = 200
 	typeReceiverReport    = 201
+	typeBye               = 203
 	typeTransportFeedback = 205
 	typePayloadFeedback   = 206
 
@@ -32,6 +34,7 @@ const (
 	formatFullIntra     = 4
 	formatApplication   = 15
 
+	byeBytes            = 8
 	feedbackHeaderBytes = 12
 	// SenderReportBytes is the size that AppendSenderReport adds.
 	SenderReportBytes = 28
@@ -59,6 +62,8 @@ func SplitCompound(compound []byte) (packet Packet, remainder []byte, ok bool) {
 	packet.Bytes = compound[:length]
 	format, packetType, ssrcOffset := compound[0]&0x1f, compound[1], 8
 	switch {
+	case packetType == typeBye && length >= byeBytes:
+		packet.Kind, ssrcOffset = KindBye, 4
 	case length < feedbackHeaderBytes:
 	case packetType == typeTransportFeedback && format == formatTransportWide:
 		packet.Kind = KindTransportFeedback
