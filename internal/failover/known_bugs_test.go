@@ -31,7 +31,7 @@ func TestRestoredNodesExpireWithOneOfTwoHomeZonesLost(t *testing.T) {
 	})
 }
 
-// Forwarder 6 receives nothing on its relay port, and has no witness to probe.
+// Forwarder 6 receives nothing from other forwarders and has no witness to probe. Its zone controllers answer its probes.
 func TestBlockedRelayPortFencesNoPeerWithoutWitnesses(t *testing.T) {
 	knownbug.ExpectFailure(t, "blocked-relay-port-fences-peer", "the peer is healthy", func(t *testing.T) {
 		c := newPathCluster(map[uint64][]uint64{6: {4}}, func(reporter, _ uint64) bool { return reporter == 6 })

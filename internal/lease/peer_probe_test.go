@@ -14,7 +14,7 @@ func TestPeerProbesDetectIsolationAndAffectNoLease(t *testing.T) {
 	runProbes := func(duration time.Duration, isDelivered bool) (isIsolated bool) {
 		for end := now + duration; now < end; now += 100 * time.Millisecond {
 			var probes []AddressedMessage
-			probes, isIsolated = holder.BuildPeerProbes(now)
+			probes, isIsolated = holder.BuildPeerProbes(now, nil)
 			for _, probe := range probes {
 				if response, hasResponse := witness.HandleRequest(now, probe.Message); hasResponse && isDelivered {
 					holder.HandleResponse(response)

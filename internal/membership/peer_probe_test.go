@@ -37,6 +37,14 @@ func serveSocket(t *testing.T, socket *clusternet.DatagramSocket, handleDatagram
 }
 
 func TestForwarderWithBlockedRelayPortReportsItsWitnesses(t *testing.T) {
+	verifyBlockedRelayPortIsReported(t, true)
+}
+
+func TestBlockedRelayPortIsReportedWithoutWitnesses(t *testing.T) {
+	verifyBlockedRelayPortIsReported(t, false)
+}
+
+func verifyBlockedRelayPortIsReported(t *testing.T, hasWitness bool) {
 	const incarnation, peerIncarnation = 1, 2
 	environment := nodetest.NewEnvironment(t, nodetest.NewCluster(t, 3, "north"), pki.RoleForwarder, "forwarder")
 	witnessEnvironment := nodetest.NewEnvironment(t, environment.Config, pki.RoleForwarder, "witness")
@@ -53,9 +61,14 @@ func TestForwarderWithBlockedRelayPortReportsItsWitnesses(t *testing.T) {
 		}
 	})
 	codec := lease.NewCodec(environment.Secrets.ClusterKey)
-	serveSocket(t, voterSocket, func(datagram []byte, _ netip.AddrPort) {
-		request, _ := codec.Decode(datagram)
-		isIsolationReported.Store(slices.Contains(request.Suspects, lease.WitnessesSuspect))
+	controller := lease.NewController(clock.ReadBootTime(), environment.Config.GetLeaseConfig(), lease.ControllerID{Zone: "north"}, 1)
+	controllerSender := leasewire.NewSender(environment, voterSocket)
+	serveSocket(t, voterSocket, func(datagram []byte, source netip.AddrPort) {
+		if request, _ := codec.Decode(datagram); request.Type == lease.NodeRequest {
+			isIsolationReported.Store(slices.Contains(request.Suspects, lease.WitnessesSuspect))
+		} else if response, hasResponse := controller.HandleMessage(clock.ReadBootTime(), request); hasResponse {
+			controllerSender.SendMessage(response, source)
+		}
 	})
 	leaseSocket, err := environment.Network.ListenPolled(0)
 	require.NoError(t, err)
@@ -63,7 +76,9 @@ func TestForwarderWithBlockedRelayPortReportsItsWitnesses(t *testing.T) {
 	m.receiver, m.requestSender = leasewire.NewReceiver(environment, leaseSocket), leasewire.NewSender(environment, leaseSocket)
 	m.voterAddresses = []netip.AddrPort{voterSocket.GetAddress()}
 	s := &session{membership: m, holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder("north", incarnation, m.leaseDuration)}}
-	s.permit.Store(&receivedPermit{lease.Permit{Witnesses: []lease.Peer{{Name: "witness", Address: witnessSocket.GetAddress().String()}}}, clock.ReadBootTime()})
+	if hasWitness {
+		s.permit.Store(&receivedPermit{lease.Permit{Witnesses: []lease.Peer{{Name: "witness", Address: witnessSocket.GetAddress().String()}}}, clock.ReadBootTime()})
+	}
 	waitForReport := func(isExpected bool) {
 		require.Eventually(t, func() bool {
 			m.receiver.HandleQueuedMessages(s.handleResponse)
@@ -74,4 +89,10 @@ func TestForwarderWithBlockedRelayPortReportsItsWitnesses(t *testing.T) {
 	waitForReport(true)
 	isRelayPortOpen.Store(true)
 	waitForReport(false)
+}
+
+func TestProbesOmitControllersOnTheLocalHost(t *testing.T) {
+	local, remote := netip.MustParseAddrPort("192.0.2.1:7100"), netip.MustParseAddrPort("192.0.2.2:7101")
+	require.Equal(t, []netip.AddrPort{remote}, listRemoteAddresses([]netip.AddrPort{local, remote}, local.Addr()))
+	require.Equal(t, []netip.AddrPort{local}, listRemoteAddresses([]netip.AddrPort{local}, local.Addr()))
 }

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,14 +45,26 @@ func (m *Membership) HandleWitnessDatagram(datagram []byte, source netip.AddrPor
 	}
 }
 
-// probeWitnesses reports whether no witness answers the relay socket.
+// probeWitnesses reports whether no probe from the relay socket is answered.
 func (s *session) probeWitnesses(now time.Duration) bool {
+	if s.membership.options.RelaySocket == nil {
+		return false
+	}
 	if s.membership.isProbeAnswered.Swap(false) {
 		s.holder.RecordProbeAnswer()
 	}
-	probes, isIsolated := s.holder.BuildPeerProbes(now)
+	probes, isIsolated := s.holder.BuildPeerProbes(now, listRemoteAddresses(s.membership.voterAddresses, s.membership.environment.Network.Address))
 	sendToWitnesses(s.membership.probeSender, probes)
 	return isIsolated
+}
+
+// listRemoteAddresses omits the addresses on localHost, whose datagrams may bypass its firewall, unless there is no other.
+func listRemoteAddresses(addresses []netip.AddrPort, localHost netip.Addr) []netip.AddrPort {
+	remote := slices.DeleteFunc(slices.Clone(addresses), func(address netip.AddrPort) bool { return address.Addr() == localHost })
+	if len(remote) == 0 {
+		return addresses
+	}
+	return remote
 }
 
 // pollWitnesses keeps the session's permit and the process's view current until ctx is canceled.
