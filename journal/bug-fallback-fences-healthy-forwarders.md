@@ -6,12 +6,21 @@
 
 **Cause.** The fallback's failed relay gets the primary fenced. The successor keeps that fallback, whose second failed relay gets it fenced too. A new fallback repeated this 15 s later, without limit.
 
-**Partial fix.** A meeting's fallbacks are at least 30 s apart, doubling up to 10 minutes, which permits eight in 45 minutes. A new leader restarts the backoff.
+**Fix.** Neither end complains about a fallback's relay. After 5 s of failure its load report says so, and the leader withdraws the fallback by a planned move. The next one is in a zone, or else on a forwarder, that has not failed. Fallbacks are at least 30 s apart, doubling up to 10 minutes.
 
-Ignoring a fallback's failed relays was rejected: a teacher on the fallback would then stay cut off from the class by a fault that one fence repairs.
+No fallback works with a primary whose own relay port is blocked, so both ends probe their witnesses. A primary is still fenced if it reaches none, although one is in its zone and a fallback reaches one. The load report has one new field, and a lease request two new values, which earlier releases ignore.
 
-**Cost.** A fallback that is lost within the backoff is replaced only at its end.
+Real processes, one run each:
 
-**Open.** Each fallback still costs two fences, and the tester's script still counts four in 62 s (one run). `TestBlockedRelaysToAFallbackZoneFenceAtMostOneForwarder` is expected to fail.
+| Relay port blocked | Fences before | After | The member's video |
+|---|---|---|---|
+| Between all zones, for 62 s | 3 | 0 | None |
+| Between all forwarders | Not run | 0 | None |
+| At the primary | Not run | The primary | 5.2 s after the fallback was added |
+| Between the primary and a working fallback | The primary | 0 | Returns after 10.9 s, before after 4.0 s |
 
-**Test.** `TestRepeatedlyFencedFallbackIsReplacedWithExponentialBackoff`.
+**Failed attempts.** The backoff alone left four fences in 62 s. Only ignoring the relay would leave a teacher on the fallback cut off from the class.
+
+**Cost.** The last row, and longer within the backoff. If no other forwarder has a working relay, the member has no media, where a fence sometimes moved the whole class to one that the member reached. Each end sends up to 24 probes a second.
+
+**Test.** `TestBlockedFallbackRelayIsReportedWithoutAComplaint`, `TestFallbackWithFailedRelayIsWithdrawn`, `TestOnlyAnIsolatedPrimaryIsFencedForAFallbackRelay` and the others in their files. They replace an expected failure that gave the leader the complaints that forwarders no longer send.

@@ -2,7 +2,7 @@
 
 **Found by** the model tester `operator`, as a hold that repeated.
 
-**How it showed.** With one of two home zones lost, a restored store serves nothing until that zone returns or leaves the cluster file.
+**How it showed.** With one of two home zones lost, a restored store serves no meeting until that zone returns or leaves the cluster file.
 
 **Cause.** Of two home zones, one cannot fence the other.
 
@@ -15,5 +15,7 @@
 | Require a majority for a zone lease, at once or after `lease.outage_duration` | Media would stop in every long partition of two zones, to spare one edit after a restore |
 
 Only the operator knows that the zone has stopped, and says so by removing it from the cluster file. The leader logs that instruction.
+
+That covers every meeting ID, because the zone may also carry meetings that began after the backup. During an ordinary hold on real processes, the API served tokens, the status and the audit log, and refused the lists of meetings and schedules. The argument does not require the refusal of schedules. They wait because the hold stops all of the leader's writes together; separating them was not tried.
 
 **Test.** `TestRestoredNodesExpireWithOneOfTwoHomeZonesLost`, expected to fail.

@@ -23,4 +23,11 @@ Real processes, with three of five members cut off from the forwarder:
 
 **Open.** One half of an even split keeps its zone lease and has no evidence of a leader, exactly as if the other half were lost with the store. Pausing there would have no time limit, and break the promise that its media continues. A majority that can still send counts as present until it has moved, which left two groups for 0.5 and 0.7 s. Each forwarder counts only its own clients. By reading, the abandonment after a zone's fence also precedes the end of its leases by up to 0.9 s.
 
+No rule unites an even split's class if its minority reaches only the old half: those members and that half observe the same as after the loss of the other half and of the majority.
+
+| Option for an even split | Why it was rejected |
+|---|---|
+| The leader moves nothing | The minority still sees only itself, and the majority nobody. The meetings of a half that is really lost would never move |
+| An owner without a leader sends the remaining minority to another zone's gateway | It helps only members who reach both halves. It would also disconnect them in a store outage, or send them to a lost zone, and both clients would need a new instruction. Not tried |
+
 **Test.** `TestMinorityInACutOffZoneIsSentToAnotherZone`, `TestCutOffZoneServesNoMinorityOfAMeeting`, `TestOwnerInCutOffZoneClosesTheConnectionsOfASilentMajority`. `TestMembersWhoStillReachAPartitionedZoneStayWithTheirClass` is expected to fail.
