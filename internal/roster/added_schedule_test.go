@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -96,14 +95,40 @@ func TestLessonThatBeginsLateInMoveFollowsNewStart(t *testing.T) {
 	require.True(t, w.FindParticipant("a").IsMember())
 }
 
+// startLessonBeforeDeletion adds a start to that of minute 0, starts a lesson with "teacher" and "a" after delay, and deletes its schedule.
+func startLessonBeforeDeletion(t *testing.T, ownPolicy signaling.LessonPolicy, addedMinute int, addedPolicy signaling.LessonPolicy, delay time.Duration) *writer {
+	w := newWriter(t, roster.Options{})
+	w.storeSchedules(scheduleSet{0: ownPolicy})
+	w.storeSchedules(scheduleSet{0: ownPolicy, addedMinute: addedPolicy})
+	w.advanceWallTime(delay)
+	w.addMembers(signaling.RoleTeacher, "teacher")
+	w.addMembers(signaling.RoleStudent, "a")
+	w.storeSchedules(scheduleSet{addedMinute: addedPolicy})
+	return w
+}
+
 func TestEarlyDeletionDoesNotBindLessonToRecentlyAddedPeriod(t *testing.T) {
-	knownbug.ExpectFailure(t, "early-deletion-rebinds-lesson", "the lesson has the settings of another schedule", func(t *testing.T) {
-		w := newWriter(t, roster.Options{})
-		w.storeSchedules(scheduleSet{0: {}})
-		w.storeSchedules(scheduleSet{0: {}, 10: lobbyPolicy})
-		w.advanceWallTime(time.Minute)
-		w.addMembers(signaling.RoleTeacher, "teacher")
-		w.storeSchedules(scheduleSet{10: lobbyPolicy})
+	for _, addedPolicy := range []signaling.LessonPolicy{lobbyPolicy, openPolicy, {BannedIDs: []string{"a"}}} {
+		w := startLessonBeforeDeletion(t, signaling.LessonPolicy{}, 10, addedPolicy, time.Minute)
 		require.False(t, w.GetSettings().Lobby, "the lesson has the settings of another schedule")
-	})
+		require.True(t, w.FindParticipant("a").IsMember())
+		w.advanceWallTime(9 * time.Minute)
+		require.False(t, w.FindParticipant("a").IsMember(), "the added start did not end the session of a")
+		require.Equal(t, addedPolicy.Settings, w.GetSettings())
+	}
+}
+
+func TestLessonThatBeginsDuringMoveGetsRestrictionsOfNewStart(t *testing.T) {
+	for addedMinute, delay := range map[int]time.Duration{3: moveTimeout - time.Second, -3: time.Minute} {
+		w := startLessonBeforeDeletion(t, signaling.LessonPolicy{}, addedMinute, lobbyPolicy, delay)
+		require.True(t, w.GetSettings().Lobby, "added minute %d", addedMinute)
+		w.advanceWallTime(5 * time.Minute)
+		require.True(t, w.FindParticipant("a").IsMember(), "added minute %d", addedMinute)
+	}
+}
+
+func TestSlowMoveMayReorderBannedIDs(t *testing.T) {
+	w := startLessonBeforeDeletion(t, signaling.LessonPolicy{BannedIDs: []string{"b", "c"}}, 3, signaling.LessonPolicy{BannedIDs: []string{"c", "b"}}, time.Minute)
+	w.advanceWallTime(5 * time.Minute)
+	require.True(t, w.FindParticipant("a").IsMember())
 }

@@ -93,6 +93,24 @@ func computeDigest(values ...any) uint64 {
 	return hash.Sum64()
 }
 
+// computeActionDigest returns one element of Lesson.ActionDigests.
+func computeActionDigest(moderate signaling.Moderate) string {
+	return string(binary.BigEndian.AppendUint64(nil, computeDigest(moderate.Action, "/", moderate.ParticipantID, moderate.Policy)))
+}
+
+// hasPolicyOf reports whether s has the policy that lesson has applied last, with its bans in any order.
+func (s *schedule) hasPolicyOf(lesson *Lesson) bool {
+	remainingDigests := lesson.ActionDigests
+	for _, moderate := range listPolicyActions(&s.policy) {
+		before, after, isFound := strings.Cut(remainingDigests, computeActionDigest(moderate))
+		if !isFound {
+			return false
+		}
+		remainingDigests = before + after
+	}
+	return remainingDigests == "" && s.needsTeacher() == lesson.NeedsTeacher
+}
+
 // needsTeacher reports whether newcomers wait while no teacher is present. s may be nil.
 func (s *schedule) needsTeacher() bool { return s != nil && !s.policy.OpenWithoutTeacher }
 
@@ -118,10 +136,10 @@ func (d *draft) applyPolicy(s *schedule) {
 	lesson := &d.head.Lesson
 	var actionDigests []byte
 	for _, moderate := range listPolicyActions(&s.policy) {
-		digest := binary.BigEndian.AppendUint64(nil, computeDigest(moderate.Action, "/", moderate.ParticipantID, moderate.Policy))
+		digest := computeActionDigest(moderate)
 		actionDigests = append(actionDigests, digest...)
 		isWeaker := moderate.Policy != "" && slices.Index(absencePolicies, moderate.Policy) < slices.Index(absencePolicies, d.head.Settings.TeacherAbsence)
-		if s.digest != lesson.ScheduleDigest && !isWeaker && !strings.Contains(lesson.ActionDigests, string(digest)) {
+		if s.digest != lesson.ScheduleDigest && !isWeaker && !strings.Contains(lesson.ActionDigests, digest) {
 			// A valid policy is refused only beyond the limit of bans.
 			_ = d.applyModeration(&Request{Moderate: &moderate}, scheduleActorID)
 		}

@@ -43,6 +43,17 @@ func (l *Lesson) isLaterStart(startUnixMs int64) bool {
 	return l.NextStartUnixMs != 0 && startUnixMs >= l.NextStartUnixMs || startUnixMs > max(l.ID, l.getBoundStart())+earlyArrivalMs
 }
 
+// hasBegunDuringMoveTo reports whether the addition of s, before the lesson, and the deletion of the lesson's schedule are
+// one move. The same calls can add a further period, so a slow move to a later start must keep the policy.
+// An earlier start begins no lesson of its own, so only a move would apply its restrictions.
+func (l *Lesson) hasBegunDuringMoveTo(s *schedule) bool {
+	maxDelayMs := earlyArrivalMs
+	if s.startUnixMs > l.ScheduleStartUnixMs && !s.hasPolicyOf(l) {
+		maxDelayMs = moveTimeoutMs
+	}
+	return s.addedUnixMs > max(l.ScheduleAddedUnixMs, l.ID-maxDelayMs)
+}
+
 func (r *Roster) matchSchedules(lesson Lesson, unixMs int64) (match scheduleMatch) {
 	input := &r.lessonInput
 	if lesson.ID == 0 {
@@ -56,8 +67,7 @@ func (r *Roster) matchSchedules(lesson Lesson, unixMs int64) (match scheduleMatc
 	switch {
 	case !isStored:
 		for _, neighborUnixMs := range []*int64{&lesson.PreviousStartUnixMs, &lesson.NextStartUnixMs} {
-			if s := input.findSchedule(*neighborUnixMs); s != nil && s.addedUnixMs > max(lesson.ScheduleAddedUnixMs, lesson.ID-earlyArrivalMs) && unixMs < lesson.ID+moveTimeoutMs {
-				// The lesson began between the two calls of a move to s.
+			if s := input.findSchedule(*neighborUnixMs); s != nil && lesson.hasBegunDuringMoveTo(s) && unixMs < lesson.ID+moveTimeoutMs {
 				*neighborUnixMs = 0
 			}
 		}
