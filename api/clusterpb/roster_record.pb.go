@@ -484,6 +484,7 @@ type ParticipantRecord struct {
 	PreviousBan              bool                         `protobuf:"varint,21,opt,name=previous_ban,json=previousBan,proto3" json:"previous_ban,omitempty"`
 	BannedAsTeacher          bool                         `protobuf:"varint,22,opt,name=banned_as_teacher,json=bannedAsTeacher,proto3" json:"banned_as_teacher,omitempty"`
 	MutedAsTeacher           bool                         `protobuf:"varint,23,opt,name=muted_as_teacher,json=mutedAsTeacher,proto3" json:"muted_as_teacher,omitempty"`
+	BannedByPolicy           bool                         `protobuf:"varint,24,opt,name=banned_by_policy,json=bannedByPolicy,proto3" json:"banned_by_policy,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -668,6 +669,13 @@ func (x *ParticipantRecord) GetBannedAsTeacher() bool {
 func (x *ParticipantRecord) GetMutedAsTeacher() bool {
 	if x != nil {
 		return x.MutedAsTeacher
+	}
+	return false
+}
+
+func (x *ParticipantRecord) GetBannedByPolicy() bool {
+	if x != nil {
+		return x.BannedByPolicy
 	}
 	return false
 }
@@ -959,7 +967,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xae\v\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xd8\v\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -988,7 +996,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x1clobby_schedule_start_unix_ms\x18\x14 \x01(\x03R\x18lobbyScheduleStartUnixMs\x12!\n" +
 	"\fprevious_ban\x18\x15 \x01(\bR\vpreviousBan\x12*\n" +
 	"\x11banned_as_teacher\x18\x16 \x01(\bR\x0fbannedAsTeacher\x12(\n" +
-	"\x10muted_as_teacher\x18\x17 \x01(\bR\x0emutedAsTeacher\x1a\xae\x04\n" +
+	"\x10muted_as_teacher\x18\x17 \x01(\bR\x0emutedAsTeacher\x12(\n" +
+	"\x10banned_by_policy\x18\x18 \x01(\bR\x0ebannedByPolicy\x1a\xae\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +

@@ -244,3 +244,48 @@ func TestEndsKeepEveryBanOfUnusedLessonExceptThoseOfItsPolicy(t *testing.T) {
 	w.advanceWallTime(2 * time.Minute)
 	w.requireCode("", w.makeRejoin("a", "third"))
 }
+
+func TestEndOfUnusedLessonKeepsAPIBanThatItsPolicyRepeats(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{OpenWithoutTeacher: true, BannedIDs: []string{"policy-first"}})
+	w.leaveMeeting("a")
+	w.moderateAsOperator(signaling.ActionBan, "policy-first")
+	w.moderateAsOperator(signaling.ActionBan, "api-first")
+	w.storeSchedules(scheduleSet{0: openPolicy, 60: {OpenWithoutTeacher: true, BannedIDs: []string{"policy-first", "api-first", "policy-only"}}})
+	w.takeOver()
+	w.moderate(signaling.ActionEnd, "")
+	w.storeSchedules(scheduleSet{0: openPolicy, 60: openPolicy})
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("policy-first", "1"))
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("api-first", "1"))
+	w.requireCode("", w.makeRejoin("policy-only", "1"))
+}
+
+func TestLockOfNextLessonSparesAdmissionThatStartsIt(t *testing.T) {
+	w := startClassBeforeNextLesson(t, signaling.LessonPolicy{Settings: signaling.Settings{Locked: true}})
+	admitted, other := w.makeRejoin("admitted", "1"), w.makeRejoin("other", "1")
+	w.requireWaiting(admitted)
+	w.requireWaiting(other)
+	w.moderate(signaling.ActionBan, "a")
+	require.Nil(t, w.Submit(0, &roster.Request{OperatorID: "portal", Moderate: &signaling.Moderate{Action: signaling.ActionAdmit, ParticipantID: "admitted"}}))
+	for range 2 {
+		require.Equal(t, roster.ErrWaiting, w.CheckJoin(w.wallTime, admitted.Origin, admitted.Join))
+		commit := w.BeginCommit(w.wallTime)
+		require.Equal(t, roster.ErrWaiting, w.CheckJoin(w.wallTime, admitted.Origin, admitted.Join))
+		status, version := w.store.Apply(w.ownerEpoch, commit)
+		w.FinishCommit(0, status, version)
+	}
+	require.Nil(t, w.CheckJoin(w.wallTime, admitted.Origin, admitted.Join))
+	require.Equal(t, signaling.CodeLocked, w.CheckJoin(w.wallTime, other.Origin, other.Join).Code)
+}
+
+func TestEditAfterStartKeepsBansOfEmptyEarlyLesson(t *testing.T) {
+	for _, startMinute := range []int{60, 61} {
+		w := startClassBeforeNextLesson(t, openPolicy)
+		w.leaveMeeting("a")
+		w.moderateAsOperator(signaling.ActionBan, "banned")
+		w.leaveMeeting("teacher")
+		w.advanceWallTime(10 * time.Minute)
+		w.storeSchedules(scheduleSet{0: openPolicy, startMinute: lobbyPolicy})
+		require.True(t, w.HasBansForStartAfter(w.wallTime.Add(-10*time.Minute)))
+		require.False(t, w.HasBansForStartAfter(w.wallTime.Add(-7*time.Minute)))
+	}
+}

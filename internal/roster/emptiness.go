@@ -27,7 +27,7 @@ func (r *Roster) HasBansForStartAfter(wallTime time.Time) bool {
 	lesson := &r.head.Lesson
 	// A start that is further from the last departure is that of a later lesson.
 	isEndedEarly := lesson.ID == 0 && wallTime.UnixMilli() < lesson.NextStartUnixMs && lesson.NextStartUnixMs <= r.head.EmptySinceUnixMs+earlyArrivalMs
-	return r.HasBans() && (isEndedEarly || lesson.isProvisional(wallTime.UnixMilli()))
+	return r.HasBans() && (isEndedEarly || lesson.HasOnlyPreviousTeachers && wallTime.UnixMilli() < lesson.ScheduleStartUnixMs)
 }
 
 // SetLobbyEmpty reports whether no join waits, so that the next commit stores the end of the last wait for a later owner.

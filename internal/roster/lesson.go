@@ -218,7 +218,7 @@ func (d *draft) closeLesson() {
 	if keepsBans {
 		d.editPreviousBans(func(previous Participant, edited *Participant) {
 			edited.HasPreviousBan = previous.HasPreviousBan
-			if !slices.Contains(policyBannedIDs, previous.ID) {
+			if !previous.IsBannedByPolicy || !slices.Contains(policyBannedIDs, previous.ID) {
 				edited.IsBanned, edited.IsBannedAsTeacher = previous.IsBanned, previous.IsBannedAsTeacher
 			}
 		})

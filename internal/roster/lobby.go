@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -39,6 +40,14 @@ func (p *Participant) hasLobbyEntry(sessionID string) bool {
 // HasLobbyEntry reports whether the wait of origin's join is committed.
 func (r *Roster) HasLobbyEntry(origin Origin) bool {
 	return r.FindParticipant(origin.ParticipantID).hasLobbyEntry(origin.SessionID)
+}
+
+func (r *Roster) hasUncommittedAdmission() bool {
+	isAdmission := func(request *Request) bool {
+		return request.Moderate != nil && (request.Moderate.Action == signaling.ActionAdmit || request.Moderate.Action == signaling.ActionAdmitAll)
+	}
+	return slices.ContainsFunc(r.queue, func(queued queuedRequest) bool { return isAdmission(queued.request) }) ||
+		r.pending != nil && slices.ContainsFunc(r.pending.outcomes, func(outcome Outcome) bool { return isAdmission(outcome.Request) })
 }
 
 func (d *draft) addLobbyEntry(request *Request) {

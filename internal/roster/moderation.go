@@ -90,7 +90,7 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	d.events = append(d.events, event)
 	if applyAction := participantActions[moderate.Action]; applyAction != nil {
 		participant := d.editRecord(moderate.ParticipantID)
-		participant.recordActor(moderate.Action, request.ParticipantID != "")
+		participant.recordActor(moderate.Action, request.ParticipantID != "", actorID == scheduleActorID)
 		applyAction(d, participant)
 		participant.MemberState = restrictState(&participant.Member, d.head.Settings)
 	} else {
@@ -102,10 +102,11 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 
 // recordActor precedes action. The target's role may be unknown until it presents a token, so a ban or mute
 // records whether only teachers have imposed or lifted it.
-func (p *Participant) recordActor(action signaling.Action, isTeacher bool) {
+func (p *Participant) recordActor(action signaling.Action, isTeacher, isPolicy bool) {
 	switch action {
 	case signaling.ActionBan:
 		p.IsBannedByTeacher = isTeacher && (p.IsBannedByTeacher || !p.IsBanned)
+		p.IsBannedByPolicy = isPolicy && (p.IsBannedByPolicy || !p.IsBanned && !p.IsBannedAsTeacher)
 	case signaling.ActionMute:
 		p.IsMutedByTeacher = isTeacher && (p.IsMutedByTeacher || p.Permission != signaling.PermissionMuted)
 	case signaling.ActionUnban:

@@ -138,10 +138,15 @@ func (r *Roster) ReserveIndex() uint32 {
 // state, so that the caller can skip the admission. The commit checks again.
 func (r *Roster) CheckJoin(wallTime time.Time, origin Origin, join *Join) *signaling.Error {
 	view := draft{roster: r, unixMs: wallTime.UnixMilli(), head: r.head, memberCount: r.memberCount, teacherCount: r.teacherCount}
-	if err := view.checkJoin(origin, join); err != errStartsNextLesson {
+	switch err := view.checkJoin(origin, join); {
+	case err == errStartsNextLesson:
+		return nil
+	case err == errLocked && r.HasLobbyEntry(origin) && r.hasUncommittedAdmission():
+		// An admission that starts the next lesson is committed after that lesson's lock.
+		return ErrWaiting
+	default:
 		return err
 	}
-	return nil
 }
 
 // Submit queues request for the next commit. If it returns an error, there is no Outcome.

@@ -72,6 +72,8 @@ type Participant struct {
 	HasPreviousBan bool
 	// IsBannedByTeacher and IsMutedByTeacher mark a ban and a mute that do not apply to a teacher's token.
 	IsBannedByTeacher, IsMutedByTeacher bool
+	// IsBannedByPolicy marks a ban that only a schedule's policy has imposed.
+	IsBannedByPolicy bool
 	// IsBannedAsTeacher and IsMutedAsTeacher mark a ban and a mute that a teacher has lifted before the participant's
 	// role was known. They still apply to a teacher's token.
 	IsBannedAsTeacher, IsMutedAsTeacher bool

@@ -46,6 +46,8 @@ type modelLesson struct {
 	evictionStatus sessionStatus
 	// previousTeacherIDs have stayed from the previous lesson. previousBannedIDs are refused until the scheduled start.
 	previousTeacherIDs, previousBannedIDs map[string]bool
+	// policyBannedIDs are those of bannedIDs whom neither a teacher nor the API has banned.
+	policyBannedIDs map[string]bool
 }
 
 // meetingModel is a sequential specification of docs/lessons.md and docs/protocol.md. It calls no product logic.
@@ -67,23 +69,27 @@ type meetingModel struct {
 
 func (m *meetingModel) resetLesson() {
 	m.modelLesson = modelLesson{previousTeacherIDs: map[string]bool{}, admittedIDs: map[string]bool{}, bannedIDs: map[string]bool{}, permissions: map[string]signaling.Permission{}}
+	m.policyBannedIDs = map[string]bool{}
 }
 
+// startLesson keeps the decisions that were made since the end of the previous lesson.
 func (m *meetingModel) startLesson() {
 	previous := m.modelLesson
 	m.resetLesson()
 	maps.Copy(m.bannedIDs, previous.bannedIDs)
-	m.previousBannedIDs = previous.previousBannedIDs
+	maps.Copy(m.admittedIDs, previous.admittedIDs)
+	m.previousBannedIDs, m.settings = previous.previousBannedIDs, previous.settings
 	m.isRunning, m.schedule, m.hasExpiredLobby = true, m.nearest, false
 	if m.schedule != nil {
 		m.applyPolicyEdit(signaling.LessonPolicy{})
 	}
+	maps.Copy(m.permissions, previous.permissions)
 }
 
 // startNextPeriod applies the start time of m.nearest.
 func (m *meetingModel) startNextPeriod() {
 	m.wasEnded, m.isNearestImminent = m.wasEnded && m.endedSchedule == m.nearest, false
-	if m.schedule != m.nearest {
+	if m.isRunning && m.schedule != m.nearest {
 		m.replaceLesson()
 	}
 }
@@ -178,7 +184,7 @@ func (m *meetingModel) replaceLesson() {
 
 // applyPolicyEdit adds the restrictions that the lesson's schedule has and previous lacks.
 func (m *meetingModel) applyPolicyEdit(previous signaling.LessonPolicy) {
-	policy := m.schedule.policy
+	policy, previousStatuses := m.schedule.policy, maps.Clone(m.statuses)
 	m.needsTeacher = m.needsTeacher || !policy.OpenWithoutTeacher
 	for action, isAdded := range map[signaling.Action]bool{
 		signaling.ActionMuteAll:        policy.MuteAll && !previous.MuteAll,
@@ -194,12 +200,20 @@ func (m *meetingModel) applyPolicyEdit(previous signaling.LessonPolicy) {
 	}
 	for _, id := range policy.BannedIDs {
 		if !slices.Contains(previous.BannedIDs, id) {
+			hasOtherBan := m.bannedIDs[id] && !m.policyBannedIDs[id]
 			m.applyModeration(signaling.Moderate{Action: signaling.ActionBan, ParticipantID: id})
+			m.policyBannedIDs[id] = !hasOtherBan
 		}
 	}
 	getStrictness := func(s signaling.Settings) int { return slices.Index(absencePoliciesByStrictness, s.TeacherAbsence) }
 	if policy.TeacherAbsence != previous.TeacherAbsence && getStrictness(policy.Settings) > max(0, getStrictness(m.settings)) {
 		m.applyModeration(signaling.Moderate{Action: signaling.ActionSetTeacherAbsence, Policy: policy.TeacherAbsence})
+	}
+	for id, status := range previousStatuses {
+		if !m.isRunning && status == statusWaiting && m.statuses[id] == signaling.CodeBanned {
+			// The edit has ended the wait, and also the lesson, so the ban no longer holds.
+			m.statuses[id] = signaling.CodeRemoved
+		}
 	}
 }
 
@@ -220,12 +234,19 @@ func (m *meetingModel) getEmptyTimeout() time.Duration {
 	return 10 * time.Minute
 }
 
+// hasBansOfEarlyStart reports whether an empty meeting keeps the bans of a lesson that began early, and that lesson
+// unless it was ended. It does so until 10 minutes after the scheduled start.
+func (m *meetingModel) hasBansOfEarlyStart() bool {
+	isEarly := !m.isRunning || m.hasOnlyPreviousTeachers && m.schedule == m.nearest
+	return isEarly && len(m.bannedIDs) > 0 && time.Since(m.nearest.startTime) < 10*time.Minute
+}
+
 // listJoinOutcomes returns the statuses that the documents allow for a new or waiting join with an unexpired token.
 func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 	if !m.isRunning {
 		isNextOpen := m.isNearestImminent && m.endedSchedule != m.nearest && m.nearest.policy.OpenWithoutTeacher
 		started := meetingModel{wasEnded: m.wasEnded && !isNextOpen, nearest: m.nearest, statuses: map[string]sessionStatus{}}
-		started.bannedIDs, started.previousBannedIDs = m.bannedIDs, m.previousBannedIDs
+		started.modelLesson = m.modelLesson
 		started.startLesson()
 		started.statuses = m.statuses
 		outcomes := started.listJoinOutcomes(claims)
@@ -371,7 +392,7 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 	case signaling.ActionRemove:
 		m.evictParticipant(id, signaling.CodeRemoved)
 	case signaling.ActionBan:
-		m.bannedIDs[id] = true
+		m.bannedIDs[id], m.policyBannedIDs[id] = true, false
 		m.evictParticipant(id, signaling.CodeBanned)
 	case signaling.ActionUnban:
 		delete(m.bannedIDs, id)
@@ -390,7 +411,9 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 		if isUnused {
 			m.endedSchedule = nil
 			for _, id := range ended.schedule.policy.BannedIDs {
-				delete(m.bannedIDs, id)
+				if ended.policyBannedIDs[id] {
+					delete(m.bannedIDs, id)
+				}
 			}
 		}
 		for id := range m.statuses {

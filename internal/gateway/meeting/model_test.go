@@ -293,7 +293,9 @@ func (r *modelRun) advanceIdle(duration time.Duration) {
 	if r.advance(duration); len(r.model.members) == 0 {
 		hasWaitingClient := slices.ContainsFunc(r.clients, func(c *modelClient) bool { return c.status == statusWaiting })
 		r.model.hasExpiredLobby = r.model.hasExpiredLobby || (r.model.settings.Lobby && hasWaitingClient)
-		r.model.resetLesson()
+		if !r.model.hasBansOfEarlyStart() {
+			r.model.resetLesson()
+		}
 	}
 	if duration > 10*time.Minute && !slices.ContainsFunc(r.clients, func(c *modelClient) bool {
 		return c.status == statusWaiting && time.Since(c.claims.ExpiresAt) < 10*time.Minute

@@ -138,6 +138,7 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		LobbyVersion:             participant.LobbyEntry.Version,
 		LobbyScheduleStartUnixMs: participant.LobbyEntry.ScheduleStartUnixMs,
 		BannedByTeacher:          participant.IsBannedByTeacher,
+		BannedByPolicy:           participant.IsBannedByPolicy,
 		MutedByTeacher:           participant.IsMutedByTeacher,
 		PreviousBan:              participant.HasPreviousBan,
 		BannedAsTeacher:          participant.IsBannedAsTeacher,
@@ -175,6 +176,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 
 		LobbyEntry:        roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, ScheduleStartUnixMs: record.LobbyScheduleStartUnixMs},
 		IsBannedByTeacher: record.BannedByTeacher,
+		IsBannedByPolicy:  record.BannedByPolicy,
 		IsMutedByTeacher:  record.MutedByTeacher,
 		HasPreviousBan:    record.PreviousBan,
 		IsBannedAsTeacher: record.BannedAsTeacher,
