@@ -27,3 +27,28 @@ func TestRestrictedCallerCannotFillScheduleLimit(t *testing.T) {
 	require.NoError(t, addSchedule("school-b."))
 	require.NoError(t, addSchedule("school-a."), "a replacement needs no quota")
 }
+
+func TestScheduleLimitsCountWritesInFlight(t *testing.T) {
+	for callerPrefix, limit := range map[string]int{"school-a.": maxScheduleCount / 2, "": maxScheduleCount} {
+		stored := listMinutelySchedules(callerPrefix+"math", limit-2)
+		for _, schedule := range stored {
+			schedule.CallerPrefix = callerPrefix
+		}
+		leader, refusedCount := newScheduleLeader(t, stored...), 0
+		for _, concurrentNames := range [][]string{{"art"}, {"art", "biology", "chemistry"}} {
+			for _, name := range concurrentNames {
+				schedule := newSchedule(callerPrefix+name, monday, 30)
+				schedule.CallerPrefix = callerPrefix
+				leader.SetSchedule(monday, &clusterpb.SetScheduleRequest{Schedule: schedule}, func(err error) {
+					if err != nil {
+						refusedCount++
+					}
+				})
+			}
+			for _, write := range leader.TakeEffects().Writes {
+				leader.CompleteWrite(0, write, 1)
+			}
+		}
+		require.Equal(t, []int{limit, 1}, []int{len(leader.ListSchedules(nil)), refusedCount}, "caller prefix %q", callerPrefix)
+	}
+}

@@ -13,14 +13,17 @@ import (
 // callers leave availableCount. Some always remains, whatever the number of callers.
 func computeQuota(availableCount int) int { return availableCount / 2 }
 
-// checkQuota returns an error if the caller with callerPrefix may not add newCount schedules.
+// checkQuota returns an error if the caller with callerPrefix may not add newCount schedules. Additions in flight count as stored.
 func (b *scheduleBook) checkQuota(callerPrefix string, newCount int) error {
-	ownCount := b.countsByCallerPrefix[callerPrefix]
-	if quota := computeQuota(maxScheduleCount - len(b.all) + ownCount); callerPrefix != "" && ownCount+newCount > quota {
+	ownCount, totalCount := b.countsByCallerPrefix[callerPrefix]+b.additionCountsByCallerPrefix[callerPrefix], len(b.all)
+	for _, additionCount := range b.additionCountsByCallerPrefix {
+		totalCount += additionCount
+	}
+	if quota := computeQuota(maxScheduleCount - totalCount + ownCount); callerPrefix != "" && ownCount+newCount > quota {
 		return fmt.Errorf("%d schedules are stored for the meeting prefix %q, and its quota is %d", ownCount, callerPrefix, quota)
 	}
-	if len(b.all)+newCount > maxScheduleCount {
-		return fmt.Errorf("%d schedules are stored, and the limit is %d", len(b.all), maxScheduleCount)
+	if totalCount+newCount > maxScheduleCount {
+		return fmt.Errorf("%d schedules are stored, and the limit is %d", totalCount, maxScheduleCount)
 	}
 	return nil
 }

@@ -110,7 +110,14 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 		change.Schedule.KeyHasStart = !book.keyedByMeetingID[id]
 	}
 	book.pendingCounts[id]++
+	isAddition := !change.IsRemoved && book.findStored(change.Schedule) == nil
+	if isAddition {
+		book.additionCountsByCallerPrefix[change.Schedule.CallerPrefix]++
+	}
 	l.requestWrite(change, func(time.Duration, uint64) {
+		if isAddition {
+			book.additionCountsByCallerPrefix[change.Schedule.CallerPrefix]--
+		}
 		if book.pendingCounts[id]--; book.pendingCounts[id] == 0 {
 			delete(book.pendingCounts, id)
 		}
