@@ -27,6 +27,7 @@ const (
 // It implements meeting.Cluster and is safe for concurrent use.
 type clusterView struct {
 	zone       string
+	publicURL  string
 	membership *membership.Membership
 	forwarders *forwarderlink.Pool
 	refusals   *refusalPeriod
@@ -90,6 +91,11 @@ func (v *clusterView) setGateways(gateways []*clusterpb.Node) {
 			// Two different zones survive the loss of any other one.
 			otherZoneURLs[1], otherZones[1] = gateway.PublicUrl, gateway.Zone
 		}
+	}
+	isOwnNode := func(gateway *clusterpb.Node) bool { return gateway.Zone == v.zone && gateway.PublicUrl == v.publicURL }
+	if slices.ContainsFunc(gateways, isOwnNode) && !slices.Contains(zoneURLs, v.publicURL) {
+		// Only the owner's refusals defer a member's expiry, so a member whom the others refuse must reach it.
+		zoneURLs[len(zoneURLs)-1] = v.publicURL
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -134,7 +134,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		metrics:     endpoint.metrics,
 		endpoint:    endpoint,
 	}
-	g.cluster = &clusterView{zone: environment.Zone, forwarders: g.forwarders, refusals: endpoint.refusals}
+	g.cluster = &clusterView{zone: environment.Zone, publicURL: options.PublicURL, forwarders: g.forwarders, refusals: endpoint.refusals}
 	onPanic := panics.NewHandler(environment.Logger, environment.Metrics)
 	g.registry = newRegistry(&meeting.Services{
 		System:               system.Real{},
