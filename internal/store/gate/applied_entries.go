@@ -30,7 +30,7 @@ import (
 func listEntriesAfterLastRevision(path string, entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
 	startIndex := len(entries)
 	err := viewDatabase(path, func(transaction *bbolt.Tx) error {
-		if alarms := transaction.Bucket(schema.Alarm.Name()); alarms != nil && alarms.Stats().KeyN > 0 {
+		if hasAlarm(transaction) {
 			return nil
 		}
 		view := newFileView(transaction)
@@ -46,6 +46,11 @@ func listEntriesAfterLastRevision(path string, entries []*raftpb.Entry) ([]*raft
 		return nil
 	})
 	return entries[startIndex:], err
+}
+
+func hasAlarm(transaction *bbolt.Tx) bool {
+	alarms := transaction.Bucket(schema.Alarm.Name())
+	return alarms != nil && alarms.Stats().KeyN > 0
 }
 
 // parseRequest returns an empty request if entry holds none.

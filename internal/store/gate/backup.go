@@ -59,13 +59,16 @@ func WriteOfflineBackup(directoryPath, path string) error {
 		return err
 	}
 	directory := dataDirectory(directoryPath)
-	_, databasePath, err := directory.readState()
+	state, databasePath, err := directory.readState()
 	if err != nil {
 		// The backup omits the log, so only the database must be intact.
 		databasePath = directory.getDatabasePath(memberDirectory)
 	}
 	if err := verifyDatabase(databasePath); err != nil {
 		return fmt.Errorf("read %s, whose global controller must be stopped: %w", directoryPath, err)
+	}
+	if err := compareWithOwnLog(databasePath, state); err != nil {
+		return fmt.Errorf("%w; back up another member, or move %s away to save the damaged entry as it is", err, directory.getPath(memberDirectory, "wal"))
 	}
 	return copyDatabaseToBackup(databasePath, path)
 }

@@ -146,7 +146,11 @@ func TestFlippedBitWithoutSecondDatabaseIsDetected(t *testing.T) {
 	t.Run("offline backup", func(t *testing.T) {
 		knownbug.ExpectFailure(t, "uncompared-entry-stays-damaged", "backup of a damaged key", func(t *testing.T) {
 			s := startTestStore(t, 3)
-			s.writeUncheckedEntries(0)
+			s.writeUncheckedEntries(0, 1, 2)
+			// A start replaces the write-ahead log.
+			s.killMembers(0)
+			s.startMembers(startGated, 0)
+			s.requireKeysOn(0)
 			s.killMembers(0, 1, 2)
 			s.flipBit(0, "revocation")
 			require.Error(t, WriteOfflineBackup(s.getDirectory(0), filepath.Join(t.TempDir(), "backup")), "backup of a damaged key")
