@@ -25,12 +25,25 @@ func (c *Client) ReportClock(ctx context.Context, controllerName string, wallTim
 // ConfirmTime returns the latest time up to wallTime that two global controllers, or the only one, have reported
 // as past. Every deletion by age uses it, so that one machine's wrong clock deletes nothing.
 func (c *Client) ConfirmTime(ctx context.Context, wallTime time.Time) (time.Time, error) {
-	reports, err := c.Read(ctx, clockPrefix)
+	reportedTime, err := c.ReadReportedTime(ctx)
 	if err != nil {
 		return time.Time{}, err
 	}
-	if len(reports.Entries) == 0 {
+	if reportedTime.IsZero() {
 		return time.Time{}, errors.New("no global controller has reported its clock yet")
+	}
+	return time.UnixMilli(min(wallTime.UnixMilli(), reportedTime.UnixMilli())), nil
+}
+
+// GetReportedTime returns the last time that ReadReportedTime has found, or the Unix epoch.
+func (c *Client) GetReportedTime() time.Time { return time.UnixMilli(c.reportedUnixMs.Load()) }
+
+// ReadReportedTime returns the latest time that two global controllers, or the only one, have reported as past,
+// or the zero time. They may share one wrong clock, so the result alone must delete nothing.
+func (c *Client) ReadReportedTime(ctx context.Context) (time.Time, error) {
+	reports, err := c.Read(ctx, clockPrefix)
+	if err != nil || len(reports.Entries) == 0 {
+		return time.Time{}, err
 	}
 	unixMs := make([]int64, len(reports.Entries))
 	for index, report := range reports.Entries {
@@ -39,5 +52,7 @@ func (c *Client) ConfirmTime(ctx context.Context, wallTime time.Time) (time.Time
 		}
 	}
 	slices.Sort(unixMs)
-	return time.UnixMilli(min(wallTime.UnixMilli(), unixMs[max(0, len(unixMs)-2)])), nil
+	reportedUnixMs := unixMs[max(0, len(unixMs)-2)]
+	c.reportedUnixMs.Store(reportedUnixMs)
+	return time.UnixMilli(reportedUnixMs), nil
 }

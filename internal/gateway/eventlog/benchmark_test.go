@@ -43,7 +43,7 @@ func BenchmarkWebhookInJoinStorm(b *testing.B) {
 		if index%2 == 1 {
 			event.Kind, event.Detail = roster.EventLeft, string(roster.ReasonLeft)
 		}
-		eventstore.Options{HasOutbox: true}.AddRecords(meetingID, store.NewVersion(store.FirstGeneration, int64(index+1)), []roster.Event{event}, func(key string, record proto.Message) {
+		eventstore.Options{HasOutbox: true}.AddRecords(meetingID, store.NewVersion(store.FirstGeneration, int64(index+1)), []roster.Event{event}, time.Time{}, func(key string, record proto.Message) {
 			value, err := store.EncodeRecord(record)
 			require.NoError(b, err)
 			transaction := store.Transaction{ConflictKey: meetingID, Operations: []clientv3.Op{clientv3.OpPut(key, value)}}

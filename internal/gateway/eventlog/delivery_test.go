@@ -29,7 +29,7 @@ func applyOperations(t *testing.T, client *store.Client, operations ...clientv3.
 
 func commitLeave(t *testing.T, client *store.Client, meetingID string) {
 	events := []roster.Event{{Kind: roster.EventLeft, UnixMs: time.Now().UnixMilli()}}
-	eventstore.Options{HasLog: true, HasOutbox: true}.AddRecords(meetingID, store.NewVersion(store.FirstGeneration, 1), events, func(key string, record proto.Message) {
+	eventstore.Options{HasLog: true, HasOutbox: true}.AddRecords(meetingID, store.NewVersion(store.FirstGeneration, 1), events, time.Time{}, func(key string, record proto.Message) {
 		value, err := store.EncodeRecord(record)
 		require.NoError(t, err)
 		applyOperations(t, client, clientv3.OpPut(key, value))

@@ -73,11 +73,16 @@ func newTestWorker(t testing.TB, receiver http.Handler) (*Worker, *store.Client,
 // startWorker returns a worker whose outbox has one commit of eventCount events of the given age.
 func startWorker(t *testing.T, receiver *limitedReceiver, eventCount int, age time.Duration) (*Worker, *prometheus.Registry) {
 	worker, client, metrics := newTestWorker(t, receiver)
+	queueEvents(t, worker, client, eventCount, age)
+	return worker, metrics
+}
+
+func queueEvents(t *testing.T, worker *Worker, client *store.Client, eventCount int, age time.Duration) {
 	events := make([]roster.Event, eventCount)
 	for index := range events {
 		events[index] = roster.Event{Kind: roster.EventLeft, UnixMs: time.Now().Add(-age).UnixMilli(), ParticipantID: fmt.Sprint("student-", index)}
 	}
-	eventstore.Options{HasOutbox: true}.AddRecords("assembly", store.NewVersion(store.FirstGeneration, 1), events, func(key string, record proto.Message) {
+	eventstore.Options{HasOutbox: true}.AddRecords("assembly", store.NewVersion(store.FirstGeneration, 1), events, time.Time{}, func(key string, record proto.Message) {
 		value, err := store.EncodeRecord(record)
 		require.NoError(t, err)
 		require.NoError(t, client.Attempt(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
@@ -87,7 +92,6 @@ func startWorker(t *testing.T, receiver *limitedReceiver, eventCount int, age ti
 	})
 	_, err := worker.queueOutbox(t.Context())
 	require.NoError(t, err)
-	return worker, metrics
 }
 
 func readMetric(t *testing.T, registry *prometheus.Registry, name string) float64 {
@@ -128,7 +132,10 @@ func TestDeliverOldBacklogToReceiverWithBodyLimit(t *testing.T) {
 }
 
 func TestCountEventsThatExpireUndelivered(t *testing.T) {
-	worker, metrics := startWorker(t, &limitedReceiver{}, 700, minBacklogRetention+time.Hour)
+	worker, client, metrics := newTestWorker(t, &limitedReceiver{})
+	queueEvents(t, worker, client, 700, 0)
+	worker.readWallTime = func() time.Time { return time.Now().Add(minBacklogRetention + time.Hour) }
+	require.NoError(t, client.ReportClock(t.Context(), "global-1", worker.readWallTime()))
 	var runner sync.WaitGroup
 	t.Cleanup(runner.Wait)
 	runner.Go(func() { worker.Run(t.Context(), func() bool { return true }) })

@@ -59,7 +59,7 @@ func (s *testStore) newLeave(wallTime time.Time) roster.Event {
 
 func (s *testStore) addCommit(meetingID string, events ...roster.Event) {
 	s.commitCount++
-	s.options.AddRecords(meetingID, store.NewVersion(store.FirstGeneration, s.commitCount), events, func(key string, record proto.Message) {
+	s.options.AddRecords(meetingID, store.NewVersion(store.FirstGeneration, s.commitCount), events, time.Time{}, func(key string, record proto.Message) {
 		value, err := store.EncodeRecord(record)
 		require.NoError(s.t, err)
 		if slices.ContainsFunc(s.pending, func(put clientv3.Op) bool { return string(put.KeyBytes()) == key }) {

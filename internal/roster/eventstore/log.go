@@ -3,6 +3,7 @@ package eventstore
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,8 +45,8 @@ func GetOutboxTimePrefix(wallTime time.Time) string {
 }
 
 // AddRecords calls addRecord with each key and record that a roster commit must write for its events.
-// commitID is a version of the present generation that no other commit of the meeting has.
-func (o Options) AddRecords(meetingID string, commitID uint64, events []roster.Event, addRecord func(string, proto.Message)) {
+// commitID is a version of the present generation that no other commit of the meeting has. reportedTime is that of the global controllers.
+func (o Options) AddRecords(meetingID string, commitID uint64, events []roster.Event, reportedTime time.Time, addRecord func(string, proto.Message)) {
 	var logged, queued []*clusterpb.EventsRecord_Event
 	for index := range events {
 		event := &events[index]
@@ -65,7 +66,7 @@ func (o Options) AddRecords(meetingID string, commitID uint64, events []roster.E
 	wallTime, suffix := time.UnixMilli(events[0].UnixMs), fmt.Sprintf("%s/%x", meetingID, commitID)
 	if len(logged) > 0 {
 		addRecord(getLogHourPrefix(wallTime)+suffix, &clusterpb.EventsRecord{MeetingId: meetingID, Events: logged})
-		addLastEventRecords(meetingID, events, addRecord)
+		addLastEventRecords(meetingID, events, reportedTime, addRecord)
 	}
 	if len(queued) > 0 {
 		addRecord(GetOutboxTimePrefix(wallTime)+suffix, &clusterpb.EventsRecord{MeetingId: meetingID, Events: queued})
@@ -74,8 +75,13 @@ func (o Options) AddRecords(meetingID string, commitID uint64, events []roster.E
 
 // AddChanges logs events of KindChanged in one transaction, and returns their keys.
 func (s *Store) AddChanges(ctx context.Context, changes []Event) ([]string, error) {
+	reportedTime, err := s.client.ReadReportedTime(ctx)
+	if err != nil {
+		return nil, err
+	}
 	changeID, keys := rand.Text()[:12], make([]string, len(changes))
-	return keys, s.runTransaction(ctx, func(t *transaction) error {
+	return keys, s.runTransaction(ctx, func(t *transaction) (err error) {
+		addRecord := func(key string, record proto.Message) { err = errors.Join(err, t.putRecord(key, record)) }
 		for index, change := range changes {
 			// Like a commit's ID, the last part gives the event's ID its generation.
 			key := fmt.Sprintf("%s%s/change-%s-%d/%x", getLogHourPrefix(time.UnixMilli(change.UnixMs)), change.MeetingID, changeID, index, store.NewVersion(t.getGeneration(), 0))
@@ -85,11 +91,10 @@ func (s *Store) AddChanges(ctx context.Context, changes []Event) ([]string, erro
 			keys[index] = key
 			stored := convertEvent(&change.Event)
 			stored.Index, stored.TokenId = new(uint32(index)), change.TokenID
-			if err := t.putRecord(key, &clusterpb.EventsRecord{MeetingId: change.MeetingID, Events: []*clusterpb.EventsRecord_Event{stored}}); err != nil {
-				return err
-			}
+			addRecord(key, &clusterpb.EventsRecord{MeetingId: change.MeetingID, Events: []*clusterpb.EventsRecord_Event{stored}})
+			addLastEventRecords(change.MeetingID, []roster.Event{change.Event}, reportedTime, addRecord)
 		}
-		return nil
+		return err
 	})
 }
 
@@ -108,15 +113,21 @@ func (s *Store) ReadLog(ctx context.Context, meetingID string, wallTime time.Tim
 	var horizon time.Time
 	var retained retainedLessons
 	var pairs []*mvccpb.KeyValue
-	err := s.runSnapshot(ctx, func(t *transaction) (err error) {
+	reportedTime, err := s.client.ReadReportedTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = s.runSnapshot(ctx, func(t *transaction) (err error) {
 		horizon = time.UnixMilli(int64(t.getNumber(horizonKey)))
 		retained, err = t.readRetainedLessons([]string{meetingID}, horizon)
 		return err
 	}, horizonKey)
 	if err == nil {
 		startUnixMs := max(slices.Min(append(retained.byMeetingID[meetingID], horizon.UnixMilli())), horizon.Add(-maxLessonAge).UnixMilli())
+		// The reader's clock may be behind. The horizon bounds the reads if the controllers' clocks are ahead.
+		endUnixMs := max(wallTime.UnixMilli(), min(reportedTime.UnixMilli(), horizon.Add(config.MaxEventRetention).UnixMilli()))
 		err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-			pairs, err = readRangesOnce(ctx, member, listLogReads(meetingID, time.UnixMilli(startUnixMs), wallTime))
+			pairs, err = readRangesOnce(ctx, member, listLogReads(meetingID, time.UnixMilli(startUnixMs), time.UnixMilli(endUnixMs)))
 			return err
 		})
 	}

@@ -134,7 +134,7 @@ func (s *Store) ConfirmDelivery(ctx context.Context, generation, sequenceNumber 
 }
 
 // ExpireQueue deletes the queue's oldest record if its events are delivered and before deliveredHorizon,
-// or if they are before undeliveredHorizon. droppedCount is the number of undelivered ones among them.
+// or if they were also queued before undeliveredHorizon. droppedCount is the number of undelivered ones among them.
 func (s *Store) ExpireQueue(ctx context.Context, deliveredHorizon, undeliveredHorizon time.Time) (isDeleted bool, droppedCount uint64, err error) {
 	err = s.runTransaction(ctx, func(t *transaction) error {
 		isDeleted, droppedCount = false, 0
@@ -149,6 +149,12 @@ func (s *Store) ExpireQueue(ctx context.Context, deliveredHorizon, undeliveredHo
 		end, horizon := start+uint64(len(events)), deliveredHorizon
 		if cursor < end {
 			horizon = undeliveredHorizon
+			// An event's own time may come from a clock that is behind.
+			record := &clusterpb.QueueRecord{}
+			err := t.getRecord(getQueueKey(start), record)
+			if err != nil || slices.ContainsFunc(record.Blocks, func(block *clusterpb.EventBlock) bool { return block.QueuedUnixMs >= horizon.UnixMilli() }) {
+				return err
+			}
 		}
 		if slices.ContainsFunc(events, func(event Event) bool { return event.UnixMs >= horizon.UnixMilli() }) {
 			return nil

@@ -18,24 +18,39 @@ import (
 
 // The events of a lesson expire together, once it has ended and its last event is before the horizon.
 // The archive is deleted by UTC day, so only a lesson that continues beyond its first day needs a record of that event.
+// A writer whose clock is behind records the global controllers' time instead. It does so also under the ID of the
+// event's hour, because an event may belong to no lesson, or precede the lesson's ID.
 
 const (
 	// lastEventPrefix is followed by the meeting ID and the lesson ID. The EventsRecord has only the time and the lesson ID of one event.
 	lastEventPrefix = "events/last/"
 	// maxLessonAge is the age at which an event expires although its lesson continues. It bounds the key ranges of one read.
 	maxLessonAge = 2 * 365 * 24 * time.Hour
+	// maxClockLag is the most by which a writer's clock can shorten the retention. It spares other commits the records.
+	maxClockLag = time.Minute
 )
 
 func truncateToDay(wallTime time.Time) time.Time { return wallTime.UTC().Truncate(24 * time.Hour) }
 
-// addLastEventRecords calls addRecord for each lesson of events that began on an earlier day.
-func addLastEventRecords(meetingID string, events []roster.Event, addRecord func(string, proto.Message)) {
+// getHourID returns the start of the hour of event, which takes the place of a lesson ID under lastEventPrefix.
+func getHourID(event *roster.Event) int64 {
+	return time.UnixMilli(event.UnixMs).Truncate(time.Hour).UnixMilli()
+}
+
+// addLastEventRecords calls addRecord for each lesson of events that began on an earlier day, and for
+// each lesson and hour with an event from over maxClockLag before reportedTime.
+func addLastEventRecords(meetingID string, events []roster.Event, reportedTime time.Time, addRecord func(string, proto.Message)) {
 	lastUnixMs := map[int64]int64{}
 	for _, event := range events {
-		if event.LessonID != 0 && event.Kind != roster.EventJoined && event.LessonID < truncateToDay(time.UnixMilli(event.UnixMs)).UnixMilli() {
+		switch {
+		case event.Kind == roster.EventJoined:
+		case event.UnixMs < reportedTime.Add(-maxClockLag).UnixMilli():
+			lastUnixMs[event.LessonID], lastUnixMs[getHourID(&event)] = reportedTime.UnixMilli(), reportedTime.UnixMilli()
+		case event.LessonID < truncateToDay(time.UnixMilli(event.UnixMs)).UnixMilli():
 			lastUnixMs[event.LessonID] = max(lastUnixMs[event.LessonID], event.UnixMs)
 		}
 	}
+	delete(lastUnixMs, 0)
 	for lessonID, unixMs := range lastUnixMs {
 		stored := convertEvent(&roster.Event{LessonID: lessonID, UnixMs: unixMs})
 		addRecord(lastEventPrefix+meetingID+"/"+strconv.FormatInt(lessonID, 10), &clusterpb.EventsRecord{MeetingId: meetingID, Events: []*clusterpb.EventsRecord_Event{stored}})
@@ -94,7 +109,7 @@ func deleteExpiredEvents(events []Event, retainedIDs []int64, horizon time.Time)
 		isRetained[event.LessonID] = isRetained[event.LessonID] || event.LessonID != 0 && event.UnixMs >= horizon.UnixMilli()
 	}
 	return slices.DeleteFunc(events, func(event Event) bool {
-		return event.UnixMs < horizon.UnixMilli() && !isRetained[event.LessonID] || event.UnixMs < horizon.Add(-maxLessonAge).UnixMilli()
+		return event.UnixMs < horizon.UnixMilli() && !isRetained[event.LessonID] && !isRetained[getHourID(&event.Event)] || event.UnixMs < horizon.Add(-maxLessonAge).UnixMilli()
 	})
 }
 

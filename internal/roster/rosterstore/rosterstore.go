@@ -237,7 +237,7 @@ func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *ros
 		batch.operations = append(batch.operations, clientv3.OpDelete(prefix+participantPrefix+participantID))
 	}
 	// The first commit of a meeting has no previous version, but a new owner epoch.
-	s.options.AddRecords(meetingID, cmp.Or(commit.ExpectedVersion, ownerEpoch), commit.Events, batch.addRecord)
+	s.options.AddRecords(meetingID, cmp.Or(commit.ExpectedVersion, ownerEpoch), commit.Events, s.client.GetReportedTime(), batch.addRecord)
 	return batch.operations, batch.err
 }
 
