@@ -11,6 +11,18 @@
 - **A stored marker.** The first version's attendance read takes the meeting's roster, the generation and the meeting's log. The second release reads the same keys with a superset of the fields, so no record fails only the first. Its command line needs no leader. A committee record can break only its leader's failover, after which it still runs and misreads.
 - **The data directory.** The first version takes an unreadable one for a lost disk, and copies a peer.
 - **Refusing it a copy.** A member can recognize it, because it lacks `PollWitnesses`. That stops a rolling rollback, but not one of all controllers at once. The operator could proceed only by deleting events that today return with the next upgrade.
-- **Moving the archive back into the log when it asks for a copy.** This is the one way left to try, for rolling rollbacks. That version enforces etcd's quota, and deletes what exceeds its retention, so it can stop joins or lose events. A gateway of the second release would archive them again.
+
+A third attempt wrote the archive back into the log with a prototype command, after a rolling rollback of real processes. The archive had 200 rows of 10 days, and one row was added afterwards.
+
+| Attempt | Rows in the first version | Rows after the next upgrade |
+|---|---|---|
+| None | 1 | 201 |
+| Move, default retention | 41 | 41: it deleted the others within 66 s |
+| Copy, default retention | 41 | 241 in the second release: 40 twice |
+| Move, `event_retention: 336h` | 201, but audit events had other IDs | 201 |
+
+None is landed. The first version derives an event's ID and order from its record's revision, so every rewritten event gets a wrong one, and a webhook's receiver could not recognize a repetition. An automatic move cannot know the retention with which the gateways will restart, and a large one could reach that version's quota. A rollback of all nodes at once runs no new code, so only never archiving would cover it. No fix is left to try.
+
+**Steps that lose nothing.** The same runs showed that the first version, with its default retention, deletes unarchived events after 48 hours: 160 of 200 backdated ones. docs/deployment.md now has the operator set `event_retention` and keep the new binary. With those steps, its commands showed every row and a backlog of 2,302 events under the first version. After the next upgrade all rows were present and all 2,306 events were delivered.
 
 **Test.** `TestFirstVersionCanReadAttendanceAfterRollbackWindow`, expected to fail.

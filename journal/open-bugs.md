@@ -9,7 +9,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
 - Once, on a loaded machine, a client in the lobby reconnected 35 times during a pause of the store of 3 s.
 - In 2 of 21 soaks with a 300 ms round trip, tiles stayed suspended for over 6 s after their link had recovered.
-- Lesson model: seed 2102 gets `removed` for a ban whose lesson the same edit ends. Seeds 1028 and 2796 failed on one build.
+- Lesson model: two of 5,000 seeds fail, by their traces through limits of the model. In 3747 it keeps a member whose session expires while its second join waits. In 3785 it expects the old `lesson_id` in a join that is answered, after a store outage, once the next lesson has begun.
 - With five store members and 30 ms between zones, one recovery from a kill of all nodes took 12 s, on shared cores. The recovery of 28 s did not recur in 30 runs.
 - With 20 to 30% loss at a third store member, one timeout of the comparison discarded a whole copy, in 1 of 9 starts.
 - The evictions on a starved machine did not recur in 7 small runs (bug-unexamined-violations.md).
@@ -17,18 +17,15 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## By reading
 
-- An owner gateway whose clock is behind by more than `event_retention` writes events that expire with their lesson.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
 - An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.
 - The hold after a restore waits for fences only in zones that have a node in the backup.
 - A lost zone takes 3 of 9 witnesses, so for up to 8.5 s nobody holds a witness lease.
-- Only the gateway that refuses resumes defers expiry, so a member whom only others refuse expires.
+- After a takeover, a member expires if every gateway that it knows refuses it for `member_timeout`, and the new owner is none of them and refuses nobody (bug-owner-omits-own-url.md).
 - The preemption of re-homed members ignores their roles.
-- An `admit_all` that is retried across two takeovers admits those who arrived between them.
-- The `end` of a lesson that began early drops an API's ban if the policy names the same participant and later withdraws that.
 - `path_monitor.js` counts ticks, which a hidden tab slows down. A probe's timeout in Firefox does not avoid the gateway's zone. In Go, a rate-limited chat delays `Change` and `Leave`.
-- Opus at 160 kbps in frames of 10 ms reaches `maxMicrophoneKbps`. The quota of schedules omits writes in flight.
+- Opus at 160 kbps in frames of 10 ms reaches `maxMicrophoneKbps`.
 
 ## Tests and promises to revisit
 
