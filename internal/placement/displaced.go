@@ -21,8 +21,11 @@ func (f *Fleet) AbandonShares(now time.Duration, meeting *Meeting, shares []*Sha
 
 func (f *Fleet) loseShare(share *Share) {
 	if f.failedAt = f.now; !share.IsLeaving {
-		share.Meeting.unservedKbps += share.getDisplacedKbps()
+		kbps := share.getDisplacedKbps()
 		share.markLeaving()
+		if !f.allotFallbackSuccessor(share) {
+			share.Meeting.unservedKbps += kbps
+		}
 	}
 }
 

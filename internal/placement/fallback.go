@@ -35,23 +35,41 @@ func (f *Fleet) ReplaceFallback(now time.Duration, meeting *Meeting) bool {
 // attachFallback reports whether the backoff has ended and a forwarder has room for memberCount members.
 // Another home zone is preferred, because it shares less of the failed path.
 func (f *Fleet) attachFallback(meeting *Meeting, memberCount int) bool {
-	if f.now < meeting.nextFallbackAt {
+	if f.now < meeting.nextFallbackAt || !f.allotFallback(meeting, memberCount, zonePreference{f.listOtherHomeZones(meeting), {meeting.getZone()}}) {
 		return false
 	}
+	meeting.fallbackBackoff = min(max(2*meeting.fallbackBackoff, minFallbackBackoff), optionalMoveCooldown)
+	meeting.nextFallbackAt = f.now + meeting.fallbackBackoff
+	return true
+}
+
+// allotFallbackSuccessor reports whether share, which is about to end, is a fallback whose members have got another one.
+// They reach its zone, and not the meeting's other forwarders. The meeting is not the cause, so its backoff restarts.
+func (f *Fleet) allotFallbackSuccessor(share *Share) bool {
+	if !share.IsFallback || share.reportedMemberCount == 0 {
+		return false
+	}
+	meeting := share.Meeting
+	meeting.nextFallbackAt, meeting.fallbackBackoff = 0, 0
+	return f.allotFallback(meeting, share.reportedMemberCount, zonePreference{{share.Forwarder.zone}, f.listOtherHomeZones(meeting)})
+}
+
+func (f *Fleet) listOtherHomeZones(meeting *Meeting) []*Zone {
+	ownZone := meeting.getZone()
+	return slices.DeleteFunc(slices.Clone(f.zones), func(zone *Zone) bool { return zone == ownZone || zone.IsOverflow })
+}
+
+func (f *Fleet) allotFallback(meeting *Meeting, memberCount int, preference zonePreference) bool {
 	query := search{
 		kbps: int64(float64(memberCount) * f.estimateMemberKbps(meeting)), fitHorizon: getImminentKbps, rankHorizon: getExpectedKbps,
 		maxUtilization: f.getComfortableUtilization(), meeting: meeting,
 	}
-	ownZone := meeting.getZone()
-	otherHomeZones := slices.DeleteFunc(slices.Clone(f.zones), func(zone *Zone) bool { return zone == ownZone || zone.IsOverflow })
-	for _, zones := range (zonePreference{otherHomeZones, {ownZone}}) {
+	for _, zones := range preference {
 		if forwarder := f.findFallback(zones, query); forwarder != nil {
 			// An owner of an earlier release ignores IsFallback, and distributes members in proportion to the allotments.
 			f.attachShare(meeting, forwarder, 1).IsFallback = true
 			// This counts as a move, so that consolidation waits for the members.
 			meeting.moveCount, meeting.movedAt = meeting.moveCount+1, f.now
-			meeting.fallbackBackoff = min(max(2*meeting.fallbackBackoff, minFallbackBackoff), optionalMoveCooldown)
-			meeting.nextFallbackAt = f.now + meeting.fallbackBackoff
 			if slices.Contains(meeting.failedFallbacks, forwarder) {
 				// Every candidate has failed, so each gets another attempt.
 				meeting.failedFallbacks = nil

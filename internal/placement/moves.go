@@ -129,7 +129,7 @@ func (w *Forwarder) getUtilization() float64 {
 func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float64) bool {
 	meeting, kbps := share.Meeting, share.getDisplacedKbps()
 	share.IsLeaving = true // Excludes its forwarder from the search.
-	isAllotted := f.allotDisplacedLoad(meeting, kbps, maxUtilization)
+	isAllotted := f.allotFallbackSuccessor(share) || f.allotDisplacedLoad(meeting, kbps, maxUtilization)
 	if !isAllotted && share.Forwarder.IsDraining && !share.Forwarder.IsStandby {
 		isAllotted = f.allotStandby(meeting, kbps, maxUtilization)
 	}

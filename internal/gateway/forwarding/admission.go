@@ -251,7 +251,7 @@ func (c *Coordinator) placeWaiting(now time.Duration) {
 func (c *Coordinator) selectForwarder(now time.Duration, t *transport) (selected *forwarder, areAllFull bool) {
 	areAllFull = true
 	for _, f := range c.forwarders {
-		if f.isLeaving || f.isFallback && len(t.member.triedForwarders) == 0 || now < *f.findFullUntil(t) || slices.Contains(t.refusedBy, f.incarnation) {
+		if f.isLeaving || f.isFallback && !t.member.mayUseFallback() || now < *f.findFullUntil(t) || slices.Contains(t.refusedBy, f.incarnation) {
 			continue
 		}
 		areAllFull = false
@@ -262,6 +262,8 @@ func (c *Coordinator) selectForwarder(now time.Duration, t *transport) (selected
 	return selected, areAllFull
 }
 
+func (m *member) mayUseFallback() bool { return m.prefersFallback || len(m.triedForwarders) > 0 }
+
 // isPreferred compares candidate with a forwarder that is earlier in the assignment.
 func (c *Coordinator) isPreferred(candidate, earlier *forwarder, m *member) bool {
 	if candidate.isSuspect != earlier.isSuspect {
@@ -271,7 +273,7 @@ func (c *Coordinator) isPreferred(candidate, earlier *forwarder, m *member) bool
 		return order < 0
 	}
 	if candidate.isFallback != earlier.isFallback {
-		return earlier.isFallback
+		return candidate.isFallback == m.prefersFallback
 	}
 	costKbps := m.cost.Full.Kbps
 	if len(c.members) <= smallMeetingSize && earlier.getFreeKbps() >= costKbps {

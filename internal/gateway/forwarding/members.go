@@ -33,6 +33,8 @@ type member struct {
 	silentForwarder *forwarder
 	// triedForwarders has the incarnations of the transports since the last one that connected, the latest last.
 	triedForwarders []uint64
+	// prefersFallback means that the last transport that connected was on a fallback.
+	prefersFallback bool
 }
 
 type transportState uint8

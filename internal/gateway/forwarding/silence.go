@@ -20,7 +20,7 @@ func (c *Coordinator) ReportSilence(now time.Duration, index uint32, transportID
 
 func (t *transport) recordConnection(isConnected bool) {
 	if isConnected && !t.hasKeys {
-		t.member.silentForwarder, t.member.triedForwarders = nil, nil
+		t.member.silentForwarder, t.member.triedForwarders, t.member.prefersFallback = nil, nil, t.forwarder.isFallback
 	}
 	t.hasKeys = isConnected
 }
