@@ -17,7 +17,7 @@ Real processes, one run each:
 | Between all zones, for 62 s | 3 | 0 | None |
 | Between all forwarders | Not run | 0 | None |
 | At the primary | Not run | The primary | 5.2 s after the fallback was added |
-| Between the primary and a working fallback | The primary | 0 | Returns after 10.9 s, before after 4.0 s |
+| Between the primary and a working fallback | The primary | 0 | Returns after 6.4 s instead of 4.0 s |
 
 **Failed attempts.** The backoff alone left four fences in 62 s. Only ignoring the relay would leave a teacher on the fallback cut off from the class.
 
