@@ -109,7 +109,8 @@ groups:
           action: Give the data directory at least 20 GiB.
 
       - alert: GalemeetWebhookBacklog
-        expr: max(galemeet_gateway_webhook_backlog_age_seconds) > 900
+        # The range covers a change of the gateway that delivers.
+        expr: max(max_over_time(galemeet_gateway_webhook_backlog_age_seconds[1m])) > 900
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -45,6 +46,18 @@ type delivery struct {
 	logger  *slog.Logger
 	metrics deliveryMetrics
 	pacer   pacer
+	outage  outage
+}
+
+// outage describes consecutive failed deliveries. Their cause may be this gateway's route, address or secret.
+type outage struct {
+	startTime time.Time
+	// isBodyMinimal means that the last body had one event, so its size is not the cause.
+	isBodyMinimal bool
+}
+
+func (o outage) needsOtherSender(timeout time.Duration) bool {
+	return o.isBodyMinimal && time.Since(o.startTime) >= timeout
 }
 
 func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
@@ -68,10 +81,12 @@ func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
 		d.metrics.failureCount.Inc()
 		d.logger.Warn("webhook delivery failed", "error", err, "body_bytes", len(body), "backlog_event_count", page.BacklogCount)
 		d.pacer.recordFailure(len(body))
+		d.outage = outage{startTime: cmp.Or(d.outage.startTime, time.Now()), isBodyMinimal: eventCount == 1}
 		return d.pacer.retryInterval, nil
 	}
 	d.metrics.deliveredCount.Add(float64(eventCount))
 	d.pacer.recordSuccess()
+	d.outage = outage{}
 	return 0, d.events.ConfirmDelivery(ctx, page.Generation, page.SequenceNumber, eventCount)
 }
 

@@ -3,6 +3,7 @@ package eventlog
 import (
 	"context"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -33,11 +34,13 @@ type election struct {
 }
 
 // runWhileElected calls work for each period in which it holds the lease, until ctx ends.
-// The context of work ends before another gateway can take over.
+// The context of work ends before another gateway can take over. If work returns earlier, the lease is released.
 func (e *election) runWhileElected(ctx context.Context, work func(context.Context)) {
-	for clock.Sleep(ctx, renewalInterval) {
+	// The jitter makes the successor random, so two gateways cannot keep passing the lease between them.
+	for clock.Sleep(ctx, renewalInterval/2+mathrand.N(renewalInterval/2)) {
 		if expiryTime, isHeld := e.renewLease(ctx, time.Now().Add(leaseDuration)); isHeld {
 			e.runTerm(ctx, expiryTime, work)
+			clock.Sleep(ctx, renewalInterval)
 		}
 	}
 }
@@ -45,8 +48,11 @@ func (e *election) runWhileElected(ctx context.Context, work func(context.Contex
 func (e *election) runTerm(ctx context.Context, expiryTime time.Time, work func(context.Context)) {
 	workContext, stopWork := context.WithCancel(ctx)
 	var worker sync.WaitGroup
-	worker.Go(func() { work(workContext) })
-	for isHeld := true; isHeld && clock.Sleep(ctx, min(renewalInterval, time.Until(expiryTime))); {
+	worker.Go(func() {
+		defer stopWork()
+		work(workContext)
+	})
+	for isHeld := true; isHeld && clock.Sleep(workContext, min(renewalInterval, time.Until(expiryTime))); {
 		expiryTime, isHeld = e.renewLease(ctx, expiryTime)
 	}
 	stopWork()

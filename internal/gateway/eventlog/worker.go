@@ -39,6 +39,8 @@ type Worker struct {
 	events       *eventstore.Store
 	retention    time.Duration
 	readWallTime func() time.Time
+	// senderTimeout is how long deliveries fail before this gateway resigns.
+	senderTimeout time.Duration
 	// delivery is nil if no webhook is configured.
 	delivery                   *delivery
 	logger                     *slog.Logger
@@ -54,12 +56,13 @@ func NewWorker(environment *node.Environment, events *eventstore.Store) (*Worker
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("galemeet_gateway_", environment.Metrics))
 	settings := environment.Config.Gateway
 	w := &Worker{
-		events:       events,
-		retention:    settings.EventRetention,
-		readWallTime: time.Now,
-		logger:       environment.Logger,
-		droppedCount: factory.NewCounter(prometheus.CounterOpts{Name: "webhook_dropped_events_total", Help: "Events that expired before their delivery."}),
-		failureCount: factory.NewCounter(prometheus.CounterOpts{Name: "event_maintenance_failures_total", Help: "Failed steps that read, archive, queue or delete events."}),
+		events:        events,
+		retention:     settings.EventRetention,
+		readWallTime:  time.Now,
+		senderTimeout: maxRetryInterval,
+		logger:        environment.Logger,
+		droppedCount:  factory.NewCounter(prometheus.CounterOpts{Name: "webhook_dropped_events_total", Help: "Events that expired before their delivery."}),
+		failureCount:  factory.NewCounter(prometheus.CounterOpts{Name: "event_maintenance_failures_total", Help: "Failed steps that read, archive, queue or delete events."}),
 	}
 	metrics := newDeliveryMetrics(factory)
 	if settings.WebhookURL == "" {
@@ -75,10 +78,20 @@ func (w *Worker) Run(ctx context.Context, isEligible func() bool) {
 	(&election{events: w.events, isEligible: isEligible, holderID: rand.Text()}).runWhileElected(ctx, w.runSteps)
 }
 
+// runSteps returns when ctx ends, or when another gateway should try the webhook's receiver.
 func (w *Worker) runSteps(ctx context.Context) {
+	ctx, resign := context.WithCancel(ctx)
+	defer resign()
 	steps := []step{w.archiveLog, w.deleteArchive, w.queueOutbox, w.expireQueue}
 	if w.delivery != nil {
-		steps = append(steps, w.delivery.deliverBatch)
+		w.delivery.outage = outage{}
+		steps = append(steps, func(ctx context.Context) (time.Duration, error) {
+			if w.delivery.outage.needsOtherSender(w.senderTimeout) {
+				resign()
+				return 0, nil
+			}
+			return w.delivery.deliverBatch(ctx)
+		})
 		defer w.delivery.metrics.clearBacklog()
 	}
 	var workers sync.WaitGroup
