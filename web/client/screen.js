@@ -1,6 +1,6 @@
 const POLL_INTERVAL_MS = 100;
 /** A captured screen repeats its picture each second. A canvas does not, and so would answer no keyframe request. */
-const MAX_IDLE_POLL_COUNT = 12;
+const MAX_IDLE_MS = 1200;
 
 /**
  * Chromium's encoder may drop the picture with a new slide, and the track of an unchanged screen has its next
@@ -11,7 +11,8 @@ const MAX_IDLE_POLL_COUNT = 12;
 export function startScreenRepetition(sender) {
   let previous = { capturedCount: 0, encodedCount: 0 };
   let isPending = false;
-  let idlePollCount = 0;
+  // A hidden tab polls only once per second.
+  let idleStartMs = performance.now();
   const pollSender = async () => {
     const { track } = sender;
     if (!track) return;
@@ -23,10 +24,11 @@ export function startScreenRepetition(sender) {
     const [hasCaptured, hasEncoded] = [current.capturedCount !== previous.capturedCount, current.encodedCount !== previous.encodedCount];
     const isDropped = isPending && !hasCaptured && !hasEncoded;
     [previous, isPending] = [current, hasCaptured && !hasEncoded];
-    idlePollCount = hasCaptured ? 0 : (idlePollCount % MAX_IDLE_POLL_COUNT) + 1;
+    const isIdle = !hasCaptured && performance.now() - idleStartMs >= MAX_IDLE_MS;
+    if (hasCaptured || isIdle) idleStartMs = performance.now();
     // A new consumer of a track makes its source deliver the current picture.
     // @ts-expect-error TypeScript's DOM types lack grabFrame.
-    if (isDropped || idlePollCount === MAX_IDLE_POLL_COUNT) (await new ImageCapture(track).grabFrame()).close();
+    if (isDropped || isIdle) (await new ImageCapture(track).grabFrame()).close();
   };
   // A poll fails if the track or the connection has ended.
   const timer = setInterval(() => pollSender().catch(() => {}), POLL_INTERVAL_MS);

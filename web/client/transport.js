@@ -115,8 +115,10 @@ export class Transport {
     const offer = await this.peerConnection.createOffer();
     await this.peerConnection.setLocalDescription(offer);
     const sdp = (offer.sdp ?? '').replaceAll(UNUSED_SDP_LINE, '');
+    // Firefox renders no frame with a playout delay of zero, as of a screen, after a camera's frames in the same slot.
+    if (IS_FIREFOX) return sdp.replaceAll(/^a=extmap:.*playout-delay\r\n/gm, '');
     // Chromium requests audio packets if the answer permits it, but does not offer that. Firefox never does.
-    return IS_FIREFOX ? sdp : sdp.replaceAll(/^a=rtpmap:(\d+) opus.*\r\n/gm, '$&a=rtcp-fb:$1 nack\r\n');
+    return sdp.replaceAll(/^a=rtpmap:(\d+) opus.*\r\n/gm, '$&a=rtcp-fb:$1 nack\r\n');
   }
 
   /** @param {Answer} answer */

@@ -52,6 +52,19 @@ test('Firefox', async (context) => {
     runShell('tc qdisc delete dev site root');
   });
 
+  await context.test('shows a screen in a slot that has carried a camera', async () => {
+    await chromium.evaluate(
+      (token) => fixture.join('teacher', token, { camera: fixture.createCamera(320, 180, 10), screen: fixture.createCamera(640, 360, 5) }),
+      site.createToken({ meeting: 'screen', id: 'teacher', role: 'teacher' }),
+    );
+    await callFixture(firefox, 'join', 'viewer', site.createToken({ meeting: 'screen', id: 'viewer' }));
+    for (const kind of ['camera', 'screen']) {
+      await callFixture(firefox, 'watch', 'viewer', ['teacher', 0, kind]);
+      await waitUntil(`the viewer has the ${kind}`, () =>
+        firefox.evaluate((kind) => Boolean(fixture.sessions.viewer.getVideoTrack(fixture.findSourceID('viewer', 'teacher', kind))), kind));
+    }
+  });
+
   await context.test(`keeps ${TILE_COUNT} tiles playing through loss`, async () => {
     const ids = Array.from({ length: TILE_COUNT }, (_, index) => `student-${index}`);
     for (const id of ids) await publishCamera(chromium, 'gallery', id, 320, 180, 10, 10);
