@@ -12,6 +12,8 @@ The generator now records each lost transmission of a camera's base-layer packet
 
 The check also charged the audio of a speaker whose link was down, so two tiles that fitted counted as too much. A model found that in `unstable-links.yaml`. It no longer does (`TestAudioOfSpeakerWithoutUplinkUsesNoCapacity`).
 
+A model developer found two more false reports in an overloaded `school-hour.yaml`. The check charged the audio of a speaker who was never admitted (`TestAudioOfRefusedSpeakerUsesNoCapacity`). And a publisher displaced another tile from its first unanswered join on, although the store's log shows that it was admitted 10 s later (`TestUnansweredJoinBeforeRefusalListsPublisherOnlyIfCommitted`).
+
 **Failed attempts.** The first version skipped a gap that no session rendered after a loss on the source's uplink. That tester judged it less strict than the acceptance check, because one loss excused a gap of any length, also one that the forwarder prolongs. It was undone.
 
 The second counted a gap as rendered if the publisher's round trip was at least 400 ms, its uplink lost a packet in each second of the gap, and no viewer had the pictures. The model tester `t-media` found that every second has a loss at a rate of 3%, so a gap of any length that the forwarder causes for all viewers would pass. It was undone too.

@@ -128,6 +128,15 @@ func TestAudioOfSpeakerWithoutUplinkUsesNoCapacity(t *testing.T) {
 	}
 }
 
+func TestAudioOfRefusedSpeakerUsesNoCapacity(t *testing.T) {
+	// 660 kbps carry the speaker's tile and two others. Those two fit 390 kbps only without audio.
+	f := historytest.Synthesize(t, historytest.Class+"link_changes: [{type: step, at_s: 10, hold_s: 10, downlink_kbps: 660}]")
+	f.GetSession(viewer).Participant.LinkPhases[1].DownlinkKbps = 390
+	f.GetSession(0).Attempts = nil
+	checks, _ := runChecks(f)
+	require.Empty(t, checks.getResult(CheckLayerFit).Examples)
+}
+
 func TestQueueExplainsOnlyFreezesThatItAccompanies(t *testing.T) {
 	freezeWithQueues := func(periods ...scenario.Interval) func(*fixture) {
 		return func(f *fixture) {

@@ -178,14 +178,18 @@ func (v *viewer) fitsCapacity(at time.Duration, capacityKbps float64) bool {
 	return videoKbps == 0 || videoKbps+priorityKbps <= capacityKbps
 }
 
-// isSpeakerOffline reports whether the scheduled speaker has no uplink throughout the fitWindow after at.
+// isSpeakerOffline reports whether the scheduled speaker has no uplink, or is not admitted, throughout the fitWindow after at.
 func (m *meeting) isSpeakerOffline(at time.Duration) bool {
 	speaker := m.records.GetSpeaker(at)
 	session := speaker.FindSession(at)
 	if session == nil || m.records.GetSpeaker(at+fitWindow) != speaker {
 		return false
 	}
-	uplinkKbps := m.findViewer(session.ID).link.uplinkKbps
+	source := m.findViewer(session.ID)
+	if !source.isAdmitted || source.admittedAt >= at+fitWindow {
+		return true
+	}
+	uplinkKbps := source.link.uplinkKbps
 	return uplinkKbps.getValue(at) == 0 && uplinkKbps.findNextStepTime(at) >= at+fitWindow
 }
 

@@ -77,9 +77,9 @@ func (s *Scorer) newMeeting(records *history.Meeting) *meeting {
 			if v.isAdmitted && attempt.Operation == history.OperationJoin && attempt.End == v.admittedAt && !v.isAdmittedOnTime() {
 				v.scoredFrom = attempt.Start
 			}
-			if v.isAdmitted && attempt.Operation == history.OperationJoin && MayApply(attempt) {
-				v.listedAt = min(v.listedAt, attempt.Start)
-			}
+		}
+		if v.isAdmitted {
+			v.listedAt = v.findListingTime()
 		}
 		if v.isAdmitted && (len(session.Participant.Camera) > 0 || session.Participant.IsNoisy) {
 			m.changeTimes = append(m.changeTimes, v.listedAt, v.Start, v.GetActualEnd(), v.End)
@@ -88,6 +88,36 @@ func (s *Scorer) newMeeting(records *history.Meeting) *meeting {
 	}
 	m.spokenTurns = m.listSpokenTurns()
 	return m
+}
+
+// findListingTime returns the start of the first join attempt that can have been applied. The attempts before a
+// refusal were not, if the store's log shows the commit only after the start of a later one.
+func (v *viewer) findListingTime() time.Duration {
+	listedAt, followsRefusal := Never, false
+	for _, attempt := range v.Attempts {
+		if attempt.Operation != history.OperationJoin {
+			continue
+		}
+		if MayApply(attempt) && (listedAt == Never || followsRefusal && v.isJoinCommittedAfter(attempt.Start)) {
+			listedAt = attempt.Start
+		}
+		followsRefusal = !MayApply(attempt)
+	}
+	return listedAt
+}
+
+// isJoinCommittedAfter returns false if the store's log lacks the commit of the session's join.
+func (v *viewer) isJoinCommittedAfter(at time.Duration) bool {
+	accepted := v.Attempts[slices.IndexFunc(v.Attempts, func(attempt history.Attempt) bool {
+		return attempt.Operation == history.OperationJoin && attempt.Outcome == history.OutcomeAcknowledged
+	})]
+	earliest := history.StoredRoster{At: Never, IsSnapshot: true}
+	for _, roster := range v.meeting.records.Rosters {
+		if roster.At < earliest.At && slices.ContainsFunc(roster.Updated, func(member signaling.Member) bool { return member.Index == accepted.MemberIndex }) {
+			earliest = roster
+		}
+	}
+	return !earliest.IsSnapshot && earliest.At > at
 }
 
 // MayApply reports whether an attempt can have changed the roster, given its outcome.
