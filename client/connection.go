@@ -44,7 +44,9 @@ type gatewayConnection struct {
 	progressTime time.Duration
 	// roundTripTime comes from the handshakes. It applies to the next connection until that measures one.
 	roundTripTime time.Duration
-	id            ConnectionID
+	// lastID is the highest ID of any connection, including backups.
+	id, lastID ConnectionID
+	backup     backupConnection
 	// failureCount counts the connections since the last acknowledged join or resume.
 	failureCount int
 	isOpen       bool
@@ -59,15 +61,21 @@ type gatewayConnection struct {
 func (c *gatewayConnection) isCurrent(id ConnectionID) bool { return c.isOpen && id == c.id }
 
 func (c *gatewayConnection) openSocket(now time.Duration) {
-	c.id++
-	c.isOpen, c.openTime, c.silenceTimeout = true, now, signaling.HeartbeatTimeout
-	c.isOpening, c.progressTime = true, now
+	c.lastID++
+	c.markOpening(c.lastID, now)
+	c.host.OpenConnection(c.id, c.gatewayURLs[c.gatewayIndex])
+	c.runBackupTimer(now)
+}
+
+func (c *gatewayConnection) markOpening(id ConnectionID, openTime time.Duration) {
+	c.id, c.isOpen, c.openTime, c.silenceTimeout = id, true, openTime, signaling.HeartbeatTimeout
+	c.isOpening, c.progressTime = true, openTime
 	c.deadline = c.getHandshakeDeadline()
 	c.scheduleTimer(c.deadline)
-	c.host.OpenConnection(c.id, c.gatewayURLs[c.gatewayIndex])
 }
 
 func (c *gatewayConnection) closeSocket() {
+	c.closeBackup()
 	if c.isOpen {
 		c.isOpen, c.isOpening, c.isJoined = false, false, false
 		c.host.CloseConnection(c.id)
@@ -128,6 +136,7 @@ func (c *gatewayConnection) markJoined(announcedURLs, announcedZones []string) {
 func (c *gatewayConnection) recordGateways(announcedURLs, announcedZones []string) {
 	c.announcedURLs, c.announcedZones, c.failureCount, c.hasAvoidedOwnerZone = announcedURLs, announcedZones, 0, false
 	c.gatewayURLs, c.gatewayIndex = c.mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], announcedURLs), 0
+	c.backup.isUsed = false
 }
 
 // sendMessage drops message while no connection has joined. A resume restores what it would have said.
@@ -140,6 +149,7 @@ func (c *gatewayConnection) sendMessage(message *signaling.ClientMessage) {
 // recordMessage restarts the silence timeout.
 func (c *gatewayConnection) recordMessage(now time.Duration, message *signaling.ServerMessage) {
 	c.isOpening = false
+	c.closeBackup()
 	if message.HeartbeatIntervalMs != 0 {
 		c.silenceTimeout = signaling.HeartbeatTimeout + time.Duration(message.HeartbeatIntervalMs)*time.Millisecond - signaling.HeartbeatInterval
 	}

@@ -9,21 +9,42 @@ import (
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
-// waitForNextConnection delivers nothing until the engine opens another connection.
+// waitForNextConnection delivers nothing until the engine opens another connection or a backup.
 func (h *monitoredHost) waitForNextConnection() {
 	deadline := h.now + time.Minute
-	for openedCount := len(h.openedURLs); openedCount == len(h.openedURLs); h.advanceTime(time.Millisecond) {
+	for openedCount := len(h.openedURLs) + len(h.backupURLs); openedCount == len(h.openedURLs)+len(h.backupURLs); h.advanceTime(time.Millisecond) {
 		require.Less(h.t, h.now, deadline, "the engine opens no further connection")
 	}
-	h.progress = HandshakeProgress{}
+}
+
+// completeNewestHandshakes completes the first handshakeCount handshakes of the connection that was opened last.
+func (h *monitoredHost) completeNewestHandshakes(handshakeCount int, roundTripTime time.Duration) {
+	backup := h.backup
+	if backup == 0 {
+		for range handshakeCount {
+			h.completeHandshake(roundTripTime, roundTripTime)
+		}
+		return
+	}
+	elapsed := time.Duration(handshakeCount) * roundTripTime
+	for end := h.now + elapsed; h.now < end && h.backup == backup; {
+		h.advanceTime(time.Millisecond)
+	}
+	if h.backup != backup {
+		if h.connection == 0 {
+			h.waitForNextConnection()
+		}
+		h.completeNewestHandshakes(handshakeCount, roundTripTime)
+	} else if handshakeCount == 3 {
+		h.engine.HandleBackupOpened(h.now, backup)
+		h.progress = HandshakeProgress{Elapsed: elapsed, RoundTripTime: roundTripTime}
+	}
 }
 
 // acknowledgeJoin completes the TCP, TLS and WebSocket handshakes, and answers the latest join after another roundTripTime.
 func (h *monitoredHost) acknowledgeJoin(roundTripTime time.Duration) {
+	h.completeNewestHandshakes(3, roundTripTime)
 	connection := h.connection
-	for range 3 {
-		h.completeHandshake(roundTripTime, roundTripTime)
-	}
 	h.advanceTime(roundTripTime)
 	require.Equal(h.t, connection, h.connection, "the engine keeps a working connection")
 	h.events = nil
@@ -35,20 +56,19 @@ func (h *monitoredHost) acknowledgeJoin(roundTripTime time.Duration) {
 func TestAddressChangeDuringHandshakesDoesNotDelayJoin(t *testing.T) {
 	// maxAnswerDelay is the checker's limit for an unanswered join and for an outdated roster.
 	const maxAnswerDelay = 5 * time.Second
+	requireTimelyAnswer := func(t *testing.T, measureAnswerDelay func(h *monitoredHost) time.Duration) {
+		delay := measureAnswerDelay(startMonitoredEngine(t))
+		t.Log(delay)
+		require.LessOrEqual(t, delay, maxAnswerDelay, "the join was answered after %v", delay)
+	}
 	runCase := func(name string, measureAnswerDelay func(h *monitoredHost) time.Duration) {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "address-change-stalls-handshake", `the join was answered after \S+`, func(t *testing.T) {
-				delay := measureAnswerDelay(startMonitoredEngine(t))
-				require.LessOrEqual(t, delay, maxAnswerDelay, "the join was answered after %v", delay)
-			})
-		})
+		t.Run(name, func(t *testing.T) { requireTimelyAnswer(t, measureAnswerDelay) })
 	}
 	measureJoinDelay := func(h *monitoredHost, roundTripTime time.Duration, changeCount int) time.Duration {
 		startTime := h.now
 		for range changeCount {
 			// The address changes after the TCP and TLS handshakes.
-			h.completeHandshake(roundTripTime, roundTripTime)
-			h.completeHandshake(roundTripTime, roundTripTime)
+			h.completeNewestHandshakes(2, roundTripTime)
 			h.waitForNextConnection()
 		}
 		h.acknowledgeJoin(roundTripTime)
@@ -56,6 +76,11 @@ func TestAddressChangeDuringHandshakesDoesNotDelayJoin(t *testing.T) {
 	}
 
 	runCase("one-change-with-long-round-trip", func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 400*time.Millisecond, 1) })
+	t.Run("one-change-with-very-long-round-trip", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "address-change-stalls-handshake", `the join was answered after \S+`, func(t *testing.T) {
+			requireTimelyAnswer(t, func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 600*time.Millisecond, 1) })
+		})
+	})
 	runCase("two-changes", func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 100*time.Millisecond, 2) })
 	runCase("resume-after-outage", func(h *monitoredHost) time.Duration {
 		// The outage ends two connections. The third one's TCP handshake succeeds with its second retransmission.

@@ -15,7 +15,7 @@ type ConnectionID uint32
 type Host interface {
 	// OpenConnection starts to open a WebSocket, for example with OpenWebSocket. The host
 	// passes what follows to Engine.HandleMessage and Engine.HandleConnectionClosed.
-	// An engine has at most one open connection.
+	// An engine has at most one open connection, apart from that of a BackupHost.
 	OpenConnection(connection ConnectionID, gatewayURL string)
 	// SendMessage queues a message, also while the connection opens. The message is never modified afterwards.
 	SendMessage(connection ConnectionID, message *signaling.ClientMessage)

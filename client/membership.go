@@ -204,4 +204,5 @@ func (m *membership) runTimers(now time.Duration) {
 		m.openConnection(now)
 	}
 	m.runRequestTimers(now)
+	c.runBackupTimer(now)
 }

@@ -33,10 +33,13 @@ type socketHost struct {
 	closeCause error
 
 	// mutex guards the engine and the following fields.
-	mutex      sync.Mutex
-	engine     *Engine
-	timer      *time.Timer
-	webSocket  *WebSocket
+	mutex     sync.Mutex
+	engine    *Engine
+	timer     *time.Timer
+	webSocket *WebSocket
+	// backup is nil, or has backupID.
+	backup     *WebSocket
+	backupID   ConnectionID
 	waiters    map[uint64]chan<- error
 	assemblers map[signaling.SourceID]*PictureAssembler
 }
@@ -60,8 +63,18 @@ func (h *socketHost) PostTask(task func(now time.Duration)) {
 }
 
 func (h *socketHost) OpenConnection(connection ConnectionID, gatewayURL string) {
+	h.webSocket = h.openWebSocket(connection, gatewayURL, func() {})
+}
+
+func (h *socketHost) OpenBackupConnection(connection ConnectionID, gatewayURL string) {
+	h.backupID, h.backup = connection, h.openWebSocket(connection, gatewayURL, func() {
+		h.PostTask(func(now time.Duration) { h.engine.HandleBackupOpened(now, connection) })
+	})
+}
+
+func (h *socketHost) openWebSocket(connection ConnectionID, gatewayURL string, onOpen func()) *WebSocket {
 	h.goroutines.Add(1)
-	h.webSocket = OpenWebSocket(gatewayURL, h.httpClient,
+	return OpenBackupWebSocket(gatewayURL, h.httpClient, onOpen,
 		func(message *signaling.ServerMessage, _ int) {
 			h.PostTask(func(now time.Duration) { h.engine.HandleMessage(now, connection, message) })
 		},
@@ -79,7 +92,15 @@ func (h *socketHost) SendMessage(_ ConnectionID, message *signaling.ClientMessag
 	h.webSocket.SendMessage(message)
 }
 
-func (h *socketHost) CloseConnection(ConnectionID) { h.webSocket.Close() }
+func (h *socketHost) CloseConnection(connection ConnectionID) {
+	if connection == h.backupID {
+		h.backup.Close()
+	} else {
+		h.webSocket.Close()
+		h.webSocket = h.backup
+	}
+	h.backup, h.backupID = nil, 0
+}
 
 func (h *socketHost) SendDatagram(remote netip.AddrPort, datagram []byte) {
 	// A refused datagram is a lost one, which the protocols repair.

@@ -11,10 +11,12 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// monitoredHost is a harness that implements HandshakeMonitor.
+// monitoredHost is a harness that implements BackupHost.
 type monitoredHost struct {
 	*harness
-	progress HandshakeProgress
+	progress   HandshakeProgress
+	backup     ConnectionID
+	backupURLs []string
 }
 
 func (h *monitoredHost) GetHandshakeProgress() HandshakeProgress { return h.progress }

@@ -40,6 +40,11 @@ type WebSocket struct {
 // It calls onMessage for each message and onClose exactly once at the end, also after
 // Close. Both run on the connection's goroutine.
 func OpenWebSocket(gatewayURL string, httpClient *http.Client, onMessage MessageHandler, onClose func(error)) *WebSocket {
+	return OpenBackupWebSocket(gatewayURL, httpClient, func() {}, onMessage, onClose)
+}
+
+// OpenBackupWebSocket is OpenWebSocket for a BackupHost. It calls onOpen between the handshakes and the first message.
+func OpenBackupWebSocket(gatewayURL string, httpClient *http.Client, onOpen func(), onMessage MessageHandler, onClose func(error)) *WebSocket {
 	ctx, cancel := context.WithCancel(context.Background())
 	socket := &WebSocket{cancelDial: cancel}
 	go func() {
@@ -48,6 +53,7 @@ func OpenWebSocket(gatewayURL string, httpClient *http.Client, onMessage Message
 			onClose(err)
 			return
 		}
+		onOpen()
 		// The handshakes have grown this goroutine's stack. A new one starts small.
 		go func() {
 			err := (&messageReader{socket: socket, connection: connection, onMessage: onMessage}).readMessages()

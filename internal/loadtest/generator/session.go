@@ -40,9 +40,9 @@ type session struct {
 	plan          *scenario.Session
 	seed          uint64
 	sourceAddress netip.Addr
-	// connection is nil, or has connectionID.
-	connection   gatewayConnection
-	connectionID client.ConnectionID
+	// connection is nil, or has connectionID. The same holds for backup and backupID.
+	connection, backup     gatewayConnection
+	connectionID, backupID client.ConnectionID
 	// deferredCount is the number of the session's entries in loop.deferredTasks.
 	deferredCount int
 	publisher
@@ -194,6 +194,9 @@ func (s *session) scheduleAddressChanges() {
 func (s *session) disconnectSignaling() {
 	if s.connection != nil {
 		s.connection.disconnect()
+	}
+	if s.backup != nil {
+		s.backup.disconnect()
 	}
 }
 

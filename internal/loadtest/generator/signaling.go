@@ -45,25 +45,34 @@ type signalingConnection struct {
 
 // OpenConnection implements client.Host.
 func (s *session) OpenConnection(id client.ConnectionID, gatewayURL string) {
+	s.connectionID, s.connection = id, s.connectToGateway(id, gatewayURL, func() {})
+}
+
+// OpenBackupConnection implements client.BackupHost.
+func (s *session) OpenBackupConnection(id client.ConnectionID, gatewayURL string) {
+	s.backupID, s.backup = id, s.connectToGateway(id, gatewayURL, func() {
+		s.PostTask(func(now time.Duration) { s.engine.HandleBackupOpened(now, id) })
+	})
+}
+
+func (s *session) connectToGateway(id client.ConnectionID, gatewayURL string, onOpen func()) gatewayConnection {
 	seed := s.seed + uint64(id)<<8
 	uplink, downlink := newScheduledLink(s.plan.Participant, true, seed), newScheduledLink(s.plan.Participant, false, seed+1)
-	s.connectionID = id
 	if s.loop.generator.options.Virtual != nil {
-		connection := &virtualConnection{session: s, id: id, uplink: uplink, downlink: downlink}
-		s.connection = connection
+		connection := &virtualConnection{session: s, id: id, uplink: uplink, downlink: downlink, onOpen: onOpen}
 		connection.startHandshake(gatewayURL, connectionHandshakeCount)
-		return
+		return connection
 	}
 	connection := &signalingConnection{generator: s.loop.generator, recordDelay: s.loop.recordSignalingDelay, source: s.sourceAddress, uplink: uplink, downlink: downlink}
 	httpClient := &http.Client{Transport: &http.Transport{
 		DialContext: connection.dialGateway, TLSClientConfig: s.loop.generator.tlsConfig, DisableKeepAlives: true,
 	}}
-	s.connection = connection
-	connection.WebSocket = client.OpenWebSocket(gatewayURL, httpClient,
+	connection.WebSocket = client.OpenBackupWebSocket(gatewayURL, httpClient, onOpen,
 		func(message *signaling.ServerMessage, byteCount int) {
 			s.postMessage(id, connection.getDeliveryTime(), message, byteCount)
 		},
 		func(err error) { s.postClose(id, connection.getCloseTime(), err) })
+	return connection
 }
 
 func (s *session) postMessage(id client.ConnectionID, deliveryTime time.Duration, message *signaling.ServerMessage, byteCount int) {
@@ -101,7 +110,10 @@ func (s *session) SendMessage(id client.ConnectionID, message *signaling.ClientM
 func (s *session) CloseConnection(id client.ConnectionID) {
 	if s.connection != nil && s.connectionID == id {
 		s.connection.Close()
-		s.connection = nil
+		s.connection, s.connectionID, s.backup = s.backup, s.backupID, nil
+	} else if s.backup != nil && s.backupID == id {
+		s.backup.Close()
+		s.backup = nil
 	}
 }
 

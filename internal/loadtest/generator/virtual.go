@@ -26,6 +26,10 @@ type VirtualCluster interface {
 	IssueToken(claims auth.Claims) (string, error)
 	ListenUDP(options udp.Options) (udp.Socket, error)
 	StartHandshake(config dtls.Config, timeout time.Duration, onEnd func(dtls.Result, error)) dtls.Exchange
+	// IsGatewayListening reports whether the gateway's kernel accepts connections, as it does during a pause.
+	IsGatewayListening(gatewayURL string) bool
+	// WaitForGateway calls onRunning once the gateway's process is not paused, unless it is killed first.
+	WaitForGateway(gatewayURL string, onRunning func())
 	// ConnectGateway returns the gateway's end of a new WebSocket, or nil if it is down.
 	ConnectGateway(gatewayURL string, clientEnd VirtualPeer) VirtualPeer
 }
@@ -70,31 +74,51 @@ type virtualConnection struct {
 	// gateway is nil until the handshakes have ended. Messages wait in queue until then.
 	gateway  VirtualPeer
 	queue    []*signaling.ClientMessage
+	onOpen   func()
 	isClosed bool
 }
 
+// startHandshake follows signalingConnection: the TCP handshake needs only the gateway's kernel, and survives a
+// change of address. The later ones need the gateway's process and an intact connection.
 func (c *virtualConnection) startHandshake(gatewayURL string, remainingCount int) {
 	g := c.session.loop.generator
-	roundTripTime := c.uplink.getStreamDelay(g.readClock(), 0) + c.downlink.getStreamDelay(g.readClock(), 0)
-	g.system.ScheduleTask(roundTripTime, func() {
-		c.progress.Elapsed += roundTripTime
-		if c.progress.RoundTripTime == 0 || roundTripTime < c.progress.RoundTripTime {
-			c.progress.RoundTripTime = roundTripTime
-		}
+	startTime, isTCP := g.readClock(), remainingCount == connectionHandshakeCount
+	g.system.ScheduleTask(c.uplink.getStreamDelay(startTime, 0)+c.downlink.getStreamDelay(startTime, 0), func() {
 		switch {
-		case c.isClosed:
-		case remainingCount > 1:
-			c.startHandshake(gatewayURL, remainingCount-1)
+		case c.isClosed && !isTCP:
+		case !g.options.Virtual.IsGatewayListening(gatewayURL):
+			c.session.postClose(c.id, 0, errGatewayDown)
+		case isTCP:
+			c.finishHandshake(gatewayURL, remainingCount, startTime)
 		default:
-			if c.gateway = g.options.Virtual.ConnectGateway(gatewayURL, c); c.gateway == nil {
-				c.session.postClose(c.id, 0, errGatewayDown)
-				return
-			}
-			for _, message := range c.queue {
-				c.SendMessage(message)
-			}
+			g.options.Virtual.WaitForGateway(gatewayURL, func() {
+				if !c.isClosed {
+					c.finishHandshake(gatewayURL, remainingCount, startTime)
+				}
+			})
 		}
 	})
+}
+
+func (c *virtualConnection) finishHandshake(gatewayURL string, remainingCount int, startTime time.Duration) {
+	g := c.session.loop.generator
+	duration := g.readClock() - startTime
+	c.progress.Elapsed += duration
+	if c.progress.RoundTripTime == 0 || duration < c.progress.RoundTripTime {
+		c.progress.RoundTripTime = duration
+	}
+	if remainingCount > 1 {
+		c.startHandshake(gatewayURL, remainingCount-1)
+		return
+	}
+	if c.gateway = g.options.Virtual.ConnectGateway(gatewayURL, c); c.gateway == nil {
+		c.session.postClose(c.id, 0, errGatewayDown)
+		return
+	}
+	for _, message := range c.queue {
+		c.SendMessage(message)
+	}
+	c.onOpen()
 }
 
 func (c *virtualConnection) GetHandshakeProgress() client.HandshakeProgress { return c.progress }

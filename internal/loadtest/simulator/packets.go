@@ -141,10 +141,27 @@ func (h *clientHost) StartHandshake(config dtls.Config, timeout time.Duration, o
 	return h.Process.StartHandshake(config, timeout, onEnd, func(_ bool, step func()) { h.Post(0, step) })
 }
 
+func (h *clientHost) IsGatewayListening(gatewayURL string) bool {
+	return h.findGateway(gatewayURL) != nil
+}
+
+func (h *clientHost) WaitForGateway(gatewayURL string, onRunning func()) {
+	if g := h.findGateway(gatewayURL); g != nil {
+		g.Post(0, func() { h.StartTask(onRunning) })
+	}
+}
+
 func (h *clientHost) ConnectGateway(gatewayURL string, clientEnd generator.VirtualPeer) generator.VirtualPeer {
+	if g := h.findGateway(gatewayURL); g != nil {
+		return g.acceptConnection(clientEnd, h.getClaims)
+	}
+	return nil
+}
+
+func (h *clientHost) findGateway(gatewayURL string) *gateway {
 	for _, z := range h.cluster.zones {
 		if n := z.findNode(strings.TrimPrefix(gatewayURL, gatewayURLPrefix)); n != nil {
-			return n.gateway.acceptConnection(clientEnd, h.getClaims)
+			return n.gateway
 		}
 	}
 	return nil

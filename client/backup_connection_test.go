@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func (h *monitoredHost) OpenBackupConnection(connection ConnectionID, gatewayURL string) {
+	require.Zero(h.t, h.backup, "the previous backup connection is still open")
+	h.backup, h.backupURLs = connection, append(h.backupURLs, gatewayURL)
+}
+
+func (h *monitoredHost) CloseConnection(connection ConnectionID) {
+	if connection != h.backup {
+		h.harness.CloseConnection(connection)
+		h.connection, h.progress = h.backup, HandshakeProgress{}
+	}
+	h.backup = 0
+}
+
+// startStalledEngine returns an engine whose first connection has completed only its TCP handshake, and that has just opened a backup.
+func startStalledEngine(t *testing.T) *monitoredHost {
+	h := startMonitoredEngine(t)
+	h.completeHandshake(testRoundTripTime, testRoundTripTime)
+	h.waitForNextConnection()
+	require.Equal(t, h.openedURLs, h.backupURLs)
+	return h
+}
+
+func TestBackupConnectionRepeatsTheSameJoin(t *testing.T) {
+	h := startStalledEngine(t)
+	first, stalled := h.takeMessage(), h.connection
+	h.engine.HandleBackupOpened(h.now, h.backup)
+	second := h.takeMessage()
+	require.Equal(t, first.RequestID, second.RequestID)
+	require.Equal(t, first.Join.SessionID, second.Join.SessionID)
+	require.Greater(t, second.Join.ConnectionSequence, first.Join.ConnectionSequence)
+	require.ErrorIs(t, filterEvents[AttemptEndedEvent](h.events)[0].Err, ErrNoAnswer)
+
+	h.engine.HandleMessage(h.now, stalled, &signaling.ServerMessage{Error: &signaling.Error{Code: signaling.CodeSessionReplaced}})
+	h.engine.HandleConnectionClosed(h.now, stalled, ErrClosed)
+	h.receive(buildJoined(second))
+	require.Len(t, filterEvents[JoinedEvent](h.events), 1)
+}
+
+func TestBackupConnectionIsClosedUnused(t *testing.T) {
+	for name, causeClose := range map[string]func(h *monitoredHost){
+		"handshake":      func(h *monitoredHost) { h.progress.Elapsed = h.now - h.engine.membership.connection.openTime },
+		"message":        func(h *monitoredHost) { h.receive(&signaling.ServerMessage{}) },
+		"timeout":        func(h *monitoredHost) { h.advanceTime(time.Second) },
+		"address-change": func(h *monitoredHost) { h.engine.HandleAddressChange(h.now) },
+		"close":          func(h *monitoredHost) { h.engine.Close(h.now) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startStalledEngine(t)
+			backup := h.backup
+			causeClose(h)
+			h.advanceTime(time.Millisecond)
+			h.engine.HandleBackupOpened(h.now, backup)
+			require.Zero(t, h.backup)
+			require.False(t, slices.ContainsFunc(h.messages, func(message *signaling.ClientMessage) bool {
+				return message.Join.ConnectionSequence == uint32(backup)
+			}))
+		})
+	}
+}
+
+func TestUnresponsiveGatewaysGetOneBackupConnectionPerJoin(t *testing.T) {
+	h := startStalledEngine(t)
+	for range 5 {
+		h.waitForNextConnection()
+		h.completeHandshake(testRoundTripTime, testRoundTripTime)
+	}
+	require.Len(t, h.backupURLs, 1)
+}
+
+func TestGatewayThatRefusesHandshakesGetsNoBackupConnection(t *testing.T) {
+	h := startMonitoredEngine(t)
+	for range 5 {
+		h.completeHandshake(testRoundTripTime, testRoundTripTime)
+		h.advanceTime(time.Second + testRoundTripTime)
+		h.engine.HandleConnectionClosed(h.now, h.connection, errGatewayOverloaded)
+		h.waitForNextConnection()
+	}
+	require.Empty(t, h.backupURLs)
+}
+
+// discardingConnection loses everything that is written to it.
+type discardingConnection struct{ net.Conn }
+
+func (discardingConnection) Write(data []byte) (int, error) { return len(data), nil }
+
+func TestClientJoinsAlthoughItsFirstConnectionStalls(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{signaling.Subprotocol}})
+		if err != nil {
+			return
+		}
+		defer closeWebSocket(connection)
+		for join := new(signaling.ClientMessage); wsjson.Read(request.Context(), connection, join) == nil; {
+			_ = wsjson.Write(request.Context(), connection, buildJoined(join))
+		}
+	}))
+	defer server.Close()
+	var dialCount atomic.Int32
+	server.Client().Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil && dialCount.Add(1) == 1 {
+			return discardingConnection{connection}, nil
+		}
+		return connection, err
+	}
+	member, err := Join(t.Context(), Config{GatewayURLs: []string{server.URL}, Token: "token", DisableMedia: true}, server.Client())
+	require.NoError(t, err)
+	member.Close()
+}
+
+func TestEachResumeMayOpenABackupConnection(t *testing.T) {
+	h := startStalledEngine(t)
+	h.acknowledgeJoin(testRoundTripTime)
+	h.waitForNextConnection()
+	h.completeHandshake(testRoundTripTime, testRoundTripTime)
+	h.waitForNextConnection()
+	require.Len(t, h.backupURLs, 2)
+}
