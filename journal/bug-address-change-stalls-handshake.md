@@ -1,6 +1,6 @@
 # address-change-stalls-handshake
 
-**Open.** Found by a model developer in the simulator, in 2 of 56 seeds of `galemeet simulate scenarios/unstable-links.yaml --packets --scale 0.5` on 6b80695. It has not been run with real processes.
+**Found by** a model developer in the simulator, in 2 of 56 seeds of `galemeet simulate scenarios/unstable-links.yaml --packets --scale 0.5` on 6b80695.
 
 **How it showed.**
 
@@ -9,16 +9,22 @@
 
 **Cause.** A NAT's change of address ends a TCP connection silently. Only a forwarder reports the change, and these clients had none. To them the connection looks like a lossy path or an overloaded gateway, so they wait until `getHandshakeDeadline`: 2 s plus up to four round trips. An outage lengthens both terms. Failed connections double the first, and a retransmitted handshake counts as a round trip of 1 s.
 
-**The simulator's share.** `virtualConnection.startHandshake` completes the pending handshake even after the address has changed. In seed 4010 that restarted the timeout. A trial build without it replaced the connection at 40.5 s, and passed the seed. The simulator is unchanged: a change just after that handshake has the same effect, as the test's third case shows.
+**Fix.** The Go client opens a backup connection to the same gateway after 1.25 s and a round trip without progress, by when an overloaded gateway has refused it. If the backup opens first, the client closes the stalled connection and only then repeats its join, as in any reconnection. A browser opens one WebSocket per host at a time, so after 2 s it sends an HTTP request instead, and reconnects if that is answered. Either happens once per join or resume.
+
+**The simulator's share.** Its handshakes differed from real ones. TLS and the upgrade completed after a change of address and at a paused gateway, and a dead gateway refused after three round trips instead of one. All three are corrected. Each handshake is still one segment in each direction.
+
+**Result.** At round trips of 100 to 400 ms and 6 changes per minute, 27 of 6,000 simulated joins are unanswered for 5 s, against 136. On real processes it is 8 of 1,500, against 44. With a stalled first connection, Chromium and Firefox join after 2.2 and 2.5 s, against 6.0 and 6.2 s.
+
+**Still open.** One change costs the Go client up to 8 round trips and 1.25 s in all, and a browser up to 13 round trips and 2 s. By that arithmetic a join can exceed 5 s above about 400 and 230 ms. So can one with several changes.
+
+**Cost.** At most one more handshake per join or resume. In three runs with a throttled gateway, no join was unanswered before or after. The p99 of the join time was 3.6, 3.8 and 6.7 s, against 3.7, 3.9 and 4.1 s.
 
 **Failed attempt.** A `firstMessageTimeout` of 1 s passes the two cases of a join, and 250 ms passes all three. Both close connections that TCP is still repairing, and fail `TestJoinWithOneSecondRoundTripAndLostSegments` and `TestConnectionOutlastsRetransmissionsOfJoinAndAnswer`.
 
-**Left to try.** Open a second connection beside a stalled one. That changes `Host`, which has one connection, and adds handshakes on overloaded gateways; see bug-join-unanswered-on-lossy-path.md. By reading, the browser client has the same bug with its `CONNECT_TIMEOUT_MS` of 5.5 s.
+**Test.** `client/backup_connection_test.go`, `stalled_handshake.test.js`, `connection.test.js`, and `TestAddressChangeDuringHandshakesDoesNotDelayJoin`, whose case of 600 ms is expected to fail.
 
-**Test.** `TestAddressChangeDuringHandshakesDoesNotDelayJoin`, expected to fail. It scripts the handshakes in virtual time, without media or a seed, and requires an answer within 5 s. The client's random backoff adds up to 0.1 s of variation.
-
-| Case | Answer after |
-|---|---|
-| One change during a join, 400 ms round trip | 5.6 s |
-| Two changes during a join, 100 ms round trip | 5.5 s |
-| One change during a resume after an outage, 40 ms round trip | 8.3 s |
+| Case | Answer before | After |
+|---|---|---|
+| One change during a join, 400 ms round trip | 5.6 s | 4.1 s |
+| Two changes during a join, 100 ms round trip | 5.5 s | 2.9 s |
+| One change during a resume after an outage, 40 ms round trip | 8.3 s | 2.4 s |

@@ -121,6 +121,7 @@ func TestServeMeetingsOnRealCluster(t *testing.T) {
 	t.Run("ExportAndReplayEvents", c.testExportAndReplayEvents)
 	t.Run("ScheduleInBulkAndReadPages", c.testScheduleInBulkAndReadPages)
 	t.Run("StartLessonWithScheduledPolicy", c.testStartLessonWithScheduledPolicy)
+	t.Run("ApplyBeacons", c.testApplyBeacons)
 	t.Run("ScheduleAndDrain", c.testScheduleAndDrain)
 	t.Run("KeepRosterThroughOutageOfStoreAndOwners", c.testKeepRosterThroughOutage)
 }

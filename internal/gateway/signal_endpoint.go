@@ -30,6 +30,10 @@ func (e *signalEndpoint) isServing() bool {
 }
 
 func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodPost {
+		e.serveBeacon(writer, request)
+		return
+	}
 	client, err := e.hub.Accept(writer, request)
 	if err != nil {
 		e.metrics.ObserveRefusal(signaling.CodeInvalidRequest)

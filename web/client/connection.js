@@ -1,5 +1,8 @@
 /** @import { ErrorBody, GatewayList, RequestBody, ServerMessage } from './messages.js' */
 
+import { buildHTTPURL, requestGateway } from './gateway_probe.js';
+import { StallMonitor } from './stall_monitor.js';
+
 const SIGNALING_PATH = '/v1/signal?fragments=1';
 const SUBPROTOCOL = 'galemeet.v1';
 const MAX_MESSAGE_BYTES = 256 * 1024;
@@ -92,6 +95,7 @@ export class GatewayConnection {
   #unopenedURLs = new Set();
   /** @type {Promise<boolean> | undefined} The probe whose success opens the next WebSocket. */
   #probe;
+  #stallMonitor = new StallMonitor((gatewayURL) => requestGateway(gatewayURL, this.#connectTimeoutMs));
   #isJoined = false;
   #hasJoined = false;
   /** True from a resume until its answer or sendWhileResuming. */
@@ -211,6 +215,20 @@ export class GatewayConnection {
     });
   }
 
+  /**
+   * Sends the last `change` of a member whose page unloads. Firefox has closed the WebSocket by then, so a beacon resumes the session for it.
+   * @param {RequestBody} body
+   */
+  sendFinalChange(body) {
+    if (this.#isJoined && this.#socket?.readyState === WebSocket.OPEN) {
+      this.sendRequest(body).catch(() => {});
+      return;
+    }
+    const join = { ...this.#listener.createJoin(++this.#connectionSequence), offer: undefined };
+    const messages = [{ request_id: ++this.#lastRequestID, join }, { request_id: ++this.#lastRequestID, ...body }];
+    navigator.sendBeacon?.(buildHTTPURL(this.listGatewayURLs()[0], SIGNALING_PATH), JSON.stringify(messages));
+  }
+
   /** @param {number} requestID */
   #transmitRequest(requestID) {
     const request = this.#pendingRequests.get(requestID);
@@ -240,7 +258,9 @@ export class GatewayConnection {
     this.#setRemainingSilence(this.#connectTimeoutMs);
     this.#heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
     this.#openTimeMs = performance.now();
+    this.#stallMonitor.startWait(gatewayURL);
     socket.onopen = () => {
+      this.#stallMonitor.startWait(gatewayURL);
       this.#roundTripMs = Math.min((performance.now() - this.#openTimeMs) / HANDSHAKE_ROUND_TRIP_COUNT, MAX_ROUND_TRIP_MS);
       this.#unopenedURLs.delete(gatewayURL);
       this.#connectTimeoutMs = CONNECT_TIMEOUT_MS;
@@ -264,6 +284,7 @@ export class GatewayConnection {
     let [prefix, unreportedBytes, reportTimeMs] = ['', 0, performance.now()];
     socket.binaryType = 'arraybuffer';
     socket.onmessage = ({ data }) => {
+      this.#stallMonitor.endWait();
       unreportedBytes += data.byteLength ?? data.length;
       if (unreportedBytes >= PROGRESS_REPORT_BYTES && performance.now() - reportTimeMs >= PROGRESS_REPORT_INTERVAL_MS) {
         [unreportedBytes, reportTimeMs] = [0, performance.now()];
@@ -325,6 +346,7 @@ export class GatewayConnection {
       this.#failureCount = 0;
       this.#addGateways(message.waiting);
     }
+    if (message.joined || message.waiting) this.#stallMonitor.permitRequest();
     this.#listener.onMessage(message);
     this.#pendingRequests.get(requestID)?.resolve(message);
     this.#pendingRequests.delete(requestID);
@@ -387,6 +409,10 @@ export class GatewayConnection {
   #checkLiveness() {
     const elapsedMs = globalThis.document?.hidden ? Math.min(performance.now() - this.#livenessTimeMs, HIDDEN_TIMER_INTERVAL_MS) : LIVENESS_INTERVAL_MS;
     this.#setRemainingSilence(this.#remainingSilenceMs - elapsedMs);
+    if (this.#stallMonitor.detectStall(elapsedMs)) {
+      this.#unopenedURLs.delete(this.#gatewayURLs[this.#gatewayIndex]);
+      this.handleAddressChange();
+    }
     if (!this.#socket || this.#remainingSilenceMs >= 0) return;
     if (this.#lastAnsweredIndex === this.#gatewayIndex) this.#lastAnsweredIndex = undefined;
     if (this.#socket.readyState === WebSocket.CONNECTING) {
@@ -427,6 +453,7 @@ export class GatewayConnection {
     }
     this.#socket = null;
     this.#probe = undefined;
+    this.#stallMonitor.endWait();
     this.#isJoined = this.#isResuming = false;
   }
 }

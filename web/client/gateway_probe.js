@@ -16,12 +16,29 @@ globalThis.addEventListener?.('securitypolicyviolation', ({ blockedURI, effectiv
 
 /**
  * @param {string} gatewayURL
+ * @param {string} path
+ */
+export const buildHTTPURL = (gatewayURL, path) => new URL(path, gatewayURL.replace(/^ws/, 'http'));
+
+/**
+ * Without credentials, the request does not reuse the connections that loaded the page, which a change of address has ended too.
+ * @param {string} gatewayURL
+ * @param {number} timeoutMs
+ * @returns {Promise<boolean>} Whether the gateway has answered.
+ */
+export function requestGateway(gatewayURL, timeoutMs) {
+  const response = fetch(buildHTTPURL(gatewayURL, PROBE_PATH), { method: 'HEAD', mode: 'no-cors', credentials: 'omit', cache: 'no-store', signal: AbortSignal.timeout(timeoutMs) });
+  return response.then(() => true, () => false);
+}
+
+/**
+ * @param {string} gatewayURL
  * @param {number} timeoutMs
  * @returns {Promise<boolean>} False if a WebSocket would fail too.
  */
 export async function probeGateway(gatewayURL, timeoutMs) {
-  const url = new URL(PROBE_PATH, gatewayURL.replace(/^ws/, 'http'));
-  const isAnswered = await fetch(url, { method: 'HEAD', mode: 'no-cors', cache: 'no-store', signal: AbortSignal.timeout(timeoutMs) }).then(() => true, () => false);
+  const url = buildHTTPURL(gatewayURL, PROBE_PATH);
+  const isAnswered = await requestGateway(gatewayURL, timeoutMs);
   const failureTimeMs = failureTimesMs.get(url.origin) ?? performance.now();
   const mayBeReachable = isAnswered || blockedOrigins.has(url.origin) || performance.now() - failureTimeMs >= MAX_PROBING_MS;
   if (mayBeReachable) failureTimesMs.delete(url.origin);

@@ -190,7 +190,7 @@ export class MeetingSession extends EventTarget {
   suspend() {
     const canContinue = (this.#lessonID !== 0 || this.#sessionID !== '') && !this.isLeaving && !this.#hasEnded();
     // The others would see a frozen picture until then.
-    if (canContinue && this.#lessonID) this.#connection.sendRequest(STOP_SOURCES_REQUEST).catch(() => {});
+    if (canContinue && this.#participantID) this.#connection.sendFinalChange(STOP_SOURCES_REQUEST);
     this.#end(null);
     if (!canContinue) return null;
     return {

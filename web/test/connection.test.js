@@ -5,6 +5,7 @@ import { GatewayConnection } from '../client/connection.js';
 /** Opens a connection with mock timers and mock WebSockets. */
 function openConnection(context, silentZone, probeGateway) {
   context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  context.mock.method(globalThis, 'fetch', () => new Promise(() => {}));
   const sockets = [];
   const errors = [];
   globalThis.WebSocket = class {
@@ -225,5 +226,54 @@ test('the next page does not start with a gateway that has become silent', (cont
   sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://other.example'] } }) });
   while (errors.length === 0) context.mock.timers.tick(100);
   assert.equal(connection.listGatewayURLs()[0], 'https://other.example');
+  connection.close(null);
+});
+
+/** Opens a connection whose HTTP requests are answered after answerDelayMs. */
+function openProbedConnection(context, answerDelayMs) {
+  let nowMs = 0;
+  context.mock.method(performance, 'now', () => nowMs);
+  const opened = openConnection(context);
+  globalThis.fetch.mock.mockImplementation(() => new Promise((resolve) => setTimeout(resolve, answerDelayMs)));
+  const advanceTime = async (durationMs) => {
+    for (const endMs = nowMs + durationMs; nowMs < endMs; await new Promise(setImmediate)) {
+      nowMs += 100;
+      context.mock.timers.tick(100);
+    }
+  };
+  return { ...opened, advanceTime };
+}
+
+for (const isOpen of [false, true]) {
+  test(`a WebSocket that stalls ${isOpen ? 'after' : 'in'} its handshakes is replaced if the gateway answers a request`, async (context) => {
+    const { connection, sockets, advanceTime } = openProbedConnection(context, 300);
+    for (const expectedCount of [1, 3]) {
+      if (isOpen) sockets.at(-1).onopen();
+      await advanceTime(2400);
+      assert.equal(sockets.length, expectedCount);
+      await advanceTime(400);
+      assert.equal(sockets.length, expectedCount + 1);
+      sockets.at(-1).onopen();
+      sockets.at(-1).onmessage({ data: '{"joined": {}}' });
+      sockets.at(-1).onclose();
+      await advanceTime(100);
+    }
+    connection.close(null);
+  });
+}
+
+test('a WebSocket that TCP repairs soon after the answer to that request is kept', async (context) => {
+  const { connection, sockets, advanceTime } = openProbedConnection(context, 1400);
+  await advanceTime(4500);
+  sockets[0].onopen();
+  await advanceTime(2000);
+  assert.equal(sockets.length, 1);
+  connection.close(null);
+});
+
+test('an unresponsive gateway gets one HTTP request per join', async (context) => {
+  const { connection, advanceTime } = openProbedConnection(context, 3_600_000);
+  await advanceTime(60_000);
+  assert.equal(globalThis.fetch.mock.callCount(), 1);
   connection.close(null);
 });

@@ -3,7 +3,6 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { launchFirefox, waitUntil } from '../support/browser.js';
 import { callFixture, openClientPage } from '../support/client_page.js';
-import { expectFailure } from '../support/known_bug.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
 
 test('a Firefox page that navigates away turns its sources off', async (context) => {
@@ -23,5 +22,5 @@ test('a Firefox page that navigates away turns its sources off', async (context)
   await waitUntil('the screen is on', hasScreen);
   await teacher.evaluate(() => void setTimeout(() => location.assign('/icon.svg')));
   await sleep(5000);
-  await expectFailure('firefox-navigation-keeps-screen', /the screen is still on/, async () => assert.ok(!(await hasScreen()), 'the screen is still on'));
+  assert.ok(!(await hasScreen()), 'the screen is still on');
 });
