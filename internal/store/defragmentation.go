@@ -26,7 +26,7 @@ type observedLock struct {
 // defragmentExclusively does nothing while another member holds defragmentationKey.
 func (m *Member) defragmentExclusively(ctx context.Context) error {
 	isHolder := clientv3.Compare(clientv3.Value(defragmentationKey), "=", m.etcd.Server.Cfg.Name)
-	if isAcquired, err := m.acquireDefragmentationLock(ctx, isHolder); !isAcquired {
+	if isAcquired, err := m.acquireDefragmentationLock(ctx); !isAcquired {
 		return err
 	}
 	err := m.defragmentAsFollower(ctx)
@@ -38,30 +38,27 @@ func (m *Member) defragmentExclusively(ctx context.Context) error {
 	}))
 }
 
-func (m *Member) acquireDefragmentationLock(ctx context.Context, isHolder clientv3.Cmp) (isAcquired bool, err error) {
+func (m *Member) acquireDefragmentationLock(ctx context.Context) (isAcquired bool, err error) {
 	last := m.foreignLock.Load()
-	putAtRevision := func(revision int64) clientv3.Op {
+	putAtRevision := func(revision int64, alternatives ...clientv3.Op) clientv3.Op {
 		guards := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(defragmentationKey), "=", revision)}
-		return clientv3.OpTxn(guards, []clientv3.Op{clientv3.OpPut(defragmentationKey, m.etcd.Server.Cfg.Name)}, nil)
+		return clientv3.OpTxn(guards, []clientv3.Op{clientv3.OpPut(defragmentationKey, m.etcd.Server.Cfg.Name)}, alternatives)
 	}
-	puts := []clientv3.Op{putAtRevision(0)}
+	put := putAtRevision(0)
 	if last != nil && time.Since(last.firstTime) > defragmentationLockTimeout {
-		puts = append(puts, putAtRevision(last.revision))
+		// etcd accepts two puts of one key only in exclusive branches.
+		put = putAtRevision(last.revision, put)
 	}
-	check := clientv3.OpTxn([]clientv3.Cmp{isHolder}, nil, []clientv3.Op{clientv3.OpGet(defragmentationKey)})
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()
 	err = m.client.Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
-		response, err := etcd.Txn(ctx).Then(append(puts, check)...).Commit()
+		response, err := etcd.Txn(ctx).Then(put, clientv3.OpGet(defragmentationKey)).Commit()
 		if err != nil {
 			return err
 		}
-		result := response.Responses[len(puts)].GetResponseTxn()
-		if isAcquired = result.Succeeded; isAcquired {
-			return nil
-		}
-		if revision := result.Responses[0].GetResponseRange().Kvs[0].ModRevision; last == nil || last.revision != revision {
-			m.foreignLock.Store(&observedLock{revision, time.Now()})
+		lock := response.Responses[1].GetResponseRange().Kvs[0]
+		if isAcquired = string(lock.Value) == m.etcd.Server.Cfg.Name; !isAcquired && (last == nil || last.revision != lock.ModRevision) {
+			m.foreignLock.Store(&observedLock{lock.ModRevision, time.Now()})
 		}
 		return nil
 	})

@@ -86,3 +86,13 @@ func TestDefragmentingMemberTransfersLeadership(t *testing.T) {
 		return !members[0].IsLeader() && slices.ContainsFunc(members[1:], (*store.Member).IsLeader)
 	}, testTimeout, 10*time.Millisecond)
 }
+
+func TestDefragmentationLockIsTakenOverAfterItsTimeout(t *testing.T) {
+	members, _ := startBlockedDefragmentation(t)
+	follower := members[1+slices.IndexFunc(members[1:], func(member *store.Member) bool { return !member.IsLeader() })]
+	require.NoError(t, follower.DefragmentExclusively(t.Context()))
+	follower.ExpireForeignLock()
+	require.NoError(t, follower.DefragmentExclusively(t.Context()))
+	totalBytes, _ := follower.GetSize()
+	require.Less(t, totalBytes, int64(1<<20))
+}

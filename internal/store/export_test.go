@@ -1,0 +1,12 @@
+package store
+
+import "context"
+
+func (m *Member) DefragmentExclusively(ctx context.Context) error {
+	return m.defragmentExclusively(ctx)
+}
+
+// ExpireForeignLock moves the first observation of another member's defragmentation lock beyond its timeout.
+func (m *Member) ExpireForeignLock() {
+	m.foreignLock.Store(&observedLock{revision: m.foreignLock.Load().revision})
+}
