@@ -20,6 +20,7 @@ type meetingReplica struct {
 	// comparing the strings of a large roster costs a cache miss each.
 	idHashes      []uint32
 	rosterVersion uint64
+	lobbyVersion  uint64
 	settings      signaling.Settings
 	assignment    *signaling.Assignment
 	speaker       signaling.Speaker
@@ -52,6 +53,9 @@ func (m *meetingReplica) applyRoster(now time.Duration, message *signaling.Serve
 	}
 	if message.Delta != nil {
 		m.applyDelta(now, message.Delta)
+	}
+	if message.Lobby != nil {
+		m.lobbyVersion = message.Lobby.Version
 	}
 	if message.Acknowledgement != nil && message.Acknowledgement.RosterVersion > m.rosterVersion {
 		// The delta was lost with an earlier acknowledgement, and no later one may reveal the gap.

@@ -19,7 +19,11 @@ func (e *Engine) Leave(now time.Duration) uint64 {
 
 // Moderate submits a teacher's request and returns its ID.
 func (e *Engine) Moderate(now time.Duration, moderate signaling.Moderate) uint64 {
-	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Moderate: &moderate})
+	message := &signaling.ClientMessage{Moderate: &moderate}
+	if moderate.Action == signaling.ActionAdmitAll {
+		message.LobbyVersion = e.meeting.lobbyVersion
+	}
+	return e.membership.submitRosterRequest(now, message)
 }
 
 // SendChat submits a chat message and returns the request's ID.

@@ -48,6 +48,9 @@ type ClientMessage struct {
 	CloseTransport *TransportReference `json:"close_transport,omitempty"`
 	// ReportSilence says that a connected transport receives nothing.
 	ReportSilence *TransportReference `json:"report_silence,omitempty"`
+
+	// LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, or zero.
+	LobbyVersion uint64 `json:"lobby_version,omitempty"`
 }
 
 // ServerMessage may have several fields set. The empty message is a heartbeat.

@@ -130,6 +130,8 @@ type Lobby struct {
 	Count int `json:"count"`
 	// Participants has those who have waited longest, in order of arrival.
 	Participants []LobbyParticipant `json:"participants,omitempty"`
+	// Version is the value for ClientMessage.LobbyVersion.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // LobbyParticipant is one entry of a Lobby or of Bans.

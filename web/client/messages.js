@@ -25,7 +25,7 @@
  */
 
 /** @typedef {{id: string, name?: string}} LobbyParticipant */
-/** @typedef {{count: number, participants?: LobbyParticipant[]}} Lobby */
+/** @typedef {{count: number, participants?: LobbyParticipant[], version?: number}} Lobby */
 /** @typedef {{id: string, participant_id: string, name?: string, text: string, unix_ms: number}} ChatMessage */
 /** @typedef {{version?: number}} ChatPosition */
 
@@ -40,7 +40,7 @@
 /** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string, zone: string}[] | null}} Assignment */
 /** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean, last_request?: {request_id: number}}} ErrorBody */
 /** @typedef {{gateway_urls?: string[], gateway_zones?: string[]}} GatewayList */
-/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'offer', object>>} RequestBody */
+/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'offer', object>> & {lobby_version?: number}} RequestBody */
 
 /**
  * @typedef {object} ServerMessage

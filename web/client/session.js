@@ -248,7 +248,8 @@ export class MeetingSession extends EventTarget {
    * @returns {Promise<void>} Resolved once the action is durable and the forwarders enforce it. After `end`, no connection is left to confirm that.
    */
   async moderate(action, { participantID, policy } = {}) {
-    await this.#requests.queueRequest({ moderate: { action, participant_id: participantID, policy } });
+    const lobbyVersion = action === 'admit_all' ? this.lobby.version : undefined;
+    await this.#requests.queueRequest({ moderate: { action, participant_id: participantID, policy }, lobby_version: lobbyVersion });
     while (this.#isEnforcing && !this.#hasEnded()) await new Promise((resolve) => this.addEventListener('change', resolve, { once: true }));
     if (this.#isEnforcing && action !== 'end') {
       throw new SignalingError({ code: 'outcome_unknown', message: `The action ${action} is stored, but the session ended before the forwarders confirmed it.` });

@@ -149,3 +149,28 @@ test('a reload follows the committed roster', async (context) => {
     await waitForState(reloading, 'joined');
   });
 });
+
+test('an admit_all that is repeated after a reconnection omits later arrivals', async (context) => {
+  const { joinAs, teacher } = await startClass(context);
+  await sendModeration(teacher, 'enable_lobby');
+  const early = await joinAs('early', 'viewer', 'waiting');
+  await teacher.waitForFunction(() => session.lobby.count === 1);
+  await teacher.evaluate(() => {
+    // The first connection loses every attempt and stays open, so that the teacher cannot expire.
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (data) {
+      if (!data.includes('admit_all') || globalThis.isRepaired) send.call(this, data);
+      else globalThis.lossySocket = this;
+    };
+    globalThis.admission = session.moderate('admit_all');
+  });
+  await joinAs('late', 'viewer', 'waiting');
+  await teacher.evaluate(() => {
+    globalThis.lossySocket.close();
+    globalThis.isRepaired = true;
+    return globalThis.admission;
+  });
+  await waitForState(early, 'joined');
+  await teacher.waitForFunction(() => !session.lobby.participants?.some(({ id }) => id === 'early'));
+  assert.deepEqual(await teacher.evaluate(() => session.lobby.participants?.map(({ id }) => id)), ['late']);
+});

@@ -192,6 +192,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		return
 	}
 	participant := m.roster.FindParticipant(s.key.participantID)
+	s.joinRequestID = request.RequestID
 	if s.takeoverRequestID == 0 && participant.Session.JoinVersion <= m.loadedVersion {
 		s.takeoverRequestID = request.RequestID
 	}
@@ -219,7 +220,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		m.media.Subscribe(s.index, join.Subscribe)
 	}
 	if participant.Role == signaling.RoleTeacher {
-		reply.Lobby, reply.Bans = m.lobby.describe(), m.roster.ListBans()
+		reply.Lobby, reply.Bans = m.lobby.describe(m.roster.GetVersion()), m.roster.ListBans()
 		if m.isEnforcing {
 			reply.Enforcement = &signaling.Enforcement{Pending: true}
 		}

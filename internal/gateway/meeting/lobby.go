@@ -82,11 +82,15 @@ func (m *Meeting) selectAdmittedOnce(client *Client, message *Message) []string 
 	}
 	if s.admitAllRequestID != message.RequestID {
 		s.admitAllRequestID, s.admitAllIDs = message.RequestID, m.lobby.selectAdmitted(message.Moderate)
-		if message.RequestID < s.takeoverRequestID {
+		lobbyVersion := message.LobbyVersion
+		if lobbyVersion == 0 && message.RequestID < s.takeoverRequestID {
 			// The teacher has seen only the lobby of a previous owner.
+			lobbyVersion = m.loadedVersion
+		}
+		if lobbyVersion != 0 && message.RequestID < s.joinRequestID {
 			s.admitAllIDs = slices.DeleteFunc(s.admitAllIDs, func(participantID string) bool {
 				participant := m.roster.FindParticipant(participantID)
-				return participant == nil || participant.LobbyEntry.Version > m.loadedVersion
+				return participant == nil || participant.LobbyEntry.Version > lobbyVersion
 			})
 		}
 	}
@@ -105,8 +109,9 @@ func (l *lobbyState) selectAdmitted(moderate *signaling.Moderate) []string {
 	return participantIDs
 }
 
-func (l *lobbyState) describe() *signaling.Lobby {
-	description := &signaling.Lobby{Count: len(l.sessions)}
+// describe lists the lobby. rosterVersion is zero for the HTTP API, which has no lobby_version.
+func (l *lobbyState) describe(rosterVersion uint64) *signaling.Lobby {
+	description := &signaling.Lobby{Count: len(l.sessions), Version: rosterVersion}
 	for _, s := range l.sessions[:min(len(l.sessions), signaling.MaxListedLobbyCount)] {
 		description.Participants = append(description.Participants, signaling.LobbyParticipant{ID: s.key.participantID, Name: s.client.claims.Name})
 	}
@@ -123,7 +128,7 @@ func (m *Meeting) flushLobby() {
 		return
 	}
 	l.isChanged, l.nextTime = false, m.now+lobbyInterval
-	m.broadcast.sendToTeachers(&signaling.ServerMessage{Lobby: l.describe()})
+	m.broadcast.sendToTeachers(&signaling.ServerMessage{Lobby: l.describe(m.roster.GetVersion())})
 }
 
 // announceBans sends the list if changes, or the end of a lesson with bans, has altered it.

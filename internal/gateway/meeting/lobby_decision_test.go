@@ -192,3 +192,31 @@ func TestRetryOfAdmitAllAtNewOwnerOmitsLaterArrivals(t *testing.T) {
 		require.NotNil(t, later.findAnswer().Joined)
 	})
 }
+
+func TestRetryOfAdmitAllOmitsArrivalsAfterItsLobbyVersion(t *testing.T) {
+	for takeoverCount := range 3 {
+		runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+			c.advance(lobbyInterval)
+			lobby := teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby
+			teacher.lastRequestID++
+			request := signaling.ClientMessage{RequestID: teacher.lastRequestID, Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}, LobbyVersion: lobby.Version}
+			if takeoverCount == 2 {
+				c.replaceOwner()
+				teacher.resume()
+			}
+			later := c.addWaitingStudent("later")
+			if takeoverCount > 0 {
+				c.replaceOwner()
+				require.NotNil(t, waiting.sendJoin().Waiting)
+				require.NotNil(t, later.sendJoin().Waiting)
+			}
+			teacher.resume()
+			teacher.notify(request)
+			c.advance(stepDuration)
+			require.NotNil(t, waiting.findAnswer().Joined, "%d takeovers", takeoverCount)
+			require.NotNil(t, later.findAnswer().Waiting, "%d takeovers", takeoverCount)
+			teacher.request(request)
+			require.NotNil(t, later.findAnswer().Joined, "a first attempt admits the whole lobby")
+		})
+	}
+}

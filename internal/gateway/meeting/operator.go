@@ -101,7 +101,7 @@ func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 		return &Reply{Participant: m.describeParticipant(call.ParticipantID)}
 	default:
 		return &Reply{Meeting: &Description{
-			m.id, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), m.lobby.describe(), *m.roster.ListBans(), m.roster.GetLesson().ID,
+			m.id, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), m.lobby.describe(0), *m.roster.ListBans(), m.roster.GetLesson().ID,
 		}}
 	}
 }
