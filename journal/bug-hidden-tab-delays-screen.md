@@ -6,6 +6,6 @@
 
 **Cause.** The repetition of its picture counted 12 ticks of a timer, which take 1 s each in a hidden tab.
 
-**Fix.** It measures the elapsed time.
+**Fix.** It measures the elapsed time, from the poll before the last picture. The wait was then 3.5 and 3.7 s; counted from the poll after it, 5.7 s.
 
 **Test.** `screen_repetition.test.js`.

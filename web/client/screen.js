@@ -12,7 +12,8 @@ export function startScreenRepetition(sender) {
   let previous = { capturedCount: 0, encodedCount: 0 };
   let isPending = false;
   // A hidden tab polls only once per second.
-  let idleStartMs = performance.now();
+  let lastPollMs = performance.now();
+  let idleStartMs = lastPollMs;
   const pollSender = async () => {
     const { track } = sender;
     if (!track) return;
@@ -25,7 +26,9 @@ export function startScreenRepetition(sender) {
     const isDropped = isPending && !hasCaptured && !hasEncoded;
     [previous, isPending] = [current, hasCaptured && !hasEncoded];
     const isIdle = !hasCaptured && performance.now() - idleStartMs >= MAX_IDLE_MS;
-    if (hasCaptured || isIdle) idleStartMs = performance.now();
+    if (hasCaptured) idleStartMs = lastPollMs;
+    lastPollMs = performance.now();
+    if (isIdle) idleStartMs = lastPollMs;
     // A new consumer of a track makes its source deliver the current picture.
     // @ts-expect-error TypeScript's DOM types lack grabFrame.
     if (isDropped || isIdle) (await new ImageCapture(track).grabFrame()).close();

@@ -23,7 +23,7 @@ for (const [visibility, tickMs] of [['visible', 100], ['hidden', 1000]]) {
         context.mock.timers.tick(100);
         await setImmediate();
       }
-      assert.ok(repeatsPictures ? requestCount === 0 : requestCount >= (visibility === 'hidden' ? 3 : 5), `requestCount is ${requestCount}`);
+      assert.ok(repeatsPictures ? requestCount === 0 : requestCount >= 5, `requestCount is ${requestCount}`);
     }
   });
 }
