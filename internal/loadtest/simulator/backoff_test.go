@@ -5,6 +5,10 @@ package simulator_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
 
 // buildBackoffScenario returns classes of one publisher, whose viewers' links have linkFields and linkChange.
@@ -46,16 +50,36 @@ func TestViewersKeepLayersAtDelayOfTheirOwnLinks(t *testing.T) {
 
 func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 	t.Parallel()
-	buildCollapse := func(criteria string) string {
-		return buildBackoffScenario(1, 6, "downlink_kbps: [3000, 9000], rtt_ms: [25, 90], queue_ms: 180",
-			"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 3000], [10.1, 300]]}", criteria) +
-			"provider_groups: [{name: home, share: 1, shared_queue_ms: 500}]\n"
+	buildSharedLink := func(viewerCount, queueMs int, curve string) string {
+		return buildBackoffScenario(1, viewerCount+1, "downlink_kbps: [3000, 9000], rtt_ms: [25, 90], queue_ms: 180",
+			"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: "+curve+"}", "max_main_freeze_share: 0.02") +
+			fmt.Sprintf("provider_groups: [{name: home, share: 1, shared_queue_ms: %d}]\n", queueMs)
+	}
+	const collapse = "[[10, 3000], [10.1, 300]]"
+	// Up to 11 viewers back off by themselves, and 15 get a fair share. These cases judge the time after the downshift.
+	for _, viewerCount := range []int{3, 5, 15} {
+		t.Run(fmt.Sprint(viewerCount, "-viewers"), func(t *testing.T) {
+			t.Parallel()
+			const seedCount = 6
+			var meanFreezeShare float64
+			for offset := range uint64(seedCount) {
+				options := simulator.Options{Seed: *seed + offset, Scenario: parseScenario(t, "name: collapse\n"+buildSharedLink(viewerCount, 250, collapse))}
+				result := runPackets(t, options, t.TempDir())
+				requireCorrectDelivery(t, result)
+				meanFreezeShare += result.Metrics["main_freeze_share"] / seedCount
+			}
+			require.Less(t, meanFreezeShare, 0.01)
+		})
 	}
 	runRegressionCases(t, []regressionCase{
-		{name: "freezes-end", scenario: buildCollapse("max_main_freeze_share: 0.15")},
+		{name: "freezes-are-brief", scenario: buildSharedLink(5, 500, collapse)},
 		{
-			name: "freezes-are-brief", scenario: buildCollapse("max_main_freeze_share: 0.02"),
-			seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL|PROMISE 10 BROKEN`,
+			name: "short-queue", scenario: buildSharedLink(5, 100, collapse),
+			seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL|PROMISE 10 BROKEN|reference tile .* was suspended`,
+		},
+		{
+			name: "fifteen-viewers-fit-in-time", scenario: buildSharedLink(15, 250, collapse),
+			seedCount: knownBugSeedCount, knownBug: "shared-link-late-downshift", failurePattern: "PROMISE 10 BROKEN",
 		},
 	})
 }

@@ -116,8 +116,8 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if c.backoff.limit > 0 && c.delay.queueDelay > standingQueueDelay {
 		return 0
 	}
-	if c.shared.HasFairShare && c.estimate > hiddenLimitGain*c.allocatedRate {
-		// The share limits the layers, not the estimate, and the coordinator's padding tests it. A probe is sized for
+	if (c.shared.HasFairShare || c.backoff.isMediaQueue) && c.estimate > hiddenLimitGain*c.allocatedRate {
+		// The share or the backoff limits the layers, not the estimate, and padding tests it. A probe is sized for
 		// the whole link, so those of a few transports would keep the shared queue full.
 		return 0
 	}

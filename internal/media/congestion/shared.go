@@ -35,6 +35,9 @@ type Observation struct {
 type SharedControl struct {
 	// PaddingKbps is padding that TakeProbeBytes adds to the media.
 	PaddingKbps int
+	// QueueMemberCount is the number of transports that have recently reported the same queueing delay. It is 0
+	// if there are none, or enough for a fair share.
+	QueueMemberCount int
 	// HasFairShare means that the coordinator limits the layers, which replaces the transport's own backoff.
 	HasFairShare bool
 	// HasSeparateQueue means that the coordinator knows of no other transport with the same queueing delay.

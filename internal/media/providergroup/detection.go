@@ -27,8 +27,21 @@ func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 	default:
 		g.evidence += tickInterval
 	}
-	congestedCount := max(countMembers(g.congested.sendSeconds), fleet.CongestedCount)
-	return g.isLimitedElsewhere(now, fleet) || congestedCount >= minCongestedCount && g.evidence >= entryDuration
+	return g.isLimitedElsewhere(now, fleet) || g.countCongestedMembers(fleet) >= minCongestedCount && g.evidence >= entryDuration
+}
+
+// countCongestedMembers covers the fleet. After loss, one report spans the time of many, so the observed time alone
+// would overstate the count.
+func (g *group) countCongestedMembers(fleet Summary) uint32 {
+	return max(min(countMembers(g.congested.sendSeconds), g.congestedMemberCount), fleet.CongestedCount)
+}
+
+func (g *group) updateCommonQueue(now time.Duration, fleet Summary) {
+	if g.hasCommonQueue = g.detectCommonQueue(fleet); g.hasCommonQueue {
+		g.queueMemberCount, g.commonQueueEnd = max(g.queueMemberCount, g.countCongestedMembers(fleet)), now+commonQueueTimeout
+	} else if now >= g.commonQueueEnd {
+		g.queueMemberCount = 0
+	}
 }
 
 // isCongestionWidespread reports whether entryShare of the members is congested, beyond sampling error.
@@ -38,8 +51,7 @@ func (g *group) isCongestionWidespread() bool {
 
 // detectCommonQueue reports whether several members have the same delay, even if they are too few to limit the group.
 func (g *group) detectCommonQueue(fleet Summary) bool {
-	localCount := min(countMembers(g.congested.sendSeconds), uint32(g.memberCount))
-	return max(localCount, fleet.CongestedCount) > 1 && g.isCongestionWidespread() && g.congested.getVariation() <= sharpQueueVariation
+	return g.countCongestedMembers(fleet) > 1 && g.isCongestionWidespread() && g.congested.getVariation() <= sharpQueueVariation
 }
 
 // getSampleRoot returns the divisor of a sampling error among the local members.

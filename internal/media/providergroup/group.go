@@ -27,6 +27,8 @@ const (
 type group struct {
 	key         Key
 	memberCount int
+	// congestedMemberCount is the number of members whose latest report had congestedQueueDelay.
+	congestedMemberCount uint32
 
 	phase phase
 	// episode counts the starts of phaseMeasuring. firstEpisode is the one that left phaseIdle.
@@ -76,10 +78,14 @@ type group struct {
 	wasSeparate bool
 	// hasCommonQueue is the result of detectCommonQueue at the latest tick.
 	hasCommonQueue bool
+	// queueMemberCount is the highest number of congested members at a common queue. It is 0 from commonQueueEnd on.
+	queueMemberCount uint32
+	commonQueueEnd   time.Duration
 }
 
 func (g *group) addObservation(m *Member, o congestion.Observation) {
 	isCongested := o.QueueDelay >= congestedQueueDelay
+	m.setCongested(isCongested)
 	// A member whose own link may be the cause must at least have the group's delay.
 	delay := g.congested.getQueueDelay()
 	isInEpisode := isCongested && g.isCongested() && (o.HasSpareCapacity || (o.QueueDelay-delay).Abs() < delay/3)
@@ -113,7 +119,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 		g.adoptFleetShare(now, fleet)
 	}
 	g.raiseShare(now)
-	g.hasCommonQueue = g.detectCommonQueue(fleet)
+	g.updateCommonQueue(now, fleet)
 	switch {
 	case g.phase == phaseIdle:
 		if g.shouldEnter(now, fleet) {
@@ -257,7 +263,7 @@ func (g *group) buildSummary() Summary {
 	summary := g.proposal
 	summary.Key = g.key
 	if g.isCongestionWidespread() {
-		summary.CongestedCount = countMembers(g.congested.sendSeconds / signalDecay)
+		summary.CongestedCount = min(countMembers(g.congested.sendSeconds/signalDecay), g.congestedMemberCount)
 	}
 	if g.phase != phaseIdle && g.targetKbps != unlimitedKbps {
 		summary.LimitedCount = min(countMembers(g.limitedSeconds/signalDecay), uint32(g.memberCount))

@@ -78,5 +78,9 @@ func (s *measurement) linearizeLoad(loadKbps, shareKbps float32) (followerShare,
 	lowKbps, highKbps := shareKbps*(1-shareDeadband), shareKbps*(1+shareDeadband)
 	lowLoadKbps := s.computeLoadKbps(lowKbps, lowKbps*baseShareGain)
 	followerShare = (s.computeLoadKbps(highKbps, highKbps*baseShareGain) - lowLoadKbps) / (highKbps - lowKbps)
+	if loadKbps > lowLoadKbps {
+		// A member whose base layers exceed the share follows a rise once the share has passed them.
+		followerShare = max(followerShare, (s.computeLoadKbps(highKbps, 0)-s.computeLoadKbps(lowKbps, 0))/(highKbps-lowKbps))
+	}
 	return followerShare, loadKbps - lowLoadKbps + followerShare*lowKbps
 }

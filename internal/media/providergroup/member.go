@@ -37,6 +37,19 @@ type Member struct {
 	// allocatedKbps and demand are from the member's latest allocation. ditherKbps is what the dither added to it.
 	allocatedKbps, ditherKbps float32
 	demand                    demand
+	// isCongested means that the member counts in its group's congestedMemberCount.
+	isCongested bool
+	// hasFairShare means that the group's share has limited the latest allocation.
+	hasFairShare bool
+}
+
+func (m *Member) setCongested(isCongested bool) {
+	if isCongested && !m.isCongested {
+		m.group.congestedMemberCount++
+	} else if !isCongested && m.isCongested {
+		m.group.congestedMemberCount--
+	}
+	m.isCongested = isCongested
 }
 
 func drawDither(seed uint64) float32 { return rand.New(rand.NewPCG(seed, seed)).Float32() }
@@ -73,7 +86,17 @@ func (m *Member) Allocate(
 			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())
 		} else {
 			control.HasSeparateQueue = !g.hasCommonQueue
+			if m.hasFairShare && g.phase != phaseIdle {
+				// A member that is served first can miss short episodes, and its whole demand would overload a small link.
+				controller.LimitUntilTrial(now)
+				limits.EnhancementRaiseKbps = 0
+			}
 		}
+		if g.queueMemberCount < minCongestedCount {
+			// With more members, the group's own cuts tell their media from other traffic and from a longer route.
+			control.QueueMemberCount = int(g.queueMemberCount)
+		}
+		m.hasFairShare = control.HasFairShare
 	}
 	result := allocation.Allocate(tiles, audioKbps, limits)
 	m.allocatedKbps = float32(result.AllocatedKbps)

@@ -30,6 +30,9 @@ const (
 	entrySamplingError = 0.9
 	maxEntryShare      = 0.7
 
+	// commonQueueTimeout outlasts a keyframe or a drain, during which the delays at one queue differ.
+	commonQueueTimeout = time.Second
+
 	// episodeShare is the share of the limited members that must be congested to start an episode.
 	episodeShare = 0.5
 

@@ -78,6 +78,7 @@ func (t *Tracker) Leave(member *Member) {
 	if g == nil {
 		return
 	}
+	member.setCongested(false)
 	*member = Member{}
 	if g.memberCount--; g.memberCount == 0 {
 		delete(t.groups, g.key)
