@@ -1,24 +1,42 @@
 # few-viewers-stay-frozen
 
-**Found by** the model tester `t-media`.
+**Mostly fixed.** Found by the model tester `t-media`.
 
-**How it showed.** Five viewers share a link that falls to 1,500 kbps, of which their base layers and audio need 77%. They were frozen for 32 to 87% of the time, and did not recover. 334e8e1 has the bug too, but later changes to the estimator made it much worse.
+**How it showed.** Five viewers share a link that falls to 1,500 kbps, of which their base layers and audio need 77%. They were frozen for 32 to 87% of the time. A first fix, no probes under a fair share, left 4 to 13%. 334e8e1 has 7 to 32%.
 
-**Cause.** The fair share held each viewer at its base layer, so each kept probing for more capacity. A probe is sized for the whole link: about 140 kbps per viewer. Together they kept the queue full, and each viewer took that for a download.
+| Cause | Fix |
+|---|---|
+| A viewer whose cut did not drain the queue took the others' media for a download, and returned to half of the link | That time does not run while the viewers with the same delay could fill the link. An overflow, or a queue that had drained, allows another cut |
+| A viewer that is served last waits about 20 ms behind the others, so its queue never counted as drained | At such a queue, 25 ms is drained |
+| Probes filled the queue, and a noisy capacity ended the limit | Only a trial of padding raises it |
+| A viewer that lost nearly everything waited 400 ms to rule out a download, and then sent its old layer until the keyframe | It cuts at once, and the tile pauses |
+| After loss, five viewers counted as twelve or more and got a fair share | The count is at most the congested members |
+| A member that missed two short episodes jumped from the share to its whole demand | It needs a trial first |
+| With every member at its base layers, nobody counted as following the share, so the group found any share sustainable | They count for a rise |
 
-**Fix.** A viewer under a fair share sends no probes for capacity while its estimate is over twice its layers. During a backoff, none go into a standing queue.
+**Result** in the simulator, on 24 unused seeds from 2000, before and after:
 
-**Failed attempts.** Denying repairs, and applying the base layers' share beside a supposed download, did not help. Stopping probes only at loss left 17 to 51% frozen.
+| Viewers, queue | Mean frozen time | Worst seed | Runs with a late downshift |
+|---|---|---|---|
+| 3, 250 ms | 15.6%, 0 | 26%, 0 | 10, 4 |
+| 5, 100 ms | 7.8%, 1.8% | 40%, 17% | 5, 4 |
+| 5, 250 ms | 8.7%, 0.1% | 44%, 1.9% | 12, 2 |
+| 5, 500 ms | 4.3%, 0 | 35%, 0 | 6, 4 |
+| 9, 250 ms | 1.8%, 0.3% | 4.6%, 1.1% | 15, 4 |
+| 15, 250 ms | 2.0%, 0 | 4.3%, 0 | 18, 11 |
 
-**Result.** Mean frozen time in the simulator, on 16 unused seeds:
+`five-viewers-after-collapse-and-recovery` failed on 22 of 72 seeds and `suspension-without-audio` on 14 of 48. Both now fail on none of them. Real processes were not run.
 
-| Queue | 334e8e1 | Before | After | Worst seed after |
-|---|---|---|---|---|
-| 250 ms | 21% | 34% | 8% | 29% |
-| 500 ms | 28% | 83% | 4% | 21% |
+**Cost.** Ten distant viewers who start downloads together keep 91.1% of their enhancement layers instead of 92.4%.
 
-**Still open.** That remainder, which was not traced. 11 and 3 of those 16 runs also fail a check, against 13 and 6 before.
+**Still open.** Each trial starts at the limit that the previous one reached, so the limit creeps up to a layer that exceeds the link by a few percent. A short queue then overflows. At 100 ms, 2 of the 24 runs also break check 9, against 1 before.
 
-**Cost.** Not measured: after a share ends, a viewer may need a probe before its upshift.
+| Failed attempt | Result |
+|---|---|
+| Denying repairs | More freezes |
+| No proactive copies | No effect |
+| A fair share from three viewers on | 1 to 3% frozen, without the last two fixes |
+| Every trial starts at the allocated rate | Halves the freezes at 100 ms, but two other cases miss their enhancement ratio or recovery time on 1 to 2 of 24 seeds |
+| A cut at any loss in a common queue | A longer route with 3% loss costs 7% of the enhancement layers |
 
-**Test.** `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers/freezes-end`. The open part: `freezes-are-brief`.
+**Test.** `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers`. The open part: `short-queue`.

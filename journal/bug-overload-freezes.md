@@ -21,6 +21,10 @@ Two kinds of case exceed the present reserves, which are a choice. The model tes
 - In a fleet of two, joins may fill 0.9 × 0.85 × 0.85 = 65% of each egress limit with base layers. With every camera on, one survivor needs 130% of its limit. Its CPU needs 2 × 0.9 × 0.85 × 0.765 × 0.8 + 0.2 = 114%.
 - Base layers take from 56% (a speaker with thumbnails) to 100% (a gallery) of the CPU time. A throttle below that share freezes them unless another forwarder has room.
 
+Of 44 further seeds from 7100000, none of 31 fail within the reserve and 6 of 13 beyond it. Five of those lose one of two forwarders, and one loses two of four.
+
+A fleet of two cannot both meet `camera-surge.yaml` and survive a kill with every camera on, at the present limits. A survivor admits 1.0 of its base limit. Joins to 2 × 0.9 × 0.85 = 1.53 limits admit 1,259 members there, and a reserve of half, 0.9 limits, [admits 868](bug-rehoming-refused.md). The required 1,100 need about 1.27 by linear interpolation: 108% of an egress limit, or 1.27 × 0.765 × 0.8 + 0.2 = 98% of the CPU time before keyframes and handshakes. Nobody else has checked this. It does not cover a kill without a surge: in seed 7100025 the survivor still sends enhancement layers while it refuses members, and grows from 347 to 387 members in 20 s.
+
 **Seen in the traces.** [withdrawn-downshift](bug-withdrawn-downshift.md) and [unsubscribed-tile-counts-as-freeze](bug-unsubscribed-tile-counts-as-freeze.md) are fixed. Before the first fix, a newcomer in seed 7359 sent its first picture 1.7 s after its admission, which froze one new tile for 280 ms.
 
 **Failed attempt.** A throttled loop adds layers whenever it has caught up, and falls behind again. Without upshifts for 4 s after a shortage, 4 instead of 3 of 20 seeds with throttles failed, with 585 instead of 688 freezes. That was not kept.

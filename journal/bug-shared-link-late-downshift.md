@@ -17,6 +17,8 @@
 
 **Still open.** The last row, by up to 0.44 s. A fall from 1,800 to 400 kbps in 6 s is late in 9 of 12 runs, by up to 0.94 s; before, in 8 by up to 1.48 s. The base layers' share must then stay between 85 and 100% of a capacity that falls by over 15% within the 500 ms that the check requires.
 
+A collapse to 1.3 times the base layers of one class is late in [2 to 11 of 24 runs](bug-few-viewers-stay-frozen.md). In the traced runs, some viewers lose every packet for up to 0.6 s and so cut late, and the spare 23% drains the queue, the repairs and the keyframes too slowly. Pausing tiles at a queue of 270 ms, or cutting when feedback is overdue, changed little.
+
 **Cost.** See [shared-link-freezes](bug-shared-link-freezes.md).
 
-**Test.** `TestRFC8867/variable-capacity-two-flows`, `TestProviderGroupFollowsDifficultSharedLinks/steep-decline-below-base-layers`, `TestSharesAreProjectedOnlyAfterTwoFalls`. The open part: `TestShareFollowsDeclineWithFewViewersPerForwarder/far-below-base-layers`.
+**Test.** `TestRFC8867/variable-capacity-two-flows`, `TestProviderGroupFollowsDifficultSharedLinks/steep-decline-below-base-layers`, `TestSharesAreProjectedOnlyAfterTwoFalls`. The open part: `TestShareFollowsDeclineWithFewViewersPerForwarder/far-below-base-layers` and `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers/fifteen-viewers-fit-in-time`.

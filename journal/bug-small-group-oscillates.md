@@ -8,4 +8,6 @@
 
 **Fix.** **Open after an attempt.** At scale 0.01, a dither of width 0.5 within a meeting, instead of 0.1, raised the utilization from 0.57 to 0.74 and lowered the reversals' p95 from 10 to 6 per minute. It was kept. A width of 1 gave 0.76 and 8.
 
+Three classes of 30 have 10 reversals a minute at p95, as the mean of 12 seeds. In one of them, three viewers get under 80% of their enhancement layers.
+
 **Test.** `TestSmallProviderGroupKeepsItsLayers`, expected to fail.

@@ -29,7 +29,8 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## Tests and promises to revisit
 
-- Three simulator cases of shared links must pass on one seed, and fail on an estimated 2 to 12% of seeds; `five-viewers-after-collapse-and-recovery` fails on 5 of 24. A change of the engine's timing can fail them.
+- Simulator cases of shared links that must pass on one seed show open bugs on others: `steep-decline-below-base-layers` and `collapse-below-base-layers` on 2 of 12 and `freezes-are-brief` on 4 of 24 (shared-link-late-downshift), `three-large-meetings` on 1 of 12 (small-group-oscillates). `three-viewers-exceed-capacity` misses its enhancement ratio on 1 of 24, which was not traced. A change of the engine's timing can fail them.
+- A backoff sends no probe at a standing queue. A suspended viewer without audio then sends nothing that would update that delay. Seen only on an experimental build.
 - `rate_limit.test.js` times out if a starved Chromium encodes 720p at a rate that fits its link.
 - The lesson model was extended together with the rules for early starts, so it is no independent check of those.
 - Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a lesson that began early keeps its bans until 10 minutes after that time.
