@@ -94,7 +94,7 @@ func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 func (b *burstBuilder) addRetransmission(request retransmission) (ipBytes int) {
 	packet := b.reservePacket()
 	if !request.slot.cursor.ReadRetransmission(request.sequence, &packet.output) {
-		if request.slot.cursor.IsBeyondRepair(request.sequence) {
+		if request.slot.cursor.IsBeyondRepair(b.now, request.slot.getMinRepairInterval(), request.sequence) {
 			request.slot.abandonRepair(b.now)
 		}
 		return 0

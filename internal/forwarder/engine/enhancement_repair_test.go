@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
@@ -57,5 +58,25 @@ func TestMissingFeedbackCausesRepairsOrKeyframe(t *testing.T) {
 		s.runTicks(1000)
 		require.Equal(t, test.expectsKeyframe, viewer.session.slots[0].cursor.GetKeyframeTime() > startTime, test)
 		require.Equal(t, test.expectsKeyframe, s.loop.counters.Retransmissions == 0, test)
+	}
+}
+
+func TestRequestKeyframeIfViewerStillLacksPacketAfterLastRetransmission(t *testing.T) {
+	for nackCount, expectsKeyframe := range map[int]bool{8: false, 9: true} {
+		s := newSimulation(1, 1, 1)
+		s.warmUp()
+		session, startTime := s.viewers[0].session, s.getTime()
+		thumbnail := &session.slots[1]
+		nack, _, _ := rtcppacket.SplitCompound(rtcppacket.AppendNACK(nil, 7, thumbnail.ssrc, []uint32{uint32(thumbnail.cursor.GetSentCount() - 1)}))
+		for range nackCount {
+			// The second request has crossed the retransmission.
+			for _, tickCount := range []int{1, 100} {
+				require.True(t, session.handleRTCPPacket(nack))
+				s.runTicks(tickCount)
+			}
+		}
+		s.runTicks(1500)
+		require.EqualValues(t, 8, s.loop.counters.Retransmissions)
+		require.Equal(t, expectsKeyframe, thumbnail.cursor.GetKeyframeTime() > startTime, "%d NACKs", nackCount)
 	}
 }

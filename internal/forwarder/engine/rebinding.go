@@ -69,3 +69,12 @@ func (s *session) announceAddressChange() {
 	s.connection.addressChangeCount++
 	s.nextReportTime = 0
 }
+
+// repeatAnnouncement advances the next sender report, at growing intervals for senderReportInterval after an address
+// change. The first one follows the repeated packets, and is lost if they overflow the link's queue.
+func (s *session) repeatAnnouncement() {
+	now := s.loop.now
+	if age := now - s.connection.addressChangeTime; s.connection.addressChangeCount > 0 && age < senderReportInterval {
+		s.nextReportTime = min(s.nextReportTime, now+age/4)
+	}
+}

@@ -3,6 +3,7 @@ package engine
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +29,20 @@ func TestAuthenticFeedbackFromNewAddressMovesSessionAndRepeatsVideo(t *testing.T
 	for _, slot := range viewer.session.viewing.tileSlots {
 		require.Contains(t, viewer.session.retransmissions, retransmission{slot, uint16(slot.cursor.GetSentCount() - 1)})
 	}
+}
+
+func TestAnnouncementOfAddressChangeIsRepeated(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	s.warmUp()
+	session := s.viewers[0].session
+	session.slots[0].source.streams[0].clockMapping.NTPTime = 1
+	countReports := func(duration time.Duration) int {
+		firstIndex := session.rtcp.nextIndex
+		s.runTicks(int(duration / tickDuration))
+		return int(session.rtcp.nextIndex - firstIndex)
+	}
+	session.selectAddress(netip.MustParseAddrPort("192.0.2.7:0"))
+	require.InDelta(t, 6, countReports(500*time.Millisecond), 3)
+	require.InDelta(t, 5, countReports(2*time.Second), 3)
+	require.LessOrEqual(t, countReports(2*senderReportInterval), 2)
 }

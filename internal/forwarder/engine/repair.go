@@ -7,6 +7,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
 
+// getMinRepairInterval returns the time after a retransmission in which a request cannot have seen its loss.
+// A browser repeats its request every 100 ms, whatever the round trip.
+func (s *slot) getMinRepairInterval() time.Duration {
+	return s.session.bandwidth.controller.GetRoundTripTime() * 7 / 8
+}
+
 // allowRetransmission reports whether the retransmission of output is useful and within the budget, and charges it.
 func (s *slot) allowRetransmission(now time.Duration, output *packetlog.Output, ipBytes int) bool {
 	controller := &s.session.bandwidth.controller
@@ -15,8 +21,7 @@ func (s *slot) allowRetransmission(now time.Duration, output *packetlog.Output, 
 		// The tile has paused, switched down or skipped ahead. The repair would only delay its keyframe.
 		return false
 	}
-	// A browser repeats its request every 100 ms, whatever the round trip.
-	minInterval := controller.GetRoundTripTime() * 7 / 8
+	minInterval := s.getMinRepairInterval()
 	if s.cursor.IsQueueing() {
 		// The repair is paced like the rest of the queue, and any alternative is larger.
 		s.cursor.NoteRepair(now)

@@ -19,6 +19,7 @@ func (s *session) service(lateness time.Duration) {
 	now, controller := s.loop.now, &s.bandwidth.controller
 	isAllocationDue := now >= s.nextAllocationTime
 	if isAllocationDue {
+		s.repeatAnnouncement()
 		s.allocateLayers()
 		s.detectBacklog(now, s.viewing.tileSlots)
 		// Cursors also pause and resume as time passes, with no new packet.

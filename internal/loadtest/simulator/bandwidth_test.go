@@ -95,7 +95,7 @@ func TestBaseLayersThatFitAreNotSuspended(t *testing.T) {
 		{name: "distant-gallery", scenario: buildClassScenario(12, 1, 18, galleryFields, "downlink_kbps: 30000, rtt_ms: 640, queue_ms: 100")},
 		{
 			name: "nearly-full-link-with-jitter", seedCount: knownBugSeedCount, knownBug: "false-suspensions", failurePattern: frozenBaseLayerPattern,
-			scenario: buildClassScenario(30, 10, 4, galleryFields, "downlink_kbps: 680, rtt_ms: 50, jitter_ms: 40, queue_ms: 200"),
+			scenario: nearlyFullLinkScenario,
 		},
 	})
 	t.Run("varying-rate", func(t *testing.T) {

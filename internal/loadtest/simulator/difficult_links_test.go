@@ -4,6 +4,7 @@ package simulator_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,6 +23,7 @@ var (
 	distantCollapseScenario = buildClassScenario(19, 3, 6, seminarFields, "downlink_kbps: 12000, rtt_ms: 500, jitter_ms: 30, queue_ms: 500", buildCapacityDrop(300, 900))
 	jitterExcessScenario    = buildClassScenario(19, 10, 4, galleryFields, "downlink_kbps: 20000, rtt_ms: 50, jitter_ms: 30, queue_ms: 60", buildCapacityDrop(555, 565))
 	downloadStartScenario   = buildClassScenario(16, 6, 6, galleryFields, "downlink_kbps: [950, 1500], rtt_ms: 100, jitter_ms: 12, queue_ms: 300", downloadStart)
+	nearlyFullLinkScenario  = buildClassScenario(30, 10, 4, galleryFields, "downlink_kbps: 680, rtt_ms: 50, jitter_ms: 40, queue_ms: 200")
 	bucketExcessScenario    = buildClassScenario(19, 2, 10, galleryFields, mobileLink+"queue_bytes: 4000, token_bucket_bytes: 40000", buildCapacityDrop(1200, 1550))
 )
 
@@ -37,6 +39,7 @@ func TestViolationsOnDifficultLinksAreRare(t *testing.T) {
 		{parseScenario(t, "name: jitter-excess\n"+jitterExcessScenario), 6},
 		{parseScenario(t, "name: download-start\n"+downloadStartScenario), 24},
 		{parseScenario(t, "name: bucket-excess\n"+bucketExcessScenario), 6},
+		{parseScenario(t, "name: nearly-full-link\n"+nearlyFullLinkScenario), 16},
 		{parseVaryingRateScenario(t), 8},
 	} {
 		t.Run(c.scenario.Name, func(t *testing.T) {
@@ -50,4 +53,23 @@ func TestViolationsOnDifficultLinksAreRare(t *testing.T) {
 			require.LessOrEqual(t, violationCount, c.maxViolationCount)
 		})
 	}
+}
+
+// Late downshifts are too rare to count in a few seeds, so this test counts those that come close.
+func TestSlowDownshiftsBesideDownloadAreRare(t *testing.T) {
+	t.Parallel()
+	const seedCount, slowDuration = 8, 1500 * time.Millisecond
+	parsed := parseScenario(t, "name: collapse-beside-download\n"+buildClassScenario(13, 8, 12, seminarFields,
+		"downlink_kbps: [30000, 60000], rtt_ms: [8, 30], jitter_ms: 1, queue_ms: 50", `link_changes:
+- {type: tcp_cross_traffic, target: 'link_class:viewer', start_s: 3}
+- {type: random_steps, target: 'link_class:viewer', start_s: 5.5, end_s: 8.5, hold_s: 6, restore_hold_s: 30, downlink_kbps: [400, 1200]}`))
+	slowCount := 0
+	for offset := range uint64(seedCount) {
+		for _, shift := range runPackets(t, simulator.Options{Scenario: parsed, Seed: *seed + offset}, t.TempDir()).GetSummary().Shifts {
+			if shift.IsDown && shift.Duration > slowDuration {
+				slowCount++
+			}
+		}
+	}
+	require.LessOrEqual(t, slowCount, 74)
 }

@@ -28,8 +28,15 @@ func (c *Controller) toleratesFall(now time.Duration) bool {
 	switch {
 	case c.isUplink || c.isContended(now) || c.ceiling.isActive() && !c.isVarying(now) || now < f.upshiftEnd && !c.isVarying(now):
 		return false
-	case c.queue.isOverflowing(now) || c.projectQueueDelay(now) > restartDelay || now < c.lastBacklogTime+2*UpdateInterval:
+	case c.queue.isOverflowing(now) && !c.isFallWithinNoise() || c.projectQueueDelay(now) > restartDelay || now < c.lastBacklogTime+2*UpdateInterval:
 		return false
 	}
 	return f.duration+now-f.updateTime < lateQueueDelay
+}
+
+// isFallWithinNoise reports whether the path delivers the layers without a queue, and the estimate is significantly
+// below neither its recent mean nor the capacity that leaves them a margin.
+func (c *Controller) isFallWithinNoise() bool {
+	upperBound := c.estimate * (1 + (c.capacity.getUncertainty()-1)*significantDeviations/boundDeviations)
+	return c.delay.queueDelay < standingQueueDelay+c.delay.jitter && upperBound*raiseShare > c.allocatedRate && upperBound > c.variation.meanCapacity
 }

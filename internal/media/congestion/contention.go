@@ -86,10 +86,14 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 		t.endTime = 0 // Only loss had suggested a download, and the own queue explains it.
 	}
 	c.updateContendedCapacity(now)
-	if d.queueDelay >= standingQueueDelay {
+	// On a narrow link, jitter alone often reaches standingQueueDelay.
+	if d.hasForeignQueue() || d.queueDelay >= standingQueueDelay+3*d.jitter {
 		t.lastQueueTime = now
-	} else if t.lastEmptyTime = now; now > t.lastQueueTime+emptyQueueDuration {
-		t.endTime, t.foreignStart = 0, 0
+	}
+	if d.queueDelay < standingQueueDelay {
+		if t.lastEmptyTime = now; now > t.lastQueueTime+emptyQueueDuration {
+			t.endTime, t.foreignStart = 0, 0
+		}
 	}
 	if now-t.lastEmptyTime < minGrowthDuration || !d.hasForeignQueue() || d.queueDelay < t.lowestDelay {
 		t.lowestDelay = d.queueDelay
@@ -105,9 +109,11 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 	hasGrown := foreignDelay > t.lowestDelay+standingQueueDelay/2+d.jitter
 	// The first packets of a download can pass for a collapse, until bursts show the previous capacity again.
 	hasCollapsed := c.getState(now) == stateCollapsed && c.capacity.estimate < c.capacityBeforeCollapse*collapseShare
+	// Packets that left after the downshift cannot have filled the queue.
+	hasOutlastedCollapse := t.hasLastingForeignQueue(now) || r.firstSendTime > c.loss.ignoreUntil && now-t.foreignStart > minGrowthDuration
 	// A coordinator's cut would have drained the queue by now, so it is no reason to let a contention expire.
 	hasOutlastedCut := c.isContended(now) && now-t.lastEmptyTime > 2*stateDuration
-	isExplained := c.shared.IsCongested && !hasOutlastedCut || hasCollapsed && !t.hasLastingForeignQueue(now)
+	isExplained := c.shared.IsCongested && !hasOutlastedCut || hasCollapsed && !hasOutlastedCollapse
 	if !isExplained && (hasGrown || r.lostCount > 0 && (c.loss.meanShare > queueLossShare || c.IsRecovering(now))) {
 		t.endTime, t.lowestDelay = now+contentionDuration, foreignDelay
 	}

@@ -160,7 +160,15 @@ func (c *Controller) RaiseDefaultEstimate(now time.Duration, baseKbps int) bool 
 }
 
 // HandlePathChange forgets what was learned about the previous path, except the estimate and the jitter.
+// It forgets nothing during congestion. A new address is often on the same link, whose standing queue would
+// become part of the new base delay, and so invisible. Another path is then handled as a change of route.
 func (c *Controller) HandlePathChange(now time.Duration) {
+	if c.delay.queueDelay >= standingQueueDelay || c.isContended(now) || c.getState(now) != stateSteady {
+		// The packets in flight went to the previous address.
+		c.loss.score, c.loss.ignoreUntil = 0, max(c.loss.ignoreUntil, now)
+		c.delay.interruptSequence()
+		return
+	}
 	c.ceiling, c.loss, c.protection = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, protection{}
 	c.contention, c.bucket, c.pacingLimit, c.variation = contention{}, tokenBucket{}, pacingLimit{}, variation{}
 	c.backoff = backoff{}

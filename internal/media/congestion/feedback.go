@@ -140,11 +140,17 @@ func (c *Controller) updateCapacity(now time.Duration, r report) (hasSample bool
 		c.capacity.discountSamples()
 		c.contention.meanCount = 0
 	}
-	if !d.hasForeignQueue() && d.ownBacklog.seconds > serialized.seconds && c.capacity.isRefutedBy(d.ownBacklog, d.getSpacingNoise()) {
+	// A backlog that began before a collapse consists mostly of packets at the previous rate.
+	spansCollapse := (serialized.seconds-changeDeviations*d.getSpacingNoise())*d.ownBacklog.byteCount > hiddenLimitGain*d.ownBacklog.seconds*serialized.byteCount
+	if !d.hasForeignQueue() && !spansCollapse && d.ownBacklog.seconds > serialized.seconds && c.capacity.isRefutedBy(d.ownBacklog, d.getSpacingNoise()) {
 		// The link was busy throughout, so its delivery rate replaces the samples of single bursts.
 		serialized, c.capacity.sampleCount, c.capacity.pending = d.ownBacklog, 0, transfer{}
 	}
 	hasSample = c.capacity.addSample(now, serialized, d.getSpacingNoise(), d.ownQueueDelay > standingQueueDelay || r.lostCount > 1)
+	if r.lostBytes > r.receivedBytes && d.queueDelay > standingQueueDelay && c.capacity.latest*hiddenLimitGain < c.capacity.estimate {
+		// A stall loses nothing, so the overflow confirms the fall. A full queue may pass no second burst for seconds.
+		c.capacity.estimate, hasSample = c.capacity.latest, true
+	}
 	c.suspectTokenBucket(now, previousCapacity)
 	c.updatePacingLimit(now, r, previousCapacity)
 	return hasSample

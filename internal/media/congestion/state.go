@@ -59,7 +59,7 @@ func (c *Controller) setEstimate(now time.Duration, estimate rate) {
 	// The layers may have followed a fall in several steps, but the packets in flight have not.
 	isFalling := estimate < c.estimate*collapseShare || c.getState(now) == stateOverloaded
 	c.estimate = estimate
-	c.fall.updateDuration(now, estimate*raiseShare > c.allocatedRate)
+	c.fall.updateDuration(now, estimate*raiseShare > c.allocatedRate || c.isFallWithinNoise())
 	isOverloaded := estimate*keepShare < c.allocatedRate
 	if isOverloaded {
 		c.overloadEnd = now + stateDuration

@@ -1,5 +1,7 @@
 package packetlog
 
+import "time"
+
 // RecordTransportSequence notes the transport-wide sequence number of the latest transmission of a video packet.
 func (r *rewriter) RecordTransportSequence(index uint64, transportSequence uint16) {
 	r.history[index%historyLength].transportSequence = transportSequence
@@ -25,10 +27,12 @@ func (c *Cursor) MarkEnhancementLost(first, count uint16, repair func(sequence u
 
 // IsBeyondRepair follows a ReadRetransmission that has failed. It reports whether the viewer cannot decode
 // without a keyframe: the packet follows the latest one, and no transmission of it is still on its way.
-func (c *Cursor) IsBeyondRepair(sequence uint16) bool {
+// The last one counts as lost if feedback says so, or if it is minInterval old at time now.
+func (c *Cursor) IsBeyondRepair(now, minInterval time.Duration, sequence uint16) bool {
 	age := uint64(uint16(c.nextIndex) - sequence)
 	if age == 0 || age > c.nextIndex-c.keyframeIndex {
 		return false
 	}
-	return age > historyLength || c.history[(c.nextIndex-age)%historyLength].flags&(lostFlag|countMask) != maxRetransmissionCount
+	sent := &c.history[(c.nextIndex-age)%historyLength]
+	return age > historyLength || sent.flags&(lostFlag|countMask) != maxRetransmissionCount || measureTickAge(now, sent.retransmissionTick) >= minInterval
 }

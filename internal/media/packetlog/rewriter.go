@@ -229,10 +229,15 @@ func (r *rewriter) ReadRetransmission(sequence uint16, output *Output) bool {
 // if the packet was retransmitted less than minInterval before now, and feedback has not reported that copy as lost.
 func (r *rewriter) RecordRetransmission(now, minInterval time.Duration, output *Output) bool {
 	sent, tick := &r.history[output.Index%historyLength], uint8(now/retransmissionTickDuration)
-	if sent.flags&countMask > 1 && sent.flags&lostFlag == 0 && time.Duration(tick-sent.retransmissionTick)*retransmissionTickDuration < minInterval {
+	if sent.flags&countMask > 1 && sent.flags&lostFlag == 0 && measureTickAge(now, sent.retransmissionTick) < minInterval {
 		sent.flags--
 		return false
 	}
 	sent.retransmissionTick, sent.flags = tick, sent.flags&^lostFlag
 	return true
+}
+
+// measureTickAge returns the time from a retransmissionTick until now, which wraps after 2 s.
+func measureTickAge(now time.Duration, tick uint8) time.Duration {
+	return time.Duration(uint8(now/retransmissionTickDuration)-tick) * retransmissionTickDuration
 }
