@@ -19,4 +19,6 @@
 
 **Cost.** More than three viewers who share a link but no provider group back off only after sustained loss (not measured). `five-viewers-after-collapse-and-recovery` fails 5 of 24 other seeds, against 10 before. It failed its own seed until [probes stopped during a backoff](bug-few-viewers-stay-frozen.md), with 2 of those 24 failing.
 
+**Trace of the open part.** The slow start's overflow cuts the limit to about 200 kbps. The download's growing queue of 25 to 60 ms then postpones the trials, and the top layer returns after 11 s.
+
 **Test.** `TestViewersKeepLayersAtDelayOfTheirOwnLinks`. The open part: `simultaneous-downloads`.

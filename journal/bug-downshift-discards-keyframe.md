@@ -18,4 +18,6 @@ A layer that has begun cannot be left out, and over a narrow uplink its size is 
 
 The wait idles the link, so more keyframes lose a layer. In the case above, the enhancement ratio fell from 0.91 to 0.75, and the smooth sessions from 83% to 60%. In 48 seeds of `narrow-uplink.yaml` they fell from 98.0% to 97.7%, and 6 seeds had violations, against 3. One of them [froze a whole class](bug-queued-keyframe-freezes-class.md), which also happens without the wait. In 172 further seeds on three builds, each run with and without the wait, check 9 had 10 violations against 8, besides one frozen class on each side, and check 10 had 9 on both. So the wait has no measurable effect in that scenario, and stays.
 
+**`narrow-uplink.yaml`.** Four of six traced freezes came from a [stale pacing limit](bug-stale-pacing-limit.md), none from `needsKeyframes`. One was on a nearly full link, and one froze a class behind two keyframes 0.4 s apart.
+
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/downshift-during-keyframe` and `packetlog/keyframe_layers_test.go`. The case `oversized-keyframe-from-narrow-uplink` is expected to fail, with three times the usual number of seeds. No test bounds its rate, so CI would not notice a rise.

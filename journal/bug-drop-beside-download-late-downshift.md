@@ -6,7 +6,11 @@
 
 **Cause.** The download's window is many times too large, so for about a second only small packets pass the queue. They do not refute the old estimate. Loss sets a ceiling that is far too low, under which no probe is sent. In other cases the collapse explains the loss for 1 s, and the viewer yields to the download only then.
 
-**Fix.** **Open.**
+**Fix.** Partial. Loss of packets that left after the downshift shows the download after 200 ms, not 1 s. An overflow confirms a single slow sample. A backlog from before a collapse no longer replaces the collapse's sample. `collapse_test.go` and `TestSlowDownshiftsBesideDownloadAreRare` fail without them.
+
+**Still open.** The mean capacity keeps the error of the first estimates for seconds. Below 300 kbps, and in queues of about 40 ms, the download is often not recognized.
+
+**Attempts that harmed shared links.** Following the estimate instead of its mean for 1.5 s after a fall took the test's case from 17 to 3 late of 1,094. But five viewers on one shared link were then frozen for up to 72% of the time, against 39%. Correcting samples for jitter at the demand's rate during heavy loss took the runs of that case above 15% from 6 to 12 of 128. Both are worth another try once few-viewers-stay-frozen is fixed. Pausing instead of repairing, faster pacing of a backlog, and a floor of one tile gained nothing.
 
 **Failed attempts.** Of 17 late downshifts in 757, probes under the ceiling left 12 to 14. Yielding as soon as later packets showed the download left 17.
 

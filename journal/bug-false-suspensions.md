@@ -16,4 +16,6 @@
 
 **Cost.** On the tester's trace main tiles are frozen for 1.4% of the time instead of 0.8%, and thumbnails for 1.4% instead of 2.9%. Recorded traces were not run. A large gallery on a narrow link exceeds it further during its first round trip.
 
+**Third fix.** The noise of the estimate used up the 400 ms before any real fall. Time now counts only if a queue stands or the fall is significant. Three sets of 8 seeds had 31 violations each before, and at most 16 after; 6 further seeds had 24 and 4. Those 4 were in the first seconds, mostly before the jitter was measured. Jitter also no longer prolongs a falsely detected download (`TestJitterDoesNotProlongContention`). `TestViolationsOnDifficultLinksAreRare/nearly-full-link` bounds the rate.
+
 **Test.** `TestBaseLayersThatFitAreNotSuspended/distant-gallery` and `TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall`. The case `nearly-full-link-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/varying-rate` fails without the second fix. It allows 8 violations in 8 seeds where about none occur, so it detects only a large regression.

@@ -20,4 +20,6 @@
 
 **Cost.** Keyframes stay slower for up to 1 minute after such a link recovers. Not measured.
 
+**Later traces.** At an excess of up to 3%, one keyframe's short delay starts the check's clock, and no packet is delayed again for seconds. Lower limits for adding a tile after a rebound gave 3 late of 540, against 1, and were not kept.
+
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/policed-downlink` and `policed-uplink`. `TestLayersFitDifficultLinksInTime/small-excess-behind-token-bucket` is expected to fail. `TestViolationsOnDifficultLinksAreRare/bucket-excess` fails without the second fix. It allows 6 violations in 8 seeds where about none occur, so it detects only a large regression.

@@ -4,7 +4,8 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## Seen, not diagnosed
 
-- Sweeps of `random-links`, `random-links-kills`, `unstable-links`, `busy-households` and `narrow-uplink` have violations that are classified only by their link and timing. Some fit no named bug: late downshifts on wireless links below 230 kbps, and single freezes (7 of 70 seeds of `narrow-uplink`, which may be a regression). `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
+- When several links of one provider collapse beside downloads, the provider group can take them for one link, and freeze or suspend tiles on the others.
+- `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
 - The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bug-screen-keyframe-loop.md).
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
 - Once, on a loaded machine, a client in the lobby reconnected 35 times during a pause of the store of 3 s.
