@@ -18,6 +18,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## By reading
 
+- A previous teacher who returns after the empty meeting was deleted, which can take only 10 s, counts as the next lesson's own (bug-returning-teacher-closes-next-lesson.md).
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
 - An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.
@@ -34,7 +35,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - A backoff sends no probe at a standing queue. A suspended viewer without audio then sends nothing that would update that delay. Seen only on an experimental build.
 - `rate_limit.test.js` times out if a starved Chromium encodes 720p at a rate that fits its link.
 - The lesson model was extended together with the rules for early starts, so it is no independent check of those.
-- Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a lesson that began early keeps its bans until 10 minutes after that time.
+- Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a lesson that began early keeps its decisions until 10 minutes after that time.
 - A model tester found the arguments in bug-running-classes-refused.md and bug-restore-waits-for-lost-zone.md valid, but narrower than their bugs.
 
 ## Not tested by an independent tester

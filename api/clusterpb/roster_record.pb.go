@@ -56,6 +56,7 @@ type RosterHeadRecord struct {
 	OnlyPreviousTeachers  bool                `protobuf:"varint,42,opt,name=only_previous_teachers,json=onlyPreviousTeachers,proto3" json:"only_previous_teachers,omitempty"`
 	ReachedStart          bool                `protobuf:"varint,43,opt,name=reached_start,json=reachedStart,proto3" json:"reached_start,omitempty"`
 	ScheduleAddedUnixMs   int64               `protobuf:"varint,44,opt,name=schedule_added_unix_ms,json=scheduleAddedUnixMs,proto3" json:"schedule_added_unix_ms,omitempty"`
+	PreviousLessonId      int64               `protobuf:"varint,45,opt,name=previous_lesson_id,json=previousLessonId,proto3" json:"previous_lesson_id,omitempty"`
 	Continuation          uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -311,6 +312,13 @@ func (x *RosterHeadRecord) GetReachedStart() bool {
 func (x *RosterHeadRecord) GetScheduleAddedUnixMs() int64 {
 	if x != nil {
 		return x.ScheduleAddedUnixMs
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetPreviousLessonId() int64 {
+	if x != nil {
+		return x.PreviousLessonId
 	}
 	return 0
 }
@@ -908,7 +916,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xc3\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xf1\n" +
 	"\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
@@ -946,7 +954,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0flast_evicted_id\x18) \x01(\tR\rlastEvictedId\x124\n" +
 	"\x16only_previous_teachers\x18* \x01(\bR\x14onlyPreviousTeachers\x12#\n" +
 	"\rreached_start\x18+ \x01(\bR\freachedStart\x123\n" +
-	"\x16schedule_added_unix_ms\x18, \x01(\x03R\x13scheduleAddedUnixMs\x12\"\n" +
+	"\x16schedule_added_unix_ms\x18, \x01(\x03R\x13scheduleAddedUnixMs\x12,\n" +
+	"\x12previous_lesson_id\x18- \x01(\x03R\x10previousLessonId\x12\"\n" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuationJ\x04\b\x11\x10\x12\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +

@@ -233,8 +233,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	}
 	if join.Member.Role == signaling.RoleTeacher {
 		participant.clearTeacherRestrictions()
-		// moveToLesson has cleared the role of every participant who has not been in this lesson.
-		d.head.Lesson.HasOnlyPreviousTeachers = d.head.Lesson.HasOnlyPreviousTeachers && participant.Role == signaling.RoleTeacher
+		d.recordTeacherJoin(participant)
 	}
 	handOrder, state := participant.HandOrder, d.getInitialState(participant, request.SessionID, join)
 	d.endSession(participant, ReasonReplaced)

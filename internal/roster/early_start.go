@@ -32,6 +32,30 @@ func (l *Lesson) isBeforeStart(unixMs int64) bool {
 	return !l.HasReachedStart && unixMs < l.ScheduleStartUnixMs
 }
 
+// recordTeacherJoin updates Lesson.HasOnlyPreviousTeachers before participant gets a session as a teacher.
+func (d *draft) recordTeacherJoin(participant *Participant) {
+	lesson, latest := &d.head.Lesson, participant.findLatestSession()
+	isReturning := d.head.PreviousLessonID != 0 && latest != nil && latest.JoinUnixMs >= d.head.PreviousLessonID
+	if d.teacherCount == 0 && !lesson.IsTeacherAbsent && !d.hasTeacherLeft {
+		// This is the lesson's first teacher.
+		lesson.HasOnlyPreviousTeachers = isReturning && lesson.isBeforeStart(d.unixMs) && d.unixMs >= lesson.ScheduleStartUnixMs-earlyArrivalMs
+	} else if !isReturning && participant.Role != signaling.RoleTeacher {
+		// moveToLesson has cleared the role of every participant who has not been in this lesson.
+		lesson.HasOnlyPreviousTeachers = false
+	}
+}
+
+// recordPreviousLesson updates Head.PreviousLessonID before the running lesson ends.
+func (d *draft) recordPreviousLesson() {
+	switch lesson := &d.head.Lesson; {
+	case lesson.ID == 0 || lesson.isProvisional(d.unixMs):
+	case d.unixMs < lesson.getBoundStart():
+		d.head.PreviousLessonID = 0
+	default:
+		d.head.PreviousLessonID = lesson.ID
+	}
+}
+
 func (d *draft) countStudents() int { return d.memberCount - d.teacherCount }
 
 // isRequestForNextLesson reports whether request, which is no join, would be void before it reached a student.

@@ -285,7 +285,54 @@ func TestEditAfterStartKeepsBansOfEmptyEarlyLesson(t *testing.T) {
 		w.leaveMeeting("teacher")
 		w.advanceWallTime(10 * time.Minute)
 		w.storeSchedules(scheduleSet{0: openPolicy, startMinute: lobbyPolicy})
-		require.True(t, w.HasBansForStartAfter(w.wallTime.Add(-10*time.Minute)))
-		require.False(t, w.HasBansForStartAfter(w.wallTime.Add(-7*time.Minute)))
+		require.True(t, w.HasDecisionsForStartAfter(w.wallTime.Add(-10*time.Minute)))
+		require.False(t, w.HasDecisionsForStartAfter(w.wallTime.Add(-7*time.Minute)))
+	}
+}
+
+func TestReturningTeacherDoesNotCloseNextLesson(t *testing.T) {
+	for name, departure := range map[string]roster.Request{
+		"leave": {Leave: true},
+		"end":   {Moderate: &signaling.Moderate{Action: signaling.ActionEnd}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startClassBeforeNextLesson(t, signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true, TeacherAbsence: signaling.AbsenceEnd}})
+			w.leaveMeeting("a", "teacher")
+			w.requireWaiting(w.makeRejoin("early", "1"))
+			w.moderateAsOperator(signaling.ActionBan, "banned")
+			for _, sessionID := range []string{"second", "third"} {
+				w.advanceWallTime(time.Second)
+				w.takeOver()
+				w.rejoinTeacher(sessionID)
+				request := w.makeRequest("teacher", departure)
+				request.SessionID = sessionID
+				w.requireCode("", request)
+				w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
+			}
+			if name == "leave" {
+				w.requireWaiting(w.makeRejoin("early", "1"))
+			}
+		})
+	}
+}
+
+func TestReturningTeacherEndsLessonThatDidNotBeginEarly(t *testing.T) {
+	for name, prepareMeeting := range map[string]func(*writer){
+		"another teacher has joined": func(w *writer) { w.addMembers(signaling.RoleTeacher, "next-teacher") },
+		"the start is not imminent":  func(w *writer) { w.storeSchedules(scheduleSet{0: openPolicy, 80: {}}) },
+		"the start has passed":       func(w *writer) { w.advanceWallTime(2 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startClassBeforeNextLesson(t, signaling.LessonPolicy{})
+			w.leaveMeeting("a", "teacher")
+			prepareMeeting(w)
+			for _, sessionID := range []string{"second", "third"} {
+				w.advanceWallTime(time.Second)
+				w.rejoinTeacher(sessionID)
+				w.moderateAsOperator(signaling.ActionBan, "banned")
+				w.moderateAsOperator(signaling.ActionEnd, "")
+				require.False(t, w.HasBans())
+			}
+		})
 	}
 }

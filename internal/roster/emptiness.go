@@ -21,13 +21,13 @@ func (r *Roster) GetEmptyDurations(wallTime time.Time) (emptyDuration, unusedDur
 	return emptyDuration, emptyDuration
 }
 
-// HasBansForStartAfter reports whether a lesson that began early has bans, or has left them
+// HasDecisionsForStartAfter reports whether a lesson that began early has decisions, or has left them
 // at its end, and its scheduled start is after wallTime.
-func (r *Roster) HasBansForStartAfter(wallTime time.Time) bool {
+func (r *Roster) HasDecisionsForStartAfter(wallTime time.Time) bool {
 	lesson := &r.head.Lesson
 	// A start that is further from the last departure is that of a later lesson.
 	isEndedEarly := lesson.ID == 0 && wallTime.UnixMilli() < lesson.NextStartUnixMs && lesson.NextStartUnixMs <= r.head.EmptySinceUnixMs+earlyArrivalMs
-	return r.HasBans() && (isEndedEarly || lesson.HasOnlyPreviousTeachers && wallTime.UnixMilli() < lesson.ScheduleStartUnixMs)
+	return (isEndedEarly || lesson.HasOnlyPreviousTeachers && wallTime.UnixMilli() < lesson.ScheduleStartUnixMs) && r.hasDecisions()
 }
 
 // SetLobbyEmpty reports whether no join waits, so that the next commit stores the end of the last wait for a later owner.

@@ -14,7 +14,7 @@ type Lesson struct {
 	ID int64
 	// IsTeacherAbsent is set from the departure of the last teacher until a teacher joins.
 	IsTeacherAbsent bool
-	// HasOnlyPreviousTeachers is set from the replacement of the previous lesson until another teacher joins.
+	// HasOnlyPreviousTeachers is set if the lesson's first teachers are those of the previous one, until another teacher joins.
 	HasOnlyPreviousTeachers bool
 	// LastEviction and LastEvictedID are set from the removal or ban of the only student or viewer until one joins.
 	LastEviction  EndReason
@@ -64,8 +64,11 @@ func (input *lessonInput) setWallTime(unixMs int64) {
 func (r *Roster) GetLesson() Lesson { return r.head.Lesson }
 
 // HasLessonState reports whether a member could tell this roster from that of a new meeting.
-func (r *Roster) HasLessonState() bool {
-	if r.head.IsEnded || r.head.Settings != (signaling.Settings{}) || len(r.chat.batches) > 0 || r.banCount > 0 {
+func (r *Roster) HasLessonState() bool { return r.head.IsEnded || r.hasDecisions() }
+
+// hasDecisions reports whether the roster has a setting, mute, permission, ban or chat.
+func (r *Roster) hasDecisions() bool {
+	if r.head.Settings != (signaling.Settings{}) || len(r.chat.batches) > 0 || r.banCount > 0 {
 		return true
 	}
 	for _, element := range r.records {
@@ -214,8 +217,10 @@ func (d *draft) closeLesson() {
 			}
 		}
 	}
+	previousLessonID := d.head.PreviousLessonID
 	d.endLesson()
 	if keepsBans {
+		d.head.PreviousLessonID = previousLessonID
 		d.editPreviousBans(func(previous Participant, edited *Participant) {
 			edited.HasPreviousBan = previous.HasPreviousBan
 			if !previous.IsBannedByPolicy || !slices.Contains(policyBannedIDs, previous.ID) {
@@ -227,6 +232,7 @@ func (d *draft) closeLesson() {
 
 // endLesson writes no record of a former member: the higher LessonNumber makes its decisions void.
 func (d *draft) endLesson() {
+	d.recordPreviousLesson()
 	d.head.Lesson = Lesson{ScheduleStartUnixMs: d.head.Lesson.getBoundStart(), NextStartUnixMs: d.head.Lesson.NextStartUnixMs}
 	d.head.Settings = signaling.Settings{}
 	d.head.LessonNumber, d.head.LegacyRevision = d.head.LessonNumber+1, 0

@@ -38,6 +38,8 @@ type Head struct {
 	LegacyRevision uint64
 	// ClosedLessonID is the last lesson that signaling.ActionEnd has ended.
 	ClosedLessonID int64
+	// PreviousLessonID is the last ended lesson of an earlier period. It is zero once a lesson of the next period's own teacher has ended.
+	PreviousLessonID int64
 	// IndexLimit is at least every member index that was ever committed.
 	IndexLimit uint32
 	// LastHandOrder is at least every Member.HandOrder.

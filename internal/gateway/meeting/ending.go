@@ -52,7 +52,7 @@ func (m *Meeting) checkEmptiness() {
 	}
 	lessonTimeout, timeout := emptyTimeout, emptyTimeout
 	switch {
-	case m.now < m.ending.earliestEndTime || m.roster.HasBansForStartAfter(m.services.System.ReadWallClock().Add(-restrictedTimeout)):
+	case m.now < m.ending.earliestEndTime || m.roster.HasDecisionsForStartAfter(m.services.System.ReadWallClock().Add(-restrictedTimeout)):
 		return
 	case m.roster.GetVersion() == 0:
 		timeout = unusedTimeout

@@ -34,6 +34,8 @@ type modelDriver struct {
 	random  *rand.Rand
 	clients []*modelClient
 	trace   []string
+	// handleDeletion follows each deletion of the meeting.
+	handleDeletion func()
 }
 
 func chooseElement[T any](random *rand.Rand, elements []T) T {
@@ -99,6 +101,7 @@ func (d *modelDriver) recreateDeletedMeeting() {
 		return
 	}
 	d.appendTrace("  meeting deleted")
+	d.handleDeletion()
 	d.owner.Stop()
 	store := rostertest.NewStore()
 	store.SetVersion(d.store.AdvanceEpoch(false))

@@ -44,8 +44,8 @@ type modelLesson struct {
 	// evictedID is the only student or viewer, from its removal or ban until one joins. evictionStatus is its status.
 	evictedID      string
 	evictionStatus sessionStatus
-	// previousTeacherIDs have stayed from the previous lesson. previousBannedIDs are refused until the scheduled start.
-	previousTeacherIDs, previousBannedIDs map[string]bool
+	// teacherIDs have been members. previousBannedIDs are refused until the scheduled start.
+	teacherIDs, previousBannedIDs map[string]bool
 	// policyBannedIDs are those of bannedIDs whom neither a teacher nor the API has banned.
 	policyBannedIDs map[string]bool
 }
@@ -53,6 +53,8 @@ type modelLesson struct {
 // meetingModel is a sequential specification of docs/lessons.md and docs/protocol.md. It calls no product logic.
 type meetingModel struct {
 	modelLesson
+	// previousTeacherIDs taught the last lesson of an earlier period. The deletion of the meeting clears it.
+	previousTeacherIDs map[string]bool
 	// wasEnded is set from an end until a lesson or the next period starts, or the meeting is deleted.
 	wasEnded bool
 	// hasExpiredLobby is set from the timeout of a lesson whose lobby has a waiting client until the next lesson starts.
@@ -68,7 +70,14 @@ type meetingModel struct {
 }
 
 func (m *meetingModel) resetLesson() {
-	m.modelLesson = modelLesson{previousTeacherIDs: map[string]bool{}, admittedIDs: map[string]bool{}, bannedIDs: map[string]bool{}, permissions: map[string]signaling.Permission{}}
+	switch {
+	case !m.isRunning || m.isProvisional():
+	case m.schedule != nil && time.Now().Before(m.schedule.startTime):
+		m.previousTeacherIDs = nil
+	default:
+		m.previousTeacherIDs = m.teacherIDs
+	}
+	m.modelLesson = modelLesson{teacherIDs: map[string]bool{}, admittedIDs: map[string]bool{}, bannedIDs: map[string]bool{}, permissions: map[string]signaling.Permission{}}
 	m.policyBannedIDs = map[string]bool{}
 }
 
@@ -177,7 +186,7 @@ func (m *meetingModel) replaceLesson() {
 			m.previousBannedIDs = previous.bannedIDs
 		}
 		for id := range m.members {
-			m.hadTeacher, m.hasOnlyPreviousTeachers, m.admittedIDs[id], m.previousTeacherIDs[id] = true, true, true, true
+			m.hadTeacher, m.hasOnlyPreviousTeachers, m.admittedIDs[id], m.teacherIDs[id] = true, true, true, true
 		}
 	}
 }
@@ -234,11 +243,11 @@ func (m *meetingModel) getEmptyTimeout() time.Duration {
 	return 10 * time.Minute
 }
 
-// hasBansOfEarlyStart reports whether an empty meeting keeps the bans of a lesson that began early, and that lesson
+// hasDecisionsOfEarlyStart reports whether an empty meeting keeps the decisions of a lesson that began early, and that lesson
 // unless it was ended. It does so until 10 minutes after the scheduled start.
-func (m *meetingModel) hasBansOfEarlyStart() bool {
+func (m *meetingModel) hasDecisionsOfEarlyStart() bool {
 	isEarly := !m.isRunning || m.hasOnlyPreviousTeachers && m.schedule == m.nearest
-	return isEarly && len(m.bannedIDs) > 0 && time.Since(m.nearest.startTime) < 10*time.Minute
+	return isEarly && m.getEmptyTimeout() == 10*time.Minute && time.Since(m.nearest.startTime) < 10*time.Minute
 }
 
 // listJoinOutcomes returns the statuses that the documents allow for a new or waiting join with an unexpired token.
@@ -289,7 +298,8 @@ func (m *meetingModel) addMember(claims auth.Claims, state signaling.MemberState
 	id := claims.ParticipantID
 	m.members[id], m.admittedIDs[id] = &signaling.Member{ID: id, Role: claims.Role, MemberState: state}, true
 	if m.wasEnded = false; claims.Role == signaling.RoleTeacher {
-		m.hadTeacher, m.hasOnlyPreviousTeachers = true, m.hasOnlyPreviousTeachers && m.previousTeacherIDs[id]
+		isEarly := m.hasOnlyPreviousTeachers || !m.hadTeacher && m.schedule != nil && m.isBeforeStart() && time.Until(m.schedule.startTime) <= 15*time.Minute
+		m.hadTeacher, m.teacherIDs[id], m.hasOnlyPreviousTeachers = true, true, isEarly && m.previousTeacherIDs[id]
 	} else {
 		m.evictedID = ""
 	}

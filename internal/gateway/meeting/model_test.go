@@ -70,6 +70,7 @@ func newModelRun(c *fakeCluster, seed uint64) *modelRun {
 		model:       meetingModel{members: map[string]*signaling.Member{}, statuses: map[string]sessionStatus{}},
 	}
 	r.model.resetLesson()
+	r.handleDeletion = func() { r.model.previousTeacherIDs = nil }
 	// checkJoins relies on this order: the join of a teacher admits those who wait.
 	for index, role := range []signaling.Role{signaling.RoleTeacher, signaling.RoleTeacher, signaling.RoleStudent, signaling.RoleStudent, signaling.RoleStudent, signaling.RoleViewer} {
 		id := fmt.Sprint(role, "-", index)
@@ -293,7 +294,7 @@ func (r *modelRun) advanceIdle(duration time.Duration) {
 	if r.advance(duration); len(r.model.members) == 0 {
 		hasWaitingClient := slices.ContainsFunc(r.clients, func(c *modelClient) bool { return c.status == statusWaiting })
 		r.model.hasExpiredLobby = r.model.hasExpiredLobby || (r.model.settings.Lobby && hasWaitingClient)
-		if !r.model.hasBansOfEarlyStart() {
+		if !r.model.hasDecisionsOfEarlyStart() {
 			r.model.resetLesson()
 		}
 	}

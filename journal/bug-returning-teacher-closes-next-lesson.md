@@ -1,0 +1,13 @@
+# returning-teacher-closes-next-lesson
+
+**Found by** the model tester `t3-record`.
+
+**How it showed.** The previous teacher left, returned before the next start, and then left or sent `end`. The next class's lobby got `meeting_ended`, and a ban was deleted.
+
+**Cause.** Only a teacher who was present at the replacement counted as the previous lesson's.
+
+**Fix.** The head keeps the ID of the previous period's lesson. A teacher with a session since then is one of its teachers. A deleted meeting has no sessions, so a teacher who returns after that is not recognized.
+
+**Cost.** One more field in the head. The rule compares join times, so a takeover by a slow clock can hide such a teacher.
+
+**Test.** `TestReturningTeacherDoesNotCloseNextLesson`, `TestReturningTeacherEndsLessonThatDidNotBeginEarly`. The lesson model has the same rule.
