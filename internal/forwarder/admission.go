@@ -50,12 +50,10 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 	publisherCost := senders.ComputeCost().Subtract(m.senders.ComputeCost())
 	r.setIdleTiles(added, cost, admit.Tiles)
 	r.setIdleCamera(added, admit.HasNoSource)
-	// A retained reservation is part of the committed cost, so it cannot be refused.
+	// A retained reservation is part of the committed cost, so only its handshake can be refused.
 	member, addedCost := memberKey{m.id, admit.Transport.GetMemberIndex()}, cost.Add(publisherCost)
 	retained, isRetained := r.retainedReservations[member]
 	if isRetained = isRetained && retained.cost.Max(cost) == retained.cost; isRetained {
-		r.dropRetainedReservation(member)
-		r.budget.ReplaceCost(budget.Cost{}, addedCost)
 		addedCost = budget.Cost{}
 	}
 	added.isPreemptible = admit.IsPreemptible && !isRetained
@@ -69,6 +67,10 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 		r.clearIdleCosts(added)
 		r.refusalCount++
 		return err
+	}
+	if isRetained {
+		r.dropRetainedReservation(member)
+		r.budget.ReplaceCost(budget.Cost{}, cost.Add(publisherCost))
 	}
 	m.senders, added.reservation, added.loopIndex = senders, cost, r.balancer.selectLoop(m.loopIndexes)
 	r.setViewerCost(m, added, cost)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 // A gallery's base layers reserve 1,592 kbps, and take 232 kbps with one tile. The base capacity is 2,125 kbps.
@@ -124,4 +125,18 @@ func TestFirstTransportTakesOverTheReservationWithoutMedia(t *testing.T) {
 	f.subscribeGallery(2, gallerySlotCount)
 	require.Equal(t, 1, f.subscribeGallery(1, gallerySlotCount))
 	require.Equal(t, 2, f.findLastPreemptedMember())
+}
+
+func TestRefusedHandshakeLeavesRetainedReservationUnchanged(t *testing.T) {
+	f := startOvercommittedForwarder(t)
+	f.releaseGallery(1)
+	// A handshake that ends in an hour makes every join wait too long.
+	require.NoError(t, f.registry.budget.AdmitHandshake(f.registry.system.ReadClock()+time.Hour, budget.KindRehoming, budget.Cost{}))
+	expectedCost := f.registry.budget.GetCommitted()
+	requireRefusal(t, f.executeAdmit(&clusterpb.Admit{
+		Transport: makeGalleryKey(1), AdmissionClass: clusterpb.AdmissionClass_ADMISSION_CLASS_RUNNING_MEETING, SlotLayers: make([]uint32, gallerySlotCount),
+		Parameters: &clusterpb.TransportParameters{RemoteFingerprint: make([]byte, 32), VideoSlotCount: gallerySlotCount},
+	}), signaling.CodeOverloaded, "handshake would wait")
+	require.NotNil(t, f.admitGallery(1, false).GetAdmitted())
+	require.Equal(t, expectedCost, f.registry.budget.GetCommitted())
 }
