@@ -26,7 +26,7 @@ func (e *Engine) Moderate(now time.Duration, moderate signaling.Moderate) uint64
 	return e.membership.submitRosterRequest(now, message)
 }
 
-// SendChat submits a chat message and returns the request's ID.
+// SendChat submits a chat message and returns the request's ID. Messages keep their order, but other requests do not wait for them.
 func (e *Engine) SendChat(now time.Duration, text string) uint64 {
 	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Chat: &signaling.Chat{Text: text}})
 }
@@ -50,7 +50,8 @@ func (m *membership) submitRosterRequest(now time.Duration, message *signaling.C
 	if err := checkMessageSize(message); err != nil {
 		m.requests.reportOutcome(now, r, 0, err)
 	} else if !m.isClosed {
-		m.requests.roster = append(m.requests.roster, r)
+		queue := m.requests.selectQueue(r)
+		*queue = append(*queue, r)
 		m.sendWaitingRequests(now)
 	}
 	return message.RequestID
@@ -64,9 +65,15 @@ func (m *membership) sendWaitingRequests(now time.Duration) {
 	if m.connection.isJoined && m.requests.isReadyToSend(now, r.offer) {
 		m.requests.startAttempt(now, r.offer, &signaling.ClientMessage{Offer: m.media.buildOffer()})
 	}
-	if m.connection.isJoined && len(r.roster) > 0 && m.requests.isReadyToSend(now, r.roster[0]) {
-		message := *r.roster[0].message
-		m.requests.startAttempt(now, r.roster[0], &message)
+	// The chat goes first, because the roster request may end the session.
+	m.sendFirstRequest(now, r.chat)
+	m.sendFirstRequest(now, r.roster)
+}
+
+func (m *membership) sendFirstRequest(now time.Duration, queue []*request) {
+	if r := getFirstRequest(queue); m.connection.isJoined && m.requests.isReadyToSend(now, r) {
+		message := *r.message
+		m.requests.startAttempt(now, r, &message)
 	}
 }
 
@@ -150,15 +157,15 @@ func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signa
 		}
 		return
 	}
+	isSessionOver := refusal.Code == signaling.CodeSessionEnded || refusal.Code == signaling.CodeSessionReplaced
 	if sent.Chat != nil && r.isUncertain && refusal.LastRequest != nil {
 		// The session has ended, which says nothing about the earlier attempt.
-		m.closeSession(now, refusal)
-		return
+		isSessionOver = true
+	} else {
+		m.requests.finishRequest(now, r, 0, refusal)
 	}
-	m.requests.finishRequest(now, r, 0, refusal)
-	isSessionOver := refusal.Code == signaling.CodeSessionEnded || refusal.Code == signaling.CodeSessionReplaced
 	isLeaving := sent.Leave != nil || len(m.requests.roster) > 0 && m.requests.roster[0].message.Leave != nil
-	if sent.Join != nil {
+	if sent.Join != nil || sent.Chat != nil && isSessionOver {
 		m.requests.applyLastRequest(now, refusal)
 	}
 	switch {

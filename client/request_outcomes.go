@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -30,7 +31,7 @@ func (q *requestTracker) reportOutcome(now time.Duration, r *request, rosterVers
 // applyLastRequest takes the outcome of an unanswered roster request from the error that ends the session.
 func (q *requestTracker) applyLastRequest(now time.Duration, refusal *signaling.Error) {
 	last := refusal.LastRequest
-	if last == nil || len(q.roster) == 0 || q.roster[0].attemptCount == 0 || q.roster[0].message.Chat != nil {
+	if last == nil || len(q.roster) == 0 || q.roster[0].attemptCount == 0 {
 		return
 	}
 	r := q.roster[0]
@@ -44,7 +45,7 @@ func (q *requestTracker) applyLastRequest(now time.Duration, refusal *signaling.
 // getAbandonedError returns the result of a request that was unanswered when the session closed with cause, which may be nil.
 func (q *requestTracker) getAbandonedError(requestID uint64, cause error) error {
 	switch {
-	case requestID != q.uncertainID:
+	case !slices.Contains(q.uncertainIDs, requestID):
 		return cmp.Or(cause, ErrClosed)
 	case cause == nil:
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, ErrClosed)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,4 +106,46 @@ func TestWaitInLobbyThroughAnnouncedGateway(t *testing.T) {
 	h.engine.HandleConnectionClosed(h.now, h.connection, io.EOF)
 	h.advanceTime(time.Millisecond)
 	require.Equal(t, []string{"https://first", "https://announced"}, h.openedURLs)
+}
+
+func TestRateLimitedChatDelaysOnlyLaterChat(t *testing.T) {
+	h := startMember(t)
+	acknowledgeRequest := func(expectedID uint64) {
+		require.Equal(t, expectedID, h.takeMessage().RequestID)
+		h.receive(&signaling.ServerMessage{RequestID: expectedID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: 10}})
+	}
+	firstID, secondID, thirdID := h.engine.SendChat(h.now, "first"), h.engine.SendChat(h.now, "second"), h.engine.SendChat(h.now, "third")
+	h.receive(&signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Error: &signaling.Error{Code: signaling.CodeRateLimited, RetryAfterMs: 500}})
+	acknowledgeRequest(h.engine.Change(h.now, signaling.Change{Microphone: new(false)}))
+	h.advanceTime(500 * time.Millisecond)
+	acknowledgeRequest(firstID)
+	require.Equal(t, secondID, h.takeMessage().RequestID)
+	acknowledgeRequest(h.engine.Leave(h.now))
+	require.True(t, h.engine.IsClosed())
+	require.ErrorIs(t, h.engine.membership.requests.getAbandonedError(secondID, nil), ErrOutcomeUnknown)
+	require.Equal(t, ErrClosed, h.engine.membership.requests.getAbandonedError(thirdID, nil))
+}
+
+func TestReportOutcomesOfOverlappingChatAndLeave(t *testing.T) {
+	t.Run("BothUnanswered", func(t *testing.T) {
+		h := startMember(t)
+		requestIDs := []uint64{h.engine.SendChat(h.now, "text"), h.engine.Leave(h.now)}
+		h.engine.Close(h.now)
+		for _, requestID := range requestIDs {
+			require.ErrorIs(t, h.engine.membership.requests.getAbandonedError(requestID, nil), ErrOutcomeUnknown)
+		}
+	})
+	for name, delay := range map[string]time.Duration{"FirstAttemptRefused": 0, "RepetitionRefused": 2 * answerTimeout} {
+		t.Run(name, func(t *testing.T) {
+			h := startMember(t)
+			chatID, leaveID := h.engine.SendChat(h.now, "text"), h.engine.Leave(h.now)
+			h.advanceTime(delay)
+			h.receive(&signaling.ServerMessage{RequestID: chatID, Error: &signaling.Error{Code: signaling.CodeSessionEnded, LastRequest: &signaling.AppliedRequest{RequestID: leaveID}}})
+			require.True(t, h.engine.IsClosed())
+			require.True(t, slices.ContainsFunc(filterEvents[AttemptEndedEvent](h.events), func(event AttemptEndedEvent) bool {
+				return event.Request.RequestID == leaveID && event.Final && event.Err == nil
+			}))
+			require.Equal(t, delay > 0, errors.Is(h.engine.membership.requests.getAbandonedError(chatID, nil), ErrOutcomeUnknown))
+		})
+	}
 }

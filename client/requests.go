@@ -34,7 +34,7 @@ type request struct {
 	repeatCount int
 }
 
-// requestTracker has three independent requests, so that re-homing never waits for the store.
+// requestTracker has four independent requests, so that re-homing never waits for the store, nor a roster request for the chat.
 type requestTracker struct {
 	*environment
 	connection *gatewayConnection
@@ -44,10 +44,24 @@ type requestTracker struct {
 	join        *request
 	// offer opens the newest transport.
 	offer *request
-	// roster has the acknowledged kinds of request in order of submission. Only its first one is sent.
-	roster []*request
-	// uncertainID is the roster request whose outcome was unknown when the session closed, or zero.
-	uncertainID uint64
+	// roster and chat have the acknowledged kinds of request in order of submission. Only the first one of each is sent.
+	roster, chat []*request
+	// uncertainIDs has the roster and chat requests whose outcomes were unknown when the session closed.
+	uncertainIDs []uint64
+}
+
+func (q *requestTracker) selectQueue(r *request) *[]*request {
+	if r.message.Chat != nil {
+		return &q.chat
+	}
+	return &q.roster
+}
+
+func getFirstRequest(queue []*request) *request {
+	if len(queue) == 0 {
+		return nil
+	}
+	return queue[0]
 }
 
 func (q *requestTracker) allocateRequestID() uint64 {
@@ -56,12 +70,8 @@ func (q *requestTracker) allocateRequestID() uint64 {
 }
 
 // listActiveRequests returns the requests that may be in flight. Entries may be nil.
-func (q *requestTracker) listActiveRequests() [3]*request {
-	active := [3]*request{q.join, q.offer}
-	if len(q.roster) > 0 {
-		active[2] = q.roster[0]
-	}
-	return active
+func (q *requestTracker) listActiveRequests() [4]*request {
+	return [4]*request{q.join, q.offer, getFirstRequest(q.chat), getFirstRequest(q.roster)}
 }
 
 func (q *requestTracker) isReadyToSend(now time.Duration, r *request) bool {
@@ -116,7 +126,8 @@ func (q *requestTracker) finishRequest(now time.Duration, r *request, rosterVers
 	case q.offer:
 		q.offer = nil
 	default:
-		q.roster = slices.Delete(q.roster, 0, 1)
+		queue := q.selectQueue(r)
+		*queue = slices.Delete(*queue, 0, 1)
 	}
 	if r.isInFlight {
 		q.emitEvent(now, AttemptEndedEvent{Request: r.message, Attempt: r.attemptCount, RosterVersion: rosterVersion, Err: cause, Final: true})
@@ -135,10 +146,12 @@ func (q *requestTracker) interruptAttempts(now time.Duration) {
 // abandonAttempts ends the attempts of a closed session.
 func (q *requestTracker) abandonAttempts(now time.Duration) {
 	active := q.listActiveRequests()
-	if len(q.roster) > 0 && (q.roster[0].isInFlight || q.roster[0].isUncertain) {
-		q.uncertainID = q.roster[0].id
+	for _, queue := range [][]*request{q.chat, q.roster} {
+		if r := getFirstRequest(queue); r != nil && (r.isInFlight || r.isUncertain) {
+			q.uncertainIDs = append(q.uncertainIDs, r.id)
+		}
 	}
-	q.join, q.offer, q.roster = nil, nil, nil
+	q.join, q.offer, q.roster, q.chat = nil, nil, nil, nil
 	for _, r := range active {
 		if r != nil && r.isInFlight {
 			q.observer.ObserveEvent(now, AttemptEndedEvent{Request: r.message, Attempt: r.attemptCount, Err: ErrClosed, Final: true})
