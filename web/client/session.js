@@ -83,7 +83,10 @@ export class MeetingSession extends EventTarget {
   #seenVersion = 0;
   /** When the member last received a message. The wall clock also runs while the computer sleeps. */
   #contactUnixMs = 0;
+  /** Whether a replacement session raises the hand. */
   #isHandRaised = false;
+  /** Counts the calls of setHand(false) that have no outcome yet, and that the roster may lag behind. */
+  #pendingLoweringCount = 0;
   /** The forwarders have not confirmed the last action of a teacher. */
   #isEnforcing = false;
   #roster = new Roster();
@@ -230,7 +233,10 @@ export class MeetingSession extends EventTarget {
   /** @param {boolean} isRaised */
   async setHand(isRaised) {
     this.#isHandRaised &&= isRaised;
-    await this.#requests.queueRequest({ change: { hand: isRaised } });
+    if (!isRaised) this.#pendingLoweringCount++;
+    await this.#requests.queueRequest({ change: { hand: isRaised } }).finally(() => {
+      if (!isRaised) this.#pendingLoweringCount--;
+    });
   }
 
   /**
@@ -402,7 +408,7 @@ export class MeetingSession extends EventTarget {
       this.#requests.queueRequest({ change: { hand: true, roster_version: this.#seenVersion } }).catch(() => {});
     }
     this.#seenVersion = Math.max(this.#seenVersion, this.#roster.version, message.joined?.roster_version ?? 0);
-    if (this.self) this.#isHandRaised = Boolean(this.self.hand_order);
+    if (this.self) this.#isHandRaised = Boolean(this.self.hand_order) && this.#pendingLoweringCount === 0;
     this.#chat.handleMessage(message);
     if (message.joined) {
       this.#participantID = message.joined.participant_id;

@@ -174,3 +174,28 @@ test('an admit_all that is repeated after a reconnection omits later arrivals', 
   await teacher.waitForFunction(() => !session.lobby.participants?.some(({ id }) => id === 'early'));
   assert.deepEqual(await teacher.evaluate(() => session.lobby.participants?.map(({ id }) => id)), ['late']);
 });
+
+test('a replacement session restores a raised hand unless the member is lowering it', async (context) => {
+  const { joinAs, teacher } = await startClass(context);
+  const pages = await Promise.all([joinAs('lowering'), joinAs('raised')]);
+  for (const page of pages) await page.evaluate(() => session.setHand(true));
+  await pages[0].evaluate(() => {
+    // Only the change is lost, so the chat message arrives while the roster still has the hand.
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (data) {
+      if (!JSON.parse(data).change) send.call(this, data);
+    };
+    globalThis.lowering = session.setHand(false);
+    return session.sendChat('text').then(() => {
+      signaling.isCut = true;
+      WebSocket.prototype.send = send;
+    });
+  });
+  await setFaults(pages[1], { isCut: true });
+  await teacher.waitForFunction(() => session.members.length === 1);
+  for (const page of pages) await setFaults(page, {});
+  await teacher.waitForFunction(() => session.members.length === 3);
+  await pages[0].evaluate(() => globalThis.lowering);
+  const states = await Promise.all(pages.map(getSettledState));
+  assert.deepEqual(states.map((state) => state.includes('hand_order')), [false, true]);
+});
