@@ -26,7 +26,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - A lost zone takes 3 of 9 witnesses, so for up to 8.5 s nobody holds a witness lease.
 - After a takeover, a member expires if every gateway that it knows refuses it for `member_timeout`, and the new owner is none of them and refuses nobody (bug-owner-omits-own-url.md).
 - The preemption of re-homed members ignores their roles.
-- `path_monitor.js` counts ticks, which a hidden tab slows down. A probe's timeout in Firefox does not avoid the gateway's zone. In Go, a rate-limited chat delays `Change` and `Leave`.
+- `path_monitor.js` counts ticks, which a hidden tab slows down. A probe's timeout in Firefox does not avoid the gateway's zone.
 - Opus at 160 kbps in frames of 10 ms reaches `maxMicrophoneKbps`.
 
 ## Tests and promises to revisit
