@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"hash/crc32"
 
 	"go.etcd.io/bbolt"
@@ -35,6 +36,10 @@ func (g *Gate) readOwnChecksums(_ context.Context, request *clusterpb.ReadChecks
 	}
 	response := &clusterpb.ReadChecksumsResponse{}
 	if server == nil {
+		// A cycle of pages would overflow the stack in bbolt, which recoverDamage cannot recover.
+		if errors.Is(g.verification.verifyDatabase(g.directory.getDatabasePath(memberDirectory)), errInvalidPage) {
+			return response, nil
+		}
 		// readStoppedStatus reports an unreadable directory.
 		_ = viewDatabase(g.directory.getDatabasePath(memberDirectory), func(transaction *bbolt.Tx) error {
 			view := newFileView(transaction)

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"encoding/binary"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -9,7 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestVerificationDoesNotReadUncachedPagesSingly(t *testing.T) {
@@ -18,9 +20,11 @@ func TestVerificationDoesNotReadUncachedPagesSingly(t *testing.T) {
 	database, err := bbolt.Open(path, fileMode, nil)
 	require.NoError(t, err)
 	require.NoError(t, database.Update(func(transaction *bbolt.Tx) error {
-		bucket, err := transaction.CreateBucket([]byte("test"))
+		bucket, err := transaction.CreateBucket(schema.Key.Name())
 		for index := 0; index < 2*pageCount && err == nil; index++ {
-			err = bucket.Put(binary.BigEndian.AppendUint32(nil, uint32(index)), make([]byte, 1500))
+			value, marshalErr := proto.Marshal(&mvccpb.KeyValue{Key: []byte("key"), ModRevision: int64(index), Value: make([]byte, 1500)})
+			require.NoError(t, marshalErr)
+			err = bucket.Put(encodeRevision(int64(index)), value)
 		}
 		return err
 	}))

@@ -8,11 +8,13 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -23,7 +25,10 @@ import (
 // databaseLockTimeout ends the wait for a database that a running member has open.
 const databaseLockTimeout = time.Second
 
-var errDamaged = errors.New("database is damaged")
+var (
+	errDamaged     = errors.New("database is damaged")
+	errInvalidPage = errors.New("invalid page")
+)
 
 // recoverDamage calls read, which reads the database file at path, and converts its panic to errDamaged.
 func recoverDamage(path string, read func() error) (err error) {
@@ -88,33 +93,39 @@ func readDatabaseMetadata(path string) (metadata databaseMetadata, err error) {
 	return metadata, err
 }
 
-// verifyDatabase reads every page in use and every record of the database file at path.
-// It does not call bbolt's Tx.Check, which panics in a goroutine of its own if the file has no free list, as etcd's has not.
+// verifyDatabase checks every page in use, bucket name and record of the database file at path.
+// A start, a Raft snapshot, a backup and a restore accept no database without it.
 func verifyDatabase(path string) error {
-	// bbolt's mapping has no readahead, so a sequential read fills the page cache first.
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(io.Discard, file)
-	if err = errors.Join(err, file.Close()); err != nil {
+	defer file.Close()
+	// bbolt's mapping has no readahead, so a sequential read fills the page cache first.
+	if _, err := io.Copy(io.Discard, file); err != nil {
 		return err
 	}
 	return viewDatabase(path, func(transaction *bbolt.Tx) error {
-		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
-			var previousKey []byte
-			search, hasRevisions := bucket.Cursor(), bytes.Equal(name, schema.Key.Name())
-			return bucket.ForEach(func(key, value []byte) error {
-				// The search reads the keys of the branch pages, which the iteration does not.
-				if foundKey, _ := search.Seek(key); bytes.Compare(previousKey, key) >= 0 || !bytes.Equal(foundKey, key) {
-					return fmt.Errorf("key %.32x of bucket %.32q is out of order", key, name)
-				}
-				if previousKey = key; hasRevisions {
-					return verifyRevision(key, value)
-				}
-				return nil
-			})
-		})
+		if err := verifyPages(file, transaction); err != nil {
+			return fmt.Errorf("%w: %w", errInvalidPage, err)
+		}
+		return transaction.ForEach(verifyBucket)
+	})
+}
+
+func verifyBucket(name []byte, bucket *bbolt.Bucket) error {
+	if bytes.Equal(name, schema.Key.Name()) {
+		return bucket.ForEach(verifyRevision)
+	}
+	index := slices.IndexFunc(schema.AllBuckets, func(known backend.Bucket) bool { return bytes.Equal(name, known.Name()) })
+	if index < 0 {
+		return fmt.Errorf("bucket name %.32q is unknown", name)
+	}
+	return bucket.ForEach(func(key, value []byte) error {
+		if !isValidMetadata(bucket.Tx(), schema.AllBuckets[index], key, value) {
+			return fmt.Errorf("bucket %q has the invalid record %.32q: %.256q", name, key, value)
+		}
+		return nil
 	})
 }
 

@@ -41,7 +41,7 @@ func (g *Gate) verifySnapshot(ctx context.Context, path, senderName string) erro
 	if err != nil {
 		return err
 	}
-	if err := verifyMetadata(path, g.identity, metadata.base); err != nil {
+	if err := verifyMembers(path, g.identity, metadata.base); err != nil {
 		return err
 	}
 	peers, closePeers, err := dialGates(g.environment, g.options.Name)

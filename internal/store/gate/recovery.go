@@ -160,7 +160,7 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 		return fmt.Errorf("its copy ends at %+v, before its position %+v or commit index %d", last, choice.source.last, state.commitIndex)
 	}
 	stagedPath := g.directory.getDatabasePath(stagingDirectory)
-	if err := verifyMetadata(stagedPath, g.identity, state.base); err != nil {
+	if err := verifyMembers(stagedPath, g.identity, state.base); err != nil {
 		return err
 	}
 	// Restores by an earlier release have no ID, so two of them can differ in one generation.
