@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -18,7 +19,8 @@ func StartThreeMembers(t *testing.T) []*store.Member {
 	var peers []store.Peer
 	var listeners []net.Listener
 	for index := range 3 {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		// On 127.0.0.1, another socket could take the port before the member binds it.
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", nodetest.ChooseAddress().String()+":0")
 		require.NoError(t, err)
 		listeners = append(listeners, listener)
 		peers = append(peers, store.Peer{Name: fmt.Sprint("member-", index), Address: listener.Addr().String()})
