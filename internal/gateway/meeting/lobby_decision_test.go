@@ -215,8 +215,29 @@ func TestRetryOfAdmitAllOmitsArrivalsAfterItsLobbyVersion(t *testing.T) {
 			c.advance(stepDuration)
 			require.NotNil(t, waiting.findAnswer().Joined, "%d takeovers", takeoverCount)
 			require.NotNil(t, later.findAnswer().Waiting, "%d takeovers", takeoverCount)
+			request.LobbyVersion = teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby.Version
+			unannounced := c.addWaitingStudent("unannounced")
 			teacher.request(request)
-			require.NotNil(t, later.findAnswer().Joined, "a first attempt admits the whole lobby")
+			require.NotNil(t, later.findAnswer().Joined)
+			require.NotNil(t, unannounced.findAnswer().Joined, "a prompt request admits the whole lobby")
+		})
+	}
+}
+
+func TestDelayedFirstAttemptOfAdmitAllOmitsLaterArrivals(t *testing.T) {
+	for _, isResumed := range []bool{true, false} {
+		runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+			c.advance(lobbyInterval)
+			lobby := teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby
+			later := c.addWaitingStudent("later")
+			if isResumed {
+				teacher.resume()
+			} else {
+				c.advance(2 * signaling.HeartbeatTimeout)
+			}
+			teacher.request(signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}, LobbyVersion: lobby.Version})
+			require.NotNil(t, waiting.findAnswer().Joined, "isResumed is %v", isResumed)
+			require.NotNil(t, later.findAnswer().Waiting, "isResumed is %v", isResumed)
 		})
 	}
 }
