@@ -1,0 +1,20 @@
+# separate-links-limited-together
+
+**Found by** a model developer, in the simulator. It has not been run on real processes.
+
+**How it showed.** Every viewer of one provider starts a download at the same time, on a separate link of 15 to 20 Mbit/s with a 100 ms queue. 70% of the links then fall to 300 to 500 kbps. Tiles on the other links freeze. In 16 unused seeds:
+
+| Variant | Seeds with such a freeze | Freezes | Longest |
+|---|---|---|---|
+| As described | 16 | 652 | 4.9 s |
+| Without the collapse | 15 | 245 | 1.9 s |
+| Without downloads on the other links | 0 | 0 | |
+| Without provider groups | 0 | 0 | |
+
+**Cause.** By these variants and by reading, not traced: equal queues give the downloads equal delays, so the group takes them for one bottleneck. Its share limits the base layers, and falls with the rate that the collapsed links deliver. `YieldsToDownload` exempts only viewers whose estimate is below their demand.
+
+**Fix.** **Open.**
+
+**Failed attempt.** Exempting the base layers of every viewer that has detected other traffic left 77 freezes in 11 of those seeds, of up to 3.7 s.
+
+**Test.** `TestCollapseOfSeparateLinksFreezesNoOtherViewer/with-provider-groups` is expected to fail.
