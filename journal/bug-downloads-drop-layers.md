@@ -12,6 +12,7 @@
 
 - Sparing every viewer that uses under a quarter of its link, or whose share of it has not risen: collapses of shared links got worse.
 - Still cutting at an overflow: beside repeated slow starts the mean rate fell from about 900 to 450 kbps. It is now 900 to 1,375.
+- Postponing a trial only above `repeatedCutDelay`, unless media can fill the queue: the ratio of `simultaneous-downloads` stayed at 0.914 in 16 unused seeds.
 
 **Result.** In the simulator, on 16 unused seeds, the enhancement ratio after the route change rises from 0.962 to 0.987.
 
