@@ -37,3 +37,15 @@ func TestClosingLeaderHandsOverBeforeItWaitsForClients(t *testing.T) {
 	<-isClosed
 	require.Less(t, handoverTime, leader.GetServer().Cfg.ReqTimeout())
 }
+
+func TestClosingLeaderPassesOverASilentMember(t *testing.T) {
+	t.Parallel()
+	members := storetest.StartThreeMembers(t)
+	leaderIndex := slices.IndexFunc(members, (*store.Member).IsLeader)
+	leader, silent, working := members[leaderIndex], members[(leaderIndex+1)%3], members[(leaderIndex+2)%3]
+	silent.GetServer().PauseSending()
+	startTime := time.Now()
+	go leader.Close()
+	require.NoError(t, working.WaitForLeadership(t.Context(), true))
+	require.Less(t, time.Since(startTime), leader.GetServer().Cfg.ReqTimeout())
+}

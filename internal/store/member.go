@@ -122,8 +122,8 @@ func (m *Member) stopServer() {
 	_ = m.client.Close() // An in-process client has no connection whose closing could fail.
 	select {
 	case <-m.etcd.Server.ReadyNotify():
-		// etcd's Close repeats this, but first waits 6 s for the connection of any lost client.
-		_ = m.etcd.Server.TryTransferLeadershipOnShutdown()
+		// etcd's Close also transfers, but waits 6 s for any lost client, and 6 s for a silent successor.
+		_ = m.TransferLeadership(context.Background())
 	default:
 		// etcd's Close waits until the server is ready or stopping, and without a quorum it never becomes ready.
 		m.etcd.Server.HardStop()

@@ -1,7 +1,5 @@
 /** @import { ErrorBody, GatewayList, RequestBody, ServerMessage } from './messages.js' */
-
-import { buildHTTPURL, requestGateway } from './gateway_probe.js';
-import { StallMonitor } from './stall_monitor.js';
+/** @import { StallMonitor } from './stall_monitor.js' */
 
 const SIGNALING_PATH = '/v1/signal?fragments=1';
 const SUBPROTOCOL = 'galemeet.v1';
@@ -60,6 +58,8 @@ export function createEndedError() {
  * @property {(connectionSequence: number) => object} createJoin Returns the join message of a new WebSocket.
  * @property {() => string | undefined} findSilentZone Returns the zone of a forwarder whose media has stopped.
  * @property {(gatewayURL: string, timeoutMs: number) => Promise<boolean>} [probeGateway] Precedes a WebSocket to a gateway whose last one did not open.
+ * @property {StallMonitor} [stallMonitor]
+ * @property {(gatewayURL: string, path: string, body: string) => void} sendBeacon
  * @property {(message: ServerMessage) => void} onMessage
  * @property {(error: SignalingError | null) => void} onInterrupted The connection will be retried.
  * @property {(error: SignalingError) => void} onFailed The connection will not be retried.
@@ -95,7 +95,6 @@ export class GatewayConnection {
   #unopenedURLs = new Set();
   /** @type {Promise<boolean> | undefined} The probe whose success opens the next WebSocket. */
   #probe;
-  #stallMonitor = new StallMonitor((gatewayURL) => requestGateway(gatewayURL, this.#connectTimeoutMs));
   #isJoined = false;
   #hasJoined = false;
   /** True from a resume until its answer or sendWhileResuming. */
@@ -226,7 +225,7 @@ export class GatewayConnection {
     }
     const join = { ...this.#listener.createJoin(++this.#connectionSequence), offer: undefined };
     const messages = [{ request_id: ++this.#lastRequestID, join }, { request_id: ++this.#lastRequestID, ...body }];
-    navigator.sendBeacon?.(buildHTTPURL(this.listGatewayURLs()[0], SIGNALING_PATH), JSON.stringify(messages));
+    this.#listener.sendBeacon(this.listGatewayURLs()[0], SIGNALING_PATH, JSON.stringify(messages));
   }
 
   /** @param {number} requestID */
@@ -258,12 +257,12 @@ export class GatewayConnection {
     this.#setRemainingSilence(this.#connectTimeoutMs);
     this.#heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
     this.#openTimeMs = performance.now();
-    this.#stallMonitor.startWait(gatewayURL);
+    this.#listener.stallMonitor?.startWait(gatewayURL, this.#connectTimeoutMs);
     socket.onopen = () => {
-      this.#stallMonitor.startWait(gatewayURL);
       this.#roundTripMs = Math.min((performance.now() - this.#openTimeMs) / HANDSHAKE_ROUND_TRIP_COUNT, MAX_ROUND_TRIP_MS);
       this.#unopenedURLs.delete(gatewayURL);
       this.#connectTimeoutMs = CONNECT_TIMEOUT_MS;
+      this.#listener.stallMonitor?.startWait(gatewayURL, this.#connectTimeoutMs);
       this.#remainingSilenceMs = Math.max(this.#remainingSilenceMs, this.#getSilenceTimeoutMs());
       socket.onclose = () => this.#reconnect(null);
       this.#joinRequestID ||= ++this.#lastRequestID;
@@ -284,7 +283,7 @@ export class GatewayConnection {
     let [prefix, unreportedBytes, reportTimeMs] = ['', 0, performance.now()];
     socket.binaryType = 'arraybuffer';
     socket.onmessage = ({ data }) => {
-      this.#stallMonitor.endWait();
+      this.#listener.stallMonitor?.endWait();
       unreportedBytes += data.byteLength ?? data.length;
       if (unreportedBytes >= PROGRESS_REPORT_BYTES && performance.now() - reportTimeMs >= PROGRESS_REPORT_INTERVAL_MS) {
         [unreportedBytes, reportTimeMs] = [0, performance.now()];
@@ -346,7 +345,7 @@ export class GatewayConnection {
       this.#failureCount = 0;
       this.#addGateways(message.waiting);
     }
-    if (message.joined || message.waiting) this.#stallMonitor.permitRequest();
+    if (message.joined || message.waiting) this.#listener.stallMonitor?.permitRequest();
     this.#listener.onMessage(message);
     this.#pendingRequests.get(requestID)?.resolve(message);
     this.#pendingRequests.delete(requestID);
@@ -409,7 +408,7 @@ export class GatewayConnection {
   #checkLiveness() {
     const elapsedMs = globalThis.document?.hidden ? Math.min(performance.now() - this.#livenessTimeMs, HIDDEN_TIMER_INTERVAL_MS) : LIVENESS_INTERVAL_MS;
     this.#setRemainingSilence(this.#remainingSilenceMs - elapsedMs);
-    if (this.#stallMonitor.detectStall(elapsedMs)) {
+    if (this.#listener.stallMonitor?.detectStall(elapsedMs)) {
       this.#unopenedURLs.delete(this.#gatewayURLs[this.#gatewayIndex]);
       this.handleAddressChange();
     }
@@ -453,7 +452,7 @@ export class GatewayConnection {
     }
     this.#socket = null;
     this.#probe = undefined;
-    this.#stallMonitor.endWait();
+    this.#listener.stallMonitor?.endWait();
     this.#isJoined = this.#isResuming = false;
   }
 }

@@ -5,12 +5,13 @@
 
 import { ChatReceiver } from './chat.js';
 import { GatewayConnection, SignalingError } from './connection.js';
-import { probeGateway } from './gateway_probe.js';
+import { buildHTTPURL, probeGateway, requestGateway } from './gateway_probe.js';
 import { MediaConnection } from './media.js';
 import { Publications } from './publications.js';
 import { RequestQueues } from './requests.js';
 import { Roster } from './roster.js';
 import { getSourceID } from './sources.js';
+import { StallMonitor } from './stall_monitor.js';
 import { IS_FIREFOX } from './transport.js';
 import { OWN_SOURCE_ID } from './voice_activity.js';
 
@@ -301,6 +302,8 @@ export class MeetingSession extends EventTarget {
       createJoin: (connectionSequence) => this.#createJoin(connectionSequence),
       findSilentZone: () => this.#media.findSilentForwarder()?.zone,
       probeGateway: IS_FIREFOX ? probeGateway : undefined,
+      stallMonitor: new StallMonitor(requestGateway),
+      sendBeacon: (gatewayURL, path, body) => navigator.sendBeacon?.(buildHTTPURL(gatewayURL, path), body),
       onMessage: (message) => this.#handleMessage(message),
       onInterrupted: (error) => this.#handleInterruption(error),
       onFailed: (error) => this.#handleFailure(error),

@@ -9,17 +9,20 @@ export class StallMonitor {
   #requestGateway;
   /** At most one request belongs to each join or resume, so that waiting clients add little to an overload. */
   #hasRequested = false;
-  /** @type {{gatewayURL: string, remainingMs: number, isAnswered: boolean} | null} The time since the WebSocket's last progress. */
+  /** @type {{gatewayURL: string, requestTimeoutMs: number, remainingMs: number, isAnswered: boolean} | null} The time since the WebSocket's last progress. */
   #wait = null;
 
-  /** @param {(gatewayURL: string) => Promise<boolean>} requestGateway Resolves with whether the gateway has answered. */
+  /** @param {(gatewayURL: string, timeoutMs: number) => Promise<boolean>} requestGateway Resolves with whether the gateway has answered. */
   constructor(requestGateway) {
     this.#requestGateway = requestGateway;
   }
 
-  /** @param {string} gatewayURL That of a WebSocket that has just been created, or has just opened. */
-  startWait(gatewayURL) {
-    this.#wait = this.#hasRequested ? null : { gatewayURL, remainingMs: STALL_TIMEOUT_MS, isAnswered: false };
+  /**
+   * @param {string} gatewayURL That of a WebSocket that has just been created, or has just opened.
+   * @param {number} requestTimeoutMs
+   */
+  startWait(gatewayURL, requestTimeoutMs) {
+    this.#wait = this.#hasRequested ? null : { gatewayURL, requestTimeoutMs, remainingMs: STALL_TIMEOUT_MS, isAnswered: false };
   }
 
   endWait() {
@@ -41,7 +44,7 @@ export class StallMonitor {
     if (wait.isAnswered) return true;
     [wait.remainingMs, this.#hasRequested] = [Infinity, true];
     const startTimeMs = performance.now();
-    this.#requestGateway(wait.gatewayURL).then((isAnswered) => {
+    this.#requestGateway(wait.gatewayURL, wait.requestTimeoutMs).then((isAnswered) => {
       // TCP may still be repairing the WebSocket, which therefore gets the time that a replacement's handshakes would take.
       if (isAnswered) Object.assign(wait, { isAnswered, remainingMs: performance.now() - startTimeMs });
     });

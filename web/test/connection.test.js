@@ -1,6 +1,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { GatewayConnection } from '../client/connection.js';
+import { requestGateway } from '../client/gateway_probe.js';
+import { StallMonitor } from '../client/stall_monitor.js';
 
 /** Opens a connection with mock timers and mock WebSockets. */
 function openConnection(context, silentZone, probeGateway) {
@@ -16,7 +18,7 @@ function openConnection(context, silentZone, probeGateway) {
     send() {}
     close() {}
   };
-  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), findSilentZone: () => silentZone, probeGateway, onMessage() {}, onInterrupted: (error) => errors.push(error) });
+  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), findSilentZone: () => silentZone, probeGateway, stallMonitor: new StallMonitor(requestGateway), onMessage() {}, onInterrupted: (error) => errors.push(error) });
   connection.open();
   return { connection, sockets, errors };
 }

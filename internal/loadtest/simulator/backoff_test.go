@@ -45,6 +45,10 @@ func TestViewersKeepLayersAtDelayOfTheirOwnLinks(t *testing.T) {
 			name: "simultaneous-downloads", seedCount: knownBugSeedCount, knownBug: "downloads-drop-layers", failurePattern: `aggregate_enhancement_ratio .* FAIL`,
 			scenario: buildBackoffScenario(2, 6, distantLink, download, "min_aggregate_enhancement_ratio: 0.95"),
 		},
+		{
+			name: "simultaneous-downloads-on-narrow-links", seedCount: knownBugSeedCount, knownBug: "downloads-hold-base-layer", failurePattern: `aggregate_enhancement_ratio .* FAIL`,
+			scenario: buildBackoffScenario(1, 5, "downlink_kbps: 4000, rtt_ms: 40, queue_ms: 200", download, "min_aggregate_enhancement_ratio: 0.9"),
+		},
 	})
 }
 
@@ -73,6 +77,16 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 	}
 	runRegressionCases(t, []regressionCase{
 		{name: "freezes-are-brief", scenario: buildSharedLink(5, 500, collapse)},
+		{
+			name: "five-viewers-fit-in-time", scenario: buildSharedLink(5, 500, collapse),
+			seedCount: 24, knownBug: "shared-link-late-downshift", failurePattern: "PROMISE 10 BROKEN",
+		},
+		{
+			name: "upshift-after-recovery", seedCount: knownBugSeedCount, knownBug: "shared-link-slow-upshift", failurePattern: `recovery_to_reference_s .* FAIL`,
+			scenario: buildBackoffScenario(1, 4, "downlink_kbps: 50000, rtt_ms: 30, queue_ms: 100",
+				"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 5000], [10.1, 400], [20, 400], [20.1, 5000]]}", "max_recovery_to_reference_s: 2") +
+				"provider_groups: [{name: home, share: 1, shared_queue_ms: 250}]\n",
+		},
 		{
 			name: "short-queue", scenario: buildSharedLink(5, 100, collapse),
 			seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL|PROMISE 10 BROKEN|reference tile .* was suspended`,
