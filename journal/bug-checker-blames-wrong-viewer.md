@@ -22,6 +22,8 @@ Omitting all time until a picture actually got through was measured and not adop
 
 **Result.** The tester's scenario passes 40 of 40 seeds with or without the records, because publishers now send copies. With uplinks of 400 kbps and 4% loss, 30 seeds had 230 late downshifts before and have 138 now. In the two of those that were examined, the layers fit within 1 s and repairs are slower than one round trip: that is bug-distant-uplink-loss.md.
 
+**Review.** The model tester `t3-lessons` found no way for the omission to hide a forwarder's fault. It noted that the acceptance check has no such exception, and that the omitted time has no limit.
+
 **Cost.** Earlier binaries cannot read the new records. Histories without them omit no picture.
 
 **Test.** `TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink`, `TestUplinkRecordsAgreeWithReceivedPictures`, `TestFirstPictureDeadlinePausesWithoutSource`, `TestPausedFirstPictureDeadlineHidesNoThumbnailFreeze`.

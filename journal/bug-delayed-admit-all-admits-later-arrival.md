@@ -9,3 +9,5 @@
 **Fix.** A request counts as delayed if its `lobby_version` precedes that of the resume, or a wait that has been announced for a heartbeat timeout. The second rule covers a late delivery on the old connection. Applying the version always was rejected: a program that admits all directly after a student's join would leave that student waiting.
 
 **Test.** `TestDelayedFirstAttemptOfAdmitAllOmitsLaterArrivals`. The last step of `TestRetryOfAdmitAllOmitsArrivalsAfterItsLobbyVersion` required this bug, and now sends the version that a prompt request has.
+
+**Open.** The model tester `t3-last` showed it with an outage of 1.2 s, in 4 of 5 runs. Applying the version always would close that, at the price above, and would reverse that last step. `TestAdmitAllOmitsArrivalDuringShortOutage` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** One more field in the head. The rule compares join times, so a takeover by a slow clock can hide such a teacher.
 
 **Test.** `TestReturningTeacherDoesNotCloseNextLesson`, `TestReturningTeacherEndsLessonThatDidNotBeginEarly`. The lesson model has the same rule.
+
+**Open.** The model tester `t3-last` showed the return after the deletion, 20 s later, in 4 of 4 runs. Not tried: keeping an empty meeting until an imminent start. The lesson model's `handleDeletion` expects the bug. `TestMeetingKeepsItsPreviousTeacherUntilAnImminentStart` is expected to fail.

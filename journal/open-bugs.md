@@ -17,7 +17,10 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## By reading
 
-- A previous teacher who returns after the empty meeting was deleted, which can take only 10 s, counts as the next lesson's own (bug-returning-teacher-closes-next-lesson.md).
+- A Raft snapshot in transfer during a partition has no timeout at its sender.
+- A first fallback that its member cannot reach is not replaced, and a relay failure within the backoff leaves none. Killing the owner and the fallback together once froze video for 6.7 s.
+- A beacon tries one gateway. A forwarder that a duplicate of its name has superseded cannot drain. Near the quota, a retried schedule counts twice.
+- A waiting student's reconnection restarts the time after which `admit_all` omits it.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
 - An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.
@@ -31,6 +34,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 ## Tests and promises to revisit
 
 - Simulator cases of shared links that must pass on one seed show open bugs on others: `steep-decline-below-base-layers` and `collapse-below-base-layers` on 2 of 12 and `freezes-are-brief` on 4 of 24 (shared-link-late-downshift), `three-large-meetings` on 1 of 12 (small-group-oscillates). `three-viewers-exceed-capacity` misses its enhancement ratio on 1 of 24, which was not traced. A change of the engine's timing can fail them.
+- `TestDistributeJoinsWithStaleReports/10000ms` failed on 1 of 4 other seeds.
 - A backoff sends no probe at a standing queue. A suspended viewer without audio then sends nothing that would update that delay. Seen only on an experimental build.
 - `rate_limit.test.js` times out if a starved Chromium encodes 720p at a rate that fits its link.
 - The lesson model was extended together with the rules for early starts, so it is no independent check of those.
@@ -39,7 +43,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## Not tested by an independent tester
 
-- The latest repairs in `internal/media/congestion` and of the fallback forwarder; shedding and stalls on saturated forwarders.
-- Store alarms, reused node names, the takeover of the defragmentation lock, a second upgrade from the first version, failover beside the first version.
-- Clients near the limits on pending ICE-TCP connections, microphones and RTCP.
+- Only read: the gateway's parse queue, the change of the webhook's sender, departures and the quorum, probes without witnesses, the rollback steps, retention with a slow clock, the schedule quota.
+- The choice of a successor at a leader's shutdown; the browser's stall monitor; shedding and stalls on saturated forwarders; the latest congestion control with browsers or tbf.
+- Store alarms; retention across midnight; clients near the limits on pending ICE-TCP connections and RTCP.
 - A step of the wall clock on real processes; stores above 4 GB; a real systemd or container engine; full scale.
