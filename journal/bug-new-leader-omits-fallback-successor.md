@@ -1,11 +1,13 @@
 # new-leader-omits-fallback-successor
 
-**Found by** the model tester `t3-failover`, as a gap in 9452f1a. Open.
+**Found by** the model tester `t3-failover`, as a gap in 9452f1a.
 
 **How it showed.** A meeting's fallback and the global leader were killed together. The fallback's member had no video for 18 s.
 
-**Cause.** `allotFallbackSuccessor` requires `reportedMemberCount` above 0. A new leader has no load report from the dead fallback, so it treats it as unused.
+**Cause.** `allotFallbackSuccessor` required `reportedMemberCount` above 0. A new leader has no load report from the dead fallback, so it treated it as unused.
 
-**Fix.** None attempted. A restored fallback needs to count as used until its first report. Counting every fallback without a report as used would reset the backoff that `TestRepeatedlyFencedFallbackIsReplacedWithExponentialBackoff` requires.
+**Fix.** A restored fallback counts as used until its first report. Other fallbacks without a report do not, because their loss would reset the backoff. With the tester's script the freeze lasted 1.1 s.
 
-**Test.** `TestNewLeaderGivesALostFallbackASuccessor`, an expected failure.
+**Cost.** An unused fallback that is lost with the leader also gets a successor, which consolidation releases after 10 minutes.
+
+**Test.** `TestNewLeaderGivesALostFallbackASuccessor`.

@@ -43,3 +43,29 @@ func TestUnconnectedMajorityIsReportedWhileItAlternatesWithAFallback(t *testing.
 	admitWithoutHandshake(t, primary, 3, 5)
 	require.False(t, isMajorityAfter(time.Second), "the timeout restarts after the expiry")
 }
+
+func TestFallbackReportsRetryingMembersOnlyWhileNobodyIsConnected(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 0)
+	syncAll([]*testForwarder{f})
+	setFallback := func(isFallback bool) {
+		assignment := &clusterpb.Assignment{Forwarders: []*clusterpb.AssignedForwarder{{Node: f.node, IsFallback: isFallback}}}
+		require.Nil(t, f.executeSync(&clusterpb.SyncMeeting{Assignment: assignment}).GetRefusal())
+	}
+	setFallback(true)
+	for transportID := range uint32(2) {
+		admitWithoutHandshake(t, f, 2, transportID+1)
+		admitWithoutHandshake(t, f, 3, transportID+1)
+		f.registry.collectLoad(time.Now())
+	}
+	reportTime := time.Now().Add(firstConnectionTimeout)
+	load := f.registry.collectLoad(reportTime).Meetings[0]
+	require.Equal(t, []uint32{2, 3}, load.UnconnectedMemberIndexes)
+	require.False(t, load.HasUnconnectedMajority)
+
+	joinClient(f, 1, 1).waitForAssociation()
+	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(reportTime).HasConnectedClient })
+	require.Empty(t, f.registry.collectLoad(reportTime).Meetings[0].UnconnectedMemberIndexes)
+
+	setFallback(false)
+	require.False(t, f.registry.collectLoad(reportTime).Meetings[0].HasUnconnectedMajority, "the timeout restarts when the fallback becomes an ordinary forwarder")
+}

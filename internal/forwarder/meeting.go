@@ -71,6 +71,10 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	m.events.Store(queue)
 	reserve := sync.GetAssignment().GetReserve()
 	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare()})
+	if m.isFallback && !isFallback {
+		// These members would be a majority until the rest of the meeting arrives.
+		m.connections.unconnectedMembers = nil
+	}
 	m.otherForwarders, m.isFallback = nil, isFallback
 	m.hasFallback = slices.ContainsFunc(sync.GetAssignment().GetForwarders(), (*clusterpb.AssignedForwarder).GetIsFallback)
 	for _, assigned := range others {

@@ -20,9 +20,10 @@ type unconnectedMember struct {
 // updateUnconnectedMembers follows updateConnections, and returns the values of MeetingLoad.HasUnconnectedMajority and UnconnectedMemberIndexes.
 // A client that receives nothing replaces its transport, so the newest one shows whether it reaches the forwarder.
 // A member whose newest transport has connected and then ended has probably left, and does not count.
+// A fallback reports no majority, and no member while a transport is connected, because that report gets it replaced.
 func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retryingIndexes []uint32) {
 	c := &m.connections
-	if m.isFallback || len(c.connectTimes) == len(m.transports) && len(c.unconnectedMembers) == 0 {
+	if len(c.connectTimes) == len(m.transports) && len(c.unconnectedMembers) == 0 {
 		c.unconnectedMembers = nil
 		return false, nil
 	}
@@ -59,6 +60,9 @@ func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retr
 		}
 	}
 	c.unconnectedMembers = members
+	if m.isFallback && len(c.connectTimes) > 0 {
+		return false, nil
+	}
 	slices.Sort(retryingIndexes)
-	return overdueCount >= minUnansweredMemberCount && 2*overdueCount > memberCount, retryingIndexes
+	return !m.isFallback && overdueCount >= minUnansweredMemberCount && 2*overdueCount > memberCount, retryingIndexes
 }

@@ -47,7 +47,7 @@ func (f *Fleet) consolidateMeeting(meeting *Meeting) bool {
 	bestRank := math.Inf(1)
 	for _, source := range meeting.Shares {
 		for _, target := range meeting.Shares {
-			if target.IsFallback || source.IsFallback && source.reportedMemberCount > 0 {
+			if target.IsFallback || source.isUsedFallback() {
 				continue
 			}
 			query := search{kbps: source.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: 1, meeting: meeting, includesCurrent: true}

@@ -9,6 +9,14 @@ import (
 // It bounds the assignments and handshakes of a meeting with which no fallback works.
 const minFallbackBackoff = 30 * time.Second
 
+// fallbackBackoff paces one kind of change of a meeting's fallback. Its zero value permits a change.
+type fallbackBackoff struct{ endTime, duration time.Duration }
+
+func (b *fallbackBackoff) recordChange(now time.Duration) {
+	b.duration = min(max(2*b.duration, minFallbackBackoff), optionalMoveCooldown)
+	b.endTime = now + b.duration
+}
+
 // AddFallback reports whether it has added a forwarder for memberCount members who do not reach the only one of meeting.
 // The others stay, because they may not reach the new one.
 func (f *Fleet) AddFallback(now time.Duration, meeting *Meeting, memberCount int) bool {
@@ -17,41 +25,87 @@ func (f *Fleet) AddFallback(now time.Duration, meeting *Meeting, memberCount int
 }
 
 // ReplaceFallback reports whether it has withdrawn the fallback of meeting, whose relay fails. Within the
-// backoff, the successor is left to AddFallback. A move or a forwarder that may have failed explains the relay's failure.
+// backoff, the successor is left to AddFallback.
 func (f *Fleet) ReplaceFallback(now time.Duration, meeting *Meeting) bool {
 	f.now = now
-	index := slices.IndexFunc(meeting.Shares, func(share *Share) bool { return share.IsFallback })
-	isExplained := slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return share.IsLeaving || share.Forwarder.IsUnavailable })
-	if index < 0 || len(meeting.Shares) == 1 || isExplained {
+	failed := meeting.findReplaceableFallback()
+	if failed == nil {
 		return false
 	}
-	failed := meeting.Shares[index]
-	meeting.failedFallbacks = append(meeting.failedFallbacks, failed.Forwarder)
-	f.startMove(failed, MoveReasonDrain)
+	f.withdrawFallback(failed)
 	f.attachFallback(meeting, max(failed.reportedMemberCount, 1))
 	return true
+}
+
+// ReplaceUnreachedFallback handles the MeetingLoad.UnconnectedMemberIndexes of the forwarder reporter, and reports whether it has
+// replaced the fallback of meeting. That requires a member who fails both there and on another forwarder, and a successor.
+// The backoff is separate from AddFallback's, so that the return from a zone that ReplaceFallback has selected is not delayed.
+func (f *Fleet) ReplaceUnreachedFallback(now time.Duration, meeting *Meeting, reporter uint64, memberIndexes []uint32) bool {
+	f.now = now
+	fallback := meeting.findReplaceableFallback()
+	if fallback == nil {
+		return false
+	}
+	hasFailedElsewhere := func(index uint32) bool { return slices.Contains(fallback.unconnectedElsewhere, index) }
+	if fallback.Forwarder.Incarnation != reporter {
+		fallback.unconnectedElsewhere = append(fallback.unconnectedElsewhere, slices.DeleteFunc(slices.Clone(memberIndexes), hasFailedElsewhere)...)
+		return false
+	}
+	if now < meeting.unreachedFallbackBackoff.endTime || !slices.ContainsFunc(memberIndexes, hasFailedElsewhere) {
+		return false
+	}
+	unreachedZone := fallback.Forwarder.zone
+	otherZones := slices.DeleteFunc(f.listOtherHomeZones(meeting), func(zone *Zone) bool { return zone == unreachedZone })
+	fallback.IsLeaving = true // Excludes its forwarder from the search.
+	isAllotted := f.allotFallback(meeting, len(memberIndexes), zonePreference{otherZones, {meeting.getZone()}, {unreachedZone}})
+	fallback.IsLeaving = false
+	if !isAllotted {
+		return false
+	}
+	meeting.unreachedFallbackBackoff.recordChange(now)
+	f.withdrawFallback(fallback)
+	return true
+}
+
+// findReplaceableFallback returns nil if a move, or a forwarder that may have failed, explains a failure of the fallback.
+func (m *Meeting) findReplaceableFallback() *Share {
+	index := slices.IndexFunc(m.Shares, func(share *Share) bool { return share.IsFallback })
+	isExplained := slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.IsLeaving || share.Forwarder.IsUnavailable })
+	if index < 0 || len(m.Shares) == 1 || isExplained {
+		return nil
+	}
+	return m.Shares[index]
+}
+
+func (f *Fleet) withdrawFallback(share *Share) {
+	share.Meeting.failedFallbacks = append(share.Meeting.failedFallbacks, share.Forwarder)
+	f.startMove(share, MoveReasonDrain)
 }
 
 // attachFallback reports whether the backoff has ended and a forwarder has room for memberCount members.
 // Another home zone is preferred, because it shares less of the failed path.
 func (f *Fleet) attachFallback(meeting *Meeting, memberCount int) bool {
-	if f.now < meeting.nextFallbackAt || !f.allotFallback(meeting, memberCount, zonePreference{f.listOtherHomeZones(meeting), {meeting.getZone()}}) {
+	if f.now < meeting.fallbackBackoff.endTime || !f.allotFallback(meeting, memberCount, zonePreference{f.listOtherHomeZones(meeting), {meeting.getZone()}}) {
 		return false
 	}
-	meeting.fallbackBackoff = min(max(2*meeting.fallbackBackoff, minFallbackBackoff), optionalMoveCooldown)
-	meeting.nextFallbackAt = f.now + meeting.fallbackBackoff
+	meeting.fallbackBackoff.recordChange(f.now)
 	return true
 }
 
 // allotFallbackSuccessor reports whether share, which is about to end, is a fallback whose members have got another one.
 // They reach its zone, and not the meeting's other forwarders. The meeting is not the cause, so its backoff restarts.
 func (f *Fleet) allotFallbackSuccessor(share *Share) bool {
-	if !share.IsFallback || share.reportedMemberCount == 0 {
+	if !share.isUsedFallback() {
 		return false
 	}
 	meeting := share.Meeting
-	meeting.nextFallbackAt, meeting.fallbackBackoff = 0, 0
-	return f.allotFallback(meeting, share.reportedMemberCount, zonePreference{{share.Forwarder.zone}, f.listOtherHomeZones(meeting)})
+	meeting.fallbackBackoff, meeting.unreachedFallbackBackoff = fallbackBackoff{}, fallbackBackoff{}
+	return f.allotFallback(meeting, max(share.reportedMemberCount, 1), zonePreference{{share.Forwarder.zone}, f.listOtherHomeZones(meeting)})
+}
+
+// isUsedFallback assumes that the fallback of an earlier leader has members until its first report.
+func (s *Share) isUsedFallback() bool {
+	return s.IsFallback && (s.reportedMemberCount > 0 || s.isAwaitingReport)
 }
 
 func (f *Fleet) listOtherHomeZones(meeting *Meeting) []*Zone {

@@ -33,9 +33,9 @@ type Meeting struct {
 	movedAt        time.Duration
 	// nextDrainAt lets members who needed a standby forwarder arrive there.
 	nextDrainAt time.Duration
-	// nextFallbackAt is fallbackBackoff after the latest fallback was added.
-	nextFallbackAt, fallbackBackoff time.Duration
-	// failedFallbacks has the forwarders that ReplaceFallback has withdrawn.
+	// fallbackBackoff paces attachFallback, and unreachedFallbackBackoff paces ReplaceUnreachedFallback.
+	fallbackBackoff, unreachedFallbackBackoff fallbackBackoff
+	// failedFallbacks has the forwarders that withdrawFallback has withdrawn.
 	failedFallbacks []*Forwarder
 
 	isListedAsGrowing, isRemoved bool
@@ -56,6 +56,10 @@ type Share struct {
 
 	reportedKbps        int64
 	reportedMemberCount int
+	// isAwaitingReport is true for a share of an earlier leader until its forwarder reports the meeting.
+	isAwaitingReport bool
+	// unconnectedElsewhere has the member indexes that the meeting's other forwarders have reported as unconnected while this was its fallback.
+	unconnectedElsewhere []uint32
 	// load is zero while IsLeaving.
 	load Load
 }
@@ -126,7 +130,7 @@ func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zon
 	for _, assigned := range assignment.Forwarders {
 		if forwarder := f.forwarders[assigned.Node.GetIncarnation()]; forwarder != nil {
 			share := f.attachShare(meeting, forwarder, int64(assigned.ReservedKbps))
-			share.IsLeaving, share.IsFallback = assigned.Leaving, assigned.IsFallback
+			share.IsLeaving, share.IsFallback, share.isAwaitingReport = assigned.Leaving, assigned.IsFallback, true
 		} else if !assigned.Leaving {
 			meeting.unservedKbps += max(int64(assigned.ReservedKbps), 1)
 		}

@@ -24,7 +24,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 			if share == nil {
 				continue
 			}
-			share.SignalingOnlyCount = int(entry.SignalingOnlyCount)
+			share.SignalingOnlyCount, share.isAwaitingReport = int(entry.SignalingOnlyCount), false
 			if kbps != share.reportedKbps || memberCount != share.reportedMemberCount {
 				f.setShareReport(share, kbps, memberCount)
 				f.updateLoad(meeting)

@@ -61,6 +61,8 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 			}
 			if l.fleet.AddFallback(now, target.placement, len(entry.UnconnectedMemberIndexes)) {
 				l.commitMeeting(target, nil)
+			} else if l.fleet.ReplaceUnreachedFallback(now, target.placement, reporter.registration.Incarnation, entry.UnconnectedMemberIndexes) {
+				l.commitMoves([]*placement.Meeting{target.placement})
 			}
 		}
 	}
