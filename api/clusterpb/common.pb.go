@@ -275,8 +275,10 @@ type Assignment struct {
 	Reserve *Reserve `protobuf:"bytes,30,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	// The meeting's schedule whose start is nearest, if it has one.
 	ScheduledLesson *ScheduledLesson `protobuf:"bytes,16,opt,name=scheduled_lesson,json=scheduledLesson,proto3" json:"scheduled_lesson,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The estimated cost of one member at this epoch, for a later leader that has no load reports yet. Earlier releases write zero.
+	MemberKbps    uint64 `protobuf:"varint,18,opt,name=member_kbps,json=memberKbps,proto3" json:"member_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -391,6 +393,13 @@ func (x *Assignment) GetScheduledLesson() *ScheduledLesson {
 		return x.ScheduledLesson
 	}
 	return nil
+}
+
+func (x *Assignment) GetMemberKbps() uint64 {
+	if x != nil {
+		return x.MemberKbps
+	}
+	return 0
 }
 
 type ScheduledLesson struct {
@@ -1161,7 +1170,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
 	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12.\n" +
-	"\x13elects_event_worker\x18) \x01(\bR\x11electsEventWorker\"\xfc\x03\n" +
+	"\x13elects_event_worker\x18) \x01(\bR\x11electsEventWorker\"\x9d\x04\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1181,7 +1190,9 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
 	"isCreation\x126\n" +
 	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12O\n" +
-	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\"\xc5\x02\n" +
+	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\x12\x1f\n" +
+	"\vmember_kbps\x18\x12 \x01(\x04R\n" +
+	"memberKbps\"\xc5\x02\n" +
 	"\x0fScheduledLesson\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x129\n" +
 	"\x06policy\x18\x02 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x123\n" +

@@ -28,10 +28,12 @@ func (c *costEstimator) addFirstMember(kbps int64) {
 	c.firstMemberKbps += (float64(kbps) - c.firstMemberKbps) / c.firstMemberWeight
 }
 
-// estimateMemberKbps blends a meeting's own reported cost per member with the fleet's.
-func (c *costEstimator) estimateMemberKbps(reportedKbps int64, reportedMemberCount int) float64 {
+// estimateMemberKbps blends a meeting's own reported cost per member with the fleet's. A nonzero storedKbps replaces the fleet's prior.
+func (c *costEstimator) estimateMemberKbps(reportedKbps int64, reportedMemberCount int, storedKbps uint64) float64 {
 	fleetKbps := float64(defaultMemberKbps)
-	if c.firstMemberWeight > 0 {
+	if storedKbps > 0 {
+		fleetKbps = float64(storedKbps)
+	} else if c.firstMemberWeight > 0 {
 		fleetKbps = c.firstMemberKbps
 	}
 	fleetKbps = blendMean(c.reportedKbps, c.reportedMemberCount, fleetKbps)

@@ -21,11 +21,20 @@ func (f *Fleet) AbandonShares(now time.Duration, meeting *Meeting, shares []*Sha
 
 func (f *Fleet) loseShare(share *Share) {
 	if f.failedAt = f.now; !share.IsLeaving {
+		f.applyStoredCost(share.Meeting)
 		kbps := share.getDisplacedKbps()
 		share.markLeaving()
 		if !f.allotFallbackSuccessor(share) {
 			share.Meeting.unservedKbps += kbps
 		}
+	}
+}
+
+// applyStoredCost estimates the meeting's load from storedMemberKbps if a failover precedes its first load report.
+func (f *Fleet) applyStoredCost(meeting *Meeting) {
+	if meeting.isAwaitingReport && meeting.failoverMemberKbps != meeting.storedMemberKbps {
+		meeting.failoverMemberKbps = meeting.storedMemberKbps
+		f.updateLoad(meeting)
 	}
 }
 
@@ -36,7 +45,10 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 			f.allotStandby(meeting, meeting.unservedKbps, unboundedUtilization))
 	if isReplaced {
 		// A failover counts as a move, so that the rebalancing after it selects other meetings.
-		meeting.unservedKbps, meeting.moveCount, meeting.movedAt = 0, meeting.moveCount+1, f.now
+		// After a restart of all nodes there are no others, and the first forwarders to return may have got too many.
+		if meeting.unservedKbps = 0; !meeting.isAwaitingReport {
+			meeting.moveCount, meeting.movedAt = meeting.moveCount+1, f.now
+		}
 	}
 	if f.unservedMeetings[meeting.ID] = meeting; meeting.unservedKbps == 0 {
 		delete(f.unservedMeetings, meeting.ID)

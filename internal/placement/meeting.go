@@ -25,7 +25,13 @@ type Meeting struct {
 	slowGrowthZone *Zone
 	// unservedKbps is the load of lost shares that have no replacement yet.
 	unservedKbps int64
-	// hasUnknownCost is true for a large meeting of an earlier leader until a report covers one of its members.
+	// storedMemberKbps is an earlier leader's estimate of one member's cost, or zero. Load reports outweigh it.
+	storedMemberKbps uint64
+	// failoverMemberKbps is storedMemberKbps if the meeting lost a forwarder while isAwaitingReport, otherwise zero.
+	failoverMemberKbps uint64
+	// isAwaitingReport is true for a meeting of an earlier leader until a report covers one of its members.
+	isAwaitingReport bool
+	// hasUnknownCost is isAwaitingReport for a meeting that was large at the start of the term.
 	// Its estimated load may be a fraction of the real one, so its allotments count if they are larger.
 	hasUnknownCost bool
 	unreached      unreachedForwarders
@@ -126,7 +132,7 @@ func (s *Share) GetReportedMemberCount() int { return s.reportedMemberCount }
 // forwarders count as lost, and ServeUnservedMeetings replaces them.
 func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zone, attendance Attendance) *Meeting {
 	meeting := f.addMeeting(assignment.MeetingId, originZone, growthModel{Attendance: attendance, declaredSize: int(assignment.DeclaredSize)})
-	meeting.hasUnknownCost = meeting.isLarge()
+	meeting.isAwaitingReport, meeting.hasUnknownCost, meeting.storedMemberKbps = true, meeting.isLarge(), assignment.MemberKbps
 	for _, assigned := range assignment.Forwarders {
 		if forwarder := f.forwarders[assigned.Node.GetIncarnation()]; forwarder != nil {
 			share := f.attachShare(meeting, forwarder, int64(assigned.ReservedKbps))
@@ -137,9 +143,11 @@ func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zon
 	}
 	f.updateLoad(meeting)
 	if !slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return !share.IsLeaving && !share.IsFallback }) {
+		f.applyStoredCost(meeting)
 		meeting.unservedKbps = max(meeting.selectLoadKbps(meeting.load.Imminent, meeting.unservedKbps), 1)
 	}
 	if meeting.unservedKbps > 0 {
+		f.applyStoredCost(meeting)
 		f.unservedMeetings[meeting.ID] = meeting
 	}
 	return meeting

@@ -40,7 +40,9 @@ func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
 		share.Forwarder.leavingKbps += kbps - share.reportedKbps
 	}
 	share.reportedKbps, share.reportedMemberCount = kbps, memberCount
-	share.Meeting.hasUnknownCost = share.Meeting.hasUnknownCost && memberCount == 0
+	if memberCount > 0 {
+		share.Meeting.isAwaitingReport, share.Meeting.hasUnknownCost = false, false
+	}
 }
 
 // updateLoad estimates the meeting's load and divides it among its shares. Each
@@ -87,13 +89,22 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 }
 
 func (f *Fleet) estimateMemberKbps(meeting *Meeting) float64 {
+	return f.blendMemberKbps(meeting, meeting.failoverMemberKbps)
+}
+
+func (f *Fleet) blendMemberKbps(meeting *Meeting, storedKbps uint64) float64 {
 	var reportedKbps int64
 	var reportedMemberCount int
 	for _, share := range meeting.Shares {
 		reportedKbps += share.reportedKbps
 		reportedMemberCount += share.reportedMemberCount
 	}
-	return f.memberCost.estimateMemberKbps(reportedKbps, reportedMemberCount)
+	return f.memberCost.estimateMemberKbps(reportedKbps, reportedMemberCount, storedKbps)
+}
+
+// GetMemberKbps returns the meeting's Assignment.MemberKbps. A leader without load reports preserves the stored value.
+func (f *Fleet) GetMemberKbps(meeting *Meeting) uint64 {
+	return uint64(f.blendMemberKbps(meeting, meeting.storedMemberKbps))
 }
 
 func (m *Meeting) setLoad(load Load) {

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,5 +40,34 @@ func TestFailoverBeforeFirstReportKeepsAssemblySpread(t *testing.T) {
 			require.LessOrEqual(t, shareCount*shareKbps*largestKbps/totalKbps, scaleKbps(forwarderKbps, maxSpreadUtilization))
 			requireConsistentLoads(t, fleet)
 		})
+	}
+}
+
+func TestForwarderThatReturnsLateAfterRestartRelievesTheOthers(t *testing.T) {
+	fleet := newTestFleet(1, 0)
+	for index := range 12 {
+		assignment := &clusterpb.Assignment{MeetingId: fmt.Sprint("class-", index), MemberKbps: memberKbps}
+		fleet.RestoreMeeting(assignment, fleet.zones[0], NewSettledAttendance(fleet.now, 20))
+	}
+	require.Len(t, fleet.ServeUnservedMeetings(), 12)
+	require.True(t, fleet.isOverfull(fleet.forwarders[1]))
+	fleet.AddForwarder(2, fleet.zones[1], forwarderKbps)
+	require.Equal(t, 3, runMoves(fleet, time.Minute))
+	require.False(t, fleet.isOverfull(fleet.forwarders[1]))
+}
+
+func TestStoredCostAppliesOnlyToFailoverBeforeFirstReport(t *testing.T) {
+	const memberCount, storedKbps = 10, 3 * defaultMemberKbps
+	for isReported, expectedKbps := range map[bool]int64{false: storedKbps, true: defaultMemberKbps} {
+		fleet := newTestFleet(2, 0)
+		meeting := fleet.RestoreMeeting(&clusterpb.Assignment{
+			MeetingId: "class", MemberKbps: storedKbps, Forwarders: []*clusterpb.AssignedForwarder{{Node: &clusterpb.Node{Incarnation: 1}}},
+		}, fleet.zones[0], NewSettledAttendance(fleet.now, memberCount))
+		require.EqualValues(t, memberCount*defaultMemberKbps, meeting.load.Present)
+		if isReported {
+			fleet.setShareReport(meeting.Shares[0], memberCount*defaultMemberKbps, memberCount)
+		}
+		fleet.RemoveForwarders([]uint64{1})
+		require.Equal(t, memberCount*expectedKbps, fleet.forwarders[2].load.Present, "isReported=%t", isReported)
 	}
 }

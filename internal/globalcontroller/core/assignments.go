@@ -106,6 +106,7 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		OriginZone: target.originZone, IsPinned: target.isPinned, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
 		Reserve:         l.reserve,
 		ScheduledLesson: l.buildScheduledLesson(target.id),
+		MemberKbps:      l.fleet.GetMemberKbps(target.placement),
 	}
 	target.forgetEndedAbandonments()
 	for _, share := range target.placement.Shares {

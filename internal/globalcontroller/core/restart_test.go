@@ -12,15 +12,10 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
 func TestRestartOfAllNodesOverfillsNoForwarder(t *testing.T) {
-	knownbug.ExpectFailure(t, "restore-overfills-home-zone", `is not less than or equal to "200000"`, checkLoadAfterRestarts)
-}
-
-func checkLoadAfterRestarts(t *testing.T) {
 	const classCount, memberCount = 7, 10
 	slotLayers := append([]uint32{2}, make([]uint32, 15)...)
 	leader := newTestLeader(t, 0)
