@@ -47,6 +47,8 @@ var loopMetrics = []loopMetric{
 		func(s *engine.Statistics) uint64 { return s.RepairRequests }),
 	newLoopCounter("keyframe_requests", "Keyframe requests sent to publishers.",
 		func(s *engine.Statistics) uint64 { return s.KeyframeRequests }),
+	newLoopCounter("rate_limit_requests", "REMB messages sent to publishers that exceed the rate limit.",
+		func(s *engine.Statistics) uint64 { return s.RateLimitRequests }),
 	newLoopCounter("unleased_messages", "Messages discarded because the lease was not held.",
 		func(s *engine.Statistics) uint64 { return s.UnleasedMessages }),
 	newLoopCounter("handshakes", "Completed DTLS handshakes.",

@@ -62,7 +62,8 @@ export class CameraEncoder {
   /** @returns {number} The rate in bit/s that the current encoding needs, or zero without a track. */
   getRequiredBitrate() {
     const encodings = this.#sender.track ? this.#sender.getParameters().encodings : [];
-    return encodings.reduce((sum, { active, maxBitrate = 0 }) => sum + (active ? maxBitrate : 0), 0);
+    // A page can raise maxBitrate. Probes for such a rate would override the forwarder's REMB limit.
+    return encodings.reduce((sum, { active, maxBitrate = 0 }) => sum + (active ? Math.min(maxBitrate, LAYERS[LAYERS.length - 1].bitrate) : 0), 0);
   }
 
   /** @param {boolean} needsKeyframe */

@@ -12,8 +12,8 @@ type Counters struct {
 	// PaddingBytes were added to equalize segment sizes. ProbeBytes measured a viewer's link.
 	PaddingBytes, ProbeBytes uint64
 	Retransmissions          uint64
-	// KeyframeRequests and RepairRequests were sent to publishers.
-	KeyframeRequests, RepairRequests uint64
+	// KeyframeRequests, RepairRequests and RateLimitRequests were sent to publishers.
+	KeyframeRequests, RepairRequests, RateLimitRequests uint64
 	// RelayBytes went to other forwarders.
 	RelayBytes uint64
 	// UnleasedMessages were discarded because the lease was not held.

@@ -266,6 +266,7 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 		}
 		if u.stream.policer.IsBursting() {
 			compound = rtcppacket.AppendRateLimit(compound, forwarderSSRC, u.ssrc, publisherLimitKbps)
+			loop.counters.RateLimitRequests++
 		}
 		if u.needsReport {
 			compound = rtcppacket.AppendReceiverReport(compound, forwarderSSRC, u.ssrc, u.audio.fractionLost,

@@ -97,5 +97,10 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
     forwarders[index] = startForwarder(FORWARDER_ADDRESSES[index], index);
     await waitUntil(`the forwarder at ${address} is ready`, () => fetch(readinessURLs.at(-1)).then((response) => response.ok, () => false));
   };
-  return { ...createOperator(configPath, `https://${GATEWAY_ADDRESS}`), gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder, restartForwarder };
+  // Returns the sum of a metric's samples on all nodes, which must be running.
+  const sumMetric = async (name) => {
+    const pages = await Promise.all(readinessURLs.map(async (url) => (await fetch(new URL('/metrics', url))).text()));
+    return [...pages.join('').matchAll(new RegExp(`^${name}\\b.* (\\S+)$`, 'gm'))].reduce((sum, [, value]) => sum + Number(value), 0);
+  };
+  return { ...createOperator(configPath, `https://${GATEWAY_ADDRESS}`), gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder, restartForwarder, sumMetric };
 }
