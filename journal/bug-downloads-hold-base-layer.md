@@ -4,8 +4,20 @@
 
 **How it showed.** Four viewers of one provider started downloads together on separate links of 4 Mbps. Their enhancement ratio was 0.34 to 0.66 in five runs of real processes, against 0.96 to 0.98 before. With separate providers it is 0.96.
 
-**Cause,** by reading. Their equal delays pass for one queue. `canMediaFillQueue` then compares their demand with the capacity, not what they send, and keeps postponing the recognition of a download.
+**Cause,** traced in the simulator. Their equal delays pass for one queue. `canMediaFillQueue` then compares their demand with the capacity, not what they send, and keeps postponing the recognition of a download.
 
-**Fix.** Not attempted. One idea: a queue that stands although the allocated rates fit is a download's. 473584a stays, because the freezes that it removes, 6 to 8% of the time, break the promise of base layers.
+**Still open.** Every attempt restores the layers and adds freezes, which are worse. 473584a stays, because the freezes that it removes, 6 to 8% of the time, break the promise of base layers.
+
+**Failed attempts.** Each lets `drainTimeout` run while the queue does not overflow and the members' allocated rates are below a share of the capacity. Means of 20 unused seeds from 7000, in the simulator:
+
+| Share | Enhancement ratio | Frozen time | Frozen time with downloads behind a shared link |
+|---|---|---|---|
+| Unchanged code | 0.45 | 1.4% | 6.3% |
+| 50% | 0.91 | 2.4% | 7.2% |
+| 50%, unless a third of the bytes are lost | 0.92 | 2.1% | 6.7% |
+| 50% of the lowest capacity, with the highest member count | 0.90 | 2.4% | 7.1% |
+| 70% | 0.94 | 2.2% | 7.1% |
+
+At 70%, five viewers at a shared queue of 500 ms without downloads also freeze again: 1.3% on 24 seeds and 15% on the worst, against 0. The other shares were not run there. Viewers of separate providers keep 0.97 and are frozen for 1.7%.
 
 **Test.** The case `simultaneous-downloads-on-narrow-links` of `TestViewersKeepLayersAtDelayOfTheirOwnLinks`, expected to fail.

@@ -4,8 +4,15 @@
 
 **How it showed.** After their shared link recovered, three viewers needed 4.0 to 6.3 s for their layers in six runs of real processes, against 1.3 to 3.6 s before.
 
-**Cause,** by reading. At a queue of several viewers, only trials raise the limit: `isMediaQueue` disables `hasRecovered` and the probes.
+**Cause,** traced in the simulator. At a queue of several viewers, only trials raise the limit: `isMediaQueue` disables `hasRecovered` and the probes.
 
-**Fix.** Not attempted.
+**Partial fix.** Bursts end the limit again if they prove twice the demand of all viewers of the queue. On 24 unused seeds from 7100, the median recovery fell from 5.2 to 3.3 s in the tester's scenario, and from 4.3 to 2.8 s in the test's. Freezes and late downshifts did not rise in these or in seven other shared-link scenarios. Real processes needed 1.9, 3.0, 3.7 and 5.9 s. One of these runs was frozen for 0.6% of the time, which was not traced.
 
-**Test.** The case `upshift-after-recovery` of `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers`, expected to fail. The tester also found that 473584a had reduced an expected failure of 24 seeds to one passing seed; `five-viewers-fit-in-time` restores it.
+**Still open.** 42 of those 48 runs exceed 2 s, and the worst needs 6.6 s. Without probes, the bursts of a base layer prove little before the next trial. A viewer whose own link is below twice the demand of all still depends on trials.
+
+| Failed attempt | Result |
+|---|---|
+| Bursts need to prove only the demand of all viewers | A median of 2.2 to 2.5 s, but after a partial recovery the enhancement ratio falls from 0.76 to 0.71, and freezes beside downloads rise from 2.4 to 2.9% |
+| That, and probes once the queue has been empty for 300 ms | A median of 1.6 s, but five viewers at a queue of 500 ms are frozen for 0.6% instead of 0 |
+
+**Test.** `bursts-end-limit` shows the fix. The open part is the case `upshift-after-recovery` of `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers`, expected to fail. The tester also found that 473584a had reduced an expected failure of 24 seeds to one passing seed; `five-viewers-fit-in-time` restores it.

@@ -75,6 +75,21 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 			require.Less(t, meanFreezeShare, 0.01)
 		})
 	}
+	recoveryScenario := buildBackoffScenario(1, 4, "downlink_kbps: 50000, rtt_ms: 30, queue_ms: 100",
+		"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 5000], [10.1, 400], [20, 400], [20.1, 5000]]}", "max_recovery_to_reference_s: 2") +
+		"provider_groups: [{name: home, share: 1, shared_queue_ms: 250}]\n"
+	t.Run("bursts-end-limit", func(t *testing.T) {
+		t.Parallel()
+		const seedCount = 8
+		var meanRecoverySeconds float64
+		for offset := range uint64(seedCount) {
+			result := runPackets(t, simulator.Options{Seed: *seed + offset, Scenario: parseScenario(t, "name: recovery\n"+recoveryScenario)}, t.TempDir())
+			requireCorrectDelivery(t, result)
+			meanRecoverySeconds += result.Metrics["recovery_to_reference_s"] / seedCount
+		}
+		require.Positive(t, meanRecoverySeconds)
+		require.Less(t, meanRecoverySeconds, 3.8)
+	})
 	runRegressionCases(t, []regressionCase{
 		{name: "freezes-are-brief", scenario: buildSharedLink(5, 500, collapse)},
 		{
@@ -83,9 +98,7 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 		},
 		{
 			name: "upshift-after-recovery", seedCount: knownBugSeedCount, knownBug: "shared-link-slow-upshift", failurePattern: `recovery_to_reference_s .* FAIL`,
-			scenario: buildBackoffScenario(1, 4, "downlink_kbps: 50000, rtt_ms: 30, queue_ms: 100",
-				"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 5000], [10.1, 400], [20, 400], [20.1, 5000]]}", "max_recovery_to_reference_s: 2") +
-				"provider_groups: [{name: home, share: 1, shared_queue_ms: 250}]\n",
+			scenario: recoveryScenario,
 		},
 		{
 			name: "short-queue", scenario: buildSharedLink(5, 100, collapse),
