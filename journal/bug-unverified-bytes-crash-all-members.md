@@ -8,7 +8,7 @@
 
 **Fix.** `verifyDatabase`, which a start, a Raft snapshot, a backup and a restore all call, first parses every page itself and requires bbolt's exact layout. It then accepts only known buckets, and in etcd's own only known keys with valid values. A stopped member with an invalid page answers no comparison: a cycle overflowed its stack.
 
-**Not detected by it.** Revisions, the log position and peer addresses are still compared with other members, the log and the cluster file. Of all 425,984 flips in a small database, one other passed and changed its content. By its offset, it is in the ID of the revisions' root page and selects another valid page. Only the comparison can find the absent revisions, so the test requires of page IDs only that bbolt can rewrite the file. Nothing checks a compaction revision that stays in range, the restore ID, or the name and client address that a member publishes at each start.
+**Not detected by it.** Revisions, the log position and peer addresses are still compared with other members, the log and the cluster file. For a page ID that selects another valid page, see bug-page-id-selects-stale-page.md. Nothing checks a compaction revision that stays in range, the restore ID, or the name and client address that a member publishes at each start.
 
 **Cost.** One more pass over the cached pages replaces a search per key. A member that starts beside a leader now also verifies its previous database. Neither time is measured. A backup with a damaged member record is refused, although a restore would replace that record. A later etcd with new records needs them in `isValidMetadata`.
 

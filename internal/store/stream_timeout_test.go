@@ -46,34 +46,42 @@ func proxyUntilPartition(ctx context.Context, listener net.Listener, address str
 	}
 }
 
-func TestMembersRedialSilentRaftStreams(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+// startProxiedMembers starts one member for each of partitionCounts, behind proxyUntilPartition.
+func startProxiedMembers(ctx context.Context, t *testing.T, partitionCounts []atomic.Int32, acceptSnapshot store.SnapshotFilter) []*store.Member {
 	var peers []store.Peer
 	var listeners []net.Listener
-	for index := range 3 {
+	for index := range partitionCounts {
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 		listeners, peers = append(listeners, listener), append(peers, store.Peer{Name: strconv.Itoa(index), Address: listener.Addr().String()})
 	}
-	var partitionCount atomic.Int32
 	var members []*store.Member
 	for index, peer := range peers {
 		member, err := store.LaunchMember(store.MemberOptions{
 			Name: peer.Name, DataDirectory: t.TempDir(), Peers: peers, Mode: store.StartModeBootstrap,
-			ClientAddress: "127.0.0.1:0", PeerListenAddress: "127.0.0.1:0",
+			ClientAddress: "127.0.0.1:0", PeerListenAddress: "127.0.0.1:0", AcceptSnapshot: acceptSnapshot,
 		})
 		require.NoError(t, err)
 		t.Cleanup(member.Close)
 		members = append(members, member)
-		go proxyUntilPartition(ctx, listeners[index], member.GetPeerListenAddress(), &partitionCount)
+		go proxyUntilPartition(ctx, listeners[index], member.GetPeerListenAddress(), &partitionCounts[index])
 	}
 	for _, member := range members {
 		require.NoError(t, member.WaitUntilReady(ctx))
 	}
-	partitionCount.Add(1)
+	return members
+}
+
+func TestMembersRedialSilentRaftStreams(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var partitionCounts [3]atomic.Int32
+	members := startProxiedMembers(ctx, t, partitionCounts[:], nil)
+	for index := range partitionCounts {
+		partitionCounts[index].Add(1)
+	}
 	for _, member := range members {
 		require.NoError(t, member.GetClient().Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
 			_, err := etcd.Put(ctx, "key", "value")

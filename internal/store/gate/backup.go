@@ -67,10 +67,33 @@ func WriteOfflineBackup(directoryPath, path string) error {
 	if err := verifyDatabase(databasePath); err != nil {
 		return fmt.Errorf("read %s, whose global controller must be stopped: %w", directoryPath, err)
 	}
-	if err := compareWithOwnLog(databasePath, state); err != nil {
+	if err = compareWithOwnLog(databasePath, state); err == nil {
+		err = verifyAppliedEntriesOnCopy(databasePath, generatePartialPath(path), state)
+	}
+	if errors.Is(err, errDamaged) {
 		return fmt.Errorf("%w; back up another member, or move %s away to save the damaged entry as it is", err, directory.getPath(memberDirectory, "wal"))
+	} else if err != nil {
+		return err
 	}
 	return copyDatabaseToBackup(databasePath, path)
+}
+
+// verifyAppliedEntriesOnCopy calls verifyAppliedEntries, which can write, with a temporary copy of databasePath at copyPath.
+func verifyAppliedEntriesOnCopy(databasePath, copyPath string, state raftState) error {
+	database, err := os.Open(databasePath)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	defer os.Remove(copyPath)
+	err = writeSyncedFile(copyPath, func(file *bufio.Writer) error {
+		_, err := database.WriteTo(file)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return verifyAppliedEntries(context.Background(), copyPath, state.appliedEntries)
 }
 
 // writeVerifiedBackup lets writeDatabase fill a temporary file, because bbolt cannot open a database inside a backup.

@@ -119,8 +119,12 @@ func TestFlippedBitAnywhereIsDetectedOrLeavesDatabaseUsable(t *testing.T) {
 	defer file.Close()
 	var flipCount, detectedCount int
 	var missedBits []int
-	// A changed page ID can select another valid page. Only compareDatabase finds the revisions that are then absent.
-	isPageID := findPageIDOffsets(t, path, content)
+	// A page ID that changes only compacted revisions or omits the last ones gives the intact database of another
+	// history. See TestPageIDThatSkipsCompactedRevisionsIsDetected and TestOfflineBackupDetectsAbsentLastRevisions.
+	isPageID, expectedRevisions := findPageIDOffsets(t, path, content), concatenateUncompactedRevisions(t, path)
+	selectsValidHistory := func(offset int) bool {
+		return isPageID[offset] && bytes.HasPrefix(expectedRevisions, concatenateUncompactedRevisions(t, path))
+	}
 	for bitIndex := range 8 * len(content) {
 		offset := bitIndex / 8
 		isPadding := len(bytes.Trim(content[max(offset-16, 0):min(offset+16, len(content))], "\x00")) == 0
@@ -138,7 +142,7 @@ func TestFlippedBitAnywhereIsDetectedOrLeavesDatabaseUsable(t *testing.T) {
 		if err := verifyDatabase(path); err != nil {
 			require.ErrorIs(t, err, errDamaged)
 			detectedCount++
-		} else if actual, err := describeDatabase(path); err != nil || actual != expected && !isPageID[offset] {
+		} else if actual, err := describeDatabase(path); err != nil || actual != expected && !selectsValidHistory(offset) {
 			missedBits = append(missedBits, bitIndex)
 		} else if offset >= 2*os.Getpagesize() { // Only Tx.Check reads the headers of the two meta pages.
 			rewriteEveryEntry(t, copyPath, content)

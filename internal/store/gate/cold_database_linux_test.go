@@ -20,6 +20,8 @@ func TestVerificationDoesNotReadUncachedPagesSingly(t *testing.T) {
 	database, err := bbolt.Open(path, fileMode, nil)
 	require.NoError(t, err)
 	require.NoError(t, database.Update(func(transaction *bbolt.Tx) error {
+		_, err := transaction.CreateBucket(schema.Meta.Name())
+		require.NoError(t, err)
 		bucket, err := transaction.CreateBucket(schema.Key.Name())
 		for index := 0; index < 2*pageCount && err == nil; index++ {
 			value, marshalErr := proto.Marshal(&mvccpb.KeyValue{Key: []byte("key"), ModRevision: int64(index), Value: make([]byte, 1500)})

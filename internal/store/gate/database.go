@@ -115,7 +115,7 @@ func verifyDatabase(path string) error {
 
 func verifyBucket(name []byte, bucket *bbolt.Bucket) error {
 	if bytes.Equal(name, schema.Key.Name()) {
-		return bucket.ForEach(verifyRevision)
+		return verifyRevisions(bucket)
 	}
 	index := slices.IndexFunc(schema.AllBuckets, func(known backend.Bucket) bool { return bytes.Equal(name, known.Name()) })
 	if index < 0 {
@@ -126,6 +126,23 @@ func verifyBucket(name []byte, bucket *bbolt.Bucket) error {
 			return fmt.Errorf("bucket %q has the invalid record %.32q: %.256q", name, key, value)
 		}
 		return nil
+	})
+}
+
+// verifyRevisions checks each revision in bucket, and that those after the compaction revision are consecutive.
+// A damaged page ID can select a free page that is well-formed and lacks some of them.
+func verifyRevisions(bucket *bbolt.Bucket) error {
+	// An empty store has revision 1.
+	compactRevision := max(int64(newFileView(bucket.Tx()).readMetadata(schema.ScheduledCompactKeyName)), 1)
+	previous := mvcc.Revision{Main: compactRevision}
+	return bucket.ForEach(func(key, value []byte) error {
+		if revision := mvcc.BytesToRev(key); revision.Main > compactRevision {
+			if revision != (mvcc.Revision{Main: previous.Main + 1}) && revision != (mvcc.Revision{Main: previous.Main, Sub: previous.Sub + 1}) {
+				return fmt.Errorf("the revisions between %+v and %+v are absent", previous, revision)
+			}
+			previous = revision
+		}
+		return verifyRevision(key, value)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,6 +45,7 @@ const (
 
 func TestMain(m *testing.M) {
 	if arguments := strings.SplitN(os.Getenv(memberVariable), " ", 3); len(arguments) == 3 {
+		debug.SetMaxStack(64 << 20) // The default lets a stack overflow use 1 GB.
 		fmt.Fprintln(os.Stderr, runMemberProcess(arguments[0], arguments[1], arguments[2]))
 		os.Exit(1)
 	}
