@@ -11,7 +11,6 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - In 2 of 21 soaks with a 300 ms round trip, tiles stayed suspended for over 6 s after their link had recovered.
 - Lesson model: two of 5,000 seeds fail, by their traces through limits of the model. In 3747 it keeps a member whose session expires while its second join waits. In 3785 it expects the old `lesson_id` in a join that is answered, after a store outage, once the next lesson has begun.
 - With five store members and 30 ms between zones, one recovery from a kill of all nodes took 12 s, on shared cores. The recovery of 28 s did not recur in 30 runs.
-- With 20 to 30% loss at a third store member, one timeout of the comparison discarded a whole copy, in 1 of 9 starts.
 - The evictions on a starved machine did not recur in 7 small runs (bug-unexamined-violations.md).
 - With far more runnable threads than cores, `TestLargestTransactionCommitsBesideFullGroup` and `TestReadReturnsEveryPageOfOnePrefix` reached etcd's timeout, and `audio_loss.test.js`, `video_switch.test.js` and `screen.test.js` failed.
 
