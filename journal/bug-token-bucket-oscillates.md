@@ -10,7 +10,13 @@
 
 **Still open.** In 8 steps of 15 s at 820 kbps, Chromium still returned to 720p in 3, and fell from 360p to 180p in 3 others. In the traces, the own queue is often taken for other traffic's, which sets no ceiling. The probable cause is that `tbf` delivers a GSO burst at once, so that bursts do not measure its rate. A model of such a link also changes layers.
 
-**Failed attempt.** Ignoring the falls during a ceiling's trial changed nothing.
+**Failed attempts.** Ignoring the falls during a ceiling's trial changed nothing. Two further rules were compared on that model, at 23 rates from 650 to 1,200 kbps for 60 s each. The model does not reproduce Chromium's returns to 720p.
+
+| Rule | Layer changes | Rates with changes | Own queue taken for other traffic's |
+|---|---|---|---|
+| Unchanged | 78 | 7 | 10% |
+| Bursts without spacing indicate the own queue | 339 | 14 | 17% |
+| A packet that arrives with its predecessor is no part of a burst | 277 | 14 | 0%, but an estimate below 500 kbps on a link of 800 |
 
 **Cost.** On varying traces, 8 seeds each, the frozen share went from 0.60% to 0.70% at a mean of 1,000 kbps, and from 0.25% to 0.23% at 1,800 kbps.
 
