@@ -57,6 +57,8 @@ type Gate struct {
 	verification      verificationCache
 	// damagedSourceName names the member whose copy failed verification in StartMember's last attempt, or is empty.
 	damagedSourceName string
+	// failedSourceNames lists the running members whose export has failed. They count as absent while the other members suffice for a start.
+	failedSourceNames []string
 	// absentMemberDeadline ends StartMember's wait of absentMemberTimeout. It is zero before that wait.
 	absentMemberDeadline time.Time
 	// unusableWarning paces the warning of an unusable data directory.

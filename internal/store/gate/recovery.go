@@ -28,6 +28,8 @@ const (
 	damagedCopyMessage = "copy of the store is damaged; restart its source"
 )
 
+var errExportFailed = errors.New("export failed")
+
 // prepareDirectory makes one attempt to bring the data directory up to date, and
 // returns the mode in which the member must then start.
 func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartMode, error) {
@@ -36,7 +38,9 @@ func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartM
 	var own memberStatus
 	var others []memberStatus
 	decide := func(request *clusterpb.GetLogStatusRequest) (decision, error) {
-		others = collectSourceStatuses(ctx, peers, request, damagedName)
+		// A member with a stalled disk keeps its status. To omit it is as safe as to lose its response.
+		candidates := slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return slices.Contains(g.failedSourceNames, other.name) })
+		others = collectSourceStatuses(ctx, candidates, request, damagedName)
 		// Only a member without a leader may start on its own database, so only then is that verified.
 		own = g.readStoppedStatus(!slices.ContainsFunc(others, func(status memberStatus) bool { return status.hasLeader }))
 		if own.name == damagedName {
@@ -51,6 +55,10 @@ func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartM
 		return decideStart(own, others, len(g.options.Peers), g.allowsBootstrap())
 	}
 	choice, err := decide(&clusterpb.GetLogStatusRequest{})
+	if err != nil && len(g.failedSourceNames) > 0 {
+		g.failedSourceNames = nil
+		choice, err = decide(&clusterpb.GetLogStatusRequest{})
+	}
 	if choice.action == actionCopyHighestLog && len(others) < len(peers) {
 		g.absentMemberDeadline = cmp.Or(g.absentMemberDeadline, time.Now().Add(absentMemberTimeout))
 		if time.Now().Before(g.absentMemberDeadline) && !slices.ContainsFunc(others, func(status memberStatus) bool { return status.isRunning }) {
@@ -73,6 +81,8 @@ func (g *Gate) prepareDirectory(ctx context.Context, peers []peer) (store.StartM
 		if errors.Is(err, errDamaged) || status.Code(err) == codes.DataLoss {
 			g.damagedSourceName = choice.source.name
 			g.environment.Logger.Error(damagedCopyMessage, "source", choice.source.name, "error", err)
+		} else if errors.Is(err, errExportFailed) && choice.source.isRunning { // A stopped source may hold the only copy of a restore.
+			g.failedSourceNames = append(g.failedSourceNames, choice.source.name)
 		}
 		return 0, errors.Join(fmt.Errorf("copy the store from %q: %w", choice.source.name, err), g.directory.removeStaging())
 	}
@@ -215,7 +225,7 @@ func (g *Gate) replaceDirectory(replace func() error) error {
 	return replace()
 }
 
-// receiveExport passes the messages of a peer's export to send.
+// receiveExport passes the messages of a peer's export to send. Its error wraps errExportFailed unless it is that of send.
 func receiveExport(ctx context.Context, client clusterpb.StoreGateClient, afterBarrier bool, send sendFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -228,8 +238,10 @@ func receiveExport(ctx context.Context, client clusterpb.StoreGateClient, afterB
 			return nil
 		} else if err == nil {
 			idleTimer.Reset(transferIdleTimeout)
-			err = send(message)
+			if err := send(message); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	return fmt.Errorf("%w: %w", errExportFailed, err)
 }
