@@ -6,8 +6,10 @@
 
 **Cause.** The owner recognized a delayed request by an ID below that of the resume. Both clients can number it after the resume.
 
-**Fix.** A request counts as delayed if its `lobby_version` precedes that of the resume, or a wait that has been announced for a heartbeat timeout. The second rule covers a late delivery on the old connection. Applying the version always was rejected: a program that admits all directly after a student's join would leave that student waiting.
+**Fix.** A nonzero `lobby_version` always applies.
 
-**Test.** `TestDelayedFirstAttemptOfAdmitAllOmitsLaterArrivals`. The last step of `TestRetryOfAdmitAllOmitsArrivalsAfterItsLobbyVersion` required this bug, and now sends the version that a prompt request has.
+**Cost.** A prompt `admit_all` omits arrivals that the teacher has not been shown yet. Lists are 200 ms apart.
 
-**Open.** The model tester `t3-last` showed it with an outage of 1.2 s, in 4 of 5 runs. Applying the version always would close that, at the price above, and would reverse that last step. `TestAdmitAllOmitsArrivalDuringShortOutage` is expected to fail.
+**Failed attempt.** Applying the version only after a resume or a heartbeat timeout. The model tester `t3-last` showed the bug with an outage of 1.2 s, in 4 of 5 runs.
+
+**Test.** `TestDelayedFirstAttemptOfAdmitAllOmitsLaterArrivals`, `TestAdmitAllOmitsArrivalDuringShortOutage`, `TestAdmitAllIncludesListedStudentAfterReconnection`. The last step of `TestRetryOfAdmitAllOmitsArrivalsAfterItsLobbyVersion` required this bug, and is reversed.

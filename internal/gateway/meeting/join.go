@@ -192,7 +192,6 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		return
 	}
 	participant := m.roster.FindParticipant(s.key.participantID)
-	s.joinLobbyVersion = m.roster.GetVersion()
 	if s.takeoverRequestID == 0 && participant.Session.JoinVersion <= m.loadedVersion {
 		s.takeoverRequestID = request.RequestID
 	}

@@ -74,7 +74,7 @@ func (m *Meeting) reviewLobby() {
 	}
 }
 
-// selectAdmittedOnce is selectAdmitted for a member's request. A retry admits nobody who arrived after its first attempt.
+// selectAdmittedOnce is selectAdmitted for a member's request. It omits arrivals after message.LobbyVersion or after the first attempt.
 func (m *Meeting) selectAdmittedOnce(client *Client, message *Message) []string {
 	s := client.session
 	if s == nil || client.claims.Role != signaling.RoleTeacher {
@@ -86,8 +86,6 @@ func (m *Meeting) selectAdmittedOnce(client *Client, message *Message) []string 
 		if lobbyVersion == 0 && message.RequestID < s.takeoverRequestID {
 			// The teacher has seen only the lobby of a previous owner.
 			lobbyVersion = m.loadedVersion
-		} else if !m.isLobbyVersionOutdated(s, lobbyVersion) {
-			lobbyVersion = 0
 		}
 		if lobbyVersion != 0 {
 			s.admitAllIDs = slices.DeleteFunc(s.admitAllIDs, func(participantID string) bool {
@@ -109,14 +107,6 @@ func (l *lobbyState) selectAdmitted(moderate *signaling.Moderate) []string {
 		participantIDs[index] = s.key.participantID
 	}
 	return participantIDs
-}
-
-// isLobbyVersionOutdated reports whether teacher would have sent a later lobbyVersion in a request that was not delayed.
-func (m *Meeting) isLobbyVersionOutdated(teacher *session, lobbyVersion uint64) bool {
-	return lobbyVersion < teacher.joinLobbyVersion || slices.ContainsFunc(m.lobby.sessions, func(s *session) bool {
-		participant := m.roster.FindParticipant(s.key.participantID)
-		return participant != nil && participant.LobbyEntry.Version > lobbyVersion && m.now-s.client.joinTime > lobbyInterval+signaling.HeartbeatTimeout
-	})
 }
 
 // describe lists the lobby. rosterVersion is zero for the HTTP API, which has no lobby_version.

@@ -219,7 +219,7 @@ func TestRetryOfAdmitAllOmitsArrivalsAfterItsLobbyVersion(t *testing.T) {
 			unannounced := c.addWaitingStudent("unannounced")
 			teacher.request(request)
 			require.NotNil(t, later.findAnswer().Joined)
-			require.NotNil(t, unannounced.findAnswer().Joined, "a prompt request admits the whole lobby")
+			require.NotNil(t, unannounced.findAnswer().Waiting, "a prompt request admits an arrival after its lobby_version")
 		})
 	}
 }
@@ -239,5 +239,37 @@ func TestDelayedFirstAttemptOfAdmitAllOmitsLaterArrivals(t *testing.T) {
 			require.NotNil(t, waiting.findAnswer().Joined, "isResumed is %v", isResumed)
 			require.NotNil(t, later.findAnswer().Waiting, "isResumed is %v", isResumed)
 		})
+	}
+}
+
+func TestAdmitAllOmitsArrivalDuringShortOutage(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, _ *participant) {
+		c.advance(lobbyInterval)
+		lobby := teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby
+		later := c.addWaitingStudent("later")
+		c.advance(time.Second)
+		teacher.request(signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}, LobbyVersion: lobby.Version})
+		require.NotNil(t, later.findAnswer().Waiting, "the later arrival is admitted")
+		teacher.moderate(signaling.ActionAdmitAll, "")
+		require.NotNil(t, later.findAnswer().Joined, "a request without lobby_version admits the whole lobby")
+	})
+}
+
+func TestAdmitAllIncludesListedStudentAfterReconnection(t *testing.T) {
+	for _, changesOwner := range []bool{false, true} {
+		for _, repeatJoin := range []func(*participant) *signaling.ServerMessage{(*participant).sendJoin, (*participant).rejoin} {
+			runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+				c.advance(lobbyInterval)
+				lobby := teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby
+				waiting.upstream.Detach()
+				if c.advance(time.Second); changesOwner {
+					c.replaceOwner()
+					teacher.resume()
+				}
+				require.NotNil(t, repeatJoin(waiting).Waiting)
+				teacher.request(signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}, LobbyVersion: lobby.Version})
+				require.NotNil(t, waiting.findAnswer().Joined, "changesOwner is %v", changesOwner)
+			})
+		}
 	}
 }

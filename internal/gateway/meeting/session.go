@@ -26,8 +26,6 @@ type session struct {
 	admitAllRequestID uint64
 	// takeoverRequestID is that of the first join at this owner, if a previous one committed the session, else zero.
 	takeoverRequestID uint64
-	// joinLobbyVersion is that of the last acknowledged join. A request with a lower one was made before that connection.
-	joinLobbyVersion uint64
 }
 
 type sessionTable struct {
