@@ -54,6 +54,8 @@ type scheduleBook struct {
 	pendingCounts map[scheduleID]int
 	// additionCountsByCallerPrefix counts those of them that add a schedule.
 	additionCountsByCallerPrefix map[string]int
+	// pendingAdditions holds the counted schedules, so that a retry does not count again.
+	pendingAdditions map[scheduleID]bool
 	// keyedByMeetingID holds the schedules whose store key has no start. They keep that key during the term.
 	keyedByMeetingID map[scheduleID]bool
 	// wallTime is that of the last scan, or before the first one that of the term's start.
@@ -66,7 +68,7 @@ func newScheduleBook(schedules []*clusterpb.Schedule) scheduleBook {
 	book := scheduleBook{
 		all:         slices.SortedFunc(slices.Values(schedules), compareSchedules),
 		byMeetingID: map[string]scheduleList{}, pendingCounts: map[scheduleID]int{}, keyedByMeetingID: map[scheduleID]bool{},
-		countsByCallerPrefix: map[string]int{}, additionCountsByCallerPrefix: map[string]int{},
+		countsByCallerPrefix: map[string]int{}, additionCountsByCallerPrefix: map[string]int{}, pendingAdditions: map[scheduleID]bool{},
 	}
 	for _, schedule := range book.all {
 		book.byMeetingID[schedule.MeetingId] = append(book.byMeetingID[schedule.MeetingId], schedule)

@@ -52,3 +52,16 @@ func TestScheduleLimitsCountWritesInFlight(t *testing.T) {
 		require.Equal(t, []int{limit, 1}, []int{len(leader.ListSchedules(nil)), refusedCount}, "caller prefix %q", callerPrefix)
 	}
 }
+
+func TestRetryOfScheduleInFlightCountsOnceTowardLimit(t *testing.T) {
+	leader := newScheduleLeader(t, listMinutelySchedules("math", maxScheduleCount-2)...)
+	var refusedIDs []string
+	for _, meetingID := range []string{"art", "art", "biology", "biology", "chemistry"} {
+		leader.SetSchedule(monday, &clusterpb.SetScheduleRequest{Schedule: newSchedule(meetingID, monday, 30)}, func(err error) {
+			if err != nil {
+				refusedIDs = append(refusedIDs, meetingID)
+			}
+		})
+	}
+	require.Equal(t, []string{"chemistry"}, refusedIDs)
+}

@@ -83,7 +83,9 @@ func (l *Leader) selectSchedules(wallTime time.Time, request *clusterpb.SetSched
 			schedule.AddedUnixMs = stored.AddedUnixMs
 		} else {
 			schedule.AddedUnixMs = wallTime.UnixMilli()
-			newCount++
+			if !l.schedules.pendingAdditions[getScheduleID(schedule)] {
+				newCount++
+			}
 		}
 	}
 	if newCount > 0 {
@@ -110,12 +112,14 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 		change.Schedule.KeyHasStart = !book.keyedByMeetingID[id]
 	}
 	book.pendingCounts[id]++
-	isAddition := !change.IsRemoved && book.findStored(change.Schedule) == nil
+	isAddition := !change.IsRemoved && book.findStored(change.Schedule) == nil && !book.pendingAdditions[id]
 	if isAddition {
+		book.pendingAdditions[id] = true
 		book.additionCountsByCallerPrefix[change.Schedule.CallerPrefix]++
 	}
 	l.requestWrite(change, func(time.Duration, uint64) {
 		if isAddition {
+			delete(book.pendingAdditions, id)
 			book.additionCountsByCallerPrefix[change.Schedule.CallerPrefix]--
 		}
 		if book.pendingCounts[id]--; book.pendingCounts[id] == 0 {
