@@ -12,4 +12,6 @@
 
 **Test.** `TestReturningTeacherDoesNotCloseNextLesson`, `TestReturningTeacherEndsLessonThatDidNotBeginEarly`. The lesson model has the same rule.
 
-**Open.** The model tester `t3-last` showed the return after the deletion, 20 s later, in 4 of 4 runs. Not tried: keeping an empty meeting until an imminent start. The lesson model's `handleDeletion` expects the bug. `TestMeetingKeepsItsPreviousTeacherUntilAnImminentStart` is expected to fail.
+**Open.** The model tester `t3-last` showed the return after the deletion, 20 s later, in 4 of 4 runs. The lesson model's `handleDeletion` expects the bug. `TestMeetingKeepsItsPreviousTeacherUntilAnImminentStart` is expected to fail.
+
+**Failed attempt.** Keeping an empty meeting, and an early lesson's bans through any `end`, until 10 minutes after an imminent start. It passed 8 of 8 cases on real processes, but 4 of 2,000 seeds of the lesson model failed only with it: 730270, 730382, 730753 and 731055. In two, a student still waited 12 minutes after an end. Seeds 730277 and 731560 also fail without it, for unknown causes.

@@ -18,15 +18,13 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 - A Raft snapshot in transfer during a partition has no timeout at its sender.
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
-- A beacon tries one gateway. A forwarder that a duplicate of its name has superseded cannot drain. Near the quota, a retried schedule counts twice.
-- A waiting student's reconnection restarts the time after which `admit_all` omits it.
+- A beacon tries one gateway. A forwarder that a duplicate of its name has superseded cannot drain.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
 - An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.
 - The hold after a restore waits for fences only in zones that have a node in the backup.
 - A lost zone takes 3 of 9 witnesses, so for up to 8.5 s nobody holds a witness lease.
 - After a takeover, a member expires if every gateway that it knows refuses it for `member_timeout`, and the new owner is none of them and refuses nobody (bug-owner-omits-own-url.md).
-- The preemption of re-homed members ignores their roles.
 - `path_monitor.js` counts ticks, which a hidden tab slows down. A probe's timeout in Firefox does not avoid the gateway's zone.
 - Opus at 160 kbps in frames of 10 ms reaches `maxMicrophoneKbps`.
 
