@@ -117,6 +117,9 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 	if isJoinAnswer {
 		e.environment.emitEvent(now, JoinedEvent{Joined: message.Joined, Resumed: wasMember})
 	}
+	if message.Roster != nil || message.RequestID != 0 {
+		e.membership.repeatLostStops(now)
+	}
 	e.applyNotifications(now, message)
 	e.membership.repeatOverdueJoin(now)
 	e.membership.sendWaitingRequests(now)

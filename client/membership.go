@@ -30,6 +30,7 @@ type membership struct {
 	*environment
 	connection gatewayConnection
 	requests   requestTracker
+	stops      stopVersions
 	// joinDeadline is never once a join was acknowledged.
 	joinDeadline time.Duration
 	// joinTime is when the last join or resume was acknowledged.

@@ -135,6 +135,9 @@ func (m *membership) handleSuccess(now time.Duration, r *request, message *signa
 		m.requests.finishRequest(now, r, 0, nil)
 		m.media.applyAnswer(now, sent.Offer, message.Answer)
 	case sent.Join == nil && sent.Offer == nil && message.Acknowledgement != nil:
+		if sent.Change != nil {
+			m.stops.recordChange(sent.Change, message.Acknowledgement.RosterVersion)
+		}
 		m.requests.finishRequest(now, r, message.Acknowledgement.RosterVersion, nil)
 		if sent.Leave != nil {
 			m.closeSession(now, nil)

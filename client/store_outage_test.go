@@ -67,7 +67,9 @@ func TestKeepClassThroughStoreOutageAndRestore(t *testing.T) {
 	require.NoError(t, globals[0].EraseDisk())
 	startProcesses(globals...)
 	backupPath := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, student.Change(createStepContext(t), signaling.Change{Microphone: new(true)}))
 	runCommand("backup", backupPath)
+	require.NoError(t, student.Change(createStepContext(t), signaling.Change{Microphone: new(false)}))
 	localcluster.KillAll(globals)
 	runCommand("restore", backupPath, "--name", globals[1].Name, "--data-directory", globals[1].DataDirectory)
 	startProcesses(globals...)
@@ -79,6 +81,10 @@ func TestKeepClassThroughStoreOutageAndRestore(t *testing.T) {
 			raisedCount += min(int(member.HandOrder), 1)
 		}
 		return raisedCount == 2 && store.GetGeneration(roster.Version) == 2
+	})
+	student.waitUntil(t, "only the source that was stopped after the backup is off", func() bool {
+		members := student.GetRoster().Members
+		return members[0].MemberState == sources && members[1].MemberState == signaling.MemberState{}
 	})
 	student.waitForMedia(t, 1)
 }

@@ -1,5 +1,13 @@
 /** @import { Member, RosterDelta, RosterSnapshot, Settings } from './messages.js' */
 
+const GENERATION_SHIFT = 40;
+
+/**
+ * @param {number} version A roster version, or zero.
+ * @returns {number} The cluster generation, which starts at 1 and grows with each restore of the store, or zero.
+ */
+export const getGeneration = (version) => Math.floor(version / 2 ** GENERATION_SHIFT);
+
 /** The client's replica of the roster. Its version never decreases. */
 export class Roster {
   version = 0;

@@ -9,8 +9,8 @@ import { buildHTTPURL, probeGateway, requestGateway } from './gateway_probe.js';
 import { MediaConnection } from './media.js';
 import { Publications } from './publications.js';
 import { RequestQueues } from './requests.js';
-import { Roster } from './roster.js';
-import { getSourceID } from './sources.js';
+import { getGeneration, Roster } from './roster.js';
+import { getSourceID, SOURCE_KINDS } from './sources.js';
 import { StallMonitor } from './stall_monitor.js';
 import { IS_FIREFOX } from './transport.js';
 import { OWN_SOURCE_ID } from './voice_activity.js';
@@ -55,7 +55,7 @@ const AUTOMATIC_REJOIN_TIMEOUT_MS = 10 * 60_000;
  * - `change`: any property may have changed.
  * - `chat`: `detail` is a ChatMessage.
  * - `chatgap`: messages may be missing before the next one.
- * - `unpublished`: a teacher or a setting stopped the source whose kind is in `detail`.
+ * - `unpublished`: a teacher or a setting stopped the source whose kind is in `detail`. With `isAfterRestore`, a restore of the store may have done so.
  */
 export class MeetingSession extends EventTarget {
   /** @type {SessionState} */
@@ -400,6 +400,7 @@ export class MeetingSession extends EventTarget {
     // A message that was buffered during a sleep does not shorten that sleep.
     if (message.joined || (this.state === 'joined' && this.#hasRecentContact())) this.#contactUnixMs = Date.now();
     if (Object.keys(message).length === 0) return;
+    const previousGeneration = this.#getRosterGeneration();
     this.#updateRoster(message);
     this.#lastSpeakerMessage = message.speaker ?? this.#lastSpeakerMessage;
     if (message.speaker) this.speaker = { current: message.speaker.current, previous: message.speaker.previous ?? 0 };
@@ -425,17 +426,32 @@ export class MeetingSession extends EventTarget {
     } else {
       this.#dispatchChange();
     }
-    this.#stopDeniedSources();
+    this.#stopDeniedSources(previousGeneration !== 0 && previousGeneration !== this.#getRosterGeneration());
+    if (message.roster) this.#repeatLostStops();
   }
 
-  /** Stops sending each source that the roster has turned off. The forwarder already discards it. */
-  #stopDeniedSources() {
+  /** A preview, and the empty roster between two sessions, have no version of their own. */
+  #getRosterGeneration() {
+    return getGeneration(this.#roster.version || this.#seenVersion);
+  }
+
+  /** Turns off each source that is on in the roster but has no track, as after a restore of the store. A later publish() is queued behind it. */
+  #repeatLostStops() {
+    const kinds = SOURCE_KINDS.filter((kind) => this.self?.[kind] && !this.#publications.tracks.get(kind));
+    if (kinds.length > 0) this.#requests.queueRequest({ change: Object.fromEntries(kinds.map((kind) => [kind, false])) }).catch(() => {});
+  }
+
+  /**
+   * Stops sending each source that the roster has turned off. The forwarder already discards it.
+   * @param {boolean} [isAfterRestore] The roster is the first of a new cluster generation.
+   */
+  #stopDeniedSources(isAfterRestore = false) {
     const { self } = this;
     if (!self || this.#hasEnded()) return;
     for (const kind of this.#publications.listSettledKinds().filter((kind) => !self[kind])) {
       this.#publications.tracks.set(kind, null);
       this.#media.setLocalTrack(kind, null).catch(reportError);
-      this.dispatchEvent(new CustomEvent('unpublished', { detail: kind }));
+      this.dispatchEvent(Object.assign(new CustomEvent('unpublished', { detail: kind }), { isAfterRestore }));
     }
   }
 

@@ -33,9 +33,9 @@ export function publishDevices(session, devices) {
   });
   devices.addEventListener('problem', (event) => showNotice(/** @type {CustomEvent<string>} */ (event).detail));
   session.addEventListener('unpublished', (event) => {
-    const kind = /** @type {CustomEvent<SourceKind>} */ (event).detail;
+    const { detail: kind, isAfterRestore } = /** @type {CustomEvent<SourceKind> & {isAfterRestore: boolean}} */ (event);
     publishedTracks[kind] = null;
     devices.stop(kind);
-    showNotice(`The teacher turned off your ${kind}.`);
+    showNotice(isAfterRestore ? `Your ${kind} was turned off while the service was recovering.` : `The teacher turned off your ${kind}.`);
   });
 }

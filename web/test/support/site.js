@@ -58,12 +58,12 @@ export async function createHomeNetwork(context) {
 }
 
 // Follows docs/deployment.md, with the default ports. publicAddresses has the forwarders' addresses for clients.
-export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', listForwarderFlags = () => [] } = {}) {
+export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', outageLease = '1m', listForwarderFlags = () => [] } = {}) {
   const directory = mkdtempSync(join(tmpdir(), 'galemeet-site-'));
   const configPath = join(directory, 'galemeet.yaml');
   execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, '--public-host', GATEWAY_ADDRESS]);
   // Browsers can saturate a small machine.
-  runShell(`sed -i 's/node_duration: .*/node_duration: ${nodeLease}/' ${configPath}`);
+  runShell(`sed -i 's/node_duration: .*/node_duration: ${nodeLease}/; s/outage_duration: .*/outage_duration: ${outageLease}/' ${configPath}`);
   const readinessURLs = [];
   const startNode = (role, name, ...flags) => {
     const metricsAddress = `127.0.0.1:${9900 + readinessURLs.length}`;
@@ -72,10 +72,9 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
     const log = openSync(join(directory, 'nodes.log'), 'a');
     return stopWithTest(context, spawn(BINARY, nodeArguments, { stdio: ['ignore', log, log], env: { ...process.env, GOMAXPROCS: '2' } }));
   };
-  for (const index of [1, 2, 3]) {
-    startNode('global-controller', `global-${index}`, '--data-directory', join(directory, `global-${index}`));
-    startNode('zone-controller', `main-controller-${index}`);
-  }
+  const startStore = () => [1, 2, 3].map((index) => startNode('global-controller', `global-${index}`, '--data-directory', join(directory, `global-${index}`)));
+  let storeMembers = startStore();
+  for (const index of [1, 2, 3]) startNode('zone-controller', `main-controller-${index}`);
   execFileSync(BINARY, ['bootstrap', '--config', configPath]);
   startNode('gateway', 'gateway-1', '--zone', 'main', '--address', GATEWAY_ADDRESS, '--listen', `${GATEWAY_ADDRESS}:443`);
   const startForwarder = (address, index) => {
@@ -102,5 +101,16 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
     const pages = await Promise.all(readinessURLs.map(async (url) => (await fetch(new URL('/metrics', url))).text()));
     return [...pages.join('').matchAll(new RegExp(`^${name}\\b.* (\\S+)$`, 'gm'))].reduce((sum, [, value]) => sum + Number(value), 0);
   };
-  return { ...createOperator(configPath, `https://${GATEWAY_ADDRESS}`), gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder, restartForwarder, sumMetric };
+  const operator = createOperator(configPath, `https://${GATEWAY_ADDRESS}`);
+  // Returns a function that restores the store from the new backup.
+  const createBackup = () => {
+    const backupPath = join(directory, 'store.backup');
+    operator.runCommand('backup', backupPath);
+    return async () => {
+      await Promise.all(storeMembers.map((member) => member.kill('SIGKILL') && once(member, 'exit')));
+      operator.runCommand('restore', backupPath, '--name', 'global-1', '--data-directory', join(directory, 'global-1'));
+      storeMembers = startStore();
+    };
+  };
+  return { ...operator, gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder, restartForwarder, sumMetric, createBackup };
 }

@@ -1,0 +1,45 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { joinMeeting, launchChromium, waitForText, waitForVideo } from '../support/browser.js';
+import { createHomeNetwork, deploySite } from '../support/site.js';
+
+test('the page and the roster agree after a restore of the store', async (context) => {
+  const homePrefix = await createHomeNetwork(context);
+  const site = await deploySite(context, { outageLease: '4s' });
+  const browser = await launchChromium(context, homePrefix, 5);
+  const teacher = await joinMeeting(browser, site.createLink({ id: 'teacher', role: 'teacher' }));
+  const student = await joinMeeting(browser, site.createLink({ id: 'student' }));
+  const toggleMicrophone = async (page, isOn) => {
+    await page.click('#microphone');
+    await page.waitForFunction((isOn) => Boolean(session.self.microphone) === isOn, {}, isOn);
+  };
+  for (const page of [teacher, student]) await page.waitForFunction(() => globalThis.session?.self?.microphone);
+  await toggleMicrophone(student, false);
+  const restoreBackup = site.createBackup();
+  await toggleMicrophone(teacher, false);
+  await toggleMicrophone(student, true);
+  await student.evaluate(() => session.addEventListener('unpublished', () => (globalThis.noticeText = document.querySelector('#notice').textContent)));
+  await restoreBackup();
+  await student.waitForFunction(() => globalThis.noticeText);
+
+  await context.test('a source that was stopped after the backup is off, and the others stay on', async () => {
+    // The second request is queued behind any that the resume has caused.
+    const state = await teacher.evaluate(async () => {
+      await session.setHand(true);
+      await session.setHand(false);
+      return [session.self.microphone ?? false, session.self.camera];
+    });
+    assert.deepEqual(state, [false, true]);
+    await waitForVideo(student, 'teacher');
+  });
+
+  await context.test('a source that was started after the backup is not blamed on a teacher', async () => {
+    assert.equal(await student.evaluate(() => globalThis.noticeText), 'Your microphone was turned off while the service was recovering.');
+  });
+
+  await context.test('a later action of a teacher is named so', async () => {
+    await toggleMicrophone(student, true);
+    await teacher.evaluate(() => session.moderate('mute', { participantID: 'student' }));
+    await waitForText(student, '#notice', 'The teacher turned off your microphone.');
+  });
+});
