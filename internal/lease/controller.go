@@ -56,7 +56,7 @@ func NewController(now time.Duration, config Config, id ControllerID, bootID uin
 func (c *Controller) HandleMessage(now time.Duration, message Message) (response Message, hasResponse bool) {
 	switch {
 	case message.Type == NodeRequest && message.Zone == c.id.Zone:
-		response, hasResponse = c.nodeVoter.handleRequest(now, message, min(message.Duration, c.getNodeGrantDuration(now)))
+		response, hasResponse = c.nodeVoter.handleRequest(now, message, c.selectGrantDuration(now, message))
 	case message.Type == WitnessRequest && message.Session == UnregisteredSession:
 		response, hasResponse = buildResponse(message, NodeFenced, 0, 0), true
 	case message.Type == ZoneRequest && c.zoneVoter != nil:
@@ -76,6 +76,21 @@ func (c *Controller) getNodeGrantDuration(now time.Duration) time.Duration {
 		return 0
 	}
 	return min(c.config.GetMaxNodeLeaseDuration(), SubtractDriftMargin(c.zoneHolder.GetExpiry()-now))
+}
+
+// selectGrantDuration returns the duration of the grant for request, or zero. A node without a lease gets none while
+// the zone lease covers less than NodeLeaseDuration, because such a grant could expire before the node's next renewal.
+func (c *Controller) selectGrantDuration(now time.Duration, request Message) time.Duration {
+	maxDuration := c.getNodeGrantDuration(now)
+	if maxDuration < c.config.NodeLeaseDuration && !request.IsHolding {
+		return 0
+	}
+	return min(request.Duration, maxDuration)
+}
+
+// CanGrantFullLease reports whether the remaining zone lease at now shortens no node's grant.
+func (c *Controller) CanGrantFullLease(now time.Duration) bool {
+	return c.getNodeGrantDuration(now) == c.config.GetMaxNodeLeaseDuration()
 }
 
 // AdvanceClock must be called several times per node renewal interval. When

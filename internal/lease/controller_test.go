@@ -202,6 +202,22 @@ func TestFencedZoneResumesOnceItsControllersHaveTheNewView(t *testing.T) {
 	require.False(t, zone.controllers[1].BuildReport(zone.now).CanGrant)
 }
 
+func TestFirstLeaseHasFullDurationWhileTheZoneLeaseGrows(t *testing.T) {
+	config := Config{NodeLeaseDuration: 2 * time.Second, ZoneLeaseDuration: 5 * time.Second, HomeZones: []string{"north"}}
+	zone, holder := &testZone{now: startTime}, NewNodeHolder("north", firstNode, config.NodeLeaseDuration)
+	for index := range zone.controllers {
+		zone.controllers[index] = NewController(zone.now, config, ControllerID{Zone: "north", Index: index}, uint64(index+1))
+		zone.controllers[index].ApplyView(zone.now, activeView, uint64(index+1))
+	}
+	for !holder.HoldsLease(zone.now) {
+		require.Less(t, zone.now-startTime, config.NodeLeaseDuration)
+		zone.advanceClock(tickInterval)
+		zone.renewLease(holder)
+		require.Empty(t, zone.listSuspicions())
+	}
+	require.Equal(t, config.NodeLeaseDuration, holder.GetExpiry()-zone.now)
+}
+
 func TestSilentNodeBecomesLateThenOverdueInProportionToItsLease(t *testing.T) {
 	zone := newTestZone()
 	zone.renewLease(NewNodeHolder("north", firstNode, nodeLease))

@@ -115,12 +115,15 @@ func (c *zoneController) runClock(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var previous lease.Report
+	wasReady := false
 	for {
 		c.answerDatagrams()
 		c.mutex.Lock()
 		now := clock.ReadBootTime()
 		request, isDue := c.leases.AdvanceClock(now)
 		report := c.leases.BuildReport(now)
+		// Operators restart the next controller once this one is ready, so its grants must outlast lost renewals by then.
+		isReady := report.CanGrant && (wasReady || c.leases.CanGrantFullLease(now))
 		c.notifySupervisors(report.HasOtherVotes(previous), c.loads.takeDue(now, c.environment.Network.Emulation.GetLoadReportDelay()))
 		c.metrics.observeReport(report, c.leases.GetSuspicionTimeout())
 		c.mutex.Unlock()
@@ -130,9 +133,11 @@ func (c *zoneController) runClock(ctx context.Context) {
 		}
 		if report.CanGrant != previous.CanGrant {
 			c.environment.Logger.Info("voting state changed", "can_grant", report.CanGrant, "is_recovered", report.IsRecovered)
-			c.environment.SetStatus(node.Status{Ready: report.CanGrant})
 		}
-		previous = report
+		if isReady != wasReady {
+			c.environment.SetStatus(node.Status{Ready: isReady})
+		}
+		previous, wasReady = report, isReady
 		select {
 		case <-ctx.Done():
 			return

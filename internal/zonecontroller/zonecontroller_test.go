@@ -201,6 +201,16 @@ func TestControllersRestartInTurnAndNodeResumesWithoutGlobalLeader(t *testing.T)
 	z.requireEvents(membership.Registered, membership.Acquired, membership.Expired, membership.Acquired)
 }
 
+func TestControllerIsNotReadyBeforeItGrantsFullLeases(t *testing.T) {
+	z := startTestZone(t)
+	z.stopControllers[0]()
+	startTime := time.Now()
+	z.startController(0)
+	z.waitUntil(z.controllers[0].IsReady)
+	// The zone lease starts at 1 s and grows by 0.5 s every 0.5 s. A slow machine only delays that.
+	require.GreaterOrEqual(t, time.Since(startTime), z.cluster.Lease.NodeDuration-time.Second)
+}
+
 func TestLoadReportDelayAppliesToLoadsAndNotToSuspicions(t *testing.T) {
 	z := startTestZone(t)
 	setDelay := func(delay time.Duration) {
