@@ -50,17 +50,25 @@ func newChecksumReaders(peers []peer, sourceName string) map[string]checksumRead
 // compareDatabase compares the verified database file at path with readers, from which it deletes those that fail.
 // Its error wraps errDamaged if two of them contradict the file, and errNoComparison if all fail.
 func compareDatabase(ctx context.Context, path string, readers map[string]checksumReader) error {
+	_, err := compareDatabaseFrom(ctx, path, encodeRevision(0), readers)
+	return err
+}
+
+// compareDatabaseFrom is compareDatabase for the revisions from firstRevision on.
+// lastStarts has, by reader name, the first revision of the last batch that the reader was asked for.
+func compareDatabaseFrom(ctx context.Context, path string, firstRevision []byte, readers map[string]checksumReader) (lastStarts map[string][]byte, err error) {
 	metadata, err := readDatabaseMetadata(path)
 	if err != nil || len(readers) == 0 {
-		return err
+		return nil, err
 	}
+	lastStarts = map[string][]byte{}
 	var comparisonErr error
 	logReaders := maps.Clone(readers)
 	err = viewDatabase(path, func(transaction *bbolt.Tx) error {
 		view, cursor := newFileView(transaction), transaction.Bucket(schema.Key.Name()).Cursor()
 		compactRevision := int64(view.readMetadata(schema.ScheduledCompactKeyName))
-		key, value := cursor.First()
-		for start := encodeRevision(0); start != nil && comparisonErr == nil; start = bytes.Clone(key) {
+		key, value := cursor.Seek(firstRevision)
+		for start := firstRevision; start != nil && comparisonErr == nil; start = bytes.Clone(key) {
 			request := &clusterpb.ReadChecksumsRequest{Generation: metadata.base.getGeneration(), RestoreId: metadata.restoreID}
 			var values [][]byte
 			for ; key != nil && len(values) < comparisonBatchSize; key, value = cursor.Next() {
@@ -70,11 +78,14 @@ func compareDatabase(ctx context.Context, path string, readers map[string]checks
 			request.Scope = &clusterpb.RevisionScope{
 				Start: start, End: bytes.Clone(key), CompactRevision: compactRevision, LastRevision: view.lastRevision, Index: view.maxIndex, Term: metadata.base.term,
 			}
+			for name := range readers {
+				lastStarts[name] = start
+			}
 			comparisonErr = compareBatch(ctx, readers, logReaders, request, values)
 		}
 		return nil
 	})
-	return errors.Join(err, comparisonErr)
+	return lastStarts, errors.Join(err, comparisonErr)
 }
 
 // compareBatch compares values, which belong to request.Revisions. It returns early once all are confirmed,

@@ -3,11 +3,15 @@ package gate
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -34,20 +38,63 @@ func (*singleTimeoutClient) GetLogStatus(context.Context, *clusterpb.GetLogStatu
 }
 
 func TestOneComparisonTimeoutDiscardsNoCopy(t *testing.T) {
-	t.Parallel()
-	t.Run("start", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "comparison-timeout-discards-copy", "its comparison is incomplete", func(t *testing.T) {
-			s, directory := startTestStore(t, 3), dataDirectory(t.TempDir())
-			require.NoError(t, stageBackup(directory, s.writeBackup()))
-			s.killMembers(2)
-			s.eraseDisk(2)
-			peers, closePeers, err := dialGates(s.operator, s.cluster.GlobalControllers[2].Name)
-			require.NoError(t, err)
-			defer closePeers()
-			peers[1].client = &singleTimeoutClient{StoreGateClient: peers[1].client}
-			require.NoError(t, s.newGate(2).compareCopy(s.ctx, directory.getDatabasePath(stagingDirectory), peers[0].name, peers))
-		})
-	})
+	s, directory := startTestStore(t, 3), dataDirectory(t.TempDir())
+	require.NoError(t, stageBackup(directory, s.writeBackup()))
+	s.killMembers(2)
+	s.eraseDisk(2)
+	peers, closePeers, err := dialGates(s.operator, s.cluster.GlobalControllers[2].Name)
+	require.NoError(t, err)
+	defer closePeers()
+	peers[1].client = &singleTimeoutClient{StoreGateClient: peers[1].client}
+	require.NoError(t, s.newGate(2).compareCopy(s.ctx, directory.getDatabasePath(stagingDirectory), peers[0].name, peers))
+}
+
+// batchTimeoutClient fails the first ReadChecksums request of each batch. Its requests must be sequential.
+type batchTimeoutClient struct {
+	clusterpb.StoreGateClient
+	failedStarts      map[string]bool
+	answeredRevisions map[string]bool
+}
+
+func (c *batchTimeoutClient) ReadChecksums(ctx context.Context, request *clusterpb.ReadChecksumsRequest, options ...grpc.CallOption) (*clusterpb.ReadChecksumsResponse, error) {
+	if start := string(request.GetScope().GetStart()); !c.failedStarts[start] {
+		c.failedStarts[start] = true
+		return nil, status.Error(codes.DeadlineExceeded, "injected timeout")
+	}
+	for _, revision := range request.GetRevisions() {
+		c.answeredRevisions[string(revision)] = true
+	}
+	return c.StoreGateClient.ReadChecksums(ctx, request, options...)
+}
+
+func TestComparisonResumesAtEachFailedBatch(t *testing.T) {
+	s, directory := startTestStore(t, 3), dataDirectory(t.TempDir())
+	const putCount = 512
+	for round := range maxBatchFailureCount * comparisonBatchSize / putCount {
+		var puts []clientv3.Op
+		for index := range putCount {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("batch/", round, "/", index), ""))
+		}
+		require.NoError(t, s.client.Retry(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+			_, err := etcd.Txn(ctx).Then(puts...).Commit()
+			return err
+		}))
+	}
+	require.NoError(t, stageBackup(directory, s.writeBackup()))
+	s.requireKeysOn(1)
+	s.killMembers(2)
+	s.eraseDisk(2)
+	peers, closePeers, err := dialGates(s.operator, s.cluster.GlobalControllers[2].Name)
+	require.NoError(t, err)
+	defer closePeers()
+	client := &batchTimeoutClient{peers[1].client, map[string]bool{}, map[string]bool{}}
+	peers[1].client = client
+	path := directory.getDatabasePath(stagingDirectory)
+	require.NoError(t, s.newGate(2).compareCopy(s.ctx, path, peers[0].name, peers))
+	require.NoError(t, viewDatabase(path, func(transaction *bbolt.Tx) error {
+		require.Equal(t, transaction.Bucket(schema.Key.Name()).Stats().KeyN, len(client.answeredRevisions))
+		return nil
+	}))
 }
 
 func TestRunningMemberWithCyclicBranchPageAnswersComparison(t *testing.T) {

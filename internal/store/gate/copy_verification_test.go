@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"math"
 	"net/netip"
 	"os"
 	"slices"
@@ -36,14 +37,14 @@ func (s *testStore) newGate(member int) *Gate {
 	return gate
 }
 
-// timeoutClient fails its first ReadChecksums.
+// timeoutClient fails its next remainingFailureCount calls of ReadChecksums.
 type timeoutClient struct {
 	clusterpb.StoreGateClient
-	hasFailed atomic.Bool
+	remainingFailureCount atomic.Int32
 }
 
 func (c *timeoutClient) ReadChecksums(ctx context.Context, request *clusterpb.ReadChecksumsRequest, _ ...grpc.CallOption) (*clusterpb.ReadChecksumsResponse, error) {
-	if !c.hasFailed.Swap(true) {
+	if c.remainingFailureCount.Add(-1) >= 0 {
 		return nil, context.DeadlineExceeded
 	}
 	return c.StoreGateClient.ReadChecksums(ctx, request)
@@ -59,11 +60,15 @@ func TestOneTimeoutDoesNotSkipComparison(t *testing.T) {
 	peers, closePeers, err := dialGates(gate.environment, gate.options.Name)
 	require.NoError(t, err)
 	defer closePeers()
-	peers[1].client = &timeoutClient{StoreGateClient: peers[1].client}
+	client := &timeoutClient{StoreGateClient: peers[1].client}
+	peers[1].client = client
 	copyFrom := func(member int) error {
 		return gate.copyState(s.ctx, gate.readStoppedStatus(false), decision{action: actionCopyHighestLog, source: memberStatus{name: peers[member].name}}, peers)
 	}
+	client.remainingFailureCount.Store(math.MaxInt32)
 	require.ErrorContains(t, copyFrom(0), "comparison is incomplete")
+	client.remainingFailureCount.Store(1)
+	require.ErrorContains(t, copyFrom(0), `key "unchecked/revocation"`)
 	require.ErrorContains(t, copyFrom(0), `key "unchecked/revocation"`)
 	s.killMembers(0)
 	require.NoError(t, copyFrom(1), "a member that is down must not block the start")

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,6 +25,8 @@ const (
 	transferIdleTimeout = 15 * time.Second
 	// absentMemberTimeout is how long stopped members that could start wait for the last one, which may hold a restore.
 	absentMemberTimeout = 5 * time.Second
+	// maxBatchFailureCount is the number of failed comparisons of one batch after which a copy is discarded.
+	maxBatchFailureCount = 3
 
 	damagedCopyMessage = "copy of the store is damaged; restart its source"
 )
@@ -201,22 +204,35 @@ func (g *Gate) copyState(ctx context.Context, own memberStatus, choice decision,
 
 // compareCopy compares the copy of sourceName at path with the other members. The comparison omits a member
 // after one failure. If no peer remains, the copy is accepted only if the omitted ones are really absent.
+// Otherwise the comparison resumes at the batch in which the last peer has failed.
 func (g *Gate) compareCopy(ctx context.Context, path, sourceName string, peers []peer) error {
-	readers := newChecksumReaders(peers, sourceName)
-	peerCount := len(readers)
-	if sourceName != g.options.Name {
-		readers[g.options.Name] = g.readOwnChecksums
+	for start, failureCount := encodeRevision(0), 0; ; {
+		readers := newChecksumReaders(peers, sourceName)
+		peerCount := len(readers)
+		if sourceName != g.options.Name {
+			readers[g.options.Name] = g.readOwnChecksums
+		}
+		lastStarts, err := compareDatabaseFrom(ctx, path, start, readers)
+		omitted := slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return other.name == sourceName || readers[other.name] != nil })
+		if errors.Is(err, errDamaged) || len(omitted) == 0 || len(omitted) < peerCount {
+			return err
+		}
+		statuses := collectStatuses(ctx, omitted, &clusterpb.GetLogStatusRequest{})
+		if len(statuses) == 0 {
+			if err == nil {
+				g.environment.Logger.Warn("copy of the store is verified, but compared only with this member's previous data", "source", sourceName, "absent", omitted[0].name)
+			}
+			return cmp.Or(err, ctx.Err())
+		}
+		for _, other := range omitted {
+			if bytes.Compare(lastStarts[other.name], start) > 0 {
+				start, failureCount = lastStarts[other.name], 0
+			}
+		}
+		if failureCount++; failureCount == maxBatchFailureCount {
+			return fmt.Errorf("its comparison is incomplete, because %d requests to %q have failed", failureCount, statuses[0].name)
+		}
 	}
-	err := compareDatabase(ctx, path, readers)
-	omitted := slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return other.name == sourceName || readers[other.name] != nil })
-	if err != nil || len(omitted) == 0 || len(omitted) < peerCount {
-		return err
-	}
-	if statuses := collectStatuses(ctx, omitted, &clusterpb.GetLogStatusRequest{}); len(statuses) > 0 {
-		return fmt.Errorf("its comparison is incomplete, because a request to %q has failed", statuses[0].name)
-	}
-	g.environment.Logger.Warn("copy of the store is verified, but compared only with this member's previous data", "source", sourceName, "absent", omitted[0].name)
-	return ctx.Err()
 }
 
 func (g *Gate) replaceDirectory(replace func() error) error {
