@@ -16,7 +16,6 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## By reading
 
-- A Raft snapshot in transfer during a partition has no timeout at its sender.
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
 - A beacon tries one gateway. A forwarder that a duplicate of its name has superseded cannot drain.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.

@@ -84,7 +84,7 @@ func LaunchMember(options MemberOptions) (_ *Member, err error) {
 	guard.server.Store(etcd.Server)
 	member := &Member{etcd: etcd, dataDirectory: options.DataDirectory, logger: options.Logger, cancel: cancel}
 	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, options.RequestTimeout)
-	if err := enableStreamTimeout(etcd.Server); err != nil {
+	if err := errors.Join(enableStreamTimeout(etcd.Server), enableSnapshotTimeout(etcd.Server)); err != nil {
 		member.Close()
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
 	}

@@ -13,47 +13,47 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 func TestLeaderRepeatsSnapshotAfterSilentTransfer(t *testing.T) {
 	t.Parallel()
-	// A change of the leader also repeats the snapshot.
-	knownbug.AllowFailure(t, "partition-stalls-raft-snapshot", "follower has not caught up", func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-		defer cancel()
-		var partitionCounts [3]atomic.Int32
-		var followerIndex atomic.Int32
-		// The partition starts at the end of the first transfer, and the sender misses its rejection.
-		members := startProxiedMembers(ctx, t, partitionCounts[:], func(context.Context, string, types.ID) bool {
-			return !partitionCounts[followerIndex.Load()].CompareAndSwap(0, 1)
-		})
-		if members[0].IsLeader() {
-			followerIndex.Store(1)
-		}
-		follower := members[followerIndex.Load()]
-		setFollowerBlocked := func(isBlocked bool) {
-			for _, name := range []string{"0", "1", "2"} {
-				follower.SetPeerBlocked(name, isBlocked)
-			}
-		}
-		deleteKey := func(ctx context.Context, member *store.Member) error {
-			return member.GetClient().Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
-				_, err := etcd.Delete(ctx, "key")
-				return err
-			})
-		}
-		setFollowerBlocked(true)
-		var writers errgroup.Group
-		writers.SetLimit(100)
-		for range 2 * etcdserver.DefaultSnapshotCatchUpEntries {
-			writers.Go(func() error { return deleteKey(ctx, members[2]) })
-		}
-		require.NoError(t, writers.Wait())
-		setFollowerBlocked(false)
-		catchUpContext, cancelCatchUp := context.WithTimeout(ctx, 4*rafthttp.ConnReadTimeout)
-		defer cancelCatchUp()
-		require.NoError(t, deleteKey(catchUpContext, follower), "follower has not caught up")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	var partitionCounts [3]atomic.Int32
+	var followerIndex atomic.Int32
+	// The partition starts at the end of the first transfer, and the sender misses its rejection.
+	members := startProxiedMembers(ctx, t, partitionCounts[:], func(context.Context, string, types.ID) bool {
+		return !partitionCounts[followerIndex.Load()].CompareAndSwap(0, 1)
 	})
+	if members[0].IsLeader() {
+		followerIndex.Store(1)
+	}
+	follower := members[followerIndex.Load()]
+	setFollowerBlocked := func(isBlocked bool) {
+		for _, name := range []string{"0", "1", "2"} {
+			follower.SetPeerBlocked(name, isBlocked)
+		}
+	}
+	deleteKey := func(ctx context.Context, member *store.Member) error {
+		return member.GetClient().Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+			_, err := etcd.Delete(ctx, "key")
+			return err
+		})
+	}
+	setFollowerBlocked(true)
+	var writers errgroup.Group
+	writers.SetLimit(100)
+	for range 2 * etcdserver.DefaultSnapshotCatchUpEntries {
+		writers.Go(func() error { return deleteKey(ctx, members[2]) })
+	}
+	require.NoError(t, writers.Wait())
+	setFollowerBlocked(false)
+	catchUpContext, cancelCatchUp := context.WithTimeout(ctx, 4*rafthttp.ConnReadTimeout)
+	defer cancelCatchUp()
+	_, err := follower.GetClient().Read(catchUpContext, "key")
+	require.NoError(t, err, "follower has not caught up")
+	// After a snapshot, etcd refuses writes through the follower until it applies another entry, such as a clock report.
+	require.NoError(t, deleteKey(catchUpContext, members[2]))
+	require.NoError(t, deleteKey(catchUpContext, follower))
 }
