@@ -29,6 +29,8 @@ func (m *Member) defragmentExclusively(ctx context.Context) error {
 	if isAcquired, err := m.acquireDefragmentationLock(ctx); !isAcquired {
 		return err
 	}
+	// A defragmentation cannot be canceled, so the leadership transfers and the release must outlast ctx.
+	ctx = context.WithoutCancel(ctx)
 	err := m.defragmentAsFollower(ctx)
 	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 	defer cancel()

@@ -96,3 +96,21 @@ func TestDefragmentationLockIsTakenOverAfterItsTimeout(t *testing.T) {
 	totalBytes, _ := follower.GetSize()
 	require.Less(t, totalBytes, int64(1<<20))
 }
+
+func TestCanceledDefragmentationReleasesItsLock(t *testing.T) {
+	members := storetest.StartThreeMembers(t)
+	snapshot := members[0].GetServer().Backend().Snapshot()
+	ctx, cancel := context.WithCancel(t.Context())
+	var task sync.WaitGroup
+	unblock := sync.OnceFunc(func() { cancel(); _ = snapshot.Close(); task.Wait() })
+	t.Cleanup(unblock)
+	task.Go(func() { _ = members[0].DefragmentExclusively(ctx) })
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(members[0].GetServer().Cfg.SnapDir(), "db.tmp.*"))
+		return len(paths) > 0
+	}, testTimeout, 10*time.Millisecond)
+	unblock()
+	lock, err := members[1].GetClient().Read(t.Context(), store.DefragmentationKey)
+	require.NoError(t, err)
+	require.Empty(t, lock.Entries)
+}

@@ -2,6 +2,8 @@ package store
 
 import "context"
 
+const DefragmentationKey = defragmentationKey
+
 func (m *Member) DefragmentExclusively(ctx context.Context) error {
 	return m.defragmentExclusively(ctx)
 }
