@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,7 @@ func newBackupCommand() *cobra.Command {
 	dataDirectory := command.Flags().String("data-directory", "", "read a stopped global controller's disk instead, which may lack the last writes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *dataDirectory != "" {
-			return gate.WriteOfflineBackup(*dataDirectory, arguments[0])
+			return gate.WriteOfflineBackup(slog.Default(), *dataDirectory, arguments[0])
 		}
 		environment, err := openOperatorEnvironment(*configPath)
 		if err != nil {

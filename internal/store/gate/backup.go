@@ -53,14 +53,14 @@ func WriteBackup(ctx context.Context, environment *node.Environment, path string
 // WriteOfflineBackup saves, at path, the database in the data directory of a
 // stopped member. It may lack acknowledged writes: it is the last resort when too
 // few members have survived.
-func WriteOfflineBackup(directoryPath, path string) error {
+func WriteOfflineBackup(logger *slog.Logger, directoryPath, path string) error {
 	path, err := prepareBackupPath(path)
 	if err != nil {
 		return err
 	}
 	directory := dataDirectory(directoryPath)
-	state, databasePath, err := directory.readState()
-	if err != nil {
+	state, databasePath, stateErr := directory.readState()
+	if stateErr != nil {
 		// The backup omits the log, so only the database must be intact.
 		databasePath = directory.getDatabasePath(memberDirectory)
 	}
@@ -74,6 +74,9 @@ func WriteOfflineBackup(directoryPath, path string) error {
 		return fmt.Errorf("%w; back up another member, or move %s away to save the damaged entry as it is", err, directory.getPath(memberDirectory, "wal"))
 	} else if err != nil {
 		return err
+	}
+	if stateErr != nil {
+		logger.Warn("backup is verified, but not compared with the write-ahead log", "error", stateErr)
 	}
 	return copyDatabaseToBackup(databasePath, path)
 }

@@ -135,7 +135,7 @@ func TestDifferenceWithoutThirdCopyReplacesNoCopy(t *testing.T) {
 
 	s.killMembers(0, 1, 2)
 	path := filepath.Join(t.TempDir(), "backup")
-	require.NoError(t, WriteOfflineBackup(s.getDirectory(1-source), path))
+	require.NoError(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(1-source), path))
 	s.restoreBackup(2, path)
 	s.startMembers(startGated, 0, 1, 2)
 	s.requireUncheckedEntries()
@@ -153,7 +153,7 @@ func TestFlippedBitWithoutSecondDatabaseIsDetected(t *testing.T) {
 			s.requireKeysOn(0)
 			s.killMembers(0, 1, 2)
 			s.flipBit(0, "revocation")
-			require.Error(t, WriteOfflineBackup(s.getDirectory(0), filepath.Join(t.TempDir(), "backup")), "backup of a damaged key")
+			require.Error(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(0), filepath.Join(t.TempDir(), "backup")), "backup of a damaged key")
 		})
 	})
 }

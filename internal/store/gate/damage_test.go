@@ -112,7 +112,7 @@ func TestBackupAndCatchUpAvoidRunningMemberWithDamagedDatabase(t *testing.T) {
 
 	require.NoError(t, WriteBackup(s.ctx, s.operator, options.BackupPath))
 	s.killMembers(0, 1, 2)
-	require.ErrorContains(t, WriteOfflineBackup(s.getDirectory(0), options.BackupPath), "is damaged")
+	require.ErrorContains(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(0), options.BackupPath), "is damaged")
 	_, err := Restore(s.ctx, s.operator, options)
 	require.NoError(t, err)
 	s.startMembers(startGated, 0, 1, 2)
@@ -150,7 +150,7 @@ func TestOfflineBackupReadsIntactDatabaseWithoutLog(t *testing.T) {
 	require.NoError(t, WriteBackup(s.ctx, s.operator, path))
 	s.killMembers(0, 1, 2)
 	require.NoError(t, os.RemoveAll(dataDirectory(s.getDirectory(0)).getPath(memberDirectory, "wal")))
-	require.NoError(t, WriteOfflineBackup(s.getDirectory(0), path))
+	require.NoError(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(0), path))
 	s.restoreBackup(1, path)
 	s.startMembers(startGated, 0, 1, 2)
 	s.requireKeysOn(0, 1, 2)

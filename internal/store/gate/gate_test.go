@@ -173,7 +173,7 @@ func TestTwoEmptyDisksRequireRestoreFromTheSurvivor(t *testing.T) {
 	s.killMembers(0, 1, 2)
 
 	options := RestoreOptions{BackupPath: filepath.Join(t.TempDir(), "backup"), Name: "global-2", DataDirectory: s.getDirectory(2)}
-	require.NoError(t, WriteOfflineBackup(s.getDirectory(0), options.BackupPath))
+	require.NoError(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(0), options.BackupPath))
 	s.eraseDisk(0)
 	_, err := Restore(s.ctx, s.operator, options)
 	require.NoError(t, err)

@@ -3,8 +3,10 @@ package gate
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,12 +20,14 @@ func TestOfflineBackupComparesDatabaseWithItsLog(t *testing.T) {
 	s.writeUncheckedEntries(0, 1, 2)
 	s.killMembers(0, 1, 2)
 	for member, text := range []string{"revocation", "text-value", "old-record"} {
-		require.NoError(t, WriteOfflineBackup(s.getDirectory(member), path))
+		require.NoError(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(member), path))
 		s.flipBit(member, text)
-		require.ErrorIs(t, WriteOfflineBackup(s.getDirectory(member), path), errDamaged, text)
+		require.ErrorIs(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(member), path), errDamaged, text)
 	}
 	require.NoError(t, os.RemoveAll(dataDirectory(s.getDirectory(0)).getPath(memberDirectory, "wal")))
-	require.NoError(t, WriteOfflineBackup(s.getDirectory(0), path), "a database without its log is not compared")
+	var output strings.Builder
+	require.NoError(t, WriteOfflineBackup(slog.New(slog.NewTextHandler(&output, nil)), s.getDirectory(0), path), "a database without its log is not compared")
+	require.Contains(t, output.String(), "not compared with the write-ahead log")
 }
 
 // reportClock writes the same key and value in each call.
@@ -48,7 +52,7 @@ func TestOfflineBackupAcceptsIntactDatabaseAfterRestartsAndCompactions(t *testin
 			}))
 		}
 		s.killMembers(0)
-		require.NoError(t, WriteOfflineBackup(s.getDirectory(0), path), "round %d", round)
+		require.NoError(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(0), path), "round %d", round)
 		s.startMembers(startGated, 0)
 		s.requireKeysOn(0)
 	}

@@ -81,7 +81,7 @@ func TestReplacedDataIsKeptUntilItsReplacementServes(t *testing.T) {
 	s.restoreBackup(0, path)
 	s.restoreBackup(0, path)
 	previousPath := filepath.Join(s.getDirectory(0), "previous")
-	require.NoError(t, WriteOfflineBackup(previousPath, path))
+	require.NoError(t, WriteOfflineBackup(s.operator.Logger, previousPath, path))
 	s.restoreBackup(0, path)
 	s.startMembers(startGated, 0, 1, 2)
 	s.requireKeysOn(0, 1, 2)

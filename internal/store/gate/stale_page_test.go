@@ -110,7 +110,7 @@ func TestOfflineBackupDetectsAbsentLastRevisions(t *testing.T) {
 	s, path := startTestStore(t, 3), filepath.Join(t.TempDir(), "backup")
 	s.writeUncheckedEntries(0)
 	s.killMembers(0, 1, 2)
-	require.NoError(t, WriteOfflineBackup(s.getDirectory(0), path))
+	require.NoError(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(0), path))
 	// The result has the revisions of the previous root page.
 	database, err := bbolt.Open(s.getDatabasePath(0), fileMode, nil)
 	require.NoError(t, err)
@@ -120,7 +120,7 @@ func TestOfflineBackupDetectsAbsentLastRevisions(t *testing.T) {
 	require.NoError(t, database.Close())
 	// The second call fails only if the first has left the database unchanged.
 	for range 2 {
-		require.ErrorIs(t, WriteOfflineBackup(s.getDirectory(0), path), errDamaged)
+		require.ErrorIs(t, WriteOfflineBackup(s.operator.Logger, s.getDirectory(0), path), errDamaged)
 	}
 }
 
