@@ -6,7 +6,7 @@
 
 **Cause.** The timeout counted timer ticks as 100 ms, and a hidden tab gets one per second.
 
-**Fix.** In a hidden page a tick counts its real length, up to 1 s. The media path monitor still counts ticks, so a hidden, silent tab notices a dead media path later than a visible one.
+**Fix.** In a hidden page a tick counts its real length, up to 1 s. The media path monitor had the same mistake (bug-hidden-tab-keeps-dead-path.md).
 
 **Cost.** None.
 

@@ -6,6 +6,8 @@ const FLOW_POLL_COUNT = 2;
 const REPORT_POLL_COUNT = FLOW_POLL_COUNT + 2;
 const RESTART_INTERVAL_POLL_COUNT = 4;
 const FAILURE_POLL_COUNT = FLOW_POLL_COUNT + 20;
+/** A browser runs the timers of a hidden page that plays no sound once per second. */
+const MAX_POLL_WEIGHT = 1000 / PATH_POLL_INTERVAL_MS;
 const PACKET_COUNT_BITS = 26;
 
 /** Notices that a path has stopped delivering, which takes a browser 5 s or more. */
@@ -14,6 +16,7 @@ export class PathMonitor {
   #silentPollCount = 0;
   /** Consecutive polls with media, before those. */
   #flowPollCount = 0;
+  #pollTimeMs = 0;
   /** @type {Map<string, {bytesReceived?: number, responsesReceived?: number}>} */
   #previousPairs = new Map();
   /** @type {Map<number, number>} The address changes that each forwarder has reported, by its range of SSRCs. */
@@ -63,12 +66,31 @@ export class PathMonitor {
       pairs.some((pair) => pair[name] > (this.#previousPairs.get(pair.id)?.[name] ?? 0));
     const [hasMedia, hasResponse] = [hasGrown('bytesReceived'), hasGrown('responsesReceived')];
     this.#previousPairs = new Map(pairs.map((pair) => [pair.id, pair]));
+    const pollWeight = this.#measurePollWeight();
     if (hasMedia || hasResponse) {
       const wasReported = this.isInterrupted() && this.#silentPollCount >= REPORT_POLL_COUNT;
       this.#flowPollCount = hasMedia ? (this.#silentPollCount === 0 ? this.#flowPollCount : 0) + 1 : 0;
       this.#silentPollCount = 0;
       return wasReported ? 'recovered' : null;
     }
+    // A poll ends at its first action, so that a restart's checks have time to be answered before the report.
+    for (let index = 0; index < pollWeight; index++) {
+      const action = this.#countSilentPoll(canReplace);
+      if (action) return action;
+    }
+    return null;
+  }
+
+  /** Returns how many polls this one stands for. Until FLOW_POLL_COUNT polls were silent that is 1, because sparse traffic fills long polls. */
+  #measurePollWeight() {
+    const previousTimeMs = this.#pollTimeMs;
+    this.#pollTimeMs = performance.now();
+    if (!globalThis.document?.hidden || this.#silentPollCount < FLOW_POLL_COUNT) return 1;
+    return Math.max(1, Math.min(Math.round((this.#pollTimeMs - previousTimeMs) / PATH_POLL_INTERVAL_MS), MAX_POLL_WEIGHT));
+  }
+
+  /** @param {boolean} canReplace */
+  #countSilentPoll(canReplace) {
     this.#silentPollCount++;
     if (this.#flowPollCount < FLOW_POLL_COUNT) return null;
     if (this.isSilent() && canReplace) return 'replace';

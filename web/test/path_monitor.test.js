@@ -18,6 +18,17 @@ test('interrupted media restarts ICE, is reported once, and ends in a new connec
   assert.deepEqual(listActions(`mm${'.'.repeat(22)}`), ['restart', 'report', 'restart', 'restart', 'restart', 'restart', 'replace']);
 });
 
+test('a hidden page, whose polls take 1 s, has the same actions within 8 s', (context) => {
+  globalThis.document = { hidden: true };
+  context.after(() => delete globalThis.document);
+  let nowMs = 0;
+  context.mock.method(performance, 'now', () => (nowMs += 1000));
+  assert.deepEqual(listActions(`mm${'.'.repeat(8)}`), ['restart', 'report', 'restart', 'restart', 'restart', 'restart', 'replace']);
+  assert.deepEqual(listActions('mm.mm.mm..r........'), ['restart']);
+  globalThis.document.hidden = false;
+  assert.deepEqual(listActions('mm...'), ['restart'], 'a visible page that stalls counts each poll once');
+});
+
 test('a forwarder that answers checks is not reported, although its media has ended', () => {
   assert.deepEqual(listActions(`mm..r${'.'.repeat(30)}`), ['restart']);
 });
