@@ -7,7 +7,6 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
 - The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bug-screen-keyframe-loop.md).
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
-- Once, on a loaded machine, a client in the lobby reconnected 35 times during a pause of the store of 3 s.
 - In 2 of 21 soaks with a 300 ms round trip, tiles stayed suspended for over 6 s after their link had recovered.
 - Lesson model: two of 5,000 seeds fail, by their traces through limits of the model. In 3747 it keeps a member whose session expires while its second join waits. In 3785 it expects the old `lesson_id` in a join that is answered, after a store outage, once the next lesson has begun.
 - With five store members and 30 ms between zones, one recovery from a kill of all nodes took 12 s, on shared cores. The recovery of 28 s did not recur in 30 runs.
@@ -24,7 +23,6 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - The hold after a restore waits for fences only in zones that have a node in the backup.
 - A lost zone takes 3 of 9 witnesses, so for up to 8.5 s nobody holds a witness lease.
 - After a takeover, a member expires if every gateway that it knows refuses it for `member_timeout`, and the new owner is none of them and refuses nobody (bug-owner-omits-own-url.md).
-- `path_monitor.js` counts ticks, which a hidden tab slows down. A probe's timeout in Firefox does not avoid the gateway's zone.
 - Opus at 160 kbps in frames of 10 ms reaches `maxMicrophoneKbps`.
 
 ## Tests and promises to revisit

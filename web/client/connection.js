@@ -25,7 +25,10 @@ const INITIAL_RETRANSMISSION_TIMEOUT_MS = 1000;
 const LIVENESS_INTERVAL_MS = 100;
 /** A browser runs the timers of a hidden page that plays no sound only this often. */
 const HIDDEN_TIMER_INTERVAL_MS = 1000;
+const MIN_RECONNECT_DELAY_MS = 50;
 const MAX_RECONNECT_DELAY_MS = 3000;
+/** Bounds the backoff after refusals, so that a member still reaches a gateway that serves again before it expires. */
+const MAX_REFUSAL_BACKOFF_MS = 800;
 /** The mean delay after a new session's WebSocket fails to open. It doubles with each failure. */
 const UNOPENED_RETRY_INTERVAL_MS = 400;
 /** The cause may be an outage, so with its jitter of 50% the delay stays within a member's. */
@@ -57,7 +60,7 @@ export function createEndedError() {
  * @typedef {object} ConnectionListener
  * @property {(connectionSequence: number) => object} createJoin Returns the join message of a new WebSocket.
  * @property {() => string | undefined} findSilentZone Returns the zone of a forwarder whose media has stopped.
- * @property {(gatewayURL: string, timeoutMs: number) => Promise<boolean>} [probeGateway] Precedes a WebSocket to a gateway whose last one did not open.
+ * @property {(gatewayURL: string, timeoutMs: number) => Promise<boolean | null>} [probeGateway] Precedes a WebSocket to a gateway whose last one did not open. Null is a timeout.
  * @property {StallMonitor} [stallMonitor]
  * @property {(gatewayURL: string, path: string, body: string) => void} sendBeacon
  * @property {(message: ServerMessage) => void} onMessage
@@ -93,7 +96,7 @@ export class GatewayConnection {
   #socket = null;
   /** @type {Set<string>} The gateways whose last WebSocket has not opened. */
   #unopenedURLs = new Set();
-  /** @type {Promise<boolean> | undefined} The probe whose success opens the next WebSocket. */
+  /** @type {Promise<boolean | null> | undefined} The probe whose success opens the next WebSocket. */
   #probe;
   #isJoined = false;
   #hasJoined = false;
@@ -242,6 +245,7 @@ export class GatewayConnection {
     if (!probe) this.#openSocket(gatewayURL);
     probe?.then((isReachable) => {
       if (probe !== this.#probe) return;
+      if (isReachable === null) this.#avoidZone(this.#gatewayZones.get(gatewayURL));
       if (isReachable) this.#openSocket(gatewayURL);
       else this.#handleUnopenedSocket();
     });
@@ -440,9 +444,16 @@ export class GatewayConnection {
   #reconnect(error, keepsGateway = error?.sameGateway && this.#isJoined) {
     if (!keepsGateway) this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#gatewayURLs.length;
     this.#closeSocket();
-    const backoffMs = Math.min(50 * 2 ** this.#failureCount++, MAX_RECONNECT_DELAY_MS) * Math.random();
-    this.#reconnectTimer = setTimeout(() => this.#connect(), error?.retryAfterMs ?? backoffMs);
+    const delayMs = error ? Math.max(error.retryAfterMs, this.#getRefusalBackoffMs()) : Math.min(MIN_RECONNECT_DELAY_MS * 2 ** this.#failureCount, MAX_RECONNECT_DELAY_MS) * Math.random();
+    this.#failureCount++;
+    this.#reconnectTimer = setTimeout(() => this.#connect(), delayMs);
     this.#listener.onInterrupted(error);
+  }
+
+  /** A short retry_after_ms leads to the next gateway. The backoff starts once all have failed, and doubles with each pass. */
+  #getRefusalBackoffMs() {
+    const passCount = Math.floor(this.#failureCount / this.#gatewayURLs.length);
+    return passCount === 0 ? 0 : (Math.min(MIN_RECONNECT_DELAY_MS * 2 ** passCount, MAX_REFUSAL_BACKOFF_MS) * (1 + Math.random())) / 2;
   }
 
   #closeSocket() {

@@ -24,17 +24,18 @@ export const buildHTTPURL = (gatewayURL, path) => new URL(path, gatewayURL.repla
  * Without credentials, the request does not reuse the connections that loaded the page, which a change of address has ended too.
  * @param {string} gatewayURL
  * @param {number} timeoutMs
- * @returns {Promise<boolean>} Whether the gateway has answered.
+ * @returns {Promise<boolean | null>} Whether the gateway has answered, or null after timeoutMs.
  */
 export function requestGateway(gatewayURL, timeoutMs) {
-  const response = fetch(buildHTTPURL(gatewayURL, PROBE_PATH), { method: 'HEAD', mode: 'no-cors', credentials: 'omit', cache: 'no-store', signal: AbortSignal.timeout(timeoutMs) });
-  return response.then(() => true, () => false);
+  const signal = AbortSignal.timeout(timeoutMs);
+  const response = fetch(buildHTTPURL(gatewayURL, PROBE_PATH), { method: 'HEAD', mode: 'no-cors', credentials: 'omit', cache: 'no-store', signal });
+  return response.then(() => true, () => (signal.aborted ? null : false));
 }
 
 /**
  * @param {string} gatewayURL
  * @param {number} timeoutMs
- * @returns {Promise<boolean>} False if a WebSocket would fail too.
+ * @returns {Promise<boolean | null>} False if a WebSocket would fail too, and null if it would time out.
  */
 export async function probeGateway(gatewayURL, timeoutMs) {
   const url = buildHTTPURL(gatewayURL, PROBE_PATH);
@@ -43,5 +44,5 @@ export async function probeGateway(gatewayURL, timeoutMs) {
   const mayBeReachable = isAnswered || blockedOrigins.has(url.origin) || performance.now() - failureTimeMs >= MAX_PROBING_MS;
   if (mayBeReachable) failureTimesMs.delete(url.origin);
   else failureTimesMs.set(url.origin, failureTimeMs);
-  return mayBeReachable;
+  return mayBeReachable || isAnswered;
 }

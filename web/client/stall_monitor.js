@@ -12,7 +12,7 @@ export class StallMonitor {
   /** @type {{gatewayURL: string, requestTimeoutMs: number, remainingMs: number, isAnswered: boolean} | null} The time since the WebSocket's last progress. */
   #wait = null;
 
-  /** @param {(gatewayURL: string, timeoutMs: number) => Promise<boolean>} requestGateway Resolves with whether the gateway has answered. */
+  /** @param {(gatewayURL: string, timeoutMs: number) => Promise<boolean | null>} requestGateway Resolves with whether the gateway has answered. */
   constructor(requestGateway) {
     this.#requestGateway = requestGateway;
   }

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { GatewayConnection } from '../client/connection.js';
-import { requestGateway } from '../client/gateway_probe.js';
+import { probeGateway, requestGateway } from '../client/gateway_probe.js';
 import { StallMonitor } from '../client/stall_monitor.js';
 
 /** Opens a connection with mock timers and mock WebSockets. */
@@ -279,3 +279,44 @@ test('an unresponsive gateway gets one HTTP request per join', async (context) =
   assert.equal(globalThis.fetch.mock.callCount(), 1);
   connection.close(null);
 });
+
+test('gateways that all refuse at once get a growing interval, after one attempt each', (context) => {
+  const { connection, sockets } = openConnection(context);
+  const receive = (message) => sockets.at(-1).onmessage?.({ data: JSON.stringify(message) });
+  const refuseConnections = (durationMs) => {
+    const initialCount = sockets.length;
+    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      receive({ error: { code: 'unavailable', retry_after_ms: 50 } });
+      context.mock.timers.tick(10);
+    }
+    return sockets.length - initialCount;
+  };
+  receive({ waiting: { gateway_urls: ['https://a.example', 'https://b.example'] } });
+  assert.equal(refuseConnections(150), 3);
+  refuseConnections(10_000);
+  const connectionCount = refuseConnections(8000);
+  connection.close(null);
+  assert.ok(connectionCount >= 9 && connectionCount <= 21, `connectionCount is ${connectionCount}, expected one per 400 to 800 ms`);
+});
+
+for (const [outcome, expectedHost] of [['times out', 'south'], ['is refused', 'north-2']]) {
+  test(`a probe that ${outcome} leads to the gateway ${expectedHost}`, async (context) => {
+    const { connection, sockets } = openConnection(context, undefined, probeGateway);
+    context.mock.method(AbortSignal, 'timeout', () => (outcome === 'times out' ? AbortSignal.abort() : new AbortController().signal));
+    globalThis.fetch.mock.mockImplementation(() => Promise.reject(new Error(outcome)));
+    const waitForSocket = async () => {
+      for (const count = sockets.length; sockets.length === count; await new Promise(setImmediate)) context.mock.timers.tick(10);
+      return sockets.at(-1);
+    };
+    sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://north-1', 'https://north-2', 'https://south'], gateway_zones: ['north', 'north', 'south'] } }) });
+    // Only the WebSocket to north-1 does not open, so the second pass begins with its probe.
+    for (let index = 0; index < 5; index++) {
+      const socket = sockets.at(-1);
+      if (socket.url.host !== 'north-1') socket.onopen();
+      socket.onclose();
+      await waitForSocket();
+    }
+    connection.close(null);
+    assert.equal(sockets.at(-1).url.host, expectedHost);
+  });
+}
