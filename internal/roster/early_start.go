@@ -38,7 +38,12 @@ func (d *draft) recordTeacherJoin(participant *Participant) {
 	isReturning := d.head.PreviousLessonID != 0 && latest != nil && latest.JoinUnixMs >= d.head.PreviousLessonID
 	if d.teacherCount == 0 && !lesson.IsTeacherAbsent && !d.hasTeacherLeft {
 		// This is the lesson's first teacher.
-		lesson.HasOnlyPreviousTeachers = isReturning && lesson.isBeforeStart(d.unixMs) && d.unixMs >= lesson.ScheduleStartUnixMs-earlyArrivalMs
+		isEarly := lesson.isBeforeStart(d.unixMs) && d.unixMs >= lesson.ScheduleStartUnixMs-earlyArrivalMs
+		if isEarly && lesson.PreviousStartUnixMs != 0 && d.head.PreviousLessonID == 0 && d.head.ClosedLessonID == 0 {
+			// The sessions of the previous schedule's lesson were deleted with their meeting, so participant may be its teacher.
+			d.head.PreviousLessonID, isReturning = lesson.ID, true
+		}
+		lesson.HasOnlyPreviousTeachers = isReturning && isEarly
 	} else if !isReturning && participant.Role != signaling.RoleTeacher {
 		// moveToLesson has cleared the role of every participant who has not been in this lesson.
 		lesson.HasOnlyPreviousTeachers = false

@@ -30,6 +30,18 @@ func (r *Roster) HasDecisionsForStartAfter(wallTime time.Time) bool {
 	return (isEndedEarly || lesson.HasOnlyPreviousTeachers && wallTime.UnixMilli() < lesson.ScheduleStartUnixMs) && r.hasDecisions()
 }
 
+// IsAwaitingNextLesson reports whether a scheduled start after the last departure is imminent at wallTime, or
+// has passed by less than maxDelay. That lesson needs the ended sessions to recognize the previous one's teachers.
+func (r *Roster) IsAwaitingNextLesson(wallTime time.Time, maxDelay time.Duration) bool {
+	head, input := &r.head, &r.lessonInput
+	return (head.Lesson.ID != 0 || head.PreviousLessonID != 0) && slices.ContainsFunc(input.schedules, func(s *schedule) bool {
+		remainingMs := s.startUnixMs - wallTime.UnixMilli()
+		// Only the meeting's deletion clears IsEnded without a teacher, unless the nearest schedule announces a later lesson.
+		prolongsWait := head.IsEnded && (s != input.schedule || !head.Lesson.isLaterStart(s.startUnixMs))
+		return head.EmptySinceUnixMs < s.startUnixMs && remainingMs > -maxDelay.Milliseconds() && remainingMs <= earlyArrivalMs && !prolongsWait
+	})
+}
+
 // SetLobbyEmpty reports whether no join waits, so that the next commit stores the end of the last wait for a later owner.
 func (r *Roster) SetLobbyEmpty(isEmpty bool) {
 	r.lessonInput.hasLastWaitEnded = isEmpty && r.head.EmptySinceUnixMs != 0 && r.hasAnyLobbyEntry()

@@ -39,6 +39,7 @@ type Head struct {
 	// ClosedLessonID is the last lesson that signaling.ActionEnd has ended.
 	ClosedLessonID int64
 	// PreviousLessonID is the last ended lesson of an earlier period. It is zero once a lesson of the next period's own teacher has ended.
+	// If the meeting was deleted after that lesson, it is the first early lesson with a teacher.
 	PreviousLessonID int64
 	// IndexLimit is at least every member index that was ever committed.
 	IndexLimit uint32

@@ -50,9 +50,10 @@ func (m *Meeting) checkEmptiness() {
 		m.ending.lastMemberTime = m.now
 		return
 	}
+	wallTime := m.services.System.ReadWallClock()
 	lessonTimeout, timeout := emptyTimeout, emptyTimeout
 	switch {
-	case m.now < m.ending.earliestEndTime || m.roster.HasDecisionsForStartAfter(m.services.System.ReadWallClock().Add(-restrictedTimeout)):
+	case m.now < m.ending.earliestEndTime || m.roster.HasDecisionsForStartAfter(wallTime.Add(-restrictedTimeout)):
 		return
 	case m.roster.GetVersion() == 0:
 		timeout = unusedTimeout
@@ -61,14 +62,15 @@ func (m *Meeting) checkEmptiness() {
 	case m.roster.HasJoinRefusals():
 		timeout = restrictedTimeout
 	}
-	if m.roster.GetLesson().ID != 0 && m.now-m.ending.lastMemberTime >= lessonTimeout && m.now-m.ending.lastUseTime < timeout {
-		// Waiting joins and refusals keep the meeting, whose deletion would otherwise end the lesson.
+	isRetained := m.now-m.ending.lastUseTime < timeout || m.roster.IsAwaitingNextLesson(wallTime, restrictedTimeout)
+	if m.roster.GetLesson().ID != 0 && m.now-m.ending.lastMemberTime >= lessonTimeout && isRetained {
+		// Waiting joins, refusals and an imminent start keep the meeting, whose deletion would otherwise end the lesson.
 		m.roster.EndEmptyLesson()
 	}
 	if slices.ContainsFunc(m.assignment.Forwarders, (*clusterpb.AssignedForwarder).GetAbandoned) {
 		// That forwarder may neither confirm its stop nor expire for a minute, in which the meeting must admit joins.
 		m.cancelEnding()
-	} else if !m.ending.isEnding && m.now-m.ending.lastUseTime >= timeout && len(m.sessions.byKey) == 0 && m.roster.IsIdle() {
+	} else if !m.ending.isEnding && !isRetained && len(m.sessions.byKey) == 0 && m.roster.IsIdle() {
 		m.ending.isEnding = true
 		m.isRejecting.Store(true)
 		m.closeClients()

@@ -53,8 +53,10 @@ type modelLesson struct {
 // meetingModel is a sequential specification of docs/lessons.md and docs/protocol.md. It calls no product logic.
 type meetingModel struct {
 	modelLesson
-	// previousTeacherIDs taught the last lesson of an earlier period. The deletion of the meeting clears it.
+	// previousTeacherIDs taught the last lesson of an earlier period. It is nil if the meeting has forgotten them.
 	previousTeacherIDs map[string]bool
+	// hasClosedLesson is set from the end action of a running lesson until the meeting is deleted.
+	hasClosedLesson bool
 	// wasEnded is set from an end until a lesson or the next period starts, or the meeting is deleted.
 	wasEnded bool
 	// hasExpiredLobby is set from the timeout of a lesson whose lobby has a waiting client until the next lesson starts.
@@ -299,6 +301,9 @@ func (m *meetingModel) addMember(claims auth.Claims, state signaling.MemberState
 	m.members[id], m.admittedIDs[id] = &signaling.Member{ID: id, Role: claims.Role, MemberState: state}, true
 	if m.wasEnded = false; claims.Role == signaling.RoleTeacher {
 		isEarly := m.hasOnlyPreviousTeachers || !m.hadTeacher && m.schedule != nil && m.isBeforeStart() && time.Until(m.schedule.startTime) <= 15*time.Minute
+		if isEarly && m.isNearestImminent && m.previousTeacherIDs == nil && !m.hasClosedLesson {
+			m.previousTeacherIDs = map[string]bool{id: true}
+		}
 		m.hadTeacher, m.teacherIDs[id], m.hasOnlyPreviousTeachers = true, true, isEarly && m.previousTeacherIDs[id]
 	} else {
 		m.evictedID = ""
@@ -413,7 +418,7 @@ func (m *meetingModel) applyModeration(moderate signaling.Moderate) {
 			m.applyAbsencePolicy()
 		}
 	case signaling.ActionEnd:
-		m.wasEnded, m.endedSchedule = true, m.schedule
+		m.wasEnded, m.endedSchedule, m.hasClosedLesson = true, m.schedule, m.hasClosedLesson || m.isRunning
 		ended, isUnused := m.modelLesson, m.isProvisional() && m.countStudents() == 0
 		if m.resetLesson(); isUnused || !ended.isRunning {
 			m.bannedIDs, m.previousBannedIDs = ended.bannedIDs, ended.previousBannedIDs

@@ -17,6 +17,8 @@ import (
 
 var modelSeedCount = flag.Uint64("model.seeds", 60, "number of seeds that TestLessonsMatchModelUnderFaults runs")
 
+var modelFirstSeed = flag.Uint64("model.first-seed", 0, "first seed that TestLessonsMatchModelUnderFaults runs")
+
 const modelStepCount = 120
 
 var (
@@ -40,10 +42,12 @@ type modelRun struct {
 	previous     *modelSchedule
 	sessionCount int
 	lastLessonID int64
+	// isAnnouncingPeriod is set in the step in which the start of model.nearest can become imminent.
+	isAnnouncingPeriod bool
 }
 
 func TestLessonsMatchModelUnderFaults(t *testing.T) {
-	for seed := range *modelSeedCount {
+	for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runMeeting(t, func(t *testing.T, c *fakeCluster) {
@@ -70,7 +74,7 @@ func newModelRun(c *fakeCluster, seed uint64) *modelRun {
 		model:       meetingModel{members: map[string]*signaling.Member{}, statuses: map[string]sessionStatus{}},
 	}
 	r.model.resetLesson()
-	r.handleDeletion = func() { r.model.previousTeacherIDs = nil }
+	r.handleDeletion = r.checkDeletion
 	// checkJoins relies on this order: the join of a teacher admits those who wait.
 	for index, role := range []signaling.Role{signaling.RoleTeacher, signaling.RoleTeacher, signaling.RoleStudent, signaling.RoleStudent, signaling.RoleStudent, signaling.RoleViewer} {
 		id := fmt.Sprint(role, "-", index)
@@ -280,6 +284,7 @@ func (r *modelRun) announceNextPeriod() {
 	r.runStep(func() { r.advanceIdle(delay) })
 	r.previous, r.model.nearest, r.model.isNearestImminent = r.model.nearest, next, remaining < 15*time.Minute
 	r.assignSchedules(r.previous, next, nil)
+	r.isAnnouncingPeriod = true
 }
 
 func (r *modelRun) startNextPeriod() {
@@ -324,6 +329,30 @@ func (r *modelRun) runStep(runOperation func()) {
 	r.waitUntilConnected()
 	r.checkJoins(startTime)
 	r.checkRoster()
+	r.isAnnouncingPeriod = false
+}
+
+// checkDeletion fails if the meeting forgets the previous lesson's teachers before an imminent start whose lesson has not been ended.
+func (r *modelRun) checkDeletion() {
+	m := &r.model
+	if m.isNearestImminent && !r.isAnnouncingPeriod && m.endedSchedule != m.nearest {
+		require.Empty(r.t, m.previousTeacherIDs, "the meeting is deleted before an imminent start")
+	}
+	m.previousTeacherIDs, m.hasClosedLesson = nil, false
+}
+
+// prepareJoins lets the pending and waiting joins start the next lesson early.
+func (r *modelRun) prepareJoins(stepStartTime time.Time) {
+	state, _ := r.store.ReadState()
+	storedLessonID := state.Head.Lesson.ID
+	for _, client := range r.clients {
+		status, expiresAt := r.model.statuses[client.claims.ParticipantID], client.claims.ExpiresAt
+		// A join whose token expired during the step may have started a lesson before that. A lesson's ID is its start.
+		wasValidAtStart := expiresAt.After(stepStartTime) && storedLessonID != r.model.id && storedLessonID < expiresAt.UnixMilli()
+		if (status == statusPending || status == statusWaiting) && (client.status != signaling.CodeTokenExpired || wasValidAtStart) {
+			r.model.prepareJoin(client.claims)
+		}
+	}
 }
 
 // checkJoins compares each client's status with the model, and applies the outcomes of joins to it.
@@ -331,11 +360,7 @@ func (r *modelRun) checkJoins(stepStartTime time.Time) {
 	if len(r.model.members) == 0 {
 		r.model.replaceFinishedLesson()
 	}
-	for _, client := range r.clients {
-		if status := r.model.statuses[client.claims.ParticipantID]; (status == statusPending || status == statusWaiting) && client.status != signaling.CodeTokenExpired {
-			r.model.prepareJoin(client.claims)
-		}
-	}
+	r.prepareJoins(stepStartTime)
 	for _, client := range r.clients {
 		id := client.claims.ParticipantID
 		status := r.model.statuses[id]
@@ -366,6 +391,8 @@ func (r *modelRun) checkJoins(stepStartTime time.Time) {
 				r.model.id, r.lastLessonID = client.lessonID, client.lessonID
 			}
 			require.Equal(r.t, r.model.id, client.lessonID, "%s must join the running lesson", id)
+			// Beside a teacher who has returned to the running lesson, a waiting newcomer can start the next one.
+			r.prepareJoins(stepStartTime)
 		}
 	}
 }
