@@ -111,11 +111,15 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	for !pending.isContinuation && len(r.queue) > 0 && !d.isFull() && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
 		queued := r.queue[0]
 		version, err := d.applyRequest(queued.request)
-		if err == errStartsNextLesson {
-			// The end of a lesson discards the chat of its own commit.
-			if len(pending.outcomes) == 0 {
-				d.startNextLesson(d.matchSchedules().next)
+		// The end of a lesson discards the chat of its own commit.
+		if err == errStartsNextLesson && len(pending.outcomes) == 0 {
+			d.startNextLesson(d.matchSchedules().next)
+			if d.head.LessonNumber != r.head.LessonNumber && isAdmission(queued.request) {
+				// A second commit could fail, and leave the new lesson's lock to refuse the admitted joins.
+				version, err = d.applyRequest(queued.request)
 			}
+		}
+		if err == errStartsNextLesson {
 			break
 		}
 		r.queue = r.queue[1:]

@@ -266,13 +266,11 @@ func TestLockOfNextLessonSparesAdmissionThatStartsIt(t *testing.T) {
 	w.requireWaiting(other)
 	w.moderate(signaling.ActionBan, "a")
 	require.Nil(t, w.Submit(0, &roster.Request{OperatorID: "portal", Moderate: &signaling.Moderate{Action: signaling.ActionAdmit, ParticipantID: "admitted"}}))
-	for range 2 {
-		require.Equal(t, roster.ErrWaiting, w.CheckJoin(w.wallTime, admitted.Origin, admitted.Join))
-		commit := w.BeginCommit(w.wallTime)
-		require.Equal(t, roster.ErrWaiting, w.CheckJoin(w.wallTime, admitted.Origin, admitted.Join))
-		status, version := w.store.Apply(w.ownerEpoch, commit)
-		w.FinishCommit(0, status, version)
-	}
+	require.Equal(t, roster.ErrWaiting, w.CheckJoin(w.wallTime, admitted.Origin, admitted.Join))
+	commit := w.BeginCommit(w.wallTime)
+	require.Equal(t, roster.ErrWaiting, w.CheckJoin(w.wallTime, admitted.Origin, admitted.Join))
+	status, version := w.store.Apply(w.ownerEpoch, commit)
+	w.FinishCommit(0, status, version)
 	require.Nil(t, w.CheckJoin(w.wallTime, admitted.Origin, admitted.Join))
 	require.Equal(t, signaling.CodeLocked, w.CheckJoin(w.wallTime, other.Origin, other.Join).Code)
 }

@@ -42,11 +42,12 @@ func (r *Roster) HasLobbyEntry(origin Origin) bool {
 	return r.FindParticipant(origin.ParticipantID).hasLobbyEntry(origin.SessionID)
 }
 
+func isAdmission(request *Request) bool {
+	return request.Moderate != nil && (request.Moderate.Action == signaling.ActionAdmit || request.Moderate.Action == signaling.ActionAdmitAll)
+}
+
 func (r *Roster) hasUncommittedAdmission() bool {
-	isAdmission := func(request *Request) bool {
-		return request.Moderate != nil && (request.Moderate.Action == signaling.ActionAdmit || request.Moderate.Action == signaling.ActionAdmitAll)
-	}
-	return slices.ContainsFunc(r.queue, func(queued queuedRequest) bool { return isAdmission(queued.request) }) ||
+	return len(r.unadmittedIDs) > 0 || slices.ContainsFunc(r.queue, func(queued queuedRequest) bool { return isAdmission(queued.request) }) ||
 		r.pending != nil && slices.ContainsFunc(r.pending.outcomes, func(outcome Outcome) bool { return isAdmission(outcome.Request) })
 }
 

@@ -142,7 +142,7 @@ func (r *Roster) CheckJoin(wallTime time.Time, origin Origin, join *Join) *signa
 	case err == errStartsNextLesson:
 		return nil
 	case err == errLocked && r.HasLobbyEntry(origin) && r.hasUncommittedAdmission():
-		// An admission that starts the next lesson is committed after that lesson's lock.
+		// A large admit_all that starts the next lesson continues after the commit of that lesson's lock.
 		return ErrWaiting
 	default:
 		return err
