@@ -99,6 +99,24 @@ func (d *draft) editPreviousBans(edit func(previous Participant, edited *Partici
 	}
 }
 
+// isPeriodSkipped reports whether the start that followed an end has passed without a lesson, and a later period is the nearest.
+// A waiting join can keep the meeting for that long.
+func (input *lessonInput) isPeriodSkipped(head *Head, unixMs int64) bool {
+	startUnixMs := head.Lesson.NextStartUnixMs
+	return head.IsEnded && head.Lesson.ID == 0 && input.schedule != nil && input.findSchedule(startUnixMs) != nil &&
+		min(input.schedule.startUnixMs, unixMs) > startUnixMs+earlyArrivalMs
+}
+
+// liftBansOfSkippedPeriod lifts the bans that the last end has kept. A later ban may be for the later period.
+func (d *draft) liftBansOfSkippedPeriod() {
+	d.editPreviousBans(func(previous Participant, edited *Participant) {
+		if edited.HasPreviousBan = false; previous.Stops.Session <= d.head.Stops.Session {
+			edited.IsBanned, edited.IsBannedAsTeacher = false, false
+		}
+	})
+	d.head.Lesson.NextStartUnixMs = 0
+}
+
 // hasPreviousBanFor reports whether a ban of the previous lesson still refuses a token with role. participant may be nil.
 func (d *draft) hasPreviousBanFor(participant *Participant, role signaling.Role) bool {
 	lesson := &d.head.Lesson

@@ -86,7 +86,8 @@ func (r *Roster) EndEmptyLesson() { r.lessonInput.isEndRequested = true }
 func (r *Roster) hasLessonChange() bool {
 	input, lesson := &r.lessonInput, &r.head.Lesson
 	match := r.matchSchedules(*lesson, input.unixMs)
-	return input.isEndRequested || match.isNextDue(lesson, r.memberCount, input.unixMs) || match.own.isUnapplied(lesson)
+	return input.isEndRequested || match.isNextDue(lesson, r.memberCount, input.unixMs) || match.own.isUnapplied(lesson) ||
+		input.isPeriodSkipped(&r.head, input.unixMs)
 }
 
 func (d *draft) matchSchedules() scheduleMatch {
@@ -98,6 +99,8 @@ func (d *draft) applyLessonInput() {
 	isEndRequested := input.isEndRequested
 	input.isEndRequested = false
 	switch match := d.matchSchedules(); {
+	case input.isPeriodSkipped(&d.head, d.unixMs):
+		d.liftBansOfSkippedPeriod()
 	case lesson.ID == 0:
 	case isEndRequested && d.memberCount == 0:
 		// The end of the lobby must not admit those who wait in it.

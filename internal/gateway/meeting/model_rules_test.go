@@ -57,7 +57,7 @@ type meetingModel struct {
 	previousTeacherIDs map[string]bool
 	// hasClosedLesson is set from the end action of a running lesson until the meeting is deleted.
 	hasClosedLesson bool
-	// wasEnded is set from an end until a lesson or the next period starts, or the meeting is deleted.
+	// wasEnded is set from an end until a lesson starts, or the meeting is deleted.
 	wasEnded bool
 	// hasExpiredLobby is set from the timeout of a lesson whose lobby has a waiting client until the next lesson starts.
 	hasExpiredLobby bool
@@ -99,7 +99,7 @@ func (m *meetingModel) startLesson() {
 
 // startNextPeriod applies the start time of m.nearest.
 func (m *meetingModel) startNextPeriod() {
-	m.wasEnded, m.isNearestImminent = m.wasEnded && m.endedSchedule == m.nearest, false
+	m.isNearestImminent = false
 	if m.isRunning && m.schedule != m.nearest {
 		m.replaceLesson()
 	}
@@ -255,7 +255,7 @@ func (m *meetingModel) hasDecisionsOfEarlyStart() bool {
 // listJoinOutcomes returns the statuses that the documents allow for a new or waiting join with an unexpired token.
 func (m *meetingModel) listJoinOutcomes(claims auth.Claims) []sessionStatus {
 	if !m.isRunning {
-		isNextOpen := m.isNearestImminent && m.endedSchedule != m.nearest && m.nearest.policy.OpenWithoutTeacher
+		isNextOpen := m.endedSchedule != m.nearest && m.nearest.policy.OpenWithoutTeacher && time.Until(m.nearest.startTime) <= 15*time.Minute
 		started := meetingModel{wasEnded: m.wasEnded && !isNextOpen, nearest: m.nearest, statuses: map[string]sessionStatus{}}
 		started.modelLesson = m.modelLesson
 		started.startLesson()

@@ -343,6 +343,13 @@ func (r *modelRun) checkDeletion() {
 
 // prepareJoins lets the pending and waiting joins start the next lesson early.
 func (r *modelRun) prepareJoins(stepStartTime time.Time) {
+	// The joins of one step have no order. The evicted student's return to the running lesson can precede a newcomer.
+	if slices.ContainsFunc(r.clients, func(c *modelClient) bool {
+		hasEntered := r.model.statuses[c.claims.ParticipantID] == statusWaiting && c.status == statusJoined && c.lessonID == r.model.id
+		return hasEntered && c.claims.ParticipantID == r.model.evictedID
+	}) {
+		return
+	}
 	state, _ := r.store.ReadState()
 	storedLessonID := state.Head.Lesson.ID
 	for _, client := range r.clients {

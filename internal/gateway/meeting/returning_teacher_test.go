@@ -99,3 +99,24 @@ func TestImminentStartDoesNotProlongWaitAfterEndOfItsLesson(t *testing.T) {
 		require.Equal(t, 1, c.endCount)
 	})
 }
+
+func TestBansOfEarlyEndHoldOnlyForTheirPeriod(t *testing.T) {
+	for _, isPeriodSkipped := range []bool{false, true} {
+		runAfterLesson(t, 5*time.Minute, nil, func(t *testing.T, c *fakeCluster, teacher *participant) {
+			own := &clusterpb.ScheduledLesson{StartUnixMs: c.assignment.ScheduledLesson.StartUnixMs}
+			require.NotNil(t, teacher.rejoin().Joined)
+			teacher.moderate(signaling.ActionBan, "banned")
+			teacher.moderate(signaling.ActionEnd, "")
+			c.addWaitingStudent("early")
+			c.advance(25 * time.Minute)
+			require.Nil(t, c.owner.RunCall(&Call{CallerID: "portal", Moderate: &signaling.Moderate{Action: signaling.ActionBan, ParticipantID: "later"}}).Error)
+			if isPeriodSkipped {
+				c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(10 * time.Minute).UnixMilli(), Previous: own})
+				c.advance(time.Second)
+			}
+			require.NotNil(t, c.newParticipant("next-teacher", signaling.RoleTeacher).sendJoin().Joined)
+			require.Equal(t, isPeriodSkipped, c.newParticipant("banned", signaling.RoleStudent).sendJoin().Joined != nil, "whether the ban before the end is lifted")
+			require.Nil(t, c.newParticipant("later", signaling.RoleStudent).sendJoin().Joined, "the ban after the end is lifted")
+		})
+	}
+}
