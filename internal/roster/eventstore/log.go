@@ -126,8 +126,12 @@ func (s *Store) ReadLog(ctx context.Context, meetingID string, wallTime time.Tim
 		startUnixMs := max(slices.Min(append(retained.byMeetingID[meetingID], horizon.UnixMilli())), horizon.Add(-maxLessonAge).UnixMilli())
 		// The reader's clock may be behind. The horizon bounds the reads if the controllers' clocks are ahead.
 		endUnixMs := max(wallTime.UnixMilli(), min(reportedTime.UnixMilli(), horizon.Add(config.MaxEventRetention).UnixMilli()))
-		err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-			pairs, err = readRangesOnce(ctx, member, listLogReads(meetingID, time.UnixMilli(startUnixMs), time.UnixMilli(endUnixMs)))
+		err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+			endTime := time.UnixMilli(endUnixMs)
+			reads, err := addFutureReads(ctx, member, listLogReads(meetingID, time.UnixMilli(startUnixMs), endTime), meetingID, endTime)
+			if err == nil {
+				pairs, err = readRangesOnce(ctx, member, reads)
+			}
 			return err
 		})
 	}
@@ -153,7 +157,7 @@ func listLogReads(meetingID string, startTime, wallTime time.Time) []clientv3.Op
 		startTime = oldest
 	}
 	var reads []clientv3.Op
-	// The extra hour covers an owner whose clock is ahead.
+	// The extra hour keeps the keys of a slightly fast clock out of the search of addFutureReads.
 	for hour := truncateToDay(startTime); hour.Before(wallTime.Add(time.Hour)); hour = hour.Add(time.Hour) {
 		if hour.Hour() == 0 {
 			reads = append(reads, clientv3.OpGet(getArchiveKey(hour.Format(time.DateOnly), meetingID), clientv3.WithPrefix()))
