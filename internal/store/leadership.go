@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
 // transferTimeout exceeds the election timeout, after which Raft abandons a transfer.
@@ -22,12 +23,37 @@ func (m *Member) TransferLeadership(ctx context.Context) error {
 // ReplaceLeader makes a member other than this one and leaderID the leader, and does nothing unless leaderID leads. It
 // tries the members in cyclic order, so that repeated transfers reach each. The store takes no write during an attempt.
 func (m *Member) ReplaceLeader(ctx context.Context, leaderID types.ID) error {
-	server := m.etcd.Server
-	members := server.Cluster().Members()
+	members := m.etcd.Server.Cluster().Members()
 	leaderIndex := slices.IndexFunc(members, func(member *membership.Member) bool { return member.ID == leaderID })
+	return m.transferToSuccessors(ctx, leaderID, slices.Concat(members[leaderIndex+1:], members[:max(leaderIndex, 0)]))
+}
+
+// transferBeforeStop is TransferLeadership in the order of the members' connection times. A member that has just connected
+// may not be ready: a transfer drops the proposal that publishes it, which etcd repeats only after its request timeout.
+func (m *Member) transferBeforeStop(ctx context.Context) error {
+	server := m.etcd.Server
+	successors, connectionTimes := server.Cluster().Members(), map[types.ID]time.Time{}
+	if peers := getPointerField[rafthttp.Transport](server, "r", "transport"); peers != nil {
+		for _, member := range successors {
+			if connectionTimes[member.ID] = peers.ActiveSince(member.ID); connectionTimes[member.ID].IsZero() {
+				connectionTimes[member.ID] = time.Now() // A disconnected member sorts last.
+			}
+		}
+	}
+	slices.SortStableFunc(successors, func(left, right *membership.Member) int {
+		return connectionTimes[left.ID].Compare(connectionTimes[right.ID])
+	})
+	return m.transferToSuccessors(ctx, server.MemberID(), successors)
+}
+
+// transferToSuccessors tries each of successors except this member, while leaderID leads.
+func (m *Member) transferToSuccessors(ctx context.Context, leaderID types.ID, successors []*membership.Member) error {
+	server := m.etcd.Server
 	err := errors.New("the store has no other member")
-	for offset := 1; offset < len(members) && server.Leader() == leaderID; offset++ {
-		successor := members[(leaderIndex+offset)%len(members)]
+	for _, successor := range successors {
+		if server.Leader() != leaderID {
+			break
+		}
 		if successor.ID == server.MemberID() {
 			continue
 		}

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -43,9 +44,33 @@ func TestClosingLeaderPassesOverASilentMember(t *testing.T) {
 	members := storetest.StartThreeMembers(t)
 	leaderIndex := slices.IndexFunc(members, (*store.Member).IsLeader)
 	leader, silent, working := members[leaderIndex], members[(leaderIndex+1)%3], members[(leaderIndex+2)%3]
+	reconnectPeer(t, leader, silent, working) // The leader then tries silent first.
 	silent.GetServer().PauseSending()
 	startTime := time.Now()
 	go leader.Close()
 	require.NoError(t, working.WaitForLeadership(t.Context(), true))
 	require.Less(t, time.Since(startTime), leader.GetServer().Cfg.ReqTimeout())
+}
+
+// reconnectPeer returns once leader has been connected to newer for a shorter time than to older.
+func reconnectPeer(t *testing.T, leader, older, newer *store.Member) {
+	require.Eventually(t, func() bool { return !leader.GetConnectionTime(older).IsZero() }, time.Minute, time.Millisecond)
+	leader.ReconnectPeer(newer)
+	require.Eventually(t, func() bool { return !leader.GetConnectionTime(newer).IsZero() }, time.Minute, time.Millisecond)
+}
+
+func TestClosingLeaderPrefersTheLongestConnectedMember(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []int{1, 2} {
+		members := storetest.StartThreeMembers(t)
+		slices.SortFunc(members, func(left, right *store.Member) int {
+			return cmp.Compare(left.GetServer().MemberID(), right.GetServer().MemberID())
+		})
+		leaderIndex := slices.IndexFunc(members, (*store.Member).IsLeader)
+		leader, older, newer := members[leaderIndex], members[(leaderIndex+offset)%3], members[(leaderIndex+3-offset)%3]
+		reconnectPeer(t, leader, older, newer)
+		leader.Close()
+		require.Eventually(t, func() bool { return older.IsLeader() || newer.IsLeader() }, time.Minute, time.Millisecond)
+		require.True(t, older.IsLeader(), "the member that has just connected leads")
+	}
 }

@@ -123,7 +123,7 @@ func (m *Member) stopServer() {
 	select {
 	case <-m.etcd.Server.ReadyNotify():
 		// etcd's Close also transfers, but waits 6 s for any lost client, and 6 s for a silent successor.
-		_ = m.TransferLeadership(context.Background())
+		_ = m.transferBeforeStop(context.Background())
 	default:
 		// etcd's Close waits until the server is ready or stopping, and without a quorum it never becomes ready.
 		m.etcd.Server.HardStop()
