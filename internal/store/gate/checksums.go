@@ -46,7 +46,7 @@ func (g *Gate) readOwnChecksums(_ context.Context, request *clusterpb.ReadChecks
 			// A compaction may have deleted the last revisions.
 			lastRevision := max(view.lastRevision, int64(view.readMetadata(schema.ScheduledCompactKeyName)))
 			if response = collectChecksums(request, view); len(request.GetWrites()) > 0 && len(response.Checksums) > 0 {
-				response.Checksums = g.directory.readLoggedChecksums(request, lastRevision, view.maxIndex)
+				response.Checksums = g.directory.readLoggedChecksums(&g.stoppedLog, request, lastRevision, view.maxIndex)
 			}
 			response.FirstLoggedRevision = lastRevision + 1
 			return nil

@@ -125,7 +125,12 @@ func (d dataDirectory) setStagedLogWriteTime(writeTime time.Time) error {
 
 // readState returns the state of a stopped member and the path of its database.
 func (d dataDirectory) readState() (state raftState, databasePath string, err error) {
-	if state, err = d.readLog(); err != nil {
+	return d.readCachedState(&logCache{})
+}
+
+// readCachedState is readState with the log of cache.
+func (d dataDirectory) readCachedState(cache *logCache) (state raftState, databasePath string, err error) {
+	if state, err = cache.readLog(d); err != nil {
 		return raftState{}, "", err
 	}
 	databasePath = d.getDatabasePath(memberDirectory)

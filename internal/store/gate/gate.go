@@ -55,6 +55,7 @@ type Gate struct {
 	// bootstrapDeadline is the boot time at which the permission of AllowBootstrap ends.
 	bootstrapDeadline atomic.Int64
 	verification      verificationCache
+	stoppedLog        logCache
 	// damagedSourceName names the member whose copy failed verification in StartMember's last attempt, or is empty.
 	damagedSourceName string
 	// failedSourceNames lists the running members whose export has failed. They count as absent while the other members suffice for a start.
@@ -159,6 +160,7 @@ func (g *Gate) launchMember(mode store.StartMode) (*store.Member, error) {
 	if isEmulated {
 		options.PeerListenAddress = netip.AddrPortFrom(g.environment.Address, 0).String()
 	}
+	g.stoppedLog.releaseLog()
 	member, err := store.LaunchMember(options)
 	if err != nil {
 		return nil, err

@@ -51,8 +51,8 @@ func (w *loggedWrites) hasWrite(revision []byte, write *clusterpb.RevisionWrite)
 
 // readLoggedChecksums answers a request with Writes for a stopped member whose database ends at lastRevision and databaseIndex.
 // It returns nil unless the log has every entry from there to the position of the copy.
-func (d dataDirectory) readLoggedChecksums(request *clusterpb.ReadChecksumsRequest, lastRevision int64, databaseIndex uint64) []uint64 {
-	state, err := d.readLog()
+func (d dataDirectory) readLoggedChecksums(cache *logCache, request *clusterpb.ReadChecksumsRequest, lastRevision int64, databaseIndex uint64) []uint64 {
+	state, err := cache.readLog(d)
 	lastIndex := state.findEntry(position{term: request.GetScope().GetTerm(), index: request.GetScope().GetIndex()})
 	if err != nil || lastIndex < 0 || state.base.index > databaseIndex || len(request.Writes) != len(request.Revisions) {
 		return nil

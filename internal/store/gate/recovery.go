@@ -238,6 +238,7 @@ func (g *Gate) compareCopy(ctx context.Context, path, sourceName string, peers [
 func (g *Gate) replaceDirectory(replace func() error) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.stoppedLog.releaseLog()
 	return replace()
 }
 

@@ -96,7 +96,7 @@ func (g *Gate) GetLogStatus(ctx context.Context, request *clusterpb.GetLogStatus
 
 // readStoppedStatus returns the status of the data directory. With verifiesDatabase, it reads every page of the database.
 func (g *Gate) readStoppedStatus(verifiesDatabase bool) memberStatus {
-	state, databasePath, err := g.directory.readState()
+	state, databasePath, err := g.directory.readCachedState(&g.stoppedLog)
 	if errors.Is(err, errNoData) {
 		return memberStatus{name: g.options.Name}
 	}
@@ -221,7 +221,7 @@ func (g *Gate) openState(ctx context.Context, afterBarrier bool) (raftState, dat
 		err = errors.New("store member is not running")
 	case server == nil:
 		var databasePath string
-		if state, databasePath, err = g.directory.readState(); state.isDatabaseUnlogged {
+		if state, databasePath, err = g.directory.readCachedState(&g.stoppedLog); state.isDatabaseUnlogged {
 			err = status.Errorf(codes.DataLoss, "%s is damaged: its log lacks its position", databasePath)
 		} else if err == nil {
 			state.appliedEntries, err = listEntriesAfterLastRevision(databasePath, state.appliedEntries)
