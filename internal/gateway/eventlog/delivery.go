@@ -47,10 +47,13 @@ type delivery struct {
 	metrics deliveryMetrics
 	pacer   pacer
 	outage  outage
+	// senderTimeout is how long deliveries fail before this gateway resigns.
+	senderTimeout time.Duration
 }
 
 // outage describes consecutive failed deliveries. Their cause may be this gateway's route, address or secret.
 type outage struct {
+	// startTime is when the first of them was sent, or zero without an outage.
 	startTime time.Time
 	// isBodyMinimal means that the last body had one event, so its size is not the cause.
 	isBodyMinimal bool
@@ -71,7 +74,12 @@ func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
 	}
 	d.metrics.backlogCount.Set(float64(page.BacklogCount))
 	d.metrics.backlogSeconds.Set(time.Since(time.UnixMilli(page.Events[0].UnixMs)).Seconds())
-	body, eventCount, err := encodeBatch(DescribeEvents(page.Events), d.pacer.batchBytes)
+	// If each request times out, halving takes minutes to reach one event. The last request before senderTimeout therefore has only one.
+	requestTime, batchBytes := time.Now(), d.pacer.batchBytes
+	if !d.outage.startTime.IsZero() && requestTime.Sub(d.outage.startTime) >= d.senderTimeout-requestTimeout {
+		batchBytes = 0
+	}
+	body, eventCount, err := encodeBatch(DescribeEvents(page.Events), batchBytes)
 	if err != nil {
 		return maxRetryInterval, err
 	}
@@ -81,8 +89,9 @@ func (d *delivery) deliverBatch(ctx context.Context) (time.Duration, error) {
 		d.metrics.failureCount.Inc()
 		d.logger.Warn("webhook delivery failed", "error", err, "body_bytes", len(body), "backlog_event_count", page.BacklogCount)
 		d.pacer.recordFailure(len(body))
-		d.outage = outage{startTime: cmp.Or(d.outage.startTime, time.Now()), isBodyMinimal: eventCount == 1}
-		return d.pacer.retryInterval, nil
+		d.outage = outage{startTime: cmp.Or(d.outage.startTime, requestTime), isBodyMinimal: eventCount == 1}
+		// The backoff must not postpone the resignation.
+		return min(d.pacer.retryInterval, max(d.senderTimeout-time.Since(d.outage.startTime), minRetryInterval)), nil
 	}
 	d.metrics.deliveredCount.Add(float64(eventCount))
 	d.pacer.recordSuccess()

@@ -19,6 +19,8 @@ const (
 	// takeoverDelay counts from another gateway's first read of a renewal.
 	takeoverDelay = leaseDuration + time.Second
 	releasedValue = "released"
+	// noWebhookPrefix starts the holderID of a gateway without a webhook.
+	noWebhookPrefix = "no-webhook/"
 )
 
 // election selects the one gateway that does the background work. Its lease is renewed by a write to the
@@ -26,6 +28,7 @@ const (
 type election struct {
 	events     *eventstore.Store
 	isEligible func() bool
+	hasWebhook bool
 	// holderID starts each value that this election writes.
 	holderID string
 	// observedValue has been stored since observationTime.
@@ -33,8 +36,16 @@ type election struct {
 	observationTime time.Time
 }
 
+func newElection(events *eventstore.Store, isEligible func() bool, hasWebhook bool) *election {
+	holderID := rand.Text()
+	if !hasWebhook {
+		holderID = noWebhookPrefix + holderID
+	}
+	return &election{events: events, isEligible: isEligible, hasWebhook: hasWebhook, holderID: holderID}
+}
+
 // runWhileElected calls work for each period in which it holds the lease, until ctx ends.
-// The context of work ends before another gateway can take over. If work returns earlier, the lease is released.
+// With hasWebhook, the context of work ends before another gateway can take over. If work returns earlier, the lease is released.
 func (e *election) runWhileElected(ctx context.Context, work func(context.Context)) {
 	// The jitter makes the successor random, so two gateways cannot keep passing the lease between them.
 	for clock.Sleep(ctx, renewalInterval/2+mathrand.N(renewalInterval/2)) {
@@ -77,6 +88,10 @@ func (e *election) isOwnValue(value string) bool { return strings.HasPrefix(valu
 func (e *election) isReplaceable(value string) bool {
 	if !e.isEligible() {
 		return false
+	}
+	// Such a holder posts nothing, and its other steps are transactions, so they may overlap with those of its successor.
+	if e.hasWebhook && strings.HasPrefix(value, noWebhookPrefix) {
+		return true
 	}
 	if value != e.observedValue {
 		e.observedValue, e.observationTime = value, time.Now()

@@ -2,7 +2,6 @@ package eventlog
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"sync"
 	"time"
@@ -39,8 +38,6 @@ type Worker struct {
 	events       *eventstore.Store
 	retention    time.Duration
 	readWallTime func() time.Time
-	// senderTimeout is how long deliveries fail before this gateway resigns.
-	senderTimeout time.Duration
 	// delivery is nil if no webhook is configured.
 	delivery                   *delivery
 	logger                     *slog.Logger
@@ -56,26 +53,25 @@ func NewWorker(environment *node.Environment, events *eventstore.Store) (*Worker
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("galemeet_gateway_", environment.Metrics))
 	settings := environment.Config.Gateway
 	w := &Worker{
-		events:        events,
-		retention:     settings.EventRetention,
-		readWallTime:  time.Now,
-		senderTimeout: maxRetryInterval,
-		logger:        environment.Logger,
-		droppedCount:  factory.NewCounter(prometheus.CounterOpts{Name: "webhook_dropped_events_total", Help: "Events that expired before their delivery."}),
-		failureCount:  factory.NewCounter(prometheus.CounterOpts{Name: "event_maintenance_failures_total", Help: "Failed steps that read, archive, queue or delete events."}),
+		events:       events,
+		retention:    settings.EventRetention,
+		readWallTime: time.Now,
+		logger:       environment.Logger,
+		droppedCount: factory.NewCounter(prometheus.CounterOpts{Name: "webhook_dropped_events_total", Help: "Events that expired before their delivery."}),
+		failureCount: factory.NewCounter(prometheus.CounterOpts{Name: "event_maintenance_failures_total", Help: "Failed steps that read, archive, queue or delete events."}),
 	}
 	metrics := newDeliveryMetrics(factory)
 	if settings.WebhookURL == "" {
 		return w, nil
 	}
 	receiver, err := newWebhook(settings.WebhookURL, environment.Config.ResolvePath(settings.WebhookSecretFile))
-	w.delivery = &delivery{events: events, webhook: receiver, logger: w.logger, metrics: metrics, pacer: pacer{batchBytes: maxBatchBytes}}
+	w.delivery = &delivery{events: events, webhook: receiver, logger: w.logger, metrics: metrics, pacer: pacer{batchBytes: maxBatchBytes}, senderTimeout: maxRetryInterval}
 	return w, err
 }
 
 // Run works whenever this gateway is elected, until ctx ends. It holds the lease only while isEligible is true.
 func (w *Worker) Run(ctx context.Context, isEligible func() bool) {
-	(&election{events: w.events, isEligible: isEligible, holderID: rand.Text()}).runWhileElected(ctx, w.runSteps)
+	newElection(w.events, isEligible, w.delivery != nil).runWhileElected(ctx, w.runSteps)
 }
 
 // runSteps returns when ctx ends, or when another gateway should try the webhook's receiver.
@@ -86,7 +82,7 @@ func (w *Worker) runSteps(ctx context.Context) {
 	if w.delivery != nil {
 		w.delivery.outage = outage{}
 		steps = append(steps, func(ctx context.Context) (time.Duration, error) {
-			if w.delivery.outage.needsOtherSender(w.senderTimeout) {
+			if w.delivery.outage.needsOtherSender(w.delivery.senderTimeout) {
 				resign()
 				return 0, nil
 			}
