@@ -16,7 +16,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 ## By reading
 
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
-- A beacon tries one gateway. A forwarder that a duplicate of its name has superseded cannot drain.
+- A beacon tries one gateway.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
 - An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.

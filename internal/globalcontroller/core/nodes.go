@@ -147,7 +147,9 @@ func (l *Leader) updateNodeState(target *node) {
 	if target.forwarder != nil {
 		target.forwarder.IsUnavailable, target.forwarder.IsDraining = target.isUnavailable, target.isDraining
 		target.forwarder.IsStandby = l.isStandby(target)
-		target.forwarder.MayHandOver = target.isDraining && !target.isSuperseded && !l.silent[registration.Incarnation]
+		// A superseded incarnation that still renews its lease runs on another machine with the same name.
+		hasEnded := target.isSuperseded && l.unavailable[registration.Incarnation]
+		target.forwarder.MayHandOver = target.isDraining && !hasEnded && !l.silent[registration.Incarnation]
 	} else if wasDraining != target.isDraining {
 		l.effects.AreGatewaysChanged = true
 	}

@@ -17,3 +17,17 @@ func TestNodeTakesMeetingsAgainAfterTheDuplicatesOfItsNameExpire(t *testing.T) {
 	require.Len(t, leader.ListGateways(), 1)
 	require.Equal(t, []uint64{original}, listIncarnations(leader.createMeeting("class", 2)))
 }
+
+func TestSupersededForwarderIsDrainedUnlessItIsSuspected(t *testing.T) {
+	for _, isSuspected := range []bool{false, true} {
+		leader := newTestLeader(t, 0)
+		original := leader.register(forwarderRole, "forwarder", "north")
+		leader.register(gatewayRole, "gateway", "north")
+		require.Equal(t, []uint64{original}, listIncarnations(leader.createMeeting("class", 2)))
+		leader.register(forwarderRole, "forwarder", "north")
+		leader.SetUnavailable(map[uint64]bool{original: isSuspected})
+		leader.DrainIncarnation(leader.now, original)
+		leader.commitAll()
+		require.Equal(t, !isSuspected, leader.assignments["class"].Forwarders[0].Leaving)
+	}
+}
