@@ -49,9 +49,10 @@ func (c *Controller) detectTokenBucket(now time.Duration, r report, hasSample bo
 	}
 	// During a downshift the allocated rate has fallen already. A much faster sample then includes tokens.
 	isLimited := isOverloaded || c.getState(now) != stateSteady && capacity*keepShare < c.demandRate && (now >= b.reboundEnd || capacity < b.rate*reboundGain)
-	// Layers that nearly use up the rate keep a bucket empty for seconds after its overflow.
+	// Layers that nearly use up the rate keep a bucket empty for seconds after its overflow, or after a trial of its ceiling.
 	isNearlyFull := d.isOwnQueue && capacity*collapseShare < c.allocatedRate && capacity*keepShare < c.demandRate
-	isLimited = isLimited || isNearlyFull && now < c.pacingLimit.expiry && !c.ceiling.isActive()
+	isLikelyBucket := now < c.pacingLimit.expiry || isSameRate(capacity, b.previousRate)
+	isLimited = isLimited || isNearlyFull && isLikelyBucket && !c.ceiling.isActive()
 	isDelayed := r.lostCount > 0 || d.queueDelay > 3*d.jitter || r.maxDelay-d.baseDelay > probeDeviations*d.jitter
 	switch {
 	case hasSample && isDelayed && isLimited:
