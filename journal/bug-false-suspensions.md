@@ -12,6 +12,8 @@
 
 **Still open.** With 40 ms of jitter on a link that is 84% full, 8 seeds have 34 violations, against 369. The jitter is underestimated there, so the estimate is up to 20% too low. In `busy-households.yaml --scale 0.5`, seed 3006, loss beside a download set a ceiling that suspended a tile for 4 s.
 
+In seed 9200087 of `random-links-kills.yaml` on `7be9ebe`, the only tile on a link of 291 kbps with jitter and 2% loss was suspended for 0.6 s. Its own queue of 60 ms was attributed to other traffic. Two random losses, 0.8 s after a burst of eight, then counted as a download's overflow, which halved the estimate. 16 seeds with 66 such links each did not repeat it, and no fix was tried.
+
 **Failed attempts.** Using the mean for pacing and enhancement layers too froze main tiles for 1.6% of the time, and 2.2% with a window of 1 s.
 
 **Cost.** On the tester's trace main tiles are frozen for 1.4% of the time instead of 0.8%, and thumbnails for 1.4% instead of 2.9%. Recorded traces were not run. A large gallery on a narrow link exceeds it further during its first round trip.

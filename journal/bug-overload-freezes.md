@@ -13,6 +13,7 @@
 |---|---|---|
 | 101 from 4100000, before these fixes and that of rehoming-refused | 0 of 58 | 21 of 43 |
 | 95 from 4400000 and 4400250, after them | 0 of 62 | 11 of 33 |
+| 500 from 9200000, on `7be9ebe`, with the failures of check 8 | 0 of 280 | 79 of 220 |
 
 **Still open, beyond the reserve.** In 2,099 of the second row's 2,249 freezes, the viewer or its source had been refused re-homing by full survivors. The other 150 were on a throttled forwarder. No viewer froze unless a fault had touched it or its source.
 

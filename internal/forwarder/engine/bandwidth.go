@@ -116,6 +116,10 @@ func (s *session) allocateLayers() {
 	}
 	if now < s.bandwidth.reservationEndTime {
 		reserveSilentSources(tiles, audioKbps, &limits)
+		if !controller.HasCapacitySample() {
+			// The link may have collapsed since the previous transport's last report of its estimate.
+			limits.EnhancementRaiseKbps = 0
+		}
 	}
 	result := s.bandwidth.member.Allocate(controller, now, tiles, audioKbps, limits)
 	if controller.RaiseDefaultEstimate(now, result.BaseDemandKbps) {

@@ -44,13 +44,28 @@ func TestRehomedViewerReservesBandwidthForSilentSources(t *testing.T) {
 	session := s.viewers[1].session
 	session.slots[1].source.refreshRates()
 	// Audio and the middle layer fit, but not together with another base layer.
-	session.config.InitialEstimateKbps = 800
+	session.config.InitialEstimateKbps, s.viewers[1].capacityKbps = 800, 800
 	session.startBandwidthEstimation()
-	session.allocateLayers()
-	require.Zero(t, session.slots[0].cursor.GetTargetLayer())
-	s.loop.now += failoverReservationDuration
+	for s.getTime() < session.bandwidth.reservationEndTime {
+		session.allocateLayers()
+		require.Zero(t, session.slots[0].cursor.GetTargetLayer())
+		s.runTicks(1)
+	}
+	require.True(t, session.bandwidth.controller.HasCapacitySample())
 	session.allocateLayers()
 	require.Equal(t, 1, session.slots[0].cursor.GetTargetLayer())
+}
+
+func TestRehomedViewerGetsEnhancementLayersAfterTheFirstCapacitySample(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	s.runTicks(200)
+	session := s.viewers[0].session
+	s.addViewer(session.meeting, 200, session.viewing.requestedTiles)
+	session = s.viewers[1].session
+	session.allocateLayers()
+	require.Zero(t, session.slots[0].cursor.GetTargetLayer())
+	s.runTicks(2 * feedbackTickCount)
+	require.Equal(t, packetlog.TopLayer, session.slots[0].cursor.GetTargetLayer())
 }
 
 func TestFallTowardsTheAllocatedRateIsReportedAtOnce(t *testing.T) {

@@ -223,6 +223,9 @@ func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
 // EstimateKbps returns the estimated capacity of the path.
 func (c *Controller) EstimateKbps() int { return c.estimate.toKbps() }
 
+// HasCapacitySample reports whether feedback has measured the capacity of the current path.
+func (c *Controller) HasCapacitySample() bool { return c.capacity.sampleCount > 0 }
+
 // GetProvenKbps returns the part of the estimate that two consecutive samples have shown beyond twice their noise.
 func (c *Controller) GetProvenKbps() int {
 	return min(c.estimate, c.capacity.provenRate/min(c.capacity.getUncertainty(), reboundGain)).toKbps()
