@@ -24,6 +24,6 @@
 
 **Still open.** With the cameras on, base layers fill the budget at 60 to 89% of the CPU time, and the checker sees reserve below 90%. The rest is the slack for keyframes and the error of a cost factor that is not calibrated yet. Using it would risk the base layers of viewers whom no fault has touched. The 30 s after a starvation also remain.
 
-Of 500 seeds from 9200000 on `7be9ebe`, 11 break check 8, all beyond the reserve. In the four that were traced, the forwarder that refused used about 70 to 85% of its cores. In two of them it had just restarted, with an uncalibrated cost factor.
+Of 500 seeds from 9200000 on `7be9ebe`, 11 break check 8, all beyond the reserve. In the four that were traced, the forwarder that refused used about 70 to 85% of its cores. In two of them it had just restarted, with an uncalibrated cost factor. Seed 9200430 has no camera surge, and was not traced.
 
 **Test.** `TestSurvivorCarriesMembersBeyondTheReserve`, `TestCameraSurgeBeyondTheReserveSparesUnaffectedViewers`, `TestReservedTilesPreemptTheNewestPreemptibleTransport`. The open part: `TestKnownBugsOfOverloadAndFailover/survivor-keeps-slack-for-keyframes`.
