@@ -14,7 +14,7 @@
 
 **Kills.** In 6 of 9 traced cases the kill came before or just after the downshift's end, and the failover added its time. In 3 the new transport started from the estimate before the drop.
 
-**Stale estimate.** For up to 600 ms after a failover, a transport now adds no enhancement layer until feedback has measured the capacity. With the links of `random-links-kills.yaml` and all drops in the 2 s before a kill, 100 seeds had 116 late downshifts of 17,679, against 143. For drops in the last 0.5 s, it was 36 against 58. Of 39 random overloads with a kill, the same 12 failed. As a cost, a tile whose keyframe precedes that feedback starts at the base layer and needs a second keyframe. It was not run on real processes. The test is `TestRehomedViewerGetsEnhancementLayersAfterTheFirstCapacitySample`.
+**Stale estimate.** For up to 600 ms after a failover, a transport now adds no enhancement layer until feedback has measured the capacity. With the links of `random-links-kills.yaml` and all drops in the 2 s before a kill, 100 seeds had 116 late downshifts of 17,679, against 143. For drops in the last 0.5 s, it was 36 against 58. In 12 seeds of the whole scenario, it was 7 against 10. Of 39 random overloads with a kill, the same 12 failed. As a cost, a tile whose keyframe precedes that feedback starts at the base layer and needs a second keyframe. It was not run on real processes. The test is `TestRehomedViewerGetsEnhancementLayersAfterTheFirstCapacitySample`.
 
 **Also tried.** A cap of 1,000 kbps on the initial estimate after a failover gave 7 instead of 8 late downshifts in seeds 91000 to 91039 of `random-links-kills.yaml`. In 40 seeds of the case above it gave 47 instead of 57, and the fix 49. It was not kept.
 
