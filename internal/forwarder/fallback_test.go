@@ -69,3 +69,32 @@ func TestFallbackReportsRetryingMembersOnlyWhileNobodyIsConnected(t *testing.T) 
 	setFallback(false)
 	require.False(t, f.registry.collectLoad(reportTime).Meetings[0].HasUnconnectedMajority, "the timeout restarts when the fallback becomes an ordinary forwarder")
 }
+
+func TestFallbackOmitsMemberThatFailedWhileAnotherWasConnected(t *testing.T) {
+	f := startTestForwarder(t, 1, 1, 0)
+	syncAll([]*testForwarder{f})
+	assignment := &clusterpb.Assignment{Forwarders: []*clusterpb.AssignedForwarder{{Node: f.node, IsFallback: true}}}
+	require.Nil(t, f.executeSync(&clusterpb.SyncMeeting{Assignment: assignment}).GetRefusal())
+	collectIndexes := func(reportTime time.Time) (indexes []uint32) {
+		f.registry.mutex.Lock()
+		defer f.registry.mutex.Unlock()
+		for _, m := range f.registry.meetings {
+			m.updateConnections(reportTime)
+			_, indexes = m.updateUnconnectedMembers(reportTime)
+		}
+		return indexes
+	}
+	collectAfterRetry := func(memberIndex uint32) []uint32 {
+		admitWithoutHandshake(t, f, memberIndex, 1)
+		collectIndexes(time.Now())
+		admitWithoutHandshake(t, f, memberIndex, 2)
+		return collectIndexes(time.Now().Add(firstConnectionTimeout))
+	}
+	teacher := joinClient(f, 1, 1)
+	teacher.waitForAssociation()
+	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(time.Now()).HasConnectedClient })
+	require.Empty(t, collectAfterRetry(2))
+
+	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: teacher.key}})
+	require.Equal(t, []uint32{3}, collectAfterRetry(3), "member 2 must not displace the teacher, who may return")
+}

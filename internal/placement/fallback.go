@@ -92,15 +92,19 @@ func (f *Fleet) attachFallback(meeting *Meeting, memberCount int) bool {
 	return true
 }
 
-// allotFallbackSuccessor reports whether share, which is about to end, is a fallback whose members have got another one.
+// allotFallbackSuccessor reports whether share, which is about to end, is a fallback whose present or expected members have got another one.
 // They reach its zone, and not the meeting's other forwarders. The meeting is not the cause, so its backoff restarts.
 func (f *Fleet) allotFallbackSuccessor(share *Share) bool {
-	if !share.isUsedFallback() {
+	if !share.isUsedFallback() && (!share.IsFallback || !share.isAwaitingMembers) {
 		return false
 	}
 	meeting := share.Meeting
 	meeting.fallbackBackoff, meeting.unreachedFallbackBackoff = fallbackBackoff{}, fallbackBackoff{}
-	return f.allotFallback(meeting, max(share.reportedMemberCount, 1), zonePreference{{share.Forwarder.zone}, f.listOtherHomeZones(meeting)})
+	if !f.allotFallback(meeting, max(share.reportedMemberCount, 1), zonePreference{{share.Forwarder.zone}, f.listOtherHomeZones(meeting)}) {
+		return false
+	}
+	meeting.Shares[len(meeting.Shares)-1].isAwaitingMembers = true
+	return true
 }
 
 // isUsedFallback assumes that the fallback of an earlier leader has members until its first report.

@@ -64,6 +64,8 @@ type Share struct {
 	reportedMemberCount int
 	// isAwaitingReport is true for a share of an earlier leader until its forwarder reports the meeting.
 	isAwaitingReport bool
+	// isAwaitingMembers is true for the successor of a fallback until a report shows a member there.
+	isAwaitingMembers bool
 	// unconnectedElsewhere has the member indexes that the meeting's other forwarders have reported as unconnected while this was its fallback.
 	unconnectedElsewhere []uint32
 	// load is zero while IsLeaving.

@@ -41,7 +41,7 @@ func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
 	}
 	share.reportedKbps, share.reportedMemberCount = kbps, memberCount
 	if memberCount > 0 {
-		share.Meeting.isAwaitingReport, share.Meeting.hasUnknownCost = false, false
+		share.isAwaitingMembers, share.Meeting.isAwaitingReport, share.Meeting.hasUnknownCost = false, false, false
 	}
 }
 

@@ -30,6 +30,19 @@ func TestDrainedOrLostFallbackWithMembersGetsASuccessor(t *testing.T) {
 	}
 }
 
+func TestSuccessorThatIsLostBeforeItsMembersArriveGetsASuccessor(t *testing.T) {
+	leader, primary, fallback := startClassWithFallback(t, 2, 20)
+	leader.reportClassMembers(fallback, 1)
+	for index := range 3 {
+		successor := leader.register(forwarderRole, fmt.Sprint("south-", index), "south")
+		leader.ExpireNodes(leader.now, []uint64{fallback})
+		leader.commitAll()
+		require.Equal(t, []uint64{primary, successor}, listIncarnations(leader.assignments["class"]))
+		leader.reportClassMembers(successor, 0)
+		fallback = successor
+	}
+}
+
 func TestPrimaryAndFallbackThatAreLostTogetherBothGetSuccessors(t *testing.T) {
 	leader, primary, fallback := startClassWithFallback(t, 2, 20)
 	leader.register(forwarderRole, "south-2", "south")
