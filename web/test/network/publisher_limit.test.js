@@ -5,8 +5,10 @@ import { launchChromium, launchFirefox, waitUntil } from '../support/browser.js'
 import { callFixture, openClientPage, startCounting } from '../support/client_page.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
 
-// The forwarder announces this to a publisher that exceeds 3,000 kbps.
+const LIMIT_KBPS = 3000;
+// The forwarder announces this to a publisher that exceeds LIMIT_KBPS.
 const ANNOUNCED_KBPS = 2400;
+const REACTION_MS = 4000;
 const MEASUREMENT_MS = 6000;
 
 // Runs in the publisher's page, as a client would that sets its own rates.
@@ -48,8 +50,13 @@ test('a publisher above the rate limit follows REMB, and stays visible', async (
       await sleep(durationMs);
       return Math.round((8 * (await getSent()).bytesSent) / (performance.now() - startTime));
     };
-    await waitUntil('the forwarder announces the limit', async () => (await countRateLimits()) > initialRateLimitCount);
-    await sleep(4000);
+    let excessMs = 0;
+    await waitUntil('the forwarder announces the limit', async () => {
+      if ((await measureSentKbps(500)) > LIMIT_KBPS) excessMs += 500;
+      return (await countRateLimits()) > initialRateLimitCount;
+    });
+    assert.ok(excessMs <= REACTION_MS, `excessMs is ${excessMs}`);
+    await sleep(REACTION_MS);
     const getReceived = await startCounting(viewer, 'viewer', 'inbound-rtp', 'video');
     const [sentKbps, maxEstimateKbps] = await Promise.all([measureSentKbps(MEASUREMENT_MS), measureMaxEstimateKbps(publisher)]);
     const { framesDecoded } = await getReceived();
