@@ -12,9 +12,17 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - With five store members and 30 ms between zones, one recovery from a kill of all nodes took 12 s, on shared cores. The recovery of 28 s did not recur in 30 runs.
 - The evictions on a starved machine did not recur in 7 small runs (bug-unexamined-violations.md).
 - With far more runnable threads than cores, `TestLargestTransactionCommitsBesideFullGroup` and `TestReadReturnsEveryPageOfOnePrefix` reached etcd's timeout, and `audio_loss.test.js`, `video_switch.test.js` and `screen.test.js` failed.
+- A store member with a stale, uncompacted database started in 16 s, against 2.6 s with an empty disk, and in 170 s at 1.9 GB on busy cores.
+- With a gateway whose clock is four days behind, some events expired before their lesson, and others late.
+- 40 parallel lists of 240,000 schedules all got 503, and the gateway reached 2.5 GB.
+- A fallback's member had no media for 16 s after a restart of all nodes. A double partition of 4 s froze video for 5.2 s.
+- Once each: Firefox over TCP needed 10 s, and a rollback of forwarders to the first version froze tiles for 2.5 s on an overloaded machine.
+- Since 3cff9f3, layers on a shared link that recovers for only 1 s reverse twice as often in 2 of 23 simulated scenarios. In another, the frozen share rose from 0.6% to 1.1%.
 
 ## By reading
 
+- With four or more home zones, the replacements of a fallback may never return to the only zone that its member reaches.
+- The API releases a request's slot before it has written the response.
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
 - A beacon tries one gateway.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
@@ -28,7 +36,8 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 ## Tests and promises to revisit
 
 - Simulator cases of shared links that must pass on one seed show open bugs on others: `steep-decline-below-base-layers` and `collapse-below-base-layers` on 2 of 12 and `freezes-are-brief` on 4 of 24 (shared-link-late-downshift), `three-large-meetings` on 1 of 12 (small-group-oscillates). `three-viewers-exceed-capacity` misses its enhancement ratio on 1 of 24, which was not traced. A change of the engine's timing can fail them.
-- `TestDistributeJoinsWithStaleReports/10000ms` failed on 1 of 4 other seeds.
+- `TestDistributeJoinsWithStaleReports/10000ms` failed on 1 of 4 other seeds. `TestQuarantineCoversAnIncarnation…` also depends on its seed.
+- Check 10 omits pictures that a recorded uplink loss has delayed. The acceptance criteria have no such exception.
 - A backoff sends no probe at a standing queue. A suspended viewer without audio then sends nothing that would update that delay. Seen only on an experimental build.
 - `rate_limit.test.js` times out if a starved Chromium encodes 720p at a rate that fits its link.
 - The lesson model was extended together with the rules for early starts, so it is no independent check of those.
@@ -37,7 +46,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## Not tested by an independent tester
 
-- Only read: the gateway's parse queue, the change of the webhook's sender, departures and the quorum, probes without witnesses, the rollback steps, retention with a slow clock, the schedule quota.
-- The choice of a successor at a leader's shutdown; the browser's stall monitor; shedding and stalls on saturated forwarders; the latest congestion control with browsers or tbf.
-- Store alarms; retention across midnight; clients near the limits on pending ICE-TCP connections and RTCP.
-- A step of the wall clock on real processes; stores above 4 GB; a real systemd or container engine; full scale.
+- Only read: the gateway's parse queue, departures and the quorum, probes without witnesses.
+- Shedding and stalls on saturated forwarders; the latest congestion control with browsers.
+- The store's quota of 8 GiB; exhaustion of the API's slots; clients near the limit on RTCP; a restore with over 50 browsers; Firefox with a lost zone.
+- Stores above 4 GB; a real systemd or container engine; full scale.
