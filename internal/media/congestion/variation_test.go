@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall(t *testing.T) {
@@ -21,4 +23,21 @@ func TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall(t *testing.T) {
 	}
 	path.exchangeBursts(t, 15)
 	require.Less(t, path.controller.GetLimits(path.now).KeepKbps, baseKbps)
+}
+
+func TestTokenBucketCeilingLimitsBaseLayersOnVaryingPath(t *testing.T) {
+	const bucketKbps, allocatedKbps, demandKbps = 400, 230, 900
+	path := newTestPath(5000)
+	controller := path.controller
+	controller.SetRates(allocatedKbps, demandKbps)
+	// Bursts that use saved tokens pass at the line rate, which raises the mean capacity.
+	path.exchangeBursts(t, 50)
+	controller.setCeiling(path.now, rateFromKbps(bucketKbps))
+	path.exchangeBursts(t, 1)
+	require.LessOrEqual(t, controller.GetLimits(path.now).RaiseKbps, bucketKbps)
+
+	controller.variation.endTime = path.now + variationDuration
+	knownbug.ExpectFailure(t, "token-bucket-freezes", "RaiseKbps exceeds the ceiling", func(t *testing.T) {
+		require.LessOrEqual(t, controller.GetLimits(path.now).RaiseKbps, bucketKbps, "RaiseKbps exceeds the ceiling")
+	})
 }
