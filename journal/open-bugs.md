@@ -24,6 +24,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - With four or more home zones, the replacements of a fallback may never return to the only zone that its member reaches.
 - The API releases a request's slot before it has written the response.
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
+- `ListMeetings` reads every meeting under the leader's mutex, as lists of schedules did (bug-schedule-lists-stop-joins.md). Many parallel lists were not tried with a full fleet.
 - A beacon tries one gateway.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.

@@ -200,9 +200,39 @@ func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetSchedul
 }
 
 func (r *replica) ListSchedules(ctx context.Context, request *clusterpb.ListSchedulesRequest) (*clusterpb.ListSchedulesResponse, error) {
+	if request.MeetingIdPrefix != "" {
+		current, err := r.getServingTerm(ctx, apiRoles...)
+		if err != nil {
+			return nil, err
+		}
+		schedules, err := current.searchSchedules(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if current.confirmLeadership(ctx) != nil {
+			return nil, errNotLeader
+		}
+		return &clusterpb.ListSchedulesResponse{Schedules: schedules}, nil
+	}
 	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.ListSchedulesResponse, error)) {
 		reply(&clusterpb.ListSchedulesResponse{Schedules: leader.ListSchedules(request)}, nil)
 	})
+}
+
+// searchSchedules serves a request that may read all schedules. It does so outside of t.mutex, and one request
+// at a time, so that such requests use at most one core and one snapshot.
+func (t *term) searchSchedules(ctx context.Context, request *clusterpb.ListSchedulesRequest) ([]*clusterpb.Schedule, error) {
+	t.scheduleSearchMutex.Lock()
+	defer t.scheduleSearchMutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	var listSchedules func(*clusterpb.ListSchedulesRequest) []*clusterpb.Schedule
+	t.update(func(time.Duration) { listSchedules = t.leader.SnapshotSchedules() })
+	if listSchedules == nil {
+		return nil, errNotLeader
+	}
+	return listSchedules(request), nil
 }
 
 func (r *replica) ListMeetings(ctx context.Context, request *clusterpb.ListMeetingsRequest) (*clusterpb.ListMeetingsResponse, error) {

@@ -48,6 +48,8 @@ type term struct {
 	tasks     sync.WaitGroup
 	// restoreHold is nil once the term serves assignments. The mutex protects its fields.
 	restoreHold atomic.Pointer[restoreHold]
+	// scheduleSearchMutex serializes searchSchedules. It is locked before mutex.
+	scheduleSearchMutex sync.Mutex
 
 	mutex  sync.Mutex
 	leader *core.Leader

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -45,11 +46,48 @@ func (list scheduleList) findIndex(startUnixMs int64) int {
 	return index
 }
 
+// skipBefore returns the schedules from target on. Its exponential search costs the logarithm of the skipped count.
+func (list scheduleList) skipBefore(target *clusterpb.Schedule) scheduleList {
+	endIndex := 1
+	for endIndex < len(list) && compareSchedules(list[endIndex], target) < 0 {
+		endIndex *= 2
+	}
+	index, _ := slices.BinarySearchFunc(list[:min(endIndex, len(list))], target, compareSchedules)
+	return list[index:]
+}
+
+// selectPage returns the schedules that request selects. Those with one start and one meeting ID prefix are adjacent.
+func (list scheduleList) selectPage(request *clusterpb.ListSchedulesRequest) (page []*clusterpb.Schedule) {
+	if after := request.GetAfter(); after != nil {
+		if list = list.skipBefore(after); len(list) > 0 && compareSchedules(list[0], after) == 0 {
+			list = list[1:]
+		}
+	}
+	target := &clusterpb.Schedule{MeetingId: request.GetMeetingIdPrefix()}
+	for len(list) > 0 {
+		schedule := list[0]
+		list = list[1:]
+		if strings.HasPrefix(schedule.MeetingId, target.MeetingId) {
+			if page = append(page, schedule); len(page) == int(request.GetLimit()) {
+				break
+			}
+			continue
+		}
+		if target.StartUnixMs = schedule.StartUnixMs; schedule.MeetingId > target.MeetingId {
+			target.StartUnixMs++
+		}
+		list = list.skipBefore(target)
+	}
+	return page
+}
+
 // scheduleBook holds the committed schedules.
 type scheduleBook struct {
 	all                  scheduleList
 	byMeetingID          map[string]scheduleList
 	countsByCallerPrefix map[string]int
+	// isAllShared means that a snapshot refers to the array of all, so a change must copy it first.
+	isAllShared bool
 	// pendingCounts holds the writes in flight.
 	pendingCounts map[scheduleID]int
 	// additionCountsByCallerPrefix counts those of them that add a schedule.
@@ -87,6 +125,9 @@ func (b *scheduleBook) apply(change ScheduleChange) {
 	}
 	if !change.IsRemoved {
 		b.countsByCallerPrefix[change.Schedule.CallerPrefix]++
+	}
+	if b.isAllShared {
+		b.all, b.isAllShared = slices.Clone(b.all), false
 	}
 	b.all, b.byMeetingID[meetingID] = b.all.apply(change), b.byMeetingID[meetingID].apply(change)
 	if len(b.byMeetingID[meetingID]) == 0 {

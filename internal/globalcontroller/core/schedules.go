@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -132,25 +131,16 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 }
 
 // ListSchedules returns the committed schedules that request selects, in order of their start and meeting ID.
+// With a meeting ID prefix, it can read all schedules; SnapshotSchedules lets that run beside other calls.
 func (l *Leader) ListSchedules(request *clusterpb.ListSchedulesRequest) []*clusterpb.Schedule {
-	candidates := l.schedules.all
-	if after := request.GetAfter(); after != nil {
-		index, isFound := slices.BinarySearchFunc(candidates, after, compareSchedules)
-		if isFound {
-			index++
-		}
-		candidates = candidates[index:]
-	}
-	var page []*clusterpb.Schedule
-	for _, schedule := range candidates {
-		if !strings.HasPrefix(schedule.MeetingId, request.GetMeetingIdPrefix()) {
-			continue
-		}
-		if page = append(page, schedule); len(page) == int(request.GetLimit()) {
-			break
-		}
-	}
-	return page
+	return l.schedules.all.selectPage(request)
+}
+
+// SnapshotSchedules returns, in constant time, a ListSchedules for the schedules that are committed now.
+// That function may run concurrently with the Leader's methods.
+func (l *Leader) SnapshotSchedules() func(*clusterpb.ListSchedulesRequest) []*clusterpb.Schedule {
+	l.schedules.isAllShared = true
+	return l.schedules.all.selectPage
 }
 
 // AdvanceSchedules turns the schedules that are due into demand.
