@@ -6,8 +6,10 @@
 
 **Cause.** The fallback withheld the student's overdue report only while a transport was connected. One load report without a connection released it.
 
-**Fix.** A fallback never reports a member that was overdue while another was connected there. Replacing it would at best exchange the victim.
+**Fix.** A fallback reports no member for 20 s after its last connection, which covers a rejoin by way of the meeting's forwarder.
 
-**Cost.** Such a member gets another fallback only by joining again after the other has left. That is part of bug-replaced-fallback-strands-member.md.
+**Cost.** A member who has lost the path to its fallback waits that much longer for another. A longer absence of its user can still move the fallback.
 
-**Test.** `TestFallbackOmitsMemberThatFailedWhileAnotherWasConnected`.
+**Failed attempt.** Never reporting a member that was overdue while another was connected. The model tester `t4-lease` showed that a dead client, which counts as connected for 30 s, then stranded the other for good, and that a rejoin shortly after the student's join still moved the fallback.
+
+**Test.** `TestFallbackReportsNoMemberWhileItsUserMayReconnect`.

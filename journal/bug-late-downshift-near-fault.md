@@ -16,6 +16,8 @@
 
 **Stale estimate.** For up to 600 ms after a failover, a transport now adds no enhancement layer until feedback has measured the capacity. With the links of `random-links-kills.yaml` and all drops in the 2 s before a kill, 100 seeds had 116 late downshifts of 17,679, against 143. For drops in the last 0.5 s, it was 36 against 58. In 12 seeds of the whole scenario, it was 7 against 10. Of 39 random overloads with a kill, the same 12 failed. As a cost, a tile whose keyframe precedes that feedback starts at the base layer and needs a second keyframe. It was not run on real processes. The test is `TestRehomedViewerGetsEnhancementLayersAfterTheFirstCapacitySample`.
 
+**Cost on real processes.** The model tester `t4-media` found that cost to be the normal case: 20 of 20 re-homed viewers rendered layer 0 for about 0.95 s, against none before, and each publisher sent two keyframes instead of one. The rule was kept, as a lower layer in exchange for timely downshifts.
+
 **Also tried.** A cap of 1,000 kbps on the initial estimate after a failover gave 7 instead of 8 late downshifts in seeds 91000 to 91039 of `random-links-kills.yaml`. In 40 seeds of the case above it gave 47 instead of 57, and the fix 49. It was not kept.
 
 **What remains.** Two thirds of the late ones begin over 0.5 s before the kill, so the failover adds its time. A new transport also takes the queue that its predecessor has left for the path's base delay. In seed 9200041 on `7be9ebe`, it took 570 ms of queue for that on a link of 293 kbps, and pictures were still late when the link recovered after 4.6 s. The report shows such a downshift as "never". Giving it the predecessor's round trip was not tried.

@@ -70,7 +70,7 @@ func TestFallbackReportsRetryingMembersOnlyWhileNobodyIsConnected(t *testing.T) 
 	require.False(t, f.registry.collectLoad(reportTime).Meetings[0].HasUnconnectedMajority, "the timeout restarts when the fallback becomes an ordinary forwarder")
 }
 
-func TestFallbackOmitsMemberThatFailedWhileAnotherWasConnected(t *testing.T) {
+func TestFallbackReportsNoMemberWhileItsUserMayReconnect(t *testing.T) {
 	f := startTestForwarder(t, 1, 1, 0)
 	syncAll([]*testForwarder{f})
 	assignment := &clusterpb.Assignment{Forwarders: []*clusterpb.AssignedForwarder{{Node: f.node, IsFallback: true}}}
@@ -84,17 +84,18 @@ func TestFallbackOmitsMemberThatFailedWhileAnotherWasConnected(t *testing.T) {
 		}
 		return indexes
 	}
-	collectAfterRetry := func(memberIndex uint32) []uint32 {
-		admitWithoutHandshake(t, f, memberIndex, 1)
-		collectIndexes(time.Now())
-		admitWithoutHandshake(t, f, memberIndex, 2)
-		return collectIndexes(time.Now().Add(firstConnectionTimeout))
-	}
 	teacher := joinClient(f, 1, 1)
 	teacher.waitForAssociation()
 	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(time.Now()).HasConnectedClient })
-	require.Empty(t, collectAfterRetry(2))
+	admitWithoutHandshake(t, f, 2, 1)
+	startTime := time.Now()
+	collectIndexes(startTime)
+	admitWithoutHandshake(t, f, 2, 2)
+	// Member 2 becomes overdue only after the teacher's departure.
+	departureTime := startTime.Add(firstConnectionTimeout / 2)
+	require.Empty(t, collectIndexes(departureTime))
 
 	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: teacher.key}})
-	require.Equal(t, []uint32{3}, collectAfterRetry(3), "member 2 must not displace the teacher, who may return")
+	require.Empty(t, collectIndexes(departureTime.Add(absentMemberTimeout-time.Second)))
+	require.Equal(t, []uint32{2}, collectIndexes(departureTime.Add(absentMemberTimeout)))
 }

@@ -30,6 +30,8 @@ type connectionTracker struct {
 	changes sync.Map
 	// connectTimes has, for each connected transport, the first load report after it connected.
 	connectTimes map[engine.SessionKey]time.Time
+	// lastConnectedTime is that of the latest load report with a connected transport, or zero.
+	lastConnectedTime time.Time
 	// unconnectedMembers is keyed by member index.
 	unconnectedMembers map[uint32]unconnectedMember
 }

@@ -15,17 +15,18 @@ type unconnectedMember struct {
 	startTime, lastSeenTime time.Time
 	// isAbsent means that the member has no transport here. It may have connected to the fallback, so it counts only if it hasReturned before.
 	isAbsent, hasReturned bool
-	// hasFailedAlone means that it was overdue on this fallback while another member was connected.
-	hasFailedAlone bool
 }
 
 // updateUnconnectedMembers follows updateConnections, and returns the values of MeetingLoad.HasUnconnectedMajority and UnconnectedMemberIndexes.
 // A client that receives nothing replaces its transport, so the newest one shows whether it reaches the forwarder.
 // A member whose newest transport has connected and then ended has probably left, and does not count.
-// A fallback reports no majority, and no member while a transport is connected, because that report gets it replaced.
-// It also omits a member that hasFailedAlone, so that it is not replaced while its user reconnects.
+// A fallback reports no majority, and no member within absentMemberTimeout of a connection, because that report gets it
+// replaced while its user may be reconnecting.
 func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retryingIndexes []uint32) {
 	c := &m.connections
+	if len(c.connectTimes) > 0 {
+		c.lastConnectedTime = now
+	}
 	if len(c.connectTimes) == len(m.transports) && len(c.unconnectedMembers) == 0 {
 		c.unconnectedMembers = nil
 		return false, nil
@@ -36,21 +37,19 @@ func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retr
 			newestTransports[key.MemberIndex] = candidate
 		}
 	}
-	members, memberCount, overdueCount, hasConnectedMember := map[uint32]unconnectedMember{}, 0, 0, false
+	members, memberCount, overdueCount := map[uint32]unconnectedMember{}, 0, 0
 	for key, candidate := range m.transports {
 		switch index := key.MemberIndex; {
 		case candidate != newestTransports[index]:
 		case !c.connectTimes[key].IsZero():
-			memberCount, hasConnectedMember = memberCount+1, true
+			memberCount++
 		case !candidate.hasEverConnected:
 			memberCount++
 			previous := c.unconnectedMembers[index]
 			startTime := cmp.Or(previous.startTime, now)
-			members[index] = unconnectedMember{
-				startTime: startTime, lastSeenTime: now, hasReturned: previous.hasReturned || previous.isAbsent, hasFailedAlone: previous.hasFailedAlone,
-			}
+			members[index] = unconnectedMember{startTime: startTime, lastSeenTime: now, hasReturned: previous.hasReturned || previous.isAbsent}
 			if now.Sub(startTime) >= firstConnectionTimeout {
-				if overdueCount++; candidate.admitTime.After(startTime) && !previous.hasFailedAlone {
+				if overdueCount++; candidate.admitTime.After(startTime) {
 					retryingIndexes = append(retryingIndexes, index)
 				}
 			}
@@ -64,14 +63,8 @@ func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retr
 			}
 		}
 	}
-	for index, member := range members {
-		if m.isFallback && hasConnectedMember && now.Sub(member.startTime) >= firstConnectionTimeout {
-			member.hasFailedAlone = true
-			members[index] = member
-		}
-	}
 	c.unconnectedMembers = members
-	if m.isFallback && len(c.connectTimes) > 0 {
+	if m.isFallback && now.Sub(c.lastConnectedTime) < absentMemberTimeout {
 		return false, nil
 	}
 	slices.Sort(retryingIndexes)

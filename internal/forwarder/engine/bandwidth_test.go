@@ -46,7 +46,7 @@ func TestRehomedViewerReservesBandwidthForSilentSources(t *testing.T) {
 	// Audio and the middle layer fit, but not together with another base layer.
 	session.config.InitialEstimateKbps, s.viewers[1].capacityKbps = 800, 800
 	session.startBandwidthEstimation()
-	for s.getTime() < session.bandwidth.reservationEndTime {
+	for endTime := s.getTime() + failoverReservationDuration; s.getTime() < endTime; {
 		session.allocateLayers()
 		require.Zero(t, session.slots[0].cursor.GetTargetLayer())
 		s.runTicks(1)
