@@ -8,7 +8,7 @@
 
 The test had a fault too. It measured from 4 s after the publisher reached 1,800 kbps. A slow browser had by then not exceeded 3,000 kbps, and so had received no limit.
 
-**Fix.** The required rate of an encoding is at most that of the top layer. Chromium sends 2,213 and 2,228 kbps in two runs. The test measures from 4 s after the first REMB message, which the new counter `rate_limit_requests_total` shows. Its limits are unchanged. The model tester `t4-client` found that this left the first REMB unbounded, so the test now allows 4 s above 3,000 kbps before it.
+**Fix.** The required rate of an encoding is at most that of the top layer. Chromium sends 2,213 and 2,228 kbps in two runs. The test measures from 4 s after the first REMB message, which the new counter `rate_limit_requests_total` shows. Its limits are unchanged. The model tester `t4-client` found that this left the first REMB unbounded, so time above 3,000 kbps before it now counts toward those 4 s. The publisher must still have reached 1,800 kbps, a check whose loss `t4-media` noticed.
 
 **Wrong guesses.** Repeating REMB in every feedback changed nothing, and neither did a simpler picture.
 

@@ -50,13 +50,17 @@ test('a publisher above the rate limit follows REMB, and stays visible', async (
       await sleep(durationMs);
       return Math.round((8 * (await getSent()).bytesSent) / (performance.now() - startTime));
     };
-    let excessMs = 0;
+    let [excessMs, peakKbps] = [0, 0];
     await waitUntil('the forwarder announces the limit', async () => {
-      if ((await measureSentKbps(500)) > LIMIT_KBPS) excessMs += 500;
+      const kbps = await measureSentKbps(500);
+      if (kbps > LIMIT_KBPS) excessMs += 500;
+      peakKbps = Math.max(peakKbps, kbps);
       return (await countRateLimits()) > initialRateLimitCount;
     });
     assert.ok(excessMs <= REACTION_MS, `excessMs is ${excessMs}`);
-    await sleep(REACTION_MS);
+    assert.ok(peakKbps > 0.75 * ANNOUNCED_KBPS, `peakKbps is ${peakKbps}`);
+    context.diagnostic(`a peak of ${peakKbps} kbps, and ${excessMs} ms above the limit before REMB`);
+    await sleep(REACTION_MS - excessMs);
     const getReceived = await startCounting(viewer, 'viewer', 'inbound-rtp', 'video');
     const [sentKbps, maxEstimateKbps] = await Promise.all([measureSentKbps(MEASUREMENT_MS), measureMaxEstimateKbps(publisher)]);
     const { framesDecoded } = await getReceived();
