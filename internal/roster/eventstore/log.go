@@ -124,8 +124,11 @@ func (s *Store) ReadLog(ctx context.Context, meetingID string, wallTime time.Tim
 	}, horizonKey)
 	if err == nil {
 		startUnixMs := max(slices.Min(append(retained.byMeetingID[meetingID], horizon.UnixMilli())), horizon.Add(-maxLessonAge).UnixMilli())
-		// The reader's clock may be behind. The horizon bounds the reads if the controllers' clocks are ahead.
-		endUnixMs := max(wallTime.UnixMilli(), min(reportedTime.UnixMilli(), horizon.Add(config.MaxEventRetention).UnixMilli()))
+		// The reads cover a bounded period before endUnixMs, and addFutureReads finds every later record. So a fast clock must not raise it.
+		endUnixMs := wallTime.UnixMilli()
+		if !reportedTime.IsZero() {
+			endUnixMs = min(reportedTime.UnixMilli(), max(endUnixMs, horizon.Add(config.MaxEventRetention).UnixMilli()))
+		}
 		err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
 			endTime := time.UnixMilli(endUnixMs)
 			reads, err := addFutureReads(ctx, member, listLogReads(meetingID, time.UnixMilli(startUnixMs), endTime), meetingID, endTime)

@@ -1,6 +1,7 @@
 package eventstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -30,6 +31,10 @@ func getQueueKey(sequenceNumber uint64) string {
 // QueueOutbox adds a bounded number of the outbox's records to the queue, and deletes those that are delivered.
 // startKey and nextKey are as for ArchiveLog.
 func (s *Store) QueueOutbox(ctx context.Context, startKey string) (nextKey string, err error) {
+	reportedTime, err := s.client.ReadReportedTime(ctx)
+	if err != nil {
+		return "", err
+	}
 	err = s.runTransaction(ctx, func(t *transaction) error {
 		// The read of queueEndKey makes the transaction fail if another one has moved the same records.
 		end := t.getNumber(queueEndKey)
@@ -62,12 +67,26 @@ func (s *Store) QueueOutbox(ctx context.Context, startKey string) (nextKey strin
 			return err
 		}
 		sortEvents(events)
-		return t.appendToQueue(end, events)
+		return t.appendToQueue(end, events, reportedTime)
 	}, queueEndKey, retainedOutboxKey)
 	return nextKey, err
 }
 
-func (t *transaction) appendToQueue(end uint64, events []Event) error {
+// readMinQueuedTime returns the lower bound of QueuedUnixMs for a block that starts at end: the value of
+// the previous block. reportedTime limits it, so that later blocks do not inherit the time of a fast clock.
+func (t *transaction) readMinQueuedTime(end uint64, reportedTime time.Time) (unixMs int64, err error) {
+	record := &clusterpb.QueueRecord{}
+	if end > 0 {
+		err = t.getRecord(getQueueKey(end-1), record)
+	}
+	if err != nil || len(record.Blocks) == 0 {
+		return 0, err
+	}
+	// A block of an earlier release has no time.
+	return min(cmp.Or(record.Blocks[len(record.Blocks)-1].QueuedUnixMs, reportedTime.UnixMilli()), reportedTime.UnixMilli()), nil
+}
+
+func (t *transaction) appendToQueue(end uint64, events []Event, reportedTime time.Time) error {
 	for len(events) > 0 {
 		count := min(len(events), int(queueRecordEventCount-end%queueRecordEventCount))
 		record := &clusterpb.QueueRecord{FirstSequenceNumber: end}
@@ -78,8 +97,12 @@ func (t *transaction) appendToQueue(end uint64, events []Event) error {
 		if err != nil {
 			return err
 		}
+		minUnixMs, err := t.readMinQueuedTime(end, reportedTime)
+		if err != nil {
+			return err
+		}
 		record.Blocks = append(record.Blocks, block)
-		block.QueuedUnixMs = time.Now().UnixMilli()
+		block.QueuedUnixMs = max(time.Now().UnixMilli(), minUnixMs)
 		for _, event := range events[:count] {
 			block.QueuedUnixMs = max(block.QueuedUnixMs, event.UnixMs)
 		}
@@ -133,9 +156,36 @@ func (s *Store) ConfirmDelivery(ctx context.Context, generation, sequenceNumber 
 	}, queueCursorKey)
 }
 
+// isQueuedBefore reports whether a block proves that the event with sequenceNumber, the last of its record, was queued
+// before horizon. It reads the records at doubling distances, because a fast clock may have written any number of them.
+func (t *transaction) isQueuedBefore(sequenceNumber uint64, horizon time.Time) (bool, error) {
+	end := t.getNumber(queueEndKey)
+	for distance := uint64(0); sequenceNumber+distance < end; distance = max(2*distance, 1) {
+		record := &clusterpb.QueueRecord{}
+		if err := t.getRecord(getQueueKey(sequenceNumber+distance), record); err != nil {
+			return false, err
+		}
+		blocks := record.Blocks
+		if distance == 0 {
+			blocks = blocks[max(0, len(blocks)-1):]
+		}
+		if slices.ContainsFunc(blocks, func(block *clusterpb.EventBlock) bool {
+			return block.QueuedUnixMs != 0 && block.QueuedUnixMs < horizon.UnixMilli()
+		}) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // ExpireQueue deletes the queue's oldest record if its events are delivered and before deliveredHorizon,
 // or if they were also queued before undeliveredHorizon. droppedCount is the number of undelivered ones among them.
+// A delivered event whose time is in the future has the time of a later block instead.
 func (s *Store) ExpireQueue(ctx context.Context, deliveredHorizon, undeliveredHorizon time.Time) (isDeleted bool, droppedCount uint64, err error) {
+	reportedTime, err := s.client.ReadReportedTime(ctx)
+	if err != nil {
+		return false, 0, err
+	}
 	err = s.runTransaction(ctx, func(t *transaction) error {
 		isDeleted, droppedCount = false, 0
 		start, cursor := t.getNumber(queueStartKey), t.getNumber(queueCursorKey)
@@ -156,8 +206,14 @@ func (s *Store) ExpireQueue(ctx context.Context, deliveredHorizon, undeliveredHo
 				return err
 			}
 		}
-		if slices.ContainsFunc(events, func(event Event) bool { return event.UnixMs >= horizon.UnixMilli() }) {
-			return nil
+		if events = slices.DeleteFunc(events, func(event Event) bool { return event.UnixMs < horizon.UnixMilli() }); len(events) > 0 {
+			nowUnixMs := max(time.Now().UnixMilli(), reportedTime.UnixMilli())
+			if cursor < end || slices.ContainsFunc(events, func(event Event) bool { return event.UnixMs <= nowUnixMs }) {
+				return nil
+			}
+			if isExpired, err := t.isQueuedBefore(end-1, horizon); err != nil || !isExpired {
+				return err
+			}
 		}
 		t.Del(getQueueKey(start))
 		t.putNumber(queueStartKey, end)
