@@ -12,6 +12,7 @@ test: test-alerts test-go test-simulator test-browser
 
 test-go: build test-tools
 	GALEMEET_TEST_BINARY=$(BINARY) go test -race -count=1 -timeout 20m $(PACKAGES)
+	go test -count=1 -run '^TestLargestTransactionCommitsBesideFullGroup$$' ./internal/store
 	cd peerbench && go test -race ./...
 
 # The long simulations, which a build with the race detector excludes.

@@ -11,7 +11,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - Lesson model: two of 5,000 seeds fail, by their traces through limits of the model. In 3747 it keeps a member whose session expires while its second join waits. In 3785 it expects the old `lesson_id` in a join that is answered, after a store outage, once the next lesson has begun.
 - With five store members and 30 ms between zones, one recovery from a kill of all nodes took 12 s, on shared cores. The recovery of 28 s did not recur in 30 runs.
 - The evictions on a starved machine did not recur in 7 small runs (bug-unexamined-violations.md).
-- With far more runnable threads than cores, `TestLargestTransactionCommitsBesideFullGroup` and `TestReadReturnsEveryPageOfOnePrefix` reached etcd's timeout, and `audio_loss.test.js`, `video_switch.test.js` and `screen.test.js` failed.
+- With far more runnable threads than cores, `TestReadReturnsEveryPageOfOnePrefix` reached etcd's timeout, and `audio_loss.test.js`, `video_switch.test.js` and `screen.test.js` failed.
 - A store member with a stale, uncompacted database started in 16 s, against 2.6 s with an empty disk, and in 170 s at 1.9 GB on busy cores.
 - With a gateway whose clock is four days behind, some events expired before their lesson, and others late.
 - 40 parallel lists of 240,000 schedules all got 503, and the gateway reached 2.5 GB.

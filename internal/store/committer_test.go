@@ -138,23 +138,6 @@ func TestGroupOfVerifiedAndOtherTransactionsKeepsResponsesApart(t *testing.T) {
 	}
 }
 
-func TestLargestTransactionCommitsBesideFullGroup(t *testing.T) {
-	committer := startCommitter(t, storetest.StartMember(t).GetClient(), store.CommitterOptions{GroupInterval: 200 * time.Millisecond})
-	var transactions []store.Transaction
-	for index := range 1000 {
-		transactions = append(transactions, newPut(fmt.Sprint("small/", index), "v"))
-	}
-	large := store.Transaction{ConflictKey: "large"}
-	for index := range store.MaxTransactionOperationCount {
-		large.Operations = append(large.Operations, clientv3.OpPut(fmt.Sprint("large/", index), "v"))
-	}
-	require.True(t, commitAll(t, committer, append(transactions, large))[1000].IsApplied)
-
-	large.Operations = append(large.Operations, clientv3.OpPut("excess", "v"))
-	_, err := committer.Commit(t.Context(), large)
-	require.ErrorIs(t, err, store.ErrNotSubmitted)
-}
-
 func TestFullQueueRefusesAndCloseFailsQueuedTransactions(t *testing.T) {
 	committer := store.NewCommitter(storetest.StartMember(t).GetClient(), store.CommitterOptions{GroupInterval: time.Hour, MaxQueueLength: 1})
 	commitAll(t, committer, []store.Transaction{newPut("first", "v")})

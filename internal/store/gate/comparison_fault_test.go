@@ -18,6 +18,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // singleTimeoutClient fails its first ReadChecksums request with codes.DeadlineExceeded.
@@ -76,7 +77,8 @@ func TestComparisonResumesAtEachFailedBatch(t *testing.T) {
 			puts = append(puts, clientv3.OpPut(fmt.Sprint("batch/", round, "/", index), ""))
 		}
 		require.NoError(t, s.client.Retry(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
-			_, err := etcd.Txn(ctx).Then(puts...).Commit()
+			// An attempt that has timed out may still be applied. Without the guard, each retry would enlarge the database.
+			_, err := etcd.Txn(ctx).If(store.GuardVersion(string(puts[0].KeyBytes()), 0)...).Then(puts...).Commit()
 			return err
 		}))
 	}

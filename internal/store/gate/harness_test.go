@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -42,6 +43,10 @@ const (
 	startGated     = "gated"
 	startUngated   = "ungated"
 )
+
+// storeSemaphore limits the concurrent test stores to one per 4 cores. The -parallel flag allows one test per core,
+// but each store runs 3 or 5 member processes, which would starve the other tests during their testTimeout.
+var storeSemaphore = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))
 
 func TestMain(m *testing.M) {
 	if arguments := strings.SplitN(os.Getenv(memberVariable), " ", 3); len(arguments) == 3 {
@@ -111,6 +116,8 @@ type testStore struct {
 
 func startTestStore(t *testing.T, memberCount int, preparations ...func(*testStore)) *testStore {
 	t.Parallel()
+	storeSemaphore <- struct{}{}
+	t.Cleanup(func() { <-storeSemaphore })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	s := &testStore{t: t, ctx: ctx, cluster: nodetest.NewCluster(t, memberCount, "north"), processes: make([]*exec.Cmd, memberCount)}
