@@ -32,11 +32,16 @@ func (l *Lesson) isBeforeStart(unixMs int64) bool {
 	return !l.HasReachedStart && unixMs < l.ScheduleStartUnixMs
 }
 
+// hasTeacherJoined reports whether the running lesson has or had a teacher.
+func (d *draft) hasTeacherJoined() bool {
+	return d.teacherCount > 0 || d.head.Lesson.IsTeacherAbsent || d.hasTeacherLeft
+}
+
 // recordTeacherJoin updates Lesson.HasOnlyPreviousTeachers before participant gets a session as a teacher.
 func (d *draft) recordTeacherJoin(participant *Participant) {
 	lesson, latest := &d.head.Lesson, participant.findLatestSession()
 	isReturning := d.head.PreviousLessonID != 0 && latest != nil && latest.JoinUnixMs >= d.head.PreviousLessonID
-	if d.teacherCount == 0 && !lesson.IsTeacherAbsent && !d.hasTeacherLeft {
+	if !d.hasTeacherJoined() {
 		// This is the lesson's first teacher.
 		isEarly := lesson.isBeforeStart(d.unixMs) && d.unixMs >= lesson.ScheduleStartUnixMs-earlyArrivalMs
 		if isEarly && lesson.PreviousStartUnixMs != 0 && d.head.PreviousLessonID == 0 && d.head.ClosedLessonID == 0 {
@@ -54,10 +59,10 @@ func (d *draft) recordTeacherJoin(participant *Participant) {
 func (d *draft) recordPreviousLesson() {
 	switch lesson := &d.head.Lesson; {
 	case lesson.ID == 0 || lesson.isProvisional(d.unixMs):
-	case d.unixMs < lesson.getBoundStart():
-		d.head.PreviousLessonID = 0
-	default:
+	case d.unixMs >= lesson.getBoundStart():
 		d.head.PreviousLessonID = lesson.ID
+	case d.hasTeacherJoined():
+		d.head.PreviousLessonID = 0
 	}
 }
 

@@ -27,7 +27,10 @@ func (r *Roster) HasDecisionsForStartAfter(wallTime time.Time) bool {
 	lesson := &r.head.Lesson
 	// A start that is further from the last departure is that of a later lesson.
 	isEndedEarly := lesson.ID == 0 && wallTime.UnixMilli() < lesson.NextStartUnixMs && lesson.NextStartUnixMs <= r.head.EmptySinceUnixMs+earlyArrivalMs
-	return (isEndedEarly || lesson.HasOnlyPreviousTeachers && wallTime.UnixMilli() < lesson.ScheduleStartUnixMs) && r.hasDecisions()
+	// The meeting has no member, so a lesson without IsTeacherAbsent has had no teacher.
+	isStartedByStudent := r.head.PreviousLessonID != 0 && !lesson.IsTeacherAbsent &&
+		lesson.ID < lesson.ScheduleStartUnixMs && lesson.ScheduleStartUnixMs <= lesson.ID+earlyArrivalMs
+	return (isEndedEarly || (lesson.HasOnlyPreviousTeachers || isStartedByStudent) && wallTime.UnixMilli() < lesson.ScheduleStartUnixMs) && r.hasDecisions()
 }
 
 // IsAwaitingNextLesson reports whether a scheduled start after the last departure is imminent at wallTime, or

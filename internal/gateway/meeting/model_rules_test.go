@@ -75,7 +75,9 @@ func (m *meetingModel) resetLesson() {
 	switch {
 	case !m.isRunning || m.isProvisional():
 	case m.schedule != nil && time.Now().Before(m.schedule.startTime):
-		m.previousTeacherIDs = nil
+		if m.hadTeacher {
+			m.previousTeacherIDs = nil
+		}
 	default:
 		m.previousTeacherIDs = m.teacherIDs
 	}
@@ -249,6 +251,10 @@ func (m *meetingModel) getEmptyTimeout() time.Duration {
 // unless it was ended. It does so until 10 minutes after the scheduled start.
 func (m *meetingModel) hasDecisionsOfEarlyStart() bool {
 	isEarly := !m.isRunning || m.hasOnlyPreviousTeachers && m.schedule == m.nearest
+	if m.isRunning && !m.hadTeacher && m.previousTeacherIDs != nil && m.schedule != nil && m.schedule == m.nearest {
+		leadTime := m.schedule.startTime.Sub(time.UnixMilli(m.id))
+		isEarly = leadTime > 0 && leadTime <= 15*time.Minute
+	}
 	return isEarly && m.getEmptyTimeout() == 10*time.Minute && time.Since(m.nearest.startTime) < 10*time.Minute
 }
 

@@ -120,3 +120,37 @@ func TestBansOfEarlyEndHoldOnlyForTheirPeriod(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlyLessonWithoutTeacherKeepsPreviousTeacher(t *testing.T) {
+	for _, sendsEnd := range []bool{false, true} {
+		t.Run(fmt.Sprint("sendsEnd=", sendsEnd), func(t *testing.T) {
+			runAfterLesson(t, 14*time.Minute, &clusterpb.LessonPolicy{OpenWithoutTeacher: true}, func(t *testing.T, c *fakeCluster, teacher *participant) {
+				if sendsEnd {
+					require.NotNil(t, teacher.rejoin().Joined)
+					teacher.moderate(signaling.ActionEnd, "")
+				}
+				c.addStudent("early").leave()
+				c.advance(time.Minute)
+				require.Zero(t, c.endCount, "the meeting is deleted with the previous teacher's session")
+				require.NotNil(t, teacher.rejoin().Joined)
+				teacher.moderate(signaling.ActionBan, "banned")
+				teacher.moderate(signaling.ActionEnd, "")
+				require.NotNil(t, c.newParticipant("banned", signaling.RoleStudent).sendJoin().Error, "the ban is deleted")
+				require.NotNil(t, c.newParticipant("student", signaling.RoleStudent).sendJoin().Joined)
+			})
+		})
+	}
+}
+
+func TestEarlyLessonWithoutTeacherKeepsBansUntilAfterItsStart(t *testing.T) {
+	runAfterLesson(t, 14*time.Minute, &clusterpb.LessonPolicy{OpenWithoutTeacher: true}, func(t *testing.T, c *fakeCluster, teacher *participant) {
+		require.NotNil(t, teacher.rejoin().Joined)
+		teacher.moderate(signaling.ActionBan, "banned")
+		teacher.moderate(signaling.ActionEnd, "")
+		c.addStudent("early").leave()
+		c.advance(15 * time.Minute)
+		require.NotNil(t, c.newParticipant("banned", signaling.RoleStudent).sendJoin().Error, "the ban is deleted")
+		c.advance(restrictedTimeout)
+		require.Equal(t, 1, c.endCount)
+	})
+}
