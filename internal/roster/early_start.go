@@ -107,9 +107,18 @@ func (d *draft) editPreviousBans(edit func(previous Participant, edited *Partici
 // isPeriodSkipped reports whether the start that followed an end has passed without a lesson, and a later period is the nearest.
 // A waiting join can keep the meeting for that long.
 func (input *lessonInput) isPeriodSkipped(head *Head, unixMs int64) bool {
-	startUnixMs := head.Lesson.NextStartUnixMs
-	return head.IsEnded && head.Lesson.ID == 0 && input.schedule != nil && input.findSchedule(startUnixMs) != nil &&
-		min(input.schedule.startUnixMs, unixMs) > startUnixMs+earlyArrivalMs
+	startUnixMs, nearest := head.Lesson.NextStartUnixMs, input.schedule
+	if !head.IsEnded || head.Lesson.ID != 0 || startUnixMs == 0 || nearest == nil || nearest.startUnixMs <= startUnixMs {
+		return false
+	}
+	isStored := input.findSchedule(startUnixMs) != nil
+	if nearest.startUnixMs > startUnixMs+earlyArrivalMs {
+		// The deletion of startUnixMs can be the first call of a move.
+		return unixMs > startUnixMs && (isStored || nearest.isNearer(startUnixMs, unixMs))
+	}
+	// The addition of nearest can be the first call of a move, until it starts or has been stored for earlyArrivalMs.
+	hasSlowMoveTimedOut := nearest.addedUnixMs != 0 && unixMs >= nearest.addedUnixMs+earlyArrivalMs
+	return isStored && nearest.hasMoveTimedOut(unixMs) && (nearest.hasStarted(unixMs) || hasSlowMoveTimedOut)
 }
 
 // liftBansOfSkippedPeriod lifts the bans that the last end has kept. A later ban may be for the later period.
@@ -119,7 +128,7 @@ func (d *draft) liftBansOfSkippedPeriod() {
 			edited.IsBanned, edited.IsBannedAsTeacher = false, false
 		}
 	})
-	d.head.Lesson.NextStartUnixMs = 0
+	d.head.Lesson.NextStartUnixMs = d.roster.lessonInput.schedule.startUnixMs
 }
 
 // hasPreviousBanFor reports whether a ban of the previous lesson still refuses a token with role. participant may be nil.

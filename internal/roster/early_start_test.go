@@ -334,3 +334,44 @@ func TestReturningTeacherEndsLessonThatDidNotBeginEarly(t *testing.T) {
 		})
 	}
 }
+
+func TestKeptBanIsLiftedForLaterPeriodButNotForMove(t *testing.T) {
+	for name, test := range map[string]struct {
+		// schedules are stored at minute 58, and the nearest of them is reported again at joinMinute.
+		schedules  scheduleSet
+		joinMinute int
+		expected   signaling.ErrorCode
+	}{
+		"short period has started":       {scheduleSet{60: {}, 65: {}}, 65, ""},
+		"short period is the nearest":    {scheduleSet{60: {}, 75: {}}, 74, ""},
+		"long period is the nearest":     {scheduleSet{60: {}, 80: {}}, 71, ""},
+		"period after a cancelled one":   {scheduleSet{80: {}}, 71, ""},
+		"own period is the nearest":      {scheduleSet{60: {}, 80: {}}, 69, signaling.CodeBanned},
+		"move awaits its deletion":       {scheduleSet{60: {}, 65: {}}, 64, signaling.CodeBanned},
+		"move awaits its addition":       {scheduleSet{105: {}}, 61, signaling.CodeBanned},
+		"start of completed move passes": {scheduleSet{65: {}}, 80, signaling.CodeBanned},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startClassBeforeNextLesson(t, signaling.LessonPolicy{})
+			w.leaveMeeting("a")
+			w.moderate(signaling.ActionBan, "banned")
+			w.moderate(signaling.ActionEnd, "")
+			w.storeSchedules(test.schedules)
+			w.advanceWallTime(time.Duration(test.joinMinute-58) * time.Minute)
+			w.storeSchedules(test.schedules)
+			w.advanceWallTime(moveTimeout)
+			w.addMembers(signaling.RoleTeacher, "next-teacher")
+			w.requireCode(test.expected, w.makeRejoin("banned", "1"))
+		})
+	}
+}
+
+func TestShortOpenPeriodAfterSkippedOneAdmitsStudents(t *testing.T) {
+	schedules := scheduleSet{0: {}, 4: {}, 8: openPolicy}
+	w := startScheduledClass(t, schedules)
+	w.moderate(signaling.ActionEnd, "")
+	w.advanceWallTime(8 * time.Minute)
+	w.storeSchedules(schedules)
+	w.advanceWallTime(moveTimeout)
+	w.requireCode("", w.makeRejoin("b", "1"))
+}
