@@ -132,3 +132,12 @@ func TestSlowMoveMayReorderBannedIDs(t *testing.T) {
 	w.advanceWallTime(5 * time.Minute)
 	require.True(t, w.FindParticipant("a").IsMember())
 }
+
+func TestTakeoverDoesNotRestartMoveTimeout(t *testing.T) {
+	w := startScheduledClass(t, scheduleSet{-20: {}})
+	w.storeSchedules(scheduleSet{-20: {}, 8: {}})
+	w.advanceWallTime(moveTimeout)
+	w.requireWaiting(w.makeRejoin("early", "1"))
+	w.takeOver()
+	w.requireWaiting(w.makeRejoin("early", "1"))
+}

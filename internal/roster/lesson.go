@@ -56,7 +56,7 @@ type lessonInput struct {
 func (input *lessonInput) setWallTime(unixMs int64) {
 	input.unixMs = unixMs
 	for _, s := range input.schedules {
-		s.seenUnixMs = cmp.Or(s.seenUnixMs, unixMs)
+		s.seenUnixMs = min(cmp.Or(s.seenUnixMs, unixMs), unixMs)
 	}
 }
 

@@ -25,6 +25,7 @@ type schedule struct {
 	// digest changes with the start and with the policy.
 	digest uint64
 	// seenUnixMs is the wall time of this owner's first BeginCommit with this start, or zero.
+	// It is at most addedUnixMs for a start that was stored before this owner's first BeginCommit.
 	seenUnixMs int64
 	// addedUnixMs is when the global leader first stored this start, or zero.
 	addedUnixMs int64
@@ -79,6 +80,9 @@ func (r *Roster) SetSchedule(nearest *clusterpb.ScheduledLesson) {
 		current.digest = computeDigest(current.startUnixMs, current.policy.OpenWithoutTeacher, listPolicyActions(&current.policy))
 		if known := input.findSchedule(current.startUnixMs); known != nil {
 			current.seenUnixMs = known.seenUnixMs
+		} else if input.unixMs == 0 {
+			// A takeover must not restart moveTimeoutMs. Later additions do not depend on the global leader's clock.
+			current.seenUnixMs = current.addedUnixMs
 		}
 		schedules = append(schedules, current)
 	}
