@@ -42,6 +42,16 @@ func (r *Roster) HasLobbyEntry(origin Origin) bool {
 	return r.FindParticipant(origin.ParticipantID).hasLobbyEntry(origin.SessionID)
 }
 
+// ListWaitingIDs returns the participants with a stored wait that no decision has ended. Some may have left the lobby.
+func (r *Roster) ListWaitingIDs() (participantIDs []string) {
+	for participantID, element := range r.records {
+		if p := element.Value.(*Participant); p.LobbyEntry.SessionID != "" && !p.IsAdmitted && r.head.checkLobbyEntry(p) == nil {
+			participantIDs = append(participantIDs, participantID)
+		}
+	}
+	return participantIDs
+}
+
 func isAdmission(request *Request) bool {
 	return request.Moderate != nil && (request.Moderate.Action == signaling.ActionAdmit || request.Moderate.Action == signaling.ActionAdmitAll)
 }

@@ -19,6 +19,10 @@ type (
 )
 
 func (m *Meeting) submitRequest(client *Client, message *Message) {
+	if err := m.lobby.checkAdmitAll(m.now, message.Moderate); err != nil && client.claims.Role == signaling.RoleTeacher {
+		m.sendError(client, message.RequestID, err)
+		return
+	}
 	err := m.roster.Submit(m.now, &roster.Request{
 		Origin:   client.origin,
 		ID:       message.RequestID,

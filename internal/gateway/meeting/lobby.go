@@ -11,7 +11,10 @@ import (
 // lobbyInterval separates the lists that teachers get while many participants arrive.
 const lobbyInterval = 200 * time.Millisecond
 
-var errLobbyFull = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the lobby is full"}
+var (
+	errLobbyFull       = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the lobby is full"}
+	errLobbyIncomplete = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the lobby is reconnecting after a change of the meeting's gateway"}
+)
 
 // lobbyState has the waiting joins that have a connection. A client repeats its join after a reconnection,
 // and the roster decides it from the stored roster.LobbyEntry.
@@ -21,6 +24,27 @@ type lobbyState struct {
 	byParticipant map[string]*session
 	isChanged     bool
 	nextTime      time.Duration
+	// absentIDs has the participants who waited at a previous owner and have not repeated their join here.
+	// They count as having left from absenceEndTime on.
+	absentIDs      map[string]struct{}
+	absenceEndTime time.Duration
+}
+
+// expectJoins records the stored waits of a meeting that has been loaded at now. Their clients notice a silent owner within a heartbeat timeout.
+func (l *lobbyState) expectJoins(now time.Duration, participantIDs []string) {
+	l.absentIDs, l.absenceEndTime = map[string]struct{}{}, now+signaling.HeartbeatTimeout
+	for _, participantID := range participantIDs {
+		l.absentIDs[participantID] = struct{}{}
+	}
+}
+
+// checkAdmitAll returns a retryable error if moderate, which may be nil, would omit a join that is still reconnecting.
+// Admitting the stored waits instead would include those who left before the teacher's list.
+func (l *lobbyState) checkAdmitAll(now time.Duration, moderate *signaling.Moderate) *signaling.Error {
+	if moderate != nil && moderate.Action == signaling.ActionAdmitAll && len(l.absentIDs) > 0 && now < l.absenceEndTime {
+		return errLobbyIncomplete
+	}
+	return nil
 }
 
 // checkEntry returns the error for a join that must wait and cannot.
@@ -41,6 +65,7 @@ func (m *Meeting) enterLobby(s *session) {
 	m.ending.lastUseTime = m.now
 	m.releaseIndex(s)
 	m.endJoinCount(s)
+	delete(l.absentIDs, s.key.participantID)
 	if other := l.byParticipant[s.key.participantID]; other != s {
 		if other != nil {
 			m.refuseJoin(other.client, roster.ReasonReplaced.ToError())

@@ -255,6 +255,33 @@ func TestAdmitAllOmitsArrivalDuringShortOutage(t *testing.T) {
 	})
 }
 
+func TestAdmitAllAfterTakeoverAwaitsStoredWaits(t *testing.T) {
+	for _, isReturning := range []bool{true, false} {
+		runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+			c.advance(lobbyInterval)
+			lobby := teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby
+			admitAll := signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}, LobbyVersion: lobby.Version}
+			c.replaceOwner()
+			teacher.resume()
+			answer := teacher.request(admitAll)
+			require.NotNil(t, answer.Error, "admit_all was acknowledged without the listed student")
+			require.Equal(t, signaling.CodeUnavailable, answer.Error.Code)
+
+			if isReturning {
+				require.NotNil(t, waiting.sendJoin().Waiting)
+			} else {
+				c.advance(signaling.HeartbeatTimeout)
+			}
+			require.NotNil(t, teacher.repeatRequestID(admitAll).Acknowledgement)
+			if isReturning {
+				require.NotNil(t, waiting.findAnswer().Joined)
+			} else {
+				require.NotNil(t, waiting.sendJoin().Waiting, "a student who has left the lobby is not admitted")
+			}
+		})
+	}
+}
+
 func TestAdmitAllIncludesListedStudentAfterReconnection(t *testing.T) {
 	for _, changesOwner := range []bool{false, true} {
 		for _, repeatJoin := range []func(*participant) *signaling.ServerMessage{(*participant).sendJoin, (*participant).rejoin} {

@@ -151,6 +151,7 @@ func (m *Meeting) loadRoster() {
 
 func (m *Meeting) restoreState(state roster.State) {
 	m.roster, m.loadedVersion = roster.New(state, m.services.RosterOptions, m.now), state.Version
+	m.lobby.expectJoins(m.now, m.roster.ListWaitingIDs())
 	var members []forwarding.Member
 	for participant := range m.roster.ListMembers() {
 		m.sessions.add(&session{key: getSessionKey(participant), index: participant.Index, isCommitted: true})

@@ -73,6 +73,10 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 			close(replies)
 			return
 		}
+		if err := m.lobby.checkAdmitAll(m.now, call.Moderate); err != nil {
+			replies <- &Reply{Error: AddRetryInterval(err)}
+			return
+		}
 		request := &roster.Request{
 			OperatorID: call.CallerID,
 			Moderate:   call.Moderate,
