@@ -14,8 +14,7 @@ func TestAdmitAllIncludesListedStudentWhoReconnectsAfterIt(t *testing.T) {
 		runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
 			c.advance(lobbyInterval)
 			lobby := teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby
-			c.replaceOwner()
-			teacher.resume()
+			waiting.upstream.Detach()
 			teacher.request(signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}, LobbyVersion: lobby.Version})
 			require.NotNil(t, waiting.sendJoin().Joined, "the listed student is not admitted")
 		})
