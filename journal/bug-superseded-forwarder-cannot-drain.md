@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `TestSupersededForwarderIsDrainedUnlessItIsSuspected`.
+**Still open.** The model tester `t4-lease` showed the 60 s while the zone's controllers are down, which also makes every node unavailable. No fix was attempted for that.
+
+**Test.** `TestSupersededForwarderIsDrainedUnlessItIsSuspected`. `TestSupersededForwarderIsDrainedInZoneWithoutControllers` is expected to fail.

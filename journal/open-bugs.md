@@ -22,6 +22,8 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 ## By reading
 
 - With four or more home zones, the replacements of a fallback may never return to the only zone that its member reaches.
+- A restarted zone controller may flag its zone as cut off while its lease grows.
+- A bucket's previous rate never expires, and also applies to plain links. In the simulator, upshifts within 2 s fell by about 5 points.
 - The API releases a request's slot before it has written the response.
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
 - `ListMeetings` reads every meeting under the leader's mutex, as lists of schedules did (bug-schedule-lists-stop-joins.md). Many parallel lists were not tried with a full fleet.

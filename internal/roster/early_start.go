@@ -116,9 +116,9 @@ func (input *lessonInput) isPeriodSkipped(head *Head, unixMs int64) bool {
 		// The deletion of startUnixMs can be the first call of a move.
 		return unixMs > startUnixMs && (isStored || nearest.isNearer(startUnixMs, unixMs))
 	}
-	// The addition of nearest can be the first call of a move, until it starts or has been stored for earlyArrivalMs.
-	hasSlowMoveTimedOut := nearest.addedUnixMs != 0 && unixMs >= nearest.addedUnixMs+earlyArrivalMs
-	return isStored && nearest.hasMoveTimedOut(unixMs) && (nearest.hasStarted(unixMs) || hasSlowMoveTimedOut)
+	// The addition of nearest can be the first call of a move, until it has been stored for earlyArrivalMs.
+	hasSlowMoveTimedOut := unixMs >= nearest.addedUnixMs+earlyArrivalMs && (nearest.addedUnixMs != 0 || nearest.hasStarted(unixMs))
+	return isStored && nearest.hasMoveTimedOut(unixMs) && hasSlowMoveTimedOut
 }
 
 // liftBansOfSkippedPeriod lifts the bans that the last end has kept. A later ban may be for the later period.

@@ -342,7 +342,7 @@ func TestKeptBanIsLiftedForLaterPeriodButNotForMove(t *testing.T) {
 		joinMinute int
 		expected   signaling.ErrorCode
 	}{
-		"short period has started":       {scheduleSet{60: {}, 65: {}}, 65, ""},
+		"short period has started":       {scheduleSet{60: {}, 73: {}}, 73, ""},
 		"short period is the nearest":    {scheduleSet{60: {}, 75: {}}, 74, ""},
 		"long period is the nearest":     {scheduleSet{60: {}, 80: {}}, 71, ""},
 		"period after a cancelled one":   {scheduleSet{80: {}}, 71, ""},
@@ -364,6 +364,16 @@ func TestKeptBanIsLiftedForLaterPeriodButNotForMove(t *testing.T) {
 			w.requireCode(test.expected, w.makeRejoin("banned", "1"))
 		})
 	}
+}
+
+func TestSlowMovePastItsNewStartKeepsBan(t *testing.T) {
+	w := endWithKeptBan(t)
+	w.storeSchedules(scheduleSet{60: {}, 65: {}})
+	w.advanceWallTime(8 * time.Minute)
+	w.storeSchedules(scheduleSet{60: {}, 65: {}})
+	w.storeSchedules(scheduleSet{65: {}})
+	w.addMembers(signaling.RoleTeacher, "next-teacher")
+	w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
 }
 
 func TestShortOpenPeriodAfterSkippedOneAdmitsStudents(t *testing.T) {

@@ -30,14 +30,14 @@ func TestShortPeriodWithEarlyTeacherInheritsNoBan(t *testing.T) {
 	})
 }
 
-func TestSlowMovePastItsNewStartKeepsBan(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-move-lifts-kept-bans", `expected: "banned"`, func(t *testing.T) {
-		w := endWithKeptBan(t)
-		w.storeSchedules(scheduleSet{60: {}, 65: {}})
-		w.advanceWallTime(8 * time.Minute)
-		w.storeSchedules(scheduleSet{60: {}, 65: {}})
-		w.storeSchedules(scheduleSet{65: {}})
+func TestShortPeriodThatWasAddedLateInheritsNoBan(t *testing.T) {
+	knownbug.ExpectFailure(t, "short-period-inherits-bans", `actual\s*: "banned"`, func(t *testing.T) {
+		w, schedules := endWithKeptBan(t), scheduleSet{60: {}, 65: {}}
+		w.storeSchedules(schedules)
+		w.advanceWallTime(7 * time.Minute)
+		w.storeSchedules(schedules)
+		w.advanceWallTime(moveTimeout)
 		w.addMembers(signaling.RoleTeacher, "next-teacher")
-		w.requireCode(signaling.CodeBanned, w.makeRejoin("banned", "1"))
+		w.requireCode("", w.makeRejoin("banned", "1"))
 	})
 }
