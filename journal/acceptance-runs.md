@@ -298,4 +298,24 @@ The difference did not recur on a quiet host. The same command in four alternati
 
 On the quiet host nobody was refused, and the enhancement ratios were 0.984 to 0.987 for both. The control plane took 0.82 to 0.84 instead of 0.70 cores, which was not examined.
 
-docs/performance.md has the alternating runs at scale 4.8. The five violations of check 9 in one of them were not traced.
+At de28e9f, three runs at scale 4.8 with seed 27010801 had 554, 555 and 542 smooth viewers per core, alternating with 554, 552 and 540 on 476af7e. The third refused 4.1% and had five violations of check 9, which were not traced, while the host withheld 305 vCPU-seconds.
+
+## After the later fixes
+
+Real processes, one run each.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| d427cf3 | 27010841 to 27010853 | `school-hour` 3.6, `node-faults`, `control-outage`, `hot-forwarder`, `assembly`, `overflow`, `overflow-exhausted`, `herding`, `small-meeting-burst`, `unstable-links`, `busy-households` and `narrow-uplink` pass. `school-hour` 9 collapsed (bug-parse-queue-sustains-overload.md) |
+| cf3a1f2 | 27010901 to 27010908 | `school-hour` 3.6, `node-faults`, `control-outage`, `overflow`, `overflow-exhausted` and `small-meeting-burst` pass. `herding` was invalid on 8 cores and passes on 32. `school-hour` 9 has no violation and refuses 24% |
+
+Simulations at 1744f93. Late downshifts were matched to bugs by their links' parameters and times, not traced.
+
+| Run | Failed | Bugs |
+|---|---|---|
+| 500 of `random-overload` from 9300000 | 80 of 213 beyond the reserve, 1 of 287 within it | overload-freezes, rehoming-refused; not traced one by one |
+| 100 of `random-links.yaml` from 9300000 | 5, on check 10 | layers-exceed-link 4, token-bucket-freezes 1 |
+| 100 of `random-links-kills.yaml` from 9300000 | 40 on check 10, 1 on check 9 | Of 46 late downshifts, late-downshift-near-fault 41, token-bucket-freezes 3, layers-exceed-link 1, long-round-trip-late-downshift 1. The freeze is token-bucket-freezes |
+| The 33 simulator commands of the first testers' media bugs | 4 | `random-overload` 7036 and 7461: overload-freezes. `random-links` 1038: token-bucket-freezes. `unstable-links` 1010: late-downshift-near-fault |
+
+The lease simulation passes 10,000 seeds at dd3e1c6.
