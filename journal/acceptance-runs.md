@@ -313,7 +313,7 @@ Simulations at 1744f93. Late downshifts were matched to bugs by their links' par
 
 | Run | Failed | Bugs |
 |---|---|---|
-| 500 of `random-overload` from 9300000 | 80 of 213 beyond the reserve, 1 of 287 within it | overload-freezes, rehoming-refused; not traced one by one |
+| 500 of `random-overload` from 9300000 | 80 of 213 beyond the reserve, 1 of 287 within it | overload-freezes, rehoming-refused; not traced one by one. The one within it is unsubscribed-tile-counts-as-freeze |
 | 100 of `random-links.yaml` from 9300000 | 5, on check 10 | layers-exceed-link 4, token-bucket-freezes 1 |
 | 100 of `random-links-kills.yaml` from 9300000 | 40 on check 10, 1 on check 9 | Of 46 late downshifts, late-downshift-near-fault 41, token-bucket-freezes 3, layers-exceed-link 1, long-round-trip-late-downshift 1. The freeze is token-bucket-freezes |
 | The 33 simulator commands of the first testers' media bugs | 4 | `random-overload` 7036 and 7461: overload-freezes. `random-links` 1038: token-bucket-freezes. `unstable-links` 1010: late-downshift-near-fault |

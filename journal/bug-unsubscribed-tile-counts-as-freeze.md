@@ -10,4 +10,6 @@
 
 **Cost.** None for the product.
 
-**Test.** `TestUnsubscribedTileIsExplainedOnLoadedForwarder`, with six similar freezes that must still count.
+**Still open.** In seed 9300281 on `1744f93`, the previous speaker's client learned of a new camera before the speaker change, and showed its main tile's source as a thumbnail for 187 ms. Every picture was rendered, but check 9 reports a freeze of 200 ms, because `dropsTileAtChange` excuses only unsubscribed tiles. No fix was tried.
+
+**Test.** `TestUnsubscribedTileIsExplainedOnLoadedForwarder`, with six similar freezes that must still count. `TestMainTileThatBrieflyBecomesAThumbnailIsNoFreeze` is expected to fail.
