@@ -319,3 +319,15 @@ Simulations at 1744f93. Late downshifts were matched to bugs by their links' par
 | The 33 simulator commands of the first testers' media bugs | 4 | `random-overload` 7036 and 7461: overload-freezes. `random-links` 1038: token-bucket-freezes. `unstable-links` 1010: late-downshift-near-fault |
 
 The lease simulation passes 10,000 seeds at dd3e1c6.
+
+Real processes at 7f21010, on a VM whose host withheld up to a quarter of the CPU time. All but the last ran beside other clusters. No violation was traced.
+
+| Scenario | Seed | Result |
+|---|---|---|
+| `unstable-links`, `busy-households`, `narrow-uplink` | 27010963 to 27010965 | Pass |
+| `node-faults` | 27010961; 27010972 | Invalid, with 10 violations of check 9; passes |
+| `control-outage` | 27010962, 27010973; 27010975 | Both invalid; passes |
+| `hot-forwarder` | 27010966 | No violation. Fails: one meeting moved 3 times, against a limit of 2 |
+| `assembly` | 27010971 | Invalid, with 8 violations of check 9 |
+| `school-hour` 3.6, 443 vCPU-seconds withheld | 27010967 | Fails: 17% refused, 37 violations of check 9 |
+| `school-hour` 3.6, 890 vCPU-seconds withheld | 27010974 | Fails: 11% refused, 30% smooth, one late downshift |
