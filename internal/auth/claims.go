@@ -35,6 +35,8 @@ type Claims struct {
 	PinnedZone string
 	// Lobby makes a student or viewer wait until a teacher is present.
 	Lobby bool
+	// LessonID, if not zero, is the only lesson of the meeting to which the token admits.
+	LessonID int64
 }
 
 // Validate returns an error that names the first invalid field.
@@ -55,6 +57,9 @@ func (c *Claims) Validate() error {
 	}
 	if c.DeclaredSize > signaling.MaxMeetingSize {
 		return fmt.Errorf("declared size is %d; the limit is %d", c.DeclaredSize, signaling.MaxMeetingSize)
+	}
+	if c.LessonID < 0 {
+		return fmt.Errorf("lesson ID is %d; expected a positive integer", c.LessonID)
 	}
 	if c.PinnedZone != "" {
 		return ValidateID("pinned zone", c.PinnedZone)

@@ -32,6 +32,7 @@ type payload struct {
 	DeclaredSize uint32         `json:"size,omitempty"`
 	PinnedZone   string         `json:"zone,omitempty"`
 	Lobby        bool           `json:"lobby,omitempty"`
+	LessonID     int64          `json:"lesson,omitempty"`
 	// The remaining claims belong to API tokens.
 	Scopes          []Scope `json:"scopes,omitempty"`
 	MeetingIDPrefix string  `json:"meeting_prefix,omitempty"`
@@ -49,6 +50,7 @@ func (k *Keyring) IssueToken(claims Claims) (string, error) {
 		DeclaredSize: claims.DeclaredSize,
 		PinnedZone:   claims.PinnedZone,
 		Lobby:        claims.Lobby,
+		LessonID:     claims.LessonID,
 	}
 	if !claims.NotBefore.IsZero() {
 		content.NotBefore = jwt.NewNumericDate(claims.NotBefore)
@@ -72,6 +74,7 @@ func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
 		DeclaredSize:  content.DeclaredSize,
 		PinnedZone:    content.PinnedZone,
 		Lobby:         content.Lobby,
+		LessonID:      content.LessonID,
 	}
 	if err := claims.Validate(); err != nil {
 		return Claims{}, err

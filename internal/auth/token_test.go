@@ -31,7 +31,7 @@ func createKeyring(t testing.TB, content string) *Keyring {
 func makeClaims() Claims {
 	return Claims{
 		ParticipantID: "student@example.org", MeetingID: "math-7b", Role: signaling.RoleStudent, Name: "Zoë",
-		ExpiresAt: time.Unix(time.Now().Unix()+3600, 0), DeclaredSize: 30, PinnedZone: "north", Lobby: true,
+		ExpiresAt: time.Unix(time.Now().Unix()+3600, 0), DeclaredSize: 30, PinnedZone: "north", Lobby: true, LessonID: 1914566400000,
 	}
 }
 
