@@ -1,0 +1,6 @@
+package migration
+
+// steps run in this order.
+var steps = []step{
+	migrateGeneration,
+}
