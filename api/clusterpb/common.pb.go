@@ -253,8 +253,9 @@ func (x *Node) GetElectsEventWorker() bool {
 
 // Assignment is the one authoritative forwarding record of a meeting.
 type Assignment struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A lesson.FormatKey: each scheduled lesson has its own assignment.
+	MeetingId string `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	// Increases with every change of this record.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Zone  string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -276,7 +277,10 @@ type Assignment struct {
 	// The meeting's schedule whose start is nearest, if it has one.
 	ScheduledLesson *ScheduledLesson `protobuf:"bytes,16,opt,name=scheduled_lesson,json=scheduledLesson,proto3" json:"scheduled_lesson,omitempty"`
 	// The estimated cost of one member at this epoch, for a later leader that has no load reports yet. Earlier releases write zero.
-	MemberKbps    uint64 `protobuf:"varint,18,opt,name=member_kbps,json=memberKbps,proto3" json:"member_kbps,omitempty"`
+	MemberKbps uint64 `protobuf:"varint,18,opt,name=member_kbps,json=memberKbps,proto3" json:"member_kbps,omitempty"`
+	// Stored lessons of the meeting, in order of their start: this assignment's own, and the result of
+	// lesson.Resolve with its previous and next lesson. Only the own one has a policy.
+	Lessons       []*Lesson `protobuf:"bytes,19,rep,name=lessons,proto3" json:"lessons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +406,90 @@ func (x *Assignment) GetMemberKbps() uint64 {
 	return 0
 }
 
+func (x *Assignment) GetLessons() []*Lesson {
+	if x != nil {
+		return x.Lessons
+	}
+	return nil
+}
+
+// Lesson is lesson.Lesson.
+type Lesson struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Title         string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
+	StartUnixMs   int64                  `protobuf:"varint,3,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	EndUnixMs     int64                  `protobuf:"varint,4,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	Policy        *LessonPolicy          `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lesson) Reset() {
+	*x = Lesson{}
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lesson) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lesson) ProtoMessage() {}
+
+func (x *Lesson) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lesson.ProtoReflect.Descriptor instead.
+func (*Lesson) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lesson) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Lesson) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *Lesson) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *Lesson) GetEndUnixMs() int64 {
+	if x != nil {
+		return x.EndUnixMs
+	}
+	return 0
+}
+
+func (x *Lesson) GetPolicy() *LessonPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 type ScheduledLesson struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	StartUnixMs int64                  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
@@ -419,7 +507,7 @@ type ScheduledLesson struct {
 
 func (x *ScheduledLesson) Reset() {
 	*x = ScheduledLesson{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +519,7 @@ func (x *ScheduledLesson) String() string {
 func (*ScheduledLesson) ProtoMessage() {}
 
 func (x *ScheduledLesson) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +532,7 @@ func (x *ScheduledLesson) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduledLesson.ProtoReflect.Descriptor instead.
 func (*ScheduledLesson) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScheduledLesson) GetStartUnixMs() int64 {
@@ -507,7 +595,7 @@ type LessonPolicy struct {
 
 func (x *LessonPolicy) Reset() {
 	*x = LessonPolicy{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +607,7 @@ func (x *LessonPolicy) String() string {
 func (*LessonPolicy) ProtoMessage() {}
 
 func (x *LessonPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +620,7 @@ func (x *LessonPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LessonPolicy.ProtoReflect.Descriptor instead.
 func (*LessonPolicy) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LessonPolicy) GetMuteAll() bool {
@@ -609,7 +697,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +709,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +722,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reserve) GetBaseShare() float64 {
@@ -671,7 +759,7 @@ type AssignedForwarder struct {
 
 func (x *AssignedForwarder) Reset() {
 	*x = AssignedForwarder{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +771,7 @@ func (x *AssignedForwarder) String() string {
 func (*AssignedForwarder) ProtoMessage() {}
 
 func (x *AssignedForwarder) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +784,7 @@ func (x *AssignedForwarder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignedForwarder.ProtoReflect.Descriptor instead.
 func (*AssignedForwarder) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AssignedForwarder) GetNode() *Node {
@@ -747,7 +835,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +847,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +860,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetCode() string {
@@ -824,7 +912,7 @@ type ForwarderLoad struct {
 
 func (x *ForwarderLoad) Reset() {
 	*x = ForwarderLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +924,7 @@ func (x *ForwarderLoad) String() string {
 func (*ForwarderLoad) ProtoMessage() {}
 
 func (x *ForwarderLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +937,7 @@ func (x *ForwarderLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwarderLoad.ProtoReflect.Descriptor instead.
 func (*ForwarderLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForwarderLoad) GetIncarnation() uint64 {
@@ -957,7 +1045,7 @@ type MeetingLoad struct {
 
 func (x *MeetingLoad) Reset() {
 	*x = MeetingLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1057,7 @@ func (x *MeetingLoad) String() string {
 func (*MeetingLoad) ProtoMessage() {}
 
 func (x *MeetingLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1070,7 @@ func (x *MeetingLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingLoad.ProtoReflect.Descriptor instead.
 func (*MeetingLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MeetingLoad) GetMeetingId() string {
@@ -1084,7 +1172,7 @@ type GatewayLoad struct {
 
 func (x *GatewayLoad) Reset() {
 	*x = GatewayLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1184,7 @@ func (x *GatewayLoad) String() string {
 func (*GatewayLoad) ProtoMessage() {}
 
 func (x *GatewayLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1197,7 @@ func (x *GatewayLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayLoad.ProtoReflect.Descriptor instead.
 func (*GatewayLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayLoad) GetIncarnation() uint64 {
@@ -1170,7 +1258,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
 	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12.\n" +
-	"\x13elects_event_worker\x18) \x01(\bR\x11electsEventWorker\"\x9d\x04\n" +
+	"\x13elects_event_worker\x18) \x01(\bR\x11electsEventWorker\"\xd4\x04\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1192,7 +1280,14 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12O\n" +
 	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\x12\x1f\n" +
 	"\vmember_kbps\x18\x12 \x01(\x04R\n" +
-	"memberKbps\"\xc5\x02\n" +
+	"memberKbps\x125\n" +
+	"\alessons\x18\x13 \x03(\v2\x1b.galemeet.cluster.v1.LessonR\alessons\"\xad\x01\n" +
+	"\x06Lesson\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
+	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +
+	"\rstart_unix_ms\x18\x03 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
+	"\vend_unix_ms\x18\x04 \x01(\x03R\tendUnixMs\x129\n" +
+	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xc5\x02\n" +
 	"\x0fScheduledLesson\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x129\n" +
 	"\x06policy\x18\x02 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x123\n" +
@@ -1286,37 +1381,40 @@ func file_galemeet_cluster_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_galemeet_cluster_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_galemeet_cluster_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_galemeet_cluster_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_galemeet_cluster_v1_common_proto_goTypes = []any{
 	(NodeRole)(0),             // 0: galemeet.cluster.v1.NodeRole
 	(AdmissionClass)(0),       // 1: galemeet.cluster.v1.AdmissionClass
 	(*Node)(nil),              // 2: galemeet.cluster.v1.Node
 	(*Assignment)(nil),        // 3: galemeet.cluster.v1.Assignment
-	(*ScheduledLesson)(nil),   // 4: galemeet.cluster.v1.ScheduledLesson
-	(*LessonPolicy)(nil),      // 5: galemeet.cluster.v1.LessonPolicy
-	(*Reserve)(nil),           // 6: galemeet.cluster.v1.Reserve
-	(*AssignedForwarder)(nil), // 7: galemeet.cluster.v1.AssignedForwarder
-	(*Refusal)(nil),           // 8: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),     // 9: galemeet.cluster.v1.ForwarderLoad
-	(*MeetingLoad)(nil),       // 10: galemeet.cluster.v1.MeetingLoad
-	(*GatewayLoad)(nil),       // 11: galemeet.cluster.v1.GatewayLoad
+	(*Lesson)(nil),            // 4: galemeet.cluster.v1.Lesson
+	(*ScheduledLesson)(nil),   // 5: galemeet.cluster.v1.ScheduledLesson
+	(*LessonPolicy)(nil),      // 6: galemeet.cluster.v1.LessonPolicy
+	(*Reserve)(nil),           // 7: galemeet.cluster.v1.Reserve
+	(*AssignedForwarder)(nil), // 8: galemeet.cluster.v1.AssignedForwarder
+	(*Refusal)(nil),           // 9: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),     // 10: galemeet.cluster.v1.ForwarderLoad
+	(*MeetingLoad)(nil),       // 11: galemeet.cluster.v1.MeetingLoad
+	(*GatewayLoad)(nil),       // 12: galemeet.cluster.v1.GatewayLoad
 }
 var file_galemeet_cluster_v1_common_proto_depIdxs = []int32{
 	0,  // 0: galemeet.cluster.v1.Node.role:type_name -> galemeet.cluster.v1.NodeRole
 	2,  // 1: galemeet.cluster.v1.Assignment.owner:type_name -> galemeet.cluster.v1.Node
-	7,  // 2: galemeet.cluster.v1.Assignment.forwarders:type_name -> galemeet.cluster.v1.AssignedForwarder
-	6,  // 3: galemeet.cluster.v1.Assignment.reserve:type_name -> galemeet.cluster.v1.Reserve
-	4,  // 4: galemeet.cluster.v1.Assignment.scheduled_lesson:type_name -> galemeet.cluster.v1.ScheduledLesson
-	5,  // 5: galemeet.cluster.v1.ScheduledLesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	4,  // 6: galemeet.cluster.v1.ScheduledLesson.previous:type_name -> galemeet.cluster.v1.ScheduledLesson
-	4,  // 7: galemeet.cluster.v1.ScheduledLesson.next:type_name -> galemeet.cluster.v1.ScheduledLesson
-	2,  // 8: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
-	10, // 9: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 2: galemeet.cluster.v1.Assignment.forwarders:type_name -> galemeet.cluster.v1.AssignedForwarder
+	7,  // 3: galemeet.cluster.v1.Assignment.reserve:type_name -> galemeet.cluster.v1.Reserve
+	5,  // 4: galemeet.cluster.v1.Assignment.scheduled_lesson:type_name -> galemeet.cluster.v1.ScheduledLesson
+	4,  // 5: galemeet.cluster.v1.Assignment.lessons:type_name -> galemeet.cluster.v1.Lesson
+	6,  // 6: galemeet.cluster.v1.Lesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	6,  // 7: galemeet.cluster.v1.ScheduledLesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	5,  // 8: galemeet.cluster.v1.ScheduledLesson.previous:type_name -> galemeet.cluster.v1.ScheduledLesson
+	5,  // 9: galemeet.cluster.v1.ScheduledLesson.next:type_name -> galemeet.cluster.v1.ScheduledLesson
+	2,  // 10: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
+	11, // 11: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_common_proto_init() }
@@ -1330,7 +1428,7 @@ func file_galemeet_cluster_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_common_proto_rawDesc), len(file_galemeet_cluster_v1_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -128,8 +128,15 @@ func (x *RegisterNodeResponse) GetIncarnation() uint64 {
 }
 
 type ResolveMeetingRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A lesson.FormatKey, unless resolve_lesson is set.
+	MeetingId string `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	// meeting_id has no lesson, and the leader selects the key.
+	ResolveLesson bool `protobuf:"varint,13,opt,name=resolve_lesson,json=resolveLesson,proto3" json:"resolve_lesson,omitempty"`
+	// With resolve_lesson, it selects the lesson with this ID if that is stored or assigned, else the meeting's
+	// unscheduled assignment if that exists, else the call fails with NOT_FOUND. Zero selects by lesson.Resolve;
+	// if that lesson has no members, lookup_only prefers the meeting's assignment with the most.
+	LessonId int64 `protobuf:"varint,14,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	// The caller. Its zone is a new meeting's origin zone, and it is the preferred owner.
 	GatewayIncarnation uint64 `protobuf:"varint,2,opt,name=gateway_incarnation,json=gatewayIncarnation,proto3" json:"gateway_incarnation,omitempty"`
 	DeclaredSize       uint32 `protobuf:"varint,3,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
@@ -184,6 +191,20 @@ func (x *ResolveMeetingRequest) GetMeetingId() string {
 		return x.MeetingId
 	}
 	return ""
+}
+
+func (x *ResolveMeetingRequest) GetResolveLesson() bool {
+	if x != nil {
+		return x.ResolveLesson
+	}
+	return false
+}
+
+func (x *ResolveMeetingRequest) GetLessonId() int64 {
+	if x != nil {
+		return x.LessonId
+	}
+	return 0
 }
 
 func (x *ResolveMeetingRequest) GetGatewayIncarnation() uint64 {
@@ -414,9 +435,11 @@ type AssignmentResponse struct {
 	//
 	//	*AssignmentResponse_Assignment
 	//	*AssignmentResponse_Refusal
-	Result        isAssignmentResponse_Result `protobuf_oneof:"result"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Result isAssignmentResponse_Result `protobuf_oneof:"result"`
+	// For resolve_lesson with lookup_only: the assignments of the meeting's other lessons.
+	OtherAssignments []*Assignment `protobuf:"bytes,3,rep,name=other_assignments,json=otherAssignments,proto3" json:"other_assignments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AssignmentResponse) Reset() {
@@ -470,6 +493,13 @@ func (x *AssignmentResponse) GetRefusal() *Refusal {
 		if x, ok := x.Result.(*AssignmentResponse_Refusal); ok {
 			return x.Refusal
 		}
+	}
+	return nil
+}
+
+func (x *AssignmentResponse) GetOtherAssignments() []*Assignment {
+	if x != nil {
+		return x.OtherAssignments
 	}
 	return nil
 }
@@ -1123,7 +1153,12 @@ type Schedule struct {
 	// The meeting ID prefix of the API token that wrote it. Schedules with the same one share a quota.
 	CallerPrefix string `protobuf:"bytes,7,opt,name=caller_prefix,json=callerPrefix,proto3" json:"caller_prefix,omitempty"`
 	// When the leader first stored this start. Earlier releases stored none.
-	AddedUnixMs   int64 `protobuf:"varint,8,opt,name=added_unix_ms,json=addedUnixMs,proto3" json:"added_unix_ms,omitempty"`
+	AddedUnixMs int64 `protobuf:"varint,8,opt,name=added_unix_ms,json=addedUnixMs,proto3" json:"added_unix_ms,omitempty"`
+	// The leader sets it: the lesson's first start, or the next integer that is free in the meeting.
+	LessonId int64  `protobuf:"varint,9,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	Title    string `protobuf:"bytes,10,opt,name=title,proto3" json:"title,omitempty"`
+	// Zero if the lesson has no scheduled end.
+	EndUnixMs     int64 `protobuf:"varint,11,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1210,6 +1245,27 @@ func (x *Schedule) GetCallerPrefix() string {
 func (x *Schedule) GetAddedUnixMs() int64 {
 	if x != nil {
 		return x.AddedUnixMs
+	}
+	return 0
+}
+
+func (x *Schedule) GetLessonId() int64 {
+	if x != nil {
+		return x.LessonId
+	}
+	return 0
+}
+
+func (x *Schedule) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *Schedule) GetEndUnixMs() int64 {
+	if x != nil {
+		return x.EndUnixMs
 	}
 	return 0
 }
@@ -2183,10 +2239,12 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12-\n" +
 	"\x12leased_incarnation\x18\x03 \x01(\x04R\x11leasedIncarnation\"8\n" +
 	"\x14RegisterNodeResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xce\x02\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x92\x03\n" +
 	"\x15ResolveMeetingRequest\x12\x1d\n" +
 	"\n" +
-	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12/\n" +
+	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12%\n" +
+	"\x0eresolve_lesson\x18\r \x01(\bR\rresolveLesson\x12\x1b\n" +
+	"\tlesson_id\x18\x0e \x01(\x03R\blessonId\x12/\n" +
 	"\x13gateway_incarnation\x18\x02 \x01(\x04R\x12gatewayIncarnation\x12#\n" +
 	"\rdeclared_size\x18\x03 \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vslot_layers\x18\x04 \x03(\rR\n" +
@@ -2215,12 +2273,13 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vowner_epoch\x18\x02 \x01(\x04R\n" +
 	"ownerEpoch\x123\n" +
 	"\x15forwarder_incarnation\x18\x03 \x01(\x04R\x14forwarderIncarnation\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x9b\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xe9\x01\n" +
 	"\x12AssignmentResponse\x12A\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentH\x00R\n" +
 	"assignment\x128\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1c.galemeet.cluster.v1.RefusalH\x00R\arefusalB\b\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1c.galemeet.cluster.v1.RefusalH\x00R\arefusal\x12L\n" +
+	"\x11other_assignments\x18\x03 \x03(\v2\x1f.galemeet.cluster.v1.AssignmentR\x10otherAssignmentsB\b\n" +
 	"\x06result\"i\n" +
 	"\x11EndMeetingRequest\x12\x1d\n" +
 	"\n" +
@@ -2255,7 +2314,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
 	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
-	"\x10SetDrainResponse\"\xbb\x02\n" +
+	"\x10SetDrainResponse\"\x8e\x03\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -2266,7 +2325,11 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12\"\n" +
 	"\rkey_has_start\x18\x06 \x01(\bR\vkeyHasStart\x12#\n" +
 	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\x12\"\n" +
-	"\radded_unix_ms\x18\b \x01(\x03R\vaddedUnixMs\"\xde\x01\n" +
+	"\radded_unix_ms\x18\b \x01(\x03R\vaddedUnixMs\x12\x1b\n" +
+	"\tlesson_id\x18\t \x01(\x03R\blessonId\x12\x14\n" +
+	"\x05title\x18\n" +
+	" \x01(\tR\x05title\x12\x1e\n" +
+	"\vend_unix_ms\x18\v \x01(\x03R\tendUnixMs\"\xde\x01\n" +
 	"\x12SetScheduleRequest\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12;\n" +
@@ -2421,59 +2484,60 @@ var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
 	35, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
 	36, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
 	37, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	36, // 4: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	34, // 5: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	34, // 6: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
-	38, // 7: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
-	14, // 8: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
-	16, // 9: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	39, // 10: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	19, // 11: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	19, // 12: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
-	16, // 13: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	19, // 14: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
-	19, // 15: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	31, // 16: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	29, // 17: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	30, // 18: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	31, // 19: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	28, // 20: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	34, // 21: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	36, // 22: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	34, // 23: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	0,  // 24: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	2,  // 25: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	3,  // 26: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	4,  // 27: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	6,  // 28: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	8,  // 29: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	10, // 30: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	12, // 31: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	15, // 32: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
-	17, // 33: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	20, // 34: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	22, // 35: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	24, // 36: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
-	26, // 37: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	1,  // 38: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	5,  // 39: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 40: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 41: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	7,  // 42: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	9,  // 43: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	11, // 44: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	13, // 45: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	16, // 46: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
-	18, // 47: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	21, // 48: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	23, // 49: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	25, // 50: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
-	27, // 51: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	38, // [38:52] is the sub-list for method output_type
-	24, // [24:38] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	36, // 4: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
+	36, // 5: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	34, // 6: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	34, // 7: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
+	38, // 8: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
+	14, // 9: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
+	16, // 10: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	39, // 11: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	19, // 12: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
+	19, // 13: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
+	16, // 14: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	19, // 15: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
+	19, // 16: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	31, // 17: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	29, // 18: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	30, // 19: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	31, // 20: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	28, // 21: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	34, // 22: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	36, // 23: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	34, // 24: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	0,  // 25: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	2,  // 26: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	3,  // 27: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	4,  // 28: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	6,  // 29: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	8,  // 30: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	10, // 31: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	12, // 32: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	15, // 33: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
+	17, // 34: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	20, // 35: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	22, // 36: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	24, // 37: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
+	26, // 38: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	1,  // 39: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	5,  // 40: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 41: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 42: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	7,  // 43: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	9,  // 44: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	11, // 45: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	13, // 46: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	16, // 47: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
+	18, // 48: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	21, // 49: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	23, // 50: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	25, // 51: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
+	27, // 52: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }

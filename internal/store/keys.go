@@ -77,6 +77,9 @@ func GetAssignmentKey(meetingID string) string { return AssignmentPrefix + meeti
 // GetOwnerKey returns the key that guards a meeting's roster writes.
 func GetOwnerKey(meetingID string) string { return OwnerPrefix + meetingID }
 
+// GetScheduleKey returns the key of the schedule of the lesson with lessonKey, a lesson.FormatKey.
+func GetScheduleKey(lessonKey string) string { return SchedulePrefix + lessonKey }
+
 // GetMemberCountKey returns the key of a roster's member count.
 func GetMemberCountKey(meetingID string) string { return MemberCountPrefix + meetingID }
 
