@@ -24,6 +24,7 @@ type Cluster struct {
 
 	Forwarder Forwarder `yaml:"forwarder,omitempty"`
 	Gateway   Gateway   `yaml:"gateway,omitempty"`
+	History   History   `yaml:"history,omitempty"`
 	Lease     Lease     `yaml:"lease,omitempty"`
 	Placement Placement `yaml:"placement,omitempty"`
 

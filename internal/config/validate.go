@@ -26,7 +26,7 @@ func (c *Cluster) Validate() error {
 	check.checkZones(c)
 	check.checkGlobalControllers(c)
 	return errors.Join(append(check.errs,
-		c.Forwarder.validate(), c.Gateway.validate(), c.Lease.validate(), c.Placement.Validate())...)
+		c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Lease.validate(), c.Placement.Validate())...)
 }
 
 type topologyCheck struct {

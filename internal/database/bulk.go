@@ -1,0 +1,61 @@
+package database
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+// ExecuteForRows runs statement with rows as the table "input", whose columnNames are separated by commas.
+// Each value is a string or an int64. The result must not depend on whether rows are applied together or in turn.
+//
+// In SQLite, a SELECT that precedes ON CONFLICT needs a WHERE clause.
+func (t *Transaction) ExecuteForRows(ctx context.Context, columnNames string, rows [][]any, statement string) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	placeholders := make([]string, len(rows[0]))
+	for index := range placeholders {
+		placeholders[index] = fmt.Sprintf("$%d", index+1)
+	}
+	if t.isEmbedded {
+		return t.repeatStatement(ctx, fmt.Sprintf("WITH input (%s) AS (VALUES (%s)) %s", columnNames, strings.Join(placeholders, ", "), statement), rows)
+	}
+	columns := make([]any, len(placeholders))
+	for index, value := range rows[0] {
+		if _, isText := value.(string); isText {
+			columns[index], placeholders[index] = collectColumn[string](rows, index), placeholders[index]+"::text[]"
+		} else {
+			columns[index], placeholders[index] = collectColumn[int64](rows, index), placeholders[index]+"::bigint[]"
+		}
+	}
+	_, err := t.ExecContext(ctx, fmt.Sprintf("WITH input (%s) AS (SELECT * FROM unnest(%s)) %s", columnNames, strings.Join(placeholders, ", "), statement), columns...)
+	return err
+}
+
+func collectColumn[Value any](rows [][]any, columnIndex int) []Value {
+	values := make([]Value, len(rows))
+	for index, row := range rows {
+		values[index] = row[columnIndex].(Value)
+	}
+	return values
+}
+
+func (t *Transaction) repeatStatement(ctx context.Context, statement string, rows [][]any) error {
+	prepared, err := t.PrepareContext(ctx, statement)
+	if err != nil {
+		return err
+	}
+	defer prepared.Close()
+	for _, row := range rows {
+		if _, err := prepared.ExecContext(ctx, row...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SanitizeText replaces what PostgreSQL refuses in a text column, so that one value cannot fail a batch.
+func SanitizeText(text string) string {
+	return strings.ToValidUTF8(strings.ReplaceAll(text, "\x00", "\ufffd"), "\ufffd")
+}

@@ -1,0 +1,180 @@
+// Package database connects to the SQL database that holds a cluster's history: PostgreSQL, or an embedded SQLite on one host.
+//
+// Callers write each statement once, in the syntax that both accept, with the placeholders $1, $2 and so on.
+// A schema change is a new file in schema/. The first use of a Database applies the missing ones.
+package database
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+	"golang.org/x/sync/semaphore"
+	_ "modernc.org/sqlite" // It registers the driver.
+
+	"github.com/galewood-learning/galemeet/internal/config"
+)
+
+const (
+	// maxConnectionCount and maxIdleTime keep many gateways within PostgreSQL's default of 100 connections.
+	maxConnectionCount = 8
+	maxIdleTime        = 10 * time.Second
+	// connectTimeout applies to each host of the URL, so that an unreachable primary does not hide its successor.
+	connectTimeout = 3 * time.Second
+
+	// embeddedOptions make a commit durable, let processes share the file, and overwrite deleted rows.
+	embeddedOptions = "mode=rw&_txlock=immediate&_pragma=busy_timeout(5000)&_pragma=journal_mode(WAL)&_pragma=synchronous(FULL)&_pragma=secure_delete(ON)"
+	// beginStatement releases the locks of a paused client, and overrides a server that acknowledges a commit before it is durable.
+	beginStatement = `SELECT set_config('idle_in_transaction_session_timeout', '5s', true),
+		set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`
+)
+
+// Database is safe for concurrent use.
+type Database struct {
+	pool       *sql.DB
+	isEmbedded bool
+	// migrationLock serializes the callers of migrateSchema until isMigrated is set.
+	migrationLock *semaphore.Weighted
+	isMigrated    atomic.Bool
+}
+
+// Open returns the database that cluster selects, without connecting to it. An embedded one must exist by its first use: see Prepare.
+func Open(cluster *config.Cluster) (*Database, error) {
+	d := &Database{isEmbedded: cluster.History.DatabaseURLFile == "", migrationLock: semaphore.NewWeighted(1)}
+	openPool := openPostgreSQL
+	if d.isEmbedded {
+		openPool = openEmbedded
+	}
+	var err error
+	if d.pool, err = openPool(cluster); err != nil {
+		return nil, err
+	}
+	d.pool.SetMaxOpenConns(maxConnectionCount)
+	d.pool.SetMaxIdleConns(maxConnectionCount)
+	d.pool.SetConnMaxIdleTime(maxIdleTime)
+	return d, nil
+}
+
+func openEmbedded(cluster *config.Cluster) (*sql.DB, error) {
+	path, err := cluster.GetEmbeddedDatabasePath()
+	if err != nil {
+		return nil, err
+	}
+	return sql.Open("sqlite", (&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: embeddedOptions}).String())
+}
+
+func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
+	content, err := os.ReadFile(cluster.ResolvePath(cluster.History.DatabaseURLFile))
+	if err != nil {
+		return nil, fmt.Errorf("read history.database_url_file: %w", err)
+	}
+	databaseURL := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	options, err := pgx.ParseConfig(databaseURL)
+	if err != nil || databaseURL == "" {
+		// The library's error may quote the password.
+		return nil, errors.New("history.database_url_file has no valid URL, or a certificate file that it names is unreadable; " +
+			"expected postgres://USER:PASSWORD@HOST/DATABASE with special characters percent-encoded")
+	}
+	if options.ConnectTimeout == 0 {
+		options.ConnectTimeout = connectTimeout
+	}
+	// A prepared statement would keep the plan of a table that was empty before the first lessons.
+	options.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	return stdlib.OpenDB(*options), nil
+}
+
+// Close releases the connections.
+func (d *Database) Close() error { return d.pool.Close() }
+
+// Transaction is a write transaction.
+type Transaction struct {
+	*sql.Tx
+	isEmbedded bool
+}
+
+// RunTransaction commits the statements of run unless it fails. After an error of the commit, the outcome is unknown.
+func (d *Database) RunTransaction(ctx context.Context, run func(*Transaction) error) error {
+	if err := d.migrateSchema(ctx); err != nil {
+		return err
+	}
+	transaction, err := d.pool.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer transaction.Rollback() //nolint:errcheck // It fails after a commit, and the server rolls back for a lost connection.
+	if !d.isEmbedded {
+		if _, err := transaction.ExecContext(ctx, beginStatement); err != nil {
+			return err
+		}
+	}
+	if err := run(&Transaction{transaction, d.isEmbedded}); err != nil {
+		return err
+	}
+	return transaction.Commit()
+}
+
+// ExecuteStatement runs statement in its own transaction, and returns the number of changed rows.
+func (d *Database) ExecuteStatement(ctx context.Context, statement string, arguments ...any) (rowCount int64, err error) {
+	err = d.RunTransaction(ctx, func(t *Transaction) (err error) {
+		rowCount, err = t.ExecuteStatement(ctx, statement, arguments...)
+		return err
+	})
+	return rowCount, err
+}
+
+// ExecuteStatement returns the number of rows that statement has changed.
+func (t *Transaction) ExecuteStatement(ctx context.Context, statement string, arguments ...any) (int64, error) {
+	result, err := t.ExecContext(ctx, statement, arguments...)
+	if err != nil {
+		return 0, err
+	}
+	return result.RowsAffected()
+}
+
+// QueryContext implements Querier.
+func (d *Database) QueryContext(ctx context.Context, query string, arguments ...any) (*sql.Rows, error) {
+	if err := d.migrateSchema(ctx); err != nil {
+		return nil, err
+	}
+	return d.pool.QueryContext(ctx, query, arguments...)
+}
+
+// Querier is a Database or a Transaction.
+type Querier interface {
+	QueryContext(ctx context.Context, query string, arguments ...any) (*sql.Rows, error)
+}
+
+// QueryRows returns the result of query, which is never nil without an error. listFields returns a pointer for each column.
+func QueryRows[Row any](ctx context.Context, querier Querier, listFields func(*Row) []any, query string, arguments ...any) ([]Row, error) {
+	result, err := querier.QueryContext(ctx, query, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	defer result.Close()
+	rows := []Row{}
+	for result.Next() {
+		rows = append(rows, *new(Row))
+		if err := result.Scan(listFields(&rows[len(rows)-1])...); err != nil {
+			return nil, err
+		}
+	}
+	return rows, result.Err()
+}
+
+// QueryValue returns the only column of the first row of query, or the zero value if it has no row.
+func QueryValue[Value any](ctx context.Context, querier Querier, query string, arguments ...any) (value Value, err error) {
+	values, err := QueryRows(ctx, querier, func(value *Value) []any { return []any{value} }, query, arguments...)
+	if len(values) > 0 {
+		value = values[0]
+	}
+	return value, err
+}

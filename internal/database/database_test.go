@@ -1,0 +1,80 @@
+package database_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+)
+
+func insertLessons(t *testing.T, transaction *database.Transaction, meetingIDs ...string) error {
+	var rows [][]any
+	for _, meetingID := range meetingIDs {
+		rows = append(rows, []any{database.SanitizeText(meetingID), int64(1)})
+	}
+	return transaction.ExecuteForRows(t.Context(), "meeting_id, lesson_id", rows, "INSERT INTO lessons SELECT meeting_id, lesson_id, 0, 0, 0 FROM input WHERE true ON CONFLICT DO NOTHING")
+}
+
+func listMeetingIDs(t *testing.T, opened *database.Database) []string {
+	meetingIDs, err := database.QueryRows(t.Context(), opened, func(id *string) []any { return []any{id} }, "SELECT meeting_id FROM lessons WHERE lesson_id = $1 ORDER BY meeting_id", 1)
+	require.NoError(t, err)
+	return meetingIDs
+}
+
+func TestTransactionsAreAtomicAndIDsSortByBytes(t *testing.T) {
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		opened, errAborted := databasetest.Open(t, cluster), errors.New("aborted")
+		require.NoError(t, opened.RunTransaction(t.Context(), func(transaction *database.Transaction) error {
+			return insertLessons(t, transaction, "b", "B", "b", "a'); --", "c\x00\xff")
+		}))
+		require.ErrorIs(t, opened.RunTransaction(t.Context(), func(transaction *database.Transaction) error {
+			return errors.Join(insertLessons(t, transaction, "discarded"), errAborted)
+		}), errAborted)
+		require.Equal(t, []string{"B", "a'); --", "b", "c\ufffd\ufffd"}, listMeetingIDs(t, databasetest.Open(t, cluster)))
+	})
+}
+
+func TestSnapshotReplacesOnlyMissingDatabase(t *testing.T) {
+	cluster, snapshotPath := &config.Cluster{Directory: filepath.Join(t.TempDir(), "a b?#%")}, filepath.Join(t.TempDir(), "snapshot")
+	opened := databasetest.Open(t, cluster)
+	addLesson := func(meetingID string) {
+		require.NoError(t, opened.RunTransaction(t.Context(), func(transaction *database.Transaction) error { return insertLessons(t, transaction, meetingID) }))
+	}
+	addLesson("earlier")
+	require.NoError(t, database.WriteSnapshot(t.Context(), cluster, snapshotPath))
+	addLesson("later")
+	snapshot, err := os.ReadFile(snapshotPath)
+	require.NoError(t, err)
+	for target, expected := range map[*config.Cluster][]string{cluster: {"earlier", "later"}, {Directory: t.TempDir()}: {"earlier"}} {
+		require.NoError(t, database.RestoreSnapshot(target, bytes.NewReader(snapshot)))
+		require.Equal(t, expected, listMeetingIDs(t, databasetest.Open(t, target)))
+	}
+}
+
+func TestClusterOfSeveralHostsNeedsPostgreSQL(t *testing.T) {
+	cluster, err := config.Generate([]string{"main=127.0.0.1"})
+	require.NoError(t, err)
+	require.NoError(t, database.CheckHosts(cluster))
+	// The check only binds a local socket, and sends nothing.
+	cluster.GlobalControllers[2].Address = "203.0.113.1:7000"
+	require.ErrorContains(t, database.CheckHosts(cluster), "set history.database_url_file")
+	cluster.History.DatabaseURLFile = "secrets/database.url"
+	require.NoError(t, database.CheckHosts(cluster))
+}
+
+func TestInvalidURLIsRefusedWithoutItsPassword(t *testing.T) {
+	cluster := &config.Cluster{Directory: t.TempDir(), History: config.History{DatabaseURLFile: "database.url"}}
+	for _, content := range []string{"\n", "postgres://galemeet:hunter%2@localhost/history"} {
+		require.NoError(t, os.WriteFile(cluster.ResolvePath("database.url"), []byte(content), 0o600))
+		_, err := database.Open(cluster)
+		require.ErrorContains(t, err, "expected postgres://")
+		require.NotContains(t, err.Error(), "hunter")
+	}
+}
