@@ -55,10 +55,15 @@ func parseGeneration(pairs []*mvccpb.KeyValue) (uint64, error) {
 	if len(pairs) == 0 {
 		return 0, fmt.Errorf("store is not initialized: key %q is absent", GenerationKey)
 	}
-	generation, err := strconv.ParseUint(string(pairs[0].Value), 10, 64)
+	return ParseGeneration(pairs[0].Value)
+}
+
+// ParseGeneration is the inverse of FormatGeneration.
+func ParseGeneration(value []byte) (uint64, error) {
+	generation, err := strconv.ParseUint(string(value), 10, 64)
 	if err != nil || generation < FirstGeneration || generation > MaxGeneration {
 		return 0, fmt.Errorf("key %q holds %q, expected a number from %d to %d",
-			GenerationKey, pairs[0].Value, FirstGeneration, MaxGeneration)
+			GenerationKey, value, FirstGeneration, MaxGeneration)
 	}
 	return generation, nil
 }
