@@ -37,7 +37,7 @@ type Caller struct {
 	ID string
 	// Scopes defaults to ScopeRead.
 	Scopes []Scope
-	// MeetingIDPrefix, if set, restricts the caller to the meetings whose ID starts with it.
+	// MeetingIDPrefix, if set, restricts the caller to the meetings for which MatchesMeetingPrefix holds.
 	MeetingIDPrefix string
 	// TokenID and IssuedAt are set by VerifyAPIToken. IssuedAt is zero for a token of the first version.
 	TokenID  string

@@ -77,7 +77,7 @@ func ValidateID(fieldName, id string) error {
 		character := id[index]
 		isLetter := 'a' <= character|0x20 && character|0x20 <= 'z'
 		isDigit := '0' <= character && character <= '9'
-		if !isLetter && !isDigit && (index == 0 || strings.IndexByte("-_.:@+=", character) < 0) {
+		if !isLetter && !isDigit && (index == 0 || !isIDSeparator(character)) {
 			return fmt.Errorf("%s has an invalid character at index %d; expected an ASCII letter or digit, or one of -_.:@+= after the first", fieldName, index)
 		}
 	}

@@ -12,6 +12,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 )
 
+// scopeWebhook marks an operation on the fleet that returns or sends the events of all meetings. No token has it.
+const scopeWebhook auth.Scope = "webhook"
+
 // authenticate returns the caller of a request whose token is valid and not revoked.
 func (h *handler) authenticate(request *http.Request) (*auth.Caller, error) {
 	// The scheme is case-insensitive (RFC 9110, section 11.1).
@@ -32,6 +35,8 @@ func (h *handler) authenticate(request *http.Request) (*auth.Caller, error) {
 // authorize checks that the caller may run an operation of scope. An operation checks the meeting IDs in its body itself.
 func (r *apiRequest) authorize(scope auth.Scope) error {
 	switch {
+	case scope == scopeWebhook:
+		return cmp.Or(r.authorize(auth.ScopeFleet), r.authorizePersonalData())
 	case !r.caller.HasScope(scope) && (r.isChange() || !r.caller.HasScope(auth.ScopeRead)):
 		if !r.isChange() {
 			scope = auth.ScopeRead
@@ -45,9 +50,16 @@ func (r *apiRequest) authorize(scope auth.Scope) error {
 	return nil
 }
 
+func (r *apiRequest) authorizePersonalData() error {
+	if !r.caller.HasScope(auth.ScopeMeetings) && !r.caller.HasScope(auth.ScopeRead) {
+		return forbid("webhook events name participants, so the operation needs a token from galemeet token --api --scope fleet,read")
+	}
+	return nil
+}
+
 func (r *apiRequest) authorizeMeeting(meetingID string) error {
-	if !strings.HasPrefix(meetingID, r.caller.MeetingIDPrefix) {
-		return forbid("the token permits only meeting IDs that start with %q", r.caller.MeetingIDPrefix)
+	if !auth.MatchesMeetingPrefix(meetingID, r.caller.MeetingIDPrefix) {
+		return forbid("the token permits only meeting IDs whose prefix %q ends at one of %s", r.caller.MeetingIDPrefix, auth.IDSeparators)
 	}
 	return nil
 }

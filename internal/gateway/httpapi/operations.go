@@ -49,8 +49,8 @@ func (h *handler) listOperations() map[string]operation {
 		"DELETE /v1/drains/zones/{zone}": {fleet, h.setDrain},
 		"GET /v1/audit":                  {fleet, h.readFleetAudit},
 		"PUT /v1/revocations/{token_id}": {fleet, h.revokeToken},
-		"GET /v1/webhook/backlog":        {fleet, h.listBacklog},
-		"POST /v1/webhook/replay":        {fleet, h.replayEvents},
+		"GET /v1/webhook/backlog":        {scopeWebhook, h.listBacklog},
+		"POST /v1/webhook/replay":        {scopeWebhook, h.replayEvents},
 	}
 }
 
