@@ -278,8 +278,8 @@ type Assignment struct {
 	ScheduledLesson *ScheduledLesson `protobuf:"bytes,16,opt,name=scheduled_lesson,json=scheduledLesson,proto3" json:"scheduled_lesson,omitempty"`
 	// The estimated cost of one member at this epoch, for a later leader that has no load reports yet. Earlier releases write zero.
 	MemberKbps uint64 `protobuf:"varint,18,opt,name=member_kbps,json=memberKbps,proto3" json:"member_kbps,omitempty"`
-	// Stored lessons of the meeting, in order of their start: this assignment's own, and the result of
-	// lesson.Resolve with its previous and next lesson. Only the own one has a policy.
+	// Stored lessons of the meeting, in order of their start: this assignment's own with its previous and next, and if the
+	// result of lesson.Resolve is none of them, that one with its previous and next. Only the own one has a policy.
 	Lessons       []*Lesson `protobuf:"bytes,19,rep,name=lessons,proto3" json:"lessons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

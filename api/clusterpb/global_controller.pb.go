@@ -9,6 +9,7 @@ package clusterpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	fieldmaskpb "google.golang.org/protobuf/types/known/fieldmaskpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -20,6 +21,59 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+// ScheduleState says why a deleted schedule is still stored. The API does not show it.
+type ScheduleState int32
+
+const (
+	// The schedule is not deleted.
+	ScheduleState_SCHEDULE_STATE_UNSPECIFIED ScheduleState = 0
+	// The lesson has members, so joins still resolve to it.
+	ScheduleState_SCHEDULE_STATE_DELETED ScheduleState = 1
+	// The lesson had been moved. The record keeps a new lesson at its first start from getting the same ID.
+	ScheduleState_SCHEDULE_STATE_TOMBSTONE ScheduleState = 2
+)
+
+// Enum value maps for ScheduleState.
+var (
+	ScheduleState_name = map[int32]string{
+		0: "SCHEDULE_STATE_UNSPECIFIED",
+		1: "SCHEDULE_STATE_DELETED",
+		2: "SCHEDULE_STATE_TOMBSTONE",
+	}
+	ScheduleState_value = map[string]int32{
+		"SCHEDULE_STATE_UNSPECIFIED": 0,
+		"SCHEDULE_STATE_DELETED":     1,
+		"SCHEDULE_STATE_TOMBSTONE":   2,
+	}
+)
+
+func (x ScheduleState) Enum() *ScheduleState {
+	p := new(ScheduleState)
+	*p = x
+	return p
+}
+
+func (x ScheduleState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ScheduleState) Descriptor() protoreflect.EnumDescriptor {
+	return file_galemeet_cluster_v1_global_controller_proto_enumTypes[0].Descriptor()
+}
+
+func (ScheduleState) Type() protoreflect.EnumType {
+	return &file_galemeet_cluster_v1_global_controller_proto_enumTypes[0]
+}
+
+func (x ScheduleState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ScheduleState.Descriptor instead.
+func (ScheduleState) EnumDescriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{0}
+}
 
 type RegisterNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -134,8 +188,8 @@ type ResolveMeetingRequest struct {
 	// meeting_id has no lesson, and the leader selects the key.
 	ResolveLesson bool `protobuf:"varint,13,opt,name=resolve_lesson,json=resolveLesson,proto3" json:"resolve_lesson,omitempty"`
 	// With resolve_lesson, it selects the lesson with this ID if that is stored or assigned, else the meeting's
-	// unscheduled assignment if that exists, else the call fails with NOT_FOUND. Zero selects by lesson.Resolve;
-	// if that lesson has no members, lookup_only prefers the meeting's assignment with the most.
+	// unscheduled assignment if that exists, else the call fails with NOT_FOUND. Zero selects by lesson.Resolve
+	// and lesson.KeepsUnscheduled; if that lesson has no members, lookup_only prefers the meeting's assignment with the most.
 	LessonId int64 `protobuf:"varint,14,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	// The caller. Its zone is a new meeting's origin zone, and it is the preferred owner.
 	GatewayIncarnation uint64 `protobuf:"varint,2,opt,name=gateway_incarnation,json=gatewayIncarnation,proto3" json:"gateway_incarnation,omitempty"`
@@ -1136,10 +1190,10 @@ func (*SetDrainResponse) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{18}
 }
 
-// Schedule announces one lesson, which its meeting ID and start identify. Around the
-// start, and until the meeting exists, its size is reserved in its zone, and counts
-// toward the start of an overflow zone. It also supplies the declared size and origin
-// zone when the meeting is placed. The leader deletes it 2 hours after the start.
+// Schedule is the stored record of one lesson. Its lesson ID and its start are each unique within the meeting.
+// Around the start, and until the class has joined, its size is reserved in its zone, and counts toward the start of
+// an overflow zone. It also supplies the declared size and origin zone when the lesson is placed.
+// The leader deletes it after lesson.ComputeExpiry, once the lesson has no members.
 type Schedule struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MeetingId    string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
@@ -1148,8 +1202,6 @@ type Schedule struct {
 	// A home zone.
 	OriginZone string        `protobuf:"bytes,4,opt,name=origin_zone,json=originZone,proto3" json:"origin_zone,omitempty"`
 	Policy     *LessonPolicy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
-	// The leader sets it. If false, the store key has only the meeting ID.
-	KeyHasStart bool `protobuf:"varint,6,opt,name=key_has_start,json=keyHasStart,proto3" json:"key_has_start,omitempty"`
 	// The meeting ID prefix of the API token that wrote it. Schedules with the same one share a quota.
 	CallerPrefix string `protobuf:"bytes,7,opt,name=caller_prefix,json=callerPrefix,proto3" json:"caller_prefix,omitempty"`
 	// When the leader first stored this start. Earlier releases stored none.
@@ -1158,7 +1210,9 @@ type Schedule struct {
 	LessonId int64  `protobuf:"varint,9,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	Title    string `protobuf:"bytes,10,opt,name=title,proto3" json:"title,omitempty"`
 	// Zero if the lesson has no scheduled end.
-	EndUnixMs     int64 `protobuf:"varint,11,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	EndUnixMs int64 `protobuf:"varint,11,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	// The leader sets it.
+	State         ScheduleState `protobuf:"varint,12,opt,name=state,proto3,enum=galemeet.cluster.v1.ScheduleState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,13 +1282,6 @@ func (x *Schedule) GetPolicy() *LessonPolicy {
 	return nil
 }
 
-func (x *Schedule) GetKeyHasStart() bool {
-	if x != nil {
-		return x.KeyHasStart
-	}
-	return false
-}
-
 func (x *Schedule) GetCallerPrefix() string {
 	if x != nil {
 		return x.CallerPrefix
@@ -1270,11 +1317,21 @@ func (x *Schedule) GetEndUnixMs() int64 {
 	return 0
 }
 
+func (x *Schedule) GetState() ScheduleState {
+	if x != nil {
+		return x.State
+	}
+	return ScheduleState_SCHEDULE_STATE_UNSPECIFIED
+}
+
 type SetScheduleRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Schedule *Schedule              `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// Remove the schedule with the meeting ID and start of schedule. A start of zero matches every one.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its lesson ID, or if that is zero its start, selects the stored schedule. An unknown start adds one.
+	Schedule *Schedule `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// Remove the selected schedule. If the start is zero too, remove every one of the meeting.
 	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// If set, only these fields of a stored schedule change. With no path, the request only adds absent schedules.
+	UpdateMask *fieldmaskpb.FieldMask `protobuf:"bytes,5,opt,name=update_mask,json=updateMask,proto3" json:"update_mask,omitempty"`
 	// Further schedules to store.
 	Schedules []*Schedule `protobuf:"bytes,3,rep,name=schedules,proto3" json:"schedules,omitempty"`
 	// Callers of earlier releases send none.
@@ -1327,6 +1384,13 @@ func (x *SetScheduleRequest) GetRemove() bool {
 	return false
 }
 
+func (x *SetScheduleRequest) GetUpdateMask() *fieldmaskpb.FieldMask {
+	if x != nil {
+		return x.UpdateMask
+	}
+	return nil
+}
+
 func (x *SetScheduleRequest) GetSchedules() []*Schedule {
 	if x != nil {
 		return x.Schedules
@@ -1342,7 +1406,9 @@ func (x *SetScheduleRequest) GetTicket() *WriteTicket {
 }
 
 type SetScheduleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stored forms of the request's schedules.
+	Schedules     []*Schedule `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,20 +1443,84 @@ func (*SetScheduleResponse) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
 }
 
+func (x *SetScheduleResponse) GetSchedules() []*Schedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
+type GetScheduleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeetingId     string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	LessonId      int64                  `protobuf:"varint,2,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetScheduleRequest) Reset() {
+	*x = GetScheduleRequest{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetScheduleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetScheduleRequest) ProtoMessage() {}
+
+func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
+func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetScheduleRequest) GetMeetingId() string {
+	if x != nil {
+		return x.MeetingId
+	}
+	return ""
+}
+
+func (x *GetScheduleRequest) GetLessonId() int64 {
+	if x != nil {
+		return x.LessonId
+	}
+	return 0
+}
+
 type ListSchedulesRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	MeetingIdPrefix string                 `protobuf:"bytes,1,opt,name=meeting_id_prefix,json=meetingIdPrefix,proto3" json:"meeting_id_prefix,omitempty"`
 	// The last schedule of the previous page. Only its start and meeting ID are read.
 	After *Schedule `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Zero returns all.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, only this meeting is listed.
+	MeetingId string `protobuf:"bytes,4,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	// The start is at or after from_unix_ms, and before until_unix_ms unless that is zero.
+	FromUnixMs    int64 `protobuf:"varint,5,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	UntilUnixMs   int64 `protobuf:"varint,6,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSchedulesRequest) Reset() {
 	*x = ListSchedulesRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1532,7 @@ func (x *ListSchedulesRequest) String() string {
 func (*ListSchedulesRequest) ProtoMessage() {}
 
 func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1545,7 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListSchedulesRequest) GetMeetingIdPrefix() string {
@@ -1439,6 +1569,27 @@ func (x *ListSchedulesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListSchedulesRequest) GetMeetingId() string {
+	if x != nil {
+		return x.MeetingId
+	}
+	return ""
+}
+
+func (x *ListSchedulesRequest) GetFromUnixMs() int64 {
+	if x != nil {
+		return x.FromUnixMs
+	}
+	return 0
+}
+
+func (x *ListSchedulesRequest) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 type ListSchedulesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Schedules     []*Schedule            `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
@@ -1448,7 +1599,7 @@ type ListSchedulesResponse struct {
 
 func (x *ListSchedulesResponse) Reset() {
 	*x = ListSchedulesResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1611,7 @@ func (x *ListSchedulesResponse) String() string {
 func (*ListSchedulesResponse) ProtoMessage() {}
 
 func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1624,7 @@ func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
@@ -1495,7 +1646,7 @@ type ListMeetingsRequest struct {
 
 func (x *ListMeetingsRequest) Reset() {
 	*x = ListMeetingsRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1658,7 @@ func (x *ListMeetingsRequest) String() string {
 func (*ListMeetingsRequest) ProtoMessage() {}
 
 func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1671,7 @@ func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsRequest.ProtoReflect.Descriptor instead.
 func (*ListMeetingsRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListMeetingsRequest) GetMeetingIdPrefix() string {
@@ -1553,7 +1704,7 @@ type ListMeetingsResponse struct {
 
 func (x *ListMeetingsResponse) Reset() {
 	*x = ListMeetingsResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1716,7 @@ func (x *ListMeetingsResponse) String() string {
 func (*ListMeetingsResponse) ProtoMessage() {}
 
 func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1729,7 @@ func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsResponse.ProtoReflect.Descriptor instead.
 func (*ListMeetingsResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListMeetingsResponse) GetMeetings() []*MeetingStatus {
@@ -1598,7 +1749,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1761,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1774,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStatusRequest) GetIncludeMeetings() bool {
@@ -1655,7 +1806,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1818,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1831,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1775,7 +1926,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1938,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1951,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClusterEvent) GetSequenceNumber() uint32 {
@@ -1878,7 +2029,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2041,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2054,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -1978,7 +2129,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2141,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2154,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2077,16 +2228,18 @@ func (x *NodeStatus) GetUnreachable() bool {
 }
 
 type MeetingStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Assignment    *Assignment            `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	MemberCount   uint32                 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Assignment  *Assignment            `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	MemberCount uint32                 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// Package admin moves it here from the assignment's key. It is zero for an unscheduled lesson.
+	LessonId      int64 `protobuf:"varint,3,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeetingStatus) Reset() {
 	*x = MeetingStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2251,7 @@ func (x *MeetingStatus) String() string {
 func (*MeetingStatus) ProtoMessage() {}
 
 func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2264,7 @@ func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
 func (*MeetingStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MeetingStatus) GetAssignment() *Assignment {
@@ -2128,6 +2281,13 @@ func (x *MeetingStatus) GetMemberCount() uint32 {
 	return 0
 }
 
+func (x *MeetingStatus) GetLessonId() int64 {
+	if x != nil {
+		return x.LessonId
+	}
+	return 0
+}
+
 // NodeRecord is the stored form of a registration. The incarnation is the
 // generation combined with the record's revision.
 type NodeRecord struct {
@@ -2140,7 +2300,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2312,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2325,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -2193,7 +2353,7 @@ type OverflowRecord struct {
 
 func (x *OverflowRecord) Reset() {
 	*x = OverflowRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2365,7 @@ func (x *OverflowRecord) String() string {
 func (*OverflowRecord) ProtoMessage() {}
 
 func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2378,7 @@ func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
 func (*OverflowRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OverflowRecord) GetState() string {
@@ -2232,7 +2392,7 @@ var File_galemeet_cluster_v1_global_controller_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\n" +
-	"+galemeet/cluster/v1/global_controller.proto\x12\x13galemeet.cluster.v1\x1a galemeet/cluster/v1/common.proto\"\x92\x01\n" +
+	"+galemeet/cluster/v1/global_controller.proto\x12\x13galemeet.cluster.v1\x1a galemeet/cluster/v1/common.proto\x1a google/protobuf/field_mask.proto\"\x92\x01\n" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -2314,7 +2474,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
 	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
-	"\x10SetDrainResponse\"\x8e\x03\n" +
+	"\x10SetDrainResponse\"\xaa\x03\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -2322,24 +2482,36 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\rdeclared_size\x18\x03 \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vorigin_zone\x18\x04 \x01(\tR\n" +
 	"originZone\x129\n" +
-	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12\"\n" +
-	"\rkey_has_start\x18\x06 \x01(\bR\vkeyHasStart\x12#\n" +
+	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12#\n" +
 	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\x12\"\n" +
 	"\radded_unix_ms\x18\b \x01(\x03R\vaddedUnixMs\x12\x1b\n" +
 	"\tlesson_id\x18\t \x01(\x03R\blessonId\x12\x14\n" +
 	"\x05title\x18\n" +
 	" \x01(\tR\x05title\x12\x1e\n" +
-	"\vend_unix_ms\x18\v \x01(\x03R\tendUnixMs\"\xde\x01\n" +
+	"\vend_unix_ms\x18\v \x01(\x03R\tendUnixMs\x128\n" +
+	"\x05state\x18\f \x01(\x0e2\".galemeet.cluster.v1.ScheduleStateR\x05stateJ\x04\b\x06\x10\a\"\x9b\x02\n" +
 	"\x12SetScheduleRequest\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12;\n" +
+	"\vupdate_mask\x18\x05 \x01(\v2\x1a.google.protobuf.FieldMaskR\n" +
+	"updateMask\x12;\n" +
 	"\tschedules\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\x128\n" +
-	"\x06ticket\x18\x04 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x15\n" +
-	"\x13SetScheduleResponse\"\x8d\x01\n" +
+	"\x06ticket\x18\x04 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"R\n" +
+	"\x13SetScheduleResponse\x12;\n" +
+	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"P\n" +
+	"\x12GetScheduleRequest\x12\x1d\n" +
+	"\n" +
+	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1b\n" +
+	"\tlesson_id\x18\x02 \x01(\x03R\blessonId\"\xf2\x01\n" +
 	"\x14ListSchedulesRequest\x12*\n" +
 	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x123\n" +
 	"\x05after\x18\x02 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"T\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"meeting_id\x18\x04 \x01(\tR\tmeetingId\x12 \n" +
+	"\ffrom_unix_ms\x18\x05 \x01(\x03R\n" +
+	"fromUnixMs\x12\"\n" +
+	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"T\n" +
 	"\x15ListSchedulesResponse\x12;\n" +
 	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"\x81\x01\n" +
 	"\x13ListMeetingsRequest\x12*\n" +
@@ -2393,12 +2565,13 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\fpresent_kbps\x18\x06 \x01(\x04R\vpresentKbps\x12#\n" +
 	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\x12#\n" +
 	"\rmeasured_kbps\x18\b \x01(\x04R\fmeasuredKbps\x12 \n" +
-	"\vunreachable\x18( \x01(\bR\vunreachable\"s\n" +
+	"\vunreachable\x18( \x01(\bR\vunreachable\"\x90\x01\n" +
 	"\rMeetingStatus\x12?\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
 	"assignment\x12!\n" +
-	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"[\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x1b\n" +
+	"\tlesson_id\x18\x03 \x01(\x03R\blessonId\"[\n" +
 	"\n" +
 	"NodeRecord\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x1e\n" +
@@ -2406,7 +2579,11 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\"&\n" +
 	"\x0eOverflowRecord\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\tR\x05state2\x93\v\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state*i\n" +
+	"\rScheduleState\x12\x1e\n" +
+	"\x1aSCHEDULE_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16SCHEDULE_STATE_DELETED\x10\x01\x12\x1c\n" +
+	"\x18SCHEDULE_STATE_TOMBSTONE\x10\x022\xea\v\n" +
 	"\x10GlobalController\x12c\n" +
 	"\fRegisterNode\x12(.galemeet.cluster.v1.RegisterNodeRequest\x1a).galemeet.cluster.v1.RegisterNodeResponse\x12e\n" +
 	"\x0eResolveMeeting\x12*.galemeet.cluster.v1.ResolveMeetingRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12i\n" +
@@ -2419,7 +2596,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\rRequestRelief\x12).galemeet.cluster.v1.RequestReliefRequest\x1a*.galemeet.cluster.v1.RequestReliefResponse\x12^\n" +
 	"\x0eGetWriteTicket\x12*.galemeet.cluster.v1.GetWriteTicketRequest\x1a .galemeet.cluster.v1.WriteTicket\x12W\n" +
 	"\bSetDrain\x12$.galemeet.cluster.v1.SetDrainRequest\x1a%.galemeet.cluster.v1.SetDrainResponse\x12`\n" +
-	"\vSetSchedule\x12'.galemeet.cluster.v1.SetScheduleRequest\x1a(.galemeet.cluster.v1.SetScheduleResponse\x12f\n" +
+	"\vSetSchedule\x12'.galemeet.cluster.v1.SetScheduleRequest\x1a(.galemeet.cluster.v1.SetScheduleResponse\x12U\n" +
+	"\vGetSchedule\x12'.galemeet.cluster.v1.GetScheduleRequest\x1a\x1d.galemeet.cluster.v1.Schedule\x12f\n" +
 	"\rListSchedules\x12).galemeet.cluster.v1.ListSchedulesRequest\x1a*.galemeet.cluster.v1.ListSchedulesResponse\x12c\n" +
 	"\fListMeetings\x12(.galemeet.cluster.v1.ListMeetingsRequest\x1a).galemeet.cluster.v1.ListMeetingsResponse\x12V\n" +
 	"\tGetStatus\x12%.galemeet.cluster.v1.GetStatusRequest\x1a\".galemeet.cluster.v1.ClusterStatusB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
@@ -2436,108 +2614,117 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_global_controller_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_galemeet_cluster_v1_global_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
-	(*RegisterNodeRequest)(nil),      // 0: galemeet.cluster.v1.RegisterNodeRequest
-	(*RegisterNodeResponse)(nil),     // 1: galemeet.cluster.v1.RegisterNodeResponse
-	(*ResolveMeetingRequest)(nil),    // 2: galemeet.cluster.v1.ResolveMeetingRequest
-	(*ExtendAssignmentRequest)(nil),  // 3: galemeet.cluster.v1.ExtendAssignmentRequest
-	(*ConfirmStoppedRequest)(nil),    // 4: galemeet.cluster.v1.ConfirmStoppedRequest
-	(*AssignmentResponse)(nil),       // 5: galemeet.cluster.v1.AssignmentResponse
-	(*EndMeetingRequest)(nil),        // 6: galemeet.cluster.v1.EndMeetingRequest
-	(*EndMeetingResponse)(nil),       // 7: galemeet.cluster.v1.EndMeetingResponse
-	(*WatchAssignmentsRequest)(nil),  // 8: galemeet.cluster.v1.WatchAssignmentsRequest
-	(*AssignmentUpdate)(nil),         // 9: galemeet.cluster.v1.AssignmentUpdate
-	(*DrainIncarnationRequest)(nil),  // 10: galemeet.cluster.v1.DrainIncarnationRequest
-	(*DrainIncarnationResponse)(nil), // 11: galemeet.cluster.v1.DrainIncarnationResponse
-	(*RequestReliefRequest)(nil),     // 12: galemeet.cluster.v1.RequestReliefRequest
-	(*RequestReliefResponse)(nil),    // 13: galemeet.cluster.v1.RequestReliefResponse
-	(*DrainTarget)(nil),              // 14: galemeet.cluster.v1.DrainTarget
-	(*GetWriteTicketRequest)(nil),    // 15: galemeet.cluster.v1.GetWriteTicketRequest
-	(*WriteTicket)(nil),              // 16: galemeet.cluster.v1.WriteTicket
-	(*SetDrainRequest)(nil),          // 17: galemeet.cluster.v1.SetDrainRequest
-	(*SetDrainResponse)(nil),         // 18: galemeet.cluster.v1.SetDrainResponse
-	(*Schedule)(nil),                 // 19: galemeet.cluster.v1.Schedule
-	(*SetScheduleRequest)(nil),       // 20: galemeet.cluster.v1.SetScheduleRequest
-	(*SetScheduleResponse)(nil),      // 21: galemeet.cluster.v1.SetScheduleResponse
-	(*ListSchedulesRequest)(nil),     // 22: galemeet.cluster.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),    // 23: galemeet.cluster.v1.ListSchedulesResponse
-	(*ListMeetingsRequest)(nil),      // 24: galemeet.cluster.v1.ListMeetingsRequest
-	(*ListMeetingsResponse)(nil),     // 25: galemeet.cluster.v1.ListMeetingsResponse
-	(*GetStatusRequest)(nil),         // 26: galemeet.cluster.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 27: galemeet.cluster.v1.ClusterStatus
-	(*ClusterEvent)(nil),             // 28: galemeet.cluster.v1.ClusterEvent
-	(*ZoneStatus)(nil),               // 29: galemeet.cluster.v1.ZoneStatus
-	(*NodeStatus)(nil),               // 30: galemeet.cluster.v1.NodeStatus
-	(*MeetingStatus)(nil),            // 31: galemeet.cluster.v1.MeetingStatus
-	(*NodeRecord)(nil),               // 32: galemeet.cluster.v1.NodeRecord
-	(*OverflowRecord)(nil),           // 33: galemeet.cluster.v1.OverflowRecord
-	(*Node)(nil),                     // 34: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),              // 35: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),               // 36: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                  // 37: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),            // 38: galemeet.cluster.v1.ForwarderLoad
-	(*LessonPolicy)(nil),             // 39: galemeet.cluster.v1.LessonPolicy
+	(ScheduleState)(0),               // 0: galemeet.cluster.v1.ScheduleState
+	(*RegisterNodeRequest)(nil),      // 1: galemeet.cluster.v1.RegisterNodeRequest
+	(*RegisterNodeResponse)(nil),     // 2: galemeet.cluster.v1.RegisterNodeResponse
+	(*ResolveMeetingRequest)(nil),    // 3: galemeet.cluster.v1.ResolveMeetingRequest
+	(*ExtendAssignmentRequest)(nil),  // 4: galemeet.cluster.v1.ExtendAssignmentRequest
+	(*ConfirmStoppedRequest)(nil),    // 5: galemeet.cluster.v1.ConfirmStoppedRequest
+	(*AssignmentResponse)(nil),       // 6: galemeet.cluster.v1.AssignmentResponse
+	(*EndMeetingRequest)(nil),        // 7: galemeet.cluster.v1.EndMeetingRequest
+	(*EndMeetingResponse)(nil),       // 8: galemeet.cluster.v1.EndMeetingResponse
+	(*WatchAssignmentsRequest)(nil),  // 9: galemeet.cluster.v1.WatchAssignmentsRequest
+	(*AssignmentUpdate)(nil),         // 10: galemeet.cluster.v1.AssignmentUpdate
+	(*DrainIncarnationRequest)(nil),  // 11: galemeet.cluster.v1.DrainIncarnationRequest
+	(*DrainIncarnationResponse)(nil), // 12: galemeet.cluster.v1.DrainIncarnationResponse
+	(*RequestReliefRequest)(nil),     // 13: galemeet.cluster.v1.RequestReliefRequest
+	(*RequestReliefResponse)(nil),    // 14: galemeet.cluster.v1.RequestReliefResponse
+	(*DrainTarget)(nil),              // 15: galemeet.cluster.v1.DrainTarget
+	(*GetWriteTicketRequest)(nil),    // 16: galemeet.cluster.v1.GetWriteTicketRequest
+	(*WriteTicket)(nil),              // 17: galemeet.cluster.v1.WriteTicket
+	(*SetDrainRequest)(nil),          // 18: galemeet.cluster.v1.SetDrainRequest
+	(*SetDrainResponse)(nil),         // 19: galemeet.cluster.v1.SetDrainResponse
+	(*Schedule)(nil),                 // 20: galemeet.cluster.v1.Schedule
+	(*SetScheduleRequest)(nil),       // 21: galemeet.cluster.v1.SetScheduleRequest
+	(*SetScheduleResponse)(nil),      // 22: galemeet.cluster.v1.SetScheduleResponse
+	(*GetScheduleRequest)(nil),       // 23: galemeet.cluster.v1.GetScheduleRequest
+	(*ListSchedulesRequest)(nil),     // 24: galemeet.cluster.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),    // 25: galemeet.cluster.v1.ListSchedulesResponse
+	(*ListMeetingsRequest)(nil),      // 26: galemeet.cluster.v1.ListMeetingsRequest
+	(*ListMeetingsResponse)(nil),     // 27: galemeet.cluster.v1.ListMeetingsResponse
+	(*GetStatusRequest)(nil),         // 28: galemeet.cluster.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 29: galemeet.cluster.v1.ClusterStatus
+	(*ClusterEvent)(nil),             // 30: galemeet.cluster.v1.ClusterEvent
+	(*ZoneStatus)(nil),               // 31: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),               // 32: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),            // 33: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),               // 34: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),           // 35: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                     // 36: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),              // 37: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),               // 38: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                  // 39: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),            // 40: galemeet.cluster.v1.ForwarderLoad
+	(*LessonPolicy)(nil),             // 41: galemeet.cluster.v1.LessonPolicy
+	(*fieldmaskpb.FieldMask)(nil),    // 42: google.protobuf.FieldMask
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	34, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
-	35, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	36, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	37, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	36, // 4: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
-	36, // 5: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	34, // 6: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	34, // 7: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
-	38, // 8: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
-	14, // 9: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
-	16, // 10: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	39, // 11: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	19, // 12: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	19, // 13: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
-	16, // 14: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	19, // 15: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
-	19, // 16: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	31, // 17: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	29, // 18: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	30, // 19: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	31, // 20: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	28, // 21: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	34, // 22: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	36, // 23: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	34, // 24: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	0,  // 25: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	2,  // 26: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	3,  // 27: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	4,  // 28: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	6,  // 29: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	8,  // 30: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	10, // 31: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	12, // 32: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	15, // 33: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
-	17, // 34: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	20, // 35: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	22, // 36: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	24, // 37: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
-	26, // 38: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	1,  // 39: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	5,  // 40: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 41: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 42: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	7,  // 43: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	9,  // 44: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	11, // 45: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	13, // 46: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	16, // 47: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
-	18, // 48: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	21, // 49: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	23, // 50: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	25, // 51: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
-	27, // 52: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	39, // [39:53] is the sub-list for method output_type
-	25, // [25:39] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	36, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	37, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	38, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	39, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	38, // 4: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
+	38, // 5: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	36, // 6: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	36, // 7: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
+	40, // 8: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
+	15, // 9: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
+	17, // 10: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	41, // 11: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	0,  // 12: galemeet.cluster.v1.Schedule.state:type_name -> galemeet.cluster.v1.ScheduleState
+	20, // 13: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
+	42, // 14: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
+	20, // 15: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
+	17, // 16: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	20, // 17: galemeet.cluster.v1.SetScheduleResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	20, // 18: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
+	20, // 19: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	33, // 20: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	31, // 21: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	32, // 22: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	33, // 23: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	30, // 24: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	36, // 25: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	38, // 26: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	36, // 27: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	1,  // 28: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	3,  // 29: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	4,  // 30: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	5,  // 31: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	7,  // 32: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	9,  // 33: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	11, // 34: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	13, // 35: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	16, // 36: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
+	18, // 37: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	21, // 38: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	23, // 39: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
+	24, // 40: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	26, // 41: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
+	28, // 42: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	2,  // 43: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	6,  // 44: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	6,  // 45: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	6,  // 46: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	8,  // 47: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	10, // 48: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	12, // 49: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	14, // 50: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	17, // 51: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
+	19, // 52: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	22, // 53: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	20, // 54: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
+	25, // 55: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	27, // 56: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
+	29, // 57: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	43, // [43:58] is the sub-list for method output_type
+	28, // [28:43] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -2555,13 +2742,14 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   34,
+			NumEnums:      1,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_galemeet_cluster_v1_global_controller_proto_goTypes,
 		DependencyIndexes: file_galemeet_cluster_v1_global_controller_proto_depIdxs,
+		EnumInfos:         file_galemeet_cluster_v1_global_controller_proto_enumTypes,
 		MessageInfos:      file_galemeet_cluster_v1_global_controller_proto_msgTypes,
 	}.Build()
 	File_galemeet_cluster_v1_global_controller_proto = out.File

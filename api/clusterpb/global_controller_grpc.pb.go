@@ -30,6 +30,7 @@ const (
 	GlobalController_GetWriteTicket_FullMethodName   = "/galemeet.cluster.v1.GlobalController/GetWriteTicket"
 	GlobalController_SetDrain_FullMethodName         = "/galemeet.cluster.v1.GlobalController/SetDrain"
 	GlobalController_SetSchedule_FullMethodName      = "/galemeet.cluster.v1.GlobalController/SetSchedule"
+	GlobalController_GetSchedule_FullMethodName      = "/galemeet.cluster.v1.GlobalController/GetSchedule"
 	GlobalController_ListSchedules_FullMethodName    = "/galemeet.cluster.v1.GlobalController/ListSchedules"
 	GlobalController_ListMeetings_FullMethodName     = "/galemeet.cluster.v1.GlobalController/ListMeetings"
 	GlobalController_GetStatus_FullMethodName        = "/galemeet.cluster.v1.GlobalController/GetStatus"
@@ -67,9 +68,11 @@ type GlobalControllerClient interface {
 	GetWriteTicket(ctx context.Context, in *GetWriteTicketRequest, opts ...grpc.CallOption) (*WriteTicket, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(ctx context.Context, in *SetDrainRequest, opts ...grpc.CallOption) (*SetDrainResponse, error)
-	// Stores, replaces or removes announcements of lessons.
+	// Adds, changes or removes scheduled lessons.
 	SetSchedule(ctx context.Context, in *SetScheduleRequest, opts ...grpc.CallOption) (*SetScheduleResponse, error)
-	// Returns the announcements in order of their start.
+	// Returns one scheduled lesson, or fails with NOT_FOUND.
+	GetSchedule(ctx context.Context, in *GetScheduleRequest, opts ...grpc.CallOption) (*Schedule, error)
+	// Returns scheduled lessons in order of their start.
 	ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error)
 	// Returns the meetings that have members, in order of their ID.
 	ListMeetings(ctx context.Context, in *ListMeetingsRequest, opts ...grpc.CallOption) (*ListMeetingsResponse, error)
@@ -204,6 +207,16 @@ func (c *globalControllerClient) SetSchedule(ctx context.Context, in *SetSchedul
 	return out, nil
 }
 
+func (c *globalControllerClient) GetSchedule(ctx context.Context, in *GetScheduleRequest, opts ...grpc.CallOption) (*Schedule, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Schedule)
+	err := c.cc.Invoke(ctx, GlobalController_GetSchedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *globalControllerClient) ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSchedulesResponse)
@@ -266,9 +279,11 @@ type GlobalControllerServer interface {
 	GetWriteTicket(context.Context, *GetWriteTicketRequest) (*WriteTicket, error)
 	// Stores or removes an operator's drain of a node or zone.
 	SetDrain(context.Context, *SetDrainRequest) (*SetDrainResponse, error)
-	// Stores, replaces or removes announcements of lessons.
+	// Adds, changes or removes scheduled lessons.
 	SetSchedule(context.Context, *SetScheduleRequest) (*SetScheduleResponse, error)
-	// Returns the announcements in order of their start.
+	// Returns one scheduled lesson, or fails with NOT_FOUND.
+	GetSchedule(context.Context, *GetScheduleRequest) (*Schedule, error)
+	// Returns scheduled lessons in order of their start.
 	ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error)
 	// Returns the meetings that have members, in order of their ID.
 	ListMeetings(context.Context, *ListMeetingsRequest) (*ListMeetingsResponse, error)
@@ -316,6 +331,9 @@ func (UnimplementedGlobalControllerServer) SetDrain(context.Context, *SetDrainRe
 }
 func (UnimplementedGlobalControllerServer) SetSchedule(context.Context, *SetScheduleRequest) (*SetScheduleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetSchedule not implemented")
+}
+func (UnimplementedGlobalControllerServer) GetSchedule(context.Context, *GetScheduleRequest) (*Schedule, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSchedule not implemented")
 }
 func (UnimplementedGlobalControllerServer) ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSchedules not implemented")
@@ -538,6 +556,24 @@ func _GlobalController_SetSchedule_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GlobalController_GetSchedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetScheduleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).GetSchedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_GetSchedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).GetSchedule(ctx, req.(*GetScheduleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GlobalController_ListSchedules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListSchedulesRequest)
 	if err := dec(in); err != nil {
@@ -638,6 +674,10 @@ var GlobalController_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetSchedule",
 			Handler:    _GlobalController_SetSchedule_Handler,
+		},
+		{
+			MethodName: "GetSchedule",
+			Handler:    _GlobalController_GetSchedule_Handler,
 		},
 		{
 			MethodName: "ListSchedules",

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -19,9 +20,13 @@ import (
 // a new leader start without reading the store, and tells it which meetings are growing.
 type mirror struct {
 	logger *slog.Logger
+	// isLoaded is set after the first snapshot of the control records.
+	isLoaded atomic.Bool
 
-	mutex   sync.Mutex
-	entries map[string]store.Entry
+	mutex sync.Mutex
+	// entries omits the schedules.
+	entries   map[string]store.Entry
+	schedules scheduleMirror
 	// fenceTimes has, by key, when each node fence of entries first arrived.
 	fenceTimes map[string]time.Duration
 	// version is the version of entries.
@@ -35,7 +40,7 @@ type mirror struct {
 }
 
 func newMirror(logger *slog.Logger) *mirror {
-	return &mirror{logger: logger, entries: map[string]store.Entry{}, fenceTimes: map[string]time.Duration{}, updated: make(chan struct{})}
+	return &mirror{logger: logger, schedules: newScheduleMirror(), entries: map[string]store.Entry{}, fenceTimes: map[string]time.Duration{}, updated: make(chan struct{})}
 }
 
 func (m *mirror) applyControlUpdate(update store.Update) error {
@@ -43,8 +48,14 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 	defer m.mutex.Unlock()
 	if update.IsSnapshot {
 		clear(m.entries)
+		m.schedules = newScheduleMirror()
+		defer m.isLoaded.Store(true)
 	}
 	for _, entry := range update.Entries {
+		if strings.HasPrefix(entry.Key, store.SchedulePrefix) {
+			m.schedules.applyEntry(entry)
+			continue
+		}
 		if entry.IsDeleted {
 			delete(m.entries, entry.Key)
 			delete(m.fenceTimes, entry.Key)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/provision"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -24,13 +25,6 @@ func getNodeKey(nodeName, requestID string) string {
 
 func getNodeFenceKey(incarnation uint64) string {
 	return store.NodeFencePrefix + strconv.FormatUint(incarnation, 10)
-}
-
-func getScheduleKey(schedule *clusterpb.Schedule) string {
-	if !schedule.KeyHasStart {
-		return store.SchedulePrefix + schedule.MeetingId
-	}
-	return store.SchedulePrefix + schedule.MeetingId + "/" + strconv.FormatInt(schedule.StartUnixMs, 10)
 }
 
 func getDrainKey(target core.DrainTarget) string {
@@ -82,7 +76,7 @@ func encodeChange(change any, nodeKeys map[uint64]string) (store.Transaction, er
 		}
 		return newTransaction(key, clientv3.OpDelete(key)), nil
 	case core.ScheduleChange:
-		key := getScheduleKey(change.Schedule)
+		key := store.GetScheduleKey(lesson.FormatKey(change.Schedule.MeetingId, change.Schedule.LessonId))
 		if change.IsRemoved {
 			return newTransaction(key, clientv3.OpDelete(key)), nil
 		}
@@ -138,10 +132,6 @@ func decodeState(entries map[string]store.Entry) (core.State, map[uint64]string,
 			state.Nodes, nodeKeys[registration.GetIncarnation()] = append(state.Nodes, registration), key
 		case strings.HasPrefix(key, store.DrainPrefix):
 			state.Drains = append(state.Drains, parseDrainKey(key))
-		case strings.HasPrefix(key, store.SchedulePrefix):
-			schedule := &clusterpb.Schedule{}
-			err = store.DecodeRecord(entry.Value, schedule)
-			state.Schedules = append(state.Schedules, schedule)
 		case strings.HasPrefix(key, store.OverflowPrefix):
 			var record clusterpb.OverflowRecord
 			err = store.DecodeRecord(entry.Value, &record)

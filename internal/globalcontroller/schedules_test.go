@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -29,23 +29,23 @@ func TestScheduleSearchEndsWithItsRequestOrTerm(t *testing.T) {
 
 // The allocations stand for the work between an election and the first answer, whose duration depends on the machine.
 func TestTermStartDoesNotProcessEverySchedule(t *testing.T) {
-	knownbug.ExpectFailure(t, "schedules-slow-leader-failover", "the start of a term allocates for each schedule", func(t *testing.T) {
-		const scheduleCount = 10_000
-		environment := nodetest.NewEnvironment(t, nodetest.NewCluster(t, 3, "north"), pki.RoleGlobalController, "global-0")
-		records := newMirror(environment.Logger)
-		require.NoError(t, records.applyMemberCountUpdate(store.Update{IsSnapshot: true}))
-		update := store.Update{IsSnapshot: true}
-		for index := range scheduleCount {
-			schedule := &clusterpb.Schedule{MeetingId: fmt.Sprint("math-", index), StartUnixMs: time.Now().Add(24 * time.Hour).UnixMilli(), DeclaredSize: 30, OriginZone: "north"}
-			value, err := store.EncodeRecord(schedule)
-			require.NoError(t, err)
-			update.Entries = append(update.Entries, store.Entry{Key: store.SchedulePrefix + schedule.MeetingId, Value: []byte(value)})
-		}
-		require.NoError(t, records.applyControlUpdate(update))
-		allocationCount := testing.AllocsPerRun(1, func() {
-			current := &term{replica: &replica{environment: environment, mirror: records}}
-			require.NoError(t, records.subscribe(t.Context(), 0, current.restoreLeader))
-		})
-		require.Less(t, int(allocationCount), scheduleCount, "the start of a term allocates for each schedule")
+	const scheduleCount = 10_000
+	environment := nodetest.NewEnvironment(t, nodetest.NewCluster(t, 3, "north"), pki.RoleGlobalController, "global-0")
+	records := newMirror(environment.Logger)
+	require.NoError(t, records.applyMemberCountUpdate(store.Update{IsSnapshot: true}))
+	update := store.Update{IsSnapshot: true}
+	for index := range scheduleCount {
+		schedule := &clusterpb.Schedule{MeetingId: fmt.Sprint("math-", index), StartUnixMs: time.Now().Add(24 * time.Hour).UnixMilli(), DeclaredSize: 30, OriginZone: "north"}
+		schedule.LessonId = schedule.StartUnixMs
+		value, err := store.EncodeRecord(schedule)
+		require.NoError(t, err)
+		update.Entries = append(update.Entries, store.Entry{Key: store.GetScheduleKey(lesson.FormatKey(schedule.MeetingId, schedule.LessonId)), Value: []byte(value)})
+	}
+	require.NoError(t, records.applyControlUpdate(update))
+	allocationCount := testing.AllocsPerRun(1, func() {
+		current := &term{replica: &replica{environment: environment, mirror: records}}
+		require.NoError(t, records.subscribe(t.Context(), 0, current.restoreLeader))
+		require.Equal(t, scheduleCount, current.leader.SnapshotSchedules().CountAll())
 	})
+	require.Less(t, int(allocationCount), scheduleCount, "the start of a term allocates for each schedule")
 }

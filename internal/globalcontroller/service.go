@@ -13,6 +13,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -134,6 +135,7 @@ func (r *replica) ResolveMeeting(ctx context.Context, request *clusterpb.Resolve
 		allowedRoles = apiRoles
 	}
 	response, err := callLeader(ctx, r, allowedRoles, func(now time.Duration, leader *core.Leader, reply assignmentReply) {
+		leader.SetWallTime(time.Now())
 		leader.ResolveMeeting(now, request, reply)
 	})
 	r.metrics.countRefusal("new_meeting", response)
@@ -194,45 +196,52 @@ func (r *replica) SetDrain(ctx context.Context, request *clusterpb.SetDrainReque
 }
 
 func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetScheduleRequest) (*clusterpb.SetScheduleResponse, error) {
-	return callLeaderInOrder[clusterpb.SetScheduleResponse](ctx, r, request.Ticket, listScheduleTargets(request), func(leader *core.Leader, reply func(error)) {
+	response, err := callLeaderInOrder[clusterpb.SetScheduleResponse](ctx, r, request.Ticket, listScheduleTargets(request), func(leader *core.Leader, reply func(error)) {
 		leader.SetSchedule(time.Now(), request, reply)
+	})
+	if err == nil {
+		response.Schedules = request.Schedules
+	}
+	return response, err
+}
+
+func (r *replica) GetSchedule(ctx context.Context, request *clusterpb.GetScheduleRequest) (*clusterpb.Schedule, error) {
+	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.Schedule, error)) {
+		reply(leader.GetSchedule(request.MeetingId, request.LessonId))
 	})
 }
 
 func (r *replica) ListSchedules(ctx context.Context, request *clusterpb.ListSchedulesRequest) (*clusterpb.ListSchedulesResponse, error) {
-	if request.MeetingIdPrefix != "" {
-		current, err := r.getServingTerm(ctx, apiRoles...)
-		if err != nil {
-			return nil, err
-		}
-		schedules, err := current.searchSchedules(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if current.confirmLeadership(ctx) != nil {
-			return nil, errNotLeader
-		}
-		return &clusterpb.ListSchedulesResponse{Schedules: schedules}, nil
+	current, err := r.getServingTerm(ctx, apiRoles...)
+	if err != nil {
+		return nil, err
 	}
-	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.ListSchedulesResponse, error)) {
-		reply(&clusterpb.ListSchedulesResponse{Schedules: leader.ListSchedules(request)}, nil)
-	})
+	schedules, err := current.searchSchedules(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if current.confirmLeadership(ctx) != nil {
+		return nil, errNotLeader
+	}
+	return &clusterpb.ListSchedulesResponse{Schedules: schedules}, nil
 }
 
-// searchSchedules serves a request that may read all schedules. It does so outside of t.mutex, and one request
-// at a time, so that such requests use at most one core and one snapshot.
+// searchSchedules reads a snapshot outside of t.mutex. A request with a prefix may read all schedules,
+// so such requests run one at a time, and use at most one core.
 func (t *term) searchSchedules(ctx context.Context, request *clusterpb.ListSchedulesRequest) ([]*clusterpb.Schedule, error) {
-	t.scheduleSearchMutex.Lock()
-	defer t.scheduleSearchMutex.Unlock()
+	if request.MeetingIdPrefix != "" {
+		t.scheduleSearchMutex.Lock()
+		defer t.scheduleSearchMutex.Unlock()
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	var listSchedules func(*clusterpb.ListSchedulesRequest) []*clusterpb.Schedule
-	t.update(func(time.Duration) { listSchedules = t.leader.SnapshotSchedules() })
-	if listSchedules == nil {
+	var snapshot *timetable.Index
+	t.update(func(time.Duration) { snapshot = t.leader.SnapshotSchedules() })
+	if snapshot == nil {
 		return nil, errNotLeader
 	}
-	return listSchedules(request), nil
+	return slices.Collect(snapshot.ScanListed(request)), nil
 }
 
 func (r *replica) ListMeetings(ctx context.Context, request *clusterpb.ListMeetingsRequest) (*clusterpb.ListMeetingsResponse, error) {

@@ -71,7 +71,7 @@ func (o *testOperator) waitForFinalCode(call func() error) (code codes.Code) {
 }
 
 func newSchedule(startTime time.Time) *clusterpb.Schedule {
-	return &clusterpb.Schedule{MeetingId: "math", StartUnixMs: startTime.UnixMilli(), DeclaredSize: 30, OriginZone: "north", KeyHasStart: true}
+	return &clusterpb.Schedule{MeetingId: "math", StartUnixMs: startTime.UnixMilli(), DeclaredSize: 30, OriginZone: "north", LessonId: startTime.UnixMilli()}
 }
 
 func TestDeposedLeaderGivesNoFinalAnswer(t *testing.T) {

@@ -48,7 +48,7 @@ type term struct {
 	tasks     sync.WaitGroup
 	// restoreHold is nil once the term serves assignments. The mutex protects its fields.
 	restoreHold atomic.Pointer[restoreHold]
-	// scheduleSearchMutex serializes searchSchedules. It is locked before mutex.
+	// scheduleSearchMutex serializes the searches by prefix. It is locked before mutex.
 	scheduleSearchMutex sync.Mutex
 
 	mutex  sync.Mutex
@@ -151,8 +151,12 @@ func (t *term) start() error {
 	return nil
 }
 
+// restoreLeader runs with the mirror's mutex held.
 func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[string]placement.Attendance) (func(string, int), error) {
 	state, nodeKeys, err := decodeState(entries)
+	if err == nil {
+		state.Schedules, err = t.replica.mirror.schedules.cloneIndex()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnreadableRecords, err)
 	}

@@ -2,17 +2,28 @@
 package lesson
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
 const (
-	// A lesson is stored until both retention times have passed, so that its policy also applies if it starts late.
-	retentionAfterStart = 2 * time.Hour
+	// RetentionAfterStart and retentionAfterEnd must both pass before a lesson is deleted, so that its policy also applies if it starts late.
+	RetentionAfterStart = 2 * time.Hour
 	retentionAfterEnd   = time.Hour
+
+	maxDuration = 24 * time.Hour
+	// maxYear is the last one that RFC 3339 can express.
+	maxYear = 9999
+	// maxTitleBytes keeps assignments small, which carry up to six titles.
+	maxTitleBytes = 256
 )
 
 // Lesson is one scheduled use of a meeting ID.
@@ -55,5 +66,28 @@ func findFirst(lessons []Lesson, isMatch func(Lesson) bool) *Lesson {
 
 // ComputeExpiry returns the Unix millisecond after which a lesson without members is deleted. endUnixMs may be zero.
 func ComputeExpiry(startUnixMs, endUnixMs int64) int64 {
-	return max(startUnixMs+retentionAfterStart.Milliseconds(), endUnixMs+retentionAfterEnd.Milliseconds())
+	return max(startUnixMs+RetentionAfterStart.Milliseconds(), endUnixMs+retentionAfterEnd.Milliseconds())
+}
+
+// ValidateInterval returns an error that names the invalid time. endUnixMs may be zero.
+func ValidateInterval(startUnixMs, endUnixMs int64) error {
+	switch year := time.UnixMilli(max(startUnixMs, endUnixMs)).UTC().Year(); {
+	case year > maxYear:
+		return fmt.Errorf("start_time or end_time is in the year %d in UTC; expected at most %d", year, maxYear)
+	case endUnixMs == 0:
+		return nil
+	case endUnixMs <= startUnixMs:
+		return errors.New("end_time is not after start_time")
+	case endUnixMs-startUnixMs > maxDuration.Milliseconds():
+		return fmt.Errorf("end_time is more than %v hours after start_time", maxDuration.Hours())
+	}
+	return nil
+}
+
+// ValidateTitle accepts an empty title.
+func ValidateTitle(title string) error {
+	if len(title) > maxTitleBytes || !utf8.ValidString(title) || strings.ContainsFunc(title, unicode.IsControl) {
+		return fmt.Errorf("title must be UTF-8 of at most %d bytes without control characters", maxTitleBytes)
+	}
+	return nil
 }

@@ -14,20 +14,26 @@ const (
 // lessons is sorted by start. The result depends only on the last lesson that has started and the first that has not.
 func Resolve(lessons []Lesson, unixMs int64) int64 {
 	for index := range lessons {
-		if index+1 == len(lessons) || unixMs < computeBoundary(&lessons[index], &lessons[index+1]) {
+		if index+1 == len(lessons) || unixMs < ComputeBoundary(lessons[index].StartUnixMs, lessons[index].EndUnixMs, lessons[index+1].StartUnixMs) {
 			return lessons[index].ID
 		}
 	}
 	return 0
 }
 
-// computeBoundary returns the Unix millisecond from which newcomers join next instead of previous.
-// It is after the start of previous, and not after that of next.
-func computeBoundary(previous, next *Lesson) int64 {
-	endUnixMs := previous.EndUnixMs
+// ComputeBoundary returns the Unix millisecond at which Resolve changes from a lesson to the next one.
+// It is after startUnixMs, and not after nextStartUnixMs. endUnixMs may be zero.
+func ComputeBoundary(startUnixMs, endUnixMs, nextStartUnixMs int64) int64 {
 	if endUnixMs == 0 {
-		endUnixMs = min(previous.StartUnixMs+assumedDuration.Milliseconds(), next.StartUnixMs-assumedBreak.Milliseconds())
+		endUnixMs = min(startUnixMs+assumedDuration.Milliseconds(), nextStartUnixMs-assumedBreak.Milliseconds())
 	}
-	midpointUnixMs := (previous.StartUnixMs + next.StartUnixMs + 1) / 2
-	return max(midpointUnixMs, min(endUnixMs, next.StartUnixMs-minArrivalLead.Milliseconds()))
+	midpointUnixMs := (startUnixMs + nextStartUnixMs + 1) / 2
+	return max(midpointUnixMs, min(endUnixMs, nextStartUnixMs-minArrivalLead.Milliseconds()))
+}
+
+// KeepsUnscheduled reports whether an unscheduled lesson that has members takes the newcomers at unixMs,
+// instead of the result of Resolve. It does until assumedBreak before that lesson's start.
+func KeepsUnscheduled(lessons []Lesson, unixMs int64) bool {
+	current := Find(lessons, Resolve(lessons, unixMs))
+	return current == nil || unixMs < current.StartUnixMs-assumedBreak.Milliseconds()
 }

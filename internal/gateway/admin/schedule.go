@@ -12,7 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 // maxYear is the last one that RFC 3339 can express.
@@ -41,7 +41,7 @@ func (s *Schedule) validate() error {
 	if err := auth.ValidateID("meeting ID", s.MeetingID); err != nil {
 		return err
 	}
-	return roster.ValidatePolicy(s.Policy)
+	return lesson.ValidatePolicy(s.Policy)
 }
 
 func (s Schedule) getPageToken() string {
@@ -68,7 +68,7 @@ func (c *Client) SetSchedules(ctx context.Context, caller *auth.Caller, schedule
 		indexes[schedule.getPageToken()] = index
 		request.Schedules = append(request.Schedules, &clusterpb.Schedule{
 			MeetingId: schedule.MeetingID, StartUnixMs: schedule.StartTime.UnixMilli(), DeclaredSize: schedule.DeclaredSize,
-			OriginZone: schedule.Zone, Policy: roster.ConvertPolicy(schedule.Policy), CallerPrefix: caller.MeetingIDPrefix,
+			OriginZone: schedule.Zone, Policy: lesson.ConvertPolicy(schedule.Policy), CallerPrefix: caller.MeetingIDPrefix,
 		})
 		changes = append(changes, Change{MeetingID: schedule.MeetingID, Action: "set_schedule:" + schedule.StartTime.UTC().Format(time.RFC3339)})
 	}
@@ -133,7 +133,7 @@ func (c *Client) ListSchedules(ctx context.Context, request PageRequest) (Page[S
 		response, err := callLeader(ctx, c.leader.ListSchedules, selection)
 		schedules := make([]Schedule, len(response.GetSchedules()))
 		for index, stored := range response.GetSchedules() {
-			schedules[index] = Schedule{stored.MeetingId, restoreStartTime(stored.StartUnixMs), stored.DeclaredSize, stored.OriginZone, roster.RestorePolicy(stored.Policy)}
+			schedules[index] = Schedule{stored.MeetingId, restoreStartTime(stored.StartUnixMs), stored.DeclaredSize, stored.OriginZone, lesson.RestorePolicy(stored.Policy)}
 		}
 		return schedules, err
 	}, Schedule.getPageToken)

@@ -23,6 +23,8 @@ type meeting struct {
 	// silenceReportTimes has the last report of each participant about a forwarder of a silent zone.
 	silenceReportTimes   map[string]time.Duration
 	nextReportExpiryTime time.Duration
+	// lessonsValidity is the time in which only a change of a schedule can outdate the newest Assignment.lessons.
+	lessonsValidity unixInterval
 
 	// committed is nil until the first write commits. It is never modified.
 	committed *clusterpb.Assignment
@@ -48,7 +50,7 @@ func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance pla
 			restored.abandoned = append(restored.abandoned, forwarder.Node.GetIncarnation())
 		}
 	}
-	l.meetings[restored.id] = restored
+	l.addMeeting(restored)
 	owner := l.nodes[assignment.Owner.GetIncarnation()]
 	if owner == nil || !owner.isGateway() {
 		owner = &node{registration: assignment.Owner, isUnavailable: true, ownedMeetings: map[string]*meeting{}}
@@ -106,6 +108,7 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		OriginZone: target.originZone, IsPinned: target.isPinned, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
 		Reserve:         l.reserve,
 		ScheduledLesson: l.buildScheduledLesson(target.id),
+		Lessons:         l.buildLessons(target),
 		MemberKbps:      l.fleet.GetMemberKbps(target.placement),
 	}
 	target.forgetEndedAbandonments()

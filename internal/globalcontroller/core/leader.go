@@ -15,6 +15,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
 	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/provision"
 )
@@ -35,7 +36,8 @@ type State struct {
 	// Attendance is indexed by meeting ID. A missing entry is an empty roster.
 	Attendance map[string]placement.Attendance
 	Drains     []DrainTarget
-	Schedules  []*clusterpb.Schedule
+	// Schedules may be nil.
+	Schedules *timetable.Index
 	// Overflow is indexed by zone name. A missing entry is a stopped zone.
 	Overflow map[string]provision.State
 	// WallTime selects the schedule of each assignment that is written before the first AdvanceSchedules.
@@ -60,11 +62,13 @@ type Leader struct {
 	newestNodes map[nodeIdentity]*node
 	// gateways is in order of registration.
 	gateways []*node
-	meetings map[string]*meeting
+	// meetings is indexed by lesson.FormatKey. meetingsByMeetingID has the same values.
+	meetings            map[string]*meeting
+	meetingsByMeetingID map[string][]*meeting
 	// orphanedMeetings holds the meetings whose owner expired while no gateway was active.
 	orphanedMeetings []*meeting
 	drains           map[DrainTarget]bool
-	schedules        scheduleBook
+	schedules        scheduleIndex
 	unavailable      map[uint64]bool
 	silent           map[uint64]bool
 	quarantinedNames map[string]bool
@@ -92,7 +96,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 			Policy: settings.Policy, FailoverReserve: settings.FailoverReserve, Rebalancing: settings.Rebalancing, Random: random,
 		}),
 		nodes: map[uint64]*node{}, newestNodes: map[nodeIdentity]*node{}, meetings: map[string]*meeting{}, drains: map[DrainTarget]bool{},
-		suspects: map[*node]bool{},
+		suspects: map[*node]bool{}, meetingsByMeetingID: map[string][]*meeting{},
 	}
 	var overflowZones []provision.ZoneOptions
 	for _, zone := range cluster.Zones {
@@ -107,8 +111,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 	for _, target := range state.Drains {
 		leader.drains[target] = true
 	}
-	leader.schedules = newScheduleBook(state.Schedules)
-	leader.schedules.wallTime = state.WallTime
+	leader.schedules = newScheduleIndex(state)
 	leader.updateExclusions()
 	slices.SortFunc(state.Nodes, func(a, b *clusterpb.Node) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	for _, registration := range state.Nodes {

@@ -15,6 +15,8 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 const (
@@ -33,6 +35,7 @@ type testLeader struct {
 	nodes         map[uint64]*clusterpb.Node
 	assignments   map[string]*clusterpb.Assignment
 	drains        []core.DrainTarget
+	schedules     *timetable.Index
 	notifications []core.Notification
 	gateway       uint64
 }
@@ -51,7 +54,7 @@ func newTestLeader(t *testing.T, forwarderCount int) *testLeader {
 
 func (l *testLeader) startTerm() {
 	l.Leader = core.NewLeader(l.now, l.cluster, rand.New(rand.NewPCG(1, 1)), core.State{
-		Nodes: slices.Collect(maps.Values(l.nodes)), Assignments: slices.Collect(maps.Values(l.assignments)), Drains: l.drains,
+		Nodes: slices.Collect(maps.Values(l.nodes)), Assignments: slices.Collect(maps.Values(l.assignments)), Drains: l.drains, Schedules: l.schedules,
 	})
 }
 
@@ -339,8 +342,9 @@ func TestScheduleStartsOverflowZoneAheadAndDeclaresSize(t *testing.T) {
 
 	require.Equal(t, "stopped", getSpareState(start.Add(-10*time.Minute)))
 	require.Equal(t, "starting", getSpareState(start.Add(-6*time.Minute)))
-	require.EqualValues(t, 300, leader.createMeeting("assembly", 1).DeclaredSize)
-	require.Len(t, leader.ListSchedules(nil), 1)
+	require.EqualValues(t, 300, leader.createMeeting(lesson.FormatKey("assembly", start.UnixMilli()), 1).DeclaredSize)
+	require.Len(t, leader.listSchedules(), 1)
+	leader.SetMemberCount(leader.now, lesson.FormatKey("assembly", start.UnixMilli()), 0)
 	getSpareState(start.Add(121 * time.Minute))
-	require.Empty(t, leader.ListSchedules(nil))
+	require.Empty(t, leader.listSchedules())
 }

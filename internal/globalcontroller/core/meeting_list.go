@@ -2,28 +2,29 @@ package core
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
-// isRunning reports whether the meeting has members. An ended one stays assigned for up to 10 minutes.
+// isRunning reports whether m, which may be nil, has members. An ended one stays assigned for up to 10 minutes.
 func (m *meeting) isRunning() bool {
-	return m.committed != nil && !m.isEnding && m.placement.GetMemberCount() > 0
+	return m != nil && m.committed != nil && !m.isEnding && m.placement.GetMemberCount() > 0
 }
 
-// ListMeetings returns the running meetings that request selects, in order of their ID.
+// ListMeetings returns the running meetings that request selects, in order of their key.
 func (l *Leader) ListMeetings(request *clusterpb.ListMeetingsRequest) []*clusterpb.MeetingStatus {
-	var meetingIDs []string
-	for meetingID, target := range l.meetings {
-		if meetingID > request.AfterMeetingId && strings.HasPrefix(meetingID, request.MeetingIdPrefix) && target.isRunning() {
-			meetingIDs = append(meetingIDs, meetingID)
+	var keys []string
+	for key, target := range l.meetings {
+		if meetingID, _ := lesson.ParseKey(key); key > request.AfterMeetingId && auth.MatchesMeetingPrefix(meetingID, request.MeetingIdPrefix) && target.isRunning() {
+			keys = append(keys, key)
 		}
 	}
-	slices.Sort(meetingIDs)
-	page := make([]*clusterpb.MeetingStatus, min(len(meetingIDs), int(request.Limit)))
+	slices.Sort(keys)
+	page := make([]*clusterpb.MeetingStatus, min(len(keys), int(request.Limit)))
 	for index := range page {
-		target := l.meetings[meetingIDs[index]]
+		target := l.meetings[keys[index]]
 		page[index] = &clusterpb.MeetingStatus{Assignment: target.committed, MemberCount: uint32(target.placement.GetMemberCount())}
 	}
 	return page

@@ -52,7 +52,16 @@ type Reply func(*clusterpb.AssignmentResponse, error)
 
 // ResolveMeeting returns a meeting's assignment, and creates it if there is none.
 func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMeetingRequest, reply Reply) {
-	existing := l.meetings[request.MeetingId]
+	if request.ResolveLesson {
+		l.resolveLesson(now, request, reply)
+	} else {
+		l.resolveKey(now, request.MeetingId, request, reply)
+	}
+}
+
+// resolveKey serves request with the assignment that has key, a lesson.FormatKey.
+func (l *Leader) resolveKey(now time.Duration, key string, request *clusterpb.ResolveMeetingRequest, reply Reply) {
+	existing := l.meetings[key]
 	switch {
 	case existing != nil && existing.isEnding:
 		existing.deferredCalls = append(existing.deferredCalls, func(now time.Duration) { l.ResolveMeeting(now, request, reply) })
@@ -62,14 +71,14 @@ func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMee
 	case request.LookupOnly:
 		reply(nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound))
 	default:
-		if err := l.createMeeting(now, request, reply); err != nil {
+		if err := l.createMeeting(now, key, request, reply); err != nil {
 			reply(l.newRefusalResponse(now, err), nil)
 		}
 	}
 }
 
-func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeetingRequest, reply Reply) *signaling.Error {
-	if err := validateMeetingID(request.MeetingId); err != nil {
+func (l *Leader) createMeeting(now time.Duration, key string, request *clusterpb.ResolveMeetingRequest, reply Reply) *signaling.Error {
+	if err := validateMeetingID(key); err != nil {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
 	}
 	if slices.ContainsFunc(request.SlotLayers, func(layer uint32) bool { return layer >= signaling.LayerCount }) {
@@ -79,7 +88,7 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	if caller == nil || !caller.isGateway() {
 		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway is not registered"}
 	}
-	schedule := l.schedules.findDue(request.MeetingId)
+	schedule := l.schedules.findDue(key)
 	originZone := cmp.Or(schedule.GetOriginZone(), caller.registration.Zone)
 	if request.PinnedZone != "" {
 		if originZone = request.PinnedZone; l.cluster.FindZone(originZone) == nil {
@@ -95,7 +104,7 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 	}
 	declaredSize := min(cmp.Or(request.DeclaredSize, schedule.GetDeclaredSize()), signaling.MaxMeetingSize)
 	placed, err := l.fleet.PlaceMeeting(now, placement.Request{
-		MeetingID: request.MeetingId, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
+		MeetingID: key, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
 		DeclaredSize: int(declaredSize), FirstMemberKbps: budget.ComputeViewerCost(request.SlotLayers).Full.Kbps, IsScheduled: schedule != nil,
 	})
 	if err != nil && request.PinnedZone != "" {
@@ -108,8 +117,8 @@ func (l *Leader) createMeeting(now time.Duration, request *clusterpb.ResolveMeet
 		// The forwarders may have registered since the last AdvanceClock.
 		l.reserve = l.buildReserve()
 	}
-	created := &meeting{id: request.MeetingId, originZone: originZone, isPinned: request.PinnedZone != "", declaredSize: declaredSize, placement: placed}
-	l.meetings[created.id] = created
+	created := &meeting{id: key, originZone: originZone, isPinned: request.PinnedZone != "", declaredSize: declaredSize, placement: placed}
+	l.addMeeting(created)
 	created.setOwner(owner)
 	l.commitMeeting(created, reply)
 	return nil
@@ -250,7 +259,7 @@ func (l *Leader) EndMeeting(request *clusterpb.EndMeetingRequest, reply func(err
 		target.setOwner(nil)
 		l.fleet.RemoveMeeting(target.placement)
 		l.requestWrite(MeetingDeletion{target.id}, func(now time.Duration, _ uint64) {
-			delete(l.meetings, target.id)
+			l.deleteMeeting(target)
 			reply(nil)
 			for _, call := range target.deferredCalls {
 				call(now)

@@ -29,7 +29,7 @@ func TestLargeDeletionProceedsInSteps(t *testing.T) {
 	leader := newScheduleLeader(t, listMinutelySchedules("math", 2500)...)
 	for _, expectedCount := range []int{1500, 500, 0} {
 		_, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{MeetingId: "math"}, Remove: true})
-		require.Equal(t, expectedCount, len(leader.ListSchedules(nil)))
+		require.Equal(t, expectedCount, len(listSchedules(leader, nil)))
 		require.Equal(t, expectedCount == 0, err == nil, "only the last step reports success")
 	}
 }

@@ -8,12 +8,20 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
+const testScheduleLimit = 2500
+
+func newLimitedLeader(t *testing.T, stored ...*clusterpb.Schedule) *Leader {
+	leader := newScheduleLeader(t, stored...)
+	leader.schedules.maxCount = testScheduleLimit
+	return leader
+}
+
 func TestRestrictedCallerCannotFillScheduleLimit(t *testing.T) {
-	stored := listMinutelySchedules("school-a.math", maxScheduleCount/2)
+	stored := listMinutelySchedules("school-a.math", testScheduleLimit/2)
 	for _, schedule := range stored {
 		schedule.CallerPrefix = "school-a."
 	}
-	leader := newScheduleLeader(t, stored...)
+	leader := newLimitedLeader(t, stored...)
 	addSchedule := func(callerPrefix string) error {
 		schedule := newSchedule(callerPrefix+"art", monday, 30)
 		schedule.CallerPrefix = callerPrefix
@@ -29,12 +37,12 @@ func TestRestrictedCallerCannotFillScheduleLimit(t *testing.T) {
 }
 
 func TestScheduleLimitsCountWritesInFlight(t *testing.T) {
-	for callerPrefix, limit := range map[string]int{"school-a.": maxScheduleCount / 2, "": maxScheduleCount} {
+	for callerPrefix, limit := range map[string]int{"school-a.": testScheduleLimit / 2, "": testScheduleLimit} {
 		stored := listMinutelySchedules(callerPrefix+"math", limit-2)
 		for _, schedule := range stored {
 			schedule.CallerPrefix = callerPrefix
 		}
-		leader, refusedCount := newScheduleLeader(t, stored...), 0
+		leader, refusedCount := newLimitedLeader(t, stored...), 0
 		for _, concurrentNames := range [][]string{{"art"}, {"art", "biology", "chemistry"}} {
 			for _, name := range concurrentNames {
 				schedule := newSchedule(callerPrefix+name, monday, 30)
@@ -49,12 +57,12 @@ func TestScheduleLimitsCountWritesInFlight(t *testing.T) {
 				leader.CompleteWrite(0, write, 1)
 			}
 		}
-		require.Equal(t, []int{limit, 1}, []int{len(leader.ListSchedules(nil)), refusedCount}, "caller prefix %q", callerPrefix)
+		require.Equal(t, []int{limit, 1}, []int{len(listSchedules(leader, nil)), refusedCount}, "caller prefix %q", callerPrefix)
 	}
 }
 
 func TestRetryOfScheduleInFlightCountsOnceTowardLimit(t *testing.T) {
-	leader := newScheduleLeader(t, listMinutelySchedules("math", maxScheduleCount-2)...)
+	leader := newLimitedLeader(t, listMinutelySchedules("math", testScheduleLimit-2)...)
 	var refusedIDs []string
 	for _, meetingID := range []string{"art", "art", "biology", "biology", "chemistry"} {
 		leader.SetSchedule(monday, &clusterpb.SetScheduleRequest{Schedule: newSchedule(meetingID, monday, 30)}, func(err error) {

@@ -9,21 +9,26 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
+// maxScheduleCount is two weeks of a network with 1.2 million lessons a week, so that one week fits a restricted caller's quota.
+const maxScheduleCount = 2_500_000
+
 // computeQuota returns how much of a shared resource a prefix-restricted caller may take, if the other
 // callers leave availableCount. Some always remains, whatever the number of callers.
 func computeQuota(availableCount int) int { return availableCount / 2 }
 
 // checkQuota returns an error if the caller with callerPrefix may not add newCount schedules. Additions in flight count as stored.
-func (b *scheduleBook) checkQuota(callerPrefix string, newCount int) error {
-	ownCount, totalCount := b.countsByCallerPrefix[callerPrefix]+b.additionCountsByCallerPrefix[callerPrefix], len(b.all)
-	for _, additionCount := range b.additionCountsByCallerPrefix {
-		totalCount += additionCount
+func (x *scheduleIndex) checkQuota(callerPrefix string, newCount int) error {
+	ownCount, totalCount := x.CountByCaller(callerPrefix), x.CountAll()+len(x.pendingAdditions)
+	for _, pendingPrefix := range x.pendingAdditions {
+		if pendingPrefix == callerPrefix {
+			ownCount++
+		}
 	}
-	if quota := computeQuota(maxScheduleCount - totalCount + ownCount); callerPrefix != "" && ownCount+newCount > quota {
+	if quota := computeQuota(x.maxCount - totalCount + ownCount); callerPrefix != "" && ownCount+newCount > quota {
 		return fmt.Errorf("%d schedules are stored for the meeting prefix %q, and its quota is %d", ownCount, callerPrefix, quota)
 	}
-	if totalCount+newCount > maxScheduleCount {
-		return fmt.Errorf("%d schedules are stored, and the limit is %d", totalCount, maxScheduleCount)
+	if totalCount+newCount > x.maxCount {
+		return fmt.Errorf("%d schedules are stored, and the limit is %d", totalCount, x.maxCount)
 	}
 	return nil
 }
@@ -31,7 +36,7 @@ func (b *scheduleBook) checkQuota(callerPrefix string, newCount int) error {
 // countAwaitedMembers returns the members of a due schedule that its meeting's load does not cover yet.
 // The class has come once its start has passed and most of it is present.
 func (l *Leader) countAwaitedMembers(schedule *clusterpb.Schedule) int {
-	target, declaredSize := l.meetings[schedule.MeetingId], int(schedule.DeclaredSize)
+	target, declaredSize := l.meetings[getLessonKey(schedule)], int(schedule.DeclaredSize)
 	switch {
 	case target == nil:
 		return declaredSize
@@ -45,9 +50,12 @@ func (l *Leader) countAwaitedMembers(schedule *clusterpb.Schedule) int {
 // reserveDueSchedules sets each zone's scheduled members, and the part of them that exceeds their callers' quotas.
 func (l *Leader) reserveDueSchedules() {
 	type reservationKey struct{ zone, callerPrefix string }
-	book, memberCounts, callerTotals := &l.schedules, map[reservationKey]int{}, map[string]int{}
-	for _, schedule := range book.all[book.all.findIndex(book.firstDueUnixMs):book.all.findIndex(book.lastDueUnixMs+1)] {
-		if count := l.countAwaitedMembers(schedule); count > 0 && book.findDue(schedule.MeetingId) == schedule {
+	memberCounts, callerTotals := map[reservationKey]int{}, map[string]int{}
+	// The due lessons of one meeting have the same class, so only the first that awaits members counts.
+	countedMeetingIDs := map[string]bool{}
+	for schedule := range l.schedules.ScanListed(&clusterpb.ListSchedulesRequest{FromUnixMs: l.schedules.firstDueUnixMs, UntilUnixMs: l.schedules.lastDueUnixMs + 1}) {
+		if count := l.countAwaitedMembers(schedule); count > 0 && !countedMeetingIDs[schedule.MeetingId] {
+			countedMeetingIDs[schedule.MeetingId] = true
 			memberCounts[reservationKey{schedule.OriginZone, schedule.CallerPrefix}] += count
 			callerTotals[schedule.CallerPrefix] += count
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 var lessonStartTime = time.Date(2030, 1, 7, 9, 0, 0, 0, time.UTC)
@@ -24,13 +25,14 @@ func (l *testLeader) commitDueSchedule(callerPrefix string, declaredSize uint32)
 func TestScheduleReservesUntilItsClassHasCome(t *testing.T) {
 	leader := newTestLeader(t, 1)
 	leader.commitDueSchedule("", 70)
-	leader.createMeeting("exam", 0)
+	key := lesson.FormatKey("exam", lessonStartTime.UnixMilli())
+	leader.createMeeting(key, 0)
 	for _, step := range []struct {
 		sinceStart  time.Duration
 		memberCount int
 		isReserved  bool
 	}{{-3 * time.Minute, 0, true}, {-time.Minute, 36, true}, {time.Minute, 1, true}, {3 * time.Minute, 36, false}} {
-		leader.SetMemberCount(leader.now, "exam", step.memberCount)
+		leader.SetMemberCount(leader.now, key, step.memberCount)
 		leader.advance(2 * time.Minute)
 		leader.AdvanceSchedules(lessonStartTime.Add(step.sinceStart))
 		require.Equal(t, step.isReserved, leader.startResolve("unscheduled").GetRefusal() != nil, "%+v", step)

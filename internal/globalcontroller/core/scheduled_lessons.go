@@ -36,16 +36,16 @@ func isSameSchedule(written *clusterpb.ScheduledLesson, schedule *clusterpb.Sche
 }
 
 // findAdjacent returns the meeting's nearest schedule and its neighbors. Each may be nil.
-func (b *scheduleBook) findAdjacent(meetingID string) (previous, nearest, next *clusterpb.Schedule) {
-	list, nearest := b.byMeetingID[meetingID], b.findNearest(meetingID)
-	index := list.findIndex(nearest.GetStartUnixMs())
-	if index > 0 {
-		previous = list[index-1]
+func (x *scheduleIndex) findAdjacent(meetingID string) (previous, nearest, next *clusterpb.Schedule) {
+	unixMs := x.wallTime.UnixMilli()
+	previous, nearest = x.FindPrevious(meetingID, unixMs), x.FindNext(meetingID, unixMs-1)
+	if nearest == nil || previous != nil && unixMs-previous.StartUnixMs < nearest.StartUnixMs-unixMs {
+		nearest = previous
 	}
-	if index+1 < len(list) {
-		next = list[index+1]
+	if nearest == nil {
+		return nil, nil, nil
 	}
-	return previous, nearest, next
+	return x.FindPrevious(meetingID, nearest.StartUnixMs), nearest, x.FindNext(meetingID, nearest.StartUnixMs)
 }
 
 // hasStaleLesson reports whether the newest assignment of target, which may be nil, lacks the nearest schedule or a neighbor.

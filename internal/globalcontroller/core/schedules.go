@@ -1,14 +1,14 @@
 package core
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 const (
@@ -17,152 +17,142 @@ const (
 	scheduleLeadTime = 5 * time.Minute
 	// scheduleReservationTime is how long after its start a schedule reserves capacity.
 	scheduleReservationTime = 10 * time.Minute
-	// scheduleLifetime is how long after its start a schedule is stored. Its policy applies to a lesson that starts late.
-	scheduleLifetime = 2 * time.Hour
 	// scheduleScanInterval separates the scans of the due schedules.
-	scheduleScanInterval       = time.Second
+	scheduleScanInterval = time.Second
+	// maxExpiredSchedulesPerScan is small because schedules expire at the top of an hour, when the leader is busiest.
 	maxExpiredSchedulesPerScan = 100
-	// maxScheduleCount is about two school days.
-	maxScheduleCount = 250_000
-	// maxScheduleBatchSize is the most writes of one request. It waits while as many are in flight, and a
-	// request for one schedule while maxPendingScheduleCount are, so that assignments queue behind few.
-	maxScheduleBatchSize    = 1000
-	maxPendingScheduleCount = 3 * maxScheduleBatchSize
 )
 
-// ErrOverloaded means that the caller must repeat the request.
-var ErrOverloaded = errors.New("overloaded")
-
-// SetSchedule stores or removes schedules, and calls reply with the result. If one is invalid, it changes none.
-func (l *Leader) SetSchedule(wallTime time.Time, request *clusterpb.SetScheduleRequest, reply func(error)) {
-	schedules, err := l.selectSchedules(wallTime, request)
-	if err != nil {
-		reply(fmt.Errorf("%w: %w", ErrInvalidRequest, err))
-		return
-	}
-	if count := len(l.schedules.pendingCounts); count >= maxPendingScheduleCount || count >= maxScheduleBatchSize && len(schedules) > 1 {
-		reply(fmt.Errorf("%w: %d schedules are being written", ErrOverloaded, count))
-		return
-	}
-	if excessCount := len(schedules) - maxScheduleBatchSize; excessCount > 0 && request.Remove {
-		// The last ones are the cheapest to remove from the sorted lists.
-		schedules, err = schedules[excessCount:], fmt.Errorf("%w: %d schedules remain to be deleted", ErrOverloaded, excessCount)
-	}
-	remainingCount := len(schedules)
-	if remainingCount == 0 {
-		reply(nil)
-	}
-	for _, schedule := range schedules {
-		l.writeSchedule(ScheduleChange{schedule, request.Remove}, func() {
-			if remainingCount--; remainingCount == 0 {
-				reply(err)
-			}
-		})
-	}
+// scheduleIndex holds the committed schedules, and counts the writes in flight.
+type scheduleIndex struct {
+	*timetable.Index
+	maxCount int
+	// pendingCounts holds the writes in flight, by lesson key.
+	pendingCounts map[string]int
+	// pendingAdditions has the caller prefix of each of those keys that is not stored yet.
+	pendingAdditions map[string]string
+	// wallTime is that of the last AdvanceSchedules, or before the first one that of the term's start.
+	wallTime, scannedAt time.Time
+	// A schedule is due if its start is from firstDueUnixMs to lastDueUnixMs.
+	firstDueUnixMs, lastDueUnixMs int64
 }
 
-// selectSchedules returns the schedules that request writes.
-func (l *Leader) selectSchedules(wallTime time.Time, request *clusterpb.SetScheduleRequest) ([]*clusterpb.Schedule, error) {
-	if request.Remove {
-		stored := slices.Clone(l.schedules.byMeetingID[request.Schedule.GetMeetingId()])
-		return slices.DeleteFunc(stored, func(schedule *clusterpb.Schedule) bool {
-			return request.Schedule.StartUnixMs != 0 && request.Schedule.StartUnixMs != schedule.StartUnixMs
-		}), validateMeetingID(request.Schedule.GetMeetingId())
+func newScheduleIndex(state State) scheduleIndex {
+	if state.Schedules == nil {
+		state.Schedules = timetable.NewIndex()
 	}
-	schedules := request.Schedules
-	if request.Schedule != nil {
-		schedules = append(schedules, request.Schedule)
-	}
-	newCount := 0
-	for _, schedule := range schedules {
-		if err := l.validateSchedule(wallTime, schedule); err != nil {
-			return nil, fmt.Errorf("schedule of %q: %w", schedule.MeetingId, err)
-		}
-		if stored := l.schedules.findStored(schedule); stored != nil {
-			schedule.AddedUnixMs = stored.AddedUnixMs
-		} else {
-			schedule.AddedUnixMs = wallTime.UnixMilli()
-			if !l.schedules.pendingAdditions[getScheduleID(schedule)] {
-				newCount++
-			}
-		}
-	}
-	if newCount > 0 {
-		return schedules, l.schedules.checkQuota(schedules[0].CallerPrefix, newCount)
-	}
-	return schedules, nil
+	return scheduleIndex{Index: state.Schedules, maxCount: maxScheduleCount, pendingCounts: map[string]int{}, pendingAdditions: map[string]string{}, wallTime: state.WallTime}
 }
 
-func (l *Leader) validateSchedule(wallTime time.Time, schedule *clusterpb.Schedule) error {
-	switch zone := l.cluster.FindZone(schedule.OriginZone); {
-	case zone == nil || zone.Role != config.ZoneRoleHome:
-		return fmt.Errorf("zone %.70q is not a home zone", schedule.OriginZone)
-	case schedule.DeclaredSize == 0 || schedule.DeclaredSize > signaling.MaxMeetingSize:
-		return fmt.Errorf("declared_size is %d; expected 1 to %d", schedule.DeclaredSize, signaling.MaxMeetingSize)
-	case schedule.StartUnixMs < wallTime.Add(-scheduleLifetime).UnixMilli():
-		return fmt.Errorf("start_time is more than %v in the past", scheduleLifetime)
+func getLessonKey(schedule *clusterpb.Schedule) string {
+	return lesson.FormatKey(schedule.MeetingId, schedule.LessonId)
+}
+
+// findDue returns the schedule with lessonKey if it reserves capacity now, or nil.
+func (x *scheduleIndex) findDue(lessonKey string) *clusterpb.Schedule {
+	if schedule := x.FindByID(lesson.ParseKey(lessonKey)); timetable.IsListed(schedule) && x.firstDueUnixMs <= schedule.StartUnixMs && schedule.StartUnixMs <= x.lastDueUnixMs {
+		return schedule
 	}
-	return validateMeetingID(schedule.MeetingId)
+	return nil
 }
 
-func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
-	book, id := &l.schedules, getScheduleID(change.Schedule)
-	if !change.IsRemoved {
-		change.Schedule.KeyHasStart = !book.keyedByMeetingID[id]
+// GetSchedule returns a committed schedule, which must not be modified.
+func (l *Leader) GetSchedule(meetingID string, lessonID int64) (*clusterpb.Schedule, error) {
+	if stored := l.schedules.FindByID(meetingID, lessonID); timetable.IsListed(stored) {
+		return stored, nil
 	}
-	book.pendingCounts[id]++
-	isAddition := !change.IsRemoved && book.findStored(change.Schedule) == nil && !book.pendingAdditions[id]
-	if isAddition {
-		book.pendingAdditions[id] = true
-		book.additionCountsByCallerPrefix[change.Schedule.CallerPrefix]++
-	}
-	l.requestWrite(change, func(time.Duration, uint64) {
-		if isAddition {
-			delete(book.pendingAdditions, id)
-			book.additionCountsByCallerPrefix[change.Schedule.CallerPrefix]--
-		}
-		if book.pendingCounts[id]--; book.pendingCounts[id] == 0 {
-			delete(book.pendingCounts, id)
-		}
-		book.apply(change)
-		l.updateScheduledLesson(id.meetingID)
-		handleCommit()
-	})
+	return nil, newUnknownLessonError(lessonID)
 }
 
-// ListSchedules returns the committed schedules that request selects, in order of their start and meeting ID.
-// With a meeting ID prefix, it can read all schedules; SnapshotSchedules lets that run beside other calls.
-func (l *Leader) ListSchedules(request *clusterpb.ListSchedulesRequest) []*clusterpb.Schedule {
-	return l.schedules.all.selectPage(request)
+func newUnknownLessonError(lessonID int64) error {
+	return fmt.Errorf("%w: the meeting has no scheduled lesson with the ID %d", ErrNotFound, lessonID)
 }
 
-// SnapshotSchedules returns, in constant time, a ListSchedules for the schedules that are committed now.
-// That function may run concurrently with the Leader's methods.
-func (l *Leader) SnapshotSchedules() func(*clusterpb.ListSchedulesRequest) []*clusterpb.Schedule {
-	l.schedules.isAllShared = true
-	return l.schedules.all.selectPage
-}
+// SnapshotSchedules returns, in constant time, the schedules that are committed now.
+// The result may be used concurrently with the Leader's methods.
+func (l *Leader) SnapshotSchedules() *timetable.Index { return l.schedules.Clone() }
 
-// AdvanceSchedules turns the schedules that are due into demand.
-// Call it before AdvanceClock. Nothing else in the Leader uses the wall clock.
+// SetWallTime sets the time by which joins are resolved to lessons. AdvanceSchedules also sets it.
+func (l *Leader) SetWallTime(wallTime time.Time) { l.schedules.wallTime = wallTime }
+
+// AdvanceSchedules turns the schedules that are due into demand. Call it before AdvanceClock.
 func (l *Leader) AdvanceSchedules(wallTime time.Time) {
-	book := &l.schedules
-	if wallTime.Sub(book.scannedAt).Abs() < scheduleScanInterval {
+	l.SetWallTime(wallTime)
+	index := &l.schedules
+	if wallTime.Sub(index.scannedAt).Abs() < scheduleScanInterval {
 		return
 	}
-	book.scannedAt, book.wallTime = wallTime, wallTime
-	book.firstDueUnixMs, book.lastDueUnixMs = wallTime.Add(-scheduleReservationTime).UnixMilli(), wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
+	index.scannedAt = wallTime
+	index.firstDueUnixMs, index.lastDueUnixMs = wallTime.Add(-scheduleReservationTime).UnixMilli(), wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
 	l.reserveDueSchedules()
 	l.updateScheduledLessons()
+	l.refreshAssignedLessons()
 }
 
 // ExpireSchedules deletes some of the schedules that have expired by confirmedTime, which must not come from one clock alone.
 func (l *Leader) ExpireSchedules(confirmedTime time.Time) {
-	book := &l.schedules
-	// Schedules expire at the top of an hour, when the leader is busiest, so few are deleted per scan.
-	for _, schedule := range book.all[:min(book.all.findIndex(confirmedTime.Add(-scheduleLifetime).UnixMilli()), maxExpiredSchedulesPerScan)] {
-		if book.pendingCounts[getScheduleID(schedule)] == 0 {
-			l.writeSchedule(ScheduleChange{schedule, true}, func() {})
+	confirmedUnixMs, remainingCount := confirmedTime.UnixMilli(), maxExpiredSchedulesPerScan
+	// deleteIfExpired returns whether the scan continues.
+	deleteIfExpired := func(schedule *clusterpb.Schedule) bool {
+		if remainingCount > 0 && computeExpiry(schedule) < confirmedUnixMs && l.schedules.pendingCounts[getLessonKey(schedule)] == 0 && !l.isLessonRunning(schedule) {
+			remainingCount--
+			l.writeSchedule(l.buildDeletion(schedule, confirmedTime), func() {})
 		}
+		return remainingCount > 0
 	}
+	l.schedules.ScanDeleted()(deleteIfExpired)
+	l.schedules.ScanListed(&clusterpb.ListSchedulesRequest{UntilUnixMs: confirmedTime.Add(-lesson.RetentionAfterStart).UnixMilli()})(deleteIfExpired)
+}
+
+// computeExpiry returns the Unix millisecond after which schedule is deleted, unless its lesson is running.
+func computeExpiry(schedule *clusterpb.Schedule) int64 {
+	switch schedule.State {
+	case clusterpb.ScheduleState_SCHEDULE_STATE_DELETED:
+		return 0
+	case clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE:
+		return lesson.ComputeExpiry(schedule.LessonId, 0)
+	default:
+		return lesson.ComputeExpiry(schedule.StartUnixMs, schedule.EndUnixMs)
+	}
+}
+
+func (l *Leader) isLessonRunning(schedule *clusterpb.Schedule) bool {
+	return l.meetings[getLessonKey(schedule)].isRunning()
+}
+
+// buildDeletion returns the change that deletes stored, or that keeps it in a clusterpb.ScheduleState for as long as it is needed.
+func (l *Leader) buildDeletion(stored *clusterpb.Schedule, wallTime time.Time) ScheduleChange {
+	if l.isLessonRunning(stored) {
+		deleted := proto.CloneOf(stored)
+		deleted.State = clusterpb.ScheduleState_SCHEDULE_STATE_DELETED
+		return ScheduleChange{Schedule: deleted}
+	}
+	tombstone := &clusterpb.Schedule{
+		MeetingId: stored.MeetingId, LessonId: stored.LessonId, CallerPrefix: stored.CallerPrefix, State: clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE,
+	}
+	return ScheduleChange{Schedule: tombstone, IsRemoved: !timetable.IsMoved(stored) || computeExpiry(tombstone) < wallTime.UnixMilli()}
+}
+
+func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
+	index, schedule, key := &l.schedules, change.Schedule, getLessonKey(change.Schedule)
+	index.pendingCounts[key]++
+	if index.FindByID(schedule.MeetingId, schedule.LessonId) == nil {
+		index.pendingAdditions[key] = schedule.CallerPrefix
+	}
+	l.requestWrite(change, func(time.Duration, uint64) {
+		delete(index.pendingAdditions, key)
+		if index.pendingCounts[key]--; index.pendingCounts[key] == 0 {
+			delete(index.pendingCounts, key)
+		}
+		if change.IsRemoved {
+			index.Delete(schedule.MeetingId, schedule.LessonId)
+		} else {
+			index.Put(schedule)
+		}
+		for _, target := range l.meetingsByMeetingID[schedule.MeetingId] {
+			l.refreshLessons(target)
+		}
+		l.updateScheduledLesson(schedule.MeetingId)
+		handleCommit()
+	})
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 var monday = time.Date(2030, 1, 7, 9, 0, 0, 0, time.UTC)
@@ -20,12 +23,20 @@ func newSchedule(meetingID string, startTime time.Time, declaredSize uint32) *cl
 func newScheduleLeader(t *testing.T, stored ...*clusterpb.Schedule) *Leader {
 	cluster, err := config.Generate([]string{"north=192.0.2.1"})
 	require.NoError(t, err)
-	return NewLeader(0, cluster, rand.New(rand.NewPCG(1, 2)), State{Schedules: stored, WallTime: monday})
+	for _, schedule := range stored {
+		schedule.LessonId = schedule.StartUnixMs
+	}
+	return NewLeader(0, cluster, rand.New(rand.NewPCG(1, 2)), State{Schedules: timetable.NewIndex(stored...), WallTime: monday})
 }
 
-func TestNewLeaderSelectsNearestScheduleBeforeItsFirstScan(t *testing.T) {
+func listSchedules(leader *Leader, request *clusterpb.ListSchedulesRequest) []*clusterpb.Schedule {
+	return slices.Collect(leader.SnapshotSchedules().ScanListed(request))
+}
+
+func TestNewLeaderSelectsCurrentLessonBeforeItsFirstScan(t *testing.T) {
 	leader := newScheduleLeader(t, newSchedule("math", monday.Add(-time.Hour), 10), newSchedule("math", monday, 10))
-	require.Equal(t, monday.UnixMilli(), leader.buildScheduledLesson("math").StartUnixMs)
+	current, _ := leader.schedules.findCurrent("math")
+	require.Equal(t, monday.UnixMilli(), current.StartUnixMs)
 }
 
 // commitSchedules returns the changes that request commits on the Sunday before monday, and its result.
@@ -42,7 +53,7 @@ func commitSchedules(t *testing.T, leader *Leader, request *clusterpb.SetSchedul
 }
 
 func listDeclaredSizes(leader *Leader, request *clusterpb.ListSchedulesRequest) (sizes []uint32) {
-	for _, schedule := range leader.ListSchedules(request) {
+	for _, schedule := range listSchedules(leader, request) {
 		sizes = append(sizes, schedule.DeclaredSize)
 	}
 	return sizes
@@ -61,18 +72,19 @@ func TestMeetingKeepsOneSchedulePerStart(t *testing.T) {
 	require.ErrorContains(t, err, `schedule of "empty": declared_size is 0`)
 	require.Empty(t, changes)
 	require.Equal(t, []uint32{10, 20, 30}, listDeclaredSizes(leader, nil))
-	require.Equal(t, []uint32{10, 30}, listDeclaredSizes(leader, &clusterpb.ListSchedulesRequest{MeetingIdPrefix: "ma"}))
+	require.Equal(t, []uint32{10, 30}, listDeclaredSizes(leader, &clusterpb.ListSchedulesRequest{MeetingIdPrefix: "math"}))
 	require.Equal(t, []uint32{20}, listDeclaredSizes(leader, &clusterpb.ListSchedulesRequest{After: newSchedule("math", monday, 0), Limit: 1}))
 
 	for _, step := range []struct {
 		wallTime                             time.Time
-		expectedDueSize, expectedNearestSize int
+		expectedDueSize, expectedCurrentSize int
 	}{{monday.Add(-time.Hour), 0, 10}, {monday, 10, 10}, {monday.Add(time.Hour), 0, 10}, {tuesday.Add(-time.Hour), 0, 30}} {
 		leader.AdvanceSchedules(step.wallTime)
 		leader.ExpireSchedules(step.wallTime)
-		require.EqualValues(t, step.expectedDueSize, leader.schedules.findDue("math").GetDeclaredSize())
+		require.EqualValues(t, step.expectedDueSize, leader.schedules.findDue(lesson.FormatKey("math", monday.UnixMilli())).GetDeclaredSize())
 		require.Equal(t, step.expectedDueSize, leader.fleet.FindZone("north").ScheduledMemberCount)
-		require.EqualValues(t, step.expectedNearestSize, leader.schedules.findNearest("math").GetDeclaredSize())
+		current, _ := leader.schedules.findCurrent("math")
+		require.EqualValues(t, step.expectedCurrentSize, current.GetDeclaredSize())
 	}
 	require.Len(t, leader.TakeEffects().Writes, 1, "Monday's schedule has expired")
 
@@ -84,11 +96,4 @@ func TestMeetingKeepsOneSchedulePerStart(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, step.expectedSizes, listDeclaredSizes(leader, nil))
 	}
-}
-
-func TestScheduleKeepsItsStoreKey(t *testing.T) {
-	leader := newScheduleLeader(t, newSchedule("math", monday, 10))
-	changes, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedules: []*clusterpb.Schedule{newSchedule("math", monday, 11), newSchedule("math", monday.Add(time.Hour), 12)}})
-	require.NoError(t, err)
-	require.Equal(t, []bool{false, true}, []bool{changes[0].Schedule.KeyHasStart, changes[1].Schedule.KeyHasStart})
 }

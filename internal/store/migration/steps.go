@@ -3,4 +3,5 @@ package migration
 // steps run in this order.
 var steps = []step{
 	migrateGeneration,
+	migrateSchedules,
 }

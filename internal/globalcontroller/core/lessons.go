@@ -1,0 +1,172 @@
+package core
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
+	"github.com/galewood-learning/galemeet/internal/lesson"
+)
+
+// These limits spread the work for the meetings whose current lesson changes at the same time.
+const (
+	maxLessonChecksPerScan = 10_000
+	maxLessonWritesPerScan = 200
+)
+
+// unixInterval is a half-open interval of Unix milliseconds.
+type unixInterval struct{ from, until int64 }
+
+func (l *Leader) addMeeting(added *meeting) {
+	meetingID, _ := lesson.ParseKey(added.id)
+	l.meetings[added.id], l.meetingsByMeetingID[meetingID] = added, append(l.meetingsByMeetingID[meetingID], added)
+}
+
+func (l *Leader) deleteMeeting(deleted *meeting) {
+	meetingID, _ := lesson.ParseKey(deleted.id)
+	delete(l.meetings, deleted.id)
+	l.meetingsByMeetingID[meetingID] = slices.DeleteFunc(l.meetingsByMeetingID[meetingID], func(other *meeting) bool { return other == deleted })
+	if len(l.meetingsByMeetingID[meetingID]) == 0 {
+		delete(l.meetingsByMeetingID, meetingID)
+	}
+}
+
+// findCurrent returns the meeting's schedule that lesson.Resolve selects now, or nil, and an interval in which that result holds.
+func (x *scheduleIndex) findCurrent(meetingID string) (*clusterpb.Schedule, unixInterval) {
+	unixMs := x.wallTime.UnixMilli()
+	previous, next := x.FindPrevious(meetingID, unixMs+1), x.FindNext(meetingID, unixMs)
+	switch {
+	case previous == nil && next == nil:
+		return nil, unixInterval{math.MinInt64, math.MaxInt64}
+	case previous == nil:
+		return next, unixInterval{math.MinInt64, next.StartUnixMs}
+	case next == nil:
+		return previous, unixInterval{previous.StartUnixMs, math.MaxInt64}
+	}
+	boundary := lesson.ComputeBoundary(previous.StartUnixMs, previous.EndUnixMs, next.StartUnixMs)
+	if unixMs < boundary {
+		return previous, unixInterval{previous.StartUnixMs, boundary}
+	}
+	return next, unixInterval{boundary, next.StartUnixMs}
+}
+
+// resolveLesson is ResolveMeeting for a request with resolve_lesson.
+func (l *Leader) resolveLesson(now time.Duration, request *clusterpb.ResolveMeetingRequest, reply Reply) {
+	key, err := l.selectLessonKey(request)
+	switch {
+	case err != nil:
+		reply(nil, err)
+	case request.LookupOnly:
+		l.resolveKey(now, key, request, func(response *clusterpb.AssignmentResponse, err error) {
+			for _, other := range l.listAssignedLessons(request.MeetingId) {
+				if err == nil && other.id != key {
+					response.OtherAssignments = append(response.OtherAssignments, other.committed)
+				}
+			}
+			reply(response, err)
+		})
+	default:
+		l.resolveKey(now, key, request, reply)
+	}
+}
+
+// listAssignedLessons returns the lessons of meetingID that have a committed assignment.
+func (l *Leader) listAssignedLessons(meetingID string) []*meeting {
+	return slices.DeleteFunc(slices.Clone(l.meetingsByMeetingID[meetingID]), func(target *meeting) bool { return target.committed == nil || target.isEnding })
+}
+
+// selectLessonKey implements the rules at ResolveMeetingRequest.lesson_id.
+func (l *Leader) selectLessonKey(request *clusterpb.ResolveMeetingRequest) (string, error) {
+	meetingID := request.MeetingId
+	if request.LessonId != 0 {
+		switch key := lesson.FormatKey(meetingID, request.LessonId); {
+		case l.meetings[key] != nil || timetable.IsJoinable(l.schedules.FindByID(meetingID, request.LessonId)):
+			return key, nil
+		case l.meetings[meetingID] != nil:
+			return meetingID, nil
+		}
+		return "", newUnknownLessonError(request.LessonId)
+	}
+	current, _ := l.schedules.findCurrent(meetingID)
+	key := lesson.FormatKey(meetingID, current.GetLessonId())
+	if l.meetings[meetingID].isRunning() && lesson.KeepsUnscheduled(lesson.DecodeAll(describeLessons(0, current)), l.schedules.wallTime.UnixMilli()) {
+		key = meetingID
+	}
+	if !request.LookupOnly || l.meetings[key].isRunning() {
+		return key, nil
+	}
+	if assigned := l.listAssignedLessons(meetingID); len(assigned) > 0 {
+		largest := slices.MaxFunc(assigned, func(a, b *meeting) int {
+			return cmp.Compare(a.placement.GetMemberCount(), b.placement.GetMemberCount())
+		})
+		if target := l.meetings[key]; largest.isRunning() || target == nil || target.isEnding {
+			return largest.id, nil
+		}
+	}
+	return key, nil
+}
+
+// buildLessons returns Assignment.lessons for target, which spares its joins a read of the store, and sets target.lessonsValidity.
+func (l *Leader) buildLessons(target *meeting) []*clusterpb.Lesson {
+	meetingID, lessonID := lesson.ParseKey(target.id)
+	current, validity := l.schedules.findCurrent(meetingID)
+	if target.lessonsValidity = validity; current == nil {
+		return nil
+	}
+	var schedules []*clusterpb.Schedule
+	for _, center := range []*clusterpb.Schedule{l.schedules.FindByID(meetingID, lessonID), current} {
+		if timetable.IsJoinable(center) && !slices.Contains(schedules, center) {
+			schedules = append(schedules, l.schedules.FindPrevious(meetingID, center.StartUnixMs), center, l.schedules.FindNext(meetingID, center.StartUnixMs))
+		}
+	}
+	return describeLessons(lessonID, schedules...)
+}
+
+// describeLessons returns each of schedules that is not nil once, in order of their start. Only ownLessonID has its policy.
+func describeLessons(ownLessonID int64, schedules ...*clusterpb.Schedule) (lessons []*clusterpb.Lesson) {
+	for index, schedule := range schedules {
+		if schedule == nil || slices.Contains(schedules[:index], schedule) {
+			continue
+		}
+		described := &clusterpb.Lesson{Id: schedule.LessonId, Title: schedule.Title, StartUnixMs: schedule.StartUnixMs, EndUnixMs: schedule.EndUnixMs}
+		if schedule.LessonId == ownLessonID {
+			described.Policy = schedule.Policy
+		}
+		lessons = append(lessons, described)
+	}
+	slices.SortFunc(lessons, func(a, b *clusterpb.Lesson) int { return cmp.Compare(a.StartUnixMs, b.StartUnixMs) })
+	return lessons
+}
+
+// refreshLessons writes the assignment of target if its lessons are outdated, and reports whether it did.
+func (l *Leader) refreshLessons(target *meeting) bool {
+	isEqual := func(a, b *clusterpb.Lesson) bool { return proto.Equal(a, b) }
+	if target.isEnding || target.isDirty || slices.EqualFunc(cmp.Or(target.inFlight, target.committed).Lessons, l.buildLessons(target), isEqual) {
+		return false
+	}
+	l.commitMeeting(target, nil)
+	return true
+}
+
+// refreshAssignedLessons follows the wall clock, and completes the updates of an earlier leader.
+func (l *Leader) refreshAssignedLessons() {
+	var keys []string
+	unixMs := l.schedules.wallTime.UnixMilli()
+	for key, target := range l.meetings {
+		if unixMs < target.lessonsValidity.from || unixMs >= target.lessonsValidity.until {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	writeCount := 0
+	for _, key := range keys[:min(len(keys), maxLessonChecksPerScan)] {
+		if writeCount < maxLessonWritesPerScan && l.refreshLessons(l.meetings[key]) {
+			writeCount++
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package globalcontroller
+
+import (
+	"fmt"
+	"strings"
+	"unique"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
+	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// scheduleMirror decodes and indexes each schedule when it is replicated, so that the start of a term does neither.
+type scheduleMirror struct {
+	index *timetable.Index
+	// decodingErrors is indexed by store key.
+	decodingErrors map[string]error
+}
+
+func newScheduleMirror() scheduleMirror {
+	return scheduleMirror{timetable.NewIndex(), map[string]error{}}
+}
+
+func (m *scheduleMirror) applyEntry(entry store.Entry) {
+	delete(m.decodingErrors, entry.Key)
+	if entry.IsDeleted {
+		m.index.Delete(lesson.ParseKey(strings.TrimPrefix(entry.Key, store.SchedulePrefix)))
+		return
+	}
+	schedule := &clusterpb.Schedule{}
+	if err := store.DecodeRecord(entry.Value, schedule); err != nil {
+		m.decodingErrors[entry.Key] = err
+		return
+	}
+	// Interning saves two heap objects per schedule.
+	schedule.OriginZone, schedule.CallerPrefix = unique.Make(schedule.OriginZone).Value(), unique.Make(schedule.CallerPrefix).Value()
+	m.index.Put(schedule)
+}
+
+// cloneIndex fails if a stored schedule is undecodable, because its lesson would start without its policy.
+func (m *scheduleMirror) cloneIndex() (*timetable.Index, error) {
+	for key, err := range m.decodingErrors {
+		return nil, fmt.Errorf("store key %q: %w", key, err)
+	}
+	return m.index.Clone(), nil
+}

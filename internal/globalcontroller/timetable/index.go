@@ -1,0 +1,223 @@
+// Package timetable indexes the stored schedules. Every replica maintains an Index, so that a
+// new leader takes it over in constant time (journal/lesson-resource.md).
+package timetable
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"math"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/auth"
+)
+
+type tree = btree.BTreeG[*clusterpb.Schedule]
+
+// The indexes into orders and Index.trees.
+const (
+	byStart = iota
+	byMeeting
+	movedByID
+	deletedByID
+	orderCount
+)
+
+// orders defines each tree: which schedules it holds, and their order.
+var orders = [orderCount]struct {
+	includes func(*clusterpb.Schedule) bool
+	compare  func(a, b *clusterpb.Schedule) int
+}{
+	byStart: {IsListed, func(a, b *clusterpb.Schedule) int {
+		if a.StartUnixMs != b.StartUnixMs {
+			return cmp.Compare(a.StartUnixMs, b.StartUnixMs)
+		}
+		return compareInMeeting(a, b)
+	}},
+	byMeeting:   {IsJoinable, compareInMeeting},
+	movedByID:   {IsMoved, compareIDs},
+	deletedByID: {func(schedule *clusterpb.Schedule) bool { return !IsListed(schedule) }, compareIDs},
+}
+
+func compareInMeeting(a, b *clusterpb.Schedule) int {
+	return cmp.Or(strings.Compare(a.MeetingId, b.MeetingId), cmp.Compare(a.StartUnixMs, b.StartUnixMs), cmp.Compare(a.LessonId, b.LessonId))
+}
+
+func compareIDs(a, b *clusterpb.Schedule) int {
+	return cmp.Or(cmp.Compare(a.LessonId, b.LessonId), strings.Compare(a.MeetingId, b.MeetingId))
+}
+
+// IsListed reports whether the API shows schedule, which may be nil.
+func IsListed(schedule *clusterpb.Schedule) bool {
+	return schedule != nil && schedule.State == clusterpb.ScheduleState_SCHEDULE_STATE_UNSPECIFIED
+}
+
+// IsJoinable reports whether a join can resolve to schedule, which may be nil.
+func IsJoinable(schedule *clusterpb.Schedule) bool {
+	return schedule != nil && schedule.State != clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE
+}
+
+// IsMoved reports whether the lesson ID of schedule differs from its start.
+func IsMoved(schedule *clusterpb.Schedule) bool { return schedule.LessonId != schedule.StartUnixMs }
+
+// Index holds schedules, which must not be modified. It is not safe for concurrent use.
+type Index struct {
+	trees                [orderCount]*tree
+	countsByCallerPrefix map[string]int
+}
+
+// NewIndex returns an index of schedules.
+func NewIndex(schedules ...*clusterpb.Schedule) *Index {
+	index := &Index{countsByCallerPrefix: map[string]int{}}
+	for orderIndex, order := range orders {
+		isLess := func(a, b *clusterpb.Schedule) bool { return order.compare(a, b) < 0 }
+		index.trees[orderIndex] = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+	}
+	for _, schedule := range schedules {
+		index.Put(schedule)
+	}
+	return index
+}
+
+// Clone returns a copy-on-write copy, which may be used concurrently with x.
+func (x *Index) Clone() *Index {
+	clone := &Index{countsByCallerPrefix: maps.Clone(x.countsByCallerPrefix)}
+	for orderIndex, source := range x.trees {
+		clone.trees[orderIndex] = source.Copy()
+	}
+	return clone
+}
+
+// Put adds schedule, or replaces the one with its meeting ID and lesson ID.
+func (x *Index) Put(schedule *clusterpb.Schedule) {
+	x.Delete(schedule.MeetingId, schedule.LessonId)
+	x.countsByCallerPrefix[schedule.CallerPrefix]++
+	for orderIndex, order := range orders {
+		if order.includes(schedule) {
+			x.trees[orderIndex].Load(schedule)
+		}
+	}
+}
+
+// Delete removes a schedule if it exists.
+func (x *Index) Delete(meetingID string, lessonID int64) {
+	if stored := x.FindByID(meetingID, lessonID); stored != nil {
+		x.countsByCallerPrefix[stored.CallerPrefix]--
+		for _, target := range x.trees {
+			target.Delete(stored)
+		}
+	}
+}
+
+// CountAll returns the number of schedules in every state.
+func (x *Index) CountAll() int { return x.trees[byStart].Len() + x.trees[deletedByID].Len() }
+
+// CountByCaller returns the part of CountAll that has callerPrefix.
+func (x *Index) CountByCaller(callerPrefix string) int { return x.countsByCallerPrefix[callerPrefix] }
+
+// FindByID returns a schedule in any state, or nil.
+func (x *Index) FindByID(meetingID string, lessonID int64) *clusterpb.Schedule {
+	pivot := &clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: lessonID, LessonId: lessonID}
+	stored, isFound := x.trees[byMeeting].Get(pivot)
+	if !isFound {
+		stored, _ = x.trees[movedByID].Get(pivot)
+	}
+	return stored
+}
+
+// FindByStart returns the meeting's joinable schedule that starts at startUnixMs, or nil.
+func (x *Index) FindByStart(meetingID string, startUnixMs int64) *clusterpb.Schedule {
+	if next := x.FindNext(meetingID, startUnixMs-1); next.GetStartUnixMs() == startUnixMs {
+		return next
+	}
+	return nil
+}
+
+// FindNext returns the meeting's first joinable schedule that starts after unixMs, or nil.
+func (x *Index) FindNext(meetingID string, unixMs int64) *clusterpb.Schedule {
+	for schedule := range x.scanMeeting(meetingID, unixMs+1) {
+		return schedule
+	}
+	return nil
+}
+
+// FindPrevious returns the meeting's last joinable schedule that starts before unixMs, or nil.
+func (x *Index) FindPrevious(meetingID string, unixMs int64) (previous *clusterpb.Schedule) {
+	x.trees[byMeeting].Descend(&clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: unixMs}, func(schedule *clusterpb.Schedule) bool {
+		if schedule.MeetingId == meetingID {
+			previous = schedule
+		}
+		return false
+	})
+	return previous
+}
+
+func (x *Index) scanMeeting(meetingID string, fromUnixMs int64) iter.Seq[*clusterpb.Schedule] {
+	return func(yield func(*clusterpb.Schedule) bool) {
+		x.trees[byMeeting].Ascend(&clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: fromUnixMs}, func(schedule *clusterpb.Schedule) bool {
+			return schedule.MeetingId == meetingID && yield(schedule)
+		})
+	}
+}
+
+// ScanDeleted yields the schedules that are not listed.
+func (x *Index) ScanDeleted() iter.Seq[*clusterpb.Schedule] { return x.trees[deletedByID].Scan }
+
+// ScanListed yields the listed schedules that request selects, in order of their start and meeting ID.
+func (x *Index) ScanListed(request *clusterpb.ListSchedulesRequest) iter.Seq[*clusterpb.Schedule] {
+	return func(yield func(*clusterpb.Schedule) bool) {
+		pivot, untilUnixMs := &clusterpb.Schedule{StartUnixMs: request.GetFromUnixMs()}, cmp.Or(request.GetUntilUnixMs(), math.MaxInt64)
+		if after := request.GetAfter(); after != nil && after.StartUnixMs >= pivot.StartUnixMs {
+			pivot = &clusterpb.Schedule{StartUnixMs: after.StartUnixMs, MeetingId: after.MeetingId + "\x00"}
+		}
+		candidates := x.scanPrefix(request.GetMeetingIdPrefix(), pivot, untilUnixMs)
+		if meetingID := request.GetMeetingId(); meetingID != "" {
+			if meetingID < pivot.MeetingId {
+				pivot.StartUnixMs++
+			}
+			candidates = x.scanMeeting(meetingID, pivot.StartUnixMs)
+		}
+		count := uint32(0)
+		for schedule := range candidates {
+			if !IsListed(schedule) || !auth.MatchesMeetingPrefix(schedule.MeetingId, request.GetMeetingIdPrefix()) {
+				continue
+			}
+			if count++; schedule.StartUnixMs >= untilUnixMs || !yield(schedule) || count == request.GetLimit() {
+				return
+			}
+		}
+	}
+}
+
+// scanPrefix yields the listed schedules from pivot to untilUnixMs whose meeting ID has prefix. Those with one start
+// are adjacent, so it seeks past the others once it has skipped minSeekDistance of that start.
+func (x *Index) scanPrefix(prefix string, pivot *clusterpb.Schedule, untilUnixMs int64) iter.Seq[*clusterpb.Schedule] {
+	// A seek costs about as much as this many steps.
+	const minSeekDistance = 16
+	return func(yield func(*clusterpb.Schedule) bool) {
+		for next := pivot; next != nil; {
+			first, startUnixMs, skippedCount := next, next.StartUnixMs, 0
+			next = nil
+			x.trees[byStart].Ascend(first, func(schedule *clusterpb.Schedule) bool {
+				switch {
+				case schedule.StartUnixMs >= untilUnixMs:
+					return false
+				case strings.HasPrefix(schedule.MeetingId, prefix):
+					return yield(schedule)
+				case schedule.StartUnixMs != startUnixMs:
+					startUnixMs, skippedCount = schedule.StartUnixMs, 0
+				}
+				if skippedCount++; skippedCount < minSeekDistance {
+					return true
+				}
+				if next = (&clusterpb.Schedule{StartUnixMs: startUnixMs, MeetingId: prefix}); schedule.MeetingId > prefix {
+					next.StartUnixMs++
+				}
+				return false
+			})
+		}
+	}
+}
