@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"mime"
 	"net/http"
+	"net/url"
 	"path"
 	"regexp"
 	"strconv"
@@ -26,6 +27,11 @@ const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss: h
 
 // assetPrefix is followed by a build's version, a slash and a file's path.
 const assetPrefix = "assets/"
+
+const (
+	tokenFragment = "#token="
+	dashboardPath = "/dashboard.html"
+)
 
 var (
 	// referencePattern matches the start of a page's reference to another embedded file.
@@ -46,6 +52,12 @@ type asset struct {
 func NewHandler() http.Handler {
 	assets, version := loadAssets()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Some mail programs encode a link's "#" as "%23".
+		if page, token, isEncoded := strings.Cut(request.URL.Path, tokenFragment); isEncoded && (page == "/" || page == dashboardPath) {
+			writer.Header().Set("Cache-Control", "no-store")
+			http.Redirect(writer, request, page+tokenFragment+url.PathEscape(token), http.StatusSeeOther)
+			return
+		}
 		name, cacheControl := strings.TrimPrefix(request.URL.Path, "/"), "no-cache"
 		if versioned, isVersioned := strings.CutPrefix(name, assetPrefix); isVersioned {
 			var requestedVersion string
@@ -111,9 +123,9 @@ func loadAssets() (assets map[string]*asset, version string) {
 }
 
 // GetMeetingLink returns the page that joins with token. A fragment is never sent to a server or logged.
-func GetMeetingLink(gatewayURL, token string) string { return gatewayURL + "/#token=" + token }
+func GetMeetingLink(gatewayURL, token string) string { return gatewayURL + "/" + tokenFragment + token }
 
 // GetDashboardLink returns the operator's dashboard, signed in with a token for the HTTP API.
 func GetDashboardLink(gatewayURL, apiToken string) string {
-	return gatewayURL + "/dashboard.html#token=" + apiToken
+	return gatewayURL + dashboardPath + tokenFragment + apiToken
 }

@@ -1,5 +1,5 @@
 /** The short side in pixels and the rate in bit/s of each layer. With SVC, a rate includes the lower layers. */
-const LAYERS = [
+export const LAYERS = [
   { size: 180, bitrate: 150_000 },
   { size: 360, bitrate: 500_000 },
   { size: 720, bitrate: 1_200_000 },

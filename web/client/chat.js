@@ -2,6 +2,8 @@
 
 /** The limit of one message's text in UTF-8. */
 export const MAX_CHAT_BYTES = 1000;
+/** Exceeds the messages that one replay can repeat. */
+const MAX_REMEMBERED_KEY_COUNT = 5000;
 
 /** Turns the gateway's chat messages and replays into events, one per message and gap. */
 export class ChatReceiver {
@@ -24,6 +26,8 @@ export class ChatReceiver {
       const key = `${detail.id} ${detail.unix_ms}`;
       if (this.#receivedKeys.has(key)) continue;
       this.#receivedKeys.add(key);
+      const [oldestKey] = this.#receivedKeys;
+      if (this.#receivedKeys.size > MAX_REMEMBERED_KEY_COUNT) this.#receivedKeys.delete(oldestKey);
       this.#target.dispatchEvent(new CustomEvent('chat', { detail }));
     }
   }

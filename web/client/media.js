@@ -1,8 +1,11 @@
 /** @import { Adopt, Answer, Assignment, Offer, ServerMessage, Tile } from './messages.js' */
+/** @import { ConnectionQuality } from './quality.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
+import { LAYERS } from './camera.js';
 import { NetworkFrame } from './network_frame.js';
 import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
+import { QualityMonitor } from './quality.js';
 import { SlotHistory } from './slot_history.js';
 import { assignSlots, getSourceKind } from './sources.js';
 import { IS_FIREFOX, Transport } from './transport.js';
@@ -66,6 +69,7 @@ export class MediaConnection {
   #pollTimer;
   #pathTimer;
   #pathMonitor = new PathMonitor();
+  #qualityMonitor = new QualityMonitor();
   #slotCount;
   #listener;
 
@@ -115,6 +119,19 @@ export class MediaConnection {
   /** @param {number} sourceID */
   getVideoTrack(sourceID) {
     return this.#videoTracks.get(sourceID) ?? null;
+  }
+
+  /** @returns {ConnectionQuality} */
+  getQuality() {
+    const { transport } = this;
+    if (!transport?.isConnected() || transport.isFenced || this.#pathMonitor.isUnresponsive() || this.#isIdleAndLost(transport)) return { uplink: 'none', downlink: 'none' };
+    const { uplink, downlink } = this.#qualityMonitor.quality;
+    return { uplink, downlink: this.tiles.some((tile) => this.suspendedSourceIDs.has(tile.source_id)) ? 'poor' : downlink };
+  }
+
+  /** @param {Transport} transport */
+  #isIdleAndLost(transport) {
+    return transport.peerConnection.connectionState === 'disconnected' && this.#pathMonitor.isSilent();
   }
 
   /** Returns the assignment's entry of the forwarder whose media has stopped, if any. */
@@ -278,13 +295,30 @@ export class MediaConnection {
     if (this.voiceActivity.observeStatistics(statistics, (trackID) => transport.findAudioSourceID(trackID))) queueMicrotask(this.#listener.onChange);
     if (monitor.observeAddressChange(statistics)) this.#handleAddressChange();
     const canReplace = this.#listener.getJoinedDurationMs() > RESUMED_PATH_TIMEOUT_MS;
+    const previousQuality = JSON.stringify(this.getQuality());
     const action = monitor.observe(statistics, canReplace);
+    this.#observeQuality(transport, statistics);
+    if (JSON.stringify(this.getQuality()) !== previousQuality) queueMicrotask(this.#listener.onChange);
     if (monitor.isInterrupted()) this.#listener.sendWhileResuming({ report_silence: transport.getReference() });
-    const isIdleAndLost = transport.peerConnection.connectionState === 'disconnected' && monitor.isSilent() && canReplace;
-    if (action === 'replace' || isIdleAndLost) this.#replaceTransport(false);
+    if (action === 'replace' || (this.#isIdleAndLost(transport) && canReplace)) this.#replaceTransport(false);
     else if (action === 'recovered') this.#listener.onPathRecovered();
     else if (action === 'report') this.#listener.send({ report_silence: transport.getReference() });
     else if (action === 'restart') this.#findPath(transport).catch(() => this.#abandonTransport(transport));
+  }
+
+  /**
+   * @param {Transport} transport
+   * @param {object[]} statistics
+   */
+  #observeQuality(transport, statistics) {
+    // A screen has the rate of a camera's middle layer.
+    const getBitrate = (/** @type {Tile} */ tile) => LAYERS[getSourceKind(tile.source_id) === 'screen' ? 1 : tile.max_layer].bitrate;
+    this.#qualityMonitor.observeStatistics(statistics, {
+      timeMs: performance.now(),
+      requiredUplinkKbps: transport.getRequiredUplinkKbps(),
+      requiredDownlinkKbps: this.tiles.reduce((sum, tile) => sum + getBitrate(tile) / 1000, 0),
+      downlinkKbps: this.estimateKbps,
+    });
   }
 
   /** @param {Transport} transport Has stopped delivering. */

@@ -50,6 +50,11 @@ export class PathMonitor {
     return this.#flowPollCount >= FLOW_POLL_COUNT && this.#silentPollCount >= FLOW_POLL_COUNT;
   }
 
+  /** @returns {boolean} True if the connectivity checks after an interruption have no response either. */
+  isUnresponsive() {
+    return this.isInterrupted() && this.#silentPollCount >= REPORT_POLL_COUNT;
+  }
+
   /** @returns {boolean} True if nothing has arrived for as long as a path with media is given. */
   isSilent() {
     return this.#silentPollCount >= FAILURE_POLL_COUNT;
@@ -68,7 +73,7 @@ export class PathMonitor {
     this.#previousPairs = new Map(pairs.map((pair) => [pair.id, pair]));
     const pollWeight = this.#measurePollWeight();
     if (hasMedia || hasResponse) {
-      const wasReported = this.isInterrupted() && this.#silentPollCount >= REPORT_POLL_COUNT;
+      const wasReported = this.isUnresponsive();
       this.#flowPollCount = hasMedia ? (this.#silentPollCount === 0 ? this.#flowPollCount : 0) + 1 : 0;
       this.#silentPollCount = 0;
       return wasReported ? 'recovered' : null;

@@ -148,11 +148,16 @@ export class MeetingSession extends EventTarget {
     return this.#media.estimateKbps;
   }
 
+  /** The state of the media path in each direction. */
+  get quality() {
+    return this.#media.getQuality();
+  }
+
   /** `speaker.current` while that member is audible, else zero. */
   get audibleSpeakerIndex() {
     const { current: index } = this.speaker;
     const isAudible = this.#media.voiceActivity.isActive(index === this.self?.index ? OWN_SOURCE_ID : getSourceID({ index }, 'microphone'));
-    return isAudible ? index : 0;
+    return isAudible && this.isMediaConnected ? index : 0;
   }
 
   get isMediaConnected() {
@@ -251,11 +256,10 @@ export class MeetingSession extends EventTarget {
   /**
    * Performs a teacher's action. docs/protocol.md lists the actions.
    * @param {string} action
-   * @param {{participantID?: string, policy?: string}} [parameters]
+   * @param {{participantID?: string, policy?: string, lobbyVersion?: number}} [parameters] `admit_all` admits those who waited at lobbyVersion.
    * @returns {Promise<void>} Resolved once the action is durable and the forwarders enforce it. After `end`, no connection is left to confirm that.
    */
-  async moderate(action, { participantID, policy } = {}) {
-    const lobbyVersion = action === 'admit_all' ? this.lobby.version : undefined;
+  async moderate(action, { participantID, policy, lobbyVersion = action === 'admit_all' ? this.lobby.version : undefined } = {}) {
     await this.#requests.queueRequest({ moderate: { action, participant_id: participantID, policy }, lobby_version: lobbyVersion });
     while (this.#isEnforcing && !this.#hasEnded()) await new Promise((resolve) => this.addEventListener('change', resolve, { once: true }));
     if (this.#isEnforcing && action !== 'end') {

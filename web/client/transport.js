@@ -15,6 +15,7 @@ export const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
 /** @type {RTCConfiguration} */
 const CONFIGURATION = { bundlePolicy: 'max-bundle' };
 const AUDIO_SLOT_COUNT = 3;
+const SCREEN_BITRATE = 500_000;
 
 /**
  * Firefox has no SVC. Other browsers name the streams of simulcast only by RID, which a forwarder does not read.
@@ -24,7 +25,7 @@ const AUDIO_SLOT_COUNT = 3;
 const ENCODINGS = {
   microphone: [{ maxBitrate: 32_000 }],
   camera: createCameraEncodings(IS_FIREFOX),
-  screen: [{ maxBitrate: 500_000, maxFramerate: 10 }],
+  screen: [{ maxBitrate: SCREEN_BITRATE, maxFramerate: 10 }],
 };
 
 /** The gateway ignores these lines. They are half of an offer, which a slow uplink must carry before the join. */
@@ -203,6 +204,11 @@ export class Transport {
   /** @param {number} layerCount */
   setCameraLayerCount(layerCount) {
     this.#camera.setDemand(layerCount);
+  }
+
+  /** @returns {number} The rate of the video that is published and watched. */
+  getRequiredUplinkKbps() {
+    return (this.#camera.getRequiredBitrate() + (this.#senders.get('screen')?.track ? SCREEN_BITRATE : 0)) / 1000;
   }
 
   async #probeUplink() {

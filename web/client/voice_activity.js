@@ -27,10 +27,12 @@ export class VoiceActivity {
   observeStatistics(statistics, findSourceID) {
     const previous = this.#remainingCounts;
     const current = new Map([...previous].filter(([, count]) => count > 1).map(([sourceID, count]) => [sourceID, count - 1]));
+    const previousEnergies = this.#energies;
+    this.#energies = new Map();
     for (const { id = '', type, trackIdentifier, totalAudioEnergy: energy } of statistics) {
       if (energy === undefined) continue;
       const sourceID = type === 'media-source' ? OWN_SOURCE_ID : findSourceID(trackIdentifier);
-      if (sourceID !== undefined && energy - (this.#energies.get(id) ?? energy) > MIN_SPEECH_ENERGY) current.set(sourceID, HOLD_INTERVAL_COUNT);
+      if (sourceID !== undefined && energy - (previousEnergies.get(id) ?? energy) > MIN_SPEECH_ENERGY) current.set(sourceID, HOLD_INTERVAL_COUNT);
       this.#energies.set(id, energy);
     }
     this.#remainingCounts = current;

@@ -1,3 +1,4 @@
+import { storeToken, takeToken } from '../page/credential.js';
 import { findElement, setVisible } from '../page/dom.js';
 import { API, APIError } from './api.js';
 import { FleetView, renderProviderGroups } from './fleet.js';
@@ -8,7 +9,7 @@ const POLL_INTERVAL_MS = 1000;
 
 const connectionBadge = findElement('#connection', HTMLElement);
 const fleetElement = findElement('#fleet', HTMLElement);
-const token = new URLSearchParams(location.hash.slice(1)).get('token');
+const token = takeToken();
 let isSignedIn = Boolean(token);
 
 /**
@@ -50,8 +51,8 @@ function startDashboard(api) {
 
 findElement('#sign-in', HTMLFormElement).addEventListener('submit', (event) => {
   event.preventDefault();
-  location.hash = new URLSearchParams({ token: findElement('#token', HTMLInputElement).value.trim() }).toString();
+  storeToken(findElement('#token', HTMLInputElement).value.trim());
+  location.reload();
 });
-addEventListener('hashchange', () => location.reload());
 setVisible('#sign-in', !isSignedIn);
 if (token) startDashboard(new API(token));

@@ -34,6 +34,7 @@ export class ChatPanel {
   /** Only the reader's scrolling changes it. The log's height also changes with the outbox and the window. */
   #isFollowing = true;
   #lastScrollTop = 0;
+  #lastSize = '';
   #session;
 
   /**
@@ -46,6 +47,10 @@ export class ChatPanel {
     this.#readUnixMs = readUnixMs;
     for (const { text, chatID } of outbox) this.#markUnsent(this.#addOutboxRow(text), text, chatID, 'Not sent.');
     this.#log.addEventListener('scroll', () => this.#observeScrolling());
+    handleClick('#chat-unread', () => {
+      this.#log.focus();
+      this.#scrollToEnd();
+    });
     new ResizeObserver(() => this.#followLog()).observe(this.#log);
     session.addEventListener('chat', (event) => this.#addMessage(/** @type {CustomEvent<ChatMessage>} */ (event).detail));
     session.addEventListener('chatgap', () => this.#newEntries.push(cloneTemplate('#chat-gap-template')));
@@ -77,11 +82,16 @@ export class ChatPanel {
     this.#input.disabled = findElement('#chat-form button', HTMLButtonElement).disabled = isDisabled;
     this.#input.placeholder = isDisabled ? 'The chat is turned off' : 'Message everyone';
     if (this.#newEntries.length > 0) this.#appendEntries();
-    if (!this.#panel.hidden) {
+    this.#renderUnreadCount();
+  }
+
+  /** A message is read once the open log has been at its end. */
+  #renderUnreadCount() {
+    if (!this.#panel.hidden && this.#isFollowing) {
       this.#readUnixMs = Math.max(this.#readUnixMs, this.#newestUnixMs);
-      if (this.#unreadCount > 0) this.#scrollToEnd();
       this.#unreadCount = 0;
     }
+    setVisible('#chat-unread', this.#unreadCount > 0);
     setText('#chat .badge', this.#unreadCount > 0 ? String(this.#unreadCount) : '');
   }
 
@@ -150,7 +160,7 @@ export class ChatPanel {
     setText('.text', message.text, element);
     this.#newEntries.push(element);
     this.#newestUnixMs = Math.max(this.#newestUnixMs, message.unix_ms);
-    if (this.#panel.hidden && message.unix_ms > this.#readUnixMs && message.participant_id !== this.#session.self?.id) this.#unreadCount++;
+    if (message.unix_ms > this.#readUnixMs && message.participant_id !== this.#session.self?.id) this.#unreadCount++;
     for (const { row, text, chatID } of this.#listOutbox()) if (chatID === message.id && text === message.text) this.#removeRow(row);
   }
 
@@ -166,10 +176,12 @@ export class ChatPanel {
   }
 
   #observeScrolling() {
-    const { scrollHeight, scrollTop, clientHeight } = this.#log;
+    const { scrollHeight, scrollTop, clientHeight, clientWidth } = this.#log;
+    const size = `${clientWidth}x${clientHeight}`;
     if (scrollHeight - scrollTop - clientHeight < FOLLOW_DISTANCE_PIXELS) this.#isFollowing = true;
-    else if (scrollTop < this.#lastScrollTop) this.#isFollowing = false;
-    this.#lastScrollTop = scrollTop;
+    else if (scrollTop < this.#lastScrollTop && size === this.#lastSize) this.#isFollowing = false;
+    [this.#lastScrollTop, this.#lastSize] = [scrollTop, size];
+    this.#renderUnreadCount();
   }
 
   #followLog() {

@@ -2,7 +2,7 @@
 /** @import { LocalDevices } from './devices.js' */
 
 import { DEVICE_KINDS } from './devices.js';
-import { attachTrack, findElement, handleClick, renderDeviceButton, setText, setVisible } from './dom.js';
+import { attachTrack, findElement, handleClick, renderToggle, setText, setVisible } from './dom.js';
 
 /**
  * Shows the preview until the participant presses Join.
@@ -17,7 +17,7 @@ export function runDeviceCheck(devices, picker, canPublish) {
     attachTrack(video, devices.tracks.camera);
     setVisible('#preview .placeholder', !devices.tracks.camera);
     setText('#preview .placeholder', devices.isStarting('camera') ? 'Your camera is starting…' : 'Your camera is off');
-    for (const kind of DEVICE_KINDS) renderDeviceButton(`#preview-${kind}`, devices.tracks[kind] !== null, devices.isStarting(kind));
+    for (const kind of DEVICE_KINDS) renderToggle(`#preview-${kind}`, devices.isRequested(kind), devices.isStarting(kind));
   };
   render();
   devices.addEventListener('change', render);

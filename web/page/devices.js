@@ -39,7 +39,7 @@ export class LocalDevices extends EventTarget {
 
   /** @returns {DevicePreferences} */
   getPreferences() {
-    const describe = (/** @type {DeviceKind} */ kind) => ({ isOn: this.#isRequested(kind), deviceID: this.deviceIDs[kind] });
+    const describe = (/** @type {DeviceKind} */ kind) => ({ isOn: this.isRequested(kind), deviceID: this.deviceIDs[kind] });
     return { microphone: describe('microphone'), camera: describe('camera') };
   }
 
@@ -48,11 +48,11 @@ export class LocalDevices extends EventTarget {
     return this.#pendingStarts.has(kind);
   }
 
-  /** @param {SourceKind} kind A source that is starting is shown as off, so the press asks for what is in progress. */
+  /** @param {SourceKind} kind A source that is starting is shown as on, so the press cancels its start. */
   toggle(kind) {
-    if (!this.tracks[kind]) this.chosenKinds.add(kind);
-    if (this.tracks[kind]) this.stop(kind);
-    else if (!this.isStarting(kind)) this.#start(kind);
+    if (this.isRequested(kind)) return this.stop(kind);
+    this.chosenKinds.add(kind);
+    this.#start(kind);
   }
 
   /**
@@ -62,16 +62,16 @@ export class LocalDevices extends EventTarget {
    */
   selectDevice(kind, deviceID) {
     this.deviceIDs[kind] = deviceID;
-    if (this.#isRequested(kind)) this.#start(kind);
+    if (this.isRequested(kind)) this.#start(kind);
   }
 
   /** @param {SourceKind} kind */
   stop(kind) {
-    if (this.#isRequested(kind)) this.#finishRequest(kind, null, '');
+    if (this.isRequested(kind)) this.#finishRequest(kind, null, '');
   }
 
   /** @param {SourceKind} kind */
-  #isRequested(kind) {
+  isRequested(kind) {
     return this.tracks[kind] !== null || this.isStarting(kind);
   }
 
@@ -80,6 +80,7 @@ export class LocalDevices extends EventTarget {
     const request = {};
     const isNewest = () => this.#pendingStarts.get(kind) === request;
     this.#pendingStarts.set(kind, request);
+    this.problems[kind] = '';
     this.dispatchEvent(new Event('change'));
     try {
       const [track] = (await this.#captureStream(kind)).getTracks();

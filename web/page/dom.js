@@ -55,45 +55,21 @@ export function setPressed(selector, isPressed, root) {
 
 /**
  * @param {string} selector
- * @param {() => unknown} handler A rejection is shown as a notice.
+ * @param {(event: MouseEvent) => unknown} handler A rejection is shown as a notice.
  * @param {ParentNode} [root]
  */
 export function handleClick(selector, handler, root) {
-  findElement(selector, HTMLButtonElement, root).addEventListener('click', () => runAction(handler));
+  findElement(selector, HTMLButtonElement, root).addEventListener('click', (event) => runAction(() => handler(event)));
 }
 
 /**
  * @param {string} selector
  * @param {boolean} isOn
- * @param {boolean} isStarting
+ * @param {boolean} isBusy A change of the state is in progress.
  */
-export function renderDeviceButton(selector, isOn, isStarting) {
+export function renderToggle(selector, isOn, isBusy) {
   setPressed(selector, isOn);
-  findElement(selector, HTMLButtonElement).ariaBusy = String(isStarting);
-}
-
-const DOUBLE_CLICK_INTERVAL_MS = 500;
-const DOUBLE_CLICK_DISTANCE_PIXELS = 10;
-
-/** The first half of a double click may move another button under the pointer, such as the next student's Admit. */
-export function ignoreMisplacedClicks() {
-  /** @type {{event: MouseEvent, button: Element | null} | null} */
-  let first = null;
-  /** @param {MouseEvent} event */
-  const checkClick = (event) => {
-    // A click from the keyboard has no count.
-    if (event.detail === 0) return;
-    const button = /** @type {Element} */ (event.target).closest('button');
-    const isRepeated = first !== null && Math.hypot(event.x - first.event.x, event.y - first.event.y) < DOUBLE_CLICK_DISTANCE_PIXELS &&
-      (event.detail > 1 || event.timeStamp - first.event.timeStamp < DOUBLE_CLICK_INTERVAL_MS);
-    if (isRepeated && button !== first?.button) {
-      event.preventDefault();
-      event.stopPropagation();
-    } else {
-      first = { event, button };
-    }
-  };
-  document.addEventListener('click', checkClick, { capture: true });
+  findElement(selector, HTMLButtonElement).ariaBusy = String(isBusy);
 }
 
 /** @param {() => unknown} action A failure is shown as a notice. */
@@ -164,6 +140,8 @@ export class KeyedList {
       // The focus would fall to the page's body.
       const heading = element.contains(document.activeElement) && element.closest('aside, main')?.querySelector('[tabindex="-1"]');
       if (heading instanceof HTMLElement) heading.focus({ preventScroll: true });
+      // A live track keeps its media element and that element's player alive, and Chromium permits 1,000 players.
+      for (const video of element.querySelectorAll('video')) attachTrack(video, null);
       element.remove();
     }
     this.#elements = elements;

@@ -1,6 +1,6 @@
 // What a participant reads about a failure. The messages of the service and of the browser are for developers.
 
-import { SignalingError } from '../client/galemeet.js';
+import { SignalingError } from '../client/connection.js';
 
 /** An error whose message is written for the participant. */
 export class PageError extends Error {}
@@ -20,6 +20,13 @@ const TEXTS_BY_CODE = {
   outcome_unknown: 'The connection was lost before that was confirmed. Check whether it took effect.',
   forbidden: 'That is not allowed in this class at the moment.',
 };
+
+export const UNCONFIRMED_ACTION_TEXT = 'This was not confirmed and may not have taken effect. Check it, and repeat it if necessary.';
+
+/** @param {unknown} error */
+export function describeFailedAction(error) {
+  return error instanceof SignalingError && error.code === 'outcome_unknown' ? UNCONFIRMED_ACTION_TEXT : `This was not done. ${describeError(error, 'Please try again.')}`;
+}
 
 /**
  * @param {Error | null} error The cause of a session's end.

@@ -4,12 +4,15 @@
 
 import { MeetingSession } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
+import { ActionTracker } from './actions.js';
 import { ChatPanel } from './chat.js';
+import { startClickGuard, trackDisplacements } from './click_guard.js';
 import { Controls } from './controls.js';
+import { takeToken } from './credential.js';
 import { runDeviceCheck } from './device_check.js';
 import { DevicePicker } from './device_picker.js';
 import { LocalDevices } from './devices.js';
-import { findElement, handleClick, ignoreMisplacedClicks, setText, setVisible } from './dom.js';
+import { findElement, handleClick, setText, setVisible } from './dom.js';
 import { describeEnd } from './errors.js';
 import { getSlotLayers } from './layout.js';
 import { decodeClaims, findLinkProblem } from './link.js';
@@ -46,9 +49,10 @@ function showEnd(reason, rejoinLabel) {
  * @param {LocalDevices} devices
  * @param {DevicePicker} picker
  * @param {SavedState | null} saved
- * @param {boolean} canPublish
+ * @param {string} role
+ * @param {ActionTracker} actions
  */
-async function runMeeting(token, devices, picker, saved, canPublish) {
+async function runMeeting(token, devices, picker, saved, role, actions) {
   const slotLayers = getSlotLayers(getScreenLimits());
   const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers, suspended: saved?.meeting?.session });
   // The browser's console and the tests read the session's statistics.
@@ -62,7 +66,7 @@ async function runMeeting(token, devices, picker, saved, canPublish) {
     // Animation frames stop in a background tab, where audio must still follow the session.
     setTimeout(render);
   };
-  const teacherControls = new TeacherControls(session, requestRender);
+  const teacherControls = new TeacherControls(session, actions);
   const stage = new Stage(session, devices, requestRender);
   const chatPanel = new ChatPanel(session, saved?.chat);
   const views = [
@@ -70,15 +74,17 @@ async function runMeeting(token, devices, picker, saved, canPublish) {
     stage,
     new PeoplePanel(session, stage, (memberID) => teacherControls.openMemberActions(memberID)),
     chatPanel,
-    new Controls(session, devices, picker, requestRender, canPublish),
+    new Controls(session, devices, picker, requestRender, role, actions),
     teacherControls,
   ];
   const render = () => {
     // After the end, the flag stays set and nothing is rendered again.
     if (session.state === 'ended') return endMeeting();
     isRenderPending = false;
-    renderStatus(session, teacherControls.isApplying());
-    for (const view of views) view.render();
+    trackDisplacements(() => {
+      renderStatus(session, teacherControls.isApplying());
+      for (const view of views) view.render();
+    });
   };
   const endMeeting = () => {
     const preferences = devices.getPreferences();
@@ -93,8 +99,8 @@ async function runMeeting(token, devices, picker, saved, canPublish) {
     chat: chatPanel.getSavedChat(),
     meeting: session.isLeaving || session.state === 'ended' ? undefined : { session: session.suspend() },
   });
-  session.addEventListener('change', requestRender);
-  devices.addEventListener('change', requestRender);
+  for (const model of [session, devices, actions]) model.addEventListener('change', requestRender);
+  render();
   showScreen('meeting');
   findElement('#meeting-title', HTMLElement).focus();
   publishDevices(session, devices);
@@ -102,20 +108,20 @@ async function runMeeting(token, devices, picker, saved, canPublish) {
 }
 
 async function runPage() {
-  const token = new URLSearchParams(location.hash.slice(1)).get('token') ?? '';
-  ignoreMisplacedClicks();
+  const token = takeToken();
+  // Without the signature, the claims identify the link and are no credential.
+  const [, owner = ''] = token.split('.');
+  startClickGuard();
   handleClick('#rejoin', () => location.reload());
-  addEventListener('hashchange', () => location.reload());
-  // A page from the back-forward cache has given its session up.
-  addEventListener('pageshow', (event) => event.persisted && location.reload());
   addEventListener('pagehide', () => {
     const state = suspendPage();
-    if (state) saveState(token, state);
+    if (state) saveState(owner, state);
   });
   const claims = decodeClaims(token);
   if (!claims?.meeting) return showEnd('Open the complete meeting link that your school gave you.', '');
   if (!globalThis.RTCPeerConnection || !navigator.mediaDevices) return showEnd('This browser cannot join a class. Open the link in a current Chrome, Edge or Firefox.', '');
-  const saved = takeState(token);
+  const saved = takeState(owner);
+  const actions = new ActionTracker(owner);
   suspendPage = () => saved;
   // A running session outlives its token.
   const problem = saved?.meeting ? null : await findLinkProblem(token, claims);
@@ -135,7 +141,7 @@ async function runPage() {
     showScreen('device-check');
     await runDeviceCheck(devices, picker, canPublish);
   }
-  await runMeeting(token, devices, picker, saved, canPublish);
+  await runMeeting(token, devices, picker, saved, claims.role, actions);
 }
 
 await runPage();

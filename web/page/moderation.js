@@ -1,8 +1,10 @@
 /** @import { LobbyParticipant, Member } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
+/** @import { ActionTracker } from './actions.js' */
 
 import { canPublish } from '../client/galemeet.js';
-import { cloneTemplate, findElement, handleClick, KeyedList, runAction, setText, setVisible, showNotice } from './dom.js';
+import { REACTION_TIME_MS, recordStateChange } from './click_guard.js';
+import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible, showNotice } from './dom.js';
 import { getDisplayName } from './names.js';
 
 /** Each setting, with the actions that turn it on and off. */
@@ -15,27 +17,54 @@ const SETTING_ACTIONS = /** @type {const} */ ([
   ['screens_disabled', 'disable_screens', 'enable_screens'],
 ]);
 
-/** @typedef {{action: string, label: string, isDestructive?: boolean}} Choice */
+/** @type {Record<string, string>} */
+const ACTION_LABELS = {
+  mute: 'Mute',
+  allow_to_speak: 'Allow to speak',
+  lower_hand: 'Lower hand',
+  stop_video: 'Stop video',
+  remove: 'Remove',
+  ban: 'Remove and ban',
+  unban: 'Lift ban',
+  admit: 'Admit',
+  admit_all: 'Admit all',
+  end: 'End for all',
+  mute_all: 'Mute all students',
+  unmute_all: 'Let all students speak',
+  enable_lobby: 'Turn on the lobby',
+  disable_lobby: 'Turn off the lobby',
+  lock: 'Lock the meeting',
+  unlock: 'Unlock the meeting',
+  disable_chat: 'Turn off the students’ chat',
+  enable_chat: 'Allow the students’ chat',
+  disable_cameras: 'Turn off the students’ cameras',
+  enable_cameras: 'Allow the students’ cameras',
+  disable_screens: 'Let only teachers share screens',
+  enable_screens: 'Let students share screens',
+  set_teacher_absence: 'Change what happens if no teacher is left',
+};
+const DESTRUCTIVE_ACTIONS = ['remove', 'ban', 'end'];
+const KEY_PREFIX = 'moderate';
 
 /** A teacher's settings, lobby and actions on members. The servers enforce them. */
 export class TeacherControls {
   #absenceSelect = findElement('#setting-teacher_absence', HTMLSelectElement);
   #lobbyRows = this.#createList('lobby', { '.admit': 'admit', '.deny': 'remove' });
   #bannedRows = this.#createList('banned', { '.unban': 'unban' });
-  /** Counts the actions that are not enforced yet. */
-  #pendingActionCount = 0;
+  /** @type {{version?: number, timeMs: number}[]} The renderings of the lobby, from the newest that the teacher can have noticed. */
+  #lobbyHistory = [];
   #announcedLobbyCount = 0;
   /** @type {Set<string>} */
   #announcedHandIDs = new Set();
   #session;
-  #requestRender;
+  #actions;
 
   /**
    * @param {MeetingSession} session
-   * @param {() => void} requestRender
+   * @param {ActionTracker} actions
    */
-  constructor(session, requestRender) {
-    this.#requestRender = requestRender;
+  constructor(session, actions) {
+    this.#actions = actions;
     this.#session = session;
     for (const [name, enableAction, disableAction] of SETTING_ACTIONS) {
       const checkbox = findElement(`#setting-${name}`, HTMLInputElement);
@@ -46,31 +75,42 @@ export class TeacherControls {
       });
     }
     this.#absenceSelect.addEventListener('change', () => this.#moderate('set_teacher_absence', { policy: this.#absenceSelect.value }));
-    handleClick('#admit-all', () => this.#moderate('admit_all'));
-    handleClick('#end-meeting', () => this.#openDialog('End the meeting for everyone?', [{ action: 'end', label: 'End for all', isDestructive: true }]));
+    handleClick('#admit-all', ({ timeStamp }) => this.#moderate('admit_all', { lobbyVersion: this.#trimLobbyHistory(timeStamp)[0]?.version }));
+    // A closed tab has no later page that could report the action.
+    addEventListener('beforeunload', (event) => this.isApplying() && event.preventDefault());
+    handleClick('#end-meeting', () => this.#openDialog('End the meeting for everyone?', ['end']));
   }
 
   isApplying() {
-    return this.#pendingActionCount > 0;
+    return this.#actions.isPending(KEY_PREFIX);
   }
 
   render() {
     const { self, settings, lobby, bans } = this.#session;
     setVisible('#teacher-controls', self?.role === 'teacher');
-    if (this.#pendingActionCount === 0) {
+    if (!this.isApplying()) {
       for (const [name] of SETTING_ACTIONS) {
-        Object.assign(findElement(`#setting-${name}`, HTMLInputElement), { checked: settings[name] ?? false, indeterminate: false });
+        const [checkbox, checked] = [findElement(`#setting-${name}`, HTMLInputElement), settings[name] ?? false];
+        if (checkbox.checked !== checked && !checkbox.indeterminate && checkbox.offsetParent) recordStateChange(checkbox);
+        Object.assign(checkbox, { checked, indeterminate: false });
       }
       this.#absenceSelect.value = settings.teacher_absence ?? 'continue';
     }
     if (lobby.count > this.#announcedLobbyCount) showNotice(`${lobby.count} waiting in the lobby.`);
     this.#announcedLobbyCount = lobby.count;
     if (self?.role === 'teacher') this.#announceRaisedHands();
+    this.#lobbyHistory = lobby.count > 0 ? [...this.#trimLobbyHistory(performance.now()), { version: lobby.version, timeMs: performance.now() }] : [];
     setVisible('#lobby', lobby.count > 0);
     setText('#lobby-title', `Lobby (${lobby.count})`);
     this.#lobbyRows.render(lobby.participants ?? [], updateName);
     setVisible('#bans', bans.length > 0);
     this.#bannedRows.render(bans, updateName);
+  }
+
+  /** @param {number} nowMs */
+  #trimLobbyHistory(nowMs) {
+    const noticedCount = this.#lobbyHistory.filter(({ timeMs }) => nowMs - timeMs >= REACTION_TIME_MS).length;
+    return this.#lobbyHistory.slice(Math.max(noticedCount - 1, 0));
   }
 
   #announceRaisedHands() {
@@ -87,23 +127,23 @@ export class TeacherControls {
     const member = members.find(({ id }) => id === memberID);
     if (!member) return;
     const choices = [
-      canPublish(member, 'microphone', settings) ? { action: 'mute', label: 'Mute' } : { action: 'allow_to_speak', label: 'Allow to speak' },
-      ...(member.hand_order ? [{ action: 'lower_hand', label: 'Lower hand' }] : []),
-      ...(member.camera || member.screen ? [{ action: 'stop_video', label: 'Stop video' }] : []),
-      { action: 'remove', label: 'Remove', isDestructive: true },
-      { action: 'ban', label: 'Remove and ban', isDestructive: true },
+      canPublish(member, 'microphone', settings) ? 'mute' : 'allow_to_speak',
+      ...(member.hand_order ? ['lower_hand'] : []),
+      ...(member.camera || member.screen ? ['stop_video'] : []),
+      'remove',
+      'ban',
     ];
     this.#openDialog(getDisplayName(member), choices, member);
   }
 
   /**
    * @param {string} title
-   * @param {Choice[]} choices
+   * @param {string[]} choices Keys of ACTION_LABELS.
    * @param {Member} [participant]
    */
   #openDialog(title, choices, participant) {
-    const buttons = choices.map(({ action, label, isDestructive }) => {
-      const button = Object.assign(document.createElement('button'), { value: action, textContent: label, className: isDestructive ? 'danger' : '' });
+    const buttons = choices.map((action) => {
+      const button = Object.assign(document.createElement('button'), { value: action, textContent: ACTION_LABELS[action], className: DESTRUCTIVE_ACTIONS.includes(action) ? 'danger' : '' });
       button.addEventListener('click', () => this.#moderate(action, { participant }));
       return button;
     });
@@ -127,14 +167,11 @@ export class TeacherControls {
 
   /**
    * @param {string} action
-   * @param {{participant?: LobbyParticipant, policy?: string}} [parameters]
+   * @param {{participant?: LobbyParticipant, policy?: string, lobbyVersion?: number}} [parameters]
    */
-  async #moderate(action, { participant, policy } = {}) {
-    this.#pendingActionCount++;
-    this.#requestRender();
-    await runAction(() => this.#session.moderate(action, { participantID: participant?.id, policy }));
-    this.#pendingActionCount--;
-    this.#requestRender();
+  #moderate(action, { participant, ...parameters } = {}) {
+    const description = { key: `${KEY_PREFIX} ${action} ${participant?.id ?? ''}`, label: ACTION_LABELS[action], name: participant && getDisplayName(participant) };
+    return this.#actions.runAction(description, () => this.#session.moderate(action, { participantID: participant?.id, ...parameters }));
   }
 }
 

@@ -1,10 +1,15 @@
 /** @import { MeetingSession } from '../client/session.js' */
 
+import { QUALITIES } from '../client/quality.js';
 import { findElement, setText } from './dom.js';
 
-/** Below these estimates, the main tile cannot have its top layer, or its middle layer. */
-const GOOD_ESTIMATE_KBPS = 1400;
-const FAIR_ESTIMATE_KBPS = 600;
+/** By quality, and by the direction that has it. */
+const QUALITY_TEXTS = {
+  good: { both: 'Connection: good' },
+  fair: { both: 'Connection: fair', uplink: 'Connection: fair when sending', downlink: 'Connection: fair when receiving' },
+  poor: { both: 'Connection: poor', uplink: 'Connection: poor when sending', downlink: 'Connection: poor when receiving' },
+  none: { both: 'Connection: interrupted' },
+};
 
 /**
  * @param {MeetingSession} session
@@ -14,9 +19,9 @@ export function renderStatus(session, isApplying) {
   setText('#status', isApplying && session.state === 'joined' ? 'Applying your change…' : describeState(session));
   // Until the join, there are no tiles, and the state takes their space.
   findElement('#meeting', HTMLElement).classList.toggle('outside', !session.self);
-  const quality = getQuality(session);
+  const { quality, text } = describeQuality(session);
   findElement('#quality', HTMLElement).dataset.quality = quality;
-  setText('#quality span', `Connection: ${quality}`);
+  setText('#quality span', text);
 }
 
 /** @param {MeetingSession} session */
@@ -31,13 +36,14 @@ function describeState(session) {
     case 'reconnecting':
       return 'Reconnecting…';
     default:
-      return session.isMediaConnected ? '' : 'Connecting audio and video…';
+      return session.quality.downlink === 'none' ? 'Connecting audio and video…' : '';
   }
 }
 
-/** @param {MeetingSession} session */
-function getQuality({ isMediaConnected, estimateKbps }) {
-  if (!isMediaConnected) return 'none';
-  if (estimateKbps === 0 || estimateKbps >= GOOD_ESTIMATE_KBPS) return 'good';
-  return estimateKbps >= FAIR_ESTIMATE_KBPS ? 'fair' : 'poor';
+/** @param {MeetingSession} session The worst of its signaling, uplink and downlink counts. */
+function describeQuality({ state, quality: { uplink, downlink } }) {
+  const quality = state === 'joined' ? QUALITIES[Math.max(QUALITIES.indexOf(uplink), QUALITIES.indexOf(downlink))] : 'none';
+  /** @type {{both: string, uplink?: string, downlink?: string}} */
+  const texts = QUALITY_TEXTS[quality];
+  return { quality, text: (uplink !== downlink && texts[uplink === quality ? 'uplink' : 'downlink']) || texts.both };
 }

@@ -28,13 +28,22 @@ test('the meeting page handles slow, denied, missing and unplugged devices, and 
     await page.waitForFunction(() => globalThis.session?.state === 'joined');
   };
 
-  await context.test('slow devices are sent, whatever was pressed and in whatever order they start', async (subtest) => {
-    const page = await openDeviceCheck(subtest, 'slow', { isSlow: true });
+  await context.test('a press keeps a starting device off, on the device check and in the meeting', async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'canceled', { isSlow: true });
     await page.click('#preview-camera');
-    await page.click('#preview-microphone');
+    await pressJoin(page);
+    await page.click('#microphone');
+    await page.evaluate(() => devices.heldRequests.forEach((resolve) => resolve()));
+    await page.waitForFunction(() => devices.tracks.length === 2);
+    await page.evaluate(() => session.setHand(true));
+    assert.deepEqual(await page.evaluate(() => [...devices.tracks.map((track) => track.readyState), Boolean(session.self.microphone || session.self.camera)]), ['ended', 'ended', false]);
+  });
+
+  await context.test('slow devices are shown as on, and are sent in whatever order they start', async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'slow', { isSlow: true });
     await page.select('#microphone-choice', 'headset');
     await pressJoin(page);
-    await page.waitForSelector('#camera[aria-pressed="false"][aria-busy="true"]');
+    await page.waitForSelector('#camera[aria-pressed="true"][aria-busy="true"]');
     await page.evaluate(() => devices.heldRequests.reverse().forEach((resolve, index) => setTimeout(resolve, 100 * index)));
     await page.waitForFunction(() => devices.tracks.length === 3 && session.self.microphone && session.self.camera);
     for (const kind of ['audio', 'video']) await waitForSentPackets(page, kind);

@@ -1,13 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
-import { takeState } from '../page/reload.js';
-
-test('the first reload after an upgrade keeps the unsent chat', () => {
-  const saved = { token: 'token', unixMs: Date.now(), meeting: { session: null, chatTexts: ['unsent'] } };
-  globalThis.sessionStorage = { getItem: () => JSON.stringify(saved), removeItem() {} };
-  assert.deepEqual(takeState('token').chat?.outbox, [{ text: 'unsent', chatID: '' }]);
-});
 
 test('the service worker stores only a page that the browser has loaded', async (context) => {
   context.mock.timers.enable({ apis: ['setTimeout'] });

@@ -1,5 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { REACTION_TIME_MS } from '../page/click_guard.js';
 import { joinMeeting, launchChromium, openPage, waitForText, waitForVideo } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 import { joinWithoutMedia } from './support/members.js';
@@ -27,6 +29,7 @@ test("a teacher's controls act once, on the right student, and say when they are
     assert.ok(await teacher.$eval('#lobby-list .name', (name) => name.scrollWidth <= name.clientWidth && name.scrollHeight <= name.clientHeight + 1));
     for (const selector of ['.admit', '.deny']) {
       const [firstID, ...expectedIDs] = await listLobbyIDs();
+      await sleep(REACTION_TIME_MS);
       await teacher.hover(`#lobby-list ${selector}`);
       for (const clickCount of [1, 2]) {
         await teacher.mouse.down({ clickCount });

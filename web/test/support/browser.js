@@ -93,8 +93,8 @@ export async function joinMeeting(browser, link, preparePage) {
   const page = await openPage(browser, link, preparePage);
   await page.waitForSelector('#join', { visible: true });
   if (await page.$eval('#preview', (preview) => !preview.hidden)) {
-    await page.waitForSelector('#preview-camera[aria-pressed="true"]');
-    await page.waitForSelector('#preview-microphone[aria-pressed="true"]');
+    await page.waitForSelector('#preview-camera[aria-pressed="true"][aria-busy="false"]');
+    await page.waitForSelector('#preview-microphone[aria-pressed="true"][aria-busy="false"]');
   }
   await page.click('#join');
   return page;
