@@ -18,37 +18,46 @@ paths:
         content:
           application/json:
             schema:
-              type: object
-              additionalProperties: false
-              required: [meeting_id, participant_id]
+              allOf: [{$ref: "#/components/schemas/TokenOptions"}, {$ref: "#/components/schemas/TokenHolder"}]
+              unevaluatedProperties: false
+              required: [meeting_id]
               properties:
                 meeting_id: {$ref: "#/components/schemas/ID"}
-                participant_id: {$ref: "#/components/schemas/ID"}
-                role: {$ref: "#/components/schemas/Role"}
-                name: {type: string, description: Display name of at most 128 bytes.}
-                lifetime_s: {type: integer, minimum: 1, maximum: 604800, default: 7200, description: "Counts from now, or from a later not_before."}
-                not_before: {type: string, format: date-time, description: "The token is refused before this time, at most a year ahead."}
-                declared_size: {type: integer, minimum: 0, maximum: 5000, description: Expected member count.}
-                zone: {type: string, description: The only zone in which the meeting may start.}
-                lobby: {type: boolean, description: Wait in the lobby until a teacher is present.}
       responses:
         "200":
           description: The token, and a link to the meeting page.
           content:
             application/json:
-              schema:
-                type: object
-                required: [token, expires_at, link]
-                properties:
-                  token: {type: string}
-                  expires_at: {type: string, format: date-time}
-                  link: {type: string, format: uri}
+              schema: {$ref: "#/components/schemas/IssuedToken"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/meetings/{meeting_id}/tokens:
+    parameters: [{$ref: "#/components/parameters/MeetingID"}]
+    post:
+      operationId: issueClassTokens
+      tags: [meetings]
+      summary: Issue the tokens of a whole class, in a body of at most 1 MiB. If one participant is invalid or repeated, none is issued.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TokenOptions"
+              unevaluatedProperties: false
+              required: [participants]
+              properties:
+                participants: {type: array, minItems: 1, maxItems: 5000, description: "At most 1,000 are teachers.", items: {$ref: "#/components/schemas/TokenHolder", unevaluatedProperties: false}}
+      responses:
+        "200":
+          description: The tokens, in the order of participants.
+          content:
+            application/json:
+              schema: {type: object, properties: {tokens: {type: array, items: {$ref: "#/components/schemas/IssuedToken"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings:
     get:
       operationId: listMeetings
       tags: [meetings]
-      summary: List the meetings that have members, in order of their ID.
+      summary: List the meetings that have members. A meeting has one entry for each of its running lessons.
       parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
       responses:
         "200":
@@ -65,6 +74,7 @@ paths:
                       type: object
                       properties:
                         id: {$ref: "#/components/schemas/ID"}
+                        lesson_id: {$ref: "#/components/schemas/LessonID", description: Absent for an unscheduled lesson.}
                         zone: {type: string}
                         member_count: {type: integer}
                         owner_gateway: {type: string}
@@ -75,6 +85,7 @@ paths:
     get:
       operationId: describeMeeting
       tags: [meetings]
+      parameters: [{$ref: "#/components/parameters/RunningLessonID"}]
       summary: Get the roster, lobby and assignment of a running meeting.
       responses:
         "200":
@@ -90,6 +101,7 @@ paths:
     get:
       operationId: describeParticipant
       tags: [meetings]
+      parameters: [{$ref: "#/components/parameters/RunningLessonID"}]
       summary: Get one member's connections, bandwidth estimate and layers.
       responses:
         "200":
@@ -103,6 +115,7 @@ paths:
     post:
       operationId: moderateMeeting
       tags: [meetings]
+      parameters: [{$ref: "#/components/parameters/RunningLessonID"}]
       summary: Apply a teacher's action to a running meeting. The response follows the commit.
       requestBody:
         required: true
@@ -189,9 +202,14 @@ paths:
     get:
       operationId: listSchedules
       tags: [meetings]
-      summary: List the scheduled lessons.
-      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
-      responses:
+      summary: List the scheduled lessons. More than 250,000 need a limit.
+      parameters: &scheduleListParameters
+        - {name: meeting_prefix, in: query, schema: {$ref: "#/components/schemas/ID"}, description: It matches as an API token's prefix does.}
+        - {name: from, in: query, schema: {type: string, format: date-time}, description: Omit the lessons that start earlier.}
+        - {name: to, in: query, schema: {type: string, format: date-time}, description: Omit the lessons that start at this time or later.}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/PageToken"}
+      responses: &scheduleListResponses
         "200":
           description: The schedules in order of their start.
           content:
@@ -221,22 +239,32 @@ paths:
           description: All are stored.
           content:
             application/json:
-              schema: {type: object, properties: {stored_count: {type: integer}}}
+              schema:
+                type: object
+                properties:
+                  stored_count: {type: integer}
+                  lesson_ids: {type: array, description: In the order of schedules., items: {$ref: "#/components/schemas/LessonID"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/schedules/{meeting_id}:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]
+    get:
+      operationId: listMeetingSchedules
+      tags: [meetings]
+      summary: List the scheduled lessons of one meeting.
+      parameters: *scheduleListParameters
+      responses: *scheduleListResponses
     put:
       operationId: setSchedule
       tags: [meetings]
-      summary: Add a schedule, or replace the one with the same start_time. It reserves capacity, and starts overflow zones, ahead of the lesson.
+      summary: Add a lesson, or replace the one with the same start_time and keep its lesson_id. It reserves capacity, and starts overflow zones, ahead of the lesson.
       requestBody:
         required: true
         content:
           application/json:
             schema: {$ref: "#/components/schemas/Schedule"}
-      responses:
+      responses: &scheduleResponses
         "200":
-          description: The schedule is stored until 2 hours after its start.
+          description: The stored lesson. It is deleted once it has no members, its start is 2 hours past and its end 1 hour.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Schedule"}
@@ -245,7 +273,7 @@ paths:
       operationId: deleteSchedule
       tags: [meetings]
       summary: Remove all schedules of a meeting, or one.
-      parameters: [{name: start_time, in: query, schema: {type: string, format: date-time}, description: Remove only the schedule with this start.}]
+      parameters: [{name: start_time, in: query, schema: {type: string, format: date-time}, description: "Remove only the schedule with this start. It is refused while that lesson has members."}]
       responses: &emptyResponses
         "200":
           description: The request is stored.
@@ -253,6 +281,30 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/schedules/{meeting_id}/{lesson_id}:
+    parameters:
+      - {$ref: "#/components/parameters/MeetingID"}
+      - {name: lesson_id, in: path, required: true, schema: {$ref: "#/components/schemas/LessonID"}}
+    get:
+      operationId: getSchedule
+      tags: [meetings]
+      summary: Get one scheduled lesson.
+      responses: *scheduleResponses
+    patch:
+      operationId: updateSchedule
+      tags: [meetings]
+      summary: Move or partly change a lesson. A new start_time without an end_time keeps the duration.
+      requestBody:
+        required: true
+        content:
+          application/merge-patch+json:
+            schema: {type: object, description: "Any fields of Schedule and of its policy, as in RFC 7396. Absent ones stay, and null resets one."}
+      responses: *scheduleResponses
+    delete:
+      operationId: deleteLesson
+      tags: [meetings]
+      summary: Remove one scheduled lesson. A running one continues until it has no members.
+      responses: *emptyResponses
   /v1/status:
     get:
       operationId: getStatus
@@ -392,6 +444,7 @@ components:
   parameters:
     MeetingID: {name: meeting_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     LessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: Select one lesson.}
+    RunningLessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: "The default is the lesson that a newcomer would join if it has members, else the one with the most members."}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: "The most items of the page. Without it, every list but the backlog is complete."}
     PageToken: {name: page_token, in: query, schema: {type: string}, description: The next_page_token of the previous page.}
   responses:
@@ -413,7 +466,34 @@ components:
     ID: {type: string, pattern: "^[A-Za-z0-9][-A-Za-z0-9_.:@+=]{0,127}$"}
     Role: {enum: [teacher, student, viewer], default: student}
     EndReason: {enum: [left, expired, replaced, removed, banned, meeting_ended]}
-    LessonID: {type: integer, description: The start of a lesson in Unix milliseconds. It identifies the lesson among those of its meeting.}
+    LessonID: {type: integer, description: "It identifies a lesson among those of its meeting. It is about the first start in Unix milliseconds, and a move keeps it."}
+    TokenOptions:
+      type: object
+      properties:
+        lesson_id: {$ref: "#/components/schemas/LessonID", description: "The only lesson to which the token admits. Without lifetime_s, it must be scheduled."}
+        lifetime_s:
+          type: integer
+          minimum: 1
+          maximum: 604800
+          description: Counts from now, or from a later not_before. The default is 7200, and with lesson_id the last week before that lesson expires.
+        not_before: {type: string, format: date-time, description: "The token is refused before this time, at most a year ahead."}
+        declared_size: {type: integer, minimum: 0, maximum: 5000, description: Expected member count.}
+        zone: {type: string, description: The only zone in which the meeting may start.}
+        lobby: {type: boolean, description: Wait in the lobby until a teacher is present.}
+    TokenHolder:
+      type: object
+      required: [participant_id]
+      properties:
+        participant_id: {$ref: "#/components/schemas/ID"}
+        role: {$ref: "#/components/schemas/Role"}
+        name: {type: string, description: Display name of at most 128 bytes.}
+    IssuedToken:
+      $ref: "#/components/schemas/TokenHolder"
+      required: [token, expires_at, link]
+      properties:
+        token: {type: string}
+        expires_at: {type: string, format: date-time}
+        link: {type: string, format: uri}
     NextPageToken: {type: string, description: Absent on the last page.}
     Settings:
       type: object
@@ -431,7 +511,10 @@ components:
       required: [start_time, declared_size, zone]
       properties:
         meeting_id: {$ref: "#/components/schemas/ID", description: A PUT takes it from the path.}
+        lesson_id: {$ref: "#/components/schemas/LessonID", readOnly: true}
+        title: {type: string, description: At most 256 bytes.}
         start_time: {type: string, format: date-time}
+        end_time: {type: string, format: date-time, description: "At most 24 hours after the start. It ends no running lesson, but decides which lesson a newcomer joins."}
         declared_size: {type: integer, minimum: 1, maximum: 5000}
         zone: {type: string, description: A home zone.}
         policy:

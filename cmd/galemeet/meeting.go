@@ -23,6 +23,7 @@ func newMeetingCommand() *cobra.Command {
 	command := newCommandGroup("meeting", "List, inspect, schedule and moderate meetings, and export their attendance")
 	flags := addAdminFlags(command)
 	var lessonID int64
+	const lessonUsage = "select the lesson with this `ID` instead of the current one"
 	attendance := completeAdminCommand(flags, &cobra.Command{Use: "attendance MEETING", Short: "Print a meeting's attendance as CSV", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Attendance, error) {
 			return client.ReadAttendance(ctx, arguments[0], lessonID)
@@ -34,57 +35,55 @@ func newMeetingCommand() *cobra.Command {
 				page, err := client.ListMeetings(ctx, admin.PageRequest{})
 				return page.Items, err
 			}, writeMeetingList),
-		completeAdminCommand(flags, &cobra.Command{Use: "show MEETING", Short: "Show a meeting's roster and lobby", Args: cobra.ExactArgs(1)},
+		addLessonFlag(completeAdminCommand(flags, &cobra.Command{Use: "show MEETING", Short: "Show a meeting's roster and lobby", Args: cobra.ExactArgs(1)},
 			func(ctx context.Context, client *admin.Client, arguments []string) (*meeting.Description, error) {
-				return client.DescribeMeeting(ctx, operatorCaller.ID, arguments[0])
-			}, writeMeetingDescription),
+				return client.DescribeMeeting(ctx, operatorCaller.ID, arguments[0], lessonID)
+			}, writeMeetingDescription), &lessonID, lessonUsage),
 		attendance,
 		completeAdminCommand(flags, &cobra.Command{Use: "audit MEETING", Short: "List a meeting's moderation actions, teacher tokens and schedule changes", Args: cobra.ExactArgs(1)},
 			func(ctx context.Context, client *admin.Client, arguments []string) ([]eventlog.Event, error) {
 				return client.ReadAudit(ctx, arguments[0])
 			}, writeAuditLog),
-		completeAdminCommand(flags, &cobra.Command{
+		addLessonFlag(completeAdminCommand(flags, &cobra.Command{
 			Use:     "moderate MEETING ACTION [PARTICIPANT | POLICY]",
 			Short:   "Apply a teacher's action, such as mute_all, remove, lock or end",
 			Example: "  galemeet meeting moderate math-7b ban s2041\n  galemeet meeting moderate math-7b set_teacher_absence mute",
 			Args:    cobra.RangeArgs(2, 3),
-		}, moderateMeeting, func(output io.Writer, acknowledgement *signaling.Acknowledgement) error {
+		}, func(ctx context.Context, client *admin.Client, arguments []string) (*signaling.Acknowledgement, error) {
+			return moderateMeeting(ctx, client, lessonID, arguments)
+		}, func(output io.Writer, acknowledgement *signaling.Acknowledgement) error {
 			_, err := fmt.Fprintf(output, "Committed as roster version %d\n", acknowledgement.RosterVersion)
 			return err
-		}),
+		}), &lessonID, lessonUsage),
 	)
 	command.AddCommand(newScheduleCommands(flags)...)
 	return command
 }
 
-func moderateMeeting(ctx context.Context, client *admin.Client, arguments []string) (*signaling.Acknowledgement, error) {
+func moderateMeeting(ctx context.Context, client *admin.Client, lessonID int64, arguments []string) (*signaling.Acknowledgement, error) {
 	moderate := &signaling.Moderate{Action: signaling.Action(arguments[1])}
 	if parameter := strings.Join(arguments[2:], ""); moderate.Action == signaling.ActionSetTeacherAbsence {
 		moderate.Policy = signaling.AbsencePolicy(parameter)
 	} else {
 		moderate.ParticipantID = parameter
 	}
-	return client.Moderate(ctx, operatorCaller.ID, arguments[0], moderate)
+	return client.Moderate(ctx, operatorCaller.ID, arguments[0], lessonID, moderate)
 }
 
 func writeMeetingList(output io.Writer, meetings []admin.MeetingSummary) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "MEETING\tZONE\tMEMBERS\tOWNER\tFORWARDERS")
+	fmt.Fprintln(table, "MEETING\tZONE\tMEMBERS\tOWNER\tFORWARDERS\tLESSON")
 	for _, summary := range meetings {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", summary.ID, summary.Zone, summary.MemberCount, summary.OwnerGateway, strings.Join(summary.Forwarders, ","))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\n", summary.ID, summary.Zone, summary.MemberCount, summary.OwnerGateway, strings.Join(summary.Forwarders, ","), formatLessonID(summary.LessonID))
 	}
 	return table.Flush()
 }
 
 func writeMeetingDescription(output io.Writer, description *meeting.Description) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	settings := description.Roster.Settings
 	fmt.Fprintf(table, "%s in %s: %d members, %d in the lobby, owner %s, roster version %d\n", description.ID, description.Assignment.Zone,
 		len(description.Roster.Members), description.Lobby.Count, description.OwnerGateway, description.Roster.Version)
-	fmt.Fprintf(table, "Settings: %s\n\nPARTICIPANT\tNAME\tROLE\tSTATE\n", listSetFlags(
-		namedFlag{"mute_all", settings.MuteAll}, namedFlag{"locked", settings.Locked}, namedFlag{"lobby", settings.Lobby},
-		namedFlag{"chat_disabled", settings.ChatDisabled}, namedFlag{"cameras_disabled", settings.CamerasDisabled},
-		namedFlag{"screens_disabled", settings.ScreensDisabled}, namedFlag{"teacher_absence=" + string(settings.TeacherAbsence), settings.TeacherAbsence != ""}))
+	fmt.Fprintf(table, "Settings: %s\n\nPARTICIPANT\tNAME\tROLE\tSTATE\n", formatSettings(description.Roster.Settings))
 	for _, member := range description.Roster.Members {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", member.ID, member.Name, member.Role, listSetFlags(
 			namedFlag{"microphone", member.Microphone}, namedFlag{"camera", member.Camera}, namedFlag{"screen", member.Screen},
@@ -97,6 +96,15 @@ func writeMeetingDescription(output io.Writer, description *meeting.Description)
 		fmt.Fprintf(table, "%s\t%s\t-\tbanned\n", banned.ID, banned.Name)
 	}
 	return table.Flush()
+}
+
+func formatSettings(settings signaling.Settings, otherFlags ...namedFlag) string {
+	flags := []namedFlag{
+		{"mute_all", settings.MuteAll}, {"locked", settings.Locked}, {"lobby", settings.Lobby},
+		{"chat_disabled", settings.ChatDisabled}, {"cameras_disabled", settings.CamerasDisabled},
+		{"screens_disabled", settings.ScreensDisabled}, {"teacher_absence=" + string(settings.TeacherAbsence), settings.TeacherAbsence != ""},
+	}
+	return listSetFlags(append(flags, otherFlags...)...)
 }
 
 type namedFlag struct {

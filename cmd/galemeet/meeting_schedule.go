@@ -1,9 +1,14 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -12,41 +17,122 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 )
 
+// scheduleFieldsByFlag has the field of admin.UpdateSchedule for each flag of "meeting schedule".
+var scheduleFieldsByFlag = map[string]string{
+	"title": "title", "start": "start_time", "end": "end_time", "size": "declared_size", "zone": "zone",
+	"lobby": "policy.lobby", "locked": "policy.locked", "mute-all": "policy.mute_all", "chat-disabled": "policy.chat_disabled",
+	"cameras-disabled": "policy.cameras_disabled", "screens-disabled": "policy.screens_disabled", "teacher-absence": "policy.teacher_absence",
+	"banned-ids": "policy.banned_ids", "open-without-teacher": "policy.open_without_teacher",
+}
+
+// addLessonFlag adds --lesson. It refuses zero, which would select another lesson or all of them.
+func addLessonFlag(command *cobra.Command, lessonID *int64, usage string) *cobra.Command {
+	command.Flags().Func("lesson", usage, func(text string) (err error) {
+		if *lessonID, err = strconv.ParseInt(text, 10, 64); err != nil || *lessonID < 1 {
+			return errors.New("expected a positive integer")
+		}
+		return nil
+	})
+	rejectRepeatedFlag(command.Flags().Lookup("lesson"))
+	return command
+}
+
 func newScheduleCommands(flags *adminFlags) []*cobra.Command {
-	var schedule admin.Schedule
-	set := completeAdminCommand(flags, &cobra.Command{
-		Use:     "schedule MEETING --start TIME --size COUNT --zone ZONE",
-		Short:   "Reserve capacity for a lesson ahead of its start",
-		Example: "  galemeet meeting schedule assembly --start 2030-09-02T08:00:00+02:00 --size 3000 --zone north",
-		Args:    cobra.ExactArgs(1),
-	}, func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Schedule, error) {
-		schedule.MeetingID = arguments[0]
-		return []admin.Schedule{schedule}, client.SetSchedules(ctx, operatorCaller, schedule)
-	}, writeSchedules)
-	addTimeFlag(set, &schedule.StartTime, "start", "start `TIME`")
-	set.Flags().Uint32Var(&schedule.DeclaredSize, "size", 0, "expected member count")
-	set.Flags().StringVar(&schedule.Zone, "zone", "", "home zone of the meeting")
-	for _, name := range []string{"start", "size", "zone"} {
-		cobra.CheckErr(set.MarkFlagRequired(name))
+	return []*cobra.Command{newScheduleCommand(flags), newUnscheduleCommand(flags), newScheduleListCommand(flags), newClassTokensCommand(flags)}
+}
+
+func newScheduleCommand(adminFlags *adminFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "schedule MEETING (--start TIME | --lesson ID)",
+		Short: "Add a lesson, or move or change one",
+		Long:  "Add a lesson, which needs --size and --zone. If --lesson, or else --start, selects a stored lesson, only the given flags change it.",
+		Example: "  galemeet meeting schedule assembly --start 2030-09-02T08:00:00+02:00 --size 3000 --zone north --title 'Welcome' --mute-all\n" +
+			"  galemeet meeting schedule assembly --lesson 1914559200000 --start 2030-09-02T08:30:00+02:00 --mute-all=false",
+		Args: cobra.ExactArgs(1),
 	}
-	remove := completeAdminCommand(flags, &cobra.Command{Use: "unschedule MEETING", Short: "Remove a meeting's schedules", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, client *admin.Client, arguments []string) (struct{}, error) {
-			return struct{}{}, client.DeleteSchedules(ctx, operatorCaller, arguments[0], schedule.StartTime)
-		}, func(io.Writer, struct{}) error { return nil })
-	addTimeFlag(remove, &schedule.StartTime, "start", "remove only the schedule with this start `TIME`")
-	list := completeAdminCommand(flags, &cobra.Command{Use: "schedules", Short: "List the scheduled meetings", Args: cobra.NoArgs},
-		func(ctx context.Context, client *admin.Client, _ []string) ([]admin.Schedule, error) {
-			page, err := client.ListSchedules(ctx, admin.PageRequest{})
-			return page.Items, err
-		}, writeSchedules)
-	return []*cobra.Command{set, remove, list}
+	var schedule admin.Schedule
+	flags, policy := command.Flags(), &schedule.Policy
+	addLessonFlag(command, &schedule.LessonID, "change the lesson with this `ID`; --start then moves it and keeps its duration")
+	addTimeFlag(command, &schedule.StartTime, "start", "start `TIME`")
+	addTimeFlag(command, &schedule.EndTime, "end", "end `TIME`")
+	flags.StringVar(&schedule.Title, "title", "", "title on the meeting page")
+	flags.Uint32Var(&schedule.DeclaredSize, "size", 0, "expected member count")
+	flags.StringVar(&schedule.Zone, "zone", "", "home zone of the meeting")
+	flags.BoolVar(&policy.Lobby, "lobby", false, "make newcomers wait until a teacher admits them")
+	flags.BoolVar(&policy.Locked, "locked", false, "refuse students and viewers")
+	flags.BoolVar(&policy.MuteAll, "mute-all", false, "mute the students")
+	flags.BoolVar(&policy.ChatDisabled, "chat-disabled", false, "restrict the chat to teachers")
+	flags.BoolVar(&policy.CamerasDisabled, "cameras-disabled", false, "restrict cameras to teachers")
+	flags.BoolVar(&policy.ScreensDisabled, "screens-disabled", false, "restrict screen sharing to teachers")
+	flags.BoolVar(&policy.OpenWithoutTeacher, "open-without-teacher", false, "let students and viewers join while no teacher is present")
+	flags.StringVar((*string)(&policy.TeacherAbsence), "teacher-absence", "", "what follows the last teacher's departure: continue, mute or end")
+	flags.StringSliceVar(&policy.BannedIDs, "banned-ids", nil, "replace the list of refused participants")
+	command.MarkFlagsOneRequired("start", "lesson")
+	return completeAdminCommand(adminFlags, command, func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Schedule, error) {
+		var fields []string
+		for name, field := range scheduleFieldsByFlag {
+			if flags.Changed(name) {
+				fields = append(fields, field)
+			}
+		}
+		schedule.MeetingID = arguments[0]
+		stored, err := client.UpdateSchedule(ctx, operatorCaller, schedule, fields)
+		return []admin.Schedule{stored}, err
+	}, writeSchedules)
+}
+
+func newUnscheduleCommand(flags *adminFlags) *cobra.Command {
+	command := &cobra.Command{Use: "unschedule MEETING", Short: "Remove a meeting's scheduled lessons", Args: cobra.ExactArgs(1)}
+	var selector admin.Schedule
+	addLessonFlag(command, &selector.LessonID, "remove only the lesson with this `ID`")
+	addTimeFlag(command, &selector.StartTime, "start", "remove only the lesson with this start `TIME`")
+	command.MarkFlagsMutuallyExclusive("start", "lesson")
+	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (struct{}, error) {
+		selector.MeetingID = arguments[0]
+		return struct{}{}, client.DeleteSchedules(ctx, operatorCaller, selector)
+	}, func(io.Writer, struct{}) error { return nil })
+}
+
+func newScheduleListCommand(flags *adminFlags) *cobra.Command {
+	command := &cobra.Command{Use: "schedules [MEETING]", Short: "List the scheduled lessons in order of their start", Args: cobra.MaximumNArgs(1)}
+	var filter admin.ScheduleFilter
+	var lessonID int64
+	addLessonFlag(command, &lessonID, "show only the lesson of MEETING with this `ID`")
+	addTimeFlag(command, &filter.From, "from", "omit the lessons that start before this `TIME`")
+	addTimeFlag(command, &filter.To, "to", "omit the lessons that start at or after this `TIME`")
+	prefix := command.Flags().String("meeting-prefix", "", "list only the meeting IDs that start with `PREFIX`")
+	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Schedule, error) {
+		if filter.MeetingID = strings.Join(arguments, ""); lessonID != 0 {
+			schedule, err := client.GetSchedule(ctx, filter.MeetingID, lessonID)
+			return []admin.Schedule{schedule}, err
+		}
+		page, err := client.ListSchedules(ctx, admin.PageRequest{MeetingIDPrefix: *prefix}, filter)
+		return page.Items, err
+	}, writeSchedules)
 }
 
 func writeSchedules(output io.Writer, schedules []admin.Schedule) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "MEETING\tSTART\tSIZE\tZONE")
+	// A tabwriter.Writer writes each cell separately.
+	buffered := bufio.NewWriter(output)
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "MEETING\tSTART\tSIZE\tZONE\tLESSON\tEND\tPOLICY\tTITLE")
 	for _, schedule := range schedules {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", schedule.MeetingID, schedule.StartTime.Format(time.RFC3339), schedule.DeclaredSize, schedule.Zone)
+		end, policy := "-", schedule.Policy
+		if !schedule.EndTime.IsZero() {
+			end = schedule.EndTime.Format(time.RFC3339)
+		}
+		policyText := formatSettings(policy.Settings, namedFlag{"open_without_teacher", policy.OpenWithoutTeacher},
+			namedFlag{"ban_count=" + strconv.Itoa(len(policy.BannedIDs)), len(policy.BannedIDs) > 0})
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%s\n", schedule.MeetingID, schedule.StartTime.Format(time.RFC3339), schedule.DeclaredSize, schedule.Zone,
+			schedule.LessonID, end, policyText, cmp.Or(schedule.Title, "-"))
 	}
-	return table.Flush()
+	return errors.Join(table.Flush(), buffered.Flush())
+}
+
+// formatLessonID returns a table cell. lessonID is zero for an unscheduled lesson.
+func formatLessonID(lessonID int64) string {
+	if lessonID == 0 {
+		return "-"
+	}
+	return strconv.FormatInt(lessonID, 10)
 }

@@ -66,10 +66,10 @@ func writeStatusTables(output io.Writer, clusterStatus *clusterpb.ClusterStatus,
 		}
 	}
 	if len(clusterStatus.Meetings) > 0 {
-		fmt.Fprintln(table, "\nMEETING\tZONE\tMEMBERS\tOWNER\tFORWARDERS")
+		fmt.Fprintln(table, "\nMEETING\tZONE\tMEMBERS\tOWNER\tFORWARDERS\tLESSON")
 		for _, entry := range clusterStatus.Meetings {
 			assignment := entry.Assignment
-			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%v\n", assignment.MeetingId, assignment.Zone, entry.MemberCount, assignment.Owner.GetName(), listForwarderNames(assignment))
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%v\t%s\n", assignment.MeetingId, assignment.Zone, entry.MemberCount, assignment.Owner.GetName(), listForwarderNames(assignment), formatLessonID(entry.LessonId))
 		}
 	}
 	return table.Flush()

@@ -242,6 +242,7 @@ func (c *testCluster) testScheduleInBulkAndReadPages(t *testing.T) {
 	startTime, schedules := time.Now().Add(24*time.Hour).UTC().Truncate(time.Second), make([]admin.Schedule, scheduleCount)
 	for index := range schedules {
 		schedules[index] = admin.Schedule{MeetingID: "daily", StartTime: startTime.Add(time.Duration(index) * time.Hour), DeclaredSize: 30, Zone: "north"}
+		schedules[index].LessonID = schedules[index].StartTime.UnixMilli()
 	}
 	schedules[0].Policy = signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true}, BannedIDs: []string{"s1"}}
 	post := func(expectedStatus int, batch []admin.Schedule) {
@@ -286,7 +287,7 @@ func (c *testCluster) testScheduleAndDrain(t *testing.T) {
 	require.Regexp(t, "assembly +"+startTime+" +900 +north", c.runCommand(t, "meeting", "schedules"))
 	c.runCommand(t, "meeting", "schedule", "play", "--start", startTime, "--size", "40", "--zone", "north")
 	c.callAPI(t, http.StatusOK, http.MethodDelete, "/v1/schedules/assembly", "")
-	require.JSONEq(t, `{"schedules":[{"meeting_id":"play","start_time":"`+startTime+`","declared_size":40,"zone":"north"}]}`,
+	require.JSONEq(t, `{"schedules":[{"meeting_id":"play","lesson_id":`+formatUnixMs(t, startTime)+`,"start_time":"`+startTime+`","declared_size":40,"zone":"north"}]}`,
 		c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/schedules", ""))
 
 	c.addMember(t, 0, `{"meeting_id":"music","participant_id":"a"}`)

@@ -141,6 +141,6 @@ func TestOpenStoreOfFirstRelease(t *testing.T) {
 	c.runCommand(t, "meeting", "schedule", "assembly", "--start", startTime, "--size", "91", "--zone", "north")
 	localcluster.KillAll(c.SelectRole(pki.RoleGlobalController))
 	c.startAll(t)
-	require.JSONEq(t, `{"schedules":[{"meeting_id":"assembly","start_time":"`+startTime+`","declared_size":91,"zone":"north"}]}`,
+	require.JSONEq(t, `{"schedules":[{"meeting_id":"assembly","lesson_id":`+formatUnixMs(t, startTime)+`,"start_time":"`+startTime+`","declared_size":91,"zone":"north"}]}`,
 		c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/schedules", ""))
 }

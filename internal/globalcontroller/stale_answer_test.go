@@ -93,7 +93,8 @@ func TestDeposedLeaderGivesNoFinalAnswer(t *testing.T) {
 func TestDelayedWriteDoesNotOvertakeLaterWrite(t *testing.T) {
 	o, caller, startTime := startOperator(t), &auth.Caller{ID: "portal"}, time.Now().Add(time.Hour)
 	setSchedule := func(startTime time.Time) error {
-		return o.admin.SetSchedules(t.Context(), caller, admin.Schedule{MeetingID: "math", StartTime: startTime, DeclaredSize: 40, Zone: "north"})
+		_, err := o.admin.SetSchedules(t.Context(), caller, admin.Schedule{MeetingID: "math", StartTime: startTime, DeclaredSize: 40, Zone: "north"})
+		return err
 	}
 	sendDelayedSchedule := func(ticket *clusterpb.WriteTicket) error {
 		_, err := o.leader.SetSchedule(t.Context(), &clusterpb.SetScheduleRequest{Schedule: newSchedule(startTime), Ticket: ticket})
@@ -105,7 +106,7 @@ func TestDelayedWriteDoesNotOvertakeLaterWrite(t *testing.T) {
 		sendDelayed func(*clusterpb.WriteTicket) error
 	}{
 		"replacement": {func() error { return setSchedule(startTime) }, sendDelayedSchedule},
-		"deletion":    {func() error { return o.admin.DeleteSchedules(t.Context(), caller, "math", time.Time{}) }, sendDelayedSchedule},
+		"deletion":    {func() error { return o.admin.DeleteSchedules(t.Context(), caller, admin.Schedule{MeetingID: "math"}) }, sendDelayedSchedule},
 		"new term":    {func() error { o.writeAsSuccessor("other", &clusterpb.Schedule{}); return nil }, sendDelayedSchedule},
 		"end of drain": {func() error { return o.admin.SetDrain(t.Context(), caller, target, false) }, func(ticket *clusterpb.WriteTicket) error {
 			_, err := o.leader.SetDrain(t.Context(), &clusterpb.SetDrainRequest{Target: target, Draining: true, Ticket: ticket})

@@ -20,8 +20,8 @@ const (
 	retentionAfterEnd   = time.Hour
 
 	maxDuration = 24 * time.Hour
-	// maxYear is the last one that RFC 3339 can express.
-	maxYear = 9999
+	// MaxYear is the last one that RFC 3339 can express.
+	MaxYear = 9999
 	// maxTitleBytes keeps assignments small, which carry up to six titles.
 	maxTitleBytes = 256
 )
@@ -72,8 +72,8 @@ func ComputeExpiry(startUnixMs, endUnixMs int64) int64 {
 // ValidateInterval returns an error that names the invalid time. endUnixMs may be zero.
 func ValidateInterval(startUnixMs, endUnixMs int64) error {
 	switch year := time.UnixMilli(max(startUnixMs, endUnixMs)).UTC().Year(); {
-	case year > maxYear:
-		return fmt.Errorf("start_time or end_time is in the year %d in UTC; expected at most %d", year, maxYear)
+	case year > MaxYear:
+		return fmt.Errorf("start_time or end_time is in the year %d in UTC; expected at most %d", year, MaxYear)
 	case endUnixMs == 0:
 		return nil
 	case endUnixMs <= startUnixMs:

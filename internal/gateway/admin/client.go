@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
@@ -60,16 +61,18 @@ func NewClient(environment *node.Environment, storeClient *store.Client) *Client
 
 // MeetingSummary is one entry of ListMeetings.
 type MeetingSummary struct {
-	ID           string   `json:"id"`
+	ID string `json:"id"`
+	// LessonID is zero for an unscheduled lesson.
+	LessonID     int64    `json:"lesson_id,omitzero"`
 	Zone         string   `json:"zone"`
 	MemberCount  uint32   `json:"member_count"`
 	OwnerGateway string   `json:"owner_gateway"`
 	Forwarders   []string `json:"forwarders"`
 }
 
-// ListMeetings returns the meetings that have members, in order of their ID.
+// ListMeetings returns the lessons that have members, in order of their lesson.FormatKey.
 func (c *Client) ListMeetings(ctx context.Context, request PageRequest) (Page[MeetingSummary], error) {
-	if request.Token != "" && auth.ValidateID("", request.Token) != nil {
+	if meetingID, _ := lesson.ParseKey(request.Token); request.Token != "" && auth.ValidateID("", meetingID) != nil {
 		return Page[MeetingSummary]{}, errInvalidPageToken
 	}
 	return collectPage(request, func(token string, limit uint32) ([]MeetingSummary, error) {
@@ -77,27 +80,29 @@ func (c *Client) ListMeetings(ctx context.Context, request PageRequest) (Page[Me
 		summaries := make([]MeetingSummary, len(response.GetMeetings()))
 		for index, entry := range response.GetMeetings() {
 			assignment := entry.Assignment
-			summaries[index] = MeetingSummary{assignment.MeetingId, assignment.Zone, entry.MemberCount, assignment.Owner.GetName(), []string{}}
+			meetingID, lessonID := lesson.ParseKey(assignment.MeetingId)
+			summaries[index] = MeetingSummary{meetingID, lessonID, assignment.Zone, entry.MemberCount, assignment.Owner.GetName(), []string{}}
 			for _, assigned := range assignment.Forwarders {
 				summaries[index].Forwarders = append(summaries[index].Forwarders, assigned.Node.Name)
 			}
 		}
 		return summaries, err
-	}, func(summary MeetingSummary) string { return summary.ID })
+	}, func(summary MeetingSummary) string { return lesson.FormatKey(summary.ID, summary.LessonID) })
 }
 
 // DescribeMeeting returns the roster, lobby and assignment of a running meeting.
-func (c *Client) DescribeMeeting(ctx context.Context, callerID, meetingID string) (*meeting.Description, error) {
-	reply, err := c.callOwner(ctx, meetingID, &meeting.Call{CallerID: callerID})
+// Here and in the other calls of an owner, lessonID is ResolveMeetingRequest.lesson_id, which may be zero.
+func (c *Client) DescribeMeeting(ctx context.Context, callerID, meetingID string, lessonID int64) (*meeting.Description, error) {
+	reply, err := c.callOwner(ctx, meetingID, lessonID, &meeting.Call{CallerID: callerID})
 	return reply.Meeting, err
 }
 
 // DescribeParticipant returns a member's connections and layers.
-func (c *Client) DescribeParticipant(ctx context.Context, callerID, meetingID, participantID string) (*meeting.ParticipantDescription, error) {
+func (c *Client) DescribeParticipant(ctx context.Context, callerID, meetingID string, lessonID int64, participantID string) (*meeting.ParticipantDescription, error) {
 	if err := auth.ValidateID("participant ID", participantID); err != nil {
 		return nil, RejectInput(err)
 	}
-	reply, err := c.callOwner(ctx, meetingID, &meeting.Call{CallerID: callerID, ParticipantID: participantID})
+	reply, err := c.callOwner(ctx, meetingID, lessonID, &meeting.Call{CallerID: callerID, ParticipantID: participantID})
 	if err == nil && reply.Participant == nil {
 		return nil, &signaling.Error{Code: CodeNotFound, Message: "the participant is not a member of the meeting"}
 	}
@@ -105,23 +110,24 @@ func (c *Client) DescribeParticipant(ctx context.Context, callerID, meetingID, p
 }
 
 // Moderate applies a teacher's action to a running meeting, and returns after its commit.
-func (c *Client) Moderate(ctx context.Context, callerID, meetingID string, moderate *signaling.Moderate) (*signaling.Acknowledgement, error) {
+func (c *Client) Moderate(ctx context.Context, callerID, meetingID string, lessonID int64, moderate *signaling.Moderate) (*signaling.Acknowledgement, error) {
 	if err := meeting.ValidateModeration(moderate); err != nil {
 		return nil, RejectInput(err)
 	}
-	reply, err := c.callOwner(ctx, meetingID, &meeting.Call{CallerID: callerID, Moderate: moderate})
+	reply, err := c.callOwner(ctx, meetingID, lessonID, &meeting.Call{CallerID: callerID, Moderate: moderate})
 	return reply.Acknowledgement, err
 }
 
-func (c *Client) callOwner(ctx context.Context, meetingID string, call *meeting.Call) (meeting.Reply, error) {
+func (c *Client) callOwner(ctx context.Context, meetingID string, lessonID int64, call *meeting.Call) (meeting.Reply, error) {
 	encodedCall, err := json.Marshal(call)
 	if err = errors.Join(err, auth.ValidateID("meeting ID", meetingID)); err != nil {
 		return meeting.Reply{}, RejectInput(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
+	lookup := &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, ResolveLesson: true, LessonId: lessonID, LookupOnly: true}
 	for {
-		reply, err := c.attemptCall(ctx, &clusterpb.MeetingCall{MeetingId: meetingID, Call: encodedCall}, call.Moderate != nil)
+		reply, err := c.attemptCall(ctx, lookup, encodedCall, call.Moderate != nil)
 		if !errors.Is(err, errRetry) {
 			return reply, err
 		}
@@ -131,8 +137,8 @@ func (c *Client) callOwner(ctx context.Context, meetingID string, call *meeting.
 	}
 }
 
-func (c *Client) attemptCall(ctx context.Context, request *clusterpb.MeetingCall, isWrite bool) (reply meeting.Reply, err error) {
-	resolved, err := callLeader(ctx, c.leader.ResolveMeeting, &clusterpb.ResolveMeetingRequest{MeetingId: request.MeetingId, LookupOnly: true})
+func (c *Client) attemptCall(ctx context.Context, lookup *clusterpb.ResolveMeetingRequest, encodedCall []byte, isWrite bool) (reply meeting.Reply, err error) {
+	resolved, err := callLeader(ctx, c.leader.ResolveMeeting, lookup)
 	if err != nil {
 		return reply, err
 	}
@@ -143,6 +149,7 @@ func (c *Client) attemptCall(ctx context.Context, request *clusterpb.MeetingCall
 	defer connection.Close()
 	// gRPC fills in the peer once the request has left this process.
 	var callee peer.Peer
+	request := &clusterpb.MeetingCall{MeetingId: resolved.GetAssignment().GetMeetingId(), Call: encodedCall}
 	response, err := clusterpb.NewGatewayClient(connection).CallMeeting(ctx, request, grpc.Peer(&callee))
 	if err == nil {
 		err = json.Unmarshal(response.Reply, &reply)

@@ -13,6 +13,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 )
 
@@ -29,7 +30,11 @@ func newFleetChange(action, target string) Change {
 
 // GetStatus returns the global leader's view of the fleet.
 func (c *Client) GetStatus(ctx context.Context, includeMeetings bool) (*clusterpb.ClusterStatus, error) {
-	return callLeader(ctx, c.leader.GetStatus, &clusterpb.GetStatusRequest{IncludeMeetings: includeMeetings})
+	status, err := callLeader(ctx, c.leader.GetStatus, &clusterpb.GetStatusRequest{IncludeMeetings: includeMeetings})
+	for _, entry := range status.GetMeetings() {
+		entry.Assignment.MeetingId, entry.LessonId = lesson.ParseKey(entry.Assignment.MeetingId)
+	}
+	return status, err
 }
 
 // SetDrain starts or ends the drain of target.
@@ -46,7 +51,8 @@ func (c *Client) SetDrain(ctx context.Context, caller *auth.Caller, target *clus
 	}
 	return c.applyAudited(ctx, caller, func() error {
 		request := &clusterpb.SetDrainRequest{Target: target, Draining: isDraining}
-		return callLeaderWithTicket(ctx, c.leader, c.leader.SetDrain, request, &request.Ticket)
+		_, err := callLeaderWithTicket(ctx, c.leader, c.leader.SetDrain, request, &request.Ticket)
+		return err
 	}, newFleetChange(action, name))
 }
 

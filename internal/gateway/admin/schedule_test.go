@@ -37,9 +37,10 @@ func (l *scheduleLeader) ListSchedules(context.Context, *clusterpb.ListSchedules
 func TestStartInYear10000BreaksNoList(t *testing.T) {
 	client, startTime := startTestClient(t), time.Date(9999, 12, 31, 23, 59, 59, 0, time.FixedZone("", -5*3600))
 	client.leader = &scheduleLeader{schedules: []*clusterpb.Schedule{{MeetingId: "stored-earlier", StartUnixMs: startTime.UnixMilli()}}}
-	assert.ErrorContains(t, client.SetSchedules(t.Context(), &auth.Caller{}, Schedule{MeetingID: "math", StartTime: startTime}), "start_time")
+	_, err := client.SetSchedules(t.Context(), &auth.Caller{}, Schedule{MeetingID: "math", StartTime: startTime})
+	assert.ErrorContains(t, err, "start_time")
 
-	page, err := client.ListSchedules(t.Context(), PageRequest{})
+	page, err := client.ListSchedules(t.Context(), PageRequest{}, ScheduleFilter{})
 	require.NoError(t, err)
 	encoded, err := json.Marshal(page.Items[0])
 	require.NoError(t, err)
@@ -51,8 +52,10 @@ func TestStartInYear10000BreaksNoList(t *testing.T) {
 func TestOnlyAcceptedScheduleIsAudited(t *testing.T) {
 	client, schedule := startTestClient(t), Schedule{MeetingID: "math", StartTime: time.Now()}
 	client.leader = &scheduleLeader{errs: []error{status.Error(codes.InvalidArgument, "unknown zone"), status.Error(codes.ResourceExhausted, "busy")}}
-	require.Error(t, client.SetSchedules(t.Context(), &auth.Caller{ID: "refused"}, schedule))
-	assert.NoError(t, client.SetSchedules(t.Context(), &auth.Caller{ID: "accepted"}, schedule))
+	_, err := client.SetSchedules(t.Context(), &auth.Caller{ID: "refused"}, schedule)
+	require.Error(t, err)
+	_, err = client.SetSchedules(t.Context(), &auth.Caller{ID: "accepted"}, schedule)
+	assert.NoError(t, err)
 	events, err := client.events.ReadLog(t.Context(), "math", time.Now())
 	require.NoError(t, err)
 	require.Len(t, events, 1)

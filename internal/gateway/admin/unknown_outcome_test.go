@@ -35,7 +35,7 @@ func TestRefusalAfterUnknownOutcomeKeepsAuditRecord(t *testing.T) {
 	client := startTestClient(t)
 	client.leader = &failingLeader{statusCodes: []codes.Code{codes.Unavailable, codes.InvalidArgument, codes.InvalidArgument, codes.Aborted, codes.NotFound}}
 	for index, expected := range []signaling.ErrorCode{signaling.CodeUnavailable, signaling.CodeInvalidRequest, signaling.CodeUnavailable} {
-		err := client.SetSchedules(t.Context(), &auth.Caller{ID: "portal"}, Schedule{MeetingID: "math", StartTime: time.Now()})
+		_, err := client.SetSchedules(t.Context(), &auth.Caller{ID: "portal"}, Schedule{MeetingID: "math", StartTime: time.Now()})
 		require.True(t, hasErrorCode(err, expected), "error is %v; expected %s", err, expected)
 		events, err := client.events.ReadLog(t.Context(), "math", time.Now())
 		require.NoError(t, err)

@@ -15,9 +15,9 @@ import (
 // refuses a copy of the request that arrives after a later write to the same target.
 func callLeaderWithTicket[Request, Response any](ctx context.Context, leader clusterpb.GlobalControllerClient,
 	method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request, ticket **clusterpb.WriteTicket,
-) error {
+) (Response, error) {
 	mayHaveApplied := false
-	_, err := callLeader(ctx, func(ctx context.Context, request Request, options ...grpc.CallOption) (response Response, err error) {
+	response, err := callLeader(ctx, func(ctx context.Context, request Request, options ...grpc.CallOption) (response Response, err error) {
 		for {
 			// A leader of an earlier release issues no tickets.
 			if *ticket, err = leader.GetWriteTicket(ctx, &clusterpb.GetWriteTicketRequest{}); err != nil && status.Code(err) != codes.Unimplemented {
@@ -32,7 +32,7 @@ func callLeaderWithTicket[Request, Response any](ctx context.Context, leader clu
 		}
 	}, request)
 	if mayHaveApplied && isFinalRefusal(err) {
-		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "an attempt may have applied, and its retry was refused: " + err.Error()}
+		return response, &signaling.Error{Code: signaling.CodeUnavailable, Message: "an attempt may have applied, and its retry was refused: " + err.Error()}
 	}
-	return err
+	return response, err
 }

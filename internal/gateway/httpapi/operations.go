@@ -3,30 +3,19 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
-	"github.com/galewood-learning/galemeet/web"
-)
-
-const (
-	defaultTokenLifetimeSeconds = 2 * 60 * 60
-	// maxTokenLifetimeSeconds is a week. Only a key rotation revokes a meeting token.
-	maxTokenLifetimeSeconds = 7 * 24 * 60 * 60
-	// maxTokenDelay bounds not_before to a school year.
-	maxTokenDelay = 366 * 24 * time.Hour
 )
 
 // listOperations returns the authenticated operations by their http.ServeMux patterns.
 func (h *handler) listOperations() map[string]operation {
 	const meetings, fleet = auth.ScopeMeetings, auth.ScopeFleet
 	return map[string]operation{
-		"POST /v1/tokens": {meetings, h.issueToken},
+		"POST /v1/tokens":                       {meetings, h.issueToken},
+		"POST /v1/meetings/{meeting_id}/tokens": {meetings, h.issueClassTokens},
 
 		"GET /v1/meetings":              {meetings, h.listMeetings},
 		"GET /v1/meetings/{meeting_id}": {meetings, h.describeMeeting},
@@ -40,6 +29,11 @@ func (h *handler) listOperations() map[string]operation {
 		"POST /v1/schedules":                {meetings, h.setSchedules},
 		"PUT /v1/schedules/{meeting_id}":    {meetings, h.setSchedule},
 		"DELETE /v1/schedules/{meeting_id}": {meetings, h.deleteSchedules},
+		"GET /v1/schedules/{meeting_id}":    {meetings, h.listSchedules},
+
+		"GET /v1/schedules/{meeting_id}/{lesson_id}":    {meetings, h.getSchedule},
+		"PATCH /v1/schedules/{meeting_id}/{lesson_id}":  {meetings, h.updateSchedule},
+		"DELETE /v1/schedules/{meeting_id}/{lesson_id}": {meetings, h.deleteSchedule},
 
 		"GET /v1/status":                 {fleet, h.getStatus},
 		"GET /v1/provider-groups":        {fleet, h.listProviderGroups},
@@ -54,64 +48,6 @@ func (h *handler) listOperations() map[string]operation {
 	}
 }
 
-type tokenRequest struct {
-	MeetingID       string         `json:"meeting_id"`
-	ParticipantID   string         `json:"participant_id"`
-	Role            signaling.Role `json:"role"`
-	Name            string         `json:"name"`
-	LifetimeSeconds uint32         `json:"lifetime_s"`
-	DeclaredSize    uint32         `json:"declared_size"`
-	Zone            string         `json:"zone"`
-	Lobby           bool           `json:"lobby"`
-	NotBefore       time.Time      `json:"not_before"`
-}
-
-func (h *handler) issueToken(request *apiRequest) (any, error) {
-	body := tokenRequest{LifetimeSeconds: defaultTokenLifetimeSeconds}
-	if err := request.decodeBody(&body, maxBodyBytes); err != nil {
-		return nil, err
-	}
-	request.meetingID = body.MeetingID
-	if err := request.authorizeMeeting(body.MeetingID); err != nil {
-		return nil, err
-	}
-	if time.Until(body.NotBefore) > maxTokenDelay {
-		return nil, admin.RejectInput(errors.New("not_before is more than a year ahead"))
-	}
-	if body.LifetimeSeconds == 0 {
-		return nil, admin.RejectInput(errors.New("lifetime_s is 0; expected at least 1"))
-	}
-	if body.LifetimeSeconds > maxTokenLifetimeSeconds {
-		return nil, admin.RejectInput(fmt.Errorf("lifetime_s is %d; the limit is %d", body.LifetimeSeconds, maxTokenLifetimeSeconds))
-	}
-	if body.Zone != "" && h.Cluster.FindZone(body.Zone) == nil {
-		return nil, admin.RejectInput(fmt.Errorf("zone %.40q is not in the cluster file", body.Zone))
-	}
-	expiresAt := time.Unix(max(time.Now().Unix(), body.NotBefore.Unix())+int64(body.LifetimeSeconds), 0).UTC()
-	token, err := h.Keyring.IssueToken(auth.Claims{
-		ParticipantID: body.ParticipantID,
-		MeetingID:     body.MeetingID,
-		Role:          cmp.Or(body.Role, signaling.RoleStudent),
-		Name:          body.Name,
-		ExpiresAt:     expiresAt,
-		NotBefore:     body.NotBefore,
-		DeclaredSize:  body.DeclaredSize,
-		PinnedZone:    body.Zone,
-		Lobby:         body.Lobby,
-	})
-	if err != nil {
-		return nil, admin.RejectInput(err)
-	}
-	// Other tokens are as many as joins, and a write for each would double the store's load. The log names their caller.
-	if body.Role == signaling.RoleTeacher {
-		change := admin.Change{MeetingID: body.MeetingID, Action: "issue_teacher_token", ParticipantID: body.ParticipantID}
-		if err := h.Admin.RecordChanges(request.Context(), request.caller, change); err != nil {
-			return nil, err
-		}
-	}
-	return map[string]any{"token": token, "expires_at": expiresAt, "link": web.GetMeetingLink(h.PublicURL, token)}, nil
-}
-
 func (h *handler) listMeetings(request *apiRequest) (any, error) {
 	selection, err := request.parsePageRequest()
 	if err != nil {
@@ -122,19 +58,28 @@ func (h *handler) listMeetings(request *apiRequest) (any, error) {
 }
 
 func (h *handler) describeMeeting(request *apiRequest) (any, error) {
-	return h.Admin.DescribeMeeting(request.Context(), request.caller.ID, request.meetingID)
+	lessonID, err := request.parseLessonID()
+	if err != nil {
+		return nil, err
+	}
+	return h.Admin.DescribeMeeting(request.Context(), request.caller.ID, request.meetingID, lessonID)
 }
 
 func (h *handler) describeParticipant(request *apiRequest) (any, error) {
-	return h.Admin.DescribeParticipant(request.Context(), request.caller.ID, request.meetingID, request.PathValue("participant_id"))
+	lessonID, err := request.parseLessonID()
+	if err != nil {
+		return nil, err
+	}
+	return h.Admin.DescribeParticipant(request.Context(), request.caller.ID, request.meetingID, lessonID, request.PathValue("participant_id"))
 }
 
 func (h *handler) moderateMeeting(request *apiRequest) (any, error) {
 	var moderate signaling.Moderate
-	if err := request.decodeBody(&moderate, maxBodyBytes); err != nil {
+	lessonID, err := request.parseLessonID()
+	if err = cmp.Or(err, request.decodeBody(&moderate, maxBodyBytes)); err != nil {
 		return nil, err
 	}
-	return h.Admin.Moderate(request.Context(), request.caller.ID, request.meetingID, &moderate)
+	return h.Admin.Moderate(request.Context(), request.caller.ID, request.meetingID, lessonID, &moderate)
 }
 
 func (h *handler) readAttendance(request *apiRequest, otherNames ...string) ([]admin.Attendance, error) {
@@ -166,46 +111,4 @@ func (h *handler) readAudit(request *apiRequest) (any, error) {
 
 func serveAuditPage(request *apiRequest, readEvents func() ([]eventlog.Event, error)) (any, error) {
 	return servePage(request, "events", readEvents, func(event eventlog.Event) int64 { return event.Revision })
-}
-
-func (h *handler) listSchedules(request *apiRequest) (any, error) {
-	selection, err := request.parsePageRequest()
-	if err != nil {
-		return nil, err
-	}
-	page, err := h.Admin.ListSchedules(request.Context(), selection)
-	return describePage("schedules", page), err
-}
-
-func (h *handler) setSchedules(request *apiRequest) (any, error) {
-	var body struct {
-		Schedules []admin.Schedule `json:"schedules"`
-	}
-	if err := request.decodeBody(&body, maxBulkBodyBytes); err != nil {
-		return nil, err
-	}
-	request.target = fmt.Sprintf("%d schedules", len(body.Schedules))
-	for _, schedule := range body.Schedules {
-		if err := request.authorizeMeeting(schedule.MeetingID); err != nil {
-			return nil, err
-		}
-	}
-	return map[string]int{"stored_count": len(body.Schedules)}, h.Admin.SetSchedules(request.Context(), request.caller, body.Schedules...)
-}
-
-func (h *handler) setSchedule(request *apiRequest) (any, error) {
-	var schedule admin.Schedule
-	if err := request.decodeBody(&schedule, maxBodyBytes); err != nil {
-		return nil, err
-	}
-	schedule.MeetingID = request.meetingID
-	return schedule, h.Admin.SetSchedules(request.Context(), request.caller, schedule)
-}
-
-func (h *handler) deleteSchedules(request *apiRequest) (any, error) {
-	startTime, err := request.parseStartTime()
-	if err != nil {
-		return nil, err
-	}
-	return struct{}{}, h.Admin.DeleteSchedules(request.Context(), request.caller, request.meetingID, startTime)
 }

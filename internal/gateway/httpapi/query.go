@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 )
@@ -38,17 +37,6 @@ func (r *apiRequest) parsePageRequest(otherNames ...string) (admin.PageRequest, 
 		}
 	}
 	return page, err
-}
-
-// parseStartTime returns the zero time if the query has no start_time.
-func (r *apiRequest) parseStartTime() (startTime time.Time, err error) {
-	query, err := r.parseQuery("start_time")
-	if query.Has("start_time") {
-		if startTime, err = time.Parse(time.RFC3339, query.Get("start_time")); err != nil || startTime.IsZero() {
-			return startTime, admin.RejectInput(fmt.Errorf("start_time is %.40q; expected a time such as 2030-09-02T08:00:00Z", query.Get("start_time")))
-		}
-	}
-	return startTime, err
 }
 
 // parseLessonID returns zero if the query has no lesson_id.
