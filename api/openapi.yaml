@@ -153,36 +153,102 @@ paths:
           description: The sessions in order of joining.
           content:
             application/json:
-              schema:
-                type: object
-                properties:
-                  next_page_token: {$ref: "#/components/schemas/NextPageToken"}
-                  sessions:
-                    type: array
-                    items:
-                      type: object
-                      required: [participant_id, name, role, joined_at]
-                      properties:
-                        participant_id: {$ref: "#/components/schemas/ID"}
-                        name: {type: string}
-                        role: {$ref: "#/components/schemas/Role"}
-                        joined_at: {type: string, format: date-time}
-                        left_at: {type: string, format: date-time}
-                        end_reason: {$ref: "#/components/schemas/EndReason"}
-                        lesson_id: {$ref: "#/components/schemas/LessonID"}
+              schema: {$ref: "#/components/schemas/Sessions"}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/attendance.csv:
     parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/LessonID"}]
     get:
       operationId: exportAttendance
       tags: [meetings]
-      summary: The attendance as CSV that is safe to open in a spreadsheet.
+      summary: The attendance as CSV with a byte order mark, safe to open in a spreadsheet.
       responses:
         "200":
           description: "Columns: participant_id, name, role, joined_at, left_at, duration_s, end_reason, lesson_id."
           content:
             text/csv:
               schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/attendance:
+    parameters:
+      - {$ref: "#/components/parameters/AttendanceMeetingPrefix"}
+      - {$ref: "#/components/parameters/AttendanceMeetingID"}
+      - {$ref: "#/components/parameters/LessonID"}
+      - {$ref: "#/components/parameters/AttendanceParticipantID"}
+      - {$ref: "#/components/parameters/AttendanceFrom"}
+      - {$ref: "#/components/parameters/AttendanceTo"}
+      - {$ref: "#/components/parameters/AttendanceTimeZone"}
+      - {$ref: "#/components/parameters/Limit"}
+      - {$ref: "#/components/parameters/PageToken"}
+    get:
+      operationId: searchAttendance
+      tags: [meetings]
+      summary: List the sessions of the token's meetings. Over 100,000 need a limit.
+      responses:
+        "200":
+          description: The sessions in order of joining; grouped by meeting if a prefix applies and participant_id does not.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Sessions"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/attendance.csv:
+    parameters:
+      - {$ref: "#/components/parameters/AttendanceMeetingPrefix"}
+      - {$ref: "#/components/parameters/AttendanceMeetingID"}
+      - {$ref: "#/components/parameters/LessonID"}
+      - {$ref: "#/components/parameters/AttendanceParticipantID"}
+      - {$ref: "#/components/parameters/AttendanceFrom"}
+      - {$ref: "#/components/parameters/AttendanceTo"}
+      - {$ref: "#/components/parameters/AttendanceTimeZone"}
+      - {$ref: "#/components/parameters/Limit"}
+      - {$ref: "#/components/parameters/PageToken"}
+    get:
+      operationId: exportSearchedAttendance
+      tags: [meetings]
+      summary: The sessions of /v1/attendance as CSV.
+      responses:
+        "200":
+          description: The columns of a meeting's attendance.csv, and meeting_id.
+          headers:
+            Galemeet-Next-Page-Token: {schema: {$ref: "#/components/schemas/NextPageToken"}}
+          content:
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/attendance/lessons:
+    parameters:
+      - {$ref: "#/components/parameters/AttendanceMeetingPrefix"}
+      - {$ref: "#/components/parameters/AttendanceMeetingID"}
+      - {$ref: "#/components/parameters/LessonID"}
+      - {$ref: "#/components/parameters/AttendanceParticipantID"}
+      - {$ref: "#/components/parameters/AttendanceFrom"}
+      - {$ref: "#/components/parameters/AttendanceTo"}
+      - {$ref: "#/components/parameters/AttendanceTimeZone"}
+      - {$ref: "#/components/parameters/Limit"}
+      - {$ref: "#/components/parameters/PageToken"}
+    get:
+      operationId: listAttendedLessons
+      tags: [meetings]
+      summary: List the past and running lessons that have had a member.
+      responses:
+        "200":
+          description: The lessons in order of their first join.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next_page_token: {$ref: "#/components/schemas/NextPageToken"}
+                  lessons:
+                    type: array
+                    items:
+                      type: object
+                      required: [meeting_id, started_at, participant_count]
+                      properties:
+                        meeting_id: {$ref: "#/components/schemas/ID"}
+                        lesson_id: {$ref: "#/components/schemas/LessonID"}
+                        started_at: {type: string, format: date-time}
+                        ended_at: {type: string, format: date-time, description: Absent while the lesson has a member.}
+                        participant_count: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/audit:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]
@@ -407,7 +473,7 @@ paths:
     post:
       operationId: replayEvents
       tags: [fleet]
-      summary: Deliver the events since a time again. Delivered events are kept for 3 days, or for event_retention if that is shorter.
+      summary: Deliver the events since a time again. Delivered events are kept for 3 days; 400 if some have expired.
       requestBody:
         required: true
         content:
@@ -419,6 +485,47 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {backlog_count: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/webhook/rejected:
+    get:
+      operationId: listRejected
+      tags: [fleet]
+      summary: List the events that the receiver has rejected, and that the webhook has set aside.
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
+      responses:
+        "200":
+          description: The events in order of their IDs.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next_page_token: {$ref: "#/components/schemas/NextPageToken"}
+                  rejected_events:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        event: {$ref: "#/components/schemas/Events/properties/events/items"}
+                        status_code: {type: integer}
+                        attempt_count: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/webhook/resend:
+    post:
+      operationId: resendRejected
+      tags: [fleet]
+      summary: Try one rejected event at once, or all without event_id.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {event_id: {type: string}}}
+      responses:
+        "200":
+          description: The events await delivery.
+          content:
+            application/json:
+              schema: {type: object, properties: {resent_count: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
 webhooks:
   events:
@@ -445,6 +552,12 @@ components:
     MeetingID: {name: meeting_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     LessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: Select one lesson.}
     RunningLessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: "The default is the lesson that a newcomer would join if it has members, else the one with the most members."}
+    AttendanceMeetingPrefix: {name: meeting_prefix, in: query, schema: {$ref: "#/components/schemas/ID"}, description: It matches like the prefix of a token.}
+    AttendanceMeetingID: {name: meeting_id, in: query, schema: {$ref: "#/components/schemas/ID"}, description: Required with lesson_id.}
+    AttendanceParticipantID: {name: participant_id, in: query, schema: {$ref: "#/components/schemas/ID"}}
+    AttendanceFrom: {name: from, in: query, schema: {type: string}, description: "The first date (2030-09-02) or date-time of the join, or of a lesson's first join."}
+    AttendanceTo: {name: to, in: query, schema: {type: string}, description: "The last date, or an exclusive date-time."}
+    AttendanceTimeZone: {name: time_zone, in: query, schema: {type: string, default: UTC}, description: "The dates' time zone, such as Europe/Berlin."}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: "The most items of the page. Without it, every list but the backlog is complete."}
     PageToken: {name: page_token, in: query, schema: {type: string}, description: The next_page_token of the previous page.}
   responses:
@@ -465,7 +578,7 @@ components:
   schemas:
     ID: {type: string, pattern: "^[A-Za-z0-9][-A-Za-z0-9_.:@+=]{0,127}$"}
     Role: {enum: [teacher, student, viewer], default: student}
-    EndReason: {enum: [left, expired, replaced, removed, banned, meeting_ended]}
+    EndReason: {enum: [left, expired, replaced, removed, banned, meeting_ended, unknown]}
     LessonID: {type: integer, description: "It identifies a lesson among those of its meeting. It is about the first start in Unix milliseconds, and a move keeps it."}
     TokenOptions:
       type: object
@@ -587,6 +700,24 @@ components:
                   requested_layer: {type: integer}
                   forwarded_layer: {type: [integer, "null"]}
                   suspended: {type: boolean}
+    Sessions:
+      type: object
+      properties:
+        next_page_token: {$ref: "#/components/schemas/NextPageToken"}
+        sessions:
+          type: array
+          items:
+            type: object
+            required: [participant_id, name, role, joined_at]
+            properties:
+              participant_id: {$ref: "#/components/schemas/ID"}
+              name: {type: string}
+              role: {$ref: "#/components/schemas/Role"}
+              joined_at: {type: string, format: date-time}
+              left_at: {type: string, format: date-time}
+              end_reason: {$ref: "#/components/schemas/EndReason"}
+              lesson_id: {$ref: "#/components/schemas/LessonID"}
+              meeting_id: {$ref: "#/components/schemas/ID", description: Only in /v1/attendance.}
     Events:
       type: object
       properties:

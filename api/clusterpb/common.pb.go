@@ -144,11 +144,9 @@ type Node struct {
 	// Forwarders: capacity at registration. Load reports update it.
 	CapacityKbps uint64 `protobuf:"varint,8,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
 	// The version of the node's binary.
-	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
-	// Gateways: it delivers the webhook only while it holds the lease for that. Otherwise it does while it is the oldest.
-	ElectsEventWorker bool `protobuf:"varint,41,opt,name=elects_event_worker,json=electsEventWorker,proto3" json:"elects_event_worker,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -242,13 +240,6 @@ func (x *Node) GetVersion() string {
 		return x.Version
 	}
 	return ""
-}
-
-func (x *Node) GetElectsEventWorker() bool {
-	if x != nil {
-		return x.ElectsEventWorker
-	}
-	return false
 }
 
 // Assignment is the one authoritative forwarding record of a meeting.
@@ -1246,7 +1237,7 @@ var File_galemeet_cluster_v1_common_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\n" +
-	" galemeet/cluster/v1/common.proto\x12\x13galemeet.cluster.v1\"\xdf\x02\n" +
+	" galemeet/cluster/v1/common.proto\x12\x13galemeet.cluster.v1\"\xb5\x02\n" +
 	"\x04Node\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1d.galemeet.cluster.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -1257,8 +1248,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
 	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\x12.\n" +
-	"\x13elects_event_worker\x18) \x01(\bR\x11electsEventWorker\"\xd4\x04\n" +
+	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\xd4\x04\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +

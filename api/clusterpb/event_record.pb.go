@@ -21,14 +21,73 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// EventsRecord has the events of one commit, or those of one EventBlock.
+type EventOrigin int32
+
+const (
+	EventOrigin_EVENT_ORIGIN_COMMIT EventOrigin = 0
+	// The events cancel the audit events with their IDs.
+	EventOrigin_EVENT_ORIGIN_RETRACTION EventOrigin = 1
+	// The events are only for attendance and the audit logs.
+	EventOrigin_EVENT_ORIGIN_LOG_IMPORT EventOrigin = 2
+	// The events are only for the webhook.
+	EventOrigin_EVENT_ORIGIN_WEBHOOK_IMPORT EventOrigin = 3
+)
+
+// Enum value maps for EventOrigin.
+var (
+	EventOrigin_name = map[int32]string{
+		0: "EVENT_ORIGIN_COMMIT",
+		1: "EVENT_ORIGIN_RETRACTION",
+		2: "EVENT_ORIGIN_LOG_IMPORT",
+		3: "EVENT_ORIGIN_WEBHOOK_IMPORT",
+	}
+	EventOrigin_value = map[string]int32{
+		"EVENT_ORIGIN_COMMIT":         0,
+		"EVENT_ORIGIN_RETRACTION":     1,
+		"EVENT_ORIGIN_LOG_IMPORT":     2,
+		"EVENT_ORIGIN_WEBHOOK_IMPORT": 3,
+	}
+)
+
+func (x EventOrigin) Enum() *EventOrigin {
+	p := new(EventOrigin)
+	*p = x
+	return p
+}
+
+func (x EventOrigin) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EventOrigin) Descriptor() protoreflect.EnumDescriptor {
+	return file_galemeet_cluster_v1_event_record_proto_enumTypes[0].Descriptor()
+}
+
+func (EventOrigin) Type() protoreflect.EnumType {
+	return &file_galemeet_cluster_v1_event_record_proto_enumTypes[0]
+}
+
+func (x EventOrigin) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EventOrigin.Descriptor instead.
+func (EventOrigin) EnumDescriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_event_record_proto_rawDescGZIP(), []int{0}
+}
+
+// EventsRecord is a record of the outbox. Package internal/events documents the fields.
 type EventsRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty in an EventBlock.
-	MeetingId     string                `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
-	Events        []*EventsRecord_Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RosterKey string                 `protobuf:"bytes,1,opt,name=roster_key,json=rosterKey,proto3" json:"roster_key,omitempty"`
+	Events    []*EventsRecord_Event  `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// Further events, which only an import has.
+	Blocks []*EventBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Origin EventOrigin   `protobuf:"varint,4,opt,name=origin,proto3,enum=galemeet.cluster.v1.EventOrigin" json:"origin,omitempty"`
+	// For EVENT_ORIGIN_WEBHOOK_IMPORT, how many events are delivered, from this record's first one on. It may exceed the record's length.
+	DeliveredCount uint64 `protobuf:"varint,5,opt,name=delivered_count,json=deliveredCount,proto3" json:"delivered_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EventsRecord) Reset() {
@@ -61,9 +120,9 @@ func (*EventsRecord) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_event_record_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *EventsRecord) GetMeetingId() string {
+func (x *EventsRecord) GetRosterKey() string {
 	if x != nil {
-		return x.MeetingId
+		return x.RosterKey
 	}
 	return ""
 }
@@ -75,14 +134,33 @@ func (x *EventsRecord) GetEvents() []*EventsRecord_Event {
 	return nil
 }
 
+func (x *EventsRecord) GetBlocks() []*EventBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *EventsRecord) GetOrigin() EventOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return EventOrigin_EVENT_ORIGIN_COMMIT
+}
+
+func (x *EventsRecord) GetDeliveredCount() uint64 {
+	if x != nil {
+		return x.DeliveredCount
+	}
+	return 0
+}
+
 type EventBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the archive, the meeting of all events. Empty in the queue.
-	MeetingId string `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	// The default of the events in content.
+	RosterKey string `protobuf:"bytes,1,opt,name=roster_key,json=rosterKey,proto3" json:"roster_key,omitempty"`
 	// An EventsRecord, compressed with DEFLATE.
-	Content []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
-	// In the queue, a time by which these and all earlier events had happened. Zero if it is not known.
-	QueuedUnixMs  int64 `protobuf:"varint,3,opt,name=queued_unix_ms,json=queuedUnixMs,proto3" json:"queued_unix_ms,omitempty"`
+	Content       []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,9 +195,9 @@ func (*EventBlock) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_event_record_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *EventBlock) GetMeetingId() string {
+func (x *EventBlock) GetRosterKey() string {
 	if x != nil {
-		return x.MeetingId
+		return x.RosterKey
 	}
 	return ""
 }
@@ -127,120 +205,6 @@ func (x *EventBlock) GetMeetingId() string {
 func (x *EventBlock) GetContent() []byte {
 	if x != nil {
 		return x.Content
-	}
-	return nil
-}
-
-func (x *EventBlock) GetQueuedUnixMs() int64 {
-	if x != nil {
-		return x.QueuedUnixMs
-	}
-	return 0
-}
-
-// ArchiveRecord has one day's events of the meetings of one bucket.
-type ArchiveRecord struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Blocks []*EventBlock          `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The number of full records that were moved to keys of their own.
-	PartCount     uint32 `protobuf:"varint,2,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ArchiveRecord) Reset() {
-	*x = ArchiveRecord{}
-	mi := &file_galemeet_cluster_v1_event_record_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ArchiveRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ArchiveRecord) ProtoMessage() {}
-
-func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_event_record_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
-func (*ArchiveRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_event_record_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ArchiveRecord) GetBlocks() []*EventBlock {
-	if x != nil {
-		return x.Blocks
-	}
-	return nil
-}
-
-func (x *ArchiveRecord) GetPartCount() uint32 {
-	if x != nil {
-		return x.PartCount
-	}
-	return 0
-}
-
-// QueueRecord has consecutive events of the webhook's queue.
-type QueueRecord struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	FirstSequenceNumber uint64                 `protobuf:"varint,1,opt,name=first_sequence_number,json=firstSequenceNumber,proto3" json:"first_sequence_number,omitempty"`
-	Blocks              []*EventBlock          `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *QueueRecord) Reset() {
-	*x = QueueRecord{}
-	mi := &file_galemeet_cluster_v1_event_record_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QueueRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QueueRecord) ProtoMessage() {}
-
-func (x *QueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_event_record_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QueueRecord.ProtoReflect.Descriptor instead.
-func (*QueueRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_event_record_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *QueueRecord) GetFirstSequenceNumber() uint64 {
-	if x != nil {
-		return x.FirstSequenceNumber
-	}
-	return 0
-}
-
-func (x *QueueRecord) GetBlocks() []*EventBlock {
-	if x != nil {
-		return x.Blocks
 	}
 	return nil
 }
@@ -257,18 +221,17 @@ type EventsRecord_Event struct {
 	ActorId       string                 `protobuf:"bytes,8,opt,name=actor_id,json=actorId,proto3" json:"actor_id,omitempty"`
 	LessonId      int64                  `protobuf:"varint,9,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	TokenId       string                 `protobuf:"bytes,10,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	// The event's index within its commit. If absent, it is the index in events.
-	Index *uint32 `protobuf:"varint,11,opt,name=index,proto3,oneof" json:"index,omitempty"`
-	// The remaining fields are set only in an EventBlock.
-	RosterVersion uint64 `protobuf:"varint,12,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	MeetingId     string `protobuf:"bytes,13,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	// If absent, these three are the index in events, the record's version and its roster_key.
+	Index         *uint32 `protobuf:"varint,11,opt,name=index,proto3,oneof" json:"index,omitempty"`
+	RosterVersion uint64  `protobuf:"varint,12,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	RosterKey     string  `protobuf:"bytes,13,opt,name=roster_key,json=rosterKey,proto3" json:"roster_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EventsRecord_Event) Reset() {
 	*x = EventsRecord_Event{}
-	mi := &file_galemeet_cluster_v1_event_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_event_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +243,7 @@ func (x *EventsRecord_Event) String() string {
 func (*EventsRecord_Event) ProtoMessage() {}
 
 func (x *EventsRecord_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_event_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_event_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,9 +343,9 @@ func (x *EventsRecord_Event) GetRosterVersion() uint64 {
 	return 0
 }
 
-func (x *EventsRecord_Event) GetMeetingId() string {
+func (x *EventsRecord_Event) GetRosterKey() string {
 	if x != nil {
-		return x.MeetingId
+		return x.RosterKey
 	}
 	return ""
 }
@@ -391,11 +354,14 @@ var File_galemeet_cluster_v1_event_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_event_record_proto_rawDesc = "" +
 	"\n" +
-	"&galemeet/cluster/v1/event_record.proto\x12\x13galemeet.cluster.v1\"\xec\x03\n" +
+	"&galemeet/cluster/v1/event_record.proto\x12\x13galemeet.cluster.v1\"\x88\x05\n" +
 	"\fEventsRecord\x12\x1d\n" +
 	"\n" +
-	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12?\n" +
-	"\x06events\x18\x02 \x03(\v2'.galemeet.cluster.v1.EventsRecord.EventR\x06events\x1a\xfb\x02\n" +
+	"roster_key\x18\x01 \x01(\tR\trosterKey\x12?\n" +
+	"\x06events\x18\x02 \x03(\v2'.galemeet.cluster.v1.EventsRecord.EventR\x06events\x127\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x1f.galemeet.cluster.v1.EventBlockR\x06blocks\x128\n" +
+	"\x06origin\x18\x04 \x01(\x0e2 .galemeet.cluster.v1.EventOriginR\x06origin\x12'\n" +
+	"\x0fdelivered_count\x18\x05 \x01(\x04R\x0edeliveredCount\x1a\xfb\x02\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12%\n" +
@@ -412,21 +378,18 @@ const file_galemeet_cluster_v1_event_record_proto_rawDesc = "" +
 	"\x05index\x18\v \x01(\rH\x00R\x05index\x88\x01\x01\x12%\n" +
 	"\x0eroster_version\x18\f \x01(\x04R\rrosterVersion\x12\x1d\n" +
 	"\n" +
-	"meeting_id\x18\r \x01(\tR\tmeetingIdB\b\n" +
-	"\x06_index\"k\n" +
+	"roster_key\x18\r \x01(\tR\trosterKeyB\b\n" +
+	"\x06_index\"E\n" +
 	"\n" +
 	"EventBlock\x12\x1d\n" +
 	"\n" +
-	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\x12$\n" +
-	"\x0equeued_unix_ms\x18\x03 \x01(\x03R\fqueuedUnixMs\"g\n" +
-	"\rArchiveRecord\x127\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.EventBlockR\x06blocks\x12\x1d\n" +
-	"\n" +
-	"part_count\x18\x02 \x01(\rR\tpartCount\"z\n" +
-	"\vQueueRecord\x122\n" +
-	"\x15first_sequence_number\x18\x01 \x01(\x04R\x13firstSequenceNumber\x127\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x1f.galemeet.cluster.v1.EventBlockR\x06blocksB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"roster_key\x18\x01 \x01(\tR\trosterKey\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent*\x81\x01\n" +
+	"\vEventOrigin\x12\x17\n" +
+	"\x13EVENT_ORIGIN_COMMIT\x10\x00\x12\x1b\n" +
+	"\x17EVENT_ORIGIN_RETRACTION\x10\x01\x12\x1b\n" +
+	"\x17EVENT_ORIGIN_LOG_IMPORT\x10\x02\x12\x1f\n" +
+	"\x1bEVENT_ORIGIN_WEBHOOK_IMPORT\x10\x03B5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_event_record_proto_rawDescOnce sync.Once
@@ -440,18 +403,18 @@ func file_galemeet_cluster_v1_event_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_event_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_event_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_galemeet_cluster_v1_event_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_galemeet_cluster_v1_event_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_galemeet_cluster_v1_event_record_proto_goTypes = []any{
-	(*EventsRecord)(nil),       // 0: galemeet.cluster.v1.EventsRecord
-	(*EventBlock)(nil),         // 1: galemeet.cluster.v1.EventBlock
-	(*ArchiveRecord)(nil),      // 2: galemeet.cluster.v1.ArchiveRecord
-	(*QueueRecord)(nil),        // 3: galemeet.cluster.v1.QueueRecord
-	(*EventsRecord_Event)(nil), // 4: galemeet.cluster.v1.EventsRecord.Event
+	(EventOrigin)(0),           // 0: galemeet.cluster.v1.EventOrigin
+	(*EventsRecord)(nil),       // 1: galemeet.cluster.v1.EventsRecord
+	(*EventBlock)(nil),         // 2: galemeet.cluster.v1.EventBlock
+	(*EventsRecord_Event)(nil), // 3: galemeet.cluster.v1.EventsRecord.Event
 }
 var file_galemeet_cluster_v1_event_record_proto_depIdxs = []int32{
-	4, // 0: galemeet.cluster.v1.EventsRecord.events:type_name -> galemeet.cluster.v1.EventsRecord.Event
-	1, // 1: galemeet.cluster.v1.ArchiveRecord.blocks:type_name -> galemeet.cluster.v1.EventBlock
-	1, // 2: galemeet.cluster.v1.QueueRecord.blocks:type_name -> galemeet.cluster.v1.EventBlock
+	3, // 0: galemeet.cluster.v1.EventsRecord.events:type_name -> galemeet.cluster.v1.EventsRecord.Event
+	2, // 1: galemeet.cluster.v1.EventsRecord.blocks:type_name -> galemeet.cluster.v1.EventBlock
+	0, // 2: galemeet.cluster.v1.EventsRecord.origin:type_name -> galemeet.cluster.v1.EventOrigin
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -464,19 +427,20 @@ func file_galemeet_cluster_v1_event_record_proto_init() {
 	if File_galemeet_cluster_v1_event_record_proto != nil {
 		return
 	}
-	file_galemeet_cluster_v1_event_record_proto_msgTypes[4].OneofWrappers = []any{}
+	file_galemeet_cluster_v1_event_record_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_event_record_proto_rawDesc), len(file_galemeet_cluster_v1_event_record_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_galemeet_cluster_v1_event_record_proto_goTypes,
 		DependencyIndexes: file_galemeet_cluster_v1_event_record_proto_depIdxs,
+		EnumInfos:         file_galemeet_cluster_v1_event_record_proto_enumTypes,
 		MessageInfos:      file_galemeet_cluster_v1_event_record_proto_msgTypes,
 	}.Build()
 	File_galemeet_cluster_v1_event_record_proto = out.File

@@ -5,16 +5,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 )
-
-// minPruneRetention is the unit in which the archive is deleted.
-const minPruneRetention = 24 * time.Hour
 
 func init() {
 	registerCommand(newAuditCommand)
@@ -23,14 +22,16 @@ func init() {
 }
 
 func newAuditCommand() *cobra.Command {
-	command := &cobra.Command{Use: "audit", Short: "List who drained, revoked, replayed or pruned", Args: cobra.NoArgs}
-	return completeAdminCommand(addAdminFlags(command), command, func(ctx context.Context, client *admin.Client, _ []string) ([]eventlog.Event, error) {
-		return client.ReadFleetAudit(ctx)
+	command := &cobra.Command{Use: "audit", Short: "List who drained, revoked, replayed, erased or pruned", Args: cobra.NoArgs}
+	return completeAdminCommand(addAdminFlags(command), command, func(ctx context.Context, client *admin.Client, _ []string) ([]events.Event, error) {
+		return collectHistory(func(request admin.PageRequest) (admin.Page[events.Event], error) {
+			return client.ReadFleetAudit(ctx, request)
+		})
 	}, writeAuditLog)
 }
 
 func newWebhookCommand() *cobra.Command {
-	command := newCommandGroup("webhook", "Export the webhook's backlog, or deliver events again")
+	command := newCommandGroup("webhook", "Export the webhook's backlog and rejected events, or deliver events again")
 	flags := addAdminFlags(command)
 	export := &cobra.Command{Use: "export", Short: "Print the undelivered events, one JSON object per line", Args: cobra.NoArgs}
 	export.RunE = func(command *cobra.Command, _ []string) error {
@@ -39,24 +40,35 @@ func newWebhookCommand() *cobra.Command {
 		})
 	}
 	var since time.Time
-	replay := completeAdminCommand(flags, &cobra.Command{Use: "replay --since TIME", Short: "Deliver the events since a time again", Args: cobra.NoArgs},
-		func(ctx context.Context, client *admin.Client, _ []string) (map[string]uint64, error) {
-			backlogCount, err := client.ReplayEvents(ctx, operatorCaller, since)
-			return map[string]uint64{"backlog_count": backlogCount}, err
-		}, func(output io.Writer, result map[string]uint64) error {
-			_, err := fmt.Fprintf(output, "%d events await delivery\n", result["backlog_count"])
-			return err
+	replay := completeCountCommand(flags, &cobra.Command{Use: "replay --since TIME", Short: "Deliver the events since a time again", Args: cobra.NoArgs},
+		"backlog_count", "%d events await delivery\n", func(ctx context.Context, client *admin.Client, _ []string) (uint64, error) {
+			return client.ReplayEvents(ctx, operatorCaller, since)
 		})
-	addTimeFlag(replay, &since, "since", "`TIME` of the first event; delivered events are kept for 3 days, or for gateway.event_retention if that is shorter")
+	addTimeFlag(replay, &since, "since", "`TIME` of the first event; delivered events are kept for 3 days")
 	cobra.CheckErr(replay.MarkFlagRequired("since"))
-	command.AddCommand(export, replay)
+	command.AddCommand(export, replay,
+		completeAdminCommand(flags, &cobra.Command{Use: "rejected", Short: "List the events that the receiver has rejected", Args: cobra.NoArgs},
+			func(ctx context.Context, client *admin.Client, _ []string) ([]admin.RejectedEvent, error) {
+				return collectHistory(func(request admin.PageRequest) (admin.Page[admin.RejectedEvent], error) {
+					return client.ListRejected(ctx, request)
+				})
+			}, writeRejectedEvents),
+		completeCountCommand(flags, &cobra.Command{Use: "resend [EVENT]", Short: "Try a rejected event, or all, at once", Args: cobra.MaximumNArgs(1)},
+			"resent_count", "%d events await delivery\n", func(ctx context.Context, client *admin.Client, arguments []string) (int64, error) {
+				return client.ResendRejected(ctx, operatorCaller, strings.Join(arguments, ""))
+			}),
+		completeCountCommand(flags, &cobra.Command{Use: "discard EVENT", Short: "Stop trying a rejected event", Args: cobra.ExactArgs(1)},
+			"discarded_count", "Discarded %d event\n", func(ctx context.Context, client *admin.Client, arguments []string) (int64, error) {
+				return client.DiscardRejected(ctx, operatorCaller, arguments[0])
+			}),
+	)
 	return command
 }
 
 func exportBacklog(ctx context.Context, client *admin.Client, output io.Writer) error {
 	encoder := json.NewEncoder(output)
 	for request := (admin.PageRequest{}); ; {
-		page, _, err := client.ListBacklog(ctx, request)
+		page, err := client.ListBacklog(ctx, request)
 		if err != nil || len(page.Items) == 0 {
 			return err
 		}
@@ -69,25 +81,27 @@ func exportBacklog(ctx context.Context, client *admin.Client, output io.Writer) 
 	}
 }
 
+func writeRejectedEvents(output io.Writer, rejectedEvents []admin.RejectedEvent) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "STATUS\tATTEMPTS\tEVENT")
+	for _, rejected := range rejectedEvents {
+		fmt.Fprintf(table, "%d\t%d\t%s\n", rejected.StatusCode, rejected.AttemptCount, rejected.Event)
+	}
+	return table.Flush()
+}
+
 func newPruneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prune --keep DURATION",
-		Short: "Free space in the store by deleting old attendance and audit events",
-		Long: "Delete the attendance and audit events of the days that ended more than DURATION ago, and the delivered webhook events\n" +
-			"of that age. Undelivered events stay. The store reuses the space after about two minutes.",
-		Example: "  galemeet backup before-prune.backup && galemeet prune --keep 7d",
+		Short: "Delete old attendance and audit events once",
+		Long: "Delete the lessons, audit events and delivered webhook events that were recorded more than DURATION ago.\n" +
+			"Undelivered events stay. galemeet history retention sets the lasting limit.",
+		Example: "  galemeet prune --keep 90d",
 		Args:    cobra.NoArgs,
 	}
 	retention := command.Flags().Duration("keep", 0, "age up to which events stay")
 	cobra.CheckErr(command.MarkFlagRequired("keep"))
-	return completeAdminCommand(addAdminFlags(command), command, func(ctx context.Context, client *admin.Client, _ []string) (map[string]int, error) {
-		if *retention < minPruneRetention {
-			return nil, fmt.Errorf("--keep is %v; expected at least 1d", *retention)
-		}
-		recordCount, err := client.Prune(ctx, operatorCaller, *retention)
-		return map[string]int{"deleted_record_count": recordCount}, err
-	}, func(output io.Writer, result map[string]int) error {
-		_, err := fmt.Fprintf(output, "Deleted %d records\n", result["deleted_record_count"])
-		return err
+	return completeCountCommand(addAdminFlags(command), command, "deleted_record_count", "Deleted %d records\n", func(ctx context.Context, client *admin.Client, _ []string) (int64, error) {
+		return client.Prune(ctx, operatorCaller, *retention)
 	})
 }

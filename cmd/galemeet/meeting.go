@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
@@ -26,8 +26,12 @@ func newMeetingCommand() *cobra.Command {
 	const lessonUsage = "select the lesson with this `ID` instead of the current one"
 	attendance := completeAdminCommand(flags, &cobra.Command{Use: "attendance MEETING", Short: "Print a meeting's attendance as CSV", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Attendance, error) {
-			return client.ReadAttendance(ctx, arguments[0], lessonID)
-		}, admin.WriteAttendanceCSV)
+			return collectHistory(func(request admin.PageRequest) (admin.Page[admin.Attendance], error) {
+				return client.ReadAttendance(ctx, arguments[0], lessonID, request)
+			})
+		}, func(output io.Writer, sessions []admin.Attendance) error {
+			return admin.WriteAttendanceCSV(output, sessions, false)
+		})
 	attendance.Flags().Int64Var(&lessonID, "lesson", 0, "print only the lesson with this `ID`")
 	command.AddCommand(
 		completeAdminCommand(flags, &cobra.Command{Use: "list", Short: "List the running meetings", Args: cobra.NoArgs},
@@ -41,8 +45,10 @@ func newMeetingCommand() *cobra.Command {
 			}, writeMeetingDescription), &lessonID, lessonUsage),
 		attendance,
 		completeAdminCommand(flags, &cobra.Command{Use: "audit MEETING", Short: "List a meeting's moderation actions, teacher tokens and schedule changes", Args: cobra.ExactArgs(1)},
-			func(ctx context.Context, client *admin.Client, arguments []string) ([]eventlog.Event, error) {
-				return client.ReadAudit(ctx, arguments[0])
+			func(ctx context.Context, client *admin.Client, arguments []string) ([]events.Event, error) {
+				return collectHistory(func(request admin.PageRequest) (admin.Page[events.Event], error) {
+					return client.ReadAudit(ctx, arguments[0], request)
+				})
 			}, writeAuditLog),
 		addLessonFlag(completeAdminCommand(flags, &cobra.Command{
 			Use:     "moderate MEETING ACTION [PARTICIPANT | POLICY]",
@@ -122,7 +128,7 @@ func listSetFlags(flags ...namedFlag) string {
 	return cmp.Or(strings.Join(names, ","), "-")
 }
 
-func writeAuditLog(output io.Writer, events []eventlog.Event) error {
+func writeAuditLog(output io.Writer, events []events.Event) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "TIME\tACTOR\tACTION\tPARTICIPANT\tTOKEN")
 	for _, event := range events {

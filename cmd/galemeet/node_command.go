@@ -11,6 +11,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
@@ -74,6 +75,12 @@ func runNode(ctx context.Context, options nodeFlags, run runFunc) (err error) {
 	identity, err := completeIdentity(options.identity, cluster)
 	if err != nil {
 		return err
+	}
+	// A global controller checks it too, so that an upgrade stops before the store is migrated.
+	if identity.Role == pki.RoleGateway || identity.Role == pki.RoleGlobalController {
+		if err := database.CheckHosts(cluster); err != nil {
+			return err
+		}
 	}
 	var emulation *clusternet.Emulation
 	if options.supervised {

@@ -61,7 +61,9 @@ func useAdminClient(configPath string, run func(*admin.Client) error) error {
 		return err
 	}
 	defer storeClient.Close()
-	return run(admin.NewClient(environment, storeClient))
+	client := admin.NewClient(environment, storeClient)
+	defer client.Close()
+	return run(client)
 }
 
 // completeAdminCommand makes command print the result of run with writeText, or as JSON.

@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// MaxEventRetention keeps a read of a meeting's events, one key range per hour, within one store transaction.
-const MaxEventRetention = 90 * 24 * time.Hour
-
 // Gateway has the settings that all gateways share.
 type Gateway struct {
 	// TLSCertificateFile and TLSKeyFile hold the PEM certificate that clients see.
@@ -20,8 +17,8 @@ type Gateway struct {
 	MemberTimeout time.Duration `yaml:"member_timeout"`
 	// MaxConnectionCount limits the WebSockets of one gateway. Further ones are refused as overloaded.
 	MaxConnectionCount int `yaml:"max_connection_count"`
-	// EventRetention is how long attendance and audit events stay in the store. Zero records none.
-	EventRetention time.Duration `yaml:"event_retention"`
+	// EventRetention has no effect. Released cluster files have it, and the history database now holds the retention.
+	EventRetention *string `yaml:"event_retention,omitempty"`
 	// WebhookURL, if set, gets every attendance and audit event, signed with the content of WebhookSecretFile.
 	WebhookURL        string `yaml:"webhook_url,omitempty"`
 	WebhookSecretFile string `yaml:"webhook_secret_file,omitempty"`
@@ -33,7 +30,6 @@ func getDefaultGateway() Gateway {
 		TLSKeyFile:         "secrets/public.key",
 		MemberTimeout:      15 * time.Second,
 		MaxConnectionCount: 50_000,
-		EventRetention:     14 * 24 * time.Hour,
 	}
 }
 
@@ -45,8 +41,6 @@ func (g Gateway) validate() error {
 		return fmt.Errorf("gateway.member_timeout is %v; expected at least 1s", g.MemberTimeout)
 	case g.MaxConnectionCount < 1:
 		return fmt.Errorf("gateway.max_connection_count is %d; expected at least 1", g.MaxConnectionCount)
-	case g.EventRetention < 0 || g.EventRetention > MaxEventRetention:
-		return fmt.Errorf("gateway.event_retention is %v; expected 0 to %v", g.EventRetention, MaxEventRetention)
 	case (g.WebhookURL == "") != (g.WebhookSecretFile == ""):
 		return errors.New("gateway.webhook_url and gateway.webhook_secret_file must be set together")
 	case g.WebhookURL != "":

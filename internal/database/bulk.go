@@ -59,3 +59,19 @@ func (t *Transaction) repeatStatement(ctx context.Context, statement string, row
 func SanitizeText(text string) string {
 	return strings.ToValidUTF8(strings.ReplaceAll(text, "\x00", "\ufffd"), "\ufffd")
 }
+
+// DeleteRows deletes the row of table for each of keys, whose values are those of the unique keyColumnNames.
+func (t *Transaction) DeleteRows(ctx context.Context, table, keyColumnNames string, keys [][]any) error {
+	inputColumnNames := "input." + strings.ReplaceAll(keyColumnNames, ", ", ", input.")
+	// For a join, PostgreSQL would choose a quadratic plan if table was empty at its last analysis.
+	template := "DELETE FROM %[1]s WHERE ctid = ANY(ARRAY(SELECT (SELECT ctid FROM %[1]s WHERE (%s) = (%s)) FROM input))"
+	if t.isEmbedded {
+		template = "DELETE FROM %s WHERE (%s) = (SELECT %s FROM input)"
+	}
+	return t.ExecuteForRows(ctx, keyColumnNames, keys, fmt.Sprintf(template, table, keyColumnNames, inputColumnNames))
+}
+
+// InsertRows adds rows to table, except for those whose key it already has.
+func (t *Transaction) InsertRows(ctx context.Context, table, columnNames string, rows [][]any) error {
+	return t.ExecuteForRows(ctx, columnNames, rows, fmt.Sprintf("INSERT INTO %s (%s) SELECT * FROM input WHERE true ON CONFLICT DO NOTHING", table, columnNames))
+}

@@ -95,6 +95,15 @@ func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 // Close releases the connections.
 func (d *Database) Close() error { return d.pool.Close() }
 
+// ReadUnixMs returns the time on the database's host.
+func (d *Database) ReadUnixMs(ctx context.Context) (int64, error) {
+	seconds := "extract(epoch FROM now())"
+	if d.isEmbedded {
+		seconds = "unixepoch('subsec')"
+	}
+	return QueryValue[int64](ctx, d, "SELECT CAST("+seconds+" * 1000 AS bigint)")
+}
+
 // Transaction is a write transaction.
 type Transaction struct {
 	*sql.Tx

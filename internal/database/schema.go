@@ -25,6 +25,12 @@ func (d *Database) migrateSchema(ctx context.Context) error {
 	provider, err := d.newSchemaProvider()
 	if err == nil && !d.isMigrated.Load() {
 		_, err = provider.Up(ctx)
+		// SQLite has no lock across transactions, so each step can fail once because another process has just done it.
+		for range len(provider.ListSources()) + 1 {
+			if err != nil && d.isEmbedded {
+				_, err = provider.Up(ctx)
+			}
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("open the history database: %w", err)
@@ -39,7 +45,6 @@ func (d *Database) newSchemaProvider() (*goose.Provider, error) {
 		return nil, err
 	}
 	if d.isEmbedded {
-		// Of two processes that migrate at once, one fails and finds the schema complete at its next use.
 		return goose.NewProvider(goose.DialectSQLite3, d.pool, files)
 	}
 	locker, err := lock.NewPostgresSessionLocker(lock.WithLockTimeout(1, 300))

@@ -26,8 +26,9 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/webhook"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
@@ -46,17 +47,17 @@ type webhookReceiver struct {
 	mutex        sync.Mutex
 	requestCount int
 	isDown       bool
-	events       map[string]eventlog.Event
+	events       map[string]events.Event
 }
 
 func (r *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	body, _ := io.ReadAll(request.Body)
-	timestamp, signature, _ := strings.Cut(strings.TrimPrefix(request.Header.Get(eventlog.SignatureHeader), "t="), ",v1=")
+	timestamp, signature, _ := strings.Cut(strings.TrimPrefix(request.Header.Get(webhook.SignatureHeader), "t="), ",v1=")
 	expected := hmac.New(sha256.New, []byte(webhookSecret))
 	fmt.Fprintf(expected, "%s.%s", timestamp, body)
-	var batch struct{ Events []eventlog.Event }
+	var batch struct{ Events []events.Event }
 	if r.requestCount++; r.requestCount == 1 || r.isDown || signature != fmt.Sprintf("%x", expected.Sum(nil)) || json.Unmarshal(body, &batch) != nil {
 		writer.WriteHeader(http.StatusInternalServerError)
 		return
@@ -77,7 +78,7 @@ func (r *webhookReceiver) listEvents(meetingID string) (lines []string) {
 	return lines
 }
 
-func (r *webhookReceiver) copyEvents() map[string]eventlog.Event {
+func (r *webhookReceiver) copyEvents() map[string]events.Event {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return maps.Clone(r.events)
@@ -104,7 +105,7 @@ func startCluster(t testing.TB, options localcluster.Options) *testCluster {
 }
 
 func TestServeMeetingsOnRealCluster(t *testing.T) {
-	receiver := &webhookReceiver{events: map[string]eventlog.Event{}}
+	receiver := &webhookReceiver{events: map[string]events.Event{}}
 	receiverServer, secretPath := httptest.NewServer(receiver), filepath.Join(t.TempDir(), "webhook.secret")
 	t.Cleanup(receiverServer.Close)
 	require.NoError(t, os.WriteFile(secretPath, []byte(webhookSecret+"\n"), 0o600))
@@ -196,10 +197,10 @@ func (c *testCluster) testModerateAndExportAttendance(t *testing.T) {
 	c.runCommand(t, "meeting", "moderate", "art", "lock")
 
 	attendance := c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/art/attendance.csv", "")
-	require.Regexp(t, `^participant_id,.*\nteacher,,teacher,[^,]+,,,,\d+\r\nstudent,'=1\+1,student,[^,]+,[^,]+,\d+,banned,\d+\r\n$`, attendance)
+	require.Regexp(t, `^\x{FEFF}participant_id,.*\nteacher,,teacher,[^,]+,,,,\d+\r\nstudent,'=1\+1,student,[^,]+,[^,]+,\d+,banned,\d+\r\n$`, attendance)
 	require.Equal(t, attendance, c.runCommand(t, "meeting", "attendance", "art"))
 	operatorFile, operator := *c.Config, exec.CommandContext(t.Context(), c.binary, "meeting", "attendance", "art", "--config", c.ConfigPath+".operator")
-	operatorFile.Gateway.EventRetention = 0
+	operatorFile.Gateway.EventRetention = new("0s")
 	require.NoError(t, operatorFile.Write(c.ConfigPath+".operator"))
 	output, err := operator.Output()
 	require.NoError(t, err)
@@ -223,7 +224,7 @@ func (c *testCluster) testExportAndReplayEvents(t *testing.T) {
 	require.Eventually(t, func() bool { return c.runCommand(t, "webhook", "export") == "" }, stepTimeout, pollInterval)
 	delivered := c.receiver.copyEvents()
 	c.receiver.mutex.Lock()
-	c.receiver.isDown, c.receiver.events = true, map[string]eventlog.Event{}
+	c.receiver.isDown, c.receiver.events = true, map[string]events.Event{}
 	c.receiver.mutex.Unlock()
 
 	require.Contains(t, c.runCommand(t, "webhook", "replay", "--since", time.Now().Add(-time.Hour).Format(time.RFC3339)), "7 events await")

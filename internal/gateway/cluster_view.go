@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -110,11 +109,4 @@ func (v *clusterView) hasSuccessor() bool {
 	defer v.mutex.Unlock()
 	return clock.ReadBootTime()-v.lastContactTime <= leaderSilenceTimeout &&
 		slices.ContainsFunc(v.gateways, func(gateway *clusterpb.Node) bool { return gateway.Incarnation != incarnation })
-}
-
-// isEventWorkerElected is false while the oldest gateway is of a release in which that one does the background work on events.
-func (v *clusterView) isEventWorkerElected() bool {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return len(v.gateways) > 0 && slices.MinFunc(v.gateways, func(a, b *clusterpb.Node) int { return cmp.Compare(a.Incarnation, b.Incarnation) }).ElectsEventWorker
 }

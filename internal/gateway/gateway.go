@@ -20,7 +20,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/gateway/httpapi"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
@@ -32,7 +31,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/system"
@@ -70,7 +68,7 @@ type gateway struct {
 	router      *router
 	endpoint    *signalEndpoint
 	service     *service
-	events      *eventlog.Worker
+	admin       *admin.Client
 
 	// storeProbeStartTime is the boot time at which the unanswered read of probeStore began, or zero.
 	storeProbeStartTime atomic.Int64
@@ -116,12 +114,16 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer committer.Close()
 
 	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}}
-	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(storeClient, committer, eventstore.GetOptions(environment.Config)))
+	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(storeClient, committer))
 	g.store = storeClient
 	environment.SetReadinessCheck(g.checkStoreIsolation)
-	if g.events, err = eventlog.NewWorker(environment, eventstore.New(storeClient)); err != nil {
+	stopHistoryWorkers, err := startHistoryWorkers(environment, storeClient)
+	if err != nil {
 		return err
 	}
+	defer stopHistoryWorkers()
+	g.admin = admin.NewClient(environment, storeClient)
+	defer g.admin.Close()
 	return g.serve(ctx, clientListener, controlListener)
 }
 
@@ -183,8 +185,6 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 			Zone:           g.environment.Zone,
 			ControlAddress: controlListener.Addr().String(),
 			PublicUrl:      g.options.PublicURL,
-
-			ElectsEventWorker: true,
 		}},
 		CollectLoad: g.collectLoad,
 		OnEvent:     func(event membership.Event) { g.handleMembershipEvent(workContext, event) },
@@ -203,7 +203,6 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	g.workers.Go(func() { g.probeStore(workContext) })
 	g.workers.Go(func() { g.reportStoreIsolation(workContext) })
 	g.workers.Go(func() { g.runMaintenance(workContext) })
-	g.workers.Go(func() { g.events.Run(workContext, g.cluster.isEventWorkerElected) })
 
 	var failure error
 	select {
@@ -227,7 +226,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux.Handle(signaling.Path, g.endpoint)
 	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(httpapi.Services{
 		Cluster: g.environment.Config, Keyring: g.router.keyring, CheckRevocation: g.checkRevocation, PublicURL: g.options.PublicURL,
-		Admin: admin.NewClient(g.environment, g.store), Providers: providers, Logger: g.environment.Logger,
+		Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
 	}))
 	mux.HandleFunc("POST /check-token", g.router.checkToken)
 	mux.Handle("/", web.NewHandler())

@@ -30,12 +30,12 @@ func (g *gateway) reportLeaderSilence(incarnation uint64) {
 	}
 }
 
-// probeStore repeats a linearizable read until ctx ends. That read keeps store.Client.GetReportedTime current.
+// probeStore repeats a linearizable read until ctx ends.
 func (g *gateway) probeStore(ctx context.Context) {
 	for isActive := true; isActive; isActive = clock.Sleep(ctx, storeProbeInterval) {
 		g.storeProbeStartTime.Store(int64(clock.ReadBootTime()))
 		// It retries until it succeeds or ctx ends.
-		_, _ = g.store.ReadReportedTime(ctx)
+		_, _ = g.store.ReadGeneration(ctx)
 		g.storeProbeStartTime.Store(0)
 	}
 }

@@ -18,8 +18,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -31,7 +31,7 @@ type releaseState struct {
 	Attendance []admin.Attendance
 	Audit      string
 	Schedules  string
-	Events     map[string]eventlog.Event
+	Events     map[string]events.Event
 }
 
 // releaseCluster has a webhook whose receiver records the events in refused and fails, until isReceiverUp.
@@ -43,8 +43,8 @@ type releaseCluster struct {
 
 func startReleaseCluster(t *testing.T, binary string, forwarderCount int, leaseSettings map[string]any) *releaseCluster {
 	c := &releaseCluster{
-		testCluster: &testCluster{binary: binary, receiver: &webhookReceiver{events: map[string]eventlog.Event{}}},
-		refused:     &webhookReceiver{events: map[string]eventlog.Event{}},
+		testCluster: &testCluster{binary: binary, receiver: &webhookReceiver{events: map[string]events.Event{}}},
+		refused:     &webhookReceiver{events: map[string]events.Event{}},
 	}
 	receiverServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if c.isReceiverUp.Load() {

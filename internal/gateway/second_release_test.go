@@ -22,13 +22,13 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/migration/format2pb"
 )
 
 const (
@@ -158,7 +158,7 @@ func rewriteBackup(t *testing.T, backup []byte, convert func([]byte) []byte) []b
 }
 
 func rewriteQueueRecord(t *testing.T, value []byte, convert func([]byte) []byte) []byte {
-	var record clusterpb.QueueRecord
+	var record format2pb.QueueRecord
 	require.NoError(t, store.DecodeRecord(value, &record))
 	for _, block := range record.Blocks {
 		events, readErr := io.ReadAll(flate.NewReader(bytes.NewReader(block.Content)))

@@ -8,7 +8,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
@@ -27,7 +26,7 @@ func TestOwnerChangeFencesCommitsBeforeNewOwnerLoadsRoster(t *testing.T) {
 		require.NoError(t, err)
 		return result.Version
 	}
-	rosters, ownerEpoch := rosterstore.New(client, gatewayCommitter, eventstore.Options{}), setOwner("first", true)
+	rosters, ownerEpoch := rosterstore.New(client, gatewayCommitter), setOwner("first", true)
 	commit, statuses := &roster.Commit{Head: &roster.Head{}}, make(chan roster.CommitStatus, 1)
 	attemptCommit := func() roster.CommitStatus {
 		rosters.Commit("math", ownerEpoch, commit, func(status roster.CommitStatus, version uint64) {

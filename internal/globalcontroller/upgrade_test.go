@@ -9,7 +9,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
@@ -19,7 +18,7 @@ func TestChatHasGapAfterOwnerOfFirstVersion(t *testing.T) {
 	client := storetest.StartMember(t).GetClient()
 	committer := store.NewCommitter(client, store.CommitterOptions{})
 	t.Cleanup(committer.Close)
-	rosters := rosterstore.New(client, committer, eventstore.Options{})
+	rosters := rosterstore.New(client, committer)
 	setOwner := func(version string) (ownerEpoch uint64) {
 		owner := &clusterpb.Node{Name: "gateway", ControlAddress: "192.0.2.1:7400", Version: version}
 		transaction, err := encodeAssignment(core.AssignmentChange{Assignment: &clusterpb.Assignment{MeetingId: "math", Owner: owner}, IsOwnerChanged: true})

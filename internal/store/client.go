@@ -57,8 +57,6 @@ type Client struct {
 	probeRequests  chan struct{}
 	cancel         context.CancelFunc
 	prober         sync.WaitGroup
-	// reportedUnixMs is the last result of ReadReportedTime.
-	reportedUnixMs atomic.Int64
 }
 
 // NewClient returns a client without waiting for a connection.

@@ -35,9 +35,6 @@ func (c *Client) ConfirmTime(ctx context.Context, wallTime time.Time) (time.Time
 	return time.UnixMilli(min(wallTime.UnixMilli(), reportedTime.UnixMilli())), nil
 }
 
-// GetReportedTime returns the last time that ReadReportedTime has found, or the Unix epoch.
-func (c *Client) GetReportedTime() time.Time { return time.UnixMilli(c.reportedUnixMs.Load()) }
-
 // ReadReportedTime returns the latest time that two global controllers, or the only one, have reported as past,
 // or the zero time. They may share one wrong clock, so the result alone must delete nothing.
 func (c *Client) ReadReportedTime(ctx context.Context) (time.Time, error) {
@@ -52,7 +49,5 @@ func (c *Client) ReadReportedTime(ctx context.Context) (time.Time, error) {
 		}
 	}
 	slices.Sort(unixMs)
-	reportedUnixMs := unixMs[max(0, len(unixMs)-2)]
-	c.reportedUnixMs.Store(reportedUnixMs)
-	return time.UnixMilli(reportedUnixMs), nil
+	return time.UnixMilli(unixMs[max(0, len(unixMs)-2)]), nil
 }

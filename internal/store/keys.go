@@ -9,7 +9,7 @@ import (
 
 // Key prefixes. Everything that a standby global controller mirrors is under
 // ControlPrefix, so that one watch orders it against the leader key.
-// Package eventstore has the prefixes "a/", "e/", "events/", "o/" and "q/".
+// Package events has the prefixes "h/" and "history/".
 const (
 	// ControlPrefix covers the keys that only the global leader writes.
 	ControlPrefix = "c/"

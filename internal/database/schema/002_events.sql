@@ -88,6 +88,7 @@ CREATE TABLE webhook_events (
     actor_id id_text NOT NULL,
     event_json text NOT NULL
 );
+CREATE INDEX webhook_events_by_expiry ON webhook_events (recorded_ms);
 
 CREATE TABLE rejected_events (
     event_id id_text PRIMARY KEY,
@@ -98,6 +99,7 @@ CREATE TABLE rejected_events (
     actor_id id_text NOT NULL,
     event_json text NOT NULL
 );
+CREATE INDEX rejected_events_by_attempts ON rejected_events (attempt_count, event_id);
 
 -- It has one row, whose lock makes sequence numbers follow the commit order.
 CREATE TABLE webhook_state (

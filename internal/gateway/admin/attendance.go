@@ -1,20 +1,14 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"encoding/csv"
-	"io"
-	"slices"
-	"strconv"
-	"strings"
 	"time"
-	"unicode"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
-	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -29,95 +23,91 @@ type Attendance struct {
 	EndReason string    `json:"end_reason,omitempty"`
 	// LessonID is absent for a session from a release without lessons.
 	LessonID int64 `json:"lesson_id,omitempty"`
+	// MeetingID is absent in the result of ReadAttendance.
+	MeetingID string `json:"meeting_id,omitempty"`
 }
 
-var errUnknownMeeting = &signaling.Error{Code: CodeNotFound, Message: "the meeting or lesson is not running, and has no record within gateway.event_retention"}
+var errUnknownMeeting = &signaling.Error{Code: CodeNotFound, Message: "the meeting or lesson is not running, and has no record within the retention time"}
 
-// meetingRecords is what the store has about one meeting ID.
-type meetingRecords struct {
-	isAssigned bool
-	// state has the present members.
-	state  roster.State
-	events []eventstore.Event
-}
-
-// ReadAttendance returns the present members of a meeting and its ended sessions within
-// the retention time, in order of joining. A lessonID other than zero selects one lesson.
-func (c *Client) ReadAttendance(ctx context.Context, meetingID string, lessonID int64) ([]Attendance, error) {
-	records, err := c.readRecords(ctx, meetingID)
-	if err != nil {
-		return nil, err
-	}
-	sessions := []Attendance{}
-	// hasLeft holds the members of records.state whose session ended in a later commit.
-	hasLeft := map[string]bool{}
-	for _, event := range records.events {
-		if event.Kind == roster.EventLeft {
-			hasLeft[event.ParticipantID] = store.GetRevision(event.RosterVersion) > store.GetRevision(records.state.Version)
-			// The two times may come from the clocks of two gateways.
-			leftAt := time.UnixMilli(max(event.UnixMs, event.JoinUnixMs)).UTC()
-			sessions = append(sessions, Attendance{event.ParticipantID, event.Name, event.Role, time.UnixMilli(event.JoinUnixMs).UTC(), leftAt, event.Detail, event.LessonID})
-		}
-	}
-	for _, member := range records.state.Participants {
-		if member.IsMember() && !hasLeft[member.ID] {
-			sessions = append(sessions, Attendance{ParticipantID: member.ID, Name: member.Name, Role: member.Role, JoinedAt: time.UnixMilli(member.Session.JoinUnixMs).UTC(), LessonID: records.state.Head.Lesson.ID})
-		}
-	}
-	sessions = slices.DeleteFunc(sessions, func(session Attendance) bool { return lessonID != 0 && session.LessonID != lessonID })
-	if len(sessions) == 0 && (lessonID != 0 || !records.isAssigned) {
-		return nil, errUnknownMeeting
-	}
-	slices.SortStableFunc(sessions, func(a, b Attendance) int {
-		return cmp.Or(a.JoinedAt.Compare(b.JoinedAt), cmp.Compare(a.ParticipantID, b.ParticipantID))
-	})
-	return sessions, nil
-}
-
-// readRecords reads the members first, so that one who leaves meanwhile is in at least one result.
-func (c *Client) readRecords(ctx context.Context, meetingID string) (records meetingRecords, err error) {
-	if err := auth.ValidateID("meeting ID", meetingID); err != nil {
-		return records, RejectInput(err)
-	}
-	err = callStore(ctx, func(ctx context.Context) (err error) {
-		if records.state, records.isAssigned, err = c.rosters.ReadState(ctx, meetingID); err == nil {
-			records.events, err = c.events.ReadLog(ctx, meetingID, time.Now())
-		}
+// ListAttendance returns the present and ended sessions that filter selects, in the order of eventdb.Tables.ListSessions.
+func (c *Client) ListAttendance(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[Attendance], err error) {
+	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		page, err = readHistoryPage(request, func(after *eventdb.SessionPosition, limit int) ([]eventdb.Session, error) {
+			return tables.ListSessions(ctx, filter, after, limit)
+		}, describeSession)
 		return err
 	})
-	return records, err
+	return page, err
 }
 
-// WriteAttendanceCSV writes sessions in a form that is safe to open in a spreadsheet.
-func WriteAttendanceCSV(output io.Writer, sessions []Attendance) error {
-	rows := [][]string{{"participant_id", "name", "role", "joined_at", "left_at", "duration_s", "end_reason", "lesson_id"}}
-	for _, session := range sessions {
-		var leftAt, duration, lessonID string
-		if session.LessonID != 0 {
-			lessonID = strconv.FormatInt(session.LessonID, 10)
-		}
-		if !session.LeftAt.IsZero() {
-			// The duration is the difference of the printed times.
-			leftAt, duration = session.LeftAt.Format(time.RFC3339), strconv.FormatInt(session.LeftAt.Unix()-session.JoinedAt.Unix(), 10)
-		}
-		rows = append(rows, []string{
-			escapeFormula(session.ParticipantID), escapeFormula(session.Name), string(session.Role),
-			session.JoinedAt.Format(time.RFC3339), leftAt, duration, session.EndReason, lessonID,
+func describeSession(session *eventdb.Session) (Attendance, eventdb.SessionPosition) {
+	attendance := Attendance{
+		ParticipantID: session.ParticipantID, Name: session.Name, Role: session.Role, JoinedAt: time.UnixMilli(session.JoinUnixMs).UTC(),
+		EndReason: session.EndReason, LessonID: session.LessonID, MeetingID: session.MeetingID,
+	}
+	if session.EndReason != "" {
+		attendance.LeftAt = time.UnixMilli(session.LeaveUnixMs).UTC()
+	}
+	return attendance, session.SessionPosition
+}
+
+// ReadAttendance is ListAttendance for one meeting, which must be known. A lessonID other than zero selects one lesson.
+func (c *Client) ReadAttendance(ctx context.Context, meetingID string, lessonID int64, request PageRequest) (page Page[Attendance], err error) {
+	if err := auth.ValidateID("meeting ID", meetingID); err != nil {
+		return page, RejectInput(err)
+	}
+	page, err = c.ListAttendance(ctx, eventdb.Filter{MeetingID: meetingID, LessonID: lessonID}, request)
+	for index := range page.Items {
+		page.Items[index].MeetingID = ""
+	}
+	switch {
+	case err != nil || len(page.Items) > 0 || request.Token != "":
+		return page, err
+	case lessonID != 0:
+		return page, errUnknownMeeting
+	}
+	return page, c.requireRunning(ctx, meetingID)
+}
+
+// requireRunning returns errUnknownMeeting unless the meeting, or one of its lessons, has an owner.
+func (c *Client) requireRunning(ctx context.Context, meetingID string) error {
+	var response *clientv3.TxnResponse
+	err := callStore(ctx, func(ctx context.Context) error {
+		return c.store.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+			ownerKey := store.GetOwnerKey(meetingID)
+			response, err = member.Txn(ctx).Then(clientv3.OpGet(ownerKey), clientv3.OpGet(ownerKey+"/", clientv3.WithPrefix())).Commit()
+			return err
 		})
+	})
+	if err == nil && response.Responses[0].GetResponseRange().Count+response.Responses[1].GetResponseRange().Count == 0 {
+		return errUnknownMeeting
 	}
-	writer := csv.NewWriter(output)
-	writer.UseCRLF = true
-	return writer.WriteAll(rows)
+	return err
 }
 
-// escapeFormula puts an apostrophe before text that a spreadsheet would evaluate. That
-// includes text after a semicolon, which is the field separator in many locales.
-func escapeFormula(text string) string {
-	parts := strings.Split(text, ";")
-	for index, part := range parts {
-		if strings.IndexAny(strings.TrimLeftFunc(part, func(character rune) bool { return unicode.IsSpace(character) || character == '"' }), "=+-@＝＋－＠") == 0 {
-			parts[index] = "'" + part
-		}
-	}
-	return strings.Join(parts, ";")
+// AttendedLesson is a lesson that has had a member.
+type AttendedLesson struct {
+	MeetingID string    `json:"meeting_id"`
+	LessonID  int64     `json:"lesson_id,omitempty"`
+	StartedAt time.Time `json:"started_at"`
+	// EndedAt is absent while the lesson has a member.
+	EndedAt          time.Time `json:"ended_at,omitzero"`
+	ParticipantCount int       `json:"participant_count"`
+}
+
+// ListAttendedLessons returns the past and running lessons that filter selects, in order of their first join.
+func (c *Client) ListAttendedLessons(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[AttendedLesson], err error) {
+	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		page, err = readHistoryPage(request, func(after *eventdb.LessonPosition, limit int) ([]eventdb.Lesson, error) {
+			return tables.ListLessons(ctx, filter, after, limit)
+		}, func(row *eventdb.Lesson) (AttendedLesson, eventdb.LessonPosition) {
+			attended := AttendedLesson{MeetingID: row.MeetingID, LessonID: row.LessonID, StartedAt: time.UnixMilli(row.FirstUnixMs).UTC(), ParticipantCount: row.ParticipantCount}
+			if !row.IsRunning {
+				attended.EndedAt = time.UnixMilli(row.LastUnixMs).UTC()
+			}
+			return attended, row.LessonPosition
+		})
+		return err
+	})
+	return page, err
 }

@@ -20,7 +20,8 @@ func TestAttendanceCSVNeutralizesFormulas(t *testing.T) {
 		`a;"=4"`:                `a;'"=4"`,
 	} {
 		var output strings.Builder
-		require.NoError(t, WriteAttendanceCSV(&output, []Attendance{{"p", name, "student", joinedAt, joinedAt.Add(89200 * time.Millisecond), "left", 7}}))
+		require.NoError(t, WriteAttendanceCSV(&output, []Attendance{{"p", name, "student", joinedAt, joinedAt.Add(89200 * time.Millisecond), "left", 7, ""}}, false))
+		require.True(t, strings.HasPrefix(output.String(), "\xef\xbb\xbfparticipant_id,"))
 		rows, err := csv.NewReader(strings.NewReader(output.String())).ReadAll()
 		require.NoError(t, err)
 		require.Equal(t, []string{"p", expectedCell, "student", "2030-09-02T08:00:00Z", "2030-09-02T08:01:30Z", "90", "left", "7"}, rows[1])

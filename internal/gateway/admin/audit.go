@@ -3,19 +3,19 @@ package admin
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 )
 
 // Change is the subject of an audit record.
 type Change struct {
-	// MeetingID is eventstore.FleetID for a change of the cluster itself.
+	// MeetingID is events.FleetID for a change of the cluster itself.
 	MeetingID string
 	// Action may be followed by a colon and its target.
 	Action        string
@@ -27,25 +27,25 @@ func (c *Client) RecordChanges(ctx context.Context, caller *auth.Caller, changes
 	return c.applyAudited(ctx, caller, func() error { return nil }, changes...)
 }
 
-// applyAudited records changes and calls apply. It deletes the records if the error of apply is a final refusal.
+// applyAudited records changes and calls apply. It retracts the records if the error of apply is a final refusal.
 func (c *Client) applyAudited(ctx context.Context, caller *auth.Caller, apply func() error, changes ...Change) error {
-	events := make([]eventstore.Event, len(changes))
+	records := make([]events.StoredEvent, len(changes))
 	for index, change := range changes {
-		events[index] = eventstore.Event{MeetingID: change.MeetingID, TokenID: caller.TokenID, Event: roster.Event{
-			Kind: eventstore.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "api/" + caller.ID, Detail: change.Action, ParticipantID: change.ParticipantID,
+		records[index] = events.StoredEvent{RosterKey: change.MeetingID, TokenID: caller.TokenID, Event: roster.Event{
+			Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "api/" + caller.ID, Detail: change.Action, ParticipantID: change.ParticipantID,
 		}}
+		// An index of the database would refuse a long ID, and with it every later event.
+		if max(len(change.MeetingID), len(change.ParticipantID)) > auth.MaxIDBytes {
+			return RejectInput(fmt.Errorf("an ID has over %d bytes", auth.MaxIDBytes))
+		}
 	}
-	var keys []string
-	err := callStore(ctx, func(ctx context.Context) (err error) {
-		keys, err = c.events.AddChanges(ctx, events)
-		return err
-	})
+	err := callStore(ctx, func(ctx context.Context) error { return c.outbox.AddChanges(ctx, records) })
 	if err != nil {
 		return err
 	}
 	if err = apply(); isFinalRefusal(err) {
 		// The caller must get the refusal even if its records remain.
-		_ = callStore(context.WithoutCancel(ctx), func(ctx context.Context) error { return c.events.DeleteChanges(ctx, keys) })
+		_ = callStore(context.WithoutCancel(ctx), func(ctx context.Context) error { return c.outbox.RetractChanges(ctx, records) })
 	}
 	return err
 }
@@ -60,22 +60,32 @@ func hasErrorCode(err error, code signaling.ErrorCode) bool {
 }
 
 // ReadAudit returns a meeting's moderation actions and changes within the retention time, in commit order.
-func (c *Client) ReadAudit(ctx context.Context, meetingID string) ([]eventlog.Event, error) {
-	records, err := c.readRecords(ctx, meetingID)
-	if err == nil && !records.isAssigned && len(records.events) == 0 {
-		err = errUnknownMeeting
+func (c *Client) ReadAudit(ctx context.Context, meetingID string, request PageRequest) (page Page[events.Event], err error) {
+	if err := auth.ValidateID("meeting ID", meetingID); err != nil {
+		return page, RejectInput(err)
 	}
-	return eventlog.DescribeEvents(slices.DeleteFunc(records.events, func(event eventstore.Event) bool { return event.Kind == roster.EventLeft })), err
+	if page, err = c.readAuditPage(ctx, meetingID, request); err == nil && len(page.Items) == 0 && request.Token == "" {
+		// This fails for an unknown meeting.
+		_, err = c.ReadAttendance(ctx, meetingID, 0, PageRequest{Limit: 1})
+	}
+	return page, err
 }
 
 // ReadFleetAudit returns the changes within the retention time that concern no meeting, in commit order.
-func (c *Client) ReadFleetAudit(ctx context.Context) ([]eventlog.Event, error) {
-	var events []eventstore.Event
-	err := callStore(ctx, func(ctx context.Context) (err error) {
-		events, err = c.events.ReadLog(ctx, eventstore.FleetID, time.Now())
+func (c *Client) ReadFleetAudit(ctx context.Context, request PageRequest) (Page[events.Event], error) {
+	return c.readAuditPage(ctx, events.FleetID, request)
+}
+
+func (c *Client) readAuditPage(ctx context.Context, meetingID string, request PageRequest) (page Page[events.Event], err error) {
+	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		page, err = readHistoryPage(request, func(after *eventdb.AuditPosition, limit int) ([]eventdb.AuditEntry, error) {
+			return tables.ListAudit(ctx, meetingID, after, limit)
+		}, func(entry *eventdb.AuditEntry) (events.Event, eventdb.AuditPosition) {
+			return events.DescribeEvent(&entry.StoredEvent), entry.GetPosition()
+		})
 		return err
 	})
-	return eventlog.DescribeEvents(events), err
+	return page, err
 }
 
 // callStore runs call within CallTimeout. Its error is a *signaling.Error.

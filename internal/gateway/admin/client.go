@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,12 +18,12 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
-	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -45,17 +46,19 @@ type Client struct {
 	environment *node.Environment
 	leader      clusterpb.GlobalControllerClient
 	store       *store.Client
-	rosters     *rosterstore.Store
-	events      *eventstore.Store
+	outbox      *events.Outbox
 	importSlot  *importSlot
+	// openDatabase is called on demand, because most commands run without the database's URL.
+	openDatabase func() (*database.Database, error)
 }
 
 // NewClient returns a client that reaches the store through storeClient.
 func NewClient(environment *node.Environment, storeClient *store.Client) *Client {
 	return &Client{
 		environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
-		store: storeClient, rosters: rosterstore.New(storeClient, nil, eventstore.Options{}), events: eventstore.New(storeClient),
-		importSlot: newImportSlot(),
+		store: storeClient, outbox: events.NewOutbox(storeClient),
+		openDatabase: sync.OnceValues(func() (*database.Database, error) { return database.Open(environment.Config) }),
+		importSlot:   newImportSlot(),
 	}
 }
 

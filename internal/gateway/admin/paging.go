@@ -3,12 +3,13 @@ package admin
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"sort"
 )
 
 // MaxPageSize is the most items of one page, and of one bulk request.
 const MaxPageSize = 1000
+
+// MaxUnpagedCount bounds the memory for a list from the history database that is requested without a limit.
+const MaxUnpagedCount = 100_000
 
 var errInvalidPageToken = RejectInput(errors.New("page_token is not the next_page_token of an earlier response"))
 
@@ -16,7 +17,7 @@ var errInvalidPageToken = RejectInput(errors.New("page_token is not the next_pag
 type PageRequest struct {
 	// Token is the NextToken of the previous page, or empty for the first.
 	Token string
-	// Limit is at most MaxPageSize. Zero selects all remaining items, except in ListBacklog.
+	// Limit is at most MaxPageSize in the HTTP API. Zero selects all remaining items, except in ListBacklog.
 	Limit int
 	// MeetingIDPrefix restricts a list of meetings or schedules.
 	MeetingIDPrefix string
@@ -44,27 +45,4 @@ func collectPage[Item any](request PageRequest, readItems func(token string, lim
 			return page, err
 		}
 	}
-}
-
-// SelectPage serves request from items, which are sorted by getPosition. A token is a position and a number
-// of items that have it, so it stays valid when earlier items expire.
-func SelectPage[Item any](request PageRequest, items []Item, getPosition func(Item) int64) (Page[Item], error) {
-	findIndex := func(position int64) int {
-		return sort.Search(len(items), func(index int) bool { return getPosition(items[index]) >= position })
-	}
-	startIndex := 0
-	if request.Token != "" {
-		var position int64
-		var skippedCount uint32
-		if _, err := fmt.Sscanf(request.Token, "%d.%d", &position, &skippedCount); err != nil {
-			return Page[Item]{}, errInvalidPageToken
-		}
-		startIndex = min(findIndex(position)+int(skippedCount), findIndex(position+1))
-	}
-	endIndex := startIndex + request.Limit
-	if request.Limit == 0 || endIndex >= len(items) {
-		return Page[Item]{Items: items[startIndex:]}, nil
-	}
-	position := getPosition(items[endIndex])
-	return Page[Item]{items[startIndex:endIndex], fmt.Sprintf("%d.%d", position, endIndex-findIndex(position))}, nil
 }

@@ -1,6 +1,9 @@
 package admin
 
 import (
+	"context"
+	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -9,16 +12,24 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
 func startTestClient(t *testing.T) *Client {
-	return NewClient(&node.Environment{Config: config.NewCluster()}, storetest.StartMember(t).GetClient())
+	environment := &node.Environment{Identity: node.Identity{Role: pki.RoleOperator}, Config: config.NewCluster(), Logger: slog.Default()}
+	environment.Config.Directory = t.TempDir()
+	require.NoError(t, database.Prepare(environment.Config))
+	client := NewClient(environment, storetest.StartMember(t).GetClient())
+	t.Cleanup(client.Close)
+	return client
 }
 
 // commitJoins stores one commit of the meeting "math", in which one student joins with each of sessionIDs.
@@ -31,7 +42,7 @@ func commitJoins(t *testing.T, client *Client, sessionIDs ...string) {
 		require.Nil(t, r.Submit(0, &roster.Request{Origin: roster.Origin{ParticipantID: "student", SessionID: sessionID}, ID: 1, Join: join}))
 	}
 	statuses := make(chan roster.CommitStatus, 1)
-	rosterstore.New(client.store, committer, eventstore.Options{HasLog: true, HasOutbox: true}).Commit(
+	rosterstore.New(client.store, committer).Commit(
 		"math", storetest.SetOwner(t, client.store, "math", "owner"), r.BeginCommit(time.Now()), func(status roster.CommitStatus, _ uint64) { statuses <- status })
 	require.Equal(t, roster.StatusApplied, <-statuses)
 }
@@ -39,45 +50,60 @@ func commitJoins(t *testing.T, client *Client, sessionIDs ...string) {
 func TestAttendanceHasBothSessionsOfOneCommit(t *testing.T) {
 	client := startTestClient(t)
 	commitJoins(t, client, "first", "second")
-	sessions, err := client.ReadAttendance(t.Context(), "math", 0)
+	page, err := client.ReadAttendance(t.Context(), "math", 0, PageRequest{})
 	require.NoError(t, err)
-	require.Len(t, sessions, 2)
-	require.Equal(t, []string{"replaced", ""}, []string{sessions[0].EndReason, sessions[1].EndReason})
+	require.Len(t, page.Items, 2)
+	require.Equal(t, []string{"replaced", ""}, []string{page.Items[0].EndReason, page.Items[1].EndReason})
 }
 
 func TestBacklogHasEventsThatNoGatewayHasQueued(t *testing.T) {
 	client := startTestClient(t)
 	commitJoins(t, client, "first", "second")
-	page, backlogCount, err := client.ListBacklog(t.Context(), PageRequest{})
-	require.NoError(t, err)
-	require.EqualValues(t, 3, backlogCount)
-	require.Len(t, page.Items, 3)
-}
-
-func TestEventsOfRunningLessonDoNotExpire(t *testing.T) {
-	client := startTestClient(t)
-	commitJoins(t, client, "first", "second")
-	_, err := client.events.ArchiveLog(t.Context(), "", time.Now().Add(time.Second), time.Now())
-	require.NoError(t, err)
-	sessions, err := client.ReadAttendance(t.Context(), "math", 0)
-	require.NoError(t, err)
-	require.Len(t, sessions, 2)
-}
-
-func TestPruneDeletesDaysThatAreNotArchived(t *testing.T) {
-	client, firstKeptTime := startTestClient(t), time.Now().Add(-23*time.Hour)
-	changes := make([]eventstore.Event, 1001)
-	for index := range changes {
-		changes[index] = eventstore.Event{MeetingID: "math", Event: roster.Event{Kind: eventstore.KindChanged, UnixMs: time.Now().Add(-48 * time.Hour).UnixMilli()}}
+	for webhookURL, expectedCount := range map[string]int{"": 0, "https://portal.example": 3} {
+		client.environment.Config.Gateway.WebhookURL = webhookURL
+		page, err := client.ListBacklog(t.Context(), PageRequest{})
+		require.NoError(t, err)
+		require.Len(t, page.Items, expectedCount)
+		backlogCount, err := client.CountBacklog(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, expectedCount, backlogCount)
 	}
-	changes[0].UnixMs = firstKeptTime.UnixMilli()
-	_, err := client.events.AddChanges(t.Context(), changes)
+}
+
+func TestRetentionErasureAndPruneAreAudited(t *testing.T) {
+	client, caller := startTestClient(t), &auth.Caller{ID: "operator"}
+	commitJoins(t, client, "first", "second")
+	retention, err := client.ReadRetention(t.Context())
 	require.NoError(t, err)
+	require.Equal(t, 365*24*time.Hour, retention)
+	require.ErrorContains(t, client.SetRetention(t.Context(), caller, 12*time.Minute), "at least 1d")
+	require.NoError(t, client.SetRetention(t.Context(), caller, 48*time.Hour))
+	retention, err = client.ReadRetention(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 48*time.Hour, retention)
+
+	_, err = client.EraseParticipant(t.Context(), caller, "student")
+	require.NoError(t, err)
+	attendance, err := client.ReadAttendance(t.Context(), "math", 0, PageRequest{})
+	require.NoError(t, err, "the meeting is running")
+	require.Empty(t, attendance.Items)
+
+	oldChanges := make([]events.StoredEvent, 3)
+	for index := range oldChanges {
+		oldChanges[index] = events.StoredEvent{RosterKey: events.FleetID, Index: index, Event: roster.Event{Kind: events.KindChanged}}
+	}
+	require.NoError(t, client.callDatabase(t.Context(), func(ctx context.Context, tables *eventdb.Tables) error {
+		return tables.InsertEvents(ctx, &eventdb.Cursor{Inserted: events.Watermark{UnixMs: time.Now().Add(-25 * time.Hour).UnixMilli()}}, oldChanges)
+	}))
 	require.NoError(t, client.store.ReportClock(t.Context(), "global-1", time.Now()))
-	recordCount, err := client.Prune(t.Context(), &auth.Caller{}, 24*time.Hour)
+	recordCount, err := client.Prune(t.Context(), caller, 24*time.Hour)
 	require.NoError(t, err)
-	require.Equal(t, 1000, recordCount)
-	events, err := client.events.ReadLog(t.Context(), "math", time.Now())
+	require.EqualValues(t, len(oldChanges), recordCount)
+	_, err = client.ResendRejected(t.Context(), caller, "absent")
+	require.Equal(t, errNotRejected, err)
+
+	audit, err := client.ReadFleetAudit(t.Context(), PageRequest{})
 	require.NoError(t, err)
-	require.Len(t, events, 1)
+	require.Len(t, audit.Items, 3)
+	require.Regexp(t, `set_retention:48h0m0s api/operator.*student.*erase_participant api/operator.*prune:`, fmt.Sprint(audit.Items))
 }

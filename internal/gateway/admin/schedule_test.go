@@ -56,10 +56,10 @@ func TestOnlyAcceptedScheduleIsAudited(t *testing.T) {
 	require.Error(t, err)
 	_, err = client.SetSchedules(t.Context(), &auth.Caller{ID: "accepted"}, schedule)
 	assert.NoError(t, err)
-	events, err := client.events.ReadLog(t.Context(), "math", time.Now())
+	page, err := client.ReadAudit(t.Context(), "math", PageRequest{})
 	require.NoError(t, err)
-	require.Len(t, events, 1)
-	require.Equal(t, "api/accepted", events[0].ActorID)
+	require.Len(t, page.Items, 1)
+	require.Equal(t, "api/accepted", page.Items[0].ActorID)
 }
 
 func (*scheduleLeader) GetWriteTicket(context.Context, *clusterpb.GetWriteTicketRequest, ...grpc.CallOption) (*clusterpb.WriteTicket, error) {

@@ -37,8 +37,8 @@ func TestRefusalAfterUnknownOutcomeKeepsAuditRecord(t *testing.T) {
 	for index, expected := range []signaling.ErrorCode{signaling.CodeUnavailable, signaling.CodeInvalidRequest, signaling.CodeUnavailable} {
 		_, err := client.SetSchedules(t.Context(), &auth.Caller{ID: "portal"}, Schedule{MeetingID: "math", StartTime: time.Now()})
 		require.True(t, hasErrorCode(err, expected), "error is %v; expected %s", err, expected)
-		events, err := client.events.ReadLog(t.Context(), "math", time.Now())
+		page, err := client.ReadAudit(t.Context(), "math", PageRequest{})
 		require.NoError(t, err)
-		require.Len(t, events, 1+index/2)
+		require.Len(t, page.Items, 1+index/2)
 	}
 }

@@ -1,12 +1,12 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/auth"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 )
 
 func (h *handler) getStatus(request *apiRequest) (any, error) {
@@ -24,7 +24,7 @@ func (h *handler) setDrain(request *apiRequest) (any, error) {
 }
 
 func (h *handler) readFleetAudit(request *apiRequest) (any, error) {
-	return serveAuditPage(request, func() ([]eventlog.Event, error) { return h.Admin.ReadFleetAudit(request.Context()) })
+	return servePage(request, "events", h.Admin.ReadFleetAudit)
 }
 
 func (h *handler) revokeToken(request *apiRequest) (any, error) {
@@ -39,9 +39,11 @@ func (h *handler) listBacklog(request *apiRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	page, backlogCount, err := h.Admin.ListBacklog(request.Context(), selection)
+	page, err := h.Admin.ListBacklog(request.Context(), selection)
 	response := describePage("events", page)
-	response["backlog_count"] = backlogCount
+	if err == nil {
+		response["backlog_count"], err = h.Admin.CountBacklog(request.Context())
+	}
 	return response, err
 }
 
@@ -55,4 +57,20 @@ func (h *handler) replayEvents(request *apiRequest) (any, error) {
 	request.target = body.Since.UTC().Format(time.RFC3339)
 	backlogCount, err := h.Admin.ReplayEvents(request.Context(), request.caller, body.Since)
 	return map[string]uint64{"backlog_count": backlogCount}, err
+}
+
+func (h *handler) listRejected(request *apiRequest) (any, error) {
+	return servePage(request, "rejected_events", h.Admin.ListRejected)
+}
+
+func (h *handler) resendRejected(request *apiRequest) (any, error) {
+	var body struct {
+		EventID string `json:"event_id"`
+	}
+	if err := request.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	resentCount, err := h.Admin.ResendRejected(request.Context(), request.caller, body.EventID)
+	request.target = fmt.Sprintf("%d events", resentCount)
+	return map[string]int64{"resent_count": resentCount}, err
 }

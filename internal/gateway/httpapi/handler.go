@@ -87,8 +87,9 @@ type operation struct {
 
 // document is a response that is not JSON.
 type document struct {
-	contentType string
-	content     []byte
+	contentType   string
+	content       []byte
+	nextPageToken string
 }
 
 // NewHandler returns the handler for the paths below PathPrefix.
@@ -102,7 +103,7 @@ func NewHandler(services Services) http.Handler {
 		})
 	}
 	mux.HandleFunc("GET /v1/openapi.yaml", func(writer http.ResponseWriter, request *http.Request) {
-		writeResponse(writer, request, document{"application/yaml", api.OpenAPI}, nil)
+		writeResponse(writer, request, document{contentType: "application/yaml", content: api.OpenAPI}, nil)
 	})
 	mux.HandleFunc(PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
 		writeResponse(writer, request, nil, &signaling.Error{Code: admin.CodeNotFound, Message: "no operation has this method and path; see /v1/openapi.yaml"})
@@ -164,7 +165,7 @@ func encodeResult(result any) (document, error) {
 	default:
 		content, err = json.Marshal(result)
 	}
-	return document{"application/json", append(content, '\n')}, err
+	return document{contentType: "application/json", content: append(content, '\n')}, err
 }
 
 func convertError(err error) *signaling.Error {
@@ -190,6 +191,9 @@ func writeResponse(writer http.ResponseWriter, request *http.Request, result any
 		response, _ = encodeResult(map[string]any{"error": refusal})
 	}
 	header.Set("Content-Type", response.contentType)
+	if response.nextPageToken != "" {
+		header.Set(nextPageHeader, response.nextPageToken)
+	}
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 	body := io.Writer(writer)

@@ -23,8 +23,13 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/events/ingest"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
@@ -33,6 +38,7 @@ type testServer struct {
 	http.Handler
 	keyring *auth.Keyring
 	log     *strings.Builder
+	store   *store.Client
 }
 
 func startTestServer(t testing.TB) testServer {
@@ -46,10 +52,14 @@ func startTestServer(t testing.TB) testServer {
 	t.Cleanup(follower.Wait)
 	follower.Go(func() { _ = revocations.Follow(t.Context(), client) })
 	require.Eventually(t, func() bool { return revocations.CheckToken(&auth.Caller{}) == nil }, time.Minute, time.Millisecond)
+	environment := &node.Environment{Config: &config.Cluster{Directory: t.TempDir()}}
+	eventstest.StartWorker(t, ingest.New(client, eventdb.New(databasetest.Open(t, environment.Config)), slog.Default(), nil).Run)
+	adminClient := admin.NewClient(environment, client)
+	t.Cleanup(adminClient.Close)
 	return testServer{NewHandler(Services{
 		Cluster: config.NewCluster(), Keyring: keyring, CheckRevocation: revocations.CheckToken, PublicURL: "https://meet.example",
-		Admin: admin.NewClient(&node.Environment{}, client), Logger: slog.New(slog.NewTextHandler(log, nil)),
-	}), keyring, log}
+		Admin: adminClient, Logger: slog.New(slog.NewTextHandler(log, nil)),
+	}), keyring, log, client}
 }
 
 func (s testServer) issueAPIToken(t testing.TB, caller auth.Caller) string {

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
+	"github.com/galewood-learning/galemeet/internal/events"
 )
 
 var allScopes = []auth.Scope{auth.ScopeMeetings, auth.ScopeFleet}
@@ -55,7 +55,7 @@ func TestAPIMatchesItsDescription(t *testing.T) {
 	pageToken := ""
 	for _, expectedCount := range []int{2, 1} {
 		var page struct {
-			Events    []eventlog.Event
+			Events    []events.Event
 			NextToken string `json:"next_page_token"`
 		}
 		require.NoError(t, json.Unmarshal(sendRequest(server, "GET /v1/audit?limit=2&page_token="+pageToken, token, "").Body.Bytes(), &page))

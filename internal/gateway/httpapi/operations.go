@@ -1,13 +1,13 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
+	"context"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
-	"github.com/galewood-learning/galemeet/internal/gateway/eventlog"
 )
 
 // listOperations returns the authenticated operations by their http.ServeMux patterns.
@@ -24,6 +24,10 @@ func (h *handler) listOperations() map[string]operation {
 		"GET /v1/meetings/{meeting_id}/attendance":                    {meetings, h.listAttendance},
 		"GET /v1/meetings/{meeting_id}/attendance.csv":                {meetings, h.exportAttendance},
 		"GET /v1/meetings/{meeting_id}/audit":                         {meetings, h.readAudit},
+
+		"GET /v1/attendance":         {meetings, h.searchAttendance},
+		"GET /v1/attendance.csv":     {meetings, h.exportSearchedAttendance},
+		"GET /v1/attendance/lessons": {meetings, h.listAttendedLessons},
 
 		"GET /v1/schedules":                 {meetings, h.listSchedules},
 		"POST /v1/schedules":                {meetings, h.setSchedules},
@@ -45,6 +49,8 @@ func (h *handler) listOperations() map[string]operation {
 		"PUT /v1/revocations/{token_id}": {fleet, h.revokeToken},
 		"GET /v1/webhook/backlog":        {scopeWebhook, h.listBacklog},
 		"POST /v1/webhook/replay":        {scopeWebhook, h.replayEvents},
+		"GET /v1/webhook/rejected":       {scopeWebhook, h.listRejected},
+		"POST /v1/webhook/resend":        {scopeWebhook, h.resendRejected},
 	}
 }
 
@@ -82,33 +88,8 @@ func (h *handler) moderateMeeting(request *apiRequest) (any, error) {
 	return h.Admin.Moderate(request.Context(), request.caller.ID, request.meetingID, lessonID, &moderate)
 }
 
-func (h *handler) readAttendance(request *apiRequest, otherNames ...string) ([]admin.Attendance, error) {
-	lessonID, err := request.parseLessonID(otherNames...)
-	if err != nil {
-		return nil, err
-	}
-	return h.Admin.ReadAttendance(request.Context(), request.meetingID, lessonID)
-}
-
-func (h *handler) listAttendance(request *apiRequest) (any, error) {
-	readSessions := func() ([]admin.Attendance, error) { return h.readAttendance(request, pageParameterNames...) }
-	return servePage(request, "sessions", readSessions, func(session admin.Attendance) int64 { return session.JoinedAt.UnixMilli() }, "lesson_id")
-}
-
-func (h *handler) exportAttendance(request *apiRequest) (any, error) {
-	sessions, err := h.readAttendance(request)
-	if err != nil {
-		return nil, err
-	}
-	var content bytes.Buffer
-	err = admin.WriteAttendanceCSV(&content, sessions)
-	return document{"text/csv; charset=utf-8", content.Bytes()}, err
-}
-
 func (h *handler) readAudit(request *apiRequest) (any, error) {
-	return serveAuditPage(request, func() ([]eventlog.Event, error) { return h.Admin.ReadAudit(request.Context(), request.meetingID) })
-}
-
-func serveAuditPage(request *apiRequest, readEvents func() ([]eventlog.Event, error)) (any, error) {
-	return servePage(request, "events", readEvents, func(event eventlog.Event) int64 { return event.Revision })
+	return servePage(request, "events", func(ctx context.Context, selection admin.PageRequest) (admin.Page[events.Event], error) {
+		return h.Admin.ReadAudit(ctx, request.meetingID, selection)
+	})
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"slices"
@@ -50,17 +51,13 @@ func (r *apiRequest) parseLessonID(otherNames ...string) (lessonID int64, err er
 	return lessonID, err
 }
 
-// servePage returns the requested page of a list that is read as a whole. getPosition is that of admin.SelectPage.
-func servePage[Item any](request *apiRequest, name string, readItems func() ([]Item, error), getPosition func(Item) int64, otherNames ...string) (any, error) {
-	selection, err := request.parsePageRequest(otherNames...)
+// servePage returns the requested page of a list that has no other parameter.
+func servePage[Item any](request *apiRequest, name string, readPage func(context.Context, admin.PageRequest) (admin.Page[Item], error)) (any, error) {
+	selection, err := request.parsePageRequest()
 	if err != nil {
 		return nil, err
 	}
-	items, err := readItems()
-	if err != nil {
-		return nil, err
-	}
-	page, err := admin.SelectPage(selection, items, getPosition)
+	page, err := readPage(request.Context(), selection)
 	return describePage(name, page), err
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
@@ -30,7 +29,7 @@ var longText = strings.Repeat("m", 128)
 
 func startLargeLesson(t *testing.T) *largeLesson {
 	t.Parallel()
-	l := &largeLesson{t: t, store: startStore(t, eventstore.Options{HasLog: true, HasOutbox: true}), wallTime: time.Now()}
+	l := &largeLesson{t: t, store: startStore(t), wallTime: time.Now()}
 	for index := range signaling.MaxMeetingSize {
 		l.ids = append(l.ids, fmt.Sprintf("%0128d", index))
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
@@ -46,7 +45,7 @@ func TestTakeoverBoundsTheBytesInFlight(t *testing.T) {
 	defer client.Close()
 	committer := store.NewCommitter(client, store.CommitterOptions{})
 	defer committer.Close()
-	s := New(client, committer, eventstore.Options{})
+	s := New(client, committer)
 
 	var pending sync.WaitGroup
 	ownerEpochs := map[string]uint64{}

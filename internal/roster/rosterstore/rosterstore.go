@@ -1,4 +1,4 @@
-// Package rosterstore keeps rosters in the store, and writes their events (package eventstore) with them.
+// Package rosterstore keeps rosters in the store, and writes their events (package events) with them.
 //
 // A roster is a head record, one record per participant and one per commit with chat. Every commit
 // also writes the meeting's member count key, whose store version is therefore the roster version.
@@ -27,8 +27,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -55,14 +55,12 @@ var ErrOwnerChanged = errors.New("the meeting has another owner epoch")
 type Store struct {
 	client    *store.Client
 	committer *store.Committer
-	options   eventstore.Options
 	readSlots *semaphore.Weighted
 }
 
-// New returns a Store whose transactions share the groups of committer, which
-// may be nil for a caller that uses only the Read methods.
-func New(client *store.Client, committer *store.Committer, options eventstore.Options) *Store {
-	return &Store{client: client, committer: committer, options: options, readSlots: semaphore.NewWeighted(maxConcurrentReadCount)}
+// New returns a Store whose transactions share the groups of committer.
+func New(client *store.Client, committer *store.Committer) *Store {
+	return &Store{client: client, committer: committer, readSlots: semaphore.NewWeighted(maxConcurrentReadCount)}
 }
 
 // Load reads a roster if ownerEpoch is current. No earlier owner's write can apply
@@ -139,24 +137,6 @@ func DecodeEntry(entry store.Entry) (meetingID string, participant *roster.Parti
 		participant, err = decodeParticipant(participantID, entry.Value, entry.Version)
 	}
 	return meetingID, participant, err
-}
-
-// ReadState returns a meeting's stored roster, for a reader that is not its owner. isAssigned is false if the meeting has no owner.
-func (s *Store) ReadState(ctx context.Context, meetingID string) (state roster.State, isAssigned bool, err error) {
-	generation, err := s.client.ReadGeneration(ctx)
-	if err != nil {
-		return state, false, err
-	}
-	var response *clientv3.TxnResponse
-	err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-		response, err = member.Txn(ctx).Then(clientv3.OpGet(store.GetMemberCountKey(meetingID)), clientv3.OpGet(store.GetOwnerKey(meetingID))).Commit()
-		return err
-	})
-	if err != nil {
-		return state, false, err
-	}
-	state, err = s.readRecords(ctx, meetingID, store.Result{Version: store.NewVersion(generation, response.Header.Revision), Responses: response.Responses})
-	return state, len(response.Responses[len(response.Responses)-1].GetResponseRange().Kvs) > 0, err
 }
 
 // Commit makes one attempt of commit. handleResult gets the arguments of
@@ -237,7 +217,7 @@ func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *ros
 		batch.operations = append(batch.operations, clientv3.OpDelete(prefix+participantPrefix+participantID))
 	}
 	// The first commit of a meeting has no previous version, but a new owner epoch.
-	s.options.AddRecords(meetingID, cmp.Or(commit.ExpectedVersion, ownerEpoch), commit.Events, s.client.GetReportedTime(), batch.addRecord)
+	events.AddRecord(meetingID, cmp.Or(commit.ExpectedVersion, ownerEpoch), commit.Events, batch.addRecord)
 	return batch.operations, batch.err
 }
 

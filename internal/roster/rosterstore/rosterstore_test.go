@@ -10,19 +10,19 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/roster"
-	"github.com/galewood-learning/galemeet/internal/roster/eventstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
 const meetingID = "math"
 
-func startStore(t *testing.T, options eventstore.Options) *Store {
+func startStore(t *testing.T) *Store {
 	client := storetest.StartMember(t).GetClient()
 	committer := store.NewCommitter(client, store.CommitterOptions{})
 	t.Cleanup(committer.Close)
-	return New(client, committer, options)
+	return New(client, committer)
 }
 
 func loadState(s *Store, ownerEpoch uint64) (state roster.State, err error) {
@@ -62,7 +62,7 @@ func commitEach(t *testing.T, s *Store, r *roster.Roster, ownerEpoch uint64, wal
 }
 
 func TestNewOwnerLoadsEveryFieldAndFencesOldOwner(t *testing.T) {
-	s := startStore(t, eventstore.Options{})
+	s := startStore(t)
 	oldEpoch := storetest.SetOwner(t, s.client, meetingID, "old")
 	r := roster.New(roster.State{}, roster.Options{}, 0)
 	commitEach(t, s, r, oldEpoch, time.Now(),
@@ -91,7 +91,7 @@ func TestNewOwnerLoadsEveryFieldAndFencesOldOwner(t *testing.T) {
 }
 
 func TestRetryFindsVersionOfAppliedAttempt(t *testing.T) {
-	s := startStore(t, eventstore.Options{})
+	s := startStore(t)
 	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
 	commit := &roster.Commit{Head: &roster.Head{IndexLimit: 1}}
 	_, firstVersion := attemptCommit(s, ownerEpoch, commit)
@@ -104,7 +104,7 @@ func TestRetryFindsVersionOfAppliedAttempt(t *testing.T) {
 
 func TestDelayedAttemptCannotOverwriteLaterCommit(t *testing.T) {
 	for _, isResolvedByLoad := range []bool{false, true} {
-		s := startStore(t, eventstore.Options{})
+		s := startStore(t)
 		ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
 		_, version := attemptCommit(s, ownerEpoch, &roster.Commit{Head: &roster.Head{IndexLimit: 1}})
 		delayed := roster.Commit{ExpectedVersion: version, Head: &roster.Head{IndexLimit: 2}}
@@ -127,28 +127,25 @@ func TestDelayedAttemptCannotOverwriteLaterCommit(t *testing.T) {
 }
 
 func TestCommitWritesItsEvents(t *testing.T) {
-	s, now := startStore(t, eventstore.Options{HasLog: true, HasOutbox: true}), time.Now()
+	s, now := startStore(t), time.Now()
 	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
 	r := roster.New(roster.State{}, roster.Options{}, 0)
 	commitEach(t, s, r, ownerEpoch, now.Add(-5*time.Hour), makeJoin(r, "a", "1", signaling.RoleStudent))
 	commitEach(t, s, r, ownerEpoch, now.Add(-time.Hour), makeModeration(signaling.ActionRemove, "a"))
 
-	events := eventstore.New(s.client)
-	logged, err := events.ReadLog(t.Context(), meetingID, now)
+	records, err := events.NewOutbox(s.client).ReadPage(t.Context(), "")
 	require.NoError(t, err)
-	require.Equal(t, eventstore.Event{MeetingID: meetingID, RosterVersion: r.GetVersion(), Index: 1, Event: roster.Event{
+	require.Len(t, records, 2)
+	logged, err := records[1].DecodeEvents()
+	require.NoError(t, err)
+	require.Equal(t, events.StoredEvent{RosterKey: meetingID, RosterVersion: r.GetVersion(), Index: 1, Event: roster.Event{
 		Kind: roster.EventLeft, UnixMs: now.Add(-time.Hour).UnixMilli(), JoinUnixMs: now.Add(-5 * time.Hour).UnixMilli(),
 		ParticipantID: "a", Name: "Name", Role: signaling.RoleStudent, Detail: "removed", LessonID: now.Add(-5 * time.Hour).UnixMilli(),
 	}}, logged[1])
-	_, err = events.QueueOutbox(t.Context(), "")
-	require.NoError(t, err)
-	backlog, err := events.ReadBacklog(t.Context(), 1)
-	require.NoError(t, err)
-	require.Equal(t, logged, backlog.Events, "they follow the join")
 }
 
 func TestChatIsLoadedTrimmedMarkedAfterRestoreAndDeleted(t *testing.T) {
-	s := startStore(t, eventstore.Options{})
+	s := startStore(t)
 	ownerEpoch := storetest.SetOwner(t, s.client, meetingID, "owner")
 	r := roster.New(roster.State{}, roster.Options{}, 0)
 	join := makeJoin(r, "a", "1", signaling.RoleStudent)

@@ -4,4 +4,5 @@ package migration
 var steps = []step{
 	migrateGeneration,
 	migrateSchedules,
+	migrateEvents,
 }

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+)
+
+func init() { registerCommand(newHistoryCommand) }
+
+func newHistoryCommand() *cobra.Command {
+	command := newCommandGroup("history", "Set the retention, erase a participant, or change the history database")
+	flags := addAdminFlags(command)
+	command.AddCommand(
+		newRetentionCommand(flags),
+		completeCountCommand(flags, &cobra.Command{
+			Use: "erase PARTICIPANT", Short: "Delete a participant's sessions and webhook events, and anonymize the audit records", Args: cobra.ExactArgs(1),
+		}, "erased_record_count", "Erased %d records\n", func(ctx context.Context, client *admin.Client, arguments []string) (int64, error) {
+			return client.EraseParticipant(ctx, operatorCaller, arguments[0])
+		}),
+		completeAdminCommand(flags, &cobra.Command{
+			Use: "attach", Short: "Continue in the database that the cluster file selects, without the history of the previous one", Args: cobra.NoArgs,
+		}, func(ctx context.Context, client *admin.Client, _ []string) (map[string]string, error) {
+			databaseID, err := client.AttachDatabase(ctx, operatorCaller)
+			return map[string]string{"database_id": databaseID}, err
+		}, func(output io.Writer, result map[string]string) error {
+			_, err := fmt.Fprintf(output, "Attached database %s\n", result["database_id"])
+			return err
+		}),
+	)
+	return command
+}
+
+func newRetentionCommand(flags *adminFlags) *cobra.Command {
+	command := &cobra.Command{Use: "retention", Short: "Show or set how long attendance and audit records are kept", Example: "  galemeet history retention --set 730d", Args: cobra.NoArgs}
+	newRetention := command.Flags().Duration("set", 0, "new retention of the whole cluster")
+	mayShorten := command.Flags().Bool("delete-older", false, "permit a shorter retention, which deletes the older records")
+	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, _ []string) (map[string]float64, error) {
+		retention, err := client.ReadRetention(ctx)
+		if err == nil && command.Flags().Changed("set") {
+			if *newRetention < retention && !*mayShorten {
+				return nil, fmt.Errorf("--set is less than the present %g days; add --delete-older to delete the older records", retention.Hours()/24)
+			}
+			retention, err = *newRetention, client.SetRetention(ctx, operatorCaller, *newRetention)
+		}
+		return map[string]float64{"retention_days": retention.Hours() / 24}, err
+	}, func(output io.Writer, result map[string]float64) error {
+		_, err := fmt.Fprintf(output, "The retention is %g days\n", result["retention_days"])
+		return err
+	})
+}
+
+// completeCountCommand makes command print the result of run with textFormat, or as the JSON field fieldName.
+func completeCountCommand[Count any](flags *adminFlags, command *cobra.Command, fieldName, textFormat string, run func(context.Context, *admin.Client, []string) (Count, error)) *cobra.Command {
+	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (map[string]Count, error) {
+		count, err := run(ctx, client, arguments)
+		return map[string]Count{fieldName: count}, err
+	}, func(output io.Writer, result map[string]Count) error {
+		_, err := fmt.Fprintf(output, textFormat, result[fieldName])
+		return err
+	})
+}

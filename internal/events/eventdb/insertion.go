@@ -1,0 +1,174 @@
+package eventdb
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+const (
+	sessionKeyColumns = "meeting_id, joined_ms, participant_id, lesson_id"
+	auditKeyColumns   = "meeting_id, commit_order, roster_key, event_index"
+
+	upsertLesson = `INSERT INTO lessons SELECT * FROM input WHERE true ON CONFLICT (meeting_id, lesson_id) DO UPDATE SET
+		first_ms = CASE WHEN excluded.first_ms < lessons.first_ms THEN excluded.first_ms ELSE lessons.first_ms END,
+		last_ms = CASE WHEN excluded.last_ms > lessons.last_ms THEN excluded.last_ms ELSE lessons.last_ms END,
+		recorded_ms = excluded.recorded_ms`
+)
+
+type lessonKey struct {
+	meetingID string
+	lessonID  int64
+}
+
+type sessionKey struct {
+	lessonKey
+	participantID string
+	joinedMs      int64
+}
+
+func getSessionKey(event *events.StoredEvent) sessionKey {
+	return sessionKey{lessonKey{event.GetMeetingID(), event.LessonID}, event.ParticipantID, event.JoinUnixMs}
+}
+
+// listValues returns the values of sessionKeyColumns, followed by others.
+func (k sessionKey) listValues(others ...any) []any {
+	return append([]any{k.meetingID, k.joinedMs, k.participantID, k.lessonID}, others...)
+}
+
+type interval struct{ firstMs, lastMs int64 }
+
+// insertion collects the row changes of one transaction.
+type insertion struct {
+	cursor *Cursor
+	// openedRows has the sessions that begin and do not end in it.
+	openedRows                                      map[sessionKey][]any
+	lessons                                         map[lessonKey]interval
+	closedKeys, endedRows, auditRows, retractedKeys [][]any
+	// webhookRows start with a sequence number, which is nil until writeWebhookRows assigns the next one.
+	webhookRows [][]any
+}
+
+func newInsertion(cursor *Cursor) *insertion {
+	return &insertion{cursor: cursor, openedRows: map[sessionKey][]any{}, lessons: map[lessonKey]interval{}}
+}
+
+// InsertEvents commits batch and cursor together, with cursor.Inserted.UnixMs as the time from which the retention counts.
+// The events of one roster must be in commit order. Inserting events again, up to the newest, changes nothing.
+func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, batch []events.StoredEvent) error {
+	changes := newInsertion(cursor)
+	for index := range batch {
+		if err := changes.addEvent(&batch[index]); err != nil {
+			return err
+		}
+	}
+	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error { return changes.writeRows(ctx, transaction) })
+}
+
+func (i *insertion) addEvent(event *events.StoredEvent) error {
+	switch {
+	case event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_WEBHOOK_IMPORT:
+	case event.Kind == roster.EventJoined || event.Kind == roster.EventLeft:
+		i.addSessionEvent(event)
+	default:
+		i.addAuditEvent(event)
+	}
+	if event.Kind == events.KindChanged || event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT {
+		return nil
+	}
+	described := events.DescribeEvent(event)
+	encoded, err := json.Marshal(described)
+	row := []any{nil, event.UnixMs, i.cursor.Inserted.UnixMs, described.ID, database.SanitizeText(event.ParticipantID), event.ActorID, string(encoded)}
+	if event.DeliveredCount > 0 {
+		// The webhook's cursor starts at 0.
+		row[0] = 1 - event.DeliveredCount
+	}
+	i.webhookRows = append(i.webhookRows, row)
+	return err
+}
+
+func (i *insertion) addSessionEvent(event *events.StoredEvent) {
+	// The two times may come from the clocks of two gateways.
+	key, name, lastMs := getSessionKey(event), database.SanitizeText(event.Name), max(event.UnixMs, event.JoinUnixMs)
+	lesson, isKnown := i.lessons[key.lessonKey]
+	if !isKnown {
+		lesson = interval{key.joinedMs, lastMs}
+	}
+	i.lessons[key.lessonKey] = interval{min(lesson.firstMs, key.joinedMs), max(lesson.lastMs, lastMs)}
+	if event.Kind == roster.EventJoined {
+		i.openedRows[key] = key.listValues(name, string(event.Role), int64(event.RosterVersion), i.cursor.OutboxID)
+		return
+	}
+	// A session that ends again after a restore of the store keeps its first end, because both have one key.
+	var discriminator int64
+	if event.UnixMs == event.JoinUnixMs {
+		discriminator = math.MinInt64 + store.GetRevision(event.RosterVersion)<<20 + int64(event.Index)
+	}
+	delete(i.openedRows, key)
+	i.closedKeys = append(i.closedKeys, key.listValues())
+	i.endedRows = append(i.endedRows, key.listValues(discriminator, name, string(event.Role), lastMs, event.Detail))
+}
+
+func (i *insertion) addAuditEvent(event *events.StoredEvent) {
+	commitOrder := int64(event.RosterVersion)
+	if event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT {
+		// Some have no generation. All are from one line of revisions, and precede every other event.
+		commitOrder = store.GetRevision(event.RosterVersion)
+	}
+	key := []any{event.GetMeetingID(), commitOrder, event.RosterKey, int64(event.Index)}
+	row := append(key, int64(event.RosterVersion), event.LessonID, event.UnixMs, i.cursor.Inserted.UnixMs,
+		string(event.Kind), event.Detail, event.ParticipantID, event.Name, string(event.Role), event.ActorID, event.TokenID)
+	// A change is recorded before all of its validation.
+	for index, value := range row {
+		if text, isText := value.(string); isText {
+			row[index] = database.SanitizeText(text)
+		}
+	}
+	if event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_RETRACTION {
+		i.retractedKeys = append(i.retractedKeys, row[:len(key)])
+	} else {
+		i.auditRows = append(i.auditRows, row)
+	}
+}
+
+func (i *insertion) writeRows(ctx context.Context, transaction *database.Transaction) error {
+	var lessonRows [][]any
+	for key, lesson := range i.lessons {
+		lessonRows = append(lessonRows, []any{key.meetingID, key.lessonID, lesson.firstMs, lesson.lastMs, i.cursor.Inserted.UnixMs})
+	}
+	// The first error causes the later ones.
+	return cmp.Or(
+		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, i.closedKeys),
+		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id", slices.Collect(maps.Values(i.openedRows))),
+		transaction.InsertRows(ctx, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason", i.endedRows),
+		transaction.ExecuteForRows(ctx, "meeting_id, lesson_id, first_ms, last_ms, recorded_ms", lessonRows, upsertLesson),
+		transaction.InsertRows(ctx, "audit_events", auditKeyColumns+
+			", roster_version, lesson_id, event_ms, recorded_ms, kind, action, participant_id, name, role, actor_id, token_id", i.auditRows),
+		transaction.DeleteRows(ctx, "audit_events", auditKeyColumns, i.retractedKeys),
+		i.writeWebhookRows(ctx, transaction),
+	)
+}
+
+func (i *insertion) writeWebhookRows(ctx context.Context, transaction *database.Transaction) error {
+	if len(i.webhookRows) == 0 {
+		return nil
+	}
+	newRows := slices.DeleteFunc(slices.Clone(i.webhookRows), func(row []any) bool { return row[0] != nil })
+	lastNumber, err := database.QueryValue[int64](ctx, transaction, "UPDATE webhook_state SET last_sequence_number = last_sequence_number + $1 RETURNING last_sequence_number", len(newRows))
+	if err != nil {
+		return err
+	}
+	for index, row := range newRows {
+		row[0] = lastNumber - int64(len(newRows)-1-index)
+	}
+	return transaction.InsertRows(ctx, "webhook_events", "sequence_number, event_ms, recorded_ms, event_id, participant_id, actor_id, event_json", i.webhookRows)
+}

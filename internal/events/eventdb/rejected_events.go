@@ -1,0 +1,60 @@
+package eventdb
+
+import (
+	"context"
+
+	"github.com/galewood-learning/galemeet/internal/database"
+)
+
+// RejectedEvent is an event that the webhook's receiver has refused in a request of its own.
+type RejectedEvent struct {
+	ID, JSON string
+	// StatusCode is that of the last rejection. AttemptCount restarts at 0 with Resend.
+	StatusCode, AttemptCount int
+}
+
+// SetAside copies the first event of the backlog to the rejected events, and moves the webhook's cursor past it.
+func (t *Tables) SetAside(ctx context.Context, event QueuedEvent, statusCode int) error {
+	_, err := t.database.ExecuteStatement(ctx, `INSERT INTO rejected_events
+		SELECT event_id, recorded_ms, 1, $2, participant_id, actor_id, event_json FROM webhook_events WHERE event_id = $1 ON CONFLICT DO NOTHING`, event.ID, statusCode)
+	if err != nil {
+		return err
+	}
+	return t.ConfirmDelivery(ctx, []QueuedEvent{event})
+}
+
+func (t *Tables) queryRejected(ctx context.Context, clauses string, arguments ...any) ([]RejectedEvent, error) {
+	return database.QueryRows(ctx, t.database, func(e *RejectedEvent) []any { return []any{&e.ID, &e.JSON, &e.StatusCode, &e.AttemptCount} },
+		"SELECT event_id, event_json, status_code, attempt_count FROM rejected_events "+clauses, arguments...)
+}
+
+// ListRejected returns up to limit rejected events after afterID, in order of their IDs.
+func (t *Tables) ListRejected(ctx context.Context, afterID string, limit int) ([]RejectedEvent, error) {
+	return t.queryRejected(ctx, "WHERE event_id > $1 ORDER BY event_id LIMIT $2", afterID, limit)
+}
+
+// ReadNextRejected returns the rejected event with the fewest attempts, and the number of all rejected events.
+func (t *Tables) ReadNextRejected(ctx context.Context) (next RejectedEvent, rejectedCount int64, err error) {
+	first, err := t.queryRejected(ctx, "ORDER BY attempt_count, event_id LIMIT 1")
+	if len(first) == 0 {
+		return next, 0, err
+	}
+	rejectedCount, err = database.QueryValue[int64](ctx, t.database, "SELECT count(*) FROM rejected_events")
+	return first[0], rejectedCount, err
+}
+
+// RecordRejection counts a further refusal of a rejected event.
+func (t *Tables) RecordRejection(ctx context.Context, eventID string, statusCode int) error {
+	_, err := t.database.ExecuteStatement(ctx, "UPDATE rejected_events SET attempt_count = attempt_count + 1, status_code = $2 WHERE event_id = $1", eventID, statusCode)
+	return err
+}
+
+// DeleteRejected forgets a rejected event, and returns 0 if there is none with eventID.
+func (t *Tables) DeleteRejected(ctx context.Context, eventID string) (deletedCount int64, err error) {
+	return t.database.ExecuteStatement(ctx, "DELETE FROM rejected_events WHERE event_id = $1", eventID)
+}
+
+// Resend makes the sender try the rejected event with eventID at once, or all if eventID is empty. It returns their number.
+func (t *Tables) Resend(ctx context.Context, eventID string) (int64, error) {
+	return t.database.ExecuteStatement(ctx, "UPDATE rejected_events SET attempt_count = 0 WHERE event_id = $1 OR $1 = ''", eventID)
+}

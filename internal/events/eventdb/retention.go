@@ -1,0 +1,82 @@
+package eventdb
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/database"
+)
+
+const (
+	// ActionErase is the audit action of an erasure. Its record keeps the participant ID, so that it can be repeated after a restore.
+	ActionErase = "erase_participant"
+	// ErasedID replaces a participant ID in the audit logs. It is not a valid ID.
+	ErasedID = "(erased)"
+
+	// These bound the time for which one deletion delays insertions.
+	maxDeletedLessonCount = 100
+	maxDeletedEventCount  = 5000
+)
+
+// lessonTables have the columns meeting_id, lesson_id and participant_id. Their rows expire with the lesson, and are erased with the participant.
+var lessonTables = []string{"open_sessions", "ended_sessions"}
+
+// ReadRetention returns how long the cluster keeps a lesson after its last join or leave, and an audit event.
+func (t *Tables) ReadRetention(ctx context.Context) (time.Duration, error) {
+	seconds, err := database.QueryValue[int64](ctx, t.database, "SELECT retention_seconds FROM history_settings")
+	return time.Duration(seconds) * time.Second, err
+}
+
+// SetRetention changes the result of ReadRetention.
+func (t *Tables) SetRetention(ctx context.Context, retention time.Duration) error {
+	_, err := t.database.ExecuteStatement(ctx, "UPDATE history_settings SET retention_seconds = $1", int64(retention.Seconds()))
+	return err
+}
+
+// DeleteBefore deletes a bounded number of the ended lessons and audit events that were recorded before horizon, and returns that number.
+func (t *Tables) DeleteBefore(ctx context.Context, horizon time.Time) (deletedCount int64, err error) {
+	err = t.runExclusively(ctx, func(transaction *database.Transaction) error {
+		lessons, err := database.QueryRows(ctx, transaction, func(key *lessonKey) []any { return []any{&key.meetingID, &key.lessonID} },
+			`SELECT meeting_id, lesson_id FROM lessons WHERE recorded_ms < $1 AND NOT EXISTS (
+				SELECT 1 FROM open_sessions WHERE meeting_id = lessons.meeting_id AND lesson_id = lessons.lesson_id) ORDER BY recorded_ms LIMIT $2`, horizon.UnixMilli(), maxDeletedLessonCount)
+		var keys [][]any
+		for _, lesson := range lessons {
+			keys = append(keys, []any{lesson.meetingID, lesson.lessonID})
+		}
+		for _, table := range append([]string{"lessons"}, lessonTables...) {
+			err = cmp.Or(err, transaction.ExecuteForRows(ctx, "meeting_id, lesson_id", keys, "DELETE FROM "+table+" WHERE (meeting_id, lesson_id) IN (SELECT * FROM input)"))
+		}
+		eventCount, deleteErr := transaction.ExecuteStatement(ctx, "DELETE FROM audit_events WHERE ("+auditKeyColumns+") IN (SELECT "+auditKeyColumns+
+			" FROM audit_events WHERE recorded_ms < $1 ORDER BY recorded_ms LIMIT $2)", horizon.UnixMilli(), maxDeletedEventCount)
+		deletedCount = int64(len(lessons)) + eventCount
+		return cmp.Or(err, deleteErr)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return deletedCount, nil
+}
+
+// EraseParticipant deletes a participant's sessions and webhook events, and removes the ID and name from the audit logs.
+// It returns the number of changed rows. After an error, a repetition completes it.
+func (t *Tables) EraseParticipant(ctx context.Context, participantID string) (rowCount int64, _ error) {
+	statements := []string{
+		"UPDATE audit_events SET participant_id = '" + ErasedID + "', name = '' WHERE participant_id = $1 AND action <> '" + ActionErase + "'",
+		"UPDATE audit_events SET actor_id = '" + ErasedID + "' WHERE actor_id = $1",
+		// Rows move from webhook_events to rejected_events, and from open_sessions to ended_sessions, so each source comes first.
+		"DELETE FROM webhook_events WHERE participant_id = $1 OR actor_id = $1",
+		"DELETE FROM rejected_events WHERE participant_id = $1 OR actor_id = $1",
+	}
+	for _, table := range lessonTables {
+		statements = append(statements, "DELETE FROM "+table+" WHERE participant_id = $1")
+	}
+	for _, statement := range statements {
+		count, err := t.database.ExecuteStatement(ctx, statement, participantID)
+		if err != nil {
+			return rowCount, err
+		}
+		rowCount += count
+	}
+	return rowCount, nil
+}

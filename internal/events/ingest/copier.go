@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// copier inserts records during one term. After any error its cursor is invalid.
+type copier struct {
+	*Ingester
+	cursor eventdb.Cursor
+	// clockReadTime is when cursor.Inserted.UnixMs was read from the store.
+	clockReadTime time.Time
+}
+
+// copyRecords follows the outbox's changes. Whenever the store lacks those after the cursor, it scans the outbox.
+func (c *copier) copyRecords(ctx context.Context) error {
+	for hasChanges := true; ; hasChanges = false {
+		version, err := c.outbox.WriteBarrier(ctx)
+		if err != nil {
+			return err
+		}
+		generation := store.GetGeneration(version)
+		if err := c.reportGap(ctx, version); err != nil {
+			return err
+		}
+		if c.cursor.ReconciledGeneration != generation {
+			err = c.reconcileSessions(ctx)
+		} else if !hasChanges || c.cursor.Scan != nil {
+			err = c.scanUntil(ctx, version)
+		}
+		if err == nil {
+			err = c.followRecords(ctx, store.NewVersion(generation, c.cursor.Inserted.Position[generation]))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// reportGap starts a scan up to version if the outbox has deleted records that the database lacks.
+func (c *copier) reportGap(ctx context.Context, version uint64) error {
+	deleted, err := c.outbox.ReadDeleted(ctx)
+	if err != nil || c.cursor.Inserted.Position.ContainsAll(deleted.Position) || c.cursor.Scan != nil && c.cursor.Scan.Lost.ContainsAll(deleted.Position) {
+		return err
+	}
+	startTime, endTime := formatTime(c.cursor.Inserted.UnixMs), formatTime(deleted.UnixMs)
+	c.gapCount.Inc()
+	c.logger.Error("the history database has gone back in time, and lacks events that the store has deleted", "start_time", startTime, "end_time", endTime)
+	gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "policy/history", Detail: fmt.Sprintf("%s:%s/%s", ActionGap, startTime, endTime)}
+	if err := c.outbox.AddChanges(ctx, []events.StoredEvent{{RosterKey: events.FleetID, Event: gap}}); err != nil {
+		return err
+	}
+	target := c.cursor.Inserted.Position.ExtendTo(version)
+	for generation, revision := range deleted.Position {
+		target = target.ExtendTo(store.NewVersion(generation, revision))
+	}
+	c.cursor.Scan, c.cursor.ReconciledGeneration = &eventdb.Scan{Target: target, Lost: deleted.Position}, 0
+	return c.insertBatch(ctx, nil)
+}
+
+func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }
+
+// reconcileSessions inserts all records, and then corrects the open sessions from the rosters.
+func (c *copier) reconcileSessions(ctx context.Context) error {
+	members, version, err := rosterstore.ListSessions(ctx, c.client)
+	if err == nil {
+		err = c.scanUntil(ctx, version)
+	}
+	if err != nil {
+		return err
+	}
+	listContext, cancel := context.WithTimeout(ctx, reconciliationTimeout)
+	defer cancel()
+	corrections, err := c.tables.ListCorrections(listContext, c.cursor.OutboxID, members, version)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(corrections, maxBatchEventCount) {
+		if err := c.insertBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	c.cursor.ReconciledGeneration = store.GetGeneration(version)
+	return c.insertBatch(ctx, nil)
+}
+
+// insertBatch commits batch with the cursor.
+func (c *copier) insertBatch(ctx context.Context, batch []events.StoredEvent) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if time.Since(c.clockReadTime) > time.Second {
+		clusterTime, err := c.tables.ReadClusterTime(ctx, c.outbox)
+		if err != nil {
+			return err
+		}
+		c.cursor.Inserted.UnixMs, c.clockReadTime = clusterTime.UnixMilli(), time.Now()
+	}
+	if err := c.tables.InsertEvents(ctx, &c.cursor, batch); err != nil {
+		return err
+	}
+	c.insertedCount.Add(float64(len(batch)))
+	return nil
+}

@@ -1,0 +1,89 @@
+// Package ingest moves events from an outbox to the history database, and deletes those that have expired there.
+//
+// The database commits a cursor with each batch, and refuses a batch whose writer saw another cursor. So
+// each record is applied once, whichever process or database fails, and the election only avoids contention.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+const (
+	// ActionGap starts the fleet's audit record of events that the database has lost and the outbox no longer has.
+	ActionGap = "history_gap"
+
+	// stepTimeout bounds one transaction, so that a database that does not answer counts as failed.
+	stepTimeout = 30 * time.Second
+	// reconciliationTimeout allows for a million members.
+	reconciliationTimeout = 5 * time.Minute
+	// maxBatchEventCount ends a batch at the next boundary between records.
+	maxBatchEventCount = 5000
+)
+
+// Ingester serves one outbox. Its methods are safe for concurrent use.
+type Ingester struct {
+	client *store.Client
+	outbox *events.Outbox
+	tables *eventdb.Tables
+	logger *slog.Logger
+	// MaintenanceInterval separates the passes that delete records and expired rows. It may be changed before Run.
+	MaintenanceInterval time.Duration
+
+	insertedCount, failureCount, gapCount, droppedCount prometheus.Counter
+}
+
+// New returns the Ingester for the outbox in the store of client. metrics may be nil.
+func New(client *store.Client, tables *eventdb.Tables, logger *slog.Logger, metrics prometheus.Registerer) *Ingester {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "galemeet_gateway_" + name, Help: help})
+	}
+	return &Ingester{
+		client: client, outbox: events.NewOutbox(client), tables: tables, logger: logger, MaintenanceInterval: time.Minute,
+		insertedCount: newCounter("history_events_total", "Events that were written to the history database."),
+		failureCount:  newCounter("event_maintenance_failures_total", "Failures to write events to the history database, or to delete expired ones."),
+		gapCount:      newCounter("history_gaps_total", "Times that the history database lacked events that the store had already deleted."),
+		droppedCount:  newCounter("webhook_dropped_events_total", "Events that expired before their delivery."),
+	}
+}
+
+// Run works whenever this process is elected, until ctx ends. It resigns after a failure, which may be this process's alone.
+func (i *Ingester) Run(ctx context.Context) {
+	i.outbox.RunWhileElected(ctx, "ingest", func(ctx context.Context) {
+		if err := i.runTerm(ctx); ctx.Err() == nil && !errors.Is(err, events.ErrRestored) {
+			i.failureCount.Inc()
+			i.logger.Warn("event maintenance failed", "error", err)
+		}
+	})
+}
+
+func (i *Ingester) runTerm(ctx context.Context) error {
+	databaseID, cursor, err := i.readCursor(ctx)
+	if err != nil {
+		return err
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.Go(func() error { return (&copier{Ingester: i, cursor: cursor}).copyRecords(ctx) })
+	workers.Go(func() error { return i.runMaintenance(ctx, databaseID) })
+	return workers.Wait()
+}
+
+func (i *Ingester) readCursor(ctx context.Context) (databaseID string, cursor eventdb.Cursor, err error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	databaseID, outboxID, err := i.tables.VerifyAttachment(ctx, i.outbox)
+	if err == nil {
+		cursor, err = i.tables.ReadCursor(ctx, outboxID)
+	}
+	return databaseID, cursor, err
+}

@@ -1,0 +1,96 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/events"
+)
+
+const (
+	// refillPassCount is the number of maintenance intervals for which an inserted record stays
+	// in the outbox. A database that fails over to a replica within that lag loses nothing.
+	refillPassCount = 5
+	// stepInterval separates deletions, so that few commits and insertions wait for one.
+	stepInterval = 10 * time.Millisecond
+)
+
+func (i *Ingester) runMaintenance(ctx context.Context, databaseID string) error {
+	var watermarks []events.Watermark
+	for clock.Sleep(ctx, i.MaintenanceInterval) {
+		// The barrier causes an insertion, which detects an idle database that has gone back in time.
+		if _, err := i.outbox.WriteBarrier(ctx); err != nil {
+			return err
+		}
+		_, cursor, err := i.readCursor(ctx)
+		if watermarks = append(watermarks, cursor.Inserted); err == nil && len(watermarks) > refillPassCount {
+			if cursor.Inserted.Position.ContainsAll(watermarks[0].Position) {
+				err = i.deleteRecords(ctx, databaseID, watermarks[0])
+			}
+			watermarks = watermarks[1:]
+		}
+		if err == nil {
+			err = i.deleteExpiredRows(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (i *Ingester) deleteRecords(ctx context.Context, databaseID string, inserted events.Watermark) error {
+	for lastKey := ""; clock.Sleep(ctx, stepInterval); {
+		records, err := i.outbox.ReadPage(ctx, lastKey, clientv3.WithKeysOnly())
+		if err != nil || len(records) == 0 {
+			return err
+		}
+		lastKey = records[len(records)-1].Key
+		records = slices.DeleteFunc(records, func(record events.Record) bool {
+			return record.IsBarrier() || !inserted.Position.Contains(record.Version)
+		})
+		if len(records) > 0 {
+			if err := i.outbox.DeleteRecords(ctx, databaseID, records, inserted.UnixMs); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// deleteExpiredRows works for at most one MaintenanceInterval, so that a shortened retention does not stop the deletion of records.
+func (i *Ingester) deleteExpiredRows(ctx context.Context) error {
+	for deadline := time.Now().Add(i.MaintenanceInterval); ; {
+		deletedCount, err := i.deleteExpiredBatch(ctx)
+		if err != nil || deletedCount == 0 || time.Now().After(deadline) || !clock.Sleep(ctx, stepInterval) {
+			return err
+		}
+	}
+}
+
+func (i *Ingester) deleteExpiredBatch(ctx context.Context) (deletedCount int64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	confirmedTime, err := i.client.ConfirmTime(ctx, time.Now())
+	if err != nil {
+		return 0, err
+	}
+	retention, err := i.tables.ReadRetention(ctx)
+	if err != nil {
+		return 0, err
+	}
+	eventCount, droppedCount, err := i.tables.ExpireQueue(ctx, confirmedTime, retention, retention)
+	if err != nil {
+		return 0, err
+	}
+	if droppedCount > 0 {
+		i.droppedCount.Add(float64(droppedCount))
+		i.logger.Error("events expired before the webhook's receiver confirmed them", "event_count", droppedCount)
+	}
+	deletedCount, err = i.tables.DeleteBefore(ctx, confirmedTime.Add(-retention))
+	return eventCount + deletedCount, err
+}

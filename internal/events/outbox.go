@@ -1,0 +1,194 @@
+package events
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+const (
+	// outboxPrefix is followed by a roster key, or a name that no meeting can have, and a version.
+	outboxPrefix = "h/"
+	barrierName  = "~barrier"
+
+	statePrefix = "history/"
+	// outboxIDKey holds a random ID. Revisions are comparable only within one outbox.
+	outboxIDKey = statePrefix + "outbox-id"
+	// databaseIDKey holds the ID of the one database that takes the records.
+	databaseIDKey = statePrefix + "database-id"
+	// deletedKey holds, as JSON, the Watermark of the newest deleted records.
+	deletedKey = statePrefix + "deleted"
+
+	// pageRecordCount bounds the time for which a read or a deletion occupies the store.
+	pageRecordCount = 500
+)
+
+// Outbox holds the events of one store until the database has them. It is safe for concurrent use.
+type Outbox struct{ client *store.Client }
+
+// NewOutbox returns the outbox in the store of client.
+func NewOutbox(client *store.Client) *Outbox { return &Outbox{client} }
+
+// commitTransaction retries until ctx ends, so the operations must be idempotent.
+func (o *Outbox) commitTransaction(ctx context.Context, guards []clientv3.Cmp, operations []clientv3.Op) (response *clientv3.TxnResponse, err error) {
+	err = o.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+		response, err = member.Txn(ctx).If(guards...).Then(operations...).Commit()
+		return err
+	})
+	return response, err
+}
+
+// readValue returns the empty string and revision 0 for an absent key.
+func (o *Outbox) readValue(ctx context.Context, key string) (value string, revision int64, err error) {
+	response, err := o.commitTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(key)})
+	if err != nil || len(response.Responses[0].GetResponseRange().Kvs) == 0 {
+		return "", 0, err
+	}
+	pair := response.Responses[0].GetResponseRange().Kvs[0]
+	return string(pair.Value), pair.ModRevision, nil
+}
+
+// swapValue writes value if key has expectedRevision, and returns the key's value and revision afterwards.
+func (o *Outbox) swapValue(ctx context.Context, key string, expectedRevision int64, value string) (storedValue string, revision int64, err error) {
+	guards := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", expectedRevision)}
+	response, err := o.commitTransaction(ctx, guards, []clientv3.Op{clientv3.OpPut(key, value)})
+	switch {
+	case err != nil:
+		return "", 0, err
+	case response.Succeeded:
+		return value, response.Header.Revision, nil
+	}
+	return o.readValue(ctx, key)
+}
+
+// readOrCreateValue returns the value of key, which is initialValue if key was absent.
+func (o *Outbox) readOrCreateValue(ctx context.Context, key, initialValue string) (string, error) {
+	value, revision, err := o.readValue(ctx, key)
+	if err == nil && revision == 0 {
+		value, _, err = o.swapValue(ctx, key, 0, initialValue)
+	}
+	return value, err
+}
+
+// ErrOtherDatabase keeps a process with a wrong cluster file from splitting the history.
+var ErrOtherDatabase = errors.New("the cluster's history is in another database than the one that this cluster file selects; " +
+	"correct the section history, or run galemeet history attach to continue in this database")
+
+// ReadID returns the ID of the outbox. The first call attaches the database with databaseID, and any other then gets ErrOtherDatabase.
+func (o *Outbox) ReadID(ctx context.Context, databaseID string) (string, error) {
+	attachedID, err := o.readOrCreateValue(ctx, databaseIDKey, databaseID)
+	if err != nil {
+		return "", err
+	}
+	if attachedID != databaseID {
+		return "", ErrOtherDatabase
+	}
+	return o.readOrCreateValue(ctx, outboxIDKey, rand.Text())
+}
+
+// AttachDatabase replaces the attached database.
+func (o *Outbox) AttachDatabase(ctx context.Context, databaseID string) error {
+	_, err := o.commitTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(databaseIDKey, databaseID)})
+	return err
+}
+
+// WriteBarrier adds a record without events, and returns its version, which is newer than every acknowledged commit.
+func (o *Outbox) WriteBarrier(ctx context.Context) (uint64, error) {
+	generation, guards, err := o.guardGeneration(ctx)
+	if err != nil {
+		return 0, err
+	}
+	response, err := o.commitTransaction(ctx, guards, []clientv3.Op{clientv3.OpPut(formatKey(barrierName, store.NewVersion(generation, 0)), "")})
+	if err != nil || !response.Succeeded {
+		return 0, cmp.Or(err, ErrRestored)
+	}
+	return store.NewVersion(generation, response.Header.Revision), nil
+}
+
+// ErrRestored means that the store has a new generation since the operation began.
+var ErrRestored = errors.New("the store was restored during the operation")
+
+// guardGeneration returns the present generation, and the guards of a write whose key names it.
+func (o *Outbox) guardGeneration(ctx context.Context) (uint64, []clientv3.Cmp, error) {
+	generation, err := o.client.ReadGeneration(ctx)
+	return generation, []clientv3.Cmp{clientv3.Compare(clientv3.Value(store.GenerationKey), "=", store.FormatGeneration(generation))}, err
+}
+
+// ReadReportedTime is store.Client.ReadReportedTime.
+func (o *Outbox) ReadReportedTime(ctx context.Context) (time.Time, error) {
+	return o.client.ReadReportedTime(ctx)
+}
+
+// ReadPage returns the first records after afterKey, which is empty for the first page. It returns none at the end.
+func (o *Outbox) ReadPage(ctx context.Context, afterKey string, options ...clientv3.OpOption) (records []Record, err error) {
+	err = o.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		pairs, err := store.ReadPage(ctx, member, max(afterKey+"\x00", outboxPrefix), clientv3.GetPrefixRangeEnd(outboxPrefix), pageRecordCount, options...)
+		for _, pair := range pairs {
+			records = append(records, newRecord(string(pair.Key), pair.Value, pair.ModRevision))
+		}
+		return err
+	})
+	return records, err
+}
+
+// FollowRecords calls handleRecords with the records of whole transactions after version, in commit order.
+// It returns nil if the store no longer has those changes.
+func (o *Outbox) FollowRecords(ctx context.Context, version uint64, handleRecords func([]Record) error) error {
+	return o.client.FollowChanges(ctx, outboxPrefix, version, func(update store.Update) error {
+		var records []Record
+		for _, entry := range update.Entries {
+			if !entry.IsDeleted {
+				records = append(records, newRecord(entry.Key, entry.Value, store.GetRevision(entry.Version)))
+			}
+		}
+		switch {
+		case len(records) == 0:
+			return nil
+		case store.GetGeneration(records[0].Version) != store.GetGeneration(version):
+			return ErrRestored
+		}
+		return handleRecords(records)
+	})
+}
+
+// ReadDeleted returns the least Watermark that contains all deleted records.
+func (o *Outbox) ReadDeleted(ctx context.Context) (Watermark, error) {
+	deleted, _, err := o.readDeleted(ctx)
+	return deleted, err
+}
+
+func (o *Outbox) readDeleted(ctx context.Context) (deleted Watermark, revision int64, err error) {
+	value, revision, err := o.readValue(ctx, deletedKey)
+	if value != "" {
+		err = json.Unmarshal([]byte(value), &deleted)
+	}
+	return deleted, revision, err
+}
+
+// DeleteRecords deletes records, which the database with databaseID has had since unixMs.
+func (o *Outbox) DeleteRecords(ctx context.Context, databaseID string, records []Record, unixMs int64) error {
+	deleted, revision, err := o.readDeleted(ctx)
+	if err != nil {
+		return err
+	}
+	var operations []clientv3.Op
+	for _, record := range records {
+		deleted = Watermark{deleted.Position.ExtendTo(record.Version), unixMs}
+		operations = append(operations, clientv3.OpDelete(record.Key))
+	}
+	value, err := json.Marshal(deleted)
+	if err != nil {
+		return err
+	}
+	guards := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(deletedKey), "=", revision), clientv3.Compare(clientv3.Value(databaseIDKey), "=", databaseID)}
+	// If a guard fails, the records stay for a later pass.
+	_, err = o.commitTransaction(ctx, guards, append(operations, clientv3.OpPut(deletedKey, string(value))))
+	return err
+}

@@ -1,0 +1,207 @@
+// Package webhook posts the events of the history database to a receiver, at least once and one request at a time.
+package webhook
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/node"
+)
+
+const (
+	// pollInterval is the pause after the backlog was found empty.
+	pollInterval = 250 * time.Millisecond
+	// requestTimeout leaves a part of stepTimeout for the confirmation in the database.
+	requestTimeout = 10 * time.Second
+	stepTimeout    = 20 * time.Second
+	// maxBatchEventCount is more than a body of maxBatchBytes holds.
+	maxBatchEventCount = 400
+	// reportInterval separates the updates of the gauges, and recordInterval the calls of RecordSender.
+	reportInterval = time.Second
+	recordInterval = time.Hour
+)
+
+var errResigned = errors.New("deliveries keep failing, so another gateway tries")
+
+type metrics struct {
+	deliveredCount, failureCount                prometheus.Counter
+	backlogCount, backlogSeconds, rejectedCount prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("galemeet_gateway_", registerer))
+	return metrics{
+		deliveredCount: factory.NewCounter(prometheus.CounterOpts{Name: "webhook_events_total", Help: "Events that the webhook's receiver confirmed."}),
+		failureCount:   factory.NewCounter(prometheus.CounterOpts{Name: "webhook_failures_total", Help: "Failed webhook deliveries."}),
+		backlogCount:   factory.NewGauge(prometheus.GaugeOpts{Name: "webhook_backlog_events", Help: "Undelivered events, on the gateway that delivers."}),
+		backlogSeconds: factory.NewGauge(prometheus.GaugeOpts{Name: "webhook_backlog_age_seconds", Help: "Age of the first undelivered event, on the gateway that delivers."}),
+		rejectedCount:  factory.NewGauge(prometheus.GaugeOpts{Name: "webhook_rejected_events", Help: "Events that are set aside, on the gateway that delivers."}),
+	}
+}
+
+// Sender delivers the webhook whenever its gateway is elected.
+type Sender struct {
+	outbox *events.Outbox
+	tables *eventdb.Tables
+	// receiver is nil if no webhook is configured.
+	receiver *receiver
+	logger   *slog.Logger
+	metrics  metrics
+	// failureTimeout is how long deliveries fail before this gateway resigns. The cause may be its route, address or secret.
+	failureTimeout time.Duration
+
+	pacer pacer
+	retry retrySchedule
+	// failureStartTime is when the first of consecutive failed requests was sent, or zero.
+	failureStartTime       time.Time
+	reportTime, recordTime time.Time
+}
+
+// NewSender fails if the configured webhook has no valid secret.
+func NewSender(environment *node.Environment, outbox *events.Outbox, tables *eventdb.Tables) (s *Sender, err error) {
+	s = &Sender{
+		outbox: outbox, tables: tables, logger: environment.Logger, metrics: newMetrics(environment.Metrics),
+		failureTimeout: maxRetryInterval, pacer: pacer{batchBytes: maxBatchBytes},
+	}
+	if settings := environment.Config.Gateway; settings.WebhookURL != "" {
+		s.receiver, err = newReceiver(settings.WebhookURL, environment.Config.ResolvePath(settings.WebhookSecretFile))
+	}
+	return s, err
+}
+
+// Run returns when ctx ends, or at once without a webhook.
+func (s *Sender) Run(ctx context.Context) {
+	if s.receiver == nil {
+		return
+	}
+	s.outbox.RunWhileElected(ctx, "webhook", func(ctx context.Context) {
+		if err := s.runTerm(ctx); ctx.Err() == nil {
+			s.logger.Warn("webhook sender resigns", "error", err)
+		}
+		s.metrics.backlogCount.Set(0)
+		s.metrics.backlogSeconds.Set(0)
+		s.metrics.rejectedCount.Set(0)
+	})
+}
+
+func (s *Sender) runTerm(ctx context.Context) (err error) {
+	s.failureStartTime, s.reportTime, s.recordTime = time.Time{}, time.Time{}, time.Time{}
+	for pause := time.Duration(0); err == nil && clock.Sleep(ctx, pause); {
+		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		pause, err = s.runStep(stepContext)
+		cancel()
+	}
+	return err
+}
+
+// runStep sends at most one request, and returns the pause before the next step.
+func (s *Sender) runStep(ctx context.Context) (time.Duration, error) {
+	backlog, err := s.tables.ListBacklog(ctx, math.MinInt64, maxBatchEventCount)
+	if err == nil && time.Since(s.reportTime) >= reportInterval {
+		s.retry.mayHaveWork, err = true, s.reportBacklog(ctx, backlog)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if s.retry.mayHaveWork && (len(backlog) == 0 || s.failureStartTime.IsZero()) {
+		return s.retryRejected(ctx, len(backlog) == 0)
+	}
+	if len(backlog) == 0 {
+		return pollInterval, nil
+	}
+	return s.deliverBatch(ctx, backlog)
+}
+
+func (s *Sender) reportBacklog(ctx context.Context, backlog []eventdb.QueuedEvent) error {
+	if _, _, err := s.tables.VerifyAttachment(ctx, s.outbox); err != nil {
+		return err
+	}
+	clusterTime, timeErr := s.tables.ReadClusterTime(ctx, s.outbox)
+	state, err := s.tables.ReadQueueState(ctx)
+	if err := cmp.Or(timeErr, err); err != nil {
+		return err
+	}
+	var backlogCount, ageMs int64
+	if len(backlog) > 0 {
+		backlogCount, ageMs = state.LastSequenceNumber-backlog[0].SequenceNumber+1, clusterTime.UnixMilli()-backlog[0].RecordedUnixMs
+	}
+	s.metrics.backlogCount.Set(float64(backlogCount))
+	s.metrics.backlogSeconds.Set(float64(ageMs) / 1000)
+	if s.reportTime = time.Now(); time.Since(s.recordTime) < recordInterval {
+		return nil
+	}
+	s.recordTime = time.Now()
+	return s.tables.RecordSender(ctx, clusterTime)
+}
+
+func (s *Sender) deliverBatch(ctx context.Context, backlog []eventdb.QueuedEvent) (time.Duration, error) {
+	// If each request times out, halving takes minutes to reach one event. The last request before failureTimeout therefore has only one.
+	requestTime, batchBytes := time.Now(), s.pacer.batchBytes
+	if !s.failureStartTime.IsZero() && requestTime.Sub(s.failureStartTime) >= s.failureTimeout-requestTimeout {
+		batchBytes = 0
+	}
+	body, batch := encodeBatch(backlog, batchBytes)
+	refusal, err := s.postEvents(ctx, body, len(batch))
+	if err == nil {
+		s.pacer.recordSuccess()
+		return 0, s.tables.ConfirmDelivery(ctx, batch)
+	}
+	pause, isRejected := s.pacer.recordFailure(err, len(body), len(batch))
+	if isRejected {
+		s.retry.restart()
+		if err := s.tables.SetAside(ctx, batch[0], refusal.statusCode); err != nil {
+			return 0, err
+		}
+	}
+	if refusal.isThrottling() || refusal.retryAfter > 0 {
+		// A successor would not know the pause.
+		s.failureStartTime = time.Time{}
+		return pause, nil
+	}
+	s.failureStartTime = cmp.Or(s.failureStartTime, requestTime)
+	remainingTime := s.failureTimeout - time.Since(s.failureStartTime)
+	if remainingTime <= 0 && len(batch) == 1 {
+		return 0, errResigned
+	}
+	// The backoff must not postpone the resignation.
+	return min(pause, max(remainingTime, minRetryInterval)), nil
+}
+
+// postEvents sends and counts one request. refusal has the zero value unless the receiver has answered with an error.
+func (s *Sender) postEvents(ctx context.Context, body []byte, eventCount int) (refusal *statusError, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	refusal = &statusError{}
+	if err = s.receiver.postBody(ctx, body); err != nil {
+		s.metrics.failureCount.Inc()
+		s.logger.Warn("webhook delivery failed", "error", err, "body_bytes", len(body), "event_count", eventCount)
+		errors.As(err, &refusal)
+		return refusal, err
+	}
+	s.metrics.deliveredCount.Add(float64(eventCount))
+	s.failureStartTime = time.Time{}
+	return refusal, nil
+}
+
+// encodeBatch returns a body of at most maxBytes with batch, the first events of backlog. It has at least one.
+func encodeBatch(backlog []eventdb.QueuedEvent, maxBytes int) (body []byte, batch []eventdb.QueuedEvent) {
+	const suffix = "]}"
+	body, batch = []byte(`{"events":[`+backlog[0].JSON), backlog[:1]
+	for _, event := range backlog[1:] {
+		if len(body)+1+len(event.JSON)+len(suffix) > maxBytes {
+			break
+		}
+		body, batch = append(append(body, ','), event.JSON...), backlog[:len(batch)+1]
+	}
+	return append(body, suffix...), batch
+}

@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"time"
+	_ "time/tzdata" // A container may have no time zone files.
+
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+)
+
+// AttendanceQuery is an eventdb.Filter as a caller types it.
+type AttendanceQuery struct {
+	MeetingID, MeetingIDPrefix, ParticipantID string
+	LessonID                                  int64
+	// From and To are times of RFC 3339, or dates in TimeZone, which defaults to UTC. A date includes its whole day.
+	From, To, TimeZone string
+}
+
+// ParseFilter validates the query.
+func (q AttendanceQuery) ParseFilter() (filter eventdb.Filter, err error) {
+	filter = eventdb.Filter{MeetingID: q.MeetingID, MeetingIDPrefix: q.MeetingIDPrefix, ParticipantID: q.ParticipantID, LessonID: q.LessonID}
+	for name, id := range map[string]string{"meeting ID": q.MeetingID, "meeting prefix": q.MeetingIDPrefix, "participant ID": q.ParticipantID} {
+		if err := auth.ValidateID(name, id); id != "" && err != nil {
+			return filter, RejectInput(err)
+		}
+	}
+	if q.LessonID != 0 && q.MeetingID == "" {
+		return filter, RejectInput(errors.New("a lesson ID needs its meeting ID"))
+	}
+	location, err := time.LoadLocation(q.TimeZone)
+	if err != nil {
+		return filter, RejectInput(fmt.Errorf("the time zone is %.40q; expected a name such as Europe/Berlin", q.TimeZone))
+	}
+	if filter.From, err = parseTimeOrDate("from", q.From, location, 0); err == nil {
+		filter.To, err = parseTimeOrDate("to", q.To, location, 1)
+	}
+	if err == nil && q.To != "" && !filter.To.After(filter.From) {
+		err = RejectInput(fmt.Errorf("to is %s; expected a time after from", q.To))
+	}
+	return filter, err
+}
+
+// parseTimeOrDate returns the zero time for an empty text, and for a date the midnight dayOffset days after its start.
+func parseTimeOrDate(name, text string, location *time.Location, dayOffset int) (time.Time, error) {
+	if date, err := time.Parse(time.DateOnly, text); err == nil {
+		return time.Date(date.Year(), date.Month(), date.Day()+dayOffset, 0, 0, 0, 0, location), nil
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil && text != "" {
+		return parsed, RejectInput(fmt.Errorf("%s is %.40q; expected a date such as 2030-09-02, or a time such as 2030-09-02T08:00:00+02:00", name, text))
+	}
+	return parsed, nil
+}

@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+)
+
+// maxBacklogPageSize is the default and the limit of a page of the backlog.
+const maxBacklogPageSize = 500
+
+var errNotRejected = &signaling.Error{Code: CodeNotFound, Message: "no rejected event has this ID"}
+
+// ListBacklog returns a page of the events that the webhook's receiver has not confirmed. Only an empty page has no NextToken.
+func (c *Client) ListBacklog(ctx context.Context, request PageRequest) (page Page[json.RawMessage], err error) {
+	afterNumber := int64(math.MinInt64)
+	if request.Token != "" {
+		// The token is the two's complement, since a replay can reach imported events with negative numbers.
+		tokenNumber, err := strconv.ParseUint(request.Token, 10, 64)
+		if err != nil {
+			return page, errInvalidPageToken
+		}
+		afterNumber = int64(tokenNumber)
+	}
+	page.Items = []json.RawMessage{}
+	err = c.callQueue(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+		backlog, err := tables.ListBacklog(ctx, afterNumber, min(cmp.Or(request.Limit, maxBacklogPageSize), maxBacklogPageSize))
+		for _, event := range backlog {
+			page.Items, page.NextToken = append(page.Items, json.RawMessage(event.JSON)), strconv.FormatUint(uint64(event.SequenceNumber), 10)
+		}
+		return err
+	})
+	return page, err
+}
+
+// CountBacklog returns the number of all events of ListBacklog.
+func (c *Client) CountBacklog(ctx context.Context) (backlogCount uint64, err error) {
+	err = c.callQueue(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		backlogCount, err = tables.CountBacklog(ctx)
+		return err
+	})
+	return backlogCount, err
+}
+
+// callQueue is callHistory, and skips call unless this cluster file or that of a gateway has a webhook.
+func (c *Client) callQueue(ctx context.Context, call func(context.Context, *eventdb.Tables) error) error {
+	return c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+		state, err := tables.ReadQueueState(ctx)
+		if err != nil || c.environment.Config.Gateway.WebhookURL == "" && !state.HasSender(time.Now()) {
+			return err
+		}
+		return call(ctx, tables)
+	})
+}
+
+// ReplayEvents makes the webhook deliver the events from since onward again, and returns the size of the backlog.
+func (c *Client) ReplayEvents(ctx context.Context, caller *auth.Caller, since time.Time) (backlogCount uint64, err error) {
+	if since.IsZero() {
+		return 0, RejectInput(errors.New("since is missing"))
+	}
+	err = c.changeHistory(ctx, caller, newFleetChange("replay_webhook", since.UTC().Format(time.RFC3339)), func(ctx context.Context, tables *eventdb.Tables) error {
+		var err error
+		if backlogCount, err = tables.Replay(ctx, since); errors.As(err, new(*eventdb.ReplayRangeError)) {
+			return RejectInput(err)
+		}
+		return err
+	})
+	return backlogCount, err
+}
+
+// RejectedEvent is an event that the webhook has set aside.
+type RejectedEvent struct {
+	Event        json.RawMessage `json:"event"`
+	StatusCode   int             `json:"status_code"`
+	AttemptCount int             `json:"attempt_count"`
+}
+
+// ListRejected returns the events that the webhook has set aside, in order of their IDs.
+func (c *Client) ListRejected(ctx context.Context, request PageRequest) (page Page[RejectedEvent], err error) {
+	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		page, err = readHistoryPage(request, func(afterID *string, limit int) ([]eventdb.RejectedEvent, error) {
+			return tables.ListRejected(ctx, *cmp.Or(afterID, new(string)), limit)
+		}, func(row *eventdb.RejectedEvent) (RejectedEvent, string) {
+			return RejectedEvent{json.RawMessage(row.JSON), row.StatusCode, row.AttemptCount}, row.ID
+		})
+		return err
+	})
+	return page, err
+}
+
+// ResendRejected makes the webhook try the rejected event with eventID at once, or all if eventID is empty. It returns their number.
+func (c *Client) ResendRejected(ctx context.Context, caller *auth.Caller, eventID string) (int64, error) {
+	return c.changeRejected(ctx, caller, "resend_webhook", eventID, (*eventdb.Tables).Resend)
+}
+
+// DiscardRejected ends the attempts to deliver a rejected event.
+func (c *Client) DiscardRejected(ctx context.Context, caller *auth.Caller, eventID string) (int64, error) {
+	return c.changeRejected(ctx, caller, "discard_webhook_event", eventID, (*eventdb.Tables).DeleteRejected)
+}
+
+func (c *Client) changeRejected(ctx context.Context, caller *auth.Caller, action, eventID string, apply func(*eventdb.Tables, context.Context, string) (int64, error)) (eventCount int64, err error) {
+	err = c.changeHistory(ctx, caller, newFleetChange(action, cmp.Or(eventID, "all")), func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		if eventCount, err = apply(tables, ctx, database.SanitizeText(eventID)); err == nil && eventCount == 0 && eventID != "" {
+			return errNotRejected
+		}
+		return err
+	})
+	return eventCount, err
+}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/ingest"
+	"github.com/galewood-learning/galemeet/internal/events/webhook"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// startHistoryWorkers lets this gateway write the history database and deliver the webhook whenever it is elected.
+// They have their own connections, so API requests cannot delay them. The database need not be reachable yet.
+func startHistoryWorkers(environment *node.Environment, storeClient *store.Client) (stopWorkers func(), _ error) {
+	if environment.Config.Gateway.EventRetention != nil {
+		environment.Logger.Warn("gateway.event_retention has no effect; remove it, and use galemeet history retention")
+	}
+	if err := database.Prepare(environment.Config); err != nil {
+		return nil, err
+	}
+	opened, err := database.Open(environment.Config)
+	if err != nil {
+		return nil, err
+	}
+	tables := eventdb.New(opened)
+	sender, err := webhook.NewSender(environment, events.NewOutbox(storeClient), tables)
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	ingester := ingest.New(storeClient, tables, environment.Logger, environment.Metrics)
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	workers.Go(func() { ingester.Run(ctx) })
+	workers.Go(func() { sender.Run(ctx) })
+	return func() {
+		cancel()
+		workers.Wait()
+		opened.Close()
+	}, nil
+}
