@@ -30,6 +30,8 @@ type Config struct {
 	GatewayURLs []string
 	// Token names the participant, the meeting and the role.
 	Token string
+	// LessonID, unless it is zero, selects a scheduled lesson for a token that names none.
+	LessonID int64
 
 	// SlotLayers has the expected top layer of each video slot. Its length is the
 	// largest number of video sources that the session can subscribe to at once.

@@ -141,6 +141,12 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if message.Reservation != nil {
 		e.environment.emitEvent(now, ReservationEvent{*message.Reservation})
 	}
+	if message.Timetable != nil {
+		if e.meeting.memberIndex == 0 {
+			e.meeting.lessonID = message.Timetable.Lesson.ID
+		}
+		e.environment.emitEvent(now, TimetableEvent{message.Timetable})
+	}
 	if message.Lobby != nil {
 		e.environment.emitEvent(now, LobbyEvent{message.Lobby})
 	}

@@ -50,6 +50,9 @@ type JoinedEvent struct {
 // WaitingEvent reports that the join waits in the lobby. Config.JoinTimeout no longer applies.
 type WaitingEvent struct{}
 
+// TimetableEvent reports the scheduled lesson, and those that a new session can select with Config.LessonID.
+type TimetableEvent struct{ *signaling.Timetable }
+
 // LobbyEvent tells a teacher who waits in the lobby.
 type LobbyEvent struct{ *signaling.Lobby }
 
@@ -127,6 +130,7 @@ func (AttemptStartedEvent) isEvent() {}
 func (AttemptEndedEvent) isEvent()   {}
 func (JoinedEvent) isEvent()         {}
 func (WaitingEvent) isEvent()        {}
+func (TimetableEvent) isEvent()      {}
 func (LobbyEvent) isEvent()          {}
 func (ChatEvent) isEvent()           {}
 func (ReservationEvent) isEvent()    {}

@@ -26,7 +26,9 @@ type meetingReplica struct {
 	speaker       signaling.Speaker
 	chat          chatState
 	// memberIndex is zero until the join is acknowledged.
-	memberIndex     uint32
+	memberIndex uint32
+	// lessonID is that of the acknowledged join, and before it that of the last timetable.
+	lessonID        int64
 	isResyncPending bool
 }
 

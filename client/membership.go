@@ -153,10 +153,13 @@ func (m *membership) sendJoin(now time.Duration) {
 	if m.meeting.memberIndex != 0 {
 		subscribe := signaling.Subscribe{Tiles: m.media.slots.tiles}
 		join.Resume, join.RosterVersion, join.Subscribe = true, m.meeting.rosterVersion, &subscribe
-		join.Speaker = m.meeting.speaker
+		join.Speaker, join.LessonID = m.meeting.speaker, m.meeting.lessonID
 		join.Transports, join.SilentForwarder = m.media.listAnsweredTransports(), m.media.findSilentForwarder().Incarnation
-	} else if !m.config.DisableMedia {
-		join.Offer = m.media.buildOffer()
+	} else {
+		join.RequestedLessonID = cmp.Or(m.meeting.lessonID, m.config.LessonID)
+		if !m.config.DisableMedia {
+			join.Offer = m.media.buildOffer()
+		}
 	}
 	m.requests.startAttempt(now, m.requests.join, &signaling.ClientMessage{Join: join})
 }
@@ -174,7 +177,7 @@ func getRetryDelay(refusal *signaling.Error) time.Duration {
 // completeJoin records an acknowledged join or resume.
 func (m *membership) completeJoin(now time.Duration, request *signaling.Join, joined *signaling.Joined) {
 	m.joinTime, m.joinDeadline, m.requests.renewalTime = now, never, never
-	m.meeting.memberIndex, m.meeting.isResyncPending = joined.MemberIndex, false
+	m.meeting.memberIndex, m.meeting.lessonID, m.meeting.isResyncPending = joined.MemberIndex, joined.LessonID, false
 	m.connection.markJoined(joined.GatewayURLs, joined.GatewayZones)
 	if request.Resume {
 		m.media.resendChangedTiles(request.Subscribe.Tiles)

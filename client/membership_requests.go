@@ -71,7 +71,9 @@ func (m *membership) sendWaitingRequests(now time.Duration) {
 }
 
 func (m *membership) sendFirstRequest(now time.Duration, queue []*request) {
-	if r := getFirstRequest(queue); m.connection.isJoined && m.requests.isReadyToSend(now, r) {
+	r, join := getFirstRequest(queue), m.requests.join
+	leavesLobby := r != nil && r.message.Leave != nil && join != nil && join.isInFlight && join.deadline == never
+	if (m.connection.isJoined || leavesLobby) && m.requests.isReadyToSend(now, r) {
 		message := *r.message
 		m.requests.startAttempt(now, r, &message)
 	}

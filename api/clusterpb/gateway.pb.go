@@ -135,6 +135,9 @@ type ProxyFrame struct {
 	GatewayName string `protobuf:"bytes,4,opt,name=gateway_name,json=gatewayName,proto3" json:"gateway_name,omitempty"`
 	// KIND_OPEN: the time since the client connected.
 	ConnectionAgeMs uint32 `protobuf:"varint,5,opt,name=connection_age_ms,json=connectionAgeMs,proto3" json:"connection_age_ms,omitempty"`
+	// KIND_OPEN: the Assignment.meeting_id that the global leader has selected for the join. If it
+	// is empty, the callee selects among the lessons that it owns, and rejects a join for another one.
+	AssignmentKey string `protobuf:"bytes,6,opt,name=assignment_key,json=assignmentKey,proto3" json:"assignment_key,omitempty"`
 	// KIND_CLOSE from the caller after a timeout: the time since the client was last heard.
 	SilenceMs     uint32 `protobuf:"varint,10,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -204,6 +207,13 @@ func (x *ProxyFrame) GetConnectionAgeMs() uint32 {
 		return x.ConnectionAgeMs
 	}
 	return 0
+}
+
+func (x *ProxyFrame) GetAssignmentKey() string {
+	if x != nil {
+		return x.AssignmentKey
+	}
+	return ""
 }
 
 func (x *ProxyFrame) GetSilenceMs() uint32 {
@@ -319,14 +329,15 @@ const file_galemeet_cluster_v1_gateway_proto_rawDesc = "" +
 	"!galemeet/cluster/v1/gateway.proto\x12\x13galemeet.cluster.v1\"E\n" +
 	"\n" +
 	"ProxyBatch\x127\n" +
-	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\"\xd0\x02\n" +
+	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\"\xf7\x02\n" +
 	"\n" +
 	"ProxyFrame\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.galemeet.cluster.v1.ProxyFrame.KindR\x04kind\x12%\n" +
 	"\x0econnection_ids\x18\x02 \x03(\x04R\rconnectionIds\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12!\n" +
 	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12*\n" +
-	"\x11connection_age_ms\x18\x05 \x01(\rR\x0fconnectionAgeMs\x12\x1d\n" +
+	"\x11connection_age_ms\x18\x05 \x01(\rR\x0fconnectionAgeMs\x12%\n" +
+	"\x0eassignment_key\x18\x06 \x01(\tR\rassignmentKey\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\n" +
 	" \x01(\rR\tsilenceMs\"Y\n" +

@@ -22,44 +22,33 @@ const (
 )
 
 type RosterHeadRecord struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	IndexLimit          uint32                 `protobuf:"varint,1,opt,name=index_limit,json=indexLimit,proto3" json:"index_limit,omitempty"`
-	LastHandOrder       uint32                 `protobuf:"varint,2,opt,name=last_hand_order,json=lastHandOrder,proto3" json:"last_hand_order,omitempty"`
-	Ended               bool                   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
-	PrunedVersion       uint64                 `protobuf:"varint,4,opt,name=pruned_version,json=prunedVersion,proto3" json:"pruned_version,omitempty"`
-	MuteAll             bool                   `protobuf:"varint,5,opt,name=mute_all,json=muteAll,proto3" json:"mute_all,omitempty"`
-	Locked              bool                   `protobuf:"varint,6,opt,name=locked,proto3" json:"locked,omitempty"`
-	Lobby               bool                   `protobuf:"varint,7,opt,name=lobby,proto3" json:"lobby,omitempty"`
-	ChatDisabled        bool                   `protobuf:"varint,8,opt,name=chat_disabled,json=chatDisabled,proto3" json:"chat_disabled,omitempty"`
-	TeacherAbsence      string                 `protobuf:"bytes,9,opt,name=teacher_absence,json=teacherAbsence,proto3" json:"teacher_absence,omitempty"`
-	CamerasDisabled     bool                   `protobuf:"varint,10,opt,name=cameras_disabled,json=camerasDisabled,proto3" json:"cameras_disabled,omitempty"`
-	ScreensDisabled     bool                   `protobuf:"varint,11,opt,name=screens_disabled,json=screensDisabled,proto3" json:"screens_disabled,omitempty"`
-	LessonNumber        uint32                 `protobuf:"varint,12,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
-	LessonId            int64                  `protobuf:"varint,13,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
-	ClosedLessonId      int64                  `protobuf:"varint,14,opt,name=closed_lesson_id,json=closedLessonId,proto3" json:"closed_lesson_id,omitempty"`
-	ScheduleStartUnixMs int64                  `protobuf:"varint,15,opt,name=schedule_start_unix_ms,json=scheduleStartUnixMs,proto3" json:"schedule_start_unix_ms,omitempty"`
-	ScheduleDigest      uint64                 `protobuf:"varint,16,opt,name=schedule_digest,json=scheduleDigest,proto3" json:"schedule_digest,omitempty"`
-	// The cluster generation that wrote the record. The first version, which stored no chat, wrote none.
-	Generation            uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
-	Stops                 *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
-	TeacherAbsent         bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
-	LegacyRevision        uint64              `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
-	ScheduleBound         bool                `protobuf:"varint,33,opt,name=schedule_bound,json=scheduleBound,proto3" json:"schedule_bound,omitempty"`
-	PreviousStartUnixMs   int64               `protobuf:"varint,34,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
-	NextStartUnixMs       int64               `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
-	NeedsTeacher          bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
-	ActionDigests         []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
-	EmptySinceUnixMs      int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
-	LobbyEmptySinceUnixMs int64               `protobuf:"varint,39,opt,name=lobby_empty_since_unix_ms,json=lobbyEmptySinceUnixMs,proto3" json:"lobby_empty_since_unix_ms,omitempty"`
-	LastEviction          string              `protobuf:"bytes,40,opt,name=last_eviction,json=lastEviction,proto3" json:"last_eviction,omitempty"`
-	LastEvictedId         string              `protobuf:"bytes,41,opt,name=last_evicted_id,json=lastEvictedId,proto3" json:"last_evicted_id,omitempty"`
-	OnlyPreviousTeachers  bool                `protobuf:"varint,42,opt,name=only_previous_teachers,json=onlyPreviousTeachers,proto3" json:"only_previous_teachers,omitempty"`
-	ReachedStart          bool                `protobuf:"varint,43,opt,name=reached_start,json=reachedStart,proto3" json:"reached_start,omitempty"`
-	ScheduleAddedUnixMs   int64               `protobuf:"varint,44,opt,name=schedule_added_unix_ms,json=scheduleAddedUnixMs,proto3" json:"schedule_added_unix_ms,omitempty"`
-	PreviousLessonId      int64               `protobuf:"varint,45,opt,name=previous_lesson_id,json=previousLessonId,proto3" json:"previous_lesson_id,omitempty"`
-	Continuation          uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	IndexLimit      uint32                 `protobuf:"varint,1,opt,name=index_limit,json=indexLimit,proto3" json:"index_limit,omitempty"`
+	LastHandOrder   uint32                 `protobuf:"varint,2,opt,name=last_hand_order,json=lastHandOrder,proto3" json:"last_hand_order,omitempty"`
+	Ended           bool                   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	PrunedVersion   uint64                 `protobuf:"varint,4,opt,name=pruned_version,json=prunedVersion,proto3" json:"pruned_version,omitempty"`
+	MuteAll         bool                   `protobuf:"varint,5,opt,name=mute_all,json=muteAll,proto3" json:"mute_all,omitempty"`
+	Locked          bool                   `protobuf:"varint,6,opt,name=locked,proto3" json:"locked,omitempty"`
+	Lobby           bool                   `protobuf:"varint,7,opt,name=lobby,proto3" json:"lobby,omitempty"`
+	ChatDisabled    bool                   `protobuf:"varint,8,opt,name=chat_disabled,json=chatDisabled,proto3" json:"chat_disabled,omitempty"`
+	TeacherAbsence  string                 `protobuf:"bytes,9,opt,name=teacher_absence,json=teacherAbsence,proto3" json:"teacher_absence,omitempty"`
+	CamerasDisabled bool                   `protobuf:"varint,10,opt,name=cameras_disabled,json=camerasDisabled,proto3" json:"cameras_disabled,omitempty"`
+	ScreensDisabled bool                   `protobuf:"varint,11,opt,name=screens_disabled,json=screensDisabled,proto3" json:"screens_disabled,omitempty"`
+	LessonNumber    uint32                 `protobuf:"varint,12,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
+	LessonId        int64                  `protobuf:"varint,13,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	ClosedLessonId  int64                  `protobuf:"varint,14,opt,name=closed_lesson_id,json=closedLessonId,proto3" json:"closed_lesson_id,omitempty"`
+	// The cluster generation that wrote the record. If it is not the current one, chat messages may be missing.
+	Generation        uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Stops             *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
+	TeacherAbsent     bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
+	NeedsTeacher      bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
+	ActionDigests     []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
+	EmptySinceUnixMs  int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
+	UnusedSinceUnixMs int64               `protobuf:"varint,46,opt,name=unused_since_unix_ms,json=unusedSinceUnixMs,proto3" json:"unused_since_unix_ms,omitempty"`
+	Continuation      uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	AdmitAllVersion   uint64              `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -190,20 +179,6 @@ func (x *RosterHeadRecord) GetClosedLessonId() int64 {
 	return 0
 }
 
-func (x *RosterHeadRecord) GetScheduleStartUnixMs() int64 {
-	if x != nil {
-		return x.ScheduleStartUnixMs
-	}
-	return 0
-}
-
-func (x *RosterHeadRecord) GetScheduleDigest() uint64 {
-	if x != nil {
-		return x.ScheduleDigest
-	}
-	return 0
-}
-
 func (x *RosterHeadRecord) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -223,34 +198,6 @@ func (x *RosterHeadRecord) GetTeacherAbsent() bool {
 		return x.TeacherAbsent
 	}
 	return false
-}
-
-func (x *RosterHeadRecord) GetLegacyRevision() uint64 {
-	if x != nil {
-		return x.LegacyRevision
-	}
-	return 0
-}
-
-func (x *RosterHeadRecord) GetScheduleBound() bool {
-	if x != nil {
-		return x.ScheduleBound
-	}
-	return false
-}
-
-func (x *RosterHeadRecord) GetPreviousStartUnixMs() int64 {
-	if x != nil {
-		return x.PreviousStartUnixMs
-	}
-	return 0
-}
-
-func (x *RosterHeadRecord) GetNextStartUnixMs() int64 {
-	if x != nil {
-		return x.NextStartUnixMs
-	}
-	return 0
 }
 
 func (x *RosterHeadRecord) GetNeedsTeacher() bool {
@@ -274,51 +221,9 @@ func (x *RosterHeadRecord) GetEmptySinceUnixMs() int64 {
 	return 0
 }
 
-func (x *RosterHeadRecord) GetLobbyEmptySinceUnixMs() int64 {
+func (x *RosterHeadRecord) GetUnusedSinceUnixMs() int64 {
 	if x != nil {
-		return x.LobbyEmptySinceUnixMs
-	}
-	return 0
-}
-
-func (x *RosterHeadRecord) GetLastEviction() string {
-	if x != nil {
-		return x.LastEviction
-	}
-	return ""
-}
-
-func (x *RosterHeadRecord) GetLastEvictedId() string {
-	if x != nil {
-		return x.LastEvictedId
-	}
-	return ""
-}
-
-func (x *RosterHeadRecord) GetOnlyPreviousTeachers() bool {
-	if x != nil {
-		return x.OnlyPreviousTeachers
-	}
-	return false
-}
-
-func (x *RosterHeadRecord) GetReachedStart() bool {
-	if x != nil {
-		return x.ReachedStart
-	}
-	return false
-}
-
-func (x *RosterHeadRecord) GetScheduleAddedUnixMs() int64 {
-	if x != nil {
-		return x.ScheduleAddedUnixMs
-	}
-	return 0
-}
-
-func (x *RosterHeadRecord) GetPreviousLessonId() int64 {
-	if x != nil {
-		return x.PreviousLessonId
+		return x.UnusedSinceUnixMs
 	}
 	return 0
 }
@@ -326,6 +231,13 @@ func (x *RosterHeadRecord) GetPreviousLessonId() int64 {
 func (x *RosterHeadRecord) GetContinuation() uint32 {
 	if x != nil {
 		return x.Continuation
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetAdmitAllVersion() uint64 {
+	if x != nil {
+		return x.AdmitAllVersion
 	}
 	return 0
 }
@@ -469,32 +381,28 @@ func (x *ChatRecord) GetFollowsGap() bool {
 
 // The participant ID is part of the key.
 type ParticipantRecord struct {
-	state                    protoimpl.MessageState       `protogen:"open.v1"`
-	Index                    uint32                       `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Name                     string                       `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Role                     string                       `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
-	Microphone               bool                         `protobuf:"varint,4,opt,name=microphone,proto3" json:"microphone,omitempty"`
-	Camera                   bool                         `protobuf:"varint,5,opt,name=camera,proto3" json:"camera,omitempty"`
-	Screen                   bool                         `protobuf:"varint,6,opt,name=screen,proto3" json:"screen,omitempty"`
-	Permission               string                       `protobuf:"bytes,7,opt,name=permission,proto3" json:"permission,omitempty"`
-	HandOrder                uint32                       `protobuf:"varint,8,opt,name=hand_order,json=handOrder,proto3" json:"hand_order,omitempty"`
-	Admitted                 bool                         `protobuf:"varint,9,opt,name=admitted,proto3" json:"admitted,omitempty"`
-	Banned                   bool                         `protobuf:"varint,10,opt,name=banned,proto3" json:"banned,omitempty"`
-	Session                  *ParticipantRecord_Session   `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
-	EndedSessions            []*ParticipantRecord_Session `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
-	LessonNumber             uint32                       `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
-	Stops                    *StopVersionsRecord          `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
-	LobbySessionId           string                       `protobuf:"bytes,15,opt,name=lobby_session_id,json=lobbySessionId,proto3" json:"lobby_session_id,omitempty"`
-	LobbyVersion             uint64                       `protobuf:"varint,16,opt,name=lobby_version,json=lobbyVersion,proto3" json:"lobby_version,omitempty"`
-	BannedByTeacher          bool                         `protobuf:"varint,18,opt,name=banned_by_teacher,json=bannedByTeacher,proto3" json:"banned_by_teacher,omitempty"`
-	MutedByTeacher           bool                         `protobuf:"varint,19,opt,name=muted_by_teacher,json=mutedByTeacher,proto3" json:"muted_by_teacher,omitempty"`
-	LobbyScheduleStartUnixMs int64                        `protobuf:"varint,20,opt,name=lobby_schedule_start_unix_ms,json=lobbyScheduleStartUnixMs,proto3" json:"lobby_schedule_start_unix_ms,omitempty"`
-	PreviousBan              bool                         `protobuf:"varint,21,opt,name=previous_ban,json=previousBan,proto3" json:"previous_ban,omitempty"`
-	BannedAsTeacher          bool                         `protobuf:"varint,22,opt,name=banned_as_teacher,json=bannedAsTeacher,proto3" json:"banned_as_teacher,omitempty"`
-	MutedAsTeacher           bool                         `protobuf:"varint,23,opt,name=muted_as_teacher,json=mutedAsTeacher,proto3" json:"muted_as_teacher,omitempty"`
-	BannedByPolicy           bool                         `protobuf:"varint,24,opt,name=banned_by_policy,json=bannedByPolicy,proto3" json:"banned_by_policy,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	state          protoimpl.MessageState           `protogen:"open.v1"`
+	Index          uint32                           `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name           string                           `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Role           string                           `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	Microphone     bool                             `protobuf:"varint,4,opt,name=microphone,proto3" json:"microphone,omitempty"`
+	Camera         bool                             `protobuf:"varint,5,opt,name=camera,proto3" json:"camera,omitempty"`
+	Screen         bool                             `protobuf:"varint,6,opt,name=screen,proto3" json:"screen,omitempty"`
+	Permission     string                           `protobuf:"bytes,7,opt,name=permission,proto3" json:"permission,omitempty"`
+	HandOrder      uint32                           `protobuf:"varint,8,opt,name=hand_order,json=handOrder,proto3" json:"hand_order,omitempty"`
+	Admitted       bool                             `protobuf:"varint,9,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Session        *ParticipantRecord_Session       `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
+	EndedSessions  []*ParticipantRecord_Session     `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	LessonNumber   uint32                           `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
+	Stops          *StopVersionsRecord              `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
+	LobbySessionId string                           `protobuf:"bytes,15,opt,name=lobby_session_id,json=lobbySessionId,proto3" json:"lobby_session_id,omitempty"`
+	LobbyVersion   uint64                           `protobuf:"varint,16,opt,name=lobby_version,json=lobbyVersion,proto3" json:"lobby_version,omitempty"`
+	LobbyRejoin    bool                             `protobuf:"varint,25,opt,name=lobby_rejoin,json=lobbyRejoin,proto3" json:"lobby_rejoin,omitempty"`
+	Waits          []*ParticipantRecord_Wait        `protobuf:"bytes,26,rep,name=waits,proto3" json:"waits,omitempty"`
+	Restrictions   []*ParticipantRecord_Restriction `protobuf:"bytes,27,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	AskedToSpeak   bool                             `protobuf:"varint,28,opt,name=asked_to_speak,json=askedToSpeak,proto3" json:"asked_to_speak,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
@@ -590,13 +498,6 @@ func (x *ParticipantRecord) GetAdmitted() bool {
 	return false
 }
 
-func (x *ParticipantRecord) GetBanned() bool {
-	if x != nil {
-		return x.Banned
-	}
-	return false
-}
-
 func (x *ParticipantRecord) GetSession() *ParticipantRecord_Session {
 	if x != nil {
 		return x.Session
@@ -639,51 +540,30 @@ func (x *ParticipantRecord) GetLobbyVersion() uint64 {
 	return 0
 }
 
-func (x *ParticipantRecord) GetBannedByTeacher() bool {
+func (x *ParticipantRecord) GetLobbyRejoin() bool {
 	if x != nil {
-		return x.BannedByTeacher
+		return x.LobbyRejoin
 	}
 	return false
 }
 
-func (x *ParticipantRecord) GetMutedByTeacher() bool {
+func (x *ParticipantRecord) GetWaits() []*ParticipantRecord_Wait {
 	if x != nil {
-		return x.MutedByTeacher
+		return x.Waits
 	}
-	return false
+	return nil
 }
 
-func (x *ParticipantRecord) GetLobbyScheduleStartUnixMs() int64 {
+func (x *ParticipantRecord) GetRestrictions() []*ParticipantRecord_Restriction {
 	if x != nil {
-		return x.LobbyScheduleStartUnixMs
+		return x.Restrictions
 	}
-	return 0
+	return nil
 }
 
-func (x *ParticipantRecord) GetPreviousBan() bool {
+func (x *ParticipantRecord) GetAskedToSpeak() bool {
 	if x != nil {
-		return x.PreviousBan
-	}
-	return false
-}
-
-func (x *ParticipantRecord) GetBannedAsTeacher() bool {
-	if x != nil {
-		return x.BannedAsTeacher
-	}
-	return false
-}
-
-func (x *ParticipantRecord) GetMutedAsTeacher() bool {
-	if x != nil {
-		return x.MutedAsTeacher
-	}
-	return false
-}
-
-func (x *ParticipantRecord) GetBannedByPolicy() bool {
-	if x != nil {
-		return x.BannedByPolicy
+		return x.AskedToSpeak
 	}
 	return false
 }
@@ -912,12 +792,124 @@ func (x *ParticipantRecord_Session) GetDeletedChatRequestId() uint64 {
 	return 0
 }
 
+type ParticipantRecord_Wait struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	StartVersion uint64                 `protobuf:"varint,1,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	// Zero while the wait is open.
+	EndVersion    uint64 `protobuf:"varint,2,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParticipantRecord_Wait) Reset() {
+	*x = ParticipantRecord_Wait{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParticipantRecord_Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParticipantRecord_Wait) ProtoMessage() {}
+
+func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParticipantRecord_Wait.ProtoReflect.Descriptor instead.
+func (*ParticipantRecord_Wait) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *ParticipantRecord_Wait) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Wait) GetEndVersion() uint64 {
+	if x != nil {
+		return x.EndVersion
+	}
+	return 0
+}
+
+type ParticipantRecord_Restriction struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Kind            uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	ImposedBy       uint32                 `protobuf:"varint,2,opt,name=imposed_by,json=imposedBy,proto3" json:"imposed_by,omitempty"`
+	LiftedByTeacher bool                   `protobuf:"varint,3,opt,name=lifted_by_teacher,json=liftedByTeacher,proto3" json:"lifted_by_teacher,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ParticipantRecord_Restriction) Reset() {
+	*x = ParticipantRecord_Restriction{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParticipantRecord_Restriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParticipantRecord_Restriction) ProtoMessage() {}
+
+func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParticipantRecord_Restriction.ProtoReflect.Descriptor instead.
+func (*ParticipantRecord_Restriction) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 2}
+}
+
+func (x *ParticipantRecord_Restriction) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Restriction) GetImposedBy() uint32 {
+	if x != nil {
+		return x.ImposedBy
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Restriction) GetLiftedByTeacher() bool {
+	if x != nil {
+		return x.LiftedByTeacher
+	}
+	return false
+}
+
 var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xf1\n" +
-	"\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x8b\a\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -934,29 +926,18 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x10screens_disabled\x18\v \x01(\bR\x0fscreensDisabled\x12#\n" +
 	"\rlesson_number\x18\f \x01(\rR\flessonNumber\x12\x1b\n" +
 	"\tlesson_id\x18\r \x01(\x03R\blessonId\x12(\n" +
-	"\x10closed_lesson_id\x18\x0e \x01(\x03R\x0eclosedLessonId\x123\n" +
-	"\x16schedule_start_unix_ms\x18\x0f \x01(\x03R\x13scheduleStartUnixMs\x12'\n" +
-	"\x0fschedule_digest\x18\x10 \x01(\x04R\x0escheduleDigest\x12\x1e\n" +
+	"\x10closed_lesson_id\x18\x0e \x01(\x03R\x0eclosedLessonId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x12 \x01(\x04R\n" +
 	"generation\x12=\n" +
 	"\x05stops\x18\x13 \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stops\x12%\n" +
-	"\x0eteacher_absent\x18\x1e \x01(\bR\rteacherAbsent\x12'\n" +
-	"\x0flegacy_revision\x18\x1f \x01(\x04R\x0elegacyRevision\x12%\n" +
-	"\x0eschedule_bound\x18! \x01(\bR\rscheduleBound\x123\n" +
-	"\x16previous_start_unix_ms\x18\" \x01(\x03R\x13previousStartUnixMs\x12+\n" +
-	"\x12next_start_unix_ms\x18# \x01(\x03R\x0fnextStartUnixMs\x12#\n" +
+	"\x0eteacher_absent\x18\x1e \x01(\bR\rteacherAbsent\x12#\n" +
 	"\rneeds_teacher\x18$ \x01(\bR\fneedsTeacher\x12%\n" +
 	"\x0eaction_digests\x18% \x01(\fR\ractionDigests\x12-\n" +
-	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x128\n" +
-	"\x19lobby_empty_since_unix_ms\x18' \x01(\x03R\x15lobbyEmptySinceUnixMs\x12#\n" +
-	"\rlast_eviction\x18( \x01(\tR\flastEviction\x12&\n" +
-	"\x0flast_evicted_id\x18) \x01(\tR\rlastEvictedId\x124\n" +
-	"\x16only_previous_teachers\x18* \x01(\bR\x14onlyPreviousTeachers\x12#\n" +
-	"\rreached_start\x18+ \x01(\bR\freachedStart\x123\n" +
-	"\x16schedule_added_unix_ms\x18, \x01(\x03R\x13scheduleAddedUnixMs\x12,\n" +
-	"\x12previous_lesson_id\x18- \x01(\x03R\x10previousLessonId\x12\"\n" +
-	"\fcontinuation\x182 \x01(\rR\fcontinuationJ\x04\b\x11\x10\x12\"\x92\x01\n" +
+	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12/\n" +
+	"\x14unused_since_unix_ms\x18. \x01(\x03R\x11unusedSinceUnixMs\x12\"\n" +
+	"\fcontinuation\x182 \x01(\rR\fcontinuation\x12*\n" +
+	"\x11admit_all_version\x183 \x01(\x04R\x0fadmitAllVersionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +
@@ -976,7 +957,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xd8\v\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xad\f\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -991,22 +972,17 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"permission\x12\x1d\n" +
 	"\n" +
 	"hand_order\x18\b \x01(\rR\thandOrder\x12\x1a\n" +
-	"\badmitted\x18\t \x01(\bR\badmitted\x12\x16\n" +
-	"\x06banned\x18\n" +
-	" \x01(\bR\x06banned\x12H\n" +
+	"\badmitted\x18\t \x01(\bR\badmitted\x12H\n" +
 	"\asession\x18\v \x01(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\asession\x12U\n" +
 	"\x0eended_sessions\x18\f \x03(\v2..galemeet.cluster.v1.ParticipantRecord.SessionR\rendedSessions\x12#\n" +
 	"\rlesson_number\x18\r \x01(\rR\flessonNumber\x12=\n" +
 	"\x05stops\x18\x0e \x01(\v2'.galemeet.cluster.v1.StopVersionsRecordR\x05stops\x12(\n" +
 	"\x10lobby_session_id\x18\x0f \x01(\tR\x0elobbySessionId\x12#\n" +
-	"\rlobby_version\x18\x10 \x01(\x04R\flobbyVersion\x12*\n" +
-	"\x11banned_by_teacher\x18\x12 \x01(\bR\x0fbannedByTeacher\x12(\n" +
-	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x12>\n" +
-	"\x1clobby_schedule_start_unix_ms\x18\x14 \x01(\x03R\x18lobbyScheduleStartUnixMs\x12!\n" +
-	"\fprevious_ban\x18\x15 \x01(\bR\vpreviousBan\x12*\n" +
-	"\x11banned_as_teacher\x18\x16 \x01(\bR\x0fbannedAsTeacher\x12(\n" +
-	"\x10muted_as_teacher\x18\x17 \x01(\bR\x0emutedAsTeacher\x12(\n" +
-	"\x10banned_by_policy\x18\x18 \x01(\bR\x0ebannedByPolicy\x1a\xae\x04\n" +
+	"\rlobby_version\x18\x10 \x01(\x04R\flobbyVersion\x12!\n" +
+	"\flobby_rejoin\x18\x19 \x01(\bR\vlobbyRejoin\x12A\n" +
+	"\x05waits\x18\x1a \x03(\v2+.galemeet.cluster.v1.ParticipantRecord.WaitR\x05waits\x12V\n" +
+	"\frestrictions\x18\x1b \x03(\v22.galemeet.cluster.v1.ParticipantRecord.RestrictionR\frestrictions\x12$\n" +
+	"\x0easked_to_speak\x18\x1c \x01(\bR\faskedToSpeak\x1a\xae\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1025,7 +1001,17 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\frefusal_code\x18\v \x01(\tR\vrefusalCode\x12'\n" +
 	"\x0frefusal_message\x18\f \x01(\tR\x0erefusalMessage\x125\n" +
 	"\x17refused_chat_request_id\x18\r \x01(\x04R\x14refusedChatRequestId\x125\n" +
-	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestIdJ\x04\b\x11\x10\x12B5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x1aL\n" +
+	"\x04Wait\x12#\n" +
+	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\x1f\n" +
+	"\vend_version\x18\x02 \x01(\x04R\n" +
+	"endVersion\x1al\n" +
+	"\vRestriction\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x1d\n" +
+	"\n" +
+	"imposed_by\x18\x02 \x01(\rR\timposedBy\x12*\n" +
+	"\x11lifted_by_teacher\x18\x03 \x01(\bR\x0fliftedByTeacherJ\x04\b\n" +
+	"\x10\vJ\x04\b\x11\x10\x19B5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_roster_record_proto_rawDescOnce sync.Once
@@ -1039,14 +1025,16 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
-	(*RosterHeadRecord)(nil),          // 0: galemeet.cluster.v1.RosterHeadRecord
-	(*StopVersionsRecord)(nil),        // 1: galemeet.cluster.v1.StopVersionsRecord
-	(*ChatRecord)(nil),                // 2: galemeet.cluster.v1.ChatRecord
-	(*ParticipantRecord)(nil),         // 3: galemeet.cluster.v1.ParticipantRecord
-	(*ChatRecord_Message)(nil),        // 4: galemeet.cluster.v1.ChatRecord.Message
-	(*ParticipantRecord_Session)(nil), // 5: galemeet.cluster.v1.ParticipantRecord.Session
+	(*RosterHeadRecord)(nil),              // 0: galemeet.cluster.v1.RosterHeadRecord
+	(*StopVersionsRecord)(nil),            // 1: galemeet.cluster.v1.StopVersionsRecord
+	(*ChatRecord)(nil),                    // 2: galemeet.cluster.v1.ChatRecord
+	(*ParticipantRecord)(nil),             // 3: galemeet.cluster.v1.ParticipantRecord
+	(*ChatRecord_Message)(nil),            // 4: galemeet.cluster.v1.ChatRecord.Message
+	(*ParticipantRecord_Session)(nil),     // 5: galemeet.cluster.v1.ParticipantRecord.Session
+	(*ParticipantRecord_Wait)(nil),        // 6: galemeet.cluster.v1.ParticipantRecord.Wait
+	(*ParticipantRecord_Restriction)(nil), // 7: galemeet.cluster.v1.ParticipantRecord.Restriction
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
 	1, // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
@@ -1054,11 +1042,13 @@ var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
 	5, // 2: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
 	5, // 3: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
 	1, // 4: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
+	7, // 6: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -1072,7 +1062,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,6 +72,8 @@ type ServerMessage struct {
 	Reservation     *Reservation     `json:"reservation,omitempty"`
 	// Waiting says that the join is in the lobby. Joined or Error follows, after any time.
 	Waiting *Waiting `json:"waiting,omitempty"`
+	// Timetable is sent with Waiting and Joined and after each change, unless the meeting has had no scheduled lesson.
+	Timetable *Timetable `json:"timetable,omitempty"`
 	// Lobby is sent to teachers, with Joined and after each change.
 	Lobby *Lobby `json:"lobby,omitempty"`
 	// Bans is sent to teachers, with Joined and after each change.
@@ -126,10 +128,13 @@ type Join struct {
 	CompactHands bool `json:"compact_hands,omitempty"`
 	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all.
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
-	// LessonID is set by a client that replaces an expired session on its own. The join is
+	// LessonID is Joined.LessonID, for a client that resumes, or replaces an expired session on its own. Such a rejoin is
 	// refused with CodeMeetingEnded if that lesson was ended for all, and with CodeRemoved or CodeSessionReplaced
 	// if the participant was removed or joined after RosterVersion. A source that a teacher has stopped since stays off.
 	LessonID int64 `json:"lesson_id,omitempty"`
+	// RequestedLessonID selects a scheduled lesson, unless the token names one. It is Timetable.Lesson.ID
+	// for a repeated join, and the ID of another lesson of the Timetable to change to that one.
+	RequestedLessonID int64 `json:"requested_lesson_id,omitempty"`
 }
 
 // Joined acknowledges a Join after its commit. The same message carries Assignment,

@@ -11,7 +11,7 @@ const (
 type Settings struct {
 	// MuteAll denies microphone and screen to students without PermissionSpeak.
 	MuteAll bool `json:"mute_all,omitempty"`
-	// Locked refuses students and viewers who have not been members of the lesson.
+	// Locked refuses students and viewers who have not been members of the lesson. Those in the lobby keep waiting.
 	Locked bool `json:"locked,omitempty"`
 	// Lobby makes students and viewers who have not been members of the lesson wait for ActionAdmit.
 	Lobby bool `json:"lobby,omitempty"`
@@ -78,10 +78,12 @@ const (
 	ActionAdmit Action = "admit"
 	// ActionMute sets PermissionMuted and turns off microphone and screen.
 	ActionMute Action = "mute"
-	// ActionAllowToSpeak sets PermissionSpeak and lowers the hand. It turns nothing on.
+	// ActionAllowToSpeak sets PermissionSpeak and Member.AskedToSpeak, and lowers the hand. It turns nothing on.
 	ActionAllowToSpeak Action = "allow_to_speak"
 	// ActionResetPermission clears the permission.
 	ActionResetPermission Action = "reset_permission"
+	// ActionStopAudio turns off the microphone once and revokes PermissionSpeak. A student may turn it on again unless Settings.MuteAll is set.
+	ActionStopAudio Action = "stop_audio"
 	// ActionStopVideo turns off camera and screen once.
 	ActionStopVideo Action = "stop_video"
 	ActionLowerHand Action = "lower_hand"
@@ -94,10 +96,12 @@ const (
 
 // Actions on the whole meeting.
 const (
-	// ActionAdmitAll admits the participants who are in the lobby.
+	// ActionAdmitAll admits the participants whom the lobby had at ClientMessage.LobbyVersion.
 	ActionAdmitAll Action = "admit_all"
 	// ActionMuteAll sets Settings.MuteAll, revokes PermissionSpeak and turns off what is no longer permitted.
 	ActionMuteAll Action = "mute_all"
+	// ActionStopAllAudio is ActionStopAudio for all but the teachers.
+	ActionStopAllAudio Action = "stop_all_audio"
 	// ActionUnmuteAll clears Settings.MuteAll. It turns nothing on.
 	ActionUnmuteAll    Action = "unmute_all"
 	ActionLock         Action = "lock"
@@ -113,7 +117,7 @@ const (
 	ActionEnableScreens  Action = "enable_screens"
 	// ActionSetTeacherAbsence sets Settings.TeacherAbsence to Moderate.Policy.
 	ActionSetTeacherAbsence Action = "set_teacher_absence"
-	// ActionEnd ends the lesson and removes every member. Only a teacher's join starts the next one.
+	// ActionEnd ends the lesson and removes every member. Only a teacher's join starts it again.
 	ActionEnd Action = "end"
 )
 

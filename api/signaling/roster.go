@@ -23,6 +23,8 @@ type Member struct {
 	Permission Permission `json:"permission,omitempty"`
 	// HandOrder is zero while the hand is down. Sorting by it gives the order of the raises.
 	HandOrder uint32 `json:"hand_order,omitempty"`
+	// AskedToSpeak is set from ActionAllowToSpeak until the member turns its microphone on, raises its hand or loses PermissionSpeak.
+	AskedToSpeak bool `json:"asked_to_speak,omitempty"`
 }
 
 // MemberState is the part of a roster entry that the member changes.

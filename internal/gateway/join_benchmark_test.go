@@ -39,6 +39,7 @@ var (
 // benchmarkJoin is one client's connection, as the owner gateway sees it through another gateway.
 type benchmarkJoin struct {
 	resolveOwner  func() (*clusterpb.Node, error)
+	meetingID     string
 	payload       []byte
 	arrivalOrder  float64
 	scheduledTime time.Time
@@ -154,7 +155,7 @@ func (e *benchmarkEdge) planMeeting(meetingID string, gatewayIndex, memberCount 
 		require.NoError(e.b, err)
 		payload, err := json.Marshal(signaling.ClientMessage{RequestID: 1, Join: &signaling.Join{Token: token, SessionID: fmt.Sprintf("%032x", rand.Uint64()), ConnectionSequence: 1}})
 		require.NoError(e.b, err)
-		joins[index] = &benchmarkJoin{resolveOwner: resolveOwner, payload: payload}
+		joins[index] = &benchmarkJoin{resolveOwner: resolveOwner, meetingID: meetingID, payload: payload}
 	}
 	return joins
 }
@@ -166,7 +167,7 @@ func (e *benchmarkEdge) startJoin(join *benchmarkJoin, answers *sync.WaitGroup) 
 	go func() {
 		owner, err := join.resolveOwner()
 		if err == nil {
-			_, err = e.pool.Open(e.b.Context(), owner, join, join.payload, 0)
+			_, err = e.pool.Open(e.b.Context(), owner, join.meetingID, join, join.payload, 0)
 		}
 		if err != nil {
 			join.Close(nil)

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 // registry has the meetings that this gateway owns. It is safe for concurrent use.
@@ -14,14 +16,16 @@ type registry struct {
 	mutex sync.Mutex
 	// incarnation is zero while the gateway may own nothing.
 	incarnation uint64
+	// meetings is indexed by assignment key. byMeetingID has the same values, in slices that are never modified.
 	meetings    map[string]*meeting.Meeting
+	byMeetingID map[string][]*meeting.Meeting
 	// maxRemovedEpoch is the highest owner epoch that was removed from meetings. A delayed
 	// assignment up to it may name a meeting that has run here, whatever its IsCreation says.
 	maxRemovedEpoch uint64
 }
 
 func newRegistry(services *meeting.Services) *registry {
-	return &registry{services: services, meetings: map[string]*meeting.Meeting{}}
+	return &registry{services: services, meetings: map[string]*meeting.Meeting{}, byMeetingID: map[string][]*meeting.Meeting{}}
 }
 
 // setIncarnation stops the meetings of the previous incarnation.
@@ -33,12 +37,20 @@ func (r *registry) setIncarnation(incarnation uint64) {
 		owned.Stop()
 	}
 	clear(r.meetings)
+	clear(r.byMeetingID)
 }
 
-func (r *registry) findMeeting(meetingID string) *meeting.Meeting {
+func (r *registry) findMeeting(assignmentKey string) *meeting.Meeting {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.meetings[meetingID]
+	return r.meetings[assignmentKey]
+}
+
+// listLessons returns the owned assignments of meetingID.
+func (r *registry) listLessons(meetingID string) []*meeting.Meeting {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.byMeetingID[meetingID]
 }
 
 func (r *registry) getCount() int {
@@ -66,6 +78,8 @@ func (r *registry) applyAssignment(assignment *clusterpb.Assignment) *meeting.Me
 	}
 	owned = meeting.Start(r.services, assignment, assignment.IsCreation && assignment.OwnerEpoch > r.maxRemovedEpoch, r.removeMeeting)
 	r.meetings[assignment.MeetingId] = owned
+	meetingID, _ := lesson.ParseKey(assignment.MeetingId)
+	r.byMeetingID[meetingID] = append(slices.Clip(r.byMeetingID[meetingID]), owned)
 	return owned
 }
 
@@ -96,5 +110,10 @@ func (r *registry) removeMeeting(stopped *meeting.Meeting) {
 // deleteMeeting requires r.mutex.
 func (r *registry) deleteMeeting(owned *meeting.Meeting) {
 	delete(r.meetings, owned.GetID())
+	meetingID, _ := lesson.ParseKey(owned.GetID())
+	r.byMeetingID[meetingID] = slices.DeleteFunc(slices.Clone(r.byMeetingID[meetingID]), func(other *meeting.Meeting) bool { return other == owned })
+	if len(r.byMeetingID[meetingID]) == 0 {
+		delete(r.byMeetingID, meetingID)
+	}
 	r.maxRemovedEpoch = max(r.maxRemovedEpoch, owned.GetOwnerEpoch())
 }

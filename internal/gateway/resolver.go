@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 const (
@@ -38,7 +40,8 @@ type resolver struct {
 	creations chan struct{}
 
 	mutex sync.Mutex
-	// routes has the last known owners of meetings that other gateways own.
+	// routes has the last known owners of assignments that other gateways own, by assignment key. A meeting ID
+	// also stands for the lesson of the last join that named none.
 	routes map[string]route
 }
 
@@ -53,8 +56,11 @@ func newResolver(leader clusterpb.GlobalControllerClient) *resolver {
 
 // resolveMeeting asks the global leader, once for concurrent requests about one meeting.
 // The error is errMeetingNotFound, a *signaling.Error for a refusal, or a failure to reach the leader.
-func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.ResolveMeetingRequest) (*clusterpb.Assignment, error) {
+func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.ResolveMeetingRequest) (*clusterpb.AssignmentResponse, error) {
 	key := request.MeetingId
+	if request.ResolveLesson {
+		key += "/lesson/" + strconv.FormatInt(request.LessonId, 10)
+	}
 	if request.LookupOnly {
 		key += "/lookup"
 	}
@@ -63,13 +69,13 @@ func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.Resolv
 	}
 	select {
 	case result := <-r.calls.DoChan(key, func() (any, error) { return r.callLeader(request) }):
-		return result.Val.(*clusterpb.Assignment), result.Err
+		return result.Val.(*clusterpb.AssignmentResponse), result.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-func (r *resolver) callLeader(request *clusterpb.ResolveMeetingRequest) (*clusterpb.Assignment, error) {
+func (r *resolver) callLeader(request *clusterpb.ResolveMeetingRequest) (*clusterpb.AssignmentResponse, error) {
 	if !request.LookupOnly {
 		select {
 		case r.creations <- struct{}{}:
@@ -93,19 +99,21 @@ func (r *resolver) callLeader(request *clusterpb.ResolveMeetingRequest) (*cluste
 	case response.GetAssignment().GetOwner() == nil:
 		return nil, errors.New("the meeting has no owner gateway")
 	}
-	return response.GetAssignment(), nil
+	return response, nil
 }
 
-func (r *resolver) findRoute(meetingID string) *clusterpb.Node {
+// findRoute returns the probable owner for a join that names lessonID, which may be zero, or nil.
+func (r *resolver) findRoute(meetingID string, lessonID int64) *clusterpb.Node {
+	assignmentKey := lesson.FormatKey(meetingID, lessonID)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.routes[meetingID].owner
+	return cmp.Or(r.routes[assignmentKey].owner, r.routes[meetingID].owner)
 }
 
-func (r *resolver) setRoute(meetingID string, owner *clusterpb.Node) {
+func (r *resolver) setRoute(key string, owner *clusterpb.Node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.routes[meetingID] = route{owner, time.Now().Add(routeLifetime)}
+	r.routes[key] = route{owner, time.Now().Add(routeLifetime)}
 }
 
 // deleteRoutes forgets the routes that match isInvalid.

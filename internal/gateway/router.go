@@ -15,6 +15,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -79,7 +80,7 @@ func (r *router) parseJoin(ctx context.Context, payload []byte) (*joinRequest, u
 // attach gives connection to the meeting of join. It tries until ctx ends.
 func (r *router) attach(ctx context.Context, connection meeting.Connection, join *joinRequest) (proxy.Upstream, *signaling.Error) {
 	// knownOwner is tried first, unless it may be lost with a silent forwarder, and again while the global leader is unreachable.
-	knownOwner := r.resolver.findRoute(join.claims.MeetingID)
+	knownOwner := r.resolver.findRoute(join.claims.MeetingID, join.getLessonID())
 	mayBeApplied := false
 	for attempt := 0; ; attempt++ {
 		upstream, err := r.attemptAttach(ctx, connection, join, knownOwner, attempt == 0 && join.message.Join.SilentForwarder == 0)
@@ -90,8 +91,10 @@ func (r *router) attach(ctx context.Context, connection meeting.Connection, join
 			return upstream, nil
 		case errors.Is(err, errMeetingNotFound) && join.message.Join.Resume:
 			return nil, roster.ReasonExpired.ToError()
-		case errors.Is(err, errMeetingNotFound):
+		case errors.Is(err, errMeetingNotFound) && join.isExpired:
 			return nil, meeting.ErrTokenExpired
+		case errors.Is(err, errMeetingNotFound):
+			return nil, meeting.ErrNoSuchLesson
 		case errors.As(err, &refusal) && !mayBeApplied && refusal.Code != signaling.CodeUnavailable:
 			return nil, refusal
 		case attempt == 0 && knownOwner != nil:
@@ -107,21 +110,70 @@ func (r *router) attach(ctx context.Context, connection meeting.Connection, join
 }
 
 func (r *router) attemptAttach(ctx context.Context, connection meeting.Connection, join *joinRequest, knownOwner *clusterpb.Node, isFirst bool) (proxy.Upstream, error) {
-	meetingID := join.claims.MeetingID
-	owned, owner := r.registry.findMeeting(meetingID), knownOwner
-	if owned == nil && (owner == nil || !isFirst) {
-		assignment, err := r.resolver.resolveMeeting(ctx, r.buildResolveRequest(join))
+	if owned := r.findOwnedTarget(ctx, join); owned != nil {
+		return attachLocally(owned, connection, join)
+	}
+	if knownOwner == nil || !isFirst {
+		response, err := r.resolveJoin(ctx, join)
 		if err == nil {
-			owned, owner = r.registry.applyAssignment(assignment), assignment.Owner
-		} else if owner == nil || ctx.Err() != nil || errors.Is(err, errMeetingNotFound) || errors.As(err, new(*signaling.Error)) {
+			return r.attachResolved(ctx, connection, join, response)
+		}
+		if knownOwner == nil || ctx.Err() != nil || errors.Is(err, errMeetingNotFound) || errors.As(err, new(*signaling.Error)) {
 			return nil, err
 		}
 	}
-	if owned != nil {
+	return r.attachRemotely(ctx, connection, join, knownOwner, "")
+}
+
+// findOwnedTarget returns the lesson of join if this gateway owns it, and otherwise nil.
+func (r *router) findOwnedTarget(ctx context.Context, join *joinRequest) *meeting.Meeting {
+	for _, owned := range r.registry.listLessons(join.claims.MeetingID) {
+		if owned.IsTargetOf(ctx, &join.claims, join.message.Join, join.needsSession()) {
+			return owned
+		}
+	}
+	return nil
+}
+
+// resolveJoin asks the global leader for the lesson of join. If the client has named one that is gone, the token decides.
+func (r *router) resolveJoin(ctx context.Context, join *joinRequest) (*clusterpb.AssignmentResponse, error) {
+	request := r.buildResolveRequest(join)
+	response, err := r.resolver.resolveMeeting(ctx, request)
+	if errors.Is(err, errMeetingNotFound) && !request.LookupOnly && join.claims.LessonID == 0 {
+		request = r.buildResolveRequest(join)
+		request.LessonId = 0
+		return r.resolver.resolveMeeting(ctx, request)
+	}
+	return response, err
+}
+
+// attachResolved follows the global leader's response. If that lists other lessons, the one with the session of join is preferred.
+func (r *router) attachResolved(ctx context.Context, connection meeting.Connection, join *joinRequest, response *clusterpb.AssignmentResponse) (proxy.Upstream, error) {
+	for _, other := range response.OtherAssignments {
+		if upstream, err := r.attachAssigned(ctx, connection, join, other, ""); err == nil || errors.Is(err, proxy.ErrUnanswered) || ctx.Err() != nil {
+			return upstream, err
+		}
+	}
+	return r.attachAssigned(ctx, connection, join, response.GetAssignment(), response.GetAssignment().MeetingId)
+}
+
+// attachAssigned passes connection to the owner of assignment, which may be this gateway. assignmentKey is as in attachRemotely.
+func (r *router) attachAssigned(ctx context.Context, connection meeting.Connection, join *joinRequest, assignment *clusterpb.Assignment, assignmentKey string) (proxy.Upstream, error) {
+	owned := r.registry.applyAssignment(assignment)
+	if owned != nil && (assignmentKey != "" || owned.IsTargetOf(ctx, &join.claims, join.message.Join, join.needsSession())) {
 		return attachLocally(owned, connection, join)
 	}
-	if owner.Name == r.gatewayName {
-		// An earlier incarnation of this gateway is still to be replaced.
+	upstream, err := r.attachRemotely(ctx, connection, join, assignment.Owner, assignmentKey)
+	if err == nil {
+		r.resolver.setRoute(assignment.MeetingId, assignment.Owner)
+	}
+	return upstream, err
+}
+
+// attachRemotely passes connection to owner. With an empty assignmentKey, owner takes it only if it has the lesson of join.
+func (r *router) attachRemotely(ctx context.Context, connection meeting.Connection, join *joinRequest, owner *clusterpb.Node, assignmentKey string) (proxy.Upstream, error) {
+	if owner == nil || owner.Name == r.gatewayName {
+		// A failed owner, or an earlier incarnation of this gateway, is still to be replaced.
 		return nil, errNotAttached
 	}
 	openContext, cancelOpen := context.WithCancel(ctx)
@@ -130,12 +182,18 @@ func (r *router) attemptAttach(ctx context.Context, connection meeting.Connectio
 		r.waitForNewOwner(openContext, join, owner)
 		cancelOpen()
 	}).Stop()
-	upstream, err := r.proxies.Open(openContext, owner, connection, join.payload, clock.ReadBootTime()-join.source.OpenTime)
+	upstream, err := r.proxies.Open(openContext, owner, assignmentKey, connection, join.payload, clock.ReadBootTime()-join.source.OpenTime)
 	if err == nil {
-		r.resolver.setRoute(meetingID, owner)
+		r.resolver.setRoute(lesson.FormatKey(join.claims.MeetingID, join.getLessonID()), owner)
 	}
 	return upstream, err
 }
+
+// getLessonID returns the lesson that the join or its token names, or zero.
+func (j *joinRequest) getLessonID() int64 { return meeting.GetNamedLessonID(&j.claims, j.message.Join) }
+
+// needsSession reports whether the join can only continue a session.
+func (j *joinRequest) needsSession() bool { return j.message.Join.Resume || j.isExpired }
 
 func (r *router) buildResolveRequest(join *joinRequest) *clusterpb.ResolveMeetingRequest {
 	request := &clusterpb.ResolveMeetingRequest{
@@ -144,7 +202,9 @@ func (r *router) buildResolveRequest(join *joinRequest) *clusterpb.ResolveMeetin
 		DeclaredSize:       join.claims.DeclaredSize,
 		SlotLayers:         join.message.Join.SlotLayers,
 		PinnedZone:         join.claims.PinnedZone,
-		LookupOnly:         join.message.Join.Resume || join.isExpired,
+		LookupOnly:         join.needsSession(),
+		ResolveLesson:      true,
+		LessonId:           join.getLessonID(),
 	}
 	if forwarder := join.getSilentForwarder(); forwarder != 0 {
 		join.silenceReports.Do(func() { request.SilentForwarder, request.SilentParticipantId = forwarder, join.claims.ParticipantID })
@@ -162,7 +222,7 @@ func (r *router) waitForNewOwner(ctx context.Context, join *joinRequest, owner *
 		if join.getSilentForwarder() == 0 {
 			continue
 		}
-		if assignment, err := r.resolver.resolveMeeting(ctx, r.buildResolveRequest(join)); err == nil && assignment.Owner.Incarnation != owner.Incarnation {
+		if response, err := r.resolveJoin(ctx, join); err == nil && response.GetAssignment().Owner.Incarnation != owner.Incarnation {
 			return
 		}
 	}
@@ -183,8 +243,16 @@ func (r *router) attachProxied(ctx context.Context, connection meeting.Connectio
 	if refusal != nil {
 		return nil
 	}
+	if meetingID, _ := lesson.ParseKey(open.AssignmentKey); meetingID != "" && meetingID != join.claims.MeetingID {
+		return nil
+	}
 	join.source = meeting.Source{GatewayName: open.GatewayName, OpenTime: clock.ReadBootTime() - time.Duration(open.ConnectionAgeMs)*time.Millisecond}
-	owned := r.findOwnedMeeting(ctx, join.claims.MeetingID)
+	var owned *meeting.Meeting
+	if open.AssignmentKey != "" {
+		owned = r.findOwnedMeeting(ctx, open.AssignmentKey)
+	} else if r.cluster.holdsLease() {
+		owned = r.findOwnedTarget(ctx, join)
+	}
 	if owned == nil {
 		return nil
 	}
@@ -192,22 +260,18 @@ func (r *router) attachProxied(ctx context.Context, connection meeting.Connectio
 	return upstream
 }
 
-// findOwnedMeeting returns nil unless this gateway serves the meeting. Another gateway can
+// findOwnedMeeting returns nil unless this gateway serves the assignment. Another gateway can
 // learn of a new assignment before the owner's watch delivers it.
-func (r *router) findOwnedMeeting(ctx context.Context, meetingID string) *meeting.Meeting {
+func (r *router) findOwnedMeeting(ctx context.Context, assignmentKey string) *meeting.Meeting {
 	if !r.cluster.holdsLease() {
 		return nil
 	}
-	if owned := r.registry.findMeeting(meetingID); owned != nil {
+	if owned := r.registry.findMeeting(assignmentKey); owned != nil {
 		return owned
 	}
-	assignment, err := r.lookUpMeeting(ctx, meetingID)
+	response, err := r.resolver.resolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{MeetingId: assignmentKey, GatewayIncarnation: r.cluster.getIncarnation(), LookupOnly: true})
 	if err != nil {
 		return nil
 	}
-	return r.registry.applyAssignment(assignment)
-}
-
-func (r *router) lookUpMeeting(ctx context.Context, meetingID string) (*clusterpb.Assignment, error) {
-	return r.resolver.resolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, GatewayIncarnation: r.cluster.getIncarnation(), LookupOnly: true})
+	return r.registry.applyAssignment(response.GetAssignment())
 }

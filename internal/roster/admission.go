@@ -1,51 +1,55 @@
 package roster
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// checkAdmission applies the lesson's settings and the schedules to a join that nothing else refuses. participant may be nil.
-func (d *draft) checkAdmission(participant *Participant, sessionID string, join *Join) *signaling.Error {
-	match, policy := d.matchSchedules(), d.getStartPolicy()
+// checkJoin returns nil if a new session may start, ErrWaiting if it must wait in the lobby, and otherwise its refusal.
+func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
+	participant := d.findRecord(origin.ParticipantID)
+	if ended := participant.FindEndedSession(origin.SessionID); ended != nil {
+		return ended.EndReason.ToError()
+	}
 	switch {
-	case match.next != nil && d.isJoinForNextLesson(match.next, participant, join):
-		return errStartsNextLesson
+	case !join.ExpiresAt.IsZero() && d.unixMs >= join.ExpiresAt.UnixMilli():
+		return ErrTokenExpired
+	case participant.hasRenewalOf(origin.SessionID):
+		return ReasonReplaced.ToError()
+	case d.isLessonEnded(participant, join):
+		return ReasonMeetingEnded.ToError()
+	case participant.isRestrictedAs(RestrictionBan, join.Member.Role) || slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID):
+		return ReasonBanned.ToError()
+	}
+	if err := d.checkLobbyEntry(participant, origin.SessionID, join); err != nil {
+		return err
+	}
+	if err := d.checkRejoin(participant, origin.SessionID, join); err != nil {
+		return err
+	}
+	if !participant.IsMember() && d.memberCount >= d.roster.options.MaxMemberCount {
+		return errFull
+	}
+	return d.checkAdmission(participant, join)
+}
+
+// checkAdmission applies the lesson's settings to a join that nothing else refuses. participant may be nil.
+func (d *draft) checkAdmission(participant *Participant, join *Join) *signaling.Error {
+	policy := d.getStartPolicy()
+	isLocked := d.head.Settings.Locked || policy.Locked
+	needsTeacher := join.NeedsTeacher || d.head.Lesson.NeedsTeacher || d.roster.schedule.needsTeacher()
+	switch {
 	case join.Member.Role == signaling.RoleTeacher:
 		return nil
-	case d.head.IsEnded && !d.isLaterLessonOpen():
-		return ErrWaiting
-	case d.isSuspended() && (join.NeedsTeacher || d.head.Lesson.NeedsTeacher):
+	case d.head.IsEnded:
 		return ErrWaiting
 	case participant != nil && participant.IsAdmitted:
 		return nil
-	case match.next != nil && (match.next.needsTeacher() || d.head.Settings.Locked):
-		// The participant may have come for the next lesson.
-		return ErrWaiting
-	case d.head.Settings.Locked || policy.Locked:
+	case isLocked && !d.head.isWaiting(participant):
 		return errLocked
-	case d.head.Settings.Lobby || policy.Lobby:
-		return ErrWaiting
-	case d.teacherCount > 0:
-		return nil
-	}
-	current := cmp.Or(match.own, d.roster.lessonInput.schedule)
-	if join.NeedsTeacher || d.head.Lesson.NeedsTeacher || current.needsTeacher() ||
-		participant.hasLobbyEntry(sessionID) && d.isWaitingForTeacher(participant.LobbyEntry, current) {
+	case isLocked || d.head.Settings.Lobby || policy.Lobby || join.NeedsAdmission || needsTeacher && d.teacherCount == 0:
 		return ErrWaiting
 	}
 	return nil
-}
-
-// isLaterLessonOpen reports whether a lesson after the ended one is about to start and needs no teacher.
-func (d *draft) isLaterLessonOpen() bool {
-	input, ended := &d.roster.lessonInput, &d.head.Lesson
-	s := input.schedule
-	if ended.ID != 0 || s == nil || s.needsTeacher() || d.unixMs < s.startUnixMs-earlyArrivalMs {
-		return false
-	}
-	own := input.findSchedule(ended.ScheduleStartUnixMs)
-	isAdded := own != nil && own != s && s.startUnixMs > d.head.ClosedLessonID && s.hasMoveTimedOut(d.unixMs)
-	return isAdded || ended.isLaterStart(s.startUnixMs)
 }

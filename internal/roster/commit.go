@@ -62,6 +62,8 @@ type Update struct {
 	HasModeration bool
 	// MayRestrictMedia is set if that moderation can end a source or a session.
 	MayRestrictMedia bool
+	// HasLobbyChange is set if the result of Roster.GetLobby may list other participants or names.
+	HasLobbyChange bool
 }
 
 // RecordChange is one participant's record before and after a commit. Previous may be nil.
@@ -77,7 +79,6 @@ type pendingCommit struct {
 	isInFlight bool
 	// isContinuation is set if an earlier commit has left its action unfinished.
 	isContinuation bool
-	unadmittedIDs  []string
 	// expiringIDs has the members that the commit expires. unconfirmedIDs becomes presence.confirmedIDs. Both are sorted.
 	expiringIDs, unconfirmedIDs []string
 }
@@ -86,8 +87,7 @@ type pendingCommit struct {
 // do. After StatusUnknown it returns the same write again: once that has applied or its
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
-	r.lessonInput.setWallTime(wallTime.UnixMilli())
-	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || r.isHeadUnwritten || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasEmptinessChange() || r.hasUnfinishedAction()) {
+	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || len(r.lobby.expiredIDs) > 0 || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasUnfinishedAction()) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -105,23 +105,13 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		d.continueAction()
 	} else {
 		d.expireMembers(pending)
-		d.applyLessonInput()
+		d.expireWaits()
+		d.applyLessonChange()
 	}
 	// The end of a lesson ends the batch, because only its commit makes the lesson's decisions void.
 	for !pending.isContinuation && len(r.queue) > 0 && !d.isFull() && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
 		queued := r.queue[0]
 		version, err := d.applyRequest(queued.request)
-		// The end of a lesson discards the chat of its own commit.
-		if err == errStartsNextLesson && len(pending.outcomes) == 0 {
-			d.startNextLesson(d.matchSchedules().next)
-			if d.head.LessonNumber != r.head.LessonNumber && isAdmission(queued.request) {
-				// A second commit could fail, and leave the new lesson's lock to refuse the admitted joins.
-				version, err = d.applyRequest(queued.request)
-			}
-		}
-		if err == errStartsNextLesson {
-			break
-		}
 		r.queue = r.queue[1:]
 		pending.outcomes = append(pending.outcomes, Outcome{Request: queued.request, Version: version, Err: err})
 		pending.deadline = cmp.Or(pending.deadline, queued.deadline)
@@ -133,7 +123,6 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		d.applyAbsencePolicy()
 	}
 	d.recordEmptiness()
-	pending.unadmittedIDs = d.unadmittedIDs
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)
 	d.recordDeletedChat(pending.commit.FirstChatID)
@@ -142,7 +131,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		pending.commit.DeletedIDs = d.pruneRecords()
 	}
 	// A request without a record, such as an operator's, still needs a version of its own.
-	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || r.isHeadUnwritten || r.chat.isGapUnwritten {
+	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || r.chat.isGapUnwritten {
 		pending.commit.Head = &d.head
 	}
 	return pending
@@ -196,9 +185,9 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	if !commit.IsReadOnly() {
 		r.version = version
 	}
-	previousLessonNumber := r.head.LessonNumber
+	previousLessonNumber, previousEndVersion := r.head.LessonNumber, r.head.Stops.Session
 	if commit.Head != nil {
-		r.head, r.isHeadUnwritten, r.chat.isGapUnwritten = *commit.Head, false, false
+		r.head, r.chat.isGapUnwritten = *commit.Head, false
 		r.head.Version = version
 	}
 	for _, written := range commit.Participants {
@@ -206,6 +195,12 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 		participant := cloneRecord(written)
 		participant.SetVersion(version)
 		update.Changes = append(update.Changes, RecordChange{r.putRecord(now, participant), participant})
+		update.HasLobbyChange = r.indexWait(now, participant.ID) || update.HasLobbyChange
+	}
+	if r.head.Stops.Session != previousEndVersion {
+		for participantID := range r.lobby.waitingIDs {
+			update.HasLobbyChange = r.indexWait(now, participantID)
+		}
 	}
 	r.chat.batches = commit.ApplyChat(r.chat.batches, version)
 	for _, participantID := range commit.DeletedIDs {
@@ -221,7 +216,6 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 			last.RosterVersion = cmp.Or(last.RosterVersion, r.version)
 		}
 	}
-	r.unadmittedIDs = pending.unadmittedIDs
 	r.holdAcknowledgements(&update, pending)
 	return update
 }
@@ -234,8 +228,8 @@ func (d *draft) pruneRecords() []string {
 	var deletedIDs []string
 	for element := r.history.Front(); element != nil && len(deletedIDs) < excessCount; element = element.Next() {
 		participant := element.Value.(*Participant)
-		if !participant.IsMember() && !participant.IsBanned && participant.Permission != signaling.PermissionMuted && d.editedByID[participant.ID] == nil {
-			hasDecision := participant.IsAdmitted || participant.hasUnlistedDecision() || participant.LobbyEntry.Version > d.head.Stops.Session
+		if !participant.IsMember() && !participant.IsBanned() && participant.Permission != signaling.PermissionMuted && !r.head.isWaiting(participant) && d.editedByID[participant.ID] == nil {
+			hasDecision := participant.IsAdmitted || participant.Permission != "" || participant.hasRestriction() || participant.LobbyEntry.Version > d.head.Stops.Session
 			if hasDecision && formerCount-len(deletedIDs) <= maxAdmissionRecordCount {
 				break
 			}

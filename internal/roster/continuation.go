@@ -3,8 +3,8 @@ package roster
 const (
 	// maxDraftBytes ends a commit. With its deletions and chat, it stays below the store's limit of 4 MiB.
 	maxDraftBytes = 5 << 19
-	// These bound what the store adds to the texts of a record, whose key has the meeting ID, of a session and of an event.
-	recordOverheadBytes, sessionOverheadBytes, eventOverheadBytes = 300, 80, 70
+	// These bound what the store adds to the texts of a record, whose key has the meeting ID, of a session, of a wait and of an event.
+	recordOverheadBytes, sessionOverheadBytes, waitBytes, eventOverheadBytes = 320, 80, 20, 70
 )
 
 // Continuation is the rest of an action whose records exceed one commit. The first commit decides the action.
@@ -21,7 +21,7 @@ const (
 )
 
 func (p *Participant) estimateRecordBytes() int {
-	byteCount := recordOverheadBytes + len(p.ID) + len(p.Name) + len(p.LobbyEntry.SessionID) + p.Session.estimateBytes()
+	byteCount := recordOverheadBytes + len(p.ID) + len(p.Name) + len(p.LobbyEntry.SessionID) + waitBytes*len(p.LobbyEntry.Waits) + p.Session.estimateBytes()
 	for index := range p.EndedSessions {
 		byteCount += p.EndedSessions[index].estimateBytes()
 	}
@@ -48,7 +48,7 @@ func (d *draft) continueIfFull(continuation Continuation) bool {
 }
 
 func (r *Roster) hasUnfinishedAction() bool {
-	return r.head.Continuation != continueNothing || len(r.unadmittedIDs) > 0
+	return r.head.Continuation != continueNothing || r.head.AdmitAllVersion != 0
 }
 
 // continueAction leaves the draft full unless it finishes the action.
@@ -62,7 +62,9 @@ func (d *draft) continueAction() {
 	if continuation != continueNothing {
 		d.restrictMembers(continuation == continueMuteAll)
 	}
-	d.admitAll(&Request{LobbyIDs: d.roster.unadmittedIDs})
+	if d.head.AdmitAllVersion != 0 {
+		d.admitAll(d.head.AdmitAllVersion)
+	}
 }
 
 // holdAcknowledgements withholds the acknowledgements of moderations from update until the action is finished.

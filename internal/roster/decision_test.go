@@ -215,3 +215,35 @@ func TestChatAndChangeShareRequestIDs(t *testing.T) {
 		w.requireNoEffect(requests[1])
 	}
 }
+
+func TestStudentMayUndoStopAudio(t *testing.T) {
+	for action, participantID := range map[signaling.Action]string{signaling.ActionStopAudio: "a", signaling.ActionStopAllAudio: ""} {
+		w := startClass(t)
+		staleVersion := w.GetVersion()
+		w.moderate(action, participantID)
+		require.Equal(t, signaling.MemberState{Camera: true}, w.FindParticipant("a").MemberState, action)
+		require.True(t, w.FindParticipant("teacher").Microphone)
+		stale := w.makeUnmute("a")
+		stale.Change.RosterVersion = staleVersion
+		w.requireCode(signaling.CodeForbidden, stale)
+		w.requireCode("", w.makeUnmute("a"))
+	}
+}
+
+func TestStopAudioEndsTurnUntilMuteAllIsLifted(t *testing.T) {
+	w := startClass(t)
+	w.moderate(signaling.ActionMuteAll, "")
+	for range 2 {
+		w.moderate(signaling.ActionAllowToSpeak, "a")
+		require.True(t, w.getReplica().Members["a"].AskedToSpeak)
+		w.requireCode("", w.makeUnmute("a"))
+		require.False(t, w.getReplica().Members["a"].AskedToSpeak)
+		w.moderate(signaling.ActionStopAudio, "a")
+		w.requireCode(signaling.CodeForbidden, w.makeUnmute("a"))
+	}
+	w.moderate(signaling.ActionMute, "b")
+	w.moderate(signaling.ActionStopAudio, "b")
+	w.moderate(signaling.ActionUnmuteAll, "")
+	w.requireCode("", w.makeUnmute("a"))
+	w.requireCode(signaling.CodeForbidden, w.makeUnmute("b"))
+}

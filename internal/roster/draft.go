@@ -14,8 +14,6 @@ const indexBlockSize = 64
 type draft struct {
 	// byteCount estimates the stored size of edited and of the sessions' events.
 	byteCount int
-	// unadmittedIDs becomes Roster.unadmittedIDs.
-	unadmittedIDs []string
 
 	roster *Roster
 	unixMs int64
@@ -26,6 +24,7 @@ type draft struct {
 	events                    []Event
 	chat                      ChatBatch
 	memberCount, teacherCount int
+	waitingCount              int
 	// hasTeacherLeft is set if the batch has ended a teacher's session.
 	hasTeacherLeft bool
 }
@@ -38,6 +37,7 @@ func newDraft(r *Roster, wallTime time.Time) *draft {
 		editedByID:   map[string]*Participant{},
 		memberCount:  r.memberCount,
 		teacherCount: r.teacherCount,
+		waitingCount: r.GetWaitingCount(),
 	}
 }
 
@@ -93,11 +93,11 @@ func (d *draft) listMembers() []*Participant {
 // If it returns an error, the draft is unchanged.
 func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	if request.OperatorID != "" {
+		if request.OperatorLessonID != 0 && request.OperatorLessonID != d.getLessonID() {
+			return 0, ErrOtherLesson
+		}
 		if request.Moderate == nil {
 			return 0, nil
-		}
-		if d.isRequestForNextLesson(request) {
-			return 0, errStartsNextLesson
 		}
 		return 0, d.applyModeration(request, "api/"+request.OperatorID)
 	}
@@ -109,6 +109,10 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		return 0, ended.ToError()
 	}
 	if !participant.HasSession(request.SessionID) {
+		if (request.Leave || request.LeavesLobby) && participant.hasLobbyEntry(request.SessionID) {
+			d.endWait(participant.ID)
+			return 0, nil
+		}
 		if request.Join == nil {
 			return 0, ReasonExpired.ToError()
 		}
@@ -128,8 +132,6 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		return 0, errChatDisabled
 	case d.hasChatMessage(participant, request.ID):
 		return 0, nil
-	case d.isRequestForNextLesson(request):
-		return 0, errStartsNextLesson
 	case request.Chat != nil:
 		return 0, d.applyChat(participant, request)
 	case request.ID < max(session.LastRequestID, session.Refusal.RequestID):
@@ -172,54 +174,11 @@ func (d *draft) applyMemberRequest(participant *Participant, request *Request) *
 	return nil
 }
 
-func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
-	participant := d.findRecord(origin.ParticipantID)
-	if ended := participant.FindEndedSession(origin.SessionID); ended != nil {
-		return ended.EndReason.ToError()
-	}
-	if !join.ExpiresAt.IsZero() && d.unixMs >= join.ExpiresAt.UnixMilli() {
-		return ErrTokenExpired
-	}
-	if participant.hasRenewalOf(origin.SessionID) {
-		return ReasonReplaced.ToError()
-	}
-	if join.LessonID != 0 && join.LessonID <= d.head.ClosedLessonID {
-		return ReasonMeetingEnded.ToError()
-	}
-	// A ban of the running lesson does not refuse a join for the next one.
-	isBanned := participant.hasBanFor(join.Member.Role) && !d.matchSchedules().isLessonOver(&d.head.Lesson, d.countStudents())
-	if isBanned || d.hasPreviousBanFor(participant, join.Member.Role) || slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) {
-		return ReasonBanned.ToError()
-	}
-	if participant.hasLobbyEntry(origin.SessionID) {
-		if err := d.head.checkLobbyEntry(participant); err != nil {
-			return err
-		}
-	}
-	if err := d.checkRejoin(participant, origin.SessionID, join); err != nil {
-		return err
-	}
-	if !participant.IsMember() && d.memberCount >= d.roster.options.MaxMemberCount {
-		return errFull
-	}
-	err := d.checkAdmission(participant, origin.SessionID, join)
-	if err == errStartsNextLesson {
-		// A refused join has no effect.
-		switch policy := d.matchSchedules().next.policy; {
-		case slices.Contains(policy.BannedIDs, origin.ParticipantID):
-			return ReasonBanned.ToError()
-		case policy.Locked && join.Member.Role != signaling.RoleTeacher:
-			return errLocked
-		}
-	}
-	return err
-}
-
 func (d *draft) applyJoin(request *Request) *signaling.Error {
 	join := request.Join
 	err := d.checkJoin(request.Origin, join)
 	if err == ErrWaiting {
-		d.addLobbyEntry(request)
+		return d.enterLobby(request)
 	}
 	if err != nil || join.IsLobbyOnly {
 		return err
@@ -228,13 +187,10 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		d.startLesson()
 	}
 	participant := d.editRecord(request.ParticipantID)
-	if participant.hasLobbyEntry(request.SessionID) {
+	if d.endWait(participant.ID); participant.hasLobbyEntry(request.SessionID) {
 		participant.LobbyEntry = LobbyEntry{}
 	}
-	if join.Member.Role == signaling.RoleTeacher {
-		participant.clearTeacherRestrictions()
-		d.recordTeacherJoin(participant)
-	}
+	participant.resolveRestrictions(join.Member.Role)
 	handOrder, state := participant.HandOrder, d.getInitialState(participant, request.SessionID, join)
 	d.endSession(participant, ReasonReplaced)
 	participant.Member = signaling.Member{
@@ -247,7 +203,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		HandOrder:   handOrder,
 	}
 	participant.MemberState = restrictState(&participant.Member, d.head.Settings)
-	participant.IsAdmitted, participant.IsBannedAsTeacher, participant.IsMutedAsTeacher = true, false, false
+	participant.IsAdmitted = true
 	participant.Session = Session{
 		ID:                 request.SessionID,
 		ConnectionSequence: request.ConnectionSequence,
@@ -258,8 +214,6 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	d.memberCount++
 	if participant.isTeacher() {
 		d.teacherCount++
-	} else {
-		d.head.Lesson.LastEviction, d.head.Lesson.LastEvictedID = "", ""
 	}
 	if participant.Index > d.head.IndexLimit {
 		d.head.IndexLimit = participant.Index + indexBlockSize
@@ -287,6 +241,7 @@ func (d *draft) applyChange(participant *Participant, change *signaling.Change) 
 		d.head.LastHandOrder++
 		member.HandOrder = d.head.LastHandOrder
 	}
+	member.AskedToSpeak = member.AskedToSpeak && !member.Microphone && member.HandOrder == 0
 	d.editRecord(participant.ID).Member = member
 	return nil
 }
@@ -302,7 +257,7 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	if !participant.IsMember() {
 		return
 	}
-	d.logSessionEvent(EventLeft, participant, reason.getLoggedReason())
+	d.logSessionEvent(EventLeft, participant, reason)
 	d.memberCount--
 	if participant.isTeacher() {
 		d.teacherCount--
@@ -313,7 +268,7 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	sessions := append(participant.EndedSessions, ended)
 	participant.EndedSessions = sessions[max(0, len(sessions)-maxEndedSessionCount):]
 	participant.Session = Session{}
-	participant.Member = signaling.Member{ID: participant.ID, Role: participant.Role, Permission: participant.Permission}
+	participant.Member = signaling.Member{ID: participant.ID, Name: participant.Name, Role: participant.Role, Permission: participant.Permission}
 }
 
 func (d *draft) logSessionEvent(kind EventKind, participant *Participant, reason EndReason) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -101,9 +100,11 @@ func TestCamerasAndScreensCanBeForbidden(t *testing.T) {
 	w.requireCode("", share("a"))
 }
 
-// setSchedule announces a lesson that starts at an offset from the wall time of all commits.
-func (w *writer) setSchedule(offset time.Duration, policy signaling.LessonPolicy) {
-	w.SetSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Unix(1000, 0).Add(offset).UnixMilli(), Policy: roster.ConvertPolicy(policy)})
+const scheduledLessonID = 42
+
+func (w *writer) setSchedule(policy signaling.LessonPolicy) {
+	w.policy = &policy
+	w.SetSchedule(scheduledLessonID, policy)
 	w.commitPending()
 }
 
@@ -112,7 +113,7 @@ func TestScheduledLessonStartsWithItsPolicy(t *testing.T) {
 	policy := signaling.LessonPolicy{BannedIDs: []string{"b"}, Settings: signaling.Settings{
 		MuteAll: true, ChatDisabled: true, CamerasDisabled: true, ScreensDisabled: true, TeacherAbsence: signaling.AbsenceMute,
 	}}
-	w.setSchedule(time.Hour, policy)
+	w.setSchedule(policy)
 	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("a", "1")).Err)
 	w.requireCode(signaling.CodeBanned, w.makeRejoin("b", "1"))
 	w.addMembers(signaling.RoleTeacher, "teacher")
@@ -122,126 +123,70 @@ func TestScheduledLessonStartsWithItsPolicy(t *testing.T) {
 	w.requireCode(signaling.CodeBanned, w.makeRejoin("b", "1"))
 
 	w.moderate(signaling.ActionEnableChat, "")
-	w.setSchedule(time.Hour, policy)
+	w.takeOver()
+	w.commitPending()
 	require.False(t, w.GetSettings().ChatDisabled, "a new owner does not apply the policy again")
-	w.setSchedule(time.Hour, signaling.LessonPolicy{BannedIDs: []string{"a"}})
+	w.setSchedule(signaling.LessonPolicy{BannedIDs: []string{"a"}})
 	require.False(t, w.FindParticipant("a").IsMember(), "an edit applies to the running lesson")
 }
 
 func TestOpenLessonNeedsNoTeacherUntilItIsEnded(t *testing.T) {
 	w := newWriter(t, roster.Options{})
 	open := signaling.LessonPolicy{OpenWithoutTeacher: true}
-	w.setSchedule(0, open)
+	w.setSchedule(open)
 	w.requireCode("", w.makeRejoin("a", "1"))
 	w.moderateAsOperator(signaling.ActionEnd, "")
 	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("a", "2")).Err)
-	for _, offset := range []time.Duration{2 * time.Minute, time.Hour} {
-		w.setSchedule(offset, open)
-		w.requireWaiting(w.makeRejoin("a", "2"))
-	}
-	w.advanceWallTime(45 * time.Minute)
-	w.requireCode("", w.makeRejoin("a", "2"))
 }
 
-// startNextSchedule announces a lesson that starts after delay, and commits at that time.
-func (w *writer) startNextSchedule(delay time.Duration, previousStartUnixMs int64, policy signaling.LessonPolicy) {
-	startTime := time.Unix(1000, 0).Add(delay)
-	w.SetSchedule(&clusterpb.ScheduledLesson{StartUnixMs: startTime.UnixMilli(), PreviousStartUnixMs: previousStartUnixMs, Policy: roster.ConvertPolicy(policy)})
-	w.commitPending()
-	if commit := w.BeginCommit(startTime); commit != nil {
-		status, version := w.store.Apply(w.ownerEpoch, commit)
-		w.FinishCommit(w.now, status, version)
-	}
-	require.Nil(w.t, w.BeginCommit(startTime))
-}
-
-func TestTeacherWhoStaysEntersNextLessonWithoutEarlierDecisions(t *testing.T) {
-	w := startClass(t)
-	w.moderate(signaling.ActionMute, "a")
-	w.moderate(signaling.ActionBan, "b")
-	w.moderate(signaling.ActionDisableChat, "")
-	firstLessonID, eventCount := w.GetLesson().ID, len(w.store.ListEvents())
-	policy := signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true}, BannedIDs: []string{"a"}}
-	w.startNextSchedule(time.Hour, 0, policy)
-	w.takeOver()
-	require.Equal(t, policy.Settings, w.GetSettings())
-	require.Equal(t, []signaling.LobbyParticipant{{ID: "a"}}, w.ListBans().Participants)
-	require.Empty(t, w.FindParticipant("a").Permission)
-	require.Equal(t, 1, w.GetMemberCount())
-
-	var teacherEvents []roster.Event
-	for _, event := range w.store.ListEvents()[eventCount:] {
-		if event.ParticipantID == "teacher" {
-			teacherEvents = append(teacherEvents, event)
-		}
-		if event.Kind == roster.EventLeft {
-			require.Equal(t, firstLessonID, event.LessonID)
-			require.EqualValues(t, roster.ReasonMeetingEnded, event.Detail)
-		}
-	}
-	startUnixMs := firstLessonID + time.Hour.Milliseconds()
-	require.Len(t, teacherEvents, 2)
-	require.Equal(t, roster.Event{Kind: roster.EventJoined, UnixMs: startUnixMs, JoinUnixMs: startUnixMs, LessonID: startUnixMs, ParticipantID: "teacher", Role: signaling.RoleTeacher}, teacherEvents[1])
-
-	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("b", "second")).Err)
-	w.moderate(signaling.ActionUnban, "a")
-	require.Same(t, roster.ErrWaiting, w.runRequest(w.makeRejoin("a", "second")).Err)
-}
-
-func TestScheduleReplacesRunningLessonUnlessItIsItsOwn(t *testing.T) {
-	const day = 24 * time.Hour
-	for name, testCase := range map[string]struct {
-		// The lesson starts at offset 0, when the nearest schedule has firstOffset.
-		firstOffset, secondOffset time.Duration
-		isFirstPrevious, isNext   bool
-	}{
-		"moved":                       {0, 10 * time.Minute, false, false},
-		"next short slot":             {0, 10 * time.Minute, true, true},
-		"first schedule has expired":  {0, day, false, true},
-		"opened early":                {40 * time.Minute, 40 * time.Minute, false, false},
-		"left open since yesterday":   {day, day, false, true},
-		"next one is stored later":    {day, 40 * time.Minute, false, true},
-		"its own one is stored later": {day, 5 * time.Minute, false, false},
-	} {
-		w := newWriter(t, roster.Options{})
-		w.setSchedule(testCase.firstOffset, signaling.LessonPolicy{})
-		w.addMembers(signaling.RoleTeacher, "teacher")
-		w.addMembers(signaling.RoleStudent, "a")
-		lesson, previousStartUnixMs := w.GetLesson(), int64(0)
-		if testCase.isFirstPrevious {
-			previousStartUnixMs = lesson.ScheduleStartUnixMs
-		}
-		w.startNextSchedule(testCase.secondOffset, previousStartUnixMs, signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true}})
-		require.Equal(t, testCase.isNext, w.GetLesson().ID != lesson.ID, name)
-		require.Equal(t, testCase.isNext, !w.FindParticipant("a").IsMember(), name)
-		require.True(t, w.GetSettings().Lobby, name)
-	}
-}
-
-func TestRosterStoredWithoutLessonKeepsItsDecisions(t *testing.T) {
+func TestRestartedLessonKeepsItsIDAndRefusesEarlierRejoin(t *testing.T) {
 	w := newWriter(t, roster.Options{})
-	muted := &roster.Participant{
-		Member:     signaling.Member{ID: "a", Index: 1, Role: signaling.RoleStudent, Permission: signaling.PermissionMuted},
-		IsAdmitted: true, Session: roster.Session{ID: "a", JoinUnixMs: 500_000},
-	}
-	banned := &roster.Participant{Member: signaling.Member{ID: "b"}, IsBanned: true, EndedSessions: []roster.Session{{ID: "b", JoinUnixMs: 400_000}}}
-	head := roster.Head{Settings: signaling.Settings{Locked: true}, IndexLimit: 65}
-	w.store.Apply(w.ownerEpoch, &roster.Commit{Head: &head, Participants: []*roster.Participant{muted, banned}})
-	w.takeOver()
-	w.requireCode("", w.makeRejoin("a", "second"))
-	require.False(t, w.FindParticipant("a").Microphone)
-	w.requireCode(signaling.CodeBanned, w.makeRejoin("b", "second"))
-	w.requireCode(signaling.CodeLocked, w.makeRejoin("c", "first"))
-	state, _ := w.store.ReadState()
-	require.EqualValues(t, 400_000, state.Head.Lesson.ID)
-}
-
-func TestRosterStoredAfterEndHasNoAdmissions(t *testing.T) {
-	w := newWriter(t, roster.Options{})
-	admitted := &roster.Participant{Member: signaling.Member{ID: "a"}, IsAdmitted: true, EndedSessions: []roster.Session{{ID: "a", JoinUnixMs: 400_000}}}
-	w.store.Apply(w.ownerEpoch, &roster.Commit{Head: &roster.Head{IsEnded: true}, Participants: []*roster.Participant{admitted}})
-	w.takeOver()
+	w.setSchedule(signaling.LessonPolicy{Settings: signaling.Settings{ChatDisabled: true}})
 	w.addMembers(signaling.RoleTeacher, "teacher")
-	w.moderate(signaling.ActionLock, "")
-	w.requireCode(signaling.CodeLocked, w.makeRejoin("a", "second"))
+	w.addMembers(signaling.RoleStudent, "a")
+	rejoin := w.makeRejoin("a", "second")
+	rejoin.Join.LessonID, rejoin.Join.RosterVersion = scheduledLessonID, w.GetVersion()
+	w.moderate(signaling.ActionEnableChat, "")
+	w.moderate(signaling.ActionEnd, "")
+	w.rejoinTeacher("second")
+	require.EqualValues(t, scheduledLessonID, w.GetLesson().ID)
+	require.True(t, w.GetSettings().ChatDisabled)
+	w.requireCode(signaling.CodeMeetingEnded, rejoin)
+	rejoin.Join.RosterVersion = w.GetVersion()
+	w.requireCode("", rejoin)
+}
+
+func TestPolicyEditLiftsNoRestrictionAndRepeatsNone(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	policy := signaling.LessonPolicy{Settings: signaling.Settings{MuteAll: true, ChatDisabled: true}, BannedIDs: []string{"a"}}
+	w.setSchedule(policy)
+	w.addMembers(signaling.RoleTeacher, "teacher")
+	w.moderate(signaling.ActionUnban, "a")
+	w.moderate(signaling.ActionUnmuteAll, "")
+	w.setAbsencePolicy(signaling.AbsenceMute)
+	w.takeOver()
+	policy.BannedIDs, policy.ChatDisabled, policy.TeacherAbsence, policy.OpenWithoutTeacher = []string{"b", "a"}, false, signaling.AbsenceContinue, true
+	w.setSchedule(policy)
+	require.Equal(t, signaling.Settings{ChatDisabled: true, TeacherAbsence: signaling.AbsenceMute}, w.GetSettings())
+	require.Equal(t, []signaling.LobbyParticipant{{ID: "b"}}, w.ListBans().Participants)
+	w.leaveMeeting("teacher")
+	w.requireWaiting(w.makeJoin("a", signaling.RoleStudent))
+}
+
+func TestTokenOfUnscheduledLessonJoinsNoOtherOne(t *testing.T) {
+	w := startClass(t)
+	join := w.makeJoin("c", signaling.RoleStudent)
+	join.Join.TokenLessonID = w.GetLesson().ID + 1
+	w.requireCode(signaling.CodeMeetingEnded, join)
+	join.Join.TokenLessonID--
+	w.requireCode("", join)
+}
+
+func TestOperatorRequestForEndedLessonHasNoEffect(t *testing.T) {
+	w := startClass(t)
+	end := &roster.Request{OperatorID: "portal", OperatorLessonID: w.GetLesson().ID, Moderate: &signaling.Moderate{Action: signaling.ActionEnd}}
+	w.requireCode("", end)
+	w.rejoinTeacher("second")
+	w.requireCode(roster.ErrOtherLesson.Code, end)
+	require.Equal(t, 1, w.GetMemberCount())
 }

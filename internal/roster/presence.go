@@ -75,9 +75,14 @@ func (p *presence) removeMember(participantID string) {
 func (p *presence) stopTimer(participantID string) {
 	delete(p.disconnectTimes, participantID)
 	delete(p.silences, participantID)
-	if index, isExpired := slices.BinarySearch(p.expiredIDs, participantID); isExpired {
-		p.expiredIDs = slices.Delete(p.expiredIDs, index, index+1)
+	p.expiredIDs = deleteSorted(p.expiredIDs, participantID)
+}
+
+func deleteSorted(participantIDs []string, participantID string) []string {
+	if index, isFound := slices.BinarySearch(participantIDs, participantID); isFound {
+		return slices.Delete(participantIDs, index, index+1)
 	}
+	return participantIDs
 }
 
 func containsSorted(participantIDs []string, participantID string) bool {
@@ -104,13 +109,13 @@ func (d *draft) expireMembers(pending *pendingCommit) {
 	p.confirmedIDs = nil
 }
 
-// selectExpired lists the members whose timeout started at latestStart or before.
-func (p *presence) selectExpired(latestStart, availableSince time.Duration) {
-	p.expiredIDs = p.expiredIDs[:0]
-	for participantID, disconnectTime := range p.disconnectTimes {
+// listExpiredIDs returns the sorted keys of disconnectTimes whose timeout started at latestStart or before.
+func listExpiredIDs(disconnectTimes map[string]time.Duration, latestStart, availableSince time.Duration) (expiredIDs []string) {
+	for participantID, disconnectTime := range disconnectTimes {
 		if max(disconnectTime, availableSince) <= latestStart {
-			p.expiredIDs = append(p.expiredIDs, participantID)
+			expiredIDs = append(expiredIDs, participantID)
 		}
 	}
-	slices.Sort(p.expiredIDs)
+	slices.Sort(expiredIDs)
+	return expiredIDs
 }

@@ -33,6 +33,11 @@ func (d *draft) recordStops(moderate *signaling.Moderate) {
 		stops.Hand = version
 	case signaling.ActionRemove, signaling.ActionBan, signaling.ActionEnd:
 		stops.Session = version
+	case signaling.ActionStopAllAudio:
+		stops.Microphone = version
+	case signaling.ActionStopAudio:
+		stops.Microphone = version
+		fallthrough
 	case signaling.ActionResetPermission:
 		member, settings := &d.findRecord(moderate.ParticipantID).Member, d.head.Settings
 		if !member.CanSpeak(settings) {
@@ -91,6 +96,15 @@ func (j *Join) getSeenVersion(latest *Session) uint64 {
 	return j.RosterVersion
 }
 
+// isLessonEnded reports whether the lesson that the token or an automatic rejoin names has been ended. participant may be nil.
+func (d *draft) isLessonEnded(participant *Participant, join *Join) bool {
+	if d.roster.schedule.lessonID != 0 {
+		// A scheduled lesson keeps its ID when a teacher restarts it.
+		return join.LessonID != 0 && d.head.Stops.Session > join.getSeenVersion(participant.findLatestSession())
+	}
+	return join.LessonID != 0 && join.LessonID <= d.head.ClosedLessonID || join.TokenLessonID != 0 && join.TokenLessonID != d.head.Lesson.ID
+}
+
 // checkRejoin refuses an automatic rejoin that would undo a removal or displace a later session. participant may be nil.
 func (d *draft) checkRejoin(participant *Participant, sessionID string, join *Join) *signaling.Error {
 	if join.LessonID == 0 || participant == nil {
@@ -113,7 +127,7 @@ func (d *draft) isLaterSession(participant *Participant, latest *Session, seenVe
 		// This draft has added it.
 		return true
 	case seenVersion == 0:
-		return latest.EndReason != ReasonExpired && latest.EndReason != ReasonNextLesson
+		return latest.EndReason != ReasonExpired
 	case seenVersion>>generationShift != latest.JoinVersion>>generationShift:
 		// A restore of the store renumbers the versions, and can revive an earlier session, which has no connection.
 		_, isDisconnected := d.roster.presence.disconnectTimes[participant.ID]

@@ -24,12 +24,26 @@ type Request struct {
 	Change   *signaling.Change
 	Moderate *signaling.Moderate
 	Chat     *signaling.Chat
-	// LobbyIDs has the participants that signaling.ActionAdmitAll admits.
-	LobbyIDs []string
+	// LeavesLobby is a Leave that has no effect on a member.
+	LeavesLobby bool
+	// LobbyVersion is the roster version whose lobby signaling.ActionAdmitAll admits.
+	LobbyVersion uint64
 	// OperatorID, if set, names a caller of the HTTP API, who needs no session.
 	OperatorID string
+	// OperatorLessonID, unless it is zero, is the only lesson to which that caller's request applies.
+	OperatorLessonID int64
 	// Tag is for the caller, who gets it back in the Outcome.
 	Tag any
+}
+
+func (r *Request) getAuthority() Authority {
+	switch {
+	case r.OperatorID != "":
+		return AuthorityAPI
+	case r.ParticipantID != "":
+		return AuthorityTeacher
+	}
+	return AuthorityPolicy
 }
 
 // Join adds a member, and replaces an earlier session of the same participant.
@@ -40,6 +54,10 @@ type Join struct {
 	HasMedia   bool
 	// NeedsTeacher keeps the participant in the lobby while the roster has no teacher.
 	NeedsTeacher bool
+	// NeedsAdmission keeps the participant in the lobby until it is admitted, whatever the settings.
+	NeedsAdmission bool
+	// TokenLessonID, unless it is zero, is the only lesson that the token permits.
+	TokenLessonID int64
 	// ExpiresAt, unless it is zero, is when the token stops starting sessions.
 	ExpiresAt time.Time
 	// IsLobbyOnly stores the LobbyEntry of a join that must wait, and adds no member otherwise. Member needs no index.
@@ -62,6 +80,9 @@ type Outcome struct {
 // ErrWaiting is the Outcome.Err of a join that must wait in the lobby.
 var ErrWaiting = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the participant waits in the lobby"}
 
+// ErrOtherLesson refuses a request for another Request.OperatorLessonID. Its code exists only in the HTTP API.
+var ErrOtherLesson = &signaling.Error{Code: "not_found", Message: "the lesson with this lesson_id is not running"}
+
 // ErrTokenExpired refuses a new session. A session outlives the token that started it.
 var ErrTokenExpired = &signaling.Error{Code: signaling.CodeTokenExpired, Message: "the token has expired"}
 
@@ -72,6 +93,7 @@ var (
 	errUnavailable     = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable"}
 	errOverloaded      = &signaling.Error{Code: signaling.CodeOverloaded, Message: "too many roster requests are waiting for the store"}
 	errLocked          = &signaling.Error{Code: signaling.CodeLocked, Message: "a teacher locked the meeting"}
+	errLobbyFull       = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the lobby is full"}
 	errFull            = &signaling.Error{Code: signaling.CodeMeetingFull, Message: "the meeting has reached its size limit"}
 )
 
@@ -89,7 +111,7 @@ const (
 type Event struct {
 	Kind   EventKind
 	UnixMs int64
-	// LessonID is zero for a moderation between two lessons.
+	// LessonID is zero for a moderation between two unscheduled lessons.
 	LessonID int64
 	// ParticipantID is empty for an action on the whole meeting.
 	ParticipantID string

@@ -43,17 +43,16 @@ type Roster struct {
 	lastIndex                 uint32
 	// handOnlyVersions has, for members whose last commit changed at most the hand, the version of their last other change.
 	handOnlyVersions map[string]uint64
-	// isHeadUnwritten is set while head differs from the stored one, which predates lessons.
-	isHeadUnwritten bool
-	lessonInput     lessonInput
-	chat            chatLog
+	schedule         schedule
+	// isEndRequested holds for one commit.
+	isEndRequested bool
+	chat           chatLog
 
 	presence presence
+	lobby    lobbyIndex
 	queue    []queuedRequest
 	// pending is the commit that is in flight or has an unknown outcome.
 	pending *pendingCommit
-	// unadmittedIDs is the rest of an admit_all. It is not stored: under a new owner, they still wait.
-	unadmittedIDs []string
 	// heldOutcomes wait for the end of a Continuation, until heldDeadline.
 	heldOutcomes []Outcome
 	heldDeadline time.Duration
@@ -77,12 +76,13 @@ func New(state State, options Options, now time.Duration) *Roster {
 		records:   make(map[string]*list.Element, len(state.Participants)),
 		lastIndex: max(state.Head.IndexLimit, getFirstIndex(state.Version)),
 		presence:  newPresence(),
+		lobby:     lobbyIndex{waitingIDs: map[string]uint64{}, disconnectTimes: map[string]time.Duration{}},
 	}
-	r.migrateHead(state.Participants)
 	r.chat = chatLog{batches: state.Chat, isGapUnwritten: state.MayLackChat && r.head.Lesson.ID != 0}
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {
-		r.putRecord(now, r.head.migrateRecord(participant))
+		r.putRecord(now, participant)
+		r.indexWait(now, participant.ID)
 	}
 	r.clearVoidDecisions()
 	return r
@@ -104,6 +104,9 @@ func (r *Roster) GetSettings() signaling.Settings { return r.head.Settings }
 // GetMemberCount returns the number of committed members.
 func (r *Roster) GetMemberCount() int { return r.memberCount }
 
+// HasTeacher reports whether a committed member is a teacher.
+func (r *Roster) HasTeacher() bool { return r.teacherCount > 0 }
+
 // IsIdle reports whether no request is waiting and no commit can still apply.
 func (r *Roster) IsIdle() bool {
 	return r.pending == nil && len(r.queue) == 0 && !r.hasUnfinishedAction()
@@ -117,11 +120,22 @@ func (r *Roster) FindParticipant(participantID string) *Participant {
 	return nil
 }
 
+// listRecords iterates over the committed records, by ascending version.
+func (r *Roster) listRecords() iter.Seq[*Participant] {
+	return func(yield func(*Participant) bool) {
+		for element := r.history.Front(); element != nil; element = element.Next() {
+			if !yield(element.Value.(*Participant)) {
+				return
+			}
+		}
+	}
+}
+
 // ListMembers iterates over the committed members, by ascending record version.
 func (r *Roster) ListMembers() iter.Seq[*Participant] {
 	return func(yield func(*Participant) bool) {
-		for element := r.history.Front(); element != nil; element = element.Next() {
-			if participant := element.Value.(*Participant); participant.IsMember() && !yield(participant) {
+		for participant := range r.listRecords() {
+			if participant.IsMember() && !yield(participant) {
 				return
 			}
 		}
@@ -138,15 +152,7 @@ func (r *Roster) ReserveIndex() uint32 {
 // state, so that the caller can skip the admission. The commit checks again.
 func (r *Roster) CheckJoin(wallTime time.Time, origin Origin, join *Join) *signaling.Error {
 	view := draft{roster: r, unixMs: wallTime.UnixMilli(), head: r.head, memberCount: r.memberCount, teacherCount: r.teacherCount}
-	switch err := view.checkJoin(origin, join); {
-	case err == errStartsNextLesson:
-		return nil
-	case err == errLocked && r.HasLobbyEntry(origin) && r.hasUncommittedAdmission():
-		// A large admit_all that starts the next lesson continues after the commit of that lesson's lock.
-		return ErrWaiting
-	default:
-		return err
-	}
+	return view.checkJoin(origin, join)
 }
 
 // Submit queues request for the next commit. If it returns an error, there is no Outcome.
@@ -181,7 +187,8 @@ func (r *Roster) Tick(now, availableSince time.Duration) []Outcome {
 		outcomes = append(outcomes, Outcome{Request: r.queue[0].request, Err: errUnavailable})
 		r.queue = r.queue[1:]
 	}
-	r.presence.selectExpired(now-r.options.MemberTimeout, availableSince)
+	r.presence.expiredIDs = listExpiredIDs(r.presence.disconnectTimes, now-r.options.MemberTimeout, availableSince)
+	r.lobby.expiredIDs = listExpiredIDs(r.lobby.disconnectTimes, now-r.options.MemberTimeout, availableSince)
 	return outcomes
 }
 
@@ -229,7 +236,7 @@ func (r *Roster) countRecord(participant *Participant, increment int) {
 	if participant.isTeacher() {
 		r.teacherCount += increment
 	}
-	if participant.IsBanned {
+	if participant.IsBanned() {
 		r.banCount += increment
 	}
 	if participant.Permission == signaling.PermissionMuted {

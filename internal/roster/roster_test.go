@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
@@ -24,10 +23,8 @@ type writer struct {
 	lastRequestID uint64
 	// wallTime is that of the commits.
 	wallTime time.Time
-	// nearest is the result of storeSchedules, which each new owner gets.
-	nearest *clusterpb.ScheduledLesson
-	// addedUnixMs has the same keys as the last scheduleSet.
-	addedUnixMs map[int]int64
+	// policy, unless it is nil, is that of the scheduled lesson, which each new owner gets.
+	policy *signaling.LessonPolicy
 }
 
 func newWriter(t require.TestingT, options roster.Options) *writer {
@@ -40,7 +37,9 @@ func (w *writer) takeOver() {
 	w.ownerEpoch = w.store.AdvanceEpoch(true)
 	state, _ := w.store.ReadState()
 	w.Roster = roster.New(state, w.options, w.now)
-	w.SetSchedule(w.nearest)
+	if w.policy != nil {
+		w.SetSchedule(scheduledLessonID, *w.policy)
+	}
 }
 
 func makeOrigin(participantID string) roster.Origin {

@@ -1,4 +1,4 @@
-// Package roster is the state machine of one meeting's roster, run by its only writer.
+// Package roster is the state machine of one lesson's roster, run by its only writer.
 //
 // It does no I/O. The caller submits requests, asks [Roster.BeginCommit] for the next
 // guarded write, performs it, and reports the result to [Roster.FinishCommit]. Only
@@ -34,24 +34,21 @@ type Head struct {
 	Lesson   Lesson
 	// LessonNumber counts the ends of lessons. Decisions in a record with a lower one are void.
 	LessonNumber uint32
-	// LegacyRevision, unless it is zero, is the store revision from which records without a LessonNumber are of this lesson.
-	LegacyRevision uint64
 	// ClosedLessonID is the last lesson that signaling.ActionEnd has ended.
 	ClosedLessonID int64
-	// PreviousLessonID is the last ended lesson of an earlier period. It is zero once a lesson of the next period's own teacher has ended.
-	// If the meeting was deleted after that lesson, it is the first early lesson with a teacher.
-	PreviousLessonID int64
 	// IndexLimit is at least every member index that was ever committed.
 	IndexLimit uint32
 	// LastHandOrder is at least every Member.HandOrder.
 	LastHandOrder uint32
-	// IsEnded makes students and viewers wait until a teacher starts the next lesson.
+	// IsEnded makes students and viewers wait until a teacher joins.
 	IsEnded bool
 	// EmptySinceUnixMs is when the last member left. It is zero while there is one.
 	EmptySinceUnixMs int64
-	// LobbyEmptySinceUnixMs is when the last wait in the lobby ended after that. It is zero if that is unknown or a join waits.
-	LobbyEmptySinceUnixMs int64
-	Continuation          Continuation
+	// UnusedSinceUnixMs is when the roster last had a member or a waiting participant. It is zero while it has one.
+	UnusedSinceUnixMs int64
+	Continuation      Continuation
+	// AdmitAllVersion is the Request.LobbyVersion of an admit_all whose records exceed one commit, until it is finished.
+	AdmitAllVersion uint64
 	// Stops has the actions on all participants but the teachers.
 	Stops StopVersions
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.
@@ -70,20 +67,12 @@ type Participant struct {
 	EndedSessions []Session
 	// IsAdmitted lets the participant pass the lobby and the lock.
 	IsAdmitted bool
-	IsBanned   bool
-	// HasPreviousBan marks a ban of the previous lesson that holds until Lesson.ScheduleStartUnixMs.
-	HasPreviousBan bool
-	// IsBannedByTeacher and IsMutedByTeacher mark a ban and a mute that do not apply to a teacher's token.
-	IsBannedByTeacher, IsMutedByTeacher bool
-	// IsBannedByPolicy marks a ban that only a schedule's policy has imposed.
-	IsBannedByPolicy bool
-	// IsBannedAsTeacher and IsMutedAsTeacher mark a ban and a mute that a teacher has lifted before the participant's
-	// role was known. They still apply to a teacher's token.
-	IsBannedAsTeacher, IsMutedAsTeacher bool
-	LobbyEntry                          LobbyEntry
+	// Restrictions is indexed by RestrictionKind.
+	Restrictions [RestrictionKindCount]Restriction
+	LobbyEntry   LobbyEntry
 	// Stops has the actions on this participant.
 	Stops StopVersions
-	// LessonNumber is the Head.LessonNumber to which IsAdmitted, the bans, the mutes and Permission belong.
+	// LessonNumber is the Head.LessonNumber to which IsAdmitted, Restrictions and Permission belong.
 	LessonNumber uint32
 	// Version is the version of the commit that last wrote the record.
 	Version uint64
@@ -130,17 +119,7 @@ const (
 	ReasonRemoved      EndReason = "removed"
 	ReasonBanned       EndReason = "banned"
 	ReasonMeetingEnded EndReason = "meeting_ended"
-	// ReasonNextLesson makes the client join again, under the rules of the lesson that has replaced its own.
-	ReasonNextLesson EndReason = "next_lesson"
 )
-
-// getLoggedReason returns the reason that attendance and the webhook show.
-func (r EndReason) getLoggedReason() EndReason {
-	if r == ReasonNextLesson {
-		return ReasonMeetingEnded
-	}
-	return r
-}
 
 // ToError returns what the client of an ended session is told.
 func (r EndReason) ToError() *signaling.Error {
@@ -208,8 +187,8 @@ func (s *Session) setVersion(version uint64) {
 // moveToLesson clears the decisions of an earlier lesson than lessonNumber.
 func (p *Participant) moveToLesson(lessonNumber uint32) {
 	if p.LessonNumber < lessonNumber {
-		p.IsAdmitted, p.IsBanned, p.HasPreviousBan, p.Permission, p.LessonNumber = false, false, false, "", lessonNumber
-		p.IsBannedAsTeacher, p.IsMutedAsTeacher = false, false
+		p.IsAdmitted, p.Permission, p.LessonNumber = false, "", lessonNumber
+		clear(p.Restrictions[:])
 		if !p.IsMember() {
 			p.Role = ""
 		}

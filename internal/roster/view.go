@@ -9,6 +9,9 @@ import (
 // generationShift separates the cluster generation from the revision in a version, as store.NewVersion does.
 const generationShift = 40
 
+// getRevision returns the part of version that a restore of the store keeps.
+func getRevision(version uint64) uint64 { return version & (1<<generationShift - 1) }
+
 // GetSnapshot returns the committed roster.
 func (r *Roster) GetSnapshot() *signaling.RosterSnapshot {
 	snapshot := &signaling.RosterSnapshot{Version: r.version, Members: make([]signaling.Member, 0, r.memberCount), Settings: r.head.Settings}

@@ -192,6 +192,11 @@ export class GatewayConnection {
     if (this.#isJoined) this.#socket?.send(JSON.stringify(body));
   }
 
+  /** Withdraws a join that waits. If the message is lost, the lobby's entry expires. */
+  leaveLobby() {
+    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify({ request_id: ++this.#lastRequestID, leave: {} }));
+  }
+
   /**
    * Sends a message to a gateway that holds the resume because it cannot reach the meeting's owner, once per WebSocket.
    * @param {object} body

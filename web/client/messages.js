@@ -28,6 +28,8 @@
 /** @typedef {{count: number, participants?: LobbyParticipant[], version?: number}} Lobby */
 /** @typedef {{id: string, participant_id: string, name?: string, text: string, unix_ms: number}} ChatMessage */
 /** @typedef {{version?: number}} ChatPosition */
+/** @typedef {{id: number, title?: string, start_unix_ms?: number, end_unix_ms?: number}} Lesson */
+/** @typedef {{lesson?: Lesson, previous?: Lesson, next?: Lesson, next_is_open?: boolean}} Timetable */
 
 /** @typedef {{version: number, members: Member[] | null, settings?: Settings}} RosterSnapshot */
 /** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], hands?: [number, number][], settings?: Settings}} RosterDelta */
@@ -58,6 +60,7 @@
  * @property {{source_id: number, layer_count: number}} [layer_demand]
  * @property {number} [heartbeat_interval_ms]
  * @property {GatewayList} [waiting]
+ * @property {Timetable} [timetable]
  * @property {Lobby} [lobby]
  * @property {{participants?: LobbyParticipant[]}} [bans]
  * @property {{pending?: boolean}} [enforcement]

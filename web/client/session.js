@@ -1,4 +1,4 @@
-/** @import { Lobby, LobbyParticipant, Member, Offer, ServerMessage } from './messages.js' */
+/** @import { Lobby, LobbyParticipant, Member, Offer, ServerMessage, Timetable } from './messages.js' */
 /** @import { ConnectionCounters } from './connection.js' */
 /** @import { SourceVersions } from './publications.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
@@ -19,6 +19,7 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
  * @typedef {object} SessionOptions
  * @property {string[]} gatewayURLs Base URLs, tried in order.
  * @property {string} token
+ * @property {number} [lessonID] Selects a scheduled lesson, for a token that names none.
  * @property {number[]} [slotLayers] The expected top layer of each video slot. Its length is the most tiles at once.
  * @property {SuspendedSession | null} [suspended] The result of suspend() in an earlier page, whose session continues.
  */
@@ -28,6 +29,7 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
  * @property {string} sessionID
  * @property {string} participantID
  * @property {number} lessonID
+ * @property {Timetable} [timetable]
  * @property {string[]} gatewayURLs
  * @property {number} seenVersion
  * @property {SourceVersions} sourceVersions
@@ -70,6 +72,8 @@ export class MeetingSession extends EventTarget {
   lobby = { count: 0 };
   /** @type {LobbyParticipant[]} The lesson's banned participants. Only teachers get them. */
   bans = [];
+  /** @type {Timetable} The scheduled lesson and its neighbors. */
+  timetable = {};
   /** True from the call of leave() on. */
   isLeaving = false;
 
@@ -116,6 +120,7 @@ export class MeetingSession extends EventTarget {
     this.#sessionID = suspended.sessionID;
     this.#participantID = suspended.participantID;
     this.#lessonID = suspended.lessonID;
+    this.timetable = suspended.timetable ?? {};
     this.#seenVersion = suspended.seenVersion ?? 0;
     this.#contactUnixMs = suspended.contactUnixMs;
     this.#isHandRaised = suspended.isHandRaised;
@@ -131,6 +136,11 @@ export class MeetingSession extends EventTarget {
   /** @returns {Member | undefined} */
   get self() {
     return this.#roster.members.get(this.#participantID);
+  }
+
+  /** Zero until the first join is acknowledged. */
+  get lessonID() {
+    return this.#lessonID;
   }
 
   /** The meeting's settings, which teachers control. */
@@ -185,6 +195,7 @@ export class MeetingSession extends EventTarget {
   async leave() {
     this.isLeaving = true;
     this.#media.close();
+    if (this.state === 'waiting') this.#connection.leaveLobby();
     if (this.#participantID && !this.#hasEnded()) {
       const timeout = new Promise((resolve) => setTimeout(resolve, LEAVE_TIMEOUT_MS));
       await Promise.race([this.#requests.queueRequest({ leave: {} }).catch(() => {}), timeout]);
@@ -206,6 +217,7 @@ export class MeetingSession extends EventTarget {
       sessionID: this.#sessionID,
       participantID: this.#participantID,
       lessonID: this.#lessonID,
+      timetable: this.timetable,
       gatewayURLs: this.#connection.listGatewayURLs(),
       seenVersion: this.#seenVersion,
       sourceVersions: this.#publications.getRestorableVersions(this.#seenVersion),
@@ -382,11 +394,13 @@ export class MeetingSession extends EventTarget {
       compact_hands: true,
       chat_position: this.#chat.position,
       offer: this.#joinOffer,
+      lesson_id: this.#lessonID,
     };
     if (!this.#participantID) {
       // In a rejoin, a source with a change in progress is left to that change, which has its own roster version.
       const kinds = this.#lessonID ? this.#publications.listSettledKinds() : this.#publications.listActiveKinds();
-      return { ...join, state: Object.fromEntries(kinds.map((kind) => [kind, true])), lesson_id: this.#lessonID, roster_version: this.#seenVersion };
+      const state = Object.fromEntries(kinds.map((kind) => [kind, true]));
+      return { ...join, state, requested_lesson_id: this.timetable.lesson?.id ?? this.#options.lessonID, roster_version: this.#seenVersion };
     }
     return {
       ...join,
@@ -410,6 +424,7 @@ export class MeetingSession extends EventTarget {
     if (message.speaker) this.speaker = { current: message.speaker.current, previous: message.speaker.previous ?? 0 };
     this.#media.handleMessage(message);
     this.lobby = message.lobby ?? this.lobby;
+    this.timetable = message.timetable ?? (message.joined ? {} : this.timetable);
     if (message.bans) this.bans = message.bans.participants ?? [];
     if (message.joined || message.enforcement) this.#isEnforcing = message.enforcement?.pending ?? false;
     if (!this.#participantID && this.#isHandRaised && this.#lessonID === message.joined?.lesson_id) {

@@ -23,6 +23,7 @@ import { saveState, takeState } from './reload.js';
 import { Sound } from './sound.js';
 import { getScreenLimits, Stage } from './stage.js';
 import { renderStatus } from './status.js';
+import { TimetableView } from './timetable.js';
 
 /** @type {() => SavedState | null} Describes the current screen for the page that follows a reload. */
 let suspendPage = () => null;
@@ -49,12 +50,12 @@ function showEnd(reason, rejoinLabel) {
  * @param {LocalDevices} devices
  * @param {DevicePicker} picker
  * @param {SavedState | null} saved
- * @param {string} role
+ * @param {{meeting: string, role: string}} claims
  * @param {ActionTracker} actions
  */
-async function runMeeting(token, devices, picker, saved, role, actions) {
+async function runMeeting(token, devices, picker, saved, { meeting: meetingID, role }, actions) {
   const slotLayers = getSlotLayers(getScreenLimits());
-  const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers, suspended: saved?.meeting?.session });
+  const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers, suspended: saved?.meeting?.session, lessonID: saved?.meeting?.lessonID });
   // The browser's console and the tests read the session's statistics.
   Object.assign(globalThis, { session });
   let isWaiting = false;
@@ -69,7 +70,13 @@ async function runMeeting(token, devices, picker, saved, role, actions) {
   const teacherControls = new TeacherControls(session, actions);
   const stage = new Stage(session, devices, requestRender);
   const chatPanel = new ChatPanel(session, saved?.chat);
+  let selectedLessonID = 0;
+  const timetableView = new TimetableView(session, meetingID, (lessonID) => {
+    selectedLessonID = lessonID;
+    session.leave();
+  });
   const views = [
+    timetableView,
     new Sound(session),
     stage,
     new PeoplePanel(session, stage, (memberID) => teacherControls.openMemberActions(memberID)),
@@ -89,6 +96,10 @@ async function runMeeting(token, devices, picker, saved, role, actions) {
   const endMeeting = () => {
     const preferences = devices.getPreferences();
     suspendPage = () => ({ devices: preferences, chat: chatPanel.getSavedChat() });
+    if (selectedLessonID) {
+      suspendPage = () => ({ devices: preferences, meeting: { session: null, lessonID: selectedLessonID } });
+      return location.reload();
+    }
     for (const kind of SOURCE_KINDS) devices.stop(kind);
     for (const dialog of document.querySelectorAll('dialog')) dialog.close();
     const { text, canRejoin } = describeEnd(session.error, isWaiting);
@@ -141,7 +152,7 @@ async function runPage() {
     showScreen('device-check');
     await runDeviceCheck(devices, picker, canPublish);
   }
-  await runMeeting(token, devices, picker, saved, claims.role, actions);
+  await runMeeting(token, devices, picker, saved, claims, actions);
 }
 
 await runPage();

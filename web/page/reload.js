@@ -11,7 +11,7 @@ import { readItem, writeItem } from './storage.js';
  * @typedef {object} SavedState
  * @property {DevicePreferences} devices
  * @property {SavedChat} [chat]
- * @property {{session: SuspendedSession | null}} [meeting] Absent unless the participant was past the device check.
+ * @property {{session: SuspendedSession | null, lessonID?: number}} [meeting] Absent unless the participant was past the device check.
  */
 
 const STORAGE_KEY = 'galemeet';

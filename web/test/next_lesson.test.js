@@ -31,19 +31,21 @@ test('each lesson on a meeting ID has its own admissions, settings and chat', as
     assert.equal(response.status, 200);
     return response.json();
   };
-  const setSchedule = (startUnixMs, policy) => callAPI('PUT', 'schedules/biology', { start_time: new Date(startUnixMs), declared_size: 5, zone: 'local', policy });
+  const setSchedule = (startUnixMs, policy, title) => callAPI('PUT', 'schedules/biology', { start_time: new Date(startUnixMs), declared_size: 5, zone: 'local', policy, title });
   const waitForJoin = (page) => page.waitForFunction(() => globalThis.session?.state === 'joined');
   const joinAgain = async (page) => {
     await page.locator('#rejoin').click();
     await page.locator('#join').click();
   };
+  const firstStartUnixMs = Date.now();
+  await setSchedule(firstStartUnixMs);
   const teacher = await joinMeeting(browser, cluster.createLink({ id: 'teacher', role: 'teacher' }));
   const student = await joinMeeting(browser, cluster.createLink({ id: 'student' }));
   const moderate = (action, participantID) => teacher.evaluate((action, participantID) => session.moderate(action, { participantID }), action, participantID);
   await Promise.all([teacher, student].map(waitForJoin));
 
   await context.test('a student who left before the end is refused by the next lock, and waits in the next lobby', async () => {
-    await setSchedule(Date.now(), { locked: true, lobby: true });
+    await setSchedule(firstStartUnixMs, { locked: true, lobby: true });
     await teacher.waitForFunction(() => session.settings.locked);
     await moderate('mute', 'student');
     await teacher.evaluate(() => session.sendChat('first lesson'));
@@ -53,6 +55,10 @@ test('each lesson on a meeting ID has its own admissions, settings and chat', as
     await joinAgain(student);
     await waitForText(student, '#status', 'lobby');
     await joinAgain(teacher);
+    await teacher.waitForFunction(() => globalThis.session?.settings.locked && session.lobby.count === 1);
+    await student.click('#leave');
+    await teacher.waitForFunction(() => session.lobby.count === 0);
+    await joinAgain(student);
     await waitForText(student, '#ended-reason', 'locked');
     await moderate('unlock');
     await joinAgain(student);
@@ -62,22 +68,25 @@ test('each lesson on a meeting ID has its own admissions, settings and chat', as
     assert.deepEqual(await student.evaluate(() => [session.self.permission ?? '', document.querySelector('#chat-log').textContent]), ['', '']);
   });
 
-  await context.test('when the next scheduled lesson starts, a teacher stays and a student needs a new admission', async () => {
+  await context.test('the page offers the next lesson and shows its title, and a student needs a new admission', async () => {
     await moderate('ban', 'absent');
     await student.evaluate(() => session.setHand(true));
-    const expectedIndex = await teacher.evaluate(() => session.self.index);
-    await setSchedule(Date.now(), { lobby: true });
+    await setSchedule(Date.now(), { lobby: true }, 'Cells <b>2</b>');
+    for (const page of [student, teacher]) {
+      await waitForText(page, '#next-lesson', 'Cells <b>2</b>');
+      await Promise.all([page.waitForNavigation(), page.$eval('#next-lesson button', (button) => button.click())]);
+      await waitForText(page, '#meeting-title', 'Cells <b>2</b>');
+    }
     await waitForText(student, '#status', 'lobby');
     await teacher.waitForFunction(() => session.bans.length === 0 && session.members.length === 1 && session.lobby.count === 1);
     await moderate('admit', 'student');
     await waitForVideo(student, 'teacher');
-    assert.equal(await teacher.evaluate(() => session.self.index), expectedIndex);
+    await teacher.waitForSelector('#previous-lesson', { visible: true });
     assert.ok(await student.evaluate(() => !session.self.hand_order));
     const { sessions } = await callAPI('GET', 'meetings/biology/attendance');
     const lessonIDs = [...new Set(sessions.map((row) => row.lesson_id))];
     assert.deepEqual(lessonIDs.map((lessonID) => sessions.filter((row) => row.lesson_id === lessonID).map((row) => `${row.participant_id} ${row.end_reason}`).sort()), [
-      ['student left', 'teacher meeting_ended'],
-      ['student meeting_ended', 'teacher meeting_ended'],
+      ['student left', 'student left', 'teacher left', 'teacher meeting_ended'],
       ['student undefined', 'teacher undefined'],
     ]);
   });

@@ -48,12 +48,14 @@ type Client struct {
 	session *session
 	// join and offer are the unanswered requests of their kind, or nil.
 	join, offer *Message
-	// joinTime is the arrival of the last join, or the end of the session.
+	// joinTime is the first arrival of the unanswered join, else the last refusal or the end of the session.
 	joinTime time.Duration
 	// isJoined holds from the acknowledgement of a join until the session ends.
 	isJoined bool
 	// hasJoined stays set, so that the roster answers a repeated leave.
 	hasJoined bool
+	// hasWaited is set once a join has got signaling.Waiting.
+	hasWaited bool
 	isClosed  bool
 	// sentVersion is the roster version that the client has after the queued messages.
 	sentVersion        uint64
@@ -161,6 +163,8 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 		m.handleJoin(client, message)
 	case client.hasJoined && (message.Leave != nil || message.Change != nil || message.Moderate != nil):
 		m.submitRequest(client, message)
+	case client.hasWaited && message.Leave != nil:
+		m.leaveLobby(client, message)
 	case !client.isJoined:
 		if message.RequestID != 0 {
 			m.sendError(client, message.RequestID, errNotJoined)

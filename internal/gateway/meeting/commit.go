@@ -1,6 +1,8 @@
 package meeting
 
 import (
+	"cmp"
+
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -19,18 +21,14 @@ type (
 )
 
 func (m *Meeting) submitRequest(client *Client, message *Message) {
-	if err := m.lobby.checkAdmitAll(m.now, message.Moderate); err != nil && client.claims.Role == signaling.RoleTeacher {
-		m.sendError(client, message.RequestID, err)
-		return
-	}
 	err := m.roster.Submit(m.now, &roster.Request{
-		Origin:   client.origin,
-		ID:       message.RequestID,
-		Leave:    message.Leave != nil,
-		Change:   message.Change,
-		Moderate: message.Moderate,
-		LobbyIDs: m.selectAdmittedOnce(client, message),
-		Tag:      clientRequest{client},
+		Origin:       client.origin,
+		ID:           message.RequestID,
+		Leave:        message.Leave != nil,
+		Change:       message.Change,
+		Moderate:     message.Moderate,
+		LobbyVersion: cmp.Or(message.LobbyVersion, m.roster.GetVersion()),
+		Tag:          clientRequest{client},
 	})
 	if err != nil {
 		m.sendError(client, message.RequestID, err)
@@ -64,7 +62,10 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	previousLessonID, hadBans := m.roster.GetLesson().ID, m.roster.HasBans()
 	update := m.roster.FinishCommit(m.now, status, version)
 	isLessonChanged := m.roster.GetLesson().ID != previousLessonID
+	m.lobby.isChanged = m.lobby.isChanged || update.HasLobbyChange
+	m.hasMembers.Store(m.roster.GetMemberCount() > 0)
 	if isLessonChanged {
+		m.runningID.Store(m.roster.GetLesson().ID)
 		m.chat.clearReplay()
 		m.broadcast.speakers = speakerHistory{}
 	}

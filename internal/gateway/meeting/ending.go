@@ -31,29 +31,26 @@ type endingState struct {
 	hasCalled, isCallActive bool
 }
 
-// restoreTimeouts continues the timeouts of the previous owner. A wait whose end is not stored counts until now.
+// restoreTimeouts continues the timeouts of the previous owner.
 func (m *Meeting) restoreTimeouts() {
 	emptyDuration, unusedDuration := m.roster.GetEmptyDurations(m.services.System.ReadWallClock())
 	m.ending.lastUseTime, m.ending.lastMemberTime = m.now-min(unusedDuration, restrictedTimeout), m.now-min(emptyDuration, restrictedTimeout)
-	m.roster.SetLobbyEmpty(true)
 	if emptyDuration > 0 {
 		m.ending.earliestEndTime = m.now + emptyTimeout
 	}
 }
 
 func (m *Meeting) checkEmptiness() {
-	m.roster.SetLobbyEmpty(len(m.lobby.sessions) == 0)
-	if m.roster.GetMemberCount() > 0 || len(m.lobby.sessions) > 0 {
+	if m.roster.GetMemberCount() > 0 || m.roster.GetWaitingCount() > 0 {
 		m.ending.lastUseTime = m.now
 	}
 	if m.roster.GetMemberCount() > 0 {
 		m.ending.lastMemberTime = m.now
 		return
 	}
-	wallTime := m.services.System.ReadWallClock()
 	lessonTimeout, timeout := emptyTimeout, emptyTimeout
 	switch {
-	case m.now < m.ending.earliestEndTime || m.roster.HasDecisionsForStartAfter(wallTime.Add(-restrictedTimeout)):
+	case m.now < m.ending.earliestEndTime || m.isPreparedEarly():
 		return
 	case m.roster.GetVersion() == 0:
 		timeout = unusedTimeout
@@ -62,9 +59,9 @@ func (m *Meeting) checkEmptiness() {
 	case m.roster.HasJoinRefusals():
 		timeout = restrictedTimeout
 	}
-	isRetained := m.now-m.ending.lastUseTime < timeout || m.roster.IsAwaitingNextLesson(wallTime, restrictedTimeout)
+	isRetained := m.now-m.ending.lastUseTime < timeout
 	if m.roster.GetLesson().ID != 0 && m.now-m.ending.lastMemberTime >= lessonTimeout && isRetained {
-		// Waiting joins, refusals and an imminent start keep the meeting, whose deletion would otherwise end the lesson.
+		// Waiting joins and refusals keep the meeting, whose deletion would otherwise end the lesson.
 		m.roster.EndEmptyLesson()
 	}
 	if slices.ContainsFunc(m.assignment.Forwarders, (*clusterpb.AssignedForwarder).GetAbandoned) {
@@ -76,6 +73,12 @@ func (m *Meeting) checkEmptiness() {
 		m.closeClients()
 		m.media.Close()
 	}
+}
+
+// isPreparedEarly reports whether the running lesson has state, and restrictedTimeout has not passed since its scheduled start.
+func (m *Meeting) isPreparedEarly() bool {
+	startTime := time.UnixMilli(m.timetable.announced.Lesson.StartUnixMs)
+	return m.roster.GetLesson().ID != 0 && m.services.System.ReadWallClock().Before(startTime.Add(restrictedTimeout)) && m.scheduledID != 0 && m.roster.HasLessonState()
 }
 
 func (m *Meeting) cancelEnding() {

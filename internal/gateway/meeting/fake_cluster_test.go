@@ -79,11 +79,13 @@ type fakeForwarder struct {
 }
 
 // runMeeting runs test against a new meeting on forwarder 1.
-func runMeeting(t *testing.T, test func(*testing.T, *fakeCluster)) {
+func runMeeting(t *testing.T, test func(*testing.T, *fakeCluster)) { runAssignment(t, "math", test) }
+
+func runAssignment(t *testing.T, assignmentKey string, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &fakeCluster{t: t, store: rostertest.NewStore(), startTime: time.Now().Add(-time.Hour), forwarders: map[uint64]*fakeForwarder{}, maxJoinCount: 1000}
 		c.promptMessages, c.heartbeatInterval = NewPromptMessageLimiter(), signaling.HeartbeatInterval
-		c.assignment = &clusterpb.Assignment{MeetingId: "math", Forwarders: []*clusterpb.AssignedForwarder{assignForwarder(1)}}
+		c.assignment = &clusterpb.Assignment{MeetingId: assignmentKey, Forwarders: []*clusterpb.AssignedForwarder{assignForwarder(1)}}
 		c.replaceOwner()
 		test(t, c)
 		c.owner.Stop()

@@ -21,7 +21,11 @@ func (m *Meeting) handleJoin(client *Client, message *Message) {
 		m.sendError(client, message.RequestID, errOtherSession)
 		return
 	}
-	client.join, client.joinTime = message, m.now
+	if client.join == nil {
+		// A repetition must not postpone the timeout of an unanswered join.
+		client.joinTime = m.now
+	}
+	client.join = message
 	if m.roster != nil {
 		m.startJoin(client)
 	}
@@ -108,7 +112,7 @@ func (m *Meeting) advanceJoin(s *session) {
 	case s.isCommitted:
 		m.acknowledgeJoin(client, grant)
 	case !s.isSubmitted:
-		m.submitJoin(s, describeJoin(s))
+		m.submitJoin(s, m.describeJoin(s))
 	}
 }
 
@@ -127,15 +131,15 @@ func (m *Meeting) prepareSession(s *session) bool {
 		m.closeClient(s.client, ErrReconnect)
 		return false
 	}
-	description := describeJoin(s)
+	description := m.describeJoin(s)
 	err := m.roster.CheckJoin(m.services.System.ReadWallClock(), s.client.origin, description)
 	if description.IsLobbyOnly = err == roster.ErrWaiting; description.IsLobbyOnly {
-		if err = m.lobby.checkEntry(s); err == nil && m.roster.HasLobbyEntry(s.client.origin) {
-			m.enterLobby(s)
+		if err = nil; m.roster.IsWaiting(s.client.origin) && m.roster.FindParticipant(s.key.participantID).Name == description.Member.Name {
+			m.addWaitingJoin(s)
 			return false
 		}
 	}
-	m.lobby.remove(s)
+	m.removeWaitingJoin(s)
 	if err == nil && !s.isCounted {
 		if s.isCounted = m.services.Observer.BeginJoin(m.roster.GetMemberCount() > 0); !s.isCounted {
 			err = ErrTooManyJoins
@@ -158,17 +162,23 @@ func (m *Meeting) prepareSession(s *session) bool {
 	return true
 }
 
-func describeJoin(s *session) *roster.Join {
+func (m *Meeting) describeJoin(s *session) *roster.Join {
 	claims, join := &s.client.claims, s.client.join.Join
-	return &roster.Join{
-		Member:        signaling.Member{Index: s.index, Name: claims.Name, Role: claims.Role, MemberState: join.State},
-		SlotLayers:    join.SlotLayers,
-		HasMedia:      join.Offer != nil,
-		NeedsTeacher:  claims.Lobby,
-		ExpiresAt:     claims.ExpiresAt,
-		LessonID:      join.LessonID,
-		RosterVersion: join.RosterVersion,
+	description := &roster.Join{
+		Member:       signaling.Member{Index: s.index, Name: claims.Name, Role: claims.Role, MemberState: join.State},
+		SlotLayers:   join.SlotLayers,
+		HasMedia:     join.Offer != nil,
+		NeedsTeacher: claims.Lobby,
+		// A client can name any lesson, but its token is only for the open one.
+		NeedsAdmission: claims.LessonID == 0 && GetNamedLessonID(claims, join) != 0 && !m.isOpen(),
+		TokenLessonID:  claims.LessonID,
+		ExpiresAt:      claims.ExpiresAt,
 	}
+	// A rejoin whose lesson is gone is a newcomer to another scheduled one.
+	if m.scheduledID == 0 || m.scheduledID == join.LessonID {
+		description.LessonID, description.RosterVersion = join.LessonID, join.RosterVersion
+	}
+	return description
 }
 
 // finishJoinRequest handles the roster's outcome for a join. A commit that added the
@@ -192,13 +202,11 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		return
 	}
 	participant := m.roster.FindParticipant(s.key.participantID)
-	if s.takeoverRequestID == 0 && participant.Session.JoinVersion <= m.loadedVersion {
-		s.takeoverRequestID = request.RequestID
-	}
 	reply := &signaling.ServerMessage{
 		RequestID:  request.RequestID,
 		Assignment: describeAssignment(m.assignment),
 		Speaker:    m.broadcast.getSpeaker(),
+		Timetable:  m.findFirstTimetable(client),
 		Joined: &signaling.Joined{
 			RosterVersion: participant.Session.JoinVersion,
 			ParticipantID: participant.ID,
@@ -219,7 +227,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		m.media.Subscribe(s.index, join.Subscribe)
 	}
 	if participant.Role == signaling.RoleTeacher {
-		reply.Lobby, reply.Bans = m.lobby.describe(m.roster.GetVersion()), m.roster.ListBans()
+		reply.Lobby, reply.Bans = m.roster.GetLobby(), m.roster.ListBans()
 		if m.isEnforcing {
 			reply.Enforcement = &signaling.Enforcement{Pending: true}
 		}
@@ -243,6 +251,9 @@ func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
 	// Every other retryable code promises that the join was not applied.
 	if s != nil && (s.isCommitted || s.isSubmitted) && !request.Join.Resume && retryIntervalsMs[err.Code] != 0 {
 		err = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: err.Message, RetryAfterMs: addRetryInterval(m.services.System, err).RetryAfterMs}
+	}
+	if retryIntervalsMs[err.Code] == 0 && err.Code != signaling.CodeSessionReplaced {
+		m.submitDeparture(client)
 	}
 	client.join, client.joinTime = nil, m.now
 	m.sendError(client, request.RequestID, err)

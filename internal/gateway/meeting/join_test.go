@@ -216,3 +216,16 @@ func TestExcessIsRefusedPerIdentityAndPerGateway(t *testing.T) {
 		require.NotNil(t, noisy.resume().Joined, "members are not shed")
 	})
 }
+
+func TestRepeatedJoinDoesNotPostponeItsRefusal(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		c.setStoreOutage(true)
+		c.replaceOwner()
+		student := c.newParticipant("a", signaling.RoleStudent)
+		student.connect(c.owner)
+		c.advance(roster.DefaultRequestTimeout - tickInterval)
+		student.notify(signaling.ClientMessage{RequestID: student.lastRequestID, Join: &student.join})
+		c.advance(2 * tickInterval)
+		require.Equal(t, signaling.CodeUnavailable, student.findErrorCode())
+	})
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -19,15 +18,6 @@ func (p *participant) leave() {
 func (p *participant) rejoin() *signaling.ServerMessage {
 	p.join.SessionID, p.claims.ExpiresAt = signaling.RenewSessionID(p.join.SessionID), time.Now().Add(time.Hour)
 	return p.sendJoin()
-}
-
-func (c *fakeCluster) setSchedule(scheduled *clusterpb.ScheduledLesson) {
-	c.update(func() {
-		assignment := c.commitAssignment(false, c.assignment.Forwarders)
-		assignment.ScheduledLesson = scheduled
-		c.owner.SetAssignment(assignment)
-	})
-	c.advance(stepDuration)
 }
 
 func TestMuteOutlastsEmptyRoomUntilLessonEnds(t *testing.T) {
@@ -69,20 +59,6 @@ func TestEndRefusesThoseWhoWait(t *testing.T) {
 	})
 }
 
-func TestScheduleInAssignmentHoldsNewcomersUntilItIsRemoved(t *testing.T) {
-	runMeeting(t, func(t *testing.T, c *fakeCluster) {
-		c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(time.Hour).UnixMilli()})
-		c.replaceOwner()
-		student := c.newParticipant("a", signaling.RoleStudent)
-		require.NotNil(t, student.sendJoin().Waiting)
-		c.setSchedule(nil)
-		require.NotNil(t, student.findAnswer().Waiting, "the deletion may be half of a move")
-		c.addStudent("newcomer")
-		c.addTeacher()
-		require.NotNil(t, student.findAnswer().Joined)
-	})
-}
-
 func TestEveryTeacherGetsBans(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, other, banned := c.addTeacher(), c.addStudent("other"), c.newParticipant("a", signaling.RoleStudent)
@@ -97,29 +73,6 @@ func TestEveryTeacherGetsBans(t *testing.T) {
 		require.Equal(t, expected, teacher.rejoin().Bans)
 		teacher.moderate(signaling.ActionUnban, "a")
 		require.Empty(t, teacher.findLast(hasBans).Bans.Participants)
-	})
-}
-
-func TestNextLessonStartsUnderTeacherWhoStays(t *testing.T) {
-	runMeeting(t, func(t *testing.T, c *fakeCluster) {
-		teacher, previous, early := c.addTeacher(), c.addStudent("previous"), c.newParticipant("early", signaling.RoleStudent)
-		previousLessonID := previous.findAnswer().Joined.LessonID
-		teacher.moderate(signaling.ActionBan, "banned")
-		teacher.sendChat("homework")
-		c.advance(40 * time.Minute)
-		c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(10 * time.Minute).UnixMilli()})
-		early.claims.ExpiresAt, early.join.ChatPosition = time.Now().Add(time.Hour), &signaling.ChatPosition{}
-		require.NotNil(t, early.sendJoin().Waiting)
-
-		c.advance(10*time.Minute + time.Second)
-		require.Greater(t, early.findAnswer().Joined.LessonID, previousLessonID)
-		require.Empty(t, early.listChat())
-		require.Equal(t, signaling.CodeSessionEnded, previous.findErrorCode())
-		require.NotContains(t, c.forwarders[1].transports, previous.getTransportKey())
-		require.Contains(t, c.forwarders[1].transports, teacher.getTransportKey())
-		require.Empty(t, teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Bans != nil }).Bans.Participants)
-		previous.join.LessonID = previousLessonID
-		require.NotNil(t, previous.rejoin().Joined)
 	})
 }
 

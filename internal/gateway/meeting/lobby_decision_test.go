@@ -122,7 +122,7 @@ func TestAdmitAllOmitsJoinThatEarlierRequestRemoves(t *testing.T) {
 
 func TestRetryOfAdmitAllOmitsLaterArrivals(t *testing.T) {
 	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
-		admitAll := signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}}
+		admitAll := teacher.buildAdmitAll()
 		c.setStoreOutage(true)
 		c.owner.VerifyOwnership()
 		c.advance(stepDuration)
@@ -173,23 +173,6 @@ func TestEndedLessonRefusesRejoinAfterLaterEmptyLesson(t *testing.T) {
 		teacher.leave()
 		c.advance(restrictedTimeout + time.Second)
 		require.Equal(t, 1, c.endCount)
-	})
-}
-
-func TestRetryOfAdmitAllAtNewOwnerOmitsLaterArrivals(t *testing.T) {
-	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
-		teacher.lastRequestID++
-		lostRequest := signaling.ClientMessage{RequestID: teacher.lastRequestID, Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}}
-		c.replaceOwner()
-		require.NotNil(t, waiting.sendJoin().Waiting)
-		later := c.addWaitingStudent("later")
-		teacher.resume()
-		teacher.notify(lostRequest)
-		c.advance(stepDuration)
-		require.NotNil(t, waiting.findAnswer().Joined)
-		require.NotNil(t, later.findAnswer().Waiting)
-		teacher.moderate(signaling.ActionAdmitAll, "")
-		require.NotNil(t, later.findAnswer().Joined)
 	})
 }
 
@@ -255,31 +238,72 @@ func TestAdmitAllOmitsArrivalDuringShortOutage(t *testing.T) {
 	})
 }
 
-func TestAdmitAllAfterTakeoverAwaitsStoredWaits(t *testing.T) {
-	for _, isReturning := range []bool{true, false} {
-		runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
-			c.advance(lobbyInterval)
-			lobby := teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby
-			admitAll := signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}, LobbyVersion: lobby.Version}
-			c.replaceOwner()
-			teacher.resume()
-			answer := teacher.request(admitAll)
-			require.NotNil(t, answer.Error, "admit_all was acknowledged without the listed student")
-			require.Equal(t, signaling.CodeUnavailable, answer.Error.Code)
+// buildAdmitAll returns the request for the teacher's last list.
+func (p *participant) buildAdmitAll() signaling.ClientMessage {
+	return signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmitAll}, LobbyVersion: p.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby.Version}
+}
 
-			if isReturning {
-				require.NotNil(t, waiting.sendJoin().Waiting)
-			} else {
-				c.advance(signaling.HeartbeatTimeout)
-			}
-			require.NotNil(t, teacher.repeatRequestID(admitAll).Acknowledgement)
-			if isReturning {
-				require.NotNil(t, waiting.findAnswer().Joined)
-			} else {
-				require.NotNil(t, waiting.sendJoin().Waiting, "a student who has left the lobby is not admitted")
-			}
+func TestAdmitAllIncludesListedStudentWhoReconnectsAfterIt(t *testing.T) {
+	for _, changesOwner := range []bool{false, true} {
+		for _, outage := range []time.Duration{0, 2 * roster.DefaultMemberTimeout} {
+			runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+				admitAll := teacher.buildAdmitAll()
+				waiting.upstream.Detach()
+				if c.advance(outage); changesOwner {
+					c.replaceOwner()
+					teacher.resume()
+				}
+				require.NotNil(t, teacher.request(admitAll).Acknowledgement)
+				require.NotNil(t, waiting.sendJoin().Joined, "changesOwner is %v, outage is %v", changesOwner, outage)
+			})
+		}
+	}
+}
+
+func TestAdmitAllOmitsStudentWhoDepartedBeforeItsVersion(t *testing.T) {
+	for name, depart := range map[string]func(*participant){
+		"leave": (*participant).leave,
+		"timeout": func(p *participant) {
+			p.upstream.Detach()
+			p.cluster.advance(roster.DefaultMemberTimeout + time.Second)
+		},
+	} {
+		runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+			listingRequest := teacher.buildAdmitAll()
+			depart(waiting)
+			require.Zero(t, teacher.findLobby().Count, name)
+			omittingRequest := teacher.buildAdmitAll()
+			c.replaceOwner()
+			require.Zero(t, teacher.resume().Lobby.Count, name)
+			require.NotNil(t, waiting.sendJoin().Waiting, name)
+			teacher.request(omittingRequest)
+			require.NotNil(t, waiting.findAnswer().Waiting, name)
+			teacher.request(listingRequest)
+			require.NotNil(t, waiting.findAnswer().Joined, name)
 		})
 	}
+}
+
+func TestNewOwnerListsStoredLobbyUntilMemberTimeout(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		c.addWaitingStudent("absent")
+		c.replaceOwner()
+		require.Equal(t, []signaling.LobbyParticipant{{ID: "waiting"}, {ID: "absent"}}, teacher.resume().Lobby.Participants)
+		waiting.sendJoin()
+		c.advance(roster.DefaultMemberTimeout + time.Second)
+		require.Equal(t, []signaling.LobbyParticipant{{ID: "waiting"}}, teacher.findLobby().Participants)
+	})
+}
+
+func TestLockKeepsLobbyAndRefusesNewcomers(t *testing.T) {
+	runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
+		teacher.moderate(signaling.ActionLock, "")
+		teacher.moderate(signaling.ActionDisableLobby, "")
+		require.NotNil(t, waiting.sendJoin().Waiting)
+		require.Equal(t, signaling.CodeLocked, c.newParticipant("newcomer", signaling.RoleStudent).sendJoin().Error.Code)
+		teacher.moderate(signaling.ActionAdmitAll, "")
+		require.NotNil(t, waiting.findAnswer().Joined)
+	})
 }
 
 func TestAdmitAllIncludesListedStudentAfterReconnection(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 // SetAssignment applies a committed assignment, unless the meeting has seen a newer one.
@@ -27,16 +28,17 @@ func (m *Meeting) applyAssignment(assignment *clusterpb.Assignment) {
 		m.announceAssignment()
 		m.forwarders.updateChannels(m.assignment)
 		m.media.SetAssignment(m.now, m.assignment)
-		m.roster.SetSchedule(m.scheduledLesson)
+		m.applySchedule()
 		m.reviewLobby()
 	}
 }
 
-// setAssignment separates the schedule, whose participant IDs the forwarders do not need.
+// setAssignment separates the lessons, whose titles and participant IDs the forwarders do not need.
 func (m *Meeting) setAssignment(assignment *clusterpb.Assignment) {
-	if m.assignment, m.scheduledLesson = assignment, assignment.ScheduledLesson; m.scheduledLesson != nil {
+	m.lessons.Store(new(lesson.DecodeAll(assignment.Lessons)))
+	if m.assignment = assignment; len(assignment.Lessons) > 0 {
 		m.assignment = proto.CloneOf(assignment)
-		m.assignment.ScheduledLesson = nil
+		m.assignment.Lessons = nil
 	}
 }
 

@@ -1,4 +1,5 @@
-// Package meeting runs one meeting at its owner gateway. It connects the clients to two
+// Package meeting runs one assignment at its owner gateway: a scheduled lesson, or the unscheduled use of a meeting ID.
+// It connects the clients to two
 // state machines: the roster, which decides who is a member, and the forwarding
 // coordinator, which decides where each member's media flows.
 //
@@ -16,6 +17,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 )
@@ -41,13 +43,17 @@ type Meeting struct {
 	onStop func(*Meeting)
 	// isRejecting is set once the meeting ends or stops.
 	isRejecting atomic.Bool
+	// scheduledID is the lesson ID in id, which is a key of lesson.FormatKey. runningID is the committed roster.Lesson.ID.
+	scheduledID int64
+	runningID   atomic.Int64
+	hasMembers  atomic.Bool
+	// lessons has those of the assignment.
+	lessons atomic.Pointer[[]lesson.Lesson]
+	// loaded is closed when the roster is loaded.
+	loaded chan struct{}
 
 	// The remaining fields belong to the tasks.
 	assignment *clusterpb.Assignment
-	// scheduledLesson is nil if the meeting has no schedule.
-	scheduledLesson *clusterpb.ScheduledLesson
-	// loadedVersion is the roster version that the previous owners have committed.
-	loadedVersion uint64
 	// These parts are nil until the roster is loaded.
 	roster     *roster.Roster
 	media      *forwarding.Coordinator
@@ -65,6 +71,7 @@ type Meeting struct {
 	newestClients map[string]*Client
 	sessions      sessionTable
 	lobby         lobbyState
+	timetable     timetableState
 	ending        endingState
 	limiter       identityLimiter
 	// isEnforcing is what the teachers were last told.
@@ -86,7 +93,9 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 		sessions:   newSessionTable(),
 
 		newestClients: map[string]*Client{},
+		loaded:        make(chan struct{}),
 	}
+	_, m.scheduledID = lesson.ParseKey(m.id)
 	m.setAssignment(assignment)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.executor = newExecutor(services, m.flush, m.stopAfterPanic)
@@ -99,7 +108,7 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 	return m
 }
 
-// GetID returns the meeting ID.
+// GetID returns the assignment's key.
 func (m *Meeting) GetID() string { return m.id }
 
 // GetOwnerEpoch returns the owner epoch with which the meeting started.
@@ -150,8 +159,10 @@ func (m *Meeting) loadRoster() {
 }
 
 func (m *Meeting) restoreState(state roster.State) {
-	m.roster, m.loadedVersion = roster.New(state, m.services.RosterOptions, m.now), state.Version
-	m.lobby.expectJoins(m.now, m.roster.ListWaitingIDs())
+	m.roster, m.timetable.storedTime = roster.New(state, m.services.RosterOptions, m.now), m.now
+	m.runningID.Store(state.Head.Lesson.ID)
+	m.hasMembers.Store(m.roster.GetMemberCount() > 0)
+	close(m.loaded)
 	var members []forwarding.Member
 	for participant := range m.roster.ListMembers() {
 		m.sessions.add(&session{key: getSessionKey(participant), index: participant.Index, isCommitted: true})
@@ -168,7 +179,7 @@ func (m *Meeting) restoreState(state roster.State) {
 		m.beginEnforcement(true)
 	}
 	m.restoreTimeouts()
-	m.roster.SetSchedule(m.scheduledLesson)
+	m.applySchedule()
 	for client := range sortClients(m.unjoined) {
 		if client.join != nil {
 			m.startJoin(client)
@@ -185,6 +196,8 @@ func (m *Meeting) tick() {
 	}
 	m.deliverOutcomes(m.roster.Tick(m.now, m.services.Cluster.GetAvailableSince(m.now)))
 	m.media.Tick(m.now)
+	m.announceTimetable()
+	m.redirectLobby()
 	m.reviewLobby()
 	m.checkEmptiness()
 }

@@ -100,7 +100,7 @@ func TestTeacherAdmitsOrDeniesAcrossFailover(t *testing.T) {
 		}
 		require.Equal(t, 4, teacher.resume().Lobby.Count)
 
-		waiting["impatient"].upstream.Detach()
+		waiting["impatient"].leave()
 		teacher.moderate(signaling.ActionAdmit, "admitted")
 		teacher.moderate(signaling.ActionRemove, "denied")
 		require.NotNil(t, waiting["admitted"].findAnswer().Joined)
@@ -125,7 +125,7 @@ func TestBanAndEndStopMediaAndEndOutlastsEmptyMeeting(t *testing.T) {
 		c.advance(restrictedTimeout / 2)
 		banned.join.SessionID = "second"
 		require.NotNil(t, banned.sendJoin().Waiting)
-		banned.upstream.Detach()
+		banned.leave()
 		c.advance(restrictedTimeout)
 		require.Equal(t, 1, c.endCount)
 	})

@@ -1,10 +1,12 @@
 package meeting
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -13,6 +15,8 @@ type Call struct {
 	// CallerID is recorded in the audit log. It must not be empty.
 	CallerID string              `json:"caller_id"`
 	Moderate *signaling.Moderate `json:"moderate,omitempty"`
+	// LessonID, unless it is zero, makes the call fail with roster.ErrOtherLesson in any other lesson.
+	LessonID int64 `json:"lesson_id,omitempty"`
 	// ParticipantID asks for that member's downlink.
 	ParticipantID string `json:"participant_id,omitempty"`
 }
@@ -33,7 +37,7 @@ type Description struct {
 	Roster       *signaling.RosterSnapshot `json:"roster"`
 	Lobby        *signaling.Lobby          `json:"lobby"`
 	Bans         signaling.Bans            `json:"bans"`
-	// LessonID is absent between two lessons.
+	// LessonID is absent between two unscheduled lessons.
 	LessonID int64 `json:"lesson_id,omitempty"`
 }
 
@@ -73,15 +77,12 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 			close(replies)
 			return
 		}
-		if err := m.lobby.checkAdmitAll(m.now, call.Moderate); err != nil {
-			replies <- &Reply{Error: AddRetryInterval(err)}
-			return
-		}
 		request := &roster.Request{
-			OperatorID: call.CallerID,
-			Moderate:   call.Moderate,
-			LobbyIDs:   m.lobby.selectAdmitted(call.Moderate),
-			Tag:        operatorRequest{call, replies},
+			OperatorID:       call.CallerID,
+			OperatorLessonID: call.LessonID,
+			Moderate:         call.Moderate,
+			LobbyVersion:     m.roster.GetVersion(),
+			Tag:              operatorRequest{call, replies},
 		}
 		if err := m.roster.Submit(m.now, request); err != nil {
 			replies <- &Reply{Error: AddRetryInterval(err)}
@@ -104,8 +105,11 @@ func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 	case call.ParticipantID != "":
 		return &Reply{Participant: m.describeParticipant(call.ParticipantID)}
 	default:
+		meetingID, _ := lesson.ParseKey(m.id)
+		lobby := m.roster.GetLobby()
+		lobby.Version = 0 // The HTTP API takes no lobby_version.
 		return &Reply{Meeting: &Description{
-			m.id, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), m.lobby.describe(0), *m.roster.ListBans(), m.roster.GetLesson().ID,
+			meetingID, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), lobby, *m.roster.ListBans(), cmp.Or(m.scheduledID, m.roster.GetLesson().ID),
 		}}
 	}
 }

@@ -21,11 +21,6 @@ type session struct {
 	isCounted bool
 	// client is nil while the session has no connection.
 	client *Client
-	// admitAllIDs is the lobby at the first attempt of the signaling.ActionAdmitAll with admitAllRequestID.
-	admitAllIDs       []string
-	admitAllRequestID uint64
-	// takeoverRequestID is that of the first join at this owner, if a previous one committed the session, else zero.
-	takeoverRequestID uint64
 }
 
 type sessionTable struct {
@@ -82,7 +77,7 @@ func (m *Meeting) commitSession(participant *roster.Participant) *session {
 		s.isCommitted = true
 		m.sessions.add(s)
 		m.endJoinCount(s)
-		m.lobby.remove(s)
+		m.removeWaitingJoin(s)
 	}
 	m.media.CommitMember(describeMember(participant))
 	return s
@@ -105,7 +100,7 @@ func (m *Meeting) removeSession(s *session) {
 	}
 	m.releaseIndex(s)
 	m.endJoinCount(s)
-	m.lobby.remove(s)
+	m.removeWaitingJoin(s)
 	m.unbindClient(s)
 	delete(m.sessions.byKey, s.key)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -50,57 +49,6 @@ func TestWaitBetweenTwoTicksProlongsWaitAfterEnd(t *testing.T) {
 				c.advance(restrictedTimeout - 2*time.Minute)
 				require.Zero(t, c.endCount)
 			}
-		})
-	}
-}
-
-func TestBanForNextLessonOutlastsEmptyMeetingBeforeItsStart(t *testing.T) {
-	for _, message := range []signaling.ClientMessage{{Moderate: &signaling.Moderate{Action: signaling.ActionEnd}}, {Leave: &signaling.Empty{}}} {
-		runMeeting(t, func(t *testing.T, c *fakeCluster) {
-			teacher := c.addTeacher()
-			c.advance(40 * time.Minute)
-			c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(14 * time.Minute).UnixMilli()})
-			teacher.moderate(signaling.ActionBan, "banned")
-			teacher.request(message)
-			c.advance(16 * time.Minute)
-			require.Zero(t, c.endCount)
-			banned := c.newParticipant("banned", signaling.RoleStudent)
-			banned.sendJoin()
-			require.Equal(t, signaling.CodeBanned, banned.findErrorCode())
-			c.advance(restrictedTimeout)
-			require.Equal(t, 1, c.endCount)
-		})
-	}
-}
-
-func TestPreviousBanAndSettingOutlastEmptyMeetingBeforeItsStart(t *testing.T) {
-	for _, action := range []signaling.Action{signaling.ActionBan, signaling.ActionMuteAll} {
-		t.Run(string(action), func(t *testing.T) {
-			runMeeting(t, func(t *testing.T, c *fakeCluster) {
-				teacher := c.addTeacher()
-				if action == signaling.ActionBan {
-					c.addStudent("banned")
-					teacher.moderate(action, "banned")
-				}
-				c.advance(40 * time.Minute)
-				c.setSchedule(&clusterpb.ScheduledLesson{StartUnixMs: time.Now().Add(14 * time.Minute).UnixMilli()})
-				teacher.moderate(signaling.ActionAdmit, "early")
-				if action == signaling.ActionMuteAll {
-					teacher.moderate(action, "")
-				}
-				teacher.request(signaling.ClientMessage{Leave: &signaling.Empty{}})
-				c.advance(13 * time.Minute)
-				require.Zero(t, c.endCount)
-				require.Equal(t, action == signaling.ActionMuteAll, c.readStoredRoster().Settings.MuteAll)
-				if action == signaling.ActionBan {
-					banned := c.newParticipant("banned", signaling.RoleStudent)
-					banned.join.SessionID = "second"
-					banned.sendJoin()
-					require.Equal(t, signaling.CodeBanned, banned.findErrorCode())
-				}
-				c.advance(restrictedTimeout + 2*time.Minute)
-				require.Equal(t, 1, c.endCount)
-			})
 		})
 	}
 }

@@ -76,8 +76,8 @@ type remoteClient struct {
 
 // Open passes connection, whose join message is joinPayload, to owner and waits for its
 // decision. From then on the owner's messages go to connection, which is closed if the
-// stream ends. The error is ErrRejected or ErrUnanswered.
-func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, connection meeting.Connection, joinPayload []byte, connectionAge time.Duration) (Upstream, error) {
+// stream ends. assignmentKey may be empty. The error is ErrRejected or ErrUnanswered.
+func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, assignmentKey string, connection meeting.Connection, joinPayload []byte, connectionAge time.Duration) (Upstream, error) {
 	l := p.getLink(owner)
 	client := l.addClient(connection)
 	if client == nil {
@@ -86,7 +86,7 @@ func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, connection meeti
 	l.mutex.Lock()
 	l.appendFrame(&clusterpb.ProxyFrame{
 		Kind: clusterpb.ProxyFrame_KIND_OPEN, ConnectionIds: []uint64{client.id}, Payload: joinPayload,
-		GatewayName: p.gatewayName, ConnectionAgeMs: uint32(connectionAge.Milliseconds()),
+		AssignmentKey: assignmentKey, GatewayName: p.gatewayName, ConnectionAgeMs: uint32(connectionAge.Milliseconds()),
 	})
 	l.mutex.Unlock()
 	defer context.AfterFunc(ctx, client.cancelOpen)()

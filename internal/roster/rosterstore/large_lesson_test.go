@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
@@ -101,9 +100,19 @@ func TestEveryActionOnLargestLessonCommits(t *testing.T) {
 	require.Zero(t, l.GetMemberCount())
 	require.Zero(t, l.GetLesson().ID)
 
+	for _, participantID := range l.ids {
+		require.Nil(t, l.Submit(0, makeJoin(l.Roster, participantID, "waiting", signaling.RoleStudent)))
+	}
+	for !l.IsIdle() {
+		l.commitOnce()
+	}
 	admitAll := makeModeration(signaling.ActionAdmitAll, "")
-	admitAll.LobbyIDs = l.ids
-	l.commitAll(admitAll)
+	admitAll.LobbyVersion = l.GetVersion()
+	require.Nil(t, l.Submit(0, admitAll))
+	update, _ := l.commitOnce()
+	require.Empty(t, update.Outcomes, "the admissions exceed one commit")
+	l.changeOwner()
+	l.commitAll(&roster.Request{OperatorID: "reader"})
 	for _, participantID := range l.ids {
 		require.True(t, l.FindParticipant(participantID).IsAdmitted)
 	}
@@ -119,15 +128,4 @@ func TestNewOwnerFinishesEndOfLargestLesson(t *testing.T) {
 	l.commitAll(&roster.Request{OperatorID: "reader"})
 	require.Zero(t, l.GetMemberCount())
 	require.Zero(t, l.GetLesson().ID)
-}
-
-func TestScheduleReplacesLargestLesson(t *testing.T) {
-	l := startLargeLesson(t)
-	l.joinAll(500)
-	previousID := l.GetLesson().ID
-	l.wallTime = l.wallTime.Add(2 * time.Hour)
-	l.SetSchedule(&clusterpb.ScheduledLesson{StartUnixMs: l.wallTime.UnixMilli()})
-	l.commitAll(&roster.Request{OperatorID: "reader"})
-	require.Equal(t, 500, l.GetMemberCount())
-	require.Greater(t, l.GetLesson().ID, previousID)
 }

@@ -2,6 +2,7 @@ package rosterstore
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -22,31 +23,20 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		ChatDisabled:   head.Settings.ChatDisabled,
 		TeacherAbsence: string(head.Settings.TeacherAbsence),
 
-		CamerasDisabled:       head.Settings.CamerasDisabled,
-		ScreensDisabled:       head.Settings.ScreensDisabled,
-		LessonNumber:          head.LessonNumber,
-		ClosedLessonId:        head.ClosedLessonID,
-		PreviousLessonId:      head.PreviousLessonID,
-		LessonId:              head.Lesson.ID,
-		ScheduleStartUnixMs:   head.Lesson.ScheduleStartUnixMs,
-		ScheduleDigest:        head.Lesson.ScheduleDigest,
-		Generation:            generation,
-		Stops:                 convertStops(head.Stops),
-		TeacherAbsent:         head.Lesson.IsTeacherAbsent,
-		Continuation:          uint32(head.Continuation),
-		LegacyRevision:        head.LegacyRevision,
-		EmptySinceUnixMs:      head.EmptySinceUnixMs,
-		LobbyEmptySinceUnixMs: head.LobbyEmptySinceUnixMs,
-		OnlyPreviousTeachers:  head.Lesson.HasOnlyPreviousTeachers,
-		ReachedStart:          head.Lesson.HasReachedStart,
-		ScheduleAddedUnixMs:   head.Lesson.ScheduleAddedUnixMs,
-		LastEviction:          string(head.Lesson.LastEviction),
-		LastEvictedId:         head.Lesson.LastEvictedID,
-		ScheduleBound:         head.Lesson.IsScheduleBound,
-		PreviousStartUnixMs:   head.Lesson.PreviousStartUnixMs,
-		NextStartUnixMs:       head.Lesson.NextStartUnixMs,
-		NeedsTeacher:          head.Lesson.NeedsTeacher,
-		ActionDigests:         []byte(head.Lesson.ActionDigests),
+		CamerasDisabled:   head.Settings.CamerasDisabled,
+		ScreensDisabled:   head.Settings.ScreensDisabled,
+		LessonNumber:      head.LessonNumber,
+		ClosedLessonId:    head.ClosedLessonID,
+		LessonId:          head.Lesson.ID,
+		Generation:        generation,
+		Stops:             convertStops(head.Stops),
+		TeacherAbsent:     head.Lesson.IsTeacherAbsent,
+		Continuation:      uint32(head.Continuation),
+		EmptySinceUnixMs:  head.EmptySinceUnixMs,
+		UnusedSinceUnixMs: head.UnusedSinceUnixMs,
+		AdmitAllVersion:   head.AdmitAllVersion,
+		NeedsTeacher:      head.Lesson.NeedsTeacher,
+		ActionDigests:     []byte(head.Lesson.ActionDigests),
 	}
 }
 
@@ -55,34 +45,23 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 	record := &clusterpb.RosterHeadRecord{}
 	err := store.DecodeRecord(value, record)
 	return roster.Head{
-		IndexLimit:            record.IndexLimit,
-		LastHandOrder:         record.LastHandOrder,
-		IsEnded:               record.Ended,
-		PrunedVersion:         record.PrunedVersion,
-		Version:               version,
-		LessonNumber:          record.LessonNumber,
-		PreviousLessonID:      record.PreviousLessonId,
-		ClosedLessonID:        record.ClosedLessonId,
-		Stops:                 restoreStops(record.Stops),
-		Continuation:          roster.Continuation(record.Continuation),
-		LegacyRevision:        record.LegacyRevision,
-		EmptySinceUnixMs:      record.EmptySinceUnixMs,
-		LobbyEmptySinceUnixMs: record.LobbyEmptySinceUnixMs,
+		IndexLimit:        record.IndexLimit,
+		LastHandOrder:     record.LastHandOrder,
+		IsEnded:           record.Ended,
+		PrunedVersion:     record.PrunedVersion,
+		Version:           version,
+		LessonNumber:      record.LessonNumber,
+		ClosedLessonID:    record.ClosedLessonId,
+		Stops:             restoreStops(record.Stops),
+		Continuation:      roster.Continuation(record.Continuation),
+		EmptySinceUnixMs:  record.EmptySinceUnixMs,
+		UnusedSinceUnixMs: record.UnusedSinceUnixMs,
+		AdmitAllVersion:   record.AdmitAllVersion,
 		Lesson: roster.Lesson{
-			ID:                      record.LessonId,
-			IsTeacherAbsent:         record.TeacherAbsent,
-			LastEviction:            roster.EndReason(record.LastEviction),
-			HasOnlyPreviousTeachers: record.OnlyPreviousTeachers,
-			HasReachedStart:         record.ReachedStart,
-			ScheduleAddedUnixMs:     record.ScheduleAddedUnixMs,
-			LastEvictedID:           record.LastEvictedId,
-			ScheduleStartUnixMs:     record.ScheduleStartUnixMs,
-			ScheduleDigest:          record.ScheduleDigest,
-			IsScheduleBound:         record.ScheduleBound,
-			PreviousStartUnixMs:     record.PreviousStartUnixMs,
-			NextStartUnixMs:         record.NextStartUnixMs,
-			NeedsTeacher:            record.NeedsTeacher,
-			ActionDigests:           string(record.ActionDigests),
+			ID:              record.LessonId,
+			IsTeacherAbsent: record.TeacherAbsent,
+			NeedsTeacher:    record.NeedsTeacher,
+			ActionDigests:   string(record.ActionDigests),
 		},
 		Settings: signaling.Settings{
 			MuteAll:         record.MuteAll,
@@ -131,20 +110,24 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		Screen:       participant.Screen,
 		Permission:   string(participant.Permission),
 		HandOrder:    participant.HandOrder,
+		AskedToSpeak: participant.AskedToSpeak,
 		Admitted:     participant.IsAdmitted,
-		Banned:       participant.IsBanned,
 		LessonNumber: participant.LessonNumber,
 		Stops:        convertStops(participant.Stops),
 
-		LobbySessionId:           participant.LobbyEntry.SessionID,
-		LobbyVersion:             participant.LobbyEntry.Version,
-		LobbyScheduleStartUnixMs: participant.LobbyEntry.ScheduleStartUnixMs,
-		BannedByTeacher:          participant.IsBannedByTeacher,
-		BannedByPolicy:           participant.IsBannedByPolicy,
-		MutedByTeacher:           participant.IsMutedByTeacher,
-		PreviousBan:              participant.HasPreviousBan,
-		BannedAsTeacher:          participant.IsBannedAsTeacher,
-		MutedAsTeacher:           participant.IsMutedAsTeacher,
+		LobbySessionId: participant.LobbyEntry.SessionID,
+		LobbyVersion:   participant.LobbyEntry.Version,
+		LobbyRejoin:    participant.LobbyEntry.IsRejoin,
+	}
+	for _, wait := range participant.LobbyEntry.Waits {
+		record.Waits = append(record.Waits, &clusterpb.ParticipantRecord_Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
+	}
+	for kind, restriction := range participant.Restrictions {
+		if restriction.ImposedBy != 0 {
+			record.Restrictions = append(record.Restrictions, &clusterpb.ParticipantRecord_Restriction{
+				Kind: uint32(kind), ImposedBy: uint32(restriction.ImposedBy), LiftedByTeacher: restriction.IsLiftedByTeacher,
+			})
+		}
 	}
 	if participant.IsMember() {
 		record.Session = convertSession(&participant.Session)
@@ -162,27 +145,30 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 	}
 	participant := &roster.Participant{
 		Member: signaling.Member{
-			ID:          participantID,
-			Index:       record.Index,
-			Name:        record.Name,
-			Role:        signaling.Role(record.Role),
-			MemberState: signaling.MemberState{Microphone: record.Microphone, Camera: record.Camera, Screen: record.Screen},
-			Permission:  signaling.Permission(record.Permission),
-			HandOrder:   record.HandOrder,
+			ID:           participantID,
+			Index:        record.Index,
+			Name:         record.Name,
+			Role:         signaling.Role(record.Role),
+			MemberState:  signaling.MemberState{Microphone: record.Microphone, Camera: record.Camera, Screen: record.Screen},
+			Permission:   signaling.Permission(record.Permission),
+			HandOrder:    record.HandOrder,
+			AskedToSpeak: record.AskedToSpeak,
 		},
 		Session:      restoreSession(record.Session),
 		IsAdmitted:   record.Admitted,
-		IsBanned:     record.Banned,
 		Stops:        restoreStops(record.Stops),
 		LessonNumber: record.LessonNumber,
 
-		LobbyEntry:        roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, ScheduleStartUnixMs: record.LobbyScheduleStartUnixMs},
-		IsBannedByTeacher: record.BannedByTeacher,
-		IsBannedByPolicy:  record.BannedByPolicy,
-		IsMutedByTeacher:  record.MutedByTeacher,
-		HasPreviousBan:    record.PreviousBan,
-		IsBannedAsTeacher: record.BannedAsTeacher,
-		IsMutedAsTeacher:  record.MutedAsTeacher,
+		LobbyEntry: roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, IsRejoin: record.LobbyRejoin},
+	}
+	for _, wait := range record.Waits {
+		participant.LobbyEntry.Waits = append(participant.LobbyEntry.Waits, roster.Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
+	}
+	for _, restriction := range record.Restrictions {
+		if restriction.Kind >= uint32(roster.RestrictionKindCount) {
+			return nil, fmt.Errorf("restriction kind is %d; expected less than %d", restriction.Kind, roster.RestrictionKindCount)
+		}
+		participant.Restrictions[restriction.Kind] = roster.Restriction{ImposedBy: roster.Authority(restriction.ImposedBy), IsLiftedByTeacher: restriction.LiftedByTeacher}
 	}
 	for _, ended := range record.EndedSessions {
 		participant.EndedSessions = append(participant.EndedSessions, restoreSession(ended))

@@ -22,6 +22,10 @@ func populateFields(value reflect.Value, fieldCount *int) {
 	case reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
 		populateFields(value.Index(0), fieldCount)
+	case reflect.Array:
+		for index := range value.Len() {
+			populateFields(value.Index(index), fieldCount)
+		}
 	case reflect.Bool:
 		value.SetBool(true)
 	case reflect.String:

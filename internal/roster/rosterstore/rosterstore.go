@@ -101,7 +101,6 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 	if err != nil {
 		return roster.State{}, err
 	}
-	var chatGapVersion uint64
 	for _, entry := range snapshot.Entries {
 		_, suffix, _ := store.ParseRosterKey(entry.Key)
 		version := entry.Version
@@ -118,14 +117,11 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 			var headGeneration uint64
 			state.Head, headGeneration, err = decodeHead(entry.Value, version)
 			state.MayLackChat = headGeneration != generation
-		} else if suffix == store.ChatGapSuffix {
-			chatGapVersion = version
 		}
 		if err != nil {
 			return roster.State{}, fmt.Errorf("roster record of version %d: %w", version, err)
 		}
 	}
-	state.MayLackChat = state.MayLackChat || chatGapVersion > state.Head.Version
 	return state, nil
 }
 

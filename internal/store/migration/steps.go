@@ -5,4 +5,5 @@ var steps = []step{
 	migrateGeneration,
 	migrateSchedules,
 	migrateEvents,
+	migrateRosters,
 }

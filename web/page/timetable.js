@@ -1,0 +1,60 @@
+/** @import { Lesson, Timetable } from '../client/messages.js' */
+/** @import { MeetingSession } from '../client/session.js' */
+
+import { handleClick, setText, setVisible } from './dom.js';
+
+/** Another lesson is offered for this long before its start, or after its end. */
+const OFFER_DURATION_MS = 15 * 60_000;
+/** A lesson without an end is assumed to last this long. */
+const ASSUMED_DURATION_MS = 2 * 60 * 60_000;
+const REFRESH_INTERVAL_MS = 10_000;
+
+/**
+ * Selects the lesson to which the page offers to change.
+ * @param {Timetable} timetable
+ * @param {{isTeacher: boolean, isWaiting: boolean}} participant
+ * @param {number} unixMs
+ * @returns {{previous?: Lesson, next?: Lesson}}
+ */
+export function selectOffers({ lesson, previous, next, next_is_open: isNextOpen }, { isTeacher, isWaiting }, unixMs) {
+  const isNextImminent = unixMs >= (next?.start_unix_ms ?? Infinity) - OFFER_DURATION_MS;
+  const previousEndUnixMs = previous?.end_unix_ms ?? (previous?.start_unix_ms ?? 0) + ASSUMED_DURATION_MS;
+  const mayPreviousRun = !isNextOpen && unixMs < Math.min(lesson?.start_unix_ms ?? 0, previousEndUnixMs) + OFFER_DURATION_MS;
+  return {
+    previous: mayPreviousRun && (isTeacher || isWaiting) ? previous : undefined,
+    next: isNextOpen || (isTeacher && isNextImminent) ? next : undefined,
+  };
+}
+
+/** Shows the lesson's title, and offers the adjacent lessons. */
+export class TimetableView {
+  #session;
+  #meetingID;
+
+  /**
+   * @param {MeetingSession} session
+   * @param {string} meetingID The title of a lesson that has none.
+   * @param {(lessonID: number) => void} changeLesson
+   */
+  constructor(session, meetingID, changeLesson) {
+    this.#session = session;
+    this.#meetingID = meetingID;
+    handleClick('#previous-lesson button', () => changeLesson(session.timetable.previous?.id ?? 0));
+    handleClick('#next-lesson button', () => changeLesson(session.timetable.next?.id ?? 0));
+    setInterval(() => this.render(), REFRESH_INTERVAL_MS);
+  }
+
+  render() {
+    const { timetable, self, state } = this.#session;
+    const title = timetable.lesson?.title || this.#meetingID;
+    document.title = `${title} · galemeet`;
+    setText('#meeting-title', title);
+    const offers = selectOffers(timetable, { isTeacher: self?.role === 'teacher', isWaiting: state === 'waiting' }, Date.now());
+    for (const [name, lesson] of Object.entries(offers)) {
+      setVisible(`#${name}-lesson`, lesson !== undefined);
+      if (!lesson) continue;
+      setText(`#${name}-lesson bdi`, lesson.title ?? '');
+      setText(`#${name}-lesson time`, new Date(lesson.start_unix_ms ?? 0).toLocaleString([], { weekday: 'short', hour: 'numeric', minute: '2-digit' }));
+    }
+  }
+}
