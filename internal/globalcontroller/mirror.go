@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -20,8 +19,8 @@ import (
 // a new leader start without reading the store, and tells it which meetings are growing.
 type mirror struct {
 	logger *slog.Logger
-	// isLoaded is set after the first snapshot of the control records.
-	isLoaded atomic.Bool
+	// loaded is closed after the first snapshot of the control records.
+	loaded chan struct{}
 
 	mutex sync.Mutex
 	// entries omits the schedules.
@@ -40,7 +39,9 @@ type mirror struct {
 }
 
 func newMirror(logger *slog.Logger) *mirror {
-	return &mirror{logger: logger, schedules: newScheduleMirror(), entries: map[string]store.Entry{}, fenceTimes: map[string]time.Duration{}, updated: make(chan struct{})}
+	return &mirror{
+		logger: logger, loaded: make(chan struct{}), schedules: newScheduleMirror(), entries: map[string]store.Entry{}, fenceTimes: map[string]time.Duration{}, updated: make(chan struct{}),
+	}
 }
 
 func (m *mirror) applyControlUpdate(update store.Update) error {
@@ -49,7 +50,6 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 	if update.IsSnapshot {
 		clear(m.entries)
 		m.schedules = newScheduleMirror()
-		defer m.isLoaded.Store(true)
 	}
 	for _, entry := range update.Entries {
 		if strings.HasPrefix(entry.Key, store.SchedulePrefix) {
@@ -68,6 +68,9 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 	}
 	if update.IsSnapshot {
 		maps.DeleteFunc(m.fenceTimes, func(key string, _ time.Duration) bool { _, isStored := m.entries[key]; return !isStored })
+	}
+	if m.version == 0 && update.Version != 0 {
+		close(m.loaded)
 	}
 	m.version = update.Version
 	m.announceUpdate()

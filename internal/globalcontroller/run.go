@@ -118,14 +118,22 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 func (r *replica) serveWithMember(ctx context.Context, member *store.Member) error {
 	r.member, r.mirror = member, newMirror(r.environment.Logger)
 	r.environment.SetReadinessCheck(r.checkStore)
-	r.environment.SetStatus(node.Status{Ready: true})
 	client := member.GetClient()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return client.Follow(ctx, store.ControlPrefix, r.mirror.applyControlUpdate) })
 	tasks.Go(func() error { return client.Follow(ctx, store.MemberCountPrefix, r.mirror.applyMemberCountUpdate) })
 	tasks.Go(func() error { return r.exchangeClocks(ctx) })
 	tasks.Go(func() error { return r.probeStoreWrites(ctx) })
-	tasks.Go(func() error { return r.leadWhenElected(ctx) })
+	tasks.Go(func() error {
+		// A rolling restart must not continue before this replica could start a term.
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.mirror.loaded:
+		}
+		r.environment.SetStatus(node.Status{Ready: true})
+		return r.leadWhenElected(ctx)
+	})
 	tasks.Go(func() error {
 		select {
 		case <-ctx.Done():
