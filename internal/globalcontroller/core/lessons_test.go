@@ -134,6 +134,8 @@ func TestIDOfMovedLessonIsNotReused(t *testing.T) {
 	require.Empty(t, leader.listSchedules())
 	require.ErrorIs(t, leader.resolveLesson(movedID, false).err, core.ErrNotFound)
 	require.Equal(t, movedID+1, leader.addLesson(1000))
+	require.NoError(t, leader.deleteLessons(&clusterpb.Schedule{}))
+	require.Equal(t, movedID+1, leader.addLesson(1000), "a repeated import keeps the ID")
 	leader.advanceToMinute(1121)
 	require.Zero(t, leader.SnapshotSchedules().CountAll())
 }

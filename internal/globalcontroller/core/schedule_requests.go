@@ -99,7 +99,7 @@ func (l *Leader) planScheduleWrites(wallTime time.Time, request *clusterpb.SetSc
 		}
 		if schedule.LessonId == 0 {
 			schedule.LessonId = schedule.StartUnixMs
-			for plannedKeys[getLessonKey(schedule)] || l.schedules.FindByID(schedule.MeetingId, schedule.LessonId) != nil {
+			for plannedKeys[getLessonKey(schedule)] || l.isLessonIDUsed(schedule) {
 				schedule.LessonId++
 			}
 			if _, isCounted := l.schedules.pendingAdditions[getLessonKey(schedule)]; !isCounted {
@@ -113,6 +113,12 @@ func (l *Leader) planScheduleWrites(wallTime time.Time, request *clusterpb.SetSc
 		return changes, l.schedules.checkQuota(request.Schedules[0].CallerPrefix, newCount)
 	}
 	return changes, nil
+}
+
+// isLessonIDUsed reports whether the ID of the new lesson schedule belongs to another one. A tombstone with the same start is the same lesson.
+func (l *Leader) isLessonIDUsed(schedule *clusterpb.Schedule) bool {
+	stored := l.schedules.FindByID(schedule.MeetingId, schedule.LessonId)
+	return stored != nil && stored.StartUnixMs != schedule.StartUnixMs
 }
 
 // buildSchedule returns the record that results from requested. Its lesson ID is zero if it is a new lesson.

@@ -128,7 +128,8 @@ func (l *Leader) buildDeletion(stored *clusterpb.Schedule, wallTime time.Time) S
 		return ScheduleChange{Schedule: deleted}
 	}
 	tombstone := &clusterpb.Schedule{
-		MeetingId: stored.MeetingId, LessonId: stored.LessonId, CallerPrefix: stored.CallerPrefix, State: clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE,
+		MeetingId: stored.MeetingId, LessonId: stored.LessonId, StartUnixMs: stored.StartUnixMs, CallerPrefix: stored.CallerPrefix,
+		State: clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE,
 	}
 	return ScheduleChange{Schedule: tombstone, IsRemoved: !timetable.IsMoved(stored) || computeExpiry(tombstone) < wallTime.UnixMilli()}
 }

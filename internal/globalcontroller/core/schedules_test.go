@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,7 +21,7 @@ func newSchedule(meetingID string, startTime time.Time, declaredSize uint32) *cl
 	return &clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: startTime.UnixMilli(), DeclaredSize: declaredSize, OriginZone: "north"}
 }
 
-func newScheduleLeader(t *testing.T, stored ...*clusterpb.Schedule) *Leader {
+func newScheduleLeader(t testing.TB, stored ...*clusterpb.Schedule) *Leader {
 	cluster, err := config.Generate([]string{"north=192.0.2.1"})
 	require.NoError(t, err)
 	for _, schedule := range stored {
@@ -96,4 +97,24 @@ func TestMeetingKeepsOneSchedulePerStart(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, step.expectedSizes, listDeclaredSizes(leader, nil))
 	}
+}
+
+// BenchmarkWeekOfSchedules times the leader's work with 1.2 million schedules, of which 30,000 are due.
+func BenchmarkWeekOfSchedules(b *testing.B) {
+	var schedules []*clusterpb.Schedule
+	for index := range 1_200_000 {
+		schedules = append(schedules, newSchedule(fmt.Sprint("class-", index/40), monday.Add(time.Duration(index%40-1)*time.Hour), 25))
+	}
+	leader, random := newScheduleLeader(b, schedules...), rand.New(rand.NewPCG(1, 2))
+	b.Run("scan", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			leader.AdvanceSchedules(monday.Add(time.Duration(index%2) * scheduleScanInterval))
+		}
+	})
+	b.Run("resolve_and_assign", func(b *testing.B) {
+		for b.Loop() {
+			key, _ := leader.selectLessonKey(&clusterpb.ResolveMeetingRequest{MeetingId: schedules[random.IntN(len(schedules))].MeetingId})
+			require.Len(b, leader.buildLessons(&meeting{id: key}), 3)
+		}
+	})
 }
