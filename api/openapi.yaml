@@ -271,8 +271,9 @@ paths:
       summary: List the scheduled lessons. More than 250,000 need a limit.
       parameters: &scheduleListParameters
         - {name: meeting_prefix, in: query, schema: {$ref: "#/components/schemas/ID"}, description: It matches as an API token's prefix does.}
-        - {name: from, in: query, schema: {type: string, format: date-time}, description: Omit the lessons that start earlier.}
-        - {name: to, in: query, schema: {type: string, format: date-time}, description: Omit the lessons that start at this time or later.}
+        - {name: from, in: query, schema: {type: string}, description: The first date (2030-09-02) or date-time of the start.}
+        - {$ref: "#/components/parameters/AttendanceTo"}
+        - {$ref: "#/components/parameters/AttendanceTimeZone"}
         - {$ref: "#/components/parameters/Limit"}
         - {$ref: "#/components/parameters/PageToken"}
       responses: &scheduleListResponses

@@ -98,8 +98,9 @@ func newScheduleListCommand(flags *adminFlags) *cobra.Command {
 	var filter admin.ScheduleFilter
 	var lessonID int64
 	addLessonFlag(command, &lessonID, "show only the lesson of MEETING with this `ID`")
-	addTimeFlag(command, &filter.From, "from", "omit the lessons that start before this `TIME`")
-	addTimeFlag(command, &filter.To, "to", "omit the lessons that start at or after this `TIME`")
+	command.Flags().StringVar(&filter.From, "from", "", "first `DATE` (such as 2030-09-02) or time of the start")
+	command.Flags().StringVar(&filter.To, "to", "", "last `DATE` of the start, or a time after it")
+	command.Flags().StringVar(&filter.TimeZone, "time-zone", "Local", "`NAME` of the dates' time zone, such as Europe/Berlin")
 	prefix := command.Flags().String("meeting-prefix", "", "list only the meeting IDs that start with `PREFIX`")
 	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Schedule, error) {
 		if filter.MeetingID = strings.Join(arguments, ""); lessonID != 0 {

@@ -29,17 +29,23 @@ func (q AttendanceQuery) ParseFilter() (filter eventdb.Filter, err error) {
 	if q.LessonID != 0 && q.MeetingID == "" {
 		return filter, RejectInput(errors.New("a lesson ID needs its meeting ID"))
 	}
-	location, err := time.LoadLocation(q.TimeZone)
-	if err != nil {
-		return filter, RejectInput(fmt.Errorf("the time zone is %.40q; expected a name such as Europe/Berlin", q.TimeZone))
-	}
-	if filter.From, err = parseTimeOrDate("from", q.From, location, 0); err == nil {
-		filter.To, err = parseTimeOrDate("to", q.To, location, 1)
-	}
-	if err == nil && q.To != "" && !filter.To.After(filter.From) {
-		err = RejectInput(fmt.Errorf("to is %s; expected a time after from", q.To))
-	}
+	filter.From, filter.To, err = parseTimeRange(q.From, q.To, q.TimeZone)
 	return filter, err
+}
+
+// parseTimeRange returns a half-open interval. An empty text gives the zero time.
+func parseTimeRange(fromText, toText, timeZone string) (from, to time.Time, err error) {
+	location, err := time.LoadLocation(timeZone)
+	if err != nil {
+		return from, to, RejectInput(fmt.Errorf("the time zone is %.40q; expected a name such as Europe/Berlin", timeZone))
+	}
+	if from, err = parseTimeOrDate("from", fromText, location, 0); err == nil {
+		to, err = parseTimeOrDate("to", toText, location, 1)
+	}
+	if err == nil && toText != "" && !to.After(from) {
+		err = RejectInput(fmt.Errorf("to is %s; expected a time after from", toText))
+	}
+	return from, to, err
 }
 
 // parseTimeOrDate returns the zero time for an empty text, and for a date the midnight dayOffset days after its start.

@@ -194,8 +194,8 @@ func (c *Client) readSchedule(ctx context.Context, meetingID string, lessonID in
 // ScheduleFilter restricts ListSchedules. A zero field restricts nothing.
 type ScheduleFilter struct {
 	MeetingID string
-	// A listed lesson starts at or after From, and before To.
-	From, To time.Time
+	// From and To bound the start. They and TimeZone have the forms of AttendanceQuery.
+	From, To, TimeZone string
 	// A list with more than MaxCount schedules is refused.
 	MaxCount int
 }
@@ -207,10 +207,14 @@ func (c *Client) ListSchedules(ctx context.Context, request PageRequest, filter 
 			return Page[Schedule]{}, RejectInput(err)
 		}
 	}
+	from, to, err := parseTimeRange(filter.From, filter.To, filter.TimeZone)
+	if err != nil {
+		return Page[Schedule]{}, err
+	}
 	count := 0
 	return collectPage(request, func(token string, limit uint32) ([]Schedule, error) {
 		selection := &clusterpb.ListSchedulesRequest{
-			MeetingIdPrefix: request.MeetingIDPrefix, MeetingId: filter.MeetingID, FromUnixMs: convertTime(filter.From), UntilUnixMs: convertTime(filter.To), Limit: limit,
+			MeetingIdPrefix: request.MeetingIDPrefix, MeetingId: filter.MeetingID, FromUnixMs: convertTime(from), UntilUnixMs: convertTime(to), Limit: limit,
 		}
 		if token != "" {
 			start, meetingID, _ := strings.Cut(token, ".")

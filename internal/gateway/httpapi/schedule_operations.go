@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -18,14 +17,15 @@ import (
 // maxUnpagedScheduleCount bounds the gateway's memory for a list without a limit.
 const maxUnpagedScheduleCount = 250_000
 
-// parseScheduleTime returns the zero time if query has no parameter name.
-func parseScheduleTime(query url.Values, name string) (parsed time.Time, err error) {
-	if query.Has(name) {
-		if parsed, err = time.Parse(time.RFC3339, query.Get(name)); err != nil || parsed.IsZero() {
-			return parsed, admin.RejectInput(fmt.Errorf("%s is %.40q; expected a time such as 2030-09-02T08:00:00Z", name, query.Get(name)))
+// parseStartTime returns the zero time if the query has no start_time.
+func (r *apiRequest) parseStartTime() (startTime time.Time, err error) {
+	query, err := r.parseQuery("start_time")
+	if query.Has("start_time") {
+		if startTime, err = time.Parse(time.RFC3339, query.Get("start_time")); err != nil || startTime.IsZero() {
+			return startTime, admin.RejectInput(fmt.Errorf("start_time is %.40q; expected a time such as 2030-09-02T08:00:00Z", query.Get("start_time")))
 		}
 	}
-	return parsed, nil
+	return startTime, err
 }
 
 func (r *apiRequest) parsePathLessonID() (int64, error) {
@@ -38,19 +38,19 @@ func (r *apiRequest) parsePathLessonID() (int64, error) {
 
 // listSchedules serves the list of all meetings, and that of one.
 func (h *handler) listSchedules(request *apiRequest) (any, error) {
-	names := []string{"from", "to", "meeting_prefix"}
+	names := []string{"from", "to", "time_zone", "meeting_prefix"}
 	query, queryErr := request.parseQuery(append(names, pageParameterNames...)...)
 	selection, pageErr := request.parsePageRequest(names...)
-	from, fromErr := parseScheduleTime(query, "from")
-	to, toErr := parseScheduleTime(query, "to")
-	if err := cmp.Or(queryErr, pageErr, fromErr, toErr); err != nil {
+	if err := cmp.Or(queryErr, pageErr); err != nil {
 		return nil, err
 	}
 	selection.MeetingIDPrefix = cmp.Or(query.Get("meeting_prefix"), selection.MeetingIDPrefix)
 	if err := request.authorizeMeeting(selection.MeetingIDPrefix); err != nil {
 		return nil, err
 	}
-	page, err := h.Admin.ListSchedules(request.Context(), selection, admin.ScheduleFilter{MeetingID: request.meetingID, From: from, To: to, MaxCount: maxUnpagedScheduleCount})
+	page, err := h.Admin.ListSchedules(request.Context(), selection, admin.ScheduleFilter{
+		MeetingID: request.meetingID, From: query.Get("from"), To: query.Get("to"), TimeZone: query.Get("time_zone"), MaxCount: maxUnpagedScheduleCount,
+	})
 	return describePage("schedules", page), err
 }
 
@@ -134,9 +134,8 @@ func (h *handler) deleteSchedule(request *apiRequest) (any, error) {
 }
 
 func (h *handler) deleteSchedules(request *apiRequest) (any, error) {
-	query, queryErr := request.parseQuery("start_time")
-	startTime, err := parseScheduleTime(query, "start_time")
-	if err = cmp.Or(queryErr, err); err != nil {
+	startTime, err := request.parseStartTime()
+	if err != nil {
 		return nil, err
 	}
 	return struct{}{}, h.Admin.DeleteSchedules(request.Context(), request.caller, admin.Schedule{MeetingID: request.meetingID, StartTime: startTime})
