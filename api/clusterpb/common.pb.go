@@ -265,8 +265,6 @@ type Assignment struct {
 	IsCreation bool `protobuf:"varint,15,opt,name=is_creation,json=isCreation,proto3" json:"is_creation,omitempty"`
 	// The fleet's reserve at this epoch. A forwarder applies that of the newest epoch that it has seen.
 	Reserve *Reserve `protobuf:"bytes,30,opt,name=reserve,proto3" json:"reserve,omitempty"`
-	// The meeting's schedule whose start is nearest, if it has one.
-	ScheduledLesson *ScheduledLesson `protobuf:"bytes,16,opt,name=scheduled_lesson,json=scheduledLesson,proto3" json:"scheduled_lesson,omitempty"`
 	// The estimated cost of one member at this epoch, for a later leader that has no load reports yet. Earlier releases write zero.
 	MemberKbps uint64 `protobuf:"varint,18,opt,name=member_kbps,json=memberKbps,proto3" json:"member_kbps,omitempty"`
 	// Stored lessons of the meeting, in order of their start: this assignment's own with its previous and next, and if the
@@ -383,13 +381,6 @@ func (x *Assignment) GetReserve() *Reserve {
 	return nil
 }
 
-func (x *Assignment) GetScheduledLesson() *ScheduledLesson {
-	if x != nil {
-		return x.ScheduledLesson
-	}
-	return nil
-}
-
 func (x *Assignment) GetMemberKbps() uint64 {
 	if x != nil {
 		return x.MemberKbps
@@ -481,93 +472,6 @@ func (x *Lesson) GetPolicy() *LessonPolicy {
 	return nil
 }
 
-type ScheduledLesson struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	StartUnixMs int64                  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	Policy      *LessonPolicy          `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
-	// The start of the meeting's preceding stored schedule, or zero. It tells a further lesson from a moved one.
-	PreviousStartUnixMs int64 `protobuf:"varint,3,opt,name=previous_start_unix_ms,json=previousStartUnixMs,proto3" json:"previous_start_unix_ms,omitempty"`
-	// The adjacent stored schedules, without their own neighbors. The running lesson may belong to one of them.
-	Previous *ScheduledLesson `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
-	Next     *ScheduledLesson `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
-	// Schedule.added_unix_ms.
-	AddedUnixMs   int64 `protobuf:"varint,6,opt,name=added_unix_ms,json=addedUnixMs,proto3" json:"added_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ScheduledLesson) Reset() {
-	*x = ScheduledLesson{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ScheduledLesson) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ScheduledLesson) ProtoMessage() {}
-
-func (x *ScheduledLesson) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ScheduledLesson.ProtoReflect.Descriptor instead.
-func (*ScheduledLesson) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ScheduledLesson) GetStartUnixMs() int64 {
-	if x != nil {
-		return x.StartUnixMs
-	}
-	return 0
-}
-
-func (x *ScheduledLesson) GetPolicy() *LessonPolicy {
-	if x != nil {
-		return x.Policy
-	}
-	return nil
-}
-
-func (x *ScheduledLesson) GetPreviousStartUnixMs() int64 {
-	if x != nil {
-		return x.PreviousStartUnixMs
-	}
-	return 0
-}
-
-func (x *ScheduledLesson) GetPrevious() *ScheduledLesson {
-	if x != nil {
-		return x.Previous
-	}
-	return nil
-}
-
-func (x *ScheduledLesson) GetNext() *ScheduledLesson {
-	if x != nil {
-		return x.Next
-	}
-	return nil
-}
-
-func (x *ScheduledLesson) GetAddedUnixMs() int64 {
-	if x != nil {
-		return x.AddedUnixMs
-	}
-	return 0
-}
-
 // LessonPolicy is signaling.LessonPolicy.
 type LessonPolicy struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -586,7 +490,7 @@ type LessonPolicy struct {
 
 func (x *LessonPolicy) Reset() {
 	*x = LessonPolicy{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +502,7 @@ func (x *LessonPolicy) String() string {
 func (*LessonPolicy) ProtoMessage() {}
 
 func (x *LessonPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +515,7 @@ func (x *LessonPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LessonPolicy.ProtoReflect.Descriptor instead.
 func (*LessonPolicy) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LessonPolicy) GetMuteAll() bool {
@@ -688,7 +592,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +604,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +617,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reserve) GetBaseShare() float64 {
@@ -750,7 +654,7 @@ type AssignedForwarder struct {
 
 func (x *AssignedForwarder) Reset() {
 	*x = AssignedForwarder{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +666,7 @@ func (x *AssignedForwarder) String() string {
 func (*AssignedForwarder) ProtoMessage() {}
 
 func (x *AssignedForwarder) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +679,7 @@ func (x *AssignedForwarder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignedForwarder.ProtoReflect.Descriptor instead.
 func (*AssignedForwarder) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AssignedForwarder) GetNode() *Node {
@@ -826,7 +730,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +742,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +755,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Refusal) GetCode() string {
@@ -903,7 +807,7 @@ type ForwarderLoad struct {
 
 func (x *ForwarderLoad) Reset() {
 	*x = ForwarderLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +819,7 @@ func (x *ForwarderLoad) String() string {
 func (*ForwarderLoad) ProtoMessage() {}
 
 func (x *ForwarderLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +832,7 @@ func (x *ForwarderLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwarderLoad.ProtoReflect.Descriptor instead.
 func (*ForwarderLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwarderLoad) GetIncarnation() uint64 {
@@ -1036,7 +940,7 @@ type MeetingLoad struct {
 
 func (x *MeetingLoad) Reset() {
 	*x = MeetingLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +952,7 @@ func (x *MeetingLoad) String() string {
 func (*MeetingLoad) ProtoMessage() {}
 
 func (x *MeetingLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +965,7 @@ func (x *MeetingLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingLoad.ProtoReflect.Descriptor instead.
 func (*MeetingLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeetingLoad) GetMeetingId() string {
@@ -1163,7 +1067,7 @@ type GatewayLoad struct {
 
 func (x *GatewayLoad) Reset() {
 	*x = GatewayLoad{}
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1079,7 @@ func (x *GatewayLoad) String() string {
 func (*GatewayLoad) ProtoMessage() {}
 
 func (x *GatewayLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1092,7 @@ func (x *GatewayLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayLoad.ProtoReflect.Descriptor instead.
 func (*GatewayLoad) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_galemeet_cluster_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GatewayLoad) GetIncarnation() uint64 {
@@ -1248,7 +1152,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
 	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\xd4\x04\n" +
+	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\x89\x04\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1267,24 +1171,16 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\rdeclared_size\x18\b \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vis_creation\x18\x0f \x01(\bR\n" +
 	"isCreation\x126\n" +
-	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12O\n" +
-	"\x10scheduled_lesson\x18\x10 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x0fscheduledLesson\x12\x1f\n" +
+	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12\x1f\n" +
 	"\vmember_kbps\x18\x12 \x01(\x04R\n" +
 	"memberKbps\x125\n" +
-	"\alessons\x18\x13 \x03(\v2\x1b.galemeet.cluster.v1.LessonR\alessons\"\xad\x01\n" +
+	"\alessons\x18\x13 \x03(\v2\x1b.galemeet.cluster.v1.LessonR\alessonsJ\x04\b\x10\x10\x11\"\xad\x01\n" +
 	"\x06Lesson\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +
 	"\rstart_unix_ms\x18\x03 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
 	"\vend_unix_ms\x18\x04 \x01(\x03R\tendUnixMs\x129\n" +
-	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xc5\x02\n" +
-	"\x0fScheduledLesson\x12\"\n" +
-	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x129\n" +
-	"\x06policy\x18\x02 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x123\n" +
-	"\x16previous_start_unix_ms\x18\x03 \x01(\x03R\x13previousStartUnixMs\x12@\n" +
-	"\bprevious\x18\x04 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\bprevious\x128\n" +
-	"\x04next\x18\x05 \x01(\v2$.galemeet.cluster.v1.ScheduledLessonR\x04next\x12\"\n" +
-	"\radded_unix_ms\x18\x06 \x01(\x03R\vaddedUnixMs\"\xcc\x02\n" +
+	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xcc\x02\n" +
 	"\fLessonPolicy\x12\x19\n" +
 	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +
@@ -1371,40 +1267,35 @@ func file_galemeet_cluster_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_galemeet_cluster_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_galemeet_cluster_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_galemeet_cluster_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_galemeet_cluster_v1_common_proto_goTypes = []any{
 	(NodeRole)(0),             // 0: galemeet.cluster.v1.NodeRole
 	(AdmissionClass)(0),       // 1: galemeet.cluster.v1.AdmissionClass
 	(*Node)(nil),              // 2: galemeet.cluster.v1.Node
 	(*Assignment)(nil),        // 3: galemeet.cluster.v1.Assignment
 	(*Lesson)(nil),            // 4: galemeet.cluster.v1.Lesson
-	(*ScheduledLesson)(nil),   // 5: galemeet.cluster.v1.ScheduledLesson
-	(*LessonPolicy)(nil),      // 6: galemeet.cluster.v1.LessonPolicy
-	(*Reserve)(nil),           // 7: galemeet.cluster.v1.Reserve
-	(*AssignedForwarder)(nil), // 8: galemeet.cluster.v1.AssignedForwarder
-	(*Refusal)(nil),           // 9: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),     // 10: galemeet.cluster.v1.ForwarderLoad
-	(*MeetingLoad)(nil),       // 11: galemeet.cluster.v1.MeetingLoad
-	(*GatewayLoad)(nil),       // 12: galemeet.cluster.v1.GatewayLoad
+	(*LessonPolicy)(nil),      // 5: galemeet.cluster.v1.LessonPolicy
+	(*Reserve)(nil),           // 6: galemeet.cluster.v1.Reserve
+	(*AssignedForwarder)(nil), // 7: galemeet.cluster.v1.AssignedForwarder
+	(*Refusal)(nil),           // 8: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),     // 9: galemeet.cluster.v1.ForwarderLoad
+	(*MeetingLoad)(nil),       // 10: galemeet.cluster.v1.MeetingLoad
+	(*GatewayLoad)(nil),       // 11: galemeet.cluster.v1.GatewayLoad
 }
 var file_galemeet_cluster_v1_common_proto_depIdxs = []int32{
 	0,  // 0: galemeet.cluster.v1.Node.role:type_name -> galemeet.cluster.v1.NodeRole
 	2,  // 1: galemeet.cluster.v1.Assignment.owner:type_name -> galemeet.cluster.v1.Node
-	8,  // 2: galemeet.cluster.v1.Assignment.forwarders:type_name -> galemeet.cluster.v1.AssignedForwarder
-	7,  // 3: galemeet.cluster.v1.Assignment.reserve:type_name -> galemeet.cluster.v1.Reserve
-	5,  // 4: galemeet.cluster.v1.Assignment.scheduled_lesson:type_name -> galemeet.cluster.v1.ScheduledLesson
-	4,  // 5: galemeet.cluster.v1.Assignment.lessons:type_name -> galemeet.cluster.v1.Lesson
-	6,  // 6: galemeet.cluster.v1.Lesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	6,  // 7: galemeet.cluster.v1.ScheduledLesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	5,  // 8: galemeet.cluster.v1.ScheduledLesson.previous:type_name -> galemeet.cluster.v1.ScheduledLesson
-	5,  // 9: galemeet.cluster.v1.ScheduledLesson.next:type_name -> galemeet.cluster.v1.ScheduledLesson
-	2,  // 10: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
-	11, // 11: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 2: galemeet.cluster.v1.Assignment.forwarders:type_name -> galemeet.cluster.v1.AssignedForwarder
+	6,  // 3: galemeet.cluster.v1.Assignment.reserve:type_name -> galemeet.cluster.v1.Reserve
+	4,  // 4: galemeet.cluster.v1.Assignment.lessons:type_name -> galemeet.cluster.v1.Lesson
+	5,  // 5: galemeet.cluster.v1.Lesson.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	2,  // 6: galemeet.cluster.v1.AssignedForwarder.node:type_name -> galemeet.cluster.v1.Node
+	10, // 7: galemeet.cluster.v1.ForwarderLoad.meetings:type_name -> galemeet.cluster.v1.MeetingLoad
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_common_proto_init() }
@@ -1418,7 +1309,7 @@ func file_galemeet_cluster_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_common_proto_rawDesc), len(file_galemeet_cluster_v1_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

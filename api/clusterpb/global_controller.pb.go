@@ -1204,8 +1204,6 @@ type Schedule struct {
 	Policy     *LessonPolicy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The meeting ID prefix of the API token that wrote it. Schedules with the same one share a quota.
 	CallerPrefix string `protobuf:"bytes,7,opt,name=caller_prefix,json=callerPrefix,proto3" json:"caller_prefix,omitempty"`
-	// When the leader first stored this start. Earlier releases stored none.
-	AddedUnixMs int64 `protobuf:"varint,8,opt,name=added_unix_ms,json=addedUnixMs,proto3" json:"added_unix_ms,omitempty"`
 	// The leader sets it: the lesson's first start, or the next integer that is free in the meeting.
 	LessonId int64  `protobuf:"varint,9,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	Title    string `protobuf:"bytes,10,opt,name=title,proto3" json:"title,omitempty"`
@@ -1287,13 +1285,6 @@ func (x *Schedule) GetCallerPrefix() string {
 		return x.CallerPrefix
 	}
 	return ""
-}
-
-func (x *Schedule) GetAddedUnixMs() int64 {
-	if x != nil {
-		return x.AddedUnixMs
-	}
-	return 0
 }
 
 func (x *Schedule) GetLessonId() int64 {
@@ -2474,7 +2465,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
 	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
-	"\x10SetDrainResponse\"\xaa\x03\n" +
+	"\x10SetDrainResponse\"\x8c\x03\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -2483,13 +2474,12 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vorigin_zone\x18\x04 \x01(\tR\n" +
 	"originZone\x129\n" +
 	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12#\n" +
-	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\x12\"\n" +
-	"\radded_unix_ms\x18\b \x01(\x03R\vaddedUnixMs\x12\x1b\n" +
+	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\x12\x1b\n" +
 	"\tlesson_id\x18\t \x01(\x03R\blessonId\x12\x14\n" +
 	"\x05title\x18\n" +
 	" \x01(\tR\x05title\x12\x1e\n" +
 	"\vend_unix_ms\x18\v \x01(\x03R\tendUnixMs\x128\n" +
-	"\x05state\x18\f \x01(\x0e2\".galemeet.cluster.v1.ScheduleStateR\x05stateJ\x04\b\x06\x10\a\"\x9b\x02\n" +
+	"\x05state\x18\f \x01(\x0e2\".galemeet.cluster.v1.ScheduleStateR\x05stateJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"\x9b\x02\n" +
 	"\x12SetScheduleRequest\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12;\n" +

@@ -26,6 +26,7 @@ func TestManageLessonsOnRealCluster(t *testing.T) {
 	})
 	t.Run("EditAndFilter", c.testEditAndFilterLessons)
 	t.Run("IssueClassTokens", c.testIssueClassTokens)
+	t.Run("SelectRunningLesson", c.testSelectRunningLesson)
 }
 
 func decodeJSON[Value any](t *testing.T, text string) (value Value) {
@@ -114,4 +115,30 @@ func (c *testCluster) testIssueClassTokens(t *testing.T) {
 		require.Equal(t, []admin.Participant{{ID: "t1", Role: "teacher"}, {ID: "s1", Role: "student", Name: "Søren"}}, holders)
 	}
 	require.Equal(t, 2, strings.Count(c.runCommand(t, "meeting", "audit", "art"), "issue_teacher_token"))
+}
+
+func (c *testCluster) testSelectRunningLesson(t *testing.T) {
+	first, second := c.addLesson(t, "music", 0), c.addLesson(t, "music", time.Hour)
+	c.addMember(t, 0, `{"meeting_id":"music","participant_id":"t1","role":"teacher"}`)
+	c.addMember(t, 0, fmt.Sprintf(`{"meeting_id":"music","participant_id":"t2","role":"teacher","lesson_id":%d}`, second.LessonID))
+	var running []admin.MeetingSummary
+	require.Eventually(t, func() bool {
+		running = decodeJSON[[]admin.MeetingSummary](t, c.runCommand(t, "meeting", "list", "--json"))
+		return len(running) == 2
+	}, stepTimeout, pollInterval)
+	require.Equal(t, []any{"music", first.LessonID, second.LessonID}, []any{running[0].ID, running[0].LessonID, running[1].LessonID})
+	pageToken := decodeJSON[map[string]any](t, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings?limit=1", ""))["next_page_token"]
+	require.Equal(t, running[1:], decodeJSON[map[string][]admin.MeetingSummary](t, c.callAPI(t, http.StatusOK, http.MethodGet, fmt.Sprint("/v1/meetings?page_token=", pageToken), ""))["meetings"])
+	require.NotContains(t, c.runCommand(t, "status", "--meetings", "--json"), "music/")
+
+	require.Contains(t, c.callAPI(t, http.StatusBadRequest, http.MethodDelete, "/v1/schedules/music?start_time="+first.StartTime.Format(time.RFC3339), ""), getLessonPath(first))
+	c.callAPI(t, http.StatusOK, http.MethodPatch, getLessonPath(first), `{"start_time":"`+first.StartTime.Add(20*time.Minute).Format(time.RFC3339)+`"}`)
+	c.addMember(t, 0, `{"meeting_id":"music","participant_id":"s1"}`)
+	c.runCommand(t, "meeting", "moderate", "music", "lock", "--lesson", fmt.Sprint(second.LessonID))
+	require.Contains(t, c.callAPI(t, http.StatusOK, http.MethodGet, fmt.Sprint("/v1/meetings/music?lesson_id=", second.LessonID), ""), `"locked":true`)
+	current := c.describeMeeting(t, "music").Roster
+	require.Equal(t, []any{2, false}, []any{len(current.Members), current.Settings.Locked})
+
+	c.addMember(t, 0, `{"meeting_id":"unscheduled","participant_id":"s1"}`)
+	c.callAPI(t, http.StatusNotFound, http.MethodPost, "/v1/meetings/unscheduled/moderation?lesson_id=1", `{"action":"end"}`)
 }

@@ -103,9 +103,6 @@ func encodeAssignment(change core.AssignmentChange) (store.Transaction, error) {
 		transaction.Operations = append(transaction.Operations, clientv3.OpPut(store.GetOwnerKey(meetingID), change.Assignment.Owner.Name))
 		// The barrier fences the roster commits of the previous owner.
 		transaction.RaisesBarrier = !change.Assignment.IsCreation
-		if !change.Assignment.IsCreation && change.Assignment.Owner.IsFirstVersion() {
-			transaction.Operations = append(transaction.Operations, clientv3.OpPut(store.GetRosterPrefix(meetingID)+store.ChatGapSuffix, ""))
-		}
 	}
 	return transaction, err
 }

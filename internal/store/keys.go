@@ -63,10 +63,6 @@ const (
 // RosterHeadSuffix names the roster key that holds the state that belongs to no participant.
 const RosterHeadSuffix = "head"
 
-// ChatGapSuffix names an empty roster key. The global leader writes it when it gives a running meeting
-// to a gateway of the first version, which acknowledges chat without storing it.
-const ChatGapSuffix = "gap"
-
 // meetingIDTerminator ends the meeting ID in a roster key. Meeting IDs contain
 // no control characters, so one meeting's prefix never covers another's keys.
 const meetingIDTerminator = "\x00"

@@ -122,6 +122,7 @@ func (c *Client) Moderate(ctx context.Context, callerID, meetingID string, lesso
 }
 
 func (c *Client) callOwner(ctx context.Context, meetingID string, lessonID int64, call *meeting.Call) (meeting.Reply, error) {
+	call.LessonID = lessonID
 	encodedCall, err := json.Marshal(call)
 	if err = errors.Join(err, auth.ValidateID("meeting ID", meetingID)); err != nil {
 		return meeting.Reply{}, RejectInput(err)

@@ -106,10 +106,9 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 	assignment := &clusterpb.Assignment{
 		MeetingId: target.id, Zone: target.placement.GetZoneName(), Owner: target.owner.registration,
 		OriginZone: target.originZone, IsPinned: target.isPinned, DeclaredSize: target.declaredSize, IsCreation: target.committed == nil,
-		Reserve:         l.reserve,
-		ScheduledLesson: l.buildScheduledLesson(target.id),
-		Lessons:         l.buildLessons(target),
-		MemberKbps:      l.fleet.GetMemberKbps(target.placement),
+		Reserve:    l.reserve,
+		Lessons:    l.buildLessons(target),
+		MemberKbps: l.fleet.GetMemberKbps(target.placement),
 	}
 	target.forgetEndedAbandonments()
 	for _, share := range target.placement.Shares {

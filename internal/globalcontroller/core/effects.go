@@ -11,7 +11,7 @@ import (
 // Effects is what the caller must do.
 type Effects struct {
 	// Writes are independent of each other and may commit in any order, except that
-	// DrainChanges of one target and ScheduleChanges of one meeting must keep theirs.
+	// DrainChanges of one target and ScheduleChanges of one lesson must keep theirs.
 	Writes []Write
 	// Notifications must reach each gateway in order.
 	Notifications []Notification
@@ -72,7 +72,7 @@ type DrainChange struct {
 	IsDraining bool
 }
 
-// ScheduleChange stores or deletes a meeting's schedule.
+// ScheduleChange stores or deletes a lesson's schedule.
 type ScheduleChange struct {
 	Schedule  *clusterpb.Schedule
 	IsRemoved bool

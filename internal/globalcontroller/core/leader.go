@@ -40,7 +40,7 @@ type State struct {
 	Schedules *timetable.Index
 	// Overflow is indexed by zone name. A missing entry is a stopped zone.
 	Overflow map[string]provision.State
-	// WallTime selects the schedule of each assignment that is written before the first AdvanceSchedules.
+	// WallTime selects the lessons of each assignment that is written before the first AdvanceSchedules.
 	WallTime time.Time
 }
 

@@ -141,9 +141,6 @@ func (l *Leader) buildSchedule(wallTime time.Time, requested *clusterpb.Schedule
 		return nil, fmt.Errorf("update_mask has an unknown path: %v", updateMask.Paths)
 	}
 	schedule.LessonId, schedule.State = stored.GetLessonId(), clusterpb.ScheduleState_SCHEDULE_STATE_UNSPECIFIED
-	if schedule.AddedUnixMs = stored.GetAddedUnixMs(); stored == nil {
-		schedule.AddedUnixMs = wallTime.UnixMilli()
-	}
 	if (stored == nil || schedule.StartUnixMs != stored.StartUnixMs) && schedule.StartUnixMs < wallTime.Add(-lesson.RetentionAfterStart).UnixMilli() {
 		return nil, fmt.Errorf("start_time is more than %v in the past", lesson.RetentionAfterStart)
 	}

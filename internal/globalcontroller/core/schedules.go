@@ -85,7 +85,6 @@ func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 	index.scannedAt = wallTime
 	index.firstDueUnixMs, index.lastDueUnixMs = wallTime.Add(-scheduleReservationTime).UnixMilli(), wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
 	l.reserveDueSchedules()
-	l.updateScheduledLessons()
 	l.refreshAssignedLessons()
 }
 
@@ -153,7 +152,6 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 		for _, target := range l.meetingsByMeetingID[schedule.MeetingId] {
 			l.refreshLessons(target)
 		}
-		l.updateScheduledLesson(schedule.MeetingId)
 		handleCommit()
 	})
 }
