@@ -65,7 +65,7 @@ func (c *Controller) HandleMessage(now time.Duration, message Message) (response
 		c.zoneHolder.HandleResponse(message)
 		c.leaderContact.recordGrant(message)
 	}
-	response.Suspects = c.listGrantFlags(now, response.Type)
+	c.setGrantFlags(now, &response)
 	return response, hasResponse
 }
 

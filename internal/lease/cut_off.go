@@ -8,18 +8,10 @@ import (
 // The global leader may move meetings out of a zone that it does not reach before any lease has expired. Grants tell the
 // zone's nodes that it is cut off. They do not say so if the whole cluster has no leader. No lease depends on this.
 
-// The entries of a grant's Message.Suspects. Earlier releases ignore them.
-const (
-	// cutOffFlag in a NodeGrant means that the controller does not reach the other zones or the leader that those reach.
-	cutOffFlag uint64 = iota + 1
-	// leaderContactFlag in a ZoneGrant means that a leader has queried the voter within leaderContactTimeout.
-	leaderContactFlag
-)
-
 // leaderContactTimeout is two intervals between a leader's queries.
 const leaderContactTimeout = 500 * time.Millisecond
 
-// GetCutOffDetectionTime bounds the time from a partition to the first grants with cutOffFlag.
+// GetCutOffDetectionTime bounds the time from a partition to the first grants with Message.IsPartitioned.
 func GetCutOffDetectionTime(zoneLeaseDuration time.Duration) time.Duration {
 	return 2 * (leaderContactTimeout + zoneLeaseDuration/zoneRenewalsPerLease)
 }
@@ -27,7 +19,7 @@ func GetCutOffDetectionTime(zoneLeaseDuration time.Duration) time.Duration {
 type leaderContact struct {
 	queryTime time.Duration
 	// voterTimes has, for each zone lease voter, the latest request that it granted with
-	// leaderContactFlag. quorumTime is the latest time that a hold quorum of them covers.
+	// Message.HasLeaderContact. quorumTime is the latest time that a hold quorum of them covers.
 	voterTimes []time.Duration
 	quorumTime time.Duration
 }
@@ -36,7 +28,7 @@ type leaderContact struct {
 func (c *Controller) RecordLeaderQuery(now time.Duration) { c.leaderContact.queryTime = now }
 
 func (l *leaderContact) recordGrant(grant Message) {
-	if grant.SenderIndex < len(l.voterTimes) && slices.Contains(grant.Suspects, leaderContactFlag) {
+	if grant.SenderIndex < len(l.voterTimes) && grant.HasLeaderContact {
 		grant.Duration = 0
 		l.quorumTime = addGrant(l.voterTimes, grant, GetHoldQuorum(len(l.voterTimes)))
 	}
@@ -51,16 +43,11 @@ func (c *Controller) hasZoneRenewalFailed(now time.Duration) bool {
 	return c.isRenewalOverdue(now, c.zoneHolder.GetExpiry()-c.config.ZoneLeaseDuration)
 }
 
-func (c *Controller) listGrantFlags(now time.Duration, responseType MessageType) []uint64 {
+func (c *Controller) setGrantFlags(now time.Duration, response *Message) {
 	contact := &c.leaderContact
 	hasLostLeader := contact.quorumTime-contact.queryTime > 2*leaderContactTimeout && !c.isRenewalOverdue(now, contact.quorumTime)
-	switch {
-	case responseType == NodeGrant && (hasLostLeader || c.hasZoneRenewalFailed(now)):
-		return []uint64{cutOffFlag}
-	case responseType == ZoneGrant && now-contact.queryTime < leaderContactTimeout:
-		return []uint64{leaderContactFlag}
-	}
-	return nil
+	response.IsPartitioned = response.Type == NodeGrant && (hasLostLeader || c.hasZoneRenewalFailed(now))
+	response.HasLeaderContact = response.Type == ZoneGrant && now-contact.queryTime < leaderContactTimeout
 }
 
 // GetCutOffExpiry returns until when a hold quorum of grants says that the zone is cut off, or zero.

@@ -19,7 +19,7 @@ type Holder struct {
 	// zero once isFenced is set.
 	expiry   time.Duration
 	isFenced bool
-	// isVoterCutOff is set for each voter whose newest grant has cutOffFlag.
+	// isVoterCutOff is set for each voter whose newest grant has Message.IsPartitioned.
 	isVoterCutOff [ControllersPerZone]bool
 }
 
@@ -57,7 +57,7 @@ func (h *Holder) HandleResponse(response Message) {
 	case response.Type == h.grantType:
 		h.expiry = addGrant(h.grantExpiries, response, GetHoldQuorum(len(h.grantExpiries)))
 		if response.Type == NodeGrant && response.SentAt+response.Duration == h.grantExpiries[response.SenderIndex] {
-			h.isVoterCutOff[response.SenderIndex] = slices.Contains(response.Suspects, cutOffFlag)
+			h.isVoterCutOff[response.SenderIndex] = response.IsPartitioned
 		}
 	}
 }

@@ -48,7 +48,11 @@ type Message struct {
 	ViewVersion uint64
 	// IsHolding reports, in a request, whether the holder's lease was valid.
 	IsHolding bool
-	// Suspects lists, in a NodeRequest, what the holder cannot reach. See [IncarnationMask]. In a grant, it has flags.
+	// IsPartitioned reports, in a NodeGrant, that the controller does not reach the other zones or the leader that those reach.
+	IsPartitioned bool
+	// HasLeaderContact reports, in a ZoneGrant, that a leader has queried the voter within leaderContactTimeout.
+	HasLeaderContact bool
+	// Suspects lists, in a NodeRequest, what the holder cannot reach. See [IncarnationMask].
 	Suspects []uint64
 	// Payload is the content of a LoadFragment, or the name of a WitnessRequest's witness.
 	Payload []byte
@@ -63,11 +67,17 @@ const (
 	MaxDatagramBytes = headerBytes + math.MaxUint8 + 8*MaxSuspectCount + MaxPayloadBytes + tagBytes
 
 	formatVersion = 1
+	flagCount     = 3
 	// headerBytes covers six one-byte fields and four 64-bit fields.
 	headerBytes = 6 + 4*8
 	tagBytes    = 16
 	keyLabel    = "galemeet lease datagram"
 )
+
+// listFlags returns the fields of the datagram's flag byte, from the lowest bit.
+func (m *Message) listFlags() [flagCount]*bool {
+	return [...]*bool{&m.IsHolding, &m.IsPartitioned, &m.HasLeaderContact}
+}
 
 // Errors of [Codec.Decode].
 var (
@@ -96,11 +106,13 @@ func (c *Codec) Encode(buffer []byte, message Message) ([]byte, error) {
 		return nil, fmt.Errorf("lease message exceeds a limit: zone length %d and sender index %d (255 each), suspect count %d (%d), payload length %d (%d)",
 			len(message.Zone), message.SenderIndex, len(message.Suspects), MaxSuspectCount, len(message.Payload), MaxPayloadBytes)
 	}
-	var holdingFlag byte
-	if message.IsHolding {
-		holdingFlag = 1
+	var flags byte
+	for bitIndex, isSet := range message.listFlags() {
+		if *isSet {
+			flags |= 1 << bitIndex
+		}
 	}
-	buffer = append(buffer[:0], formatVersion, byte(message.Type), holdingFlag,
+	buffer = append(buffer[:0], formatVersion, byte(message.Type), flags,
 		byte(message.SenderIndex), byte(len(message.Zone)), byte(len(message.Suspects)))
 	for _, field := range [...]uint64{message.Session, uint64(message.SentAt), uint64(message.Duration), message.ViewVersion} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
@@ -135,19 +147,21 @@ func (c *Codec) computeTag(body []byte) []byte {
 func parseBody(body []byte) (Message, error) {
 	messageType, zoneLength, suspectCount := MessageType(body[1]), int(body[4]), int(body[5])
 	payloadLength := len(body) - headerBytes - zoneLength - 8*suspectCount
-	if body[0] != formatVersion || messageType < NodeRequest || messageType > WitnessGrant || body[2] > 1 ||
+	if body[0] != formatVersion || messageType < NodeRequest || messageType > WitnessGrant || body[2] >= 1<<flagCount ||
 		suspectCount > MaxSuspectCount || payloadLength < 0 || payloadLength > MaxPayloadBytes {
 		return Message{}, ErrMalformed
 	}
 	message := Message{
 		Type:        messageType,
-		IsHolding:   body[2] == 1,
 		SenderIndex: int(body[3]),
 		Session:     binary.BigEndian.Uint64(body[6:]),
 		SentAt:      time.Duration(binary.BigEndian.Uint64(body[14:])),
 		Duration:    time.Duration(binary.BigEndian.Uint64(body[22:])),
 		ViewVersion: binary.BigEndian.Uint64(body[30:]),
 		Zone:        string(body[headerBytes : headerBytes+zoneLength]),
+	}
+	for bitIndex, isSet := range message.listFlags() {
+		*isSet = body[2]&(1<<bitIndex) != 0
 	}
 	remainder := body[headerBytes+zoneLength:]
 	for range suspectCount {

@@ -124,7 +124,7 @@ func (f *Fleet) allotFallback(meeting *Meeting, memberCount int, preference zone
 	}
 	for _, zones := range preference {
 		if forwarder := f.findFallback(zones, query); forwarder != nil {
-			// An owner of an earlier release ignores IsFallback, and distributes members in proportion to the allotments.
+			// The allotment is positive, because the owner weighs it against the others if the share becomes an ordinary one.
 			f.attachShare(meeting, forwarder, 1).IsFallback = true
 			// This counts as a move, so that consolidation waits for the members.
 			meeting.moveCount, meeting.movedAt = meeting.moveCount+1, f.now

@@ -19,8 +19,7 @@ func callLeaderWithTicket[Request, Response any](ctx context.Context, leader clu
 	mayHaveApplied := false
 	response, err := callLeader(ctx, func(ctx context.Context, request Request, options ...grpc.CallOption) (response Response, err error) {
 		for {
-			// A leader of an earlier release issues no tickets.
-			if *ticket, err = leader.GetWriteTicket(ctx, &clusterpb.GetWriteTicketRequest{}); err != nil && status.Code(err) != codes.Unimplemented {
+			if *ticket, err = leader.GetWriteTicket(ctx, &clusterpb.GetWriteTicketRequest{}); err != nil {
 				return response, err
 			}
 			response, err = method(ctx, request, options...)
