@@ -5,6 +5,7 @@ info:
   description:
     Every gateway serves this API for the whole cluster. docs/api.md has examples.
     The scope of an operation is its tag. A token with the scope read may also call every GET.
+    The scope fleet permits the operations below /v1/webhook/ only together with read or meetings.
 security:
   - apiToken: []
 paths:
@@ -451,7 +452,16 @@ paths:
     put:
       operationId: revokeToken
       tags: [fleet]
-      summary: Revoke one API token on every gateway, permanently.
+      summary: Revoke one token of either kind on every gateway, permanently.
+      responses: *emptyResponses
+  /v1/meetings/{meeting_id}/revocations/{token_id}:
+    parameters:
+      - {$ref: "#/components/parameters/MeetingID"}
+      - {name: token_id, in: path, required: true, schema: {type: string}, description: The token's ID or the token itself.}
+    put:
+      operationId: revokeMeetingToken
+      tags: [meetings]
+      summary: Revoke one token of this meeting permanently, and end its session.
       responses: *emptyResponses
   /v1/webhook/backlog:
     get:
@@ -603,9 +613,10 @@ components:
         name: {type: string, description: Display name of at most 128 bytes.}
     IssuedToken:
       $ref: "#/components/schemas/TokenHolder"
-      required: [token, expires_at, link]
+      required: [token, token_id, expires_at, link]
       properties:
         token: {type: string}
+        token_id: {type: string, description: It names the token in a revocation.}
         expires_at: {type: string, format: date-time}
         link: {type: string, format: uri}
     NextPageToken: {type: string, description: Absent on the last page.}

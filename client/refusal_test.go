@@ -131,9 +131,9 @@ func (c testCluster) testRefuseBeyondLimits(t *testing.T) {
 func (c testCluster) testRevokeTokensBySecondRotation(t *testing.T) {
 	token := c.issueToken(t, "rotation", signaling.RoleStudent, time.Hour)
 	teacher := c.joinMeeting(t, "rotation", signaling.RoleTeacher, client.Config{DisableMedia: true})
-	require.NoError(t, pki.RotateTokenKeys(c.SecretsDirectory))
+	require.NoError(t, pki.RotateTokenKeys(c.SecretsDirectory, true))
 	require.NoError(t, c.attemptJoin(t, token))
-	require.NoError(t, pki.RotateTokenKeys(c.SecretsDirectory))
+	require.NoError(t, pki.RotateTokenKeys(c.SecretsDirectory, true))
 	var err error
 	for deadline := time.Now().Add(stepTimeout); err == nil && time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
 		err = c.attemptJoin(t, token)

@@ -31,7 +31,7 @@ func TestUpgradeRotateAndRollBackDuringClass(t *testing.T) {
 		}
 	}
 	require.NoError(t, pki.RenewCertificates(cluster.SecretsDirectory))
-	require.NoError(t, pki.RotateTokenKeys(cluster.SecretsDirectory))
+	require.NoError(t, pki.RotateTokenKeys(cluster.SecretsDirectory, true))
 	restartAll(clustertest.BuildVersion(t, "next"))
 	restartAll(clustertest.BuildBinary(t))
 }

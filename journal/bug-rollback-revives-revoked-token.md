@@ -6,7 +6,7 @@
 
 **Cause.** The first version has no revocations, scopes or policies, and the rollback steps did not say so.
 
-**Fix.** Open. That version's `VerifyAPIToken` depends only on the token, `token.keys` and the clock. Each way to use those was examined by reading both releases, and none was built:
+**While rollback was promised.** That version's `VerifyAPIToken` depends only on the token, `token.keys` and the clock. Each way to use those was examined by reading both releases, and none was built:
 
 - **A record in the store.** Its verification reads none.
 - **Tokens that it refuses**, through another audience or a derived key. The second version's upgrade step has the operator issue new tokens first, and promises that earlier gateways accept them. Any such token can be revoked later, and a revocation cannot change its bytes. Refusing only read-only and prefix tokens breaks the same promise, and misses all that the second version has issued.
@@ -15,7 +15,7 @@
 
 A policy is a field that the first version never reads. bug-rollback-hides-archived-attendance.md explains why no stored marker can stop that version.
 
-**Steps.** docs/deployment.md now has the operator rotate the key twice and enforce the policies in the portal. On real processes, after a rollback to the first version:
+**Steps.** The manual then had the operator rotate the key twice and enforce the policies in the portal. On real processes, after a rollback to the first version:
 
 | | Without the rotations | With them |
 |---|---|---|
@@ -25,4 +25,11 @@ A policy is a field that the first version never reads. bug-rollback-hides-archi
 
 In both runs, a token with `lobby` waited for a teacher, and a ban through the API refused an absent student of the running meeting.
 
-**Test.** `TestFirstVersionRefusesRestrictedAPIToken`, expected to fail. It applies the first version's checks to a new token. The policies have no test.
+**Fix.** A rollback is now a restore, which permits two of those options together.
+
+- `token.keys` ends with the line `format 3`, which all three releases take for an invalid key. As the first line it would have broken portals, which sign with the first line. `init` and `rotate token-key` write it, and a starting gateway appends it. A gateway that cannot write the file stops and names the line. Serving joins without the HTTP API was rejected, because the operator would learn of it only from the portal's errors.
+- New API tokens have the audience `galemeet-api-3`, so an earlier copy of the file does not give them all rights. Tokens with the earlier audience stay valid.
+
+**Remaining.** Whoever deletes the line to run the first version must still rotate twice, for the API tokens from before the upgrade.
+
+**Tests.** `TestUpgradeTokenKeysOnlyAppendsFormatLine`, `TestAcceptButNeverIssueFormat2APIAudience`.

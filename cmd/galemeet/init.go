@@ -42,6 +42,9 @@ func newInitCommand() *cobra.Command {
 			if err := pki.Generate(secretsDirectory, publicHosts); err != nil {
 				return err
 			}
+			if err := pki.UpgradeTokenKeys(secretsDirectory); err != nil {
+				return err
+			}
 			if err := cluster.Write(configPath); err != nil {
 				return err
 			}

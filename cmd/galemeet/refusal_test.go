@@ -107,12 +107,12 @@ func TestExampleOverflowCommandRunsWhatInitWrites(t *testing.T) {
 	provisioner := provision.CommandProvisioner{Cluster: cluster}
 	require.NoError(t, provisioner.CheckCommands())
 	require.ErrorContains(t, provisioner.StartZone(t.Context(), "spare"), "spare.hosts")
-	require.NoError(t, os.WriteFile("spare.hosts", []byte("# Controllers\r\n127.0.0.2 spare-controller-1\r\n\r\n127.0.0.3 spare-forwarder-1"), 0o600))
+	require.NoError(t, os.WriteFile("spare.hosts", []byte("# Controllers\r\n127.0.0.2 spare-controller-1\r\n\r\nadmin@127.0.0.3 spare-forwarder-1"), 0o600))
 	require.NoError(t, provisioner.StartZone(t.Context(), "spare"))
 	require.NoError(t, provisioner.StopZone(t.Context(), "spare"))
 	calls, err := os.ReadFile("calls")
 	require.NoError(t, err)
 	require.Equal(t, 4, strings.Count(string(calls), "\n"))
-	require.Contains(t, string(calls), "127.0.0.3 systemctl start galemeet@spare-forwarder-1\n")
-	require.Contains(t, string(calls), "127.0.0.2 systemctl stop galemeet@spare-controller-1\n")
+	require.Contains(t, string(calls), " admin@127.0.0.3 systemctl start galemeet@spare-forwarder-1\n")
+	require.Contains(t, string(calls), " root@127.0.0.2 systemctl stop galemeet@spare-controller-1\n")
 }

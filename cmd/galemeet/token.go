@@ -11,31 +11,33 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/web"
 )
 
 func init() { registerCommand(newTokenCommand) }
 
 type tokenFlags struct {
-	claims     auth.Claims
-	caller     auth.Caller
-	scopes     []string
-	lifetime   time.Duration
-	gatewayURL string
-	asJSON     bool
+	claims       auth.Claims
+	caller       auth.Caller
+	scopes       []string
+	lifetime     time.Duration
+	gatewayURL   string
+	asJSON       bool
+	isForMetrics bool
 }
 
 type tokenOutput struct {
 	Token     string    `json:"token"`
 	ExpiresAt time.Time `json:"expires_at"`
 	Link      string    `json:"link,omitempty"`
-	// TokenID is set for an API token.
-	TokenID string `json:"token_id,omitempty"`
+	TokenID   string    `json:"token_id"`
 }
 
 func newTokenCommand() *cobra.Command {
@@ -58,25 +60,38 @@ func newTokenCommand() *cobra.Command {
 	flags.BoolVar(&options.claims.Lobby, "lobby", false, "wait in the lobby until a teacher is present")
 	flags.StringVar(&options.caller.ID, "api", "", "issue a token for the HTTP API to the caller with this `ID`")
 	flags.StringSliceVar(&options.scopes, "scope", []string{string(auth.ScopeRead)}, "what an API token permits: any of read, meetings and fleet")
-	flags.StringVar(&options.caller.MeetingIDPrefix, "meeting-prefix", "", "restrict an API token to the meeting IDs that start with `PREFIX`")
+	flags.StringVar(&options.caller.MeetingIDPrefix, "meeting-prefix", "", "restrict an API token to the meeting IDs that start with `PREFIX`, up to a separator")
+	addLessonFlag(command, &options.claims.LessonID, "admit only to the lesson with this `ID`")
 	addTimeFlag(command, &options.claims.NotBefore, "not-before", "accept a meeting token only from this `TIME`")
 	flags.DurationVar(&options.lifetime, "lifetime", 2*time.Hour, "how long the token is accepted, from now or from --not-before")
 	flags.StringVar(&options.gatewayURL, "link", "", "print a meeting link at the gateway with this base `URL`")
 	flags.BoolVar(&options.asJSON, "json", false, "print JSON")
-	command.MarkFlagsOneRequired("meeting", "api")
+	flags.BoolVar(&options.isForMetrics, "metrics", false, "print the bearer token for /metrics")
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name != "metrics" && flag.Name != "config" {
+			command.MarkFlagsMutuallyExclusive("metrics", flag.Name)
+		}
+	})
+	command.MarkFlagsOneRequired("meeting", "api", "metrics")
 	command.MarkFlagsRequiredTogether("meeting", "participant")
 	// A flag that seems to restrict a token, and has no effect on its kind, is an error.
-	for _, name := range []string{"meeting", "role", "name", "size", "zone", "lobby", "link", "not-before"} {
+	for _, name := range []string{"meeting", "role", "name", "size", "zone", "lobby", "link", "not-before", "lesson"} {
 		command.MarkFlagsMutuallyExclusive("api", name)
 	}
 	command.MarkFlagsMutuallyExclusive("meeting", "scope")
 	command.MarkFlagsMutuallyExclusive("meeting", "meeting-prefix")
 	command.AddCommand(newRevokeCommand(configPath))
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.isForMetrics {
+			return printMetricsToken(command.OutOrStdout(), *configPath)
+		}
 		if flags.Changed("meeting-prefix") && options.caller.MeetingIDPrefix == "" {
 			return errors.New("--meeting-prefix is empty, which would permit every meeting")
 		}
 		output, err := issueToken(*configPath, options)
+		if err == nil && options.claims.Role == signaling.RoleTeacher {
+			err = recordTeacherToken(command.Context(), *configPath, &options.claims)
+		}
 		if err != nil {
 			return err
 		}
@@ -94,7 +109,7 @@ func issueToken(configPath string, options tokenFlags) (output tokenOutput, err 
 		return output, fmt.Errorf("--lifetime is %v; expected at least 1s", options.lifetime)
 	}
 	if options.gatewayURL != "" {
-		if err := config.ValidatePublicURL("--link", options.gatewayURL); err != nil {
+		if err := config.ValidateGatewayURL("--link", options.gatewayURL); err != nil {
 			return output, err
 		}
 	}
@@ -120,25 +135,51 @@ func issueToken(configPath string, options tokenFlags) (output tokenOutput, err 
 	}
 	options.claims.ExpiresAt = output.ExpiresAt
 	output.Token, err = keyring.IssueToken(options.claims)
+	output.TokenID = auth.GetTokenID(output.Token)
 	if options.gatewayURL != "" {
 		output.Link = web.GetMeetingLink(strings.TrimSuffix(options.gatewayURL, "/"), output.Token)
 	}
 	return output, err
 }
 
+func recordTeacherToken(ctx context.Context, configPath string, claims *auth.Claims) error {
+	err := useAdminClient(configPath, func(client *admin.Client) error {
+		return client.RecordChanges(ctx, operatorCaller, admin.Change{MeetingID: claims.MeetingID, Action: "issue_teacher_token", ParticipantID: claims.ParticipantID})
+	})
+	if err != nil {
+		return fmt.Errorf("--role teacher needs a running cluster for its audit record: %w", err)
+	}
+	return nil
+}
+
+func printMetricsToken(output io.Writer, configPath string) error {
+	cluster, err := config.Load(configPath)
+	if err != nil {
+		return err
+	}
+	secrets, err := pki.Load(cluster.ResolvePath(cluster.SecretsDirectory), pki.RoleOperator)
+	if err == nil {
+		_, err = fmt.Fprintln(output, secrets.GetMetricsToken())
+	}
+	return err
+}
+
 func newRevokeCommand(configPath *string) *cobra.Command {
 	flags := &adminFlags{configPath: configPath}
-	command := &cobra.Command{Use: "revoke (TOKEN | TOKEN_ID)", Short: "Revoke one API token on every gateway", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "revoke (TOKEN | LINK | TOKEN_ID)", Short: "Revoke one token on every gateway, and end its session", Args: cobra.ExactArgs(1)}
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
-		tokenID, err := client.RevokeToken(ctx, operatorCaller, arguments[0], func() (*auth.Keyring, error) {
+		token, err := auth.ParseTokenReference(arguments[0], func() (*auth.Keyring, error) {
 			cluster, err := config.Load(*configPath)
 			if err != nil {
 				return nil, err
 			}
 			return auth.LoadClusterKeyring(cluster.ResolvePath(cluster.SecretsDirectory))
 		})
-		return map[string]string{"token_id": tokenID}, err
+		if err != nil {
+			return nil, err
+		}
+		return map[string]string{"token_id": token.ID}, client.RevokeToken(ctx, operatorCaller, token)
 	}, func(output io.Writer, result map[string]string) error {
 		_, err := fmt.Fprintf(output, "Revoked token %s\n", result["token_id"])
 		return err

@@ -195,6 +195,14 @@ groups:
           summary: Over 10% of the media handshakes in zone {{ $labels.zone }} fail.
           action: Check the firewall's media ports and the forwarders' public addresses.
 
+      - alert: GalemeetPublicCertificateExpires
+        # Automatic renewal usually happens 30 days before the expiry.
+        expr: min(galemeet_public_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway's certificate for clients expires within 14 days. Browsers then refuse to connect.
+          action: Replace gateway.tls_certificate_file and gateway.tls_key_file on every gateway.
+
       - alert: GalemeetCertificateExpires
         expr: min by (role) (galemeet_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

@@ -55,6 +55,7 @@ tests:
       - {series: 'galemeet_forwarder_socket_drops_total', values: 0+6000x40}
       - {series: 'galemeet_forwarder_handshakes_total{zone="north"}', values: 0+600x40}
       - {series: 'galemeet_forwarder_failed_handshakes_total{zone="north"}', values: 0+300x40}
+      - {series: 'galemeet_public_certificate_expiry_timestamp_seconds', values: 86400x40}
       - {series: 'galemeet_certificate_expiry_timestamp_seconds{role="gateway"}', values: 86400x40}
       - {series: 'galemeet_global_gateways', values: 0x40}
       - {series: 'galemeet_global_zone_forwarders{zone="north"}', values: 0x40}
@@ -71,7 +72,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 35m
-        exp_samples: [{labels: '{}', value: 25}]
+        exp_samples: [{labels: '{}', value: 26}]
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"GalemeetNoGateway|GalemeetZoneWithoutForwarder|GalemeetStoreDiskNearlyFull"})
         eval_time: 3m
         exp_samples:

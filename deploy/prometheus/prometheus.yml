@@ -8,6 +8,9 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: galemeet
+    authorization:
+      # The output of galemeet token --metrics.
+      credentials: METRICS_TOKEN
     static_configs:
       - labels: {role: global-controller}
         targets: ['192.0.2.1:9900', '192.0.2.2:9900', '192.0.2.3:9900']

@@ -1,17 +1,10 @@
 package auth
 
 import (
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/golang-jwt/jwt/v5"
 )
 
 // Scope is a group of operations of the HTTP API.
@@ -27,10 +20,6 @@ const (
 	ScopeFleet Scope = "fleet"
 )
 
-const tokenIDBytes = 8
-
-var tokenIDPattern = regexp.MustCompile(fmt.Sprintf(`^[0-9a-f]{%d}$`, 2*tokenIDBytes))
-
 // Caller is the content of an API token.
 type Caller struct {
 	// ID is what audit records name.
@@ -39,7 +28,7 @@ type Caller struct {
 	Scopes []Scope
 	// MeetingIDPrefix, if set, restricts the caller to the meetings for which MatchesMeetingPrefix holds.
 	MeetingIDPrefix string
-	// TokenID and IssuedAt are set by VerifyAPIToken. IssuedAt is zero for a token of the first version.
+	// TokenID and IssuedAt are set by VerifyAPIToken. IssuedAt is zero without an iat claim.
 	TokenID  string
 	IssuedAt time.Time
 }
@@ -72,15 +61,12 @@ func (k *Keyring) IssueAPIToken(caller Caller, expiresAt time.Time) (string, err
 		return "", err
 	}
 	content := &payload{Scopes: caller.Scopes, MeetingIDPrefix: caller.MeetingIDPrefix}
-	// Without it, two tokens of the same second would be equal, and could only be revoked together.
-	content.ID = rand.Text()[:12]
-	content.IssuedAt = jwt.NewNumericDate(time.Now())
 	return k.signPayload(apiAudience, caller.ID, expiresAt, content)
 }
 
 // VerifyAPIToken returns the caller of a bearer token for the HTTP API. It does not know of revocations.
 func (k *Keyring) VerifyAPIToken(token string, now time.Time) (Caller, error) {
-	content, err := k.parsePayload(token, apiAudience, now)
+	content, err := k.parsePayload(token, now, apiAudience, format2APIAudience)
 	if err != nil {
 		return Caller{}, err
 	}
@@ -92,36 +78,4 @@ func (k *Keyring) VerifyAPIToken(token string, now time.Time) (Caller, error) {
 		caller.IssuedAt = content.IssuedAt.Time
 	}
 	return caller, caller.validate()
-}
-
-// GetTokenID returns the public name of a token. It covers only the signed part,
-// because one signature has several encodings that all verify.
-func GetTokenID(token string) string {
-	digest := sha256.Sum256([]byte(token[:strings.LastIndexByte(token, '.')+1]))
-	return hex.EncodeToString(digest[:tokenIDBytes])
-}
-
-// ParseAPITokenID returns the ID of text, which is an API token or already an ID.
-// It calls loadKeyring only for a token, whose signature shows a typing error.
-func ParseAPITokenID(text string, loadKeyring func() (*Keyring, error)) (string, error) {
-	// A token that was copied from wrapped text has line breaks, which base64 decoding ignores and GetTokenID does not.
-	text = strings.Join(strings.Fields(text), "")
-	if tokenID := strings.ToLower(text); tokenIDPattern.MatchString(tokenID) {
-		return tokenID, nil
-	}
-	content := &payload{}
-	if _, _, err := jwt.NewParser().ParseUnverified(text, content); err != nil {
-		return "", fmt.Errorf("expected an API token, or its ID of %d hexadecimal digits", 2*tokenIDBytes)
-	}
-	if !slices.Contains(content.Audience, apiAudience) {
-		return "", errors.New("only an API token can be revoked; ban the participant of a meeting token")
-	}
-	keyring, err := loadKeyring()
-	if err == nil {
-		_, err = keyring.parsePayload(text, apiAudience, time.Now())
-	}
-	if err != nil {
-		return "", fmt.Errorf("cannot verify the API token (if it is an exact copy, pass its ID %s): %w", GetTokenID(text), err)
-	}
-	return GetTokenID(text), nil
 }

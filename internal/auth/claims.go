@@ -21,6 +21,10 @@ const (
 
 // Claims is the content of a meeting token.
 type Claims struct {
+	// TokenID and IssuedAt are set by VerifyToken. IssuedAt is zero without an iat claim.
+	TokenID  string
+	IssuedAt time.Time
+
 	ParticipantID string
 	MeetingID     string
 	Role          signaling.Role

@@ -1,19 +1,28 @@
 package auth
 
 import (
+	"cmp"
+	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/jsonunicode"
 )
 
 const (
 	// meetingAudience and apiAudience keep a token of one kind from being accepted as the other.
 	meetingAudience = "galemeet"
-	apiAudience     = "galemeet-api"
+	// A binary that ignores scopes and revocations refuses apiAudience, even with a copy of the keys that it can read.
+	apiAudience = "galemeet-api-3"
+	// format2APIAudience is that of the API tokens that were issued before token key format 3.
+	format2APIAudience = "galemeet-api"
 	// maxTokenBytes is several times the size of a token with the longest valid claims.
 	maxTokenBytes = 4096
 )
@@ -61,7 +70,7 @@ func (k *Keyring) IssueToken(claims Claims) (string, error) {
 // VerifyToken returns the claims of a meeting token. With ErrExpired it returns the
 // claims as well, because an expired token may still resume a session that it started.
 func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
-	content, err := k.parsePayload(token, meetingAudience, now)
+	content, err := k.parsePayload(token, now, meetingAudience)
 	if err != nil {
 		return Claims{}, err
 	}
@@ -75,6 +84,10 @@ func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
 		PinnedZone:    content.PinnedZone,
 		Lobby:         content.Lobby,
 		LessonID:      content.LessonID,
+	}
+	claims.TokenID = GetTokenID(token)
+	if content.IssuedAt != nil {
+		claims.IssuedAt = content.IssuedAt.Time
 	}
 	if err := claims.Validate(); err != nil {
 		return Claims{}, err
@@ -90,14 +103,16 @@ func (k *Keyring) signPayload(audience, subject string, expiresAt time.Time, con
 		return "", errors.New("token has no expiry time")
 	}
 	content.Subject, content.Audience, content.ExpiresAt = subject, jwt.ClaimStrings{audience}, jwt.NewNumericDate(expiresAt)
+	// Without a random ID, two tokens of the same second would be equal, and could only be revoked together.
+	content.ID, content.IssuedAt = rand.Text()[:12], jwt.NewNumericDate(time.Now())
 	keys := k.getKeys(time.Now())
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, content)
 	token.Header["kid"] = keys.signingKeyID
 	return token.SignedString(keys.keysByID[keys.signingKeyID])
 }
 
-// parsePayload checks everything except that the expiry time is in the future.
-func (k *Keyring) parsePayload(token, audience string, now time.Time) (*payload, error) {
+// verifySignature checks no claim.
+func (k *Keyring) verifySignature(token string, now time.Time) (*payload, error) {
 	if len(token) > maxTokenBytes {
 		return nil, fmt.Errorf("token has %d bytes; the limit is %d", len(token), maxTokenBytes)
 	}
@@ -110,11 +125,29 @@ func (k *Keyring) parsePayload(token, audience string, now time.Time) (*payload,
 		return nil, errors.New("the kid header names no current key")
 	}
 	_, err := jwt.ParseWithClaims(token, content, findKey, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+	return content, err
+}
+
+// validateUnicode checks the claims of a token whose signature is valid.
+func validateUnicode(token string) error {
+	encodedClaims, err := base64.RawURLEncoding.DecodeString(token[strings.IndexByte(token, '.')+1 : strings.LastIndexByte(token, '.')])
+	if err = cmp.Or(err, jsonunicode.Validate(encodedClaims)); err != nil {
+		return fmt.Errorf("token claims: %w", err)
+	}
+	return nil
+}
+
+// parsePayload checks everything except that the expiry time is in the future.
+func (k *Keyring) parsePayload(token string, now time.Time, audiences ...string) (*payload, error) {
+	content, err := k.verifySignature(token, now)
+	if err == nil {
+		err = validateUnicode(token)
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case len(content.Audience) != 1 || content.Audience[0] != audience:
-		return nil, fmt.Errorf("token has another aud claim than %q", audience)
+	case len(content.Audience) != 1 || !slices.Contains(audiences, content.Audience[0]):
+		return nil, fmt.Errorf("token has another aud claim than %q", audiences[0])
 	case content.ExpiresAt == nil:
 		return nil, errors.New("token has no exp claim")
 	case content.NotBefore != nil && now.Before(content.NotBefore.Time):

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/base64"
 	"os"
 	"path/filepath"
 	"strings"
@@ -47,6 +48,8 @@ func TestVerifyReturnsIssuedClaimsUntilExpiry(t *testing.T) {
 	require.NoError(t, err)
 	claims, err := keyring.VerifyToken(token, time.Now())
 	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), claims.IssuedAt, time.Minute)
+	expected.TokenID, expected.IssuedAt = GetTokenID(token), claims.IssuedAt
 	require.Equal(t, expected, claims)
 	_, err = keyring.VerifyToken(token, expected.ExpiresAt)
 	require.ErrorIs(t, err, ErrExpired)
@@ -123,4 +126,32 @@ func FuzzVerifyToken(f *testing.F) {
 			require.Equal(t, makeClaims().MeetingID, claims.MeetingID)
 		}
 	})
+}
+
+// signClaims signs the JSON text encodedClaims without re-encoding it.
+func signClaims(t *testing.T, keyring *Keyring, encodedClaims string) string {
+	encode := base64.RawURLEncoding.EncodeToString
+	signedPart := encode([]byte(`{"alg":"HS256","kid":"old"}`)) + "." + encode([]byte(encodedClaims))
+	signature, err := jwt.SigningMethodHS256.Sign(signedPart, keyring.getKeys(time.Now()).keysByID["old"])
+	require.NoError(t, err)
+	return signedPart + "." + encode(signature)
+}
+
+func TestRejectPortalTokenWithInvalidUnicode(t *testing.T) {
+	keyring := createKeyring(t, oldKeyLine)
+	for name, expectedName := range map[string]string{"M\xfcller": "", `A \ud83d`: "", `M\u00fcller \ud83d\ude00`: "Müller 😀"} {
+		claims, err := keyring.VerifyToken(signClaims(t, keyring, `{"aud":"galemeet","sub":"p","meeting":"m","role":"student","exp":9e9,"name":"`+name+`"}`), time.Now())
+		require.Equal(t, expectedName, claims.Name)
+		require.Equal(t, expectedName == "", err != nil)
+	}
+}
+
+func TestAcceptButNeverIssueFormat2APIAudience(t *testing.T) {
+	keyring := createKeyring(t, oldKeyLine)
+	_, err := keyring.VerifyAPIToken(signClaims(t, keyring, `{"aud":"galemeet-api","sub":"portal","exp":9e9}`), time.Now())
+	require.NoError(t, err)
+	token, err := keyring.IssueAPIToken(Caller{ID: "dashboard"}, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	_, err = keyring.parsePayload(token, time.Now(), "galemeet-api")
+	require.ErrorContains(t, err, "aud claim")
 }

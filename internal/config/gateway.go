@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -54,6 +55,17 @@ func ValidatePublicURL(name, rawURL string) error {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "https" && (parsed.Scheme != "http" || !IsLoopbackHost(parsed.Hostname()))) {
 		return fmt.Errorf("%s is %q; expected an https URL, or an http URL with a loopback host", name, rawURL)
+	}
+	return nil
+}
+
+// ValidateGatewayURL is ValidatePublicURL for a gateway's base URL, of which clients use only the origin.
+func ValidateGatewayURL(name, rawURL string) error {
+	if err := ValidatePublicURL(name, rawURL); err != nil {
+		return err
+	}
+	if _, authority, _ := strings.Cut(strings.TrimSuffix(rawURL, "/"), "://"); strings.ContainsAny(authority, "/?#@") {
+		return fmt.Errorf("%s is %q; expected no path, query, fragment or user, because a gateway serves the root of its host", name, rawURL)
 	}
 	return nil
 }

@@ -81,6 +81,9 @@ type gateway struct {
 // Run serves clients until ctx ends, and then drains.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, DefaultDrainTimeout)
+	if err := pki.UpgradeTokenKeys(environment.Secrets.Directory); err != nil {
+		return err
+	}
 	keyring, err := auth.LoadClusterKeyring(environment.Secrets.Directory)
 	if err != nil {
 		return err
@@ -100,6 +103,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	defer clientListener.Close()
+	clientListener.registerMetrics(environment.Metrics)
 	controlListener, err := environment.Network.Listen(environment.Network.FormatAddress(options.ControlPort))
 	if err != nil {
 		return err
@@ -152,6 +156,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		PromptMessages:       meeting.NewPromptMessageLimiter(),
 		ChatBudget:           meeting.NewChatBudget(),
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
+		CheckRevocation:      g.revocations.CheckMeetingToken,
 		ReadClock:            clock.ReadBootTime,
 		IsZoneCutOff:         func() bool { return g.cluster.membership.IsZoneCutOff() },
 	})
@@ -193,7 +198,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	clusterpb.RegisterGatewayServer(controlServer, g.service)
 	providers := providerexchange.NewMonitor(g.environment)
 	defer providers.Close()
-	publicServer := newPublicServer(g.newHandler(providers), g.environment.Logger, g.metrics.httpErrors)
+	publicServer := newPublicServer(g.newHandler(providers), g.environment.Logger, g.metrics.httpErrors, g.endpoint.slots.limits.maxQueueLength/2)
 
 	g.workers.Go(func() { stopWork(g.cluster.membership.Run(workContext)) })
 	g.workers.Go(func() { stopWork(controlServer.Serve(controlListener)) })

@@ -28,7 +28,9 @@ const (
 	requestTimeout = 10 * time.Second
 	// responseTimeout lets a slow link download the largest export.
 	responseTimeout = time.Minute
-	maxHeaderBytes  = 16 << 10
+	// idleTimeout exceeds the 60 to 600 s for which load balancers pool a connection. They answer 502 if it closes during its reuse.
+	idleTimeout    = 620 * time.Second
+	maxHeaderBytes = 16 << 10
 	// plainOverloadResponse is the counterpart of signaling.OverloadAlertRecord without TLS.
 	plainOverloadResponse = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
 )
@@ -37,6 +39,17 @@ const (
 type publicListener struct {
 	net.Listener
 	gate *socket.Gate
+	// certificate is nil without TLS.
+	certificate *pki.CertificateReloader
+}
+
+func (l *publicListener) registerMetrics(registerer prometheus.Registerer) {
+	if l.certificate != nil {
+		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "galemeet_public_certificate_expiry_timestamp_seconds",
+			Help: "When the gateway's certificate for clients expires, as a Unix time.",
+		}, func() float64 { return float64(l.certificate.GetExpiry().Unix()) }))
+	}
 }
 
 // listenPublicly opens the listener for clients, and completes options.PublicURL.
@@ -52,7 +65,7 @@ func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength in
 		return nil, fmt.Errorf("--public-url is required, because --listen %q names no host", options.ListenAddress)
 	}
 	if options.PublicURL != "" {
-		if err := config.ValidatePublicURL("--public-url", options.PublicURL); err != nil {
+		if err := config.ValidateGatewayURL("--public-url", options.PublicURL); err != nil {
 			return nil, err
 		}
 	}
@@ -72,9 +85,9 @@ func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength in
 	options.PublicURL = strings.TrimSuffix(cmp.Or(options.PublicURL, scheme+"://"+listener.Addr().String()), "/")
 	gate := socket.NewGate(listener, gateOptions)
 	if options.PlainHTTP {
-		return &publicListener{socket.WrapListener(gate), gate}, nil
+		return &publicListener{socket.WrapListener(gate), gate, nil}, nil
 	}
-	return &publicListener{tls.NewListener(socket.WrapListener(gate), newPublicTLSConfig(certificate, gate.IsCongested)), gate}, nil
+	return &publicListener{tls.NewListener(socket.WrapListener(gate), newPublicTLSConfig(certificate, gate.IsCongested)), gate, certificate}, nil
 }
 
 // newPublicTLSConfig omits the post-quantum key exchange while isCongested, which saves a quarter of a handshake.
@@ -94,11 +107,13 @@ func newPublicTLSConfig(certificate *pki.CertificateReloader, isCongested func()
 	return tlsConfig
 }
 
-func newPublicServer(handler http.Handler, logger *slog.Logger, errorCounter prometheus.Counter) *http.Server {
+func newPublicServer(handler http.Handler, logger *slog.Logger, errorCounter prometheus.Counter, maxIdleCount int) *http.Server {
 	return &http.Server{
 		Handler:        handler,
 		ReadTimeout:    requestTimeout,
 		WriteTimeout:   responseTimeout,
+		IdleTimeout:    idleTimeout,
+		ConnState:      newIdleConnections(maxIdleCount).trackState,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       log.New(serverErrorWriter{logger, errorCounter}, "", 0),
 	}

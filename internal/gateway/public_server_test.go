@@ -22,6 +22,7 @@ func TestGatewayDoesNotStartWithoutTLSOutsideLoopback(t *testing.T) {
 		"--plain-http requires a loopback address": {ListenAddress: ":0", PlainHTTP: true},
 		"expected an https URL":                    {ListenAddress: "127.0.0.1:0", PlainHTTP: true, PublicURL: "http://meet.example"},
 		"--public-url is required":                 {ListenAddress: ":0"},
+		"expected no path":                         {ListenAddress: "127.0.0.1:0", PlainHTTP: true, PublicURL: "https://meet.example/meet"},
 		"load certificate":                         {ListenAddress: "127.0.0.1:0"},
 	} {
 		_, err := listenPublicly(cluster, &options, 1, func() {})
@@ -53,7 +54,7 @@ func TestConnectionLimitsLeaveDescriptorsForRefusals(t *testing.T) {
 
 func TestServerErrorsAreLoggedWithoutClientAddresses(t *testing.T) {
 	var output bytes.Buffer
-	server := newPublicServer(nil, slog.New(slog.NewTextHandler(&output, nil)), prometheus.NewCounter(prometheus.CounterOpts{Name: "errors"}))
+	server := newPublicServer(nil, slog.New(slog.NewTextHandler(&output, nil)), prometheus.NewCounter(prometheus.CounterOpts{Name: "errors"}), 1)
 	server.ErrorLog.Print("http: TLS handshake error from 192.0.2.7:4000: EOF")
 	server.ErrorLog.Print("http: panic serving 192.0.2.7:4000 and [2001:db8::7]:4000: cause")
 	require.Contains(t, output.String(), "panic serving ADDRESS and ADDRESS: cause")

@@ -17,6 +17,11 @@ const maxTokenCheckBytes = 8 << 10
 // verifyToken returns the claims also with meeting.ErrTokenExpired, which still permits a resumption.
 func (r *router) verifyToken(token string) (auth.Claims, *signaling.Error) {
 	claims, err := r.keyring.VerifyToken(token, time.Now())
+	if err == nil || errors.Is(err, auth.ErrExpired) {
+		if refusal := r.registry.services.CheckRevocation(&claims); refusal != nil {
+			return claims, refusal
+		}
+	}
 	switch {
 	case err == nil:
 		return claims, nil

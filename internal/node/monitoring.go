@@ -1,11 +1,13 @@
 package node
 
 import (
+	"crypto/subtle"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,7 +16,7 @@ import (
 )
 
 // ServeMonitoring serves /metrics, /healthz and /readyz at address until the result is closed.
-// A loopback address also serves Go's profiles below /debug/pprof/.
+// A loopback address also serves Go's profiles below /debug/pprof/. On any other, /metrics requires the metrics token.
 func (e *Environment) ServeMonitoring(address string) (io.Closer, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -34,8 +36,15 @@ func (e *Environment) ServeMonitoring(address string) (io.Closer, error) {
 		}
 		return 1
 	}))
+	bound, isTCP := listener.Addr().(*net.TCPAddr)
+	server := &http.Server{Handler: e.newMonitoringHandler(isTCP && bound.IP.IsLoopback()), ReadHeaderTimeout: 5 * time.Second}
+	go func() { _ = server.Serve(listener) }()
+	return server, nil
+}
+
+func (e *Environment) newMonitoringHandler(isLoopback bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{}))
+	metricsHandler := promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{})
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if err := e.checkReadiness(); err != nil {
@@ -44,12 +53,25 @@ func (e *Environment) ServeMonitoring(address string) (io.Closer, error) {
 		}
 		fmt.Fprintln(writer, "ready")
 	})
-	if bound, isTCP := listener.Addr().(*net.TCPAddr); isTCP && bound.IP.IsLoopback() {
+	if isLoopback {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	} else {
+		metricsHandler = requireBearerToken(e.Secrets.GetMetricsToken(), metricsHandler)
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second}
-	go func() { _ = server.Serve(listener) }()
-	return server, nil
+	mux.Handle("GET /metrics", metricsHandler)
+	return mux
+}
+
+func requireBearerToken(expectedToken string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(expectedToken)) != 1 {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(writer, "the Authorization header must be Bearer and the output of galemeet token --metrics", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }

@@ -74,25 +74,6 @@ func RenewCertificates(directory string) error {
 	return nil
 }
 
-// RotateTokenKeys advances TokenKeysFile, whose lines are the signing key, the next key and the
-// previous key. Every gateway already accepts the next key, so the file may be distributed in
-// any order. Tokens of the previous key stop being valid. Comment lines move to the top.
-func RotateTokenKeys(directory string) error {
-	path := filepath.Join(directory, TokenKeysFile)
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	keys, comments, err := ParseTokenKeys(string(content))
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if len(keys) < 2 {
-		return fmt.Errorf("%s must have at least two lines of the form KEY_ID HEX_KEY", path)
-	}
-	return writeSecretFile(path, []byte(comments+keys[1].formatLine()+generateTokenKeyLine()+keys[0].formatLine()))
-}
-
 func generateTokenKeyLine() string {
 	return fmt.Sprintf("%s %s\n", rand.Text()[:8], generateHexKey())
 }

@@ -24,7 +24,7 @@ func TestRotationKeepsOwnerAndMode(t *testing.T) {
 		require.NoError(t, os.Chown(path, expectedUserID, -1))
 	}
 	require.NoError(t, RenewCertificates(directory))
-	require.NoError(t, RotateTokenKeys(directory))
+	require.NoError(t, RotateTokenKeys(directory, true))
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, entries, len(paths))

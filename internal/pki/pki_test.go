@@ -57,10 +57,10 @@ func TestRotateTokenKeysSignsWithDistributedKey(t *testing.T) {
 		return strings.Split(strings.TrimSpace(string(content)), "\n")
 	}
 	initial := readLines()
-	require.NoError(t, RotateTokenKeys(directory))
+	require.NoError(t, RotateTokenKeys(directory, true))
 	require.Equal(t, initial[1], readLines()[0])
 	require.Contains(t, readLines(), initial[0])
-	require.NoError(t, RotateTokenKeys(directory))
+	require.NoError(t, RotateTokenKeys(directory, true))
 	require.NotContains(t, readLines(), initial[0])
 }
 
@@ -70,13 +70,32 @@ func TestRotateTokenKeysReadsCommentsAsTheKeyringDoes(t *testing.T) {
 		initial, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, append([]byte(comment), initial...), 0o600))
-		require.NoError(t, RotateTokenKeys(filepath.Dir(path)))
+		require.NoError(t, RotateTokenKeys(filepath.Dir(path), true))
 		rotated, err := os.ReadFile(path)
 		require.NoError(t, err)
 		lines := strings.SplitAfter(string(initial), "\n")
-		require.Regexp(t, "^"+comment+lines[1]+`\w{8} [0-9a-f]{64}\n`+lines[0]+"$", string(rotated))
+		require.Regexp(t, "^"+comment+lines[1]+`\w{8} [0-9a-f]{64}\n`+lines[0]+"format 3\n$", string(rotated))
 
 		require.NoError(t, os.WriteFile(path, append([]byte("production keys\n"), initial...), 0o600))
-		require.ErrorContains(t, RotateTokenKeys(filepath.Dir(path)), "line 1 is not a key ID")
+		require.ErrorContains(t, RotateTokenKeys(filepath.Dir(path), true), "line 1 is not a key ID")
+	}
+}
+
+func TestUpgradeTokenKeysOnlyAppendsFormatLine(t *testing.T) {
+	keyLine := "key " + strings.Repeat("ab", MinTokenKeyBytes)
+	for content, expectedSuffix := range map[string]string{
+		keyLine: "\nformat 3\n", "\ufeff# production\r\n" + keyLine + "\r\n": "format 3\n", keyLine + "\r\nformat  3\r\n": "",
+	} {
+		path := filepath.Join(t.TempDir(), TokenKeysFile)
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		for range 2 {
+			require.NoError(t, UpgradeTokenKeys(filepath.Dir(path)))
+		}
+		upgraded, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, content+expectedSuffix, string(upgraded))
+		keys, _, err := ParseTokenKeys(string(upgraded))
+		require.NoError(t, err)
+		require.Len(t, keys, 1)
 	}
 }

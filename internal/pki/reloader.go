@@ -32,6 +32,9 @@ func (r *CertificateReloader) GetCertificate(*tls.ClientHelloInfo) (*tls.Certifi
 	return r.getCurrent(), nil
 }
 
+// GetExpiry returns when the current certificate expires.
+func (r *CertificateReloader) GetExpiry() time.Time { return r.getCurrent().Leaf.NotAfter }
+
 func (r *CertificateReloader) getCurrent() *tls.Certificate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -2,6 +2,8 @@
 package pki
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
@@ -33,7 +35,7 @@ const (
 	AuthorityCertificateFile = "ca.crt"
 	authorityKeyFile         = "ca.key"
 	clusterKeyFile           = "cluster.key"
-	// TokenKeysFile has one "KEY_ID HEX_KEY" line per HS256 key. The first line signs.
+	// TokenKeysFile has one "KEY_ID HEX_KEY" line per HS256 key, and then tokenKeysFormatLine. The first key signs.
 	TokenKeysFile = "token.keys"
 	// PublicCertificateName is the base name of the gateways' certificate for clients.
 	PublicCertificateName = "public"
@@ -96,7 +98,14 @@ func LoadAuthorities(directory string) (*x509.CertPool, error) {
 
 // GetCertificateExpiry returns when the role's current certificate expires.
 func (s *Secrets) GetCertificateExpiry() time.Time {
-	return s.certificate.getCurrent().Leaf.NotAfter
+	return s.certificate.GetExpiry()
+}
+
+// GetMetricsToken returns the bearer token for /metrics, which is equal on all nodes and permits nothing else.
+func (s *Secrets) GetMetricsToken() string {
+	mac := hmac.New(sha256.New, s.ClusterKey)
+	mac.Write([]byte("galemeet metrics token"))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // NewTLSConfig returns the mutual TLS configuration for either end of an internal connection.

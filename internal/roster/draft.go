@@ -122,6 +122,9 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	switch {
 	case request.ConnectionSequence < d.getConnectionSequence(participant):
 		return 0, errOlderConnection
+	case request.IsRevoked:
+		d.endSession(d.editRecord(participant.ID), ReasonRemoved)
+		return 0, nil
 	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil && request.Chat == nil):
 		return session.JoinVersion, nil
 	case request.ID == session.LastRequestID:

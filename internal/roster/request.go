@@ -28,6 +28,8 @@ type Request struct {
 	LeavesLobby bool
 	// LobbyVersion is the roster version whose lobby signaling.ActionAdmitAll admits.
 	LobbyVersion uint64
+	// IsRevoked ends the session of Origin with ReasonRemoved, and no later one of the participant.
+	IsRevoked bool
 	// OperatorID, if set, names a caller of the HTTP API, who needs no session.
 	OperatorID string
 	// OperatorLessonID, unless it is zero, is the only lesson to which that caller's request applies.

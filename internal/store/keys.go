@@ -42,11 +42,13 @@ const (
 	// owner gateway writes it with the roster. Placement follows it to account for
 	// joins that no load report includes yet.
 	MemberCountPrefix = "m/"
-	// RevocationPrefix holds one empty key per revoked API token, named by the token's ID, and TokenCutoffKey.
+	// RevocationPrefix holds one empty key per revoked token, named TOKEN_ID or MEETING_ID/TOKEN_ID, and TokenCutoffKey.
 	RevocationPrefix = "k/"
 
-	// TokenCutoffKey holds a Unix second as a decimal number. API tokens that were issued before it are revoked.
+	// TokenCutoffKey holds a Unix second as a decimal number. Tokens that were issued before it are revoked.
 	TokenCutoffKey = RevocationPrefix + "issued-before"
+	// MeetingTokenCutoffKey holds a value of TokenCutoffKey, a space, and the Unix second that replaces that value for meeting tokens.
+	MeetingTokenCutoffKey = RevocationPrefix + "meeting-issued-before"
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
 	// RestoreHoldKey has an empty value. The restore of a backup without nodes writes it, and the leader deletes it once all earlier leases have expired.

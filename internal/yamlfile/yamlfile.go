@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -14,8 +15,13 @@ import (
 // ErrEmpty means that the text has no YAML document.
 var ErrEmpty = errors.New("the file contains no YAML document")
 
+var fencePattern = regexp.MustCompile("(?m)^[\ufeff \t]*(```|~~~)")
+
 // ParseDocument returns the root node of the only document in text.
 func ParseDocument(text []byte) (*yaml.Node, error) {
+	if location := fencePattern.FindIndex(text); location != nil {
+		return nil, fmt.Errorf("line %d is a Markdown code fence; delete it", 1+bytes.Count(text[:location[0]], []byte("\n")))
+	}
 	parser := yaml.NewDecoder(bytes.NewReader(text))
 	var document, extraDocument yaml.Node
 	if err := parser.Decode(&document); errors.Is(err, io.EOF) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"strconv"
+	"path"
 	"strings"
 	"sync/atomic"
 
@@ -15,63 +15,147 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// RevokeToken makes every gateway refuse an API token, which tokenOrID is or names, and returns its ID.
-func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, tokenOrID string, loadKeyring func() (*auth.Keyring, error)) (string, error) {
-	tokenID, err := auth.ParseAPITokenID(tokenOrID, loadKeyring)
-	if err != nil {
-		return "", RejectInput(err)
+var (
+	errRevocationsUnknown = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway has not read the revoked tokens from the store yet"}
+	errRevoked            = &signaling.Error{Code: signaling.CodeInvalidToken, Message: "the token was revoked"}
+	errRevokedByRestore   = &signaling.Error{Code: signaling.CodeInvalidToken, Message: "a restore of the store has revoked the token, which was issued before it; issue a new one"}
+)
+
+// RevokeToken makes every gateway refuse token, and end its session. With token.MeetingID, only a token of that meeting is affected.
+func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, token auth.TokenReference) error {
+	change := newFleetChange("revoke_token", token.ID)
+	if token.MeetingID != "" {
+		if err := auth.ValidateID("meeting ID", token.MeetingID); err != nil {
+			return RejectInput(err)
+		}
+		change.MeetingID, change.ParticipantID = token.MeetingID, token.ParticipantID
 	}
-	if err := c.recordFleetChange(ctx, caller, "revoke_token", tokenID); err != nil {
-		return "", err
+	if err := c.RecordChanges(ctx, caller, change); err != nil {
+		return err
 	}
-	return tokenID, callStore(ctx, func(ctx context.Context) error {
-		return c.store.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-			_, err := member.Put(ctx, store.RevocationPrefix+tokenID, "")
-			return err
-		})
+	return callStore(ctx, func(ctx context.Context) error {
+		return writeInOrder(ctx, c.store, revocation{token.MeetingID, token.ID}.buildWrite())
 	})
 }
 
-// Revocations is a gateway's copy of the revocations of API tokens. It is safe for concurrent use.
+// revocation applies to any token with tokenID if meetingID is empty.
+type revocation struct{ meetingID, tokenID string }
+
+func (r revocation) buildWrite() clientv3.Op {
+	return clientv3.OpPut(store.RevocationPrefix+path.Join(r.meetingID, r.tokenID), "")
+}
+
+func writeInOrder(ctx context.Context, client *store.Client, writes ...clientv3.Op) error {
+	for _, write := range writes {
+		err := client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+			_, err := member.Do(ctx, write)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func parseRevocationKey(key string) revocation {
+	meetingPart, tokenID := path.Split(strings.TrimPrefix(key, store.RevocationPrefix))
+	return revocation{strings.TrimSuffix(meetingPart, "/"), tokenID}
+}
+
+// Revocations is a gateway's copy of the revocations of tokens. It is safe for concurrent use.
 type Revocations struct {
 	// current is nil until the store has been read.
 	current atomic.Pointer[revocationSet]
 }
 
 type revocationSet struct {
-	tokenIDs map[string]bool
+	isRevoked map[revocation]bool
 	// cutoffUnixSeconds is the value of store.TokenCutoffKey, or zero.
 	cutoffUnixSeconds int64
+	// replacedCutoff and replacementCutoff are the values of store.MeetingTokenCutoffKey.
+	replacedCutoff, replacementCutoff int64
+}
+
+func (s *revocationSet) getMeetingCutoff() int64 {
+	if s.cutoffUnixSeconds == s.replacedCutoff {
+		return s.replacementCutoff
+	}
+	return s.cutoffUnixSeconds
+}
+
+func (s *revocationSet) addEntry(entry store.Entry) (err error) {
+	switch entry.Key {
+	case store.TokenCutoffKey:
+		_, err = fmt.Sscan(string(entry.Value), &s.cutoffUnixSeconds)
+	case store.MeetingTokenCutoffKey:
+		_, err = fmt.Sscan(string(entry.Value), &s.replacedCutoff, &s.replacementCutoff)
+	default:
+		s.isRevoked[parseRevocationKey(entry.Key)] = true
+	}
+	return err
 }
 
 // Follow keeps the copy current until ctx ends. While the store is unavailable, the last copy applies.
 func (r *Revocations) Follow(ctx context.Context, client *store.Client) error {
-	return client.Follow(ctx, store.RevocationPrefix, func(update store.Update) (err error) {
-		next := &revocationSet{tokenIDs: map[string]bool{}}
-		if known := r.current.Load(); !update.IsSnapshot {
-			next.tokenIDs, next.cutoffUnixSeconds = maps.Clone(known.tokenIDs), known.cutoffUnixSeconds
+	return client.Follow(ctx, store.RevocationPrefix, func(update store.Update) error {
+		known, next := r.current.Load(), revocationSet{isRevoked: map[revocation]bool{}}
+		if !update.IsSnapshot {
+			next = *known
+			next.isRevoked = maps.Clone(known.isRevoked)
 		}
 		for _, entry := range update.Entries {
-			if entry.Key != store.TokenCutoffKey {
-				next.tokenIDs[strings.TrimPrefix(entry.Key, store.RevocationPrefix)] = true
-			} else if next.cutoffUnixSeconds, err = strconv.ParseInt(string(entry.Value), 10, 64); err != nil {
+			if err := next.addEntry(entry); err != nil {
 				return fmt.Errorf("store key %q: %w", entry.Key, err)
 			}
 		}
-		r.current.Store(next)
-		return nil
+		var writes []clientv3.Op
+		if update.IsSnapshot && known != nil {
+			writes = next.mergePrevious(known)
+		}
+		r.current.Store(&next)
+		return writeInOrder(ctx, client, writes...)
 	})
+}
+
+// mergePrevious adds what a restore has removed since previous, and returns the writes that store it again.
+// With the revocations complete, the restore's cutoff is not needed for meeting tokens, so links stay valid.
+func (s *revocationSet) mergePrevious(previous *revocationSet) (writes []clientv3.Op) {
+	for revoked := range previous.isRevoked {
+		if !s.isRevoked[revoked] {
+			s.isRevoked[revoked], writes = true, append(writes, revoked.buildWrite())
+		}
+	}
+	if s.getMeetingCutoff() != previous.getMeetingCutoff() && s.cutoffUnixSeconds != previous.cutoffUnixSeconds {
+		s.replacedCutoff, s.replacementCutoff = s.cutoffUnixSeconds, previous.getMeetingCutoff()
+		writes = append(writes, clientv3.OpPut(store.MeetingTokenCutoffKey, fmt.Sprint(s.replacedCutoff, s.replacementCutoff)))
+	}
+	return writes
 }
 
 // CheckToken returns an error if the token of caller is revoked, or if that is not known yet.
 func (r *Revocations) CheckToken(caller *auth.Caller) error {
 	switch current := r.current.Load(); {
 	case current == nil:
-		return &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway has not read the revoked tokens from the store yet"}
-	case current.tokenIDs[caller.TokenID]:
-		return &signaling.Error{Code: signaling.CodeInvalidToken, Message: "the token was revoked"}
+		return errRevocationsUnknown
+	case current.isRevoked[revocation{tokenID: caller.TokenID}]:
+		return errRevoked
 	case current.cutoffUnixSeconds != 0 && caller.IssuedAt.Unix() < current.cutoffUnixSeconds:
-		return &signaling.Error{Code: signaling.CodeInvalidToken, Message: "a restore of the store has revoked all earlier API tokens; issue a new one with galemeet token --api"}
+		return errRevokedByRestore
+	}
+	return nil
+}
+
+// CheckMeetingToken is CheckToken for a meeting token. The cutoff of a restore does not apply to
+// a token without the optional iat claim, because it would refuse all later tokens of that portal too.
+func (r *Revocations) CheckMeetingToken(claims *auth.Claims) *signaling.Error {
+	switch current := r.current.Load(); {
+	case current == nil:
+		return errRevocationsUnknown
+	case current.isRevoked[revocation{tokenID: claims.TokenID}] || current.isRevoked[revocation{claims.MeetingID, claims.TokenID}]:
+		return errRevoked
+	case !claims.IssuedAt.IsZero() && claims.IssuedAt.Unix() < current.getMeetingCutoff():
+		return errRevokedByRestore
 	}
 	return nil
 }

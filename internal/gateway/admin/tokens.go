@@ -53,6 +53,7 @@ type Participant struct {
 type IssuedToken struct {
 	Participant
 	Token     string    `json:"token"`
+	TokenID   string    `json:"token_id"`
 	ExpiresAt time.Time `json:"expires_at"`
 	Link      string    `json:"link,omitempty"`
 }
@@ -77,7 +78,7 @@ func (i TokenIssuer) IssueTokens(ctx context.Context, caller *auth.Caller, meeti
 		if err != nil {
 			return nil, rejectEntry("participants", index, len(participants), err)
 		}
-		indexesByID[participant.ID], tokens[index] = index, IssuedToken{Participant: participant, Token: token, ExpiresAt: claims.ExpiresAt}
+		indexesByID[participant.ID], tokens[index] = index, IssuedToken{Participant: participant, Token: token, TokenID: auth.GetTokenID(token), ExpiresAt: claims.ExpiresAt}
 		if i.PublicURL != "" {
 			tokens[index].Link = web.GetMeetingLink(i.PublicURL, token)
 		}

@@ -113,3 +113,13 @@ func TestRefuseInvalidQuery(t *testing.T) {
 		require.Contains(t, response.Body.String(), expectedMessage)
 	}
 }
+
+func TestRefuseNameWithInvalidUnicode(t *testing.T) {
+	server := startTestServer(t)
+	token := server.issueAPIToken(t, auth.Caller{ID: "portal", Scopes: []auth.Scope{auth.ScopeMeetings}})
+	for name, expectedMessage := range map[string]string{"M\xfcller": "not valid UTF-8", `A \ud83d`: "unpaired surrogate"} {
+		response := sendRequest(server, "POST /v1/tokens", token, `{"meeting_id":"m","participant_id":"p","name":"`+name+`"}`)
+		require.Equal(t, http.StatusBadRequest, response.Code)
+		require.Contains(t, response.Body.String(), expectedMessage)
+	}
+}

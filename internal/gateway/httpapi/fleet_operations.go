@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/auth"
 )
 
 func (h *handler) getStatus(request *apiRequest) (any, error) {
@@ -25,13 +24,6 @@ func (h *handler) setDrain(request *apiRequest) (any, error) {
 
 func (h *handler) readFleetAudit(request *apiRequest) (any, error) {
 	return servePage(request, "events", h.Admin.ReadFleetAudit)
-}
-
-func (h *handler) revokeToken(request *apiRequest) (any, error) {
-	tokenID, err := h.Admin.RevokeToken(request.Context(), request.caller, request.PathValue("token_id"), func() (*auth.Keyring, error) { return h.Keyring, nil })
-	// The path may hold the token itself, which must not be logged.
-	request.target = tokenID
-	return map[string]string{"token_id": tokenID}, err
 }
 
 func (h *handler) listBacklog(request *apiRequest) (any, error) {

@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"compress/gzip"
 	"encoding/json"
@@ -23,6 +24,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/jsonunicode"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 )
 
@@ -135,14 +137,11 @@ func (h *handler) runOperation(selected operation, writer http.ResponseWriter, h
 
 // decodeBody reads one JSON object of at most maxBytes into target. An unknown field is an error.
 func (r *apiRequest) decodeBody(target any, maxBytes int64) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBytes))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(target)
+	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxBytes))
 	if err == nil {
-		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
+		if err = decodeObject(body, target); err == nil {
 			return nil
 		}
-		err = errors.Join(errors.New("data follows the JSON object"), err)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return &signaling.Error{Code: signaling.CodeUnavailable, Message: fmt.Sprintf("the request body did not arrive within %v", bodyTimeout)}
@@ -152,6 +151,18 @@ func (r *apiRequest) decodeBody(target any, maxBytes int64) error {
 		err = fmt.Errorf("%s cannot be the JSON %.40s; see /v1/openapi.yaml", mismatch.Field, mismatch.Value)
 	}
 	return admin.RejectInput(fmt.Errorf("request body: %w", err))
+}
+
+func decodeObject(body []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	if err := cmp.Or(jsonunicode.Validate(body), decoder.Decode(target)); err != nil {
+		return err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.Join(errors.New("data follows the JSON object"), err)
+	}
+	return nil
 }
 
 func encodeResult(result any) (document, error) {

@@ -17,6 +17,8 @@ func (h *handler) listOperations() map[string]operation {
 		"POST /v1/tokens":                       {meetings, h.issueToken},
 		"POST /v1/meetings/{meeting_id}/tokens": {meetings, h.issueClassTokens},
 
+		"PUT /v1/meetings/{meeting_id}/revocations/{token_id}": {meetings, h.revokeToken},
+
 		"GET /v1/meetings":              {meetings, h.listMeetings},
 		"GET /v1/meetings/{meeting_id}": {meetings, h.describeMeeting},
 		"GET /v1/meetings/{meeting_id}/participants/{participant_id}": {meetings, h.describeParticipant},

@@ -81,7 +81,7 @@ func (m *Meeting) bindClient(s *session, client *Client) *signaling.Error {
 		}
 		m.closeClient(previous, reason)
 	}
-	s.client, client.session = client, s
+	s.client, s.lastClient, client.session = client, client, s
 	return nil
 }
 

@@ -189,6 +189,7 @@ func (m *Meeting) restoreState(state roster.State) {
 
 func (m *Meeting) tick() {
 	m.postAfter(tickInterval, m.tick)
+	m.enforceRevocations()
 	m.expireUnjoinedClients()
 	m.limiter.pruneBuckets(m.services.System.ReadWallClock())
 	if m.roster == nil {

@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/negotiation"
+	"github.com/galewood-learning/galemeet/internal/jsonunicode"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/system"
 )
@@ -58,7 +60,7 @@ func ParseMessageContext(ctx context.Context, payload []byte) (*Message, *signal
 	message := &Message{}
 	err := json.Unmarshal(payload, &message.ClientMessage)
 	if err == nil {
-		err = message.validate()
+		err = cmp.Or(jsonunicode.Validate(payload), message.validate())
 	}
 	if err != nil {
 		return message, &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}

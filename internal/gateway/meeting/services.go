@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -35,6 +36,8 @@ type Services struct {
 	// ReadClock returns monotonic time that includes pauses of the process.
 	ReadClock  func() time.Duration
 	ChatBudget *ChatBudget
+	// CheckRevocation, unless nil, is admin.Revocations.CheckMeetingToken.
+	CheckRevocation func(*auth.Claims) *signaling.Error
 	// IsZoneCutOff, unless nil, is membership.Membership.IsZoneCutOff.
 	IsZoneCutOff func() bool
 }

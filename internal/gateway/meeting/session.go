@@ -12,6 +12,8 @@ type sessionKey struct{ participantID, sessionID string }
 // committed exists only while it has a client.
 type session struct {
 	key sessionKey
+	// lastClient has the token of the session, also after a disconnection. It is nil until a client connects to this owner.
+	lastClient *Client
 	// index is zero until the admission starts. From then on the coordinator has a member with it.
 	index       uint32
 	isCommitted bool

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/node/nodetest"
+	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/storetest"
+)
+
+func TestRestoreDoesNotReviveMeetingToken(t *testing.T) {
+	client := storetest.StartMember(t).GetClient()
+	startFollower := func(revocations *Revocations) (stop func()) {
+		return nodetest.StartTask(t, func(ctx context.Context) error {
+			_ = revocations.Follow(ctx, client)
+			return nil
+		})
+	}
+	waitForResult := func(revocations *Revocations, claims auth.Claims, expected *signaling.Error) {
+		t.Helper()
+		require.Eventually(t, func() bool { return revocations.CheckMeetingToken(&claims) == expected }, time.Minute, time.Millisecond)
+	}
+	restoreEmptyBackup := func(cutoff string) {
+		require.NoError(t, writeInOrder(t.Context(), client, clientv3.OpDelete(store.RevocationPrefix, clientv3.WithPrefix()), clientv3.OpPut(store.TokenCutoffKey, cutoff)))
+	}
+	leaked := auth.Claims{MeetingID: "art", TokenID: "leaked", IssuedAt: time.Unix(100, 0)}
+	other := auth.Claims{MeetingID: "art", TokenID: "other", IssuedAt: time.Unix(100, 0)}
+	var surviving, restarted, afterTotalLoss Revocations
+	require.NoError(t, writeInOrder(t.Context(), client, revocation{"art", "leaked"}.buildWrite()))
+	stop := startFollower(&surviving)
+	waitForResult(&surviving, leaked, errRevoked)
+	stop()
+
+	restoreEmptyBackup("200")
+	stopRestarted := startFollower(&restarted)
+	waitForResult(&restarted, leaked, errRevokedByRestore)
+	waitForResult(&restarted, auth.Claims{IssuedAt: time.Unix(200, 0)}, nil)
+	stop = startFollower(&surviving)
+	waitForResult(&restarted, other, nil)
+	require.Equal(t, errRevoked, restarted.CheckMeetingToken(&leaked))
+	stop()
+	stopRestarted()
+
+	// A gateway that never knew the revocation keeps the first cutoff through a later restore.
+	restoreEmptyBackup("300")
+	stop = startFollower(&afterTotalLoss)
+	waitForResult(&afterTotalLoss, leaked, errRevokedByRestore)
+	stop()
+	restoreEmptyBackup("400")
+	var latest Revocations
+	startFollower(&afterTotalLoss)
+	startFollower(&latest)
+	waitForResult(&latest, auth.Claims{IssuedAt: time.Unix(350, 0)}, nil)
+	require.Equal(t, errRevokedByRestore, latest.CheckMeetingToken(&leaked))
+}

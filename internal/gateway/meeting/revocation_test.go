@@ -1,0 +1,49 @@
+package meeting
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+)
+
+func (c *fakeCluster) revokeToken(tokenID string) {
+	c.owner.queueTask(func() {
+		c.owner.services.CheckRevocation = func(claims *auth.Claims) *signaling.Error {
+			if claims.TokenID == tokenID {
+				return &signaling.Error{Code: signaling.CodeInvalidToken}
+			}
+			return nil
+		}
+	})
+	c.advance(2 * tickInterval)
+}
+
+func (c *fakeCluster) joinWithToken(participantID, tokenID string) *participant {
+	member := c.newParticipant(participantID, signaling.RoleTeacher)
+	member.claims.TokenID, member.join.SessionID = tokenID, tokenID
+	member.sendJoin()
+	return member
+}
+
+func TestRevocationEndsOnlySessionOfItsToken(t *testing.T) {
+	for _, isConnected := range []bool{true, false} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			c.joinWithToken("other", "valid")
+			target := c.joinWithToken("target", "leaked")
+			require.Equal(t, 2, c.owner.roster.GetMemberCount())
+			if !isConnected {
+				target.upstream.Detach()
+			}
+			c.revokeToken("leaked")
+			require.False(t, c.owner.roster.FindParticipant("target").IsMember())
+			require.Equal(t, isConnected, target.receive().findErrorCode() == signaling.CodeInvalidToken)
+
+			c.joinWithToken("target", "reissued")
+			c.advance(2 * tickInterval)
+			require.Equal(t, 2, c.owner.roster.GetMemberCount())
+		})
+	}
+}
