@@ -6,6 +6,6 @@
 
 **Cause.** By reading: the mirror holds encoded records, so a new term decodes, sorts and indexes every schedule before it serves (`decodeState`, `newScheduleBook`).
 
-**Fix.** Open, and not attempted for lack of time. Every replica would have to keep a decoded, sorted index in its mirror, which a term takes over without copying. A term cannot serve before it has the schedules, because a join needs its lesson's bans.
+**Fix.** Every replica decodes and indexes a schedule when it is replicated, and a term takes a copy-on-write clone of that index. [The lesson resource](lesson-resource.md) has the figures.
 
-**Test.** `TestTermStartDoesNotProcessEverySchedule`, expected to fail. It counts the allocations of a term's start instead of its time.
+**Test.** `TestTermStartDoesNotProcessEverySchedule` counts the allocations of a term's start. `BenchmarkTimetable` times the failover.

@@ -64,14 +64,19 @@ func normalizeColumnName(cell string) string {
 	return strings.Join(strings.Fields(strings.ToLower(strings.ReplaceAll(cell, "-", " "))), "_")
 }
 
-// parseClassListHeader refuses an unknown column, because a misspelled role would make every teacher a student.
+// parseClassListHeader refuses an unknown column while a known one is absent, because a misspelled role would make every teacher a student.
 func parseClassListHeader(cells []string) (columns []string, err error) {
 	for _, cell := range cells {
-		column := normalizeColumnName(cell)
-		if column != "" && (!slices.Contains(classListColumns, column) || slices.Contains(columns, column)) {
-			return nil, fmt.Errorf("column %.40q is unknown or repeated; expected a header row with participant_id, and optionally name and role", cell)
+		columns = append(columns, normalizeColumnName(cell))
+	}
+	isIncomplete := slices.ContainsFunc(classListColumns, func(column string) bool { return !slices.Contains(columns, column) })
+	for index, column := range columns {
+		switch isKnown := slices.Contains(classListColumns, column); {
+		case isKnown && slices.Index(columns, column) < index:
+			return nil, fmt.Errorf("column %s is repeated", column)
+		case !isKnown && column != "" && isIncomplete:
+			return nil, fmt.Errorf("column %.40q is unknown; expected a header row with participant_id, name and role, which are all required beside other columns", cells[index])
 		}
-		columns = append(columns, column)
 	}
 	if !slices.Contains(columns, "participant_id") {
 		return nil, errors.New("the header row has no column participant_id")

@@ -12,7 +12,7 @@ func TestClassListReadsAsSpreadsheetsSaveIt(t *testing.T) {
 	for _, content := range []string{
 		"participant_id,name,role\nt1,\"Ørsted, H\",teacher\n007,Łukasz\n",
 		"\ufeffParticipant ID;Name;Role;\r\n;;;\r\nt1; Ørsted, H ;Teacher;\r\n007;Łukasz;;\r\n",
-		"\nrole\tname\tparticipant_id\nteacher\tØrsted, H\tt1\n\tŁukasz\t007",
+		"\nrole\tname\tparticipant_id\tremarks\nteacher\tØrsted, H\tt1\tnew\n\tŁukasz\t007",
 	} {
 		participants, err := ParseClassList([]byte(content))
 		require.NoError(t, err, content)
