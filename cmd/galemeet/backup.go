@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewood-learning/galemeet/internal/store/gate"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
 
 func init() {
@@ -24,22 +27,28 @@ func newBackupCommand() *cobra.Command {
 	}
 	configPath := addConfigFlag(command)
 	dataDirectory := command.Flags().String("data-directory", "", "read a stopped global controller's disk instead, which may lack the last writes")
+	skipsVerification := command.Flags().Bool("skip-verification", false, "with --data-directory, save a corrupt database as it is; for when no intact copy is left")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *dataDirectory != "" {
-			return gate.WriteOfflineBackup(slog.Default(), *dataDirectory, arguments[0])
+			options := recovery.OfflineBackupOptions{DataDirectory: *dataDirectory, BackupPath: arguments[0], SkipsVerification: *skipsVerification}
+			return recovery.WriteOfflineBackup(command.Context(), slog.Default(), options)
+		} else if *skipsVerification {
+			return errors.New("--skip-verification needs --data-directory")
 		}
 		environment, err := openOperatorEnvironment(*configPath)
 		if err != nil {
 			return err
 		}
 		defer environment.Close()
-		return gate.WriteBackup(command.Context(), environment, arguments[0])
+		return recovery.WriteBackup(command.Context(), environment, arguments[0], func(path string) error {
+			return database.WriteSnapshot(command.Context(), environment.Config, path)
+		})
 	}
 	return command
 }
 
 func newRestoreCommand() *cobra.Command {
-	var options gate.RestoreOptions
+	var options recovery.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore FILE --name NAME --data-directory DIRECTORY",
 		Short: "Replace the store with a backup",
@@ -65,7 +74,8 @@ func newRestoreCommand() *cobra.Command {
 		}
 		defer environment.Close()
 		options.BackupPath = arguments[0]
-		generation, err := gate.Restore(command.Context(), environment, options)
+		options.RestoreAttachment = func(snapshot io.Reader) error { return database.RestoreSnapshot(environment.Config, snapshot) }
+		generation, err := recovery.Restore(command.Context(), environment, options)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galewood-learning/galemeet/internal/store/gate"
+	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
 
 func init() { registerCommand(newBootstrapCommand) }
@@ -30,7 +30,7 @@ func newBootstrapCommand() *cobra.Command {
 		defer environment.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		isCreated, err := gate.Bootstrap(ctx, environment)
+		isCreated, err := recovery.Bootstrap(ctx, environment)
 		if err != nil {
 			return err
 		}

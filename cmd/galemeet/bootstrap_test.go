@@ -18,7 +18,7 @@ import (
 func TestOnlyBootstrapCommandCreatesStore(t *testing.T) {
 	binary, cluster := clustertest.BuildBinary(t), nodetest.NewCluster(t, 3, "north")
 	t.Setenv("GALEMEET_CONFIG", filepath.Join(cluster.Directory, config.FileName))
-	// Each call has empty disks, and the flag of an old unit file. It returns once every controller refuses to start a store.
+	// Each call has empty disks. It returns once every controller refuses to start a store.
 	startControllers := func() (stop func()) {
 		directory := t.TempDir()
 		logPath := filepath.Join(directory, "log")
@@ -33,7 +33,7 @@ func TestOnlyBootstrapCommandCreatesStore(t *testing.T) {
 		}
 		t.Cleanup(stop)
 		for _, controller := range cluster.GlobalControllers {
-			process := exec.CommandContext(t.Context(), binary, "global-controller", "--name", controller.Name, "--bootstrap", "--data-directory", filepath.Join(directory, controller.Name))
+			process := exec.CommandContext(t.Context(), binary, "global-controller", "--name", controller.Name, "--data-directory", filepath.Join(directory, controller.Name))
 			process.Stderr = log
 			require.NoError(t, process.Start())
 			processes = append(processes, process)
@@ -44,6 +44,9 @@ func TestOnlyBootstrapCommandCreatesStore(t *testing.T) {
 		}, time.Minute, 50*time.Millisecond)
 		return stop
 	}
+	refusal, err := exec.CommandContext(t.Context(), binary, "global-controller", "--name", "global-0", "--bootstrap", "--data-directory", t.TempDir()).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(refusal), "remove --bootstrap")
 	stop := startControllers()
 	for _, expectedOutput := range []string{"Created an empty store", "already has a store"} {
 		output, err := executeCommand(t, "bootstrap")

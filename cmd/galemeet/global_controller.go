@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -18,8 +19,10 @@ func newGlobalControllerCommand() *cobra.Command {
 		func(ctx context.Context, environment *node.Environment) error {
 			// A local cluster passes the flag to the first start only. A unit file passes it to every start.
 			if options.Bootstrap && environment.StatusOutput == nil {
-				options.Bootstrap = false
-				environment.Logger.Warn("--bootstrap has no effect; galemeet bootstrap creates the store of a new cluster")
+				return errors.New("remove --bootstrap; galemeet bootstrap creates the store of a new cluster")
+			}
+			if err := exemptStorePeersFromProxy(environment.Config); err != nil {
+				return err
 			}
 			prepareGlobalControllerHeap()
 			return globalcontroller.Run(ctx, environment, options)

@@ -28,9 +28,10 @@ type Committee struct {
 	Hosts map[string]string
 }
 
-// isSeatedHost reports whether the witness with name runs at host. A committee of an earlier release has no Hosts.
+// isSeatedHost reports whether the witness with name runs at host.
 func (c Committee) isSeatedHost(name string, host netip.Addr) bool {
-	return len(c.Hosts) == 0 || c.Hosts[name] == host.String()
+	storedHost, _ := netip.ParseAddr(c.Hosts[name]) // An absent host equals no node's.
+	return storedHost == host
 }
 
 // CommitteeChange is a write to the stored committees.

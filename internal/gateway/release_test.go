@@ -1,146 +1,192 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
+	"crypto/sha256"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.yaml.in/yaml/v3"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/config"
-	"github.com/galewood-learning/galemeet/internal/events"
-	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
 
-// releaseState is what the commands and the webhook show of the first release's school day.
-type releaseState struct {
-	Roster     *signaling.RosterSnapshot
-	Attendance []admin.Attendance
-	Audit      string
-	Schedules  string
-	Events     map[string]events.Event
-}
+const (
+	// The two IDs have equal lengths, so that one can replace the other in a record.
+	endedMeetingID, archivedMeetingID = "drama", "opera"
+	admittedStudent                   = `{"meeting_id":"math","participant_id":"admitted"}`
+	// schoolDayEventCount is the webhook's backlog after runSchoolDay: 6 joins, 3 leaves and 4 moderation actions.
+	schoolDayEventCount = 13
+)
 
-// releaseCluster has a webhook whose receiver records the events in refused and fails, until isReceiverUp.
-type releaseCluster struct {
-	*testCluster
-	refused      *webhookReceiver
-	isReceiverUp atomic.Bool
-}
-
-func startReleaseCluster(t *testing.T, binary string, forwarderCount int, leaseSettings map[string]any) *releaseCluster {
-	c := &releaseCluster{
-		testCluster: &testCluster{binary: binary, receiver: &webhookReceiver{events: map[string]events.Event{}}},
-		refused:     &webhookReceiver{events: map[string]events.Event{}},
+// runSchoolDay leaves a scheduled and an unscheduled lesson running, an ended and an archived one, and future ones.
+func (c *releaseCluster) runSchoolDay(t *testing.T, isFirstRelease bool) releaseState {
+	require.NoError(t, c.addMember(t, 0, `{"meeting_id":"`+endedMeetingID+`","participant_id":"alone"}`).Leave(t.Context()))
+	c.addEarlierLesson(t, isFirstRelease)
+	for meetingID, timeUntilStart := range map[string]time.Duration{"math": 0, "assembly": 90 * time.Minute, "play": 90 * time.Minute} {
+		c.runCommand(t, "meeting", "schedule", meetingID, "--start", time.Now().Add(timeUntilStart).UTC().Format(time.RFC3339), "--size", "9", "--zone", "north")
 	}
-	receiverServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if c.isReceiverUp.Load() {
-			c.receiver.ServeHTTP(writer, request)
-			return
-		}
-		c.refused.ServeHTTP(httptest.NewRecorder(), request)
-		writer.WriteHeader(http.StatusServiceUnavailable)
-	}))
-	t.Cleanup(receiverServer.Close)
-	secretPath := filepath.Join(t.TempDir(), "webhook.secret")
-	require.NoError(t, os.WriteFile(secretPath, []byte(webhookSecret), 0o600))
-	c.Cluster = clustertest.Start(t, localcluster.Options{
-		Binary: binary, Zones: []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 1}},
-		WriteClusterFile: func(cluster *config.Cluster, path string) error {
-			content, err := yaml.Marshal(map[string]any{
-				"global_controllers": cluster.GlobalControllers, "zones": cluster.Zones, "lease": leaseSettings,
-				"gateway": map[string]any{"member_timeout": "10m", "webhook_url": receiverServer.URL, "webhook_secret_file": secretPath},
-			})
-			return errors.Join(err, os.WriteFile(path, content, 0o600))
-		},
-	})
-	c.httpClient = newHTTPClient(c.Cluster)
-	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal"))
-	return c
-}
-
-// readState omits the roster's version and the lesson IDs, which an upgrade changes.
-func (c *releaseCluster) readState(t *testing.T, receiver *webhookReceiver) releaseState {
-	require.Eventually(t, func() bool { return len(receiver.copyEvents()) >= 10 }, 2*stepTimeout, pollInterval)
-	state := releaseState{
-		Roster: c.describeMeeting(t, "math").Roster, Events: receiver.copyEvents(),
-		Audit: c.runCommand(t, "meeting", "audit", "math", "--json"), Schedules: c.runCommand(t, "meeting", "schedules", "--json"),
+	teacher := c.addMember(t, 0, `{"meeting_id":"math","participant_id":"teacher","role":"teacher","name":"Müller"}`)
+	student := c.addMember(t, 0, `{"meeting_id":"math","participant_id":"stays"}`)
+	require.NoError(t, student.Change(t.Context(), signaling.Change{Hand: new(true)}))
+	require.NoError(t, c.addMember(t, 0, `{"meeting_id":"math","participant_id":"leaves"}`).Leave(t.Context()))
+	c.addMember(t, 0, `{"meeting_id":"tutoring","participant_id":"tutor","role":"teacher"}`)
+	c.addMember(t, 0, bannedStudent)
+	require.NoError(t, teacher.Moderate(t.Context(), signaling.Moderate{Action: signaling.ActionBan, ParticipantID: "banned"}))
+	for _, action := range [][]string{{"mute_all"}, {"enable_lobby"}, {"admit", "admitted"}} {
+		c.runCommand(t, append([]string{"meeting", "moderate", "math"}, action...)...)
 	}
-	state.Roster.Version = 0
-	for _, meetingID := range []string{"math", "art"} {
-		var sessions []admin.Attendance
-		require.NoError(t, json.Unmarshal([]byte(c.runCommand(t, "meeting", "attendance", meetingID, "--json")), &sessions))
-		for _, session := range sessions {
-			session.LessonID = 0
-			state.Attendance = append(state.Attendance, session)
-		}
+	state := c.readState(t)
+	require.Len(t, state.Attendance, 4)
+	if !isFirstRelease {
+		state.ChatText = "Größer als 7?"
+		require.NoError(t, student.SendChat(t.Context(), state.ChatText))
+		c.waitForKey(t, store.CommitteePrefix)
 	}
-	require.Len(t, state.Attendance, 5)
+	require.Eventually(t, func() bool { return len(c.refused.copyEvents()) > 0 }, 2*stepTimeout, pollInterval)
+	state.Events = c.refused.copyEvents()
 	return state
 }
 
-func (c *releaseCluster) startAll(t *testing.T) {
+// applyOperation bypasses store.Client's reads, which refuse an earlier format.
+func (c *releaseCluster) applyOperation(t *testing.T, operation clientv3.Op) (response clientv3.OpResponse) {
+	secrets, err := pki.Load(c.SecretsDirectory, pki.RoleOperator)
+	require.NoError(t, err)
+	storeClient, err := store.NewClient(store.ClientOptions{Addresses: []string{c.Config.GlobalControllers[0].StoreClientAddress}, TLS: secrets.NewTLSConfig()})
+	require.NoError(t, err)
+	defer storeClient.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
-	for _, process := range c.Processes {
-		process.SetBinary(c.binary)
-		require.NoError(t, process.Start())
+	require.NoError(t, storeClient.Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) (err error) {
+		response, err = etcd.Do(ctx, operation)
+		return err
+	}))
+	return response
+}
+
+func (c *releaseCluster) waitForKey(t *testing.T, prefix string) {
+	require.Eventually(t, func() bool { return c.applyOperation(t, clientv3.OpGet(prefix, clientv3.WithPrefix())).Get().Count > 0 },
+		2*stepTimeout, pollInterval, "no key has the prefix %q", prefix)
+}
+
+// addEarlierLesson copies the logged events of endedMeetingID to archivedMeetingID, three hours earlier, and lets the release archive them.
+func (c *releaseCluster) addEarlierLesson(t *testing.T, isFirstRelease bool) {
+	convert := func(content []byte) []byte {
+		return shiftTimes(bytes.ReplaceAll(content, []byte(endedMeetingID), []byte(archivedMeetingID)), time.Now(), -3*time.Hour)
 	}
-	for _, process := range c.Processes {
-		require.NoError(t, process.WaitUntilReady(ctx))
+	for _, pair := range c.applyOperation(t, clientv3.OpGet("e/", clientv3.WithPrefix())).Get().Kvs {
+		c.applyOperation(t, clientv3.OpPut(string(convert(pair.Key)), string(convertFormat2Value(t, pair, convert))))
+	}
+	if !isFirstRelease {
+		// A gateway archives at its start.
+		localcluster.KillAll(c.SelectRole(pki.RoleGateway))
+		c.startAll(t)
+		c.waitForKey(t, "a/")
 	}
 }
 
-const bannedStudent = `{"meeting_id":"math","participant_id":"banned"}`
+// A release runs a school day while its webhook's receiver is down, and then every process is killed.
+func TestUpgradeFromRelease(t *testing.T) {
+	t.Parallel()
+	for index, release := range clustertest.Releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			releaseBinary, isFirstRelease := clustertest.BuildRelease(t, release), index == 0
+			c := startReleaseCluster(t, releaseBinary, isFirstRelease)
+			revokedToken := strings.TrimSpace(c.runCommand(t, "token", "--api", "portal"))
+			if c.apiToken = revokedToken; !isFirstRelease {
+				c.runCommand(t, "token", "revoke", revokedToken)
+				c.issueMeetingsToken(t)
+			}
+			expected := c.runSchoolDay(t, isFirstRelease)
+			if *updatesFixtures {
+				c.writeFixture(t, release, expected)
+			}
 
-// The first release runs a school day while its webhook's receiver is down, and then every process is killed.
-func TestOpenStoreOfFirstRelease(t *testing.T) {
-	c := startReleaseCluster(t, clustertest.BuildFirstRelease(t), 1, map[string]any{"node_duration": "1500ms"})
-	c.addMember(t, 0, `{"meeting_id":"math","participant_id":"teacher","role":"teacher","name":"Müller"}`)
-	require.NoError(t, c.addMember(t, 0, `{"meeting_id":"math","participant_id":"stays"}`).Change(t.Context(), signaling.Change{Hand: new(true)}))
-	require.NoError(t, c.addMember(t, 0, `{"meeting_id":"math","participant_id":"leaves"}`).Leave(t.Context()))
-	require.NoError(t, c.addMember(t, 0, `{"meeting_id":"art","participant_id":"alone"}`).Leave(t.Context()))
-	c.addMember(t, 0, `{"meeting_id":"math","participant_id":"banned"}`)
-	c.runCommand(t, "meeting", "moderate", "math", "ban", "banned")
-	c.runCommand(t, "meeting", "moderate", "math", "disable_chat")
-	startTime := time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
-	for _, meetingID := range []string{"assembly", "play"} {
-		c.runCommand(t, "meeting", "schedule", meetingID, "--start", startTime, "--size", "90", "--zone", "north")
+			localcluster.KillAll(c.Processes)
+			releaseSecrets := t.TempDir()
+			require.NoError(t, os.CopyFS(releaseSecrets, os.DirFS(c.SecretsDirectory)))
+			c.binary = clustertest.BuildBinary(t)
+			c.requireState(t, expected)
+			if c.apiToken = revokedToken; !isFirstRelease {
+				c.callAPI(t, http.StatusUnauthorized, http.MethodGet, "/v1/schedules", "")
+			}
+
+			localcluster.KillAll(c.Processes)
+			require.NoError(t, os.Rename(filepath.Join(releaseSecrets, pki.TokenKeysFile), filepath.Join(c.SecretsDirectory, pki.TokenKeysFile)))
+			c.requireRefusal(t, releaseBinary)
+			c.requireRollback(t, releaseBinary, isFirstRelease, expected)
+		})
 	}
-	expected := c.readState(t, c.refused)
-	if *updatesFixture {
-		c.writeFixture(t, fixturePath, expected)
+}
+
+// hashStoreFiles returns the SHA-256 of each log segment and database of the global controllers, by path.
+func (c *releaseCluster) hashStoreFiles(t *testing.T) map[string][sha256.Size]byte {
+	hashes := map[string][sha256.Size]byte{}
+	for _, controller := range c.SelectRole(pki.RoleGlobalController) {
+		for name, content := range readStoreFiles(t, controller.DataDirectory) {
+			hashes[filepath.Join(controller.Name, name)] = sha256.Sum256(content)
+		}
 	}
+	return hashes
+}
 
-	localcluster.KillAll(c.Processes)
-	c.binary = clustertest.BuildBinary(t)
-	c.isReceiverUp.Store(true)
+// requireRefusal expects that releaseBinary neither starts on the stopped, migrated store nor changes it, and restores no new backup.
+func (c *releaseCluster) requireRefusal(t *testing.T, releaseBinary string) {
+	expected, controllers := c.hashStoreFiles(t), c.SelectRole(pki.RoleGlobalController)
+	for _, controller := range controllers {
+		controller.SetBinary(releaseBinary)
+		require.NoError(t, errors.Join(os.Truncate(controller.LogPath, 0), controller.Start()))
+	}
+	refusal := regexp.MustCompile(`store member cannot start yet.*(it has cluster ID|cannot be read or used)`)
+	for _, controller := range controllers {
+		require.Eventually(t, func() bool { return refusal.MatchString(controller.ReadLogTail()) }, stepTimeout, pollInterval)
+		require.False(t, controller.GetStatus().Ready)
+	}
+	localcluster.KillAll(controllers)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.runCommand(t, "backup", backupPath, "--data-directory", controllers[0].DataDirectory)
+	output, err := exec.CommandContext(t.Context(), releaseBinary, "restore", backupPath, "--config", c.ConfigPath,
+		"--name", controllers[0].Name, "--data-directory", controllers[0].DataDirectory).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "file does not start with")
+	require.Equal(t, expected, c.hashStoreFiles(t))
+}
+
+// requireRollback follows the manual's steps.
+func (c *releaseCluster) requireRollback(t *testing.T, releaseBinary string, isFirstRelease bool, expected releaseState) {
+	var backupPaths []string
+	for _, controller := range c.SelectRole(pki.RoleGlobalController) {
+		paths, err := filepath.Glob(filepath.Join(controller.DataDirectory, recovery.UpgradeBackupName))
+		require.NoError(t, errors.Join(err, os.RemoveAll(filepath.Join(controller.DataDirectory, "member"))))
+		backupPaths = append(backupPaths, paths...)
+	}
+	require.Len(t, backupPaths, 1)
+	c.binary = releaseBinary
+	c.restoreBackup(t, backupPaths[0])
 	c.startAll(t)
-	require.Equal(t, expected, c.readState(t, c.receiver))
-
-	c.callAPI(t, http.StatusForbidden, http.MethodPost, "/v1/tokens", bannedStudent)
-	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal", "--scope", "meetings"))
-	_, err := c.joinMeeting(t, 0, stepTimeout, bannedStudent)
-	require.ErrorContains(t, err, string(signaling.CodeBanned))
-
-	// A new leader reads the schedules again, which shows that the right keys were written.
-	c.runCommand(t, "meeting", "unschedule", "play")
-	c.runCommand(t, "meeting", "schedule", "assembly", "--start", startTime, "--size", "91", "--zone", "north")
-	localcluster.KillAll(c.SelectRole(pki.RoleGlobalController))
-	c.startAll(t)
-	require.JSONEq(t, `{"schedules":[{"meeting_id":"assembly","lesson_id":`+formatUnixMs(t, startTime)+`,"start_time":"`+startTime+`","declared_size":91,"zone":"north"}]}`,
-		c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/schedules", ""))
+	if c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal")); !isFirstRelease {
+		c.issueMeetingsToken(t)
+	}
+	expected.Events, expected.ChatText = nil, ""
+	actual := c.readState(t)
+	if versions := regexp.MustCompile(`\d{13}`); isFirstRelease {
+		// That release derives an event's ID from the current generation, which a restore raises.
+		expected.Audit, actual.Audit = versions.ReplaceAllString(expected.Audit, ""), versions.ReplaceAllString(actual.Audit, "")
+	}
+	require.Equal(t, expected, actual)
 }

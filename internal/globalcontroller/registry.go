@@ -91,7 +91,7 @@ func (r *registry) CommitFence(ctx context.Context, fence failover.Fence) (failo
 		operations = append(operations, clientv3.OpDelete(getCommitteeKey(id)))
 	}
 	if committee := fence.Committee; committee != nil {
-		value, err := encodeCommittee(&clusterpb.CommitteeRecord{Id: committee.ID, Names: committee.Names, Hosts: committee.Hosts})
+		value, err := store.EncodeRecord(&clusterpb.CommitteeRecord{Id: committee.ID, Names: committee.Names, Hosts: committee.Hosts})
 		if err != nil {
 			return failover.Snapshot{}, err
 		}

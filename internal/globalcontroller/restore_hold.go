@@ -2,7 +2,6 @@ package globalcontroller
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -32,13 +31,6 @@ type restoreHold struct {
 	// permitsEndAt covers the leases from witnesses whose committee was stored after the backup.
 	permitsEndAt  time.Duration
 	nextWarningAt time.Duration
-}
-
-// isRestorePending reports whether no leader has served assignments since the last restore.
-func isRestorePending(entries map[string]store.Entry, assignments []*clusterpb.Assignment) bool {
-	marker, isMarked := entries[store.RestoreHoldKey]
-	// A leader of an earlier release leaves the key in place.
-	return isMarked && !slices.ContainsFunc(assignments, func(assignment *clusterpb.Assignment) bool { return assignment.Epoch > marker.Version })
 }
 
 // newRestoreHold returns nil if all nodes belong to generation, unless isPending.

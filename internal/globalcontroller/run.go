@@ -18,7 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/provision"
 	"github.com/galewood-learning/galemeet/internal/store"
-	"github.com/galewood-learning/galemeet/internal/store/gate"
+	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
 
 const (
@@ -90,21 +90,21 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	if options.Bootstrap {
 		memberOptions.Mode = store.StartModeBootstrap
 	}
-	storeGate, err := gate.New(r.environment, memberOptions)
+	storeManager, err := recovery.New(r.environment, memberOptions)
 	if err != nil {
 		return err
 	}
 	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
 	clusterpb.RegisterWitnessDirectoryServer(server, witnessDirectory{replica: r})
-	storeGate.Register(server)
+	storeManager.Register(server)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(listener) })
 	tasks.Go(func() error {
-		defer storeGate.Close()
+		defer storeManager.Close()
 		defer server.Stop() // It ends the exports, which would keep the database open.
-		member, err := storeGate.StartMember(ctx)
+		member, err := storeManager.StartMember(ctx)
 		if err != nil {
 			return err
 		}

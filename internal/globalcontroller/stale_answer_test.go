@@ -133,26 +133,3 @@ func TestDelayedWriteDoesNotOvertakeLaterWrite(t *testing.T) {
 	require.NoError(t, writers.Wait(), "concurrent writes to one meeting")
 	require.Len(t, o.readEntries(store.SchedulePrefix), expectedCount)
 }
-
-// The first version decodes every key of store.MembershipPrefix that is no fence as a NodeRecord, and requires its node.
-func TestFirstVersionCanDecodeStoredCommittees(t *testing.T) {
-	o := startOperator(t)
-	previous := &clusterpb.CommitteeRecord{Id: 7, Names: []string{"a", "b", "c"}}
-	o.writeAsSuccessor(store.CommitteePrefix+"7", previous)
-	// The next term supersedes the committee, because its witnesses do not exist.
-	require.Eventually(t, func() bool {
-		_, _ = o.leader.GetStatus(t.Context(), &clusterpb.GetStatusRequest{})
-		return len(o.readEntries(store.CommitteePrefix)) == 2
-	}, testTimeout, pollInterval)
-	namesByID := map[uint64][]string{}
-	for _, entry := range o.readEntries(store.CommitteePrefix) {
-		var nodeRecord clusterpb.NodeRecord
-		require.NoError(t, proto.Unmarshal(entry.Value[1:], &nodeRecord))
-		require.NotNil(t, nodeRecord.Node, entry.Key)
-		require.Empty(t, nodeRecord.Node.Zone)
-		var committee clusterpb.CommitteeRecord
-		require.NoError(t, proto.Unmarshal(entry.Value[1:], &committee))
-		namesByID[committee.Id] = committee.Names
-	}
-	require.Equal(t, previous.Names, namesByID[previous.Id])
-}

@@ -120,9 +120,6 @@ func (t *term) start() error {
 		return fmt.Errorf("write the leader key: %w", err)
 	}
 	t.epoch, t.guards = result.Version, store.GuardVersion(store.LeaderKey, result.Version)
-	if err := (*registry)(t).migrateCommittees(); err != nil {
-		return fmt.Errorf("rewrite the committees: %w", err)
-	}
 	t.events.add(&clusterpb.ClusterEvent{Kind: eventLeaderElected, Subject: environment.Name})
 	t.driver = failover.NewDriver(environment, (*registry)(t), failover.Callbacks{
 		OnUnavailable: func(incarnations map[uint64]bool) {
@@ -161,11 +158,8 @@ func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[stri
 		return nil, fmt.Errorf("%w: %w", errUnreadableRecords, err)
 	}
 	state.Attendance, t.nodeKeys = attendance, nodeKeys
-	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes,
-		isRestorePending(entries, state.Assignments)))
-	if _, isMarked := entries[store.RestoreHoldKey]; isMarked && t.restoreHold.Load() == nil {
-		t.tasks.Go(t.deleteRestoreHoldKey)
-	}
+	_, isRestorePending := entries[store.RestoreHoldKey]
+	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes, isRestorePending))
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	state.WallTime = time.Now()
 	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.Config, random, state)

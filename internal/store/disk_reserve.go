@@ -25,6 +25,8 @@ const (
 	logSpaceBytes = 160 << 20
 	// minHeadroomBytes must stay free beside a new reserve: one log segment and one step of the database's growth.
 	minHeadroomBytes = logSpaceBytes / 2
+	// ExpectedLogSegmentCount holds the write-ahead log between two of etcd's snapshots, which are 10,000 entries apart, at 32 KB an entry.
+	ExpectedLogSegmentCount = 5
 	// growthPollInterval is the interval at which etcd commits to the database file.
 	growthPollInterval = 100 * time.Millisecond
 )
@@ -48,6 +50,14 @@ func HasRoomForCopy(dataDirectory string, databaseBytes int64) bool {
 	return err != nil || freeBytes > databaseBytes+logSpaceBytes
 }
 
+// HasRoomForWrites reports whether the database file at path can grow by the result of requests of requestBytes.
+func HasRoomForWrites(path string, requestBytes int64) bool {
+	// A page can be half empty, and a transaction copies the pages that it changes.
+	const amplification, minGrowthBytes = 3, 1 << 20
+	freeBytes, err := readFreeDiskBytes(path)
+	return err != nil || freeBytes > amplification*requestBytes+minGrowthBytes
+}
+
 // GetFreeDiskBytes returns the available space of the data directory's file system, including the reserve.
 func (m *Member) GetFreeDiskBytes() (int64, error) {
 	freeBytes, err := readFreeDiskBytes(m.dataDirectory)
@@ -67,15 +77,15 @@ func (m *Member) getReserveBytes() int64 {
 func (m *Member) followDatabaseGrowth(ctx context.Context) {
 	for clock.Sleep(ctx, growthPollInterval) {
 		totalBytes, _ := m.GetSize()
-		if heldBytes := m.getReserveBytes(); heldBytes > 0 && (heldBytes < totalBytes+logSpaceBytes || m.isReceivingSnapshot()) {
+		if heldBytes := m.getReserveBytes(); heldBytes > 0 && (heldBytes < totalBytes+logSpaceBytes || m.isTransferringSnapshot()) {
 			_ = m.HoldDiskReserve() // The next maintenance pass logs an error that persists.
 		}
 	}
 }
 
-// isReceivingSnapshot reports whether etcd has the temporary file into which it receives the leader's database.
-// If that does not fit, etcd neither exits nor catches up.
-func (m *Member) isReceivingSnapshot() bool {
+// isTransferringSnapshot reports whether the member has the temporary file of a Raft snapshot that it receives or sends.
+// If that does not fit, the receiver neither exits nor catches up.
+func (m *Member) isTransferringSnapshot() bool {
 	names, _ := fs.Glob(os.DirFS(m.etcd.Server.Cfg.SnapDir()), "tmp*") // The pattern is valid.
 	return len(names) > 0
 }
@@ -86,16 +96,15 @@ func (m *Member) computeHeadroomBytes() int64 {
 	if fileutil.Exist(filepath.Join(m.dataDirectory, releasedFileName)) {
 		return minHeadroomBytes
 	}
-	config := &m.etcd.Server.Cfg
-	names, _ := fs.Glob(os.DirFS(config.WALDir()), "*.wal") // The pattern is valid.
-	// minHeadroomBytes covers the segment beyond MaxWALFiles that exists until etcd's next purge.
-	return minHeadroomBytes + max(0, int64(config.MaxWALFiles)-int64(len(names)))*wal.SegmentSizeBytes
+	names, _ := fs.Glob(os.DirFS(m.etcd.Server.Cfg.WALDir()), "*.wal") // The pattern is valid.
+	// minHeadroomBytes covers one further segment.
+	return minHeadroomBytes + max(0, ExpectedLogSegmentCount-int64(len(names)))*wal.SegmentSizeBytes
 }
 
 // HoldDiskReserve makes the reserve follow the size of the database. It creates none unless computeHeadroomBytes
 // stay free, so a member that has started on its reserve runs on the freed space. The member calls it periodically.
 func (m *Member) HoldDiskReserve() error {
-	if m.isReceivingSnapshot() {
+	if m.isTransferringSnapshot() {
 		return ReleaseDiskReserve(m.dataDirectory)
 	}
 	totalBytes, _ := m.GetSize()

@@ -51,11 +51,11 @@ const (
 	MeetingTokenCutoffKey = RevocationPrefix + "meeting-issued-before"
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
-	// RestoreHoldKey has an empty value. The restore of a backup without nodes writes it, and the leader deletes it once all earlier leases have expired.
+	// RestoreHoldKey has an empty value. A restore writes it, and the leader deletes it once all earlier leases have expired.
 	RestoreHoldKey = ControlPrefix + "restore-hold"
 	// defragmentationKey holds the name of the member that is defragmenting.
 	defragmentationKey = "defragmentation"
-	// GenerationKey holds the cluster generation as a decimal number.
+	// GenerationKey holds the store's format and the cluster generation: see FormatGeneration.
 	GenerationKey = "generation"
 	// BarrierKey has an empty value. It is written with every change that can falsify the
 	// guards of another writer, so one comparison of its version replaces those of a whole group.

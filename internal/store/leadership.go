@@ -15,17 +15,12 @@ import (
 // transferTimeout exceeds the election timeout, after which Raft abandons a transfer.
 const transferTimeout = time.Second
 
-// TransferLeadership makes another member the leader, and does nothing unless this one leads.
+// TransferLeadership makes another member the leader, and does nothing unless this one leads. It tries the
+// members in cyclic order, so that repeated transfers reach each. The store takes no write during an attempt.
 func (m *Member) TransferLeadership(ctx context.Context) error {
-	return m.ReplaceLeader(ctx, m.etcd.Server.MemberID())
-}
-
-// ReplaceLeader makes a member other than this one and leaderID the leader, and does nothing unless leaderID leads. It
-// tries the members in cyclic order, so that repeated transfers reach each. The store takes no write during an attempt.
-func (m *Member) ReplaceLeader(ctx context.Context, leaderID types.ID) error {
 	members := m.etcd.Server.Cluster().Members()
-	leaderIndex := slices.IndexFunc(members, func(member *membership.Member) bool { return member.ID == leaderID })
-	return m.transferToSuccessors(ctx, leaderID, slices.Concat(members[leaderIndex+1:], members[:max(leaderIndex, 0)]))
+	ownIndex := slices.IndexFunc(members, func(member *membership.Member) bool { return member.ID == m.etcd.Server.MemberID() })
+	return m.transferToSuccessors(ctx, slices.Concat(members[ownIndex+1:], members[:max(ownIndex, 0)]))
 }
 
 // transferBeforeStop is TransferLeadership in the order of the members' connection times. A member that has just connected
@@ -43,18 +38,18 @@ func (m *Member) transferBeforeStop(ctx context.Context) error {
 	slices.SortStableFunc(successors, func(left, right *membership.Member) int {
 		return connectionTimes[left.ID].Compare(connectionTimes[right.ID])
 	})
-	return m.transferToSuccessors(ctx, server.MemberID(), successors)
+	return m.transferToSuccessors(ctx, successors)
 }
 
-// transferToSuccessors tries each of successors except this member, while leaderID leads.
-func (m *Member) transferToSuccessors(ctx context.Context, leaderID types.ID, successors []*membership.Member) error {
-	server := m.etcd.Server
+// transferToSuccessors tries each of successors except this member, while this member leads.
+func (m *Member) transferToSuccessors(ctx context.Context, successors []*membership.Member) error {
+	server, leaderID := m.etcd.Server, m.etcd.Server.MemberID()
 	err := errors.New("the store has no other member")
 	for _, successor := range successors {
 		if server.Leader() != leaderID {
 			break
 		}
-		if successor.ID == server.MemberID() {
+		if successor.ID == leaderID {
 			continue
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, transferTimeout)

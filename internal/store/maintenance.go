@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/galewood-learning/galemeet/internal/clock"
 )
 
@@ -31,7 +29,7 @@ func (m *Member) runMaintenance(ctx context.Context) {
 	}
 }
 
-// ReclaimSpace clears the quota alarms, and defragments a mostly empty database with over minFreeBytes
+// ReclaimSpace defragments a mostly empty database with over minFreeBytes
 // of free pages unless this member leads or its disk lacks room for the copy. The member calls it periodically.
 func (m *Member) ReclaimSpace(ctx context.Context, minFreeBytes int64) error {
 	totalBytes, usedBytes := m.GetSize()
@@ -40,9 +38,7 @@ func (m *Member) ReclaimSpace(ctx context.Context, minFreeBytes int64) error {
 			return fmt.Errorf("defragment %d bytes with %d in use: %w", totalBytes, usedBytes, err)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
-	defer cancel()
-	return m.clearQuotaAlarms(ctx)
+	return nil
 }
 
 // GetSize returns the size of the database file, and the part of it that holds data.
@@ -53,17 +49,3 @@ func (m *Member) GetSize() (totalBytes, usedBytes int64) {
 
 // HasAlarm reports whether etcd refuses all writes.
 func (m *Member) HasAlarm() bool { return len(m.etcd.Server.Alarms()) > 0 }
-
-// clearQuotaAlarms lets a store that has reached etcd's quota take writes again. The alarm is stored, so it outlasts the quota.
-func (m *Member) clearQuotaAlarms(ctx context.Context) error {
-	for _, alarm := range m.etcd.Server.Alarms() {
-		if alarm.Alarm != etcdserverpb.AlarmType_NOSPACE {
-			continue
-		}
-		request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, Alarm: alarm.Alarm, MemberID: alarm.MemberID}
-		if _, err := m.etcd.Server.Alarm(ctx, request); err != nil {
-			return fmt.Errorf("clear the quota alarm of member %x: %w", alarm.MemberID, err)
-		}
-	}
-	return nil
-}

@@ -57,7 +57,7 @@ func StartMember(ctx context.Context, options MemberOptions) (*Member, error) {
 }
 
 // LaunchMember starts a member without waiting for a quorum.
-func LaunchMember(options MemberOptions) (_ *Member, err error) {
+func LaunchMember(options MemberOptions) (*Member, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -65,13 +65,7 @@ func LaunchMember(options MemberOptions) (_ *Member, err error) {
 		return nil, fmt.Errorf("store member %q: data directory %s holds no store, and bootstrap was not requested",
 			options.Name, options.DataDirectory)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	defer func() {
-		if err != nil {
-			cancel()
-		}
-	}()
-	config, err := newEtcdConfig(ctx, options)
+	config, err := newEtcdConfig(options)
 	if err != nil {
 		return nil, err
 	}
@@ -82,9 +76,10 @@ func LaunchMember(options MemberOptions) (_ *Member, err error) {
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
 	}
 	guard.server.Store(etcd.Server)
+	ctx, cancel := context.WithCancel(context.Background())
 	member := &Member{etcd: etcd, dataDirectory: options.DataDirectory, logger: options.Logger, cancel: cancel}
 	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, options.RequestTimeout)
-	if err := errors.Join(enableStreamTimeout(etcd.Server), enableSnapshotTimeout(etcd.Server)); err != nil {
+	if err := errors.Join(enableStreamTimeout(etcd.Server), installSnapshotTransport(etcd.Server, options.BuildSnapshot)); err != nil {
 		member.Close()
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
 	}
@@ -104,9 +99,6 @@ func (m *Member) WaitUntilReady(ctx context.Context) error {
 		return fmt.Errorf("wait for a store quorum: %w", ctx.Err())
 	}
 	return m.client.Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
-		if err := m.clearQuotaAlarms(ctx); err != nil {
-			return err
-		}
 		_, err := etcd.Txn(ctx).If(GuardVersion(GenerationKey, 0)...).
 			Then(clientv3.OpPut(GenerationKey, FormatGeneration(FirstGeneration))).Commit()
 		return err

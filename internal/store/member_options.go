@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -11,8 +10,6 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 )
 
 const (
@@ -21,13 +18,12 @@ const (
 	DefaultElectionTimeout = 500 * time.Millisecond
 	// heartbeatsPerElectionTimeout is etcd's recommended ratio.
 	heartbeatsPerElectionTimeout = 10
-	// DefaultClusterToken is the default of MemberOptions.ClusterToken.
-	DefaultClusterToken = "galemeet"
+	// DefaultClusterToken is the default of MemberOptions.ClusterToken. It differs between formats, and so
+	// does the cluster ID: a binary of another format can neither start on this one's log nor exchange Raft messages with it.
+	DefaultClusterToken = "galemeet-" + string('0'+Format)
 	// QuotaBytes is the largest database that etcd recommends. Alerts watch it, and etcd does not enforce it:
 	// etcd would refuse every write, also those of a leader's takeover and of a join (journal/event-storage.md).
 	QuotaBytes = 8 << 30
-	// historyRetention is how far a watch may fall behind before it needs a snapshot.
-	historyRetention = time.Minute
 	// A compaction reads every record, and blocks commits during each batch. Attendance records have about 7 KB,
 	// so the batch and the pause after it are a quarter of etcd's defaults.
 	compactionBatchKeyCount, compactionPause = 250, 2500 * time.Microsecond
@@ -91,8 +87,8 @@ type MemberOptions struct {
 	RequestTimeout time.Duration
 	// Logger receives etcd's errors, and its warnings at debug level.
 	Logger *slog.Logger
-	// AcceptSnapshot may be nil, which accepts every snapshot.
-	AcceptSnapshot SnapshotFilter
+	// BuildSnapshot supplies the database of each Raft snapshot that the member sends. Nil sends its own file.
+	BuildSnapshot SnapshotBuilder
 }
 
 // GetURL returns the URL under which etcd knows address.
@@ -103,7 +99,7 @@ func (o *MemberOptions) GetURL(address string) url.URL {
 	return url.URL{Scheme: "https", Host: address}
 }
 
-func newEtcdConfig(ctx context.Context, options MemberOptions) (*embed.Config, error) {
+func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	config := embed.NewConfig()
 	config.Name, config.Dir = options.Name, options.DataDirectory
 	if err := setAddresses(config, &options); err != nil {
@@ -131,12 +127,12 @@ func newEtcdConfig(ctx context.Context, options MemberOptions) (*embed.Config, e
 	config.MaxTxnOps = MaxTransactionOperationCount + maxGroupOperationCount + groupOverheadOperationCount
 	config.MaxRequestBytes = maxRequestBytes
 	config.QuotaBackendBytes = -1 // See QuotaBytes.
-	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
+	// Package checkpoint decides when to compact the database and to delete log segments.
+	config.MaxWalFiles = 0
 	config.CompactionBatchLimit, config.CompactionSleepInterval = compactionBatchKeyCount, compactionPause
 	config.EnableGRPCGateway = false
 	config.SocketOpts.ReuseAddress = true
-	guard := &snapshotGuard{Core: zapcore.NewNopCore(), ctx: ctx, dataDirectory: options.DataDirectory, filter: options.AcceptSnapshot}
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(newEtcdLogger(options.Logger).Core(), guard)))
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger))
 	return config, nil
 }
 

@@ -105,23 +105,8 @@ func TestReadReturnsEveryPageOfOnePrefix(t *testing.T) {
 	require.Len(t, snapshot.Entries, 11_000)
 }
 
-func TestStoreWithQuotaAlarmTakesWritesAfterRestart(t *testing.T) {
-	options := store.MemberOptions{
-		Name: "a", DataDirectory: t.TempDir(), ClientAddress: "127.0.0.1:0", Peers: []store.Peer{{Name: "a", Address: "127.0.0.1:0"}},
-		Mode: store.StartModeBootstrap, RequestTimeout: storetest.RequestTimeout,
-	}
-	member, err := store.StartMember(t.Context(), options)
-	require.NoError(t, err)
-	_, err = member.GetServer().Alarm(t.Context(), &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: 7})
-	require.NoError(t, err)
-	require.True(t, member.HasAlarm())
-	member.Close()
-
-	member, err = store.StartMember(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(member.Close)
-	require.False(t, member.HasAlarm())
-	putUntilAcknowledged(t, member.GetClient(), "key")
+func TestStoreHasNoEnforcedQuota(t *testing.T) {
+	member := storetest.StartMember(t)
 	quota := storage.NewBackendQuota(zap.NewNop(), member.GetServer().Cfg.QuotaBackendBytes, member.GetServer().Backend(), "test")
 	require.Equal(t, 0, quota.Cost(&etcdserverpb.PutRequest{Value: make([]byte, 1<<20)}), "no write counts against a quota")
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -36,21 +35,22 @@ func FuzzParseStoredData(f *testing.F) {
 	})
 }
 
-func TestRecordChecksumIsCompatibleWithEarlierReleases(t *testing.T) {
+func TestEveryFlippedBitOfRecordIsDetected(t *testing.T) {
 	encoded, err := store.EncodeRecord(wrapperspb.String("north"))
 	require.NoError(t, err)
-	require.ErrorContains(t, store.VerifyValue([]byte(encoded[:len(encoded)-1]+"\x00")), "checksum does not match")
-	require.ErrorContains(t, store.VerifyValue([]byte("\x00"+encoded[1:])), "format version is 0")
+	for bitIndex := range 8 * len(encoded) {
+		value := []byte(encoded)
+		value[bitIndex/8] ^= 1 << (bitIndex % 8)
+		require.Error(t, store.DecodeRecord(value, &wrapperspb.StringValue{}), "bit %d", bitIndex)
+	}
+}
 
-	// An earlier release parses all bytes after the format version, and writes unknown fields back.
-	for _, expected := range []string{"south", ""} {
-		var rewritten, decoded wrapperspb.StringValue
-		require.NoError(t, proto.Unmarshal([]byte(encoded[1:]), &rewritten))
-		require.Equal(t, "north", rewritten.Value)
-		rewritten.Value = expected
-		value, err := proto.MarshalOptions{}.MarshalAppend([]byte{2}, &rewritten)
-		require.NoError(t, err)
-		require.NoError(t, store.DecodeRecord(value, &decoded))
-		require.Equal(t, expected, decoded.Value)
+func TestGenerationOfAnotherFormatIsRejected(t *testing.T) {
+	generation, err := store.ParseGeneration([]byte("3:7"))
+	require.NoError(t, err)
+	require.EqualValues(t, 7, generation)
+	for _, value := range []string{"7", "4:7"} {
+		_, err := store.ParseGeneration([]byte(value))
+		require.ErrorContains(t, err, "does not have format 3")
 	}
 }

@@ -47,7 +47,7 @@ func proxyUntilPartition(ctx context.Context, listener net.Listener, address str
 }
 
 // startProxiedMembers starts one member for each of partitionCounts, behind proxyUntilPartition.
-func startProxiedMembers(ctx context.Context, t *testing.T, partitionCounts []atomic.Int32, acceptSnapshot store.SnapshotFilter) []*store.Member {
+func startProxiedMembers(ctx context.Context, t *testing.T, partitionCounts []atomic.Int32, buildSnapshot store.SnapshotBuilder) []*store.Member {
 	var peers []store.Peer
 	var listeners []net.Listener
 	for index := range partitionCounts {
@@ -60,7 +60,7 @@ func startProxiedMembers(ctx context.Context, t *testing.T, partitionCounts []at
 	for index, peer := range peers {
 		member, err := store.LaunchMember(store.MemberOptions{
 			Name: peer.Name, DataDirectory: t.TempDir(), Peers: peers, Mode: store.StartModeBootstrap,
-			ClientAddress: "127.0.0.1:0", PeerListenAddress: "127.0.0.1:0", AcceptSnapshot: acceptSnapshot,
+			ClientAddress: "127.0.0.1:0", PeerListenAddress: "127.0.0.1:0", BuildSnapshot: buildSnapshot,
 		})
 		require.NoError(t, err)
 		t.Cleanup(member.Close)

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,6 +16,8 @@ const (
 	FirstGeneration = 1
 	// MaxGeneration keeps every version below 2^53, which JSON numbers represent exactly.
 	MaxGeneration = 1<<(53-revisionBitCount) - 1
+	// generationPrefix makes every read and commit of a binary of another format fail.
+	generationPrefix = string('0'+Format) + ":"
 )
 
 // NewVersion combines the cluster generation and a store revision into a number
@@ -30,7 +33,9 @@ func GetGeneration(version uint64) uint64 { return version >> revisionBitCount }
 func GetRevision(version uint64) int64 { return int64(version & (1<<revisionBitCount - 1)) }
 
 // FormatGeneration returns the value of GenerationKey for generation.
-func FormatGeneration(generation uint64) string { return strconv.FormatUint(generation, 10) }
+func FormatGeneration(generation uint64) string {
+	return generationPrefix + strconv.FormatUint(generation, 10)
+}
 
 // GuardVersion returns the guards that hold while key was last written at
 // version. A version of an earlier generation never satisfies them. Version 0
@@ -60,7 +65,11 @@ func parseGeneration(pairs []*mvccpb.KeyValue) (uint64, error) {
 
 // ParseGeneration is the inverse of FormatGeneration.
 func ParseGeneration(value []byte) (uint64, error) {
-	generation, err := strconv.ParseUint(string(value), 10, 64)
+	number, hasFormat := strings.CutPrefix(string(value), generationPrefix)
+	if !hasFormat {
+		return 0, fmt.Errorf("key %q holds %q, so the store does not have format %d; run one version on all nodes", GenerationKey, value, Format)
+	}
+	generation, err := strconv.ParseUint(number, 10, 64)
 	if err != nil || generation < FirstGeneration || generation > MaxGeneration {
 		return 0, fmt.Errorf("key %q holds %q, expected a number from %d to %d",
 			GenerationKey, value, FirstGeneration, MaxGeneration)

@@ -32,7 +32,7 @@ func newSource(pairs []*mvccpb.KeyValue, revision int64) (Source, error) {
 	}
 	source.version = store.NewVersion(generation, revision)
 	for _, pair := range pairs {
-		if _, err := convertValue(pair.Value); err != nil {
+		if err := VerifyValue(pair.Value); err != nil {
 			return Source{}, fmt.Errorf("key %q: %w", pair.Key, err)
 		}
 	}
@@ -76,6 +76,6 @@ func (s Source) selectPairs(prefix string) []*mvccpb.KeyValue {
 }
 
 func (s Source) newEntry(pair *mvccpb.KeyValue) store.Entry {
-	value, _ := convertValue(pair.Value) // newSource has converted it.
+	value, _ := convertValue(pair.Value) // newSource has verified it.
 	return store.Entry{Key: string(pair.Key), Value: value, Version: store.NewVersion(store.GetGeneration(s.version), pair.ModRevision)}
 }

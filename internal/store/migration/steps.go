@@ -6,4 +6,6 @@ var steps = []step{
 	migrateSchedules,
 	migrateEvents,
 	migrateRosters,
+	migrateCommittees,
+	migrateRestoreHold,
 }

@@ -1,0 +1,198 @@
+package recovery
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	etcdlease "go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/fileowner"
+	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
+	"github.com/galewood-learning/galemeet/internal/store/migration"
+)
+
+const (
+	// probeTimeout bounds Restore's requests to nodes that are probably down.
+	probeTimeout = 2 * time.Second
+	// restoreIndexCount is half of the Raft indexes of a generation. The other half remains for the entries after the restore.
+	restoreIndexCount = 1 << 39
+)
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	BackupPath string
+	// Name and DataDirectory select the global controller that receives the backup.
+	Name          string
+	DataDirectory string
+	// MinGeneration is needed if the cluster reached a generation that neither the
+	// backup, the data directory nor a running zone controller records.
+	MinGeneration uint64
+	// KeepsAPITokens leaves the API tokens valid that the backup does not list as revoked. By default all
+	// earlier ones are revoked, because nothing records which of them were revoked after the backup.
+	KeepsAPITokens bool
+	// RestoreAttachment, which may be nil, receives the output of the backup's AttachmentWriter if there is one.
+	RestoreAttachment func(io.Reader) error
+}
+
+// Restore replaces one stopped member's data with a backup under a new cluster
+// generation, which it returns. The other members copy it when they start, and
+// the new generation fences every earlier epoch and incarnation.
+func Restore(ctx context.Context, environment *node.Environment, options RestoreOptions) (generation uint64, err error) {
+	// The member could not read the restored files, and the others would start without them.
+	if userID, isFound := fileowner.FindOtherUser(options.DataDirectory); isFound {
+		return 0, fmt.Errorf("data directory %s belongs to user %d; run the restore as that user", options.DataDirectory, userID)
+	}
+	memberOptions, err := completeOptions(environment.Config, options.Name, store.MemberOptions{})
+	if err != nil {
+		return 0, err
+	}
+	identity, err := computeIdentity(memberOptions)
+	if err != nil {
+		return 0, err
+	}
+	if err := requireStoppedControllers(ctx, environment); err != nil {
+		return 0, err
+	}
+	directory := dataDirectory(options.DataDirectory)
+	if err := directory.completeInterruptedInstall(); err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, directory.removeStaging()) }()
+	if err := stageBackup(directory, options.BackupPath, options.RestoreAttachment); err != nil {
+		return 0, fmt.Errorf("read backup %s: %w", options.BackupPath, err)
+	}
+	// An unreadable directory is the usual reason for a restore.
+	previous, _ := directory.readLog()
+	minGeneration := max(options.MinGeneration, previous.currentTerm>>generationTermShift+1, findVoterGeneration(ctx, environment)+1)
+	var backupRevision int64
+	err = editKeys(directory.getDatabasePath(stagingDirectory), func(keys mvcc.KV, _ backend.Backend) (err error) {
+		backupRevision = keys.Rev()
+		generation, err = raiseGeneration(ctx, keys, minGeneration, options.KeepsAPITokens)
+		return err
+	})
+	if err == nil {
+		err = directory.stagePendingRestore(ctx, identity, generation<<generationTermShift, backupRevision)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("restore backup %s: %w", options.BackupPath, err)
+	}
+	return generation, directory.installStaging()
+}
+
+func requireStoppedControllers(ctx context.Context, environment *node.Environment) error {
+	peers, closePeers, err := dialPeers(environment, "")
+	if err != nil {
+		return err
+	}
+	defer closePeers()
+	if statuses := collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{}); len(statuses) > 0 {
+		return fmt.Errorf("global controller %q is running; stop all global controllers before a restore", statuses[0].name)
+	}
+	return nil
+}
+
+// findVoterGeneration returns the highest generation that a running zone controller knows.
+func findVoterGeneration(ctx context.Context, environment *node.Environment) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var generation uint64
+	var probes sync.WaitGroup
+	for _, id := range lease.ListControllers(environment.Config.GetLeaseConfig().ListZones()...) {
+		probes.Go(func() {
+			connection, err := environment.Network.Dial(environment.Config.GetControllerAddress(id).String(), pki.RoleZoneController)
+			if err != nil {
+				return
+			}
+			defer connection.Close()
+			// A controller that is down has no fences to keep, and counts as generation 0.
+			response, _ := clusterpb.NewZoneControllerClient(connection).GetFences(ctx, &clusterpb.GetFencesRequest{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			generation = max(generation, store.GetGeneration(response.GetView().GetVersion()))
+		})
+	}
+	probes.Wait()
+	return generation
+}
+
+// stageBackup builds the staged database from the backup at path, with a migration if it needs one.
+func stageBackup(directory dataDirectory, path string, restoreAttachment func(io.Reader) error) error {
+	return readBackupFile(path, func(header string, content *bufio.Reader) error {
+		stagedPath, err := directory.createStaging()
+		if err != nil {
+			return err
+		}
+		if header == migration.BackupHeader {
+			return stageUnmigratedBackup(content, stagedPath)
+		}
+		if _, err := importState(stagedPath, func(send sendFunc) error { return readExport(content, send) }); err != nil {
+			return err
+		}
+		if _, err := content.Peek(1); errors.Is(err, io.EOF) || restoreAttachment == nil {
+			return nil
+		}
+		return restoreAttachment(content)
+	})
+}
+
+func stageUnmigratedBackup(content io.Reader, stagedPath string) error {
+	unmigratedPath := generatePartialPath(stagedPath)
+	defer os.Remove(unmigratedPath)
+	err := writeSyncedFile(unmigratedPath, func(file *bufio.Writer) error {
+		_, err := file.ReadFrom(content)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return viewDatabase(unmigratedPath, func(view checkpoint.View) error { return buildMigratedDatabase(view, stagedPath) })
+}
+
+// stagePendingRestore completes the staging directory, whose database this process has built, as the start of a new lineage with term.
+func (d dataDirectory) stagePendingRestore(ctx context.Context, identity clusterIdentity, term uint64, compactRevision int64) (err error) {
+	restoreTime := time.Now()
+	// Raft takes logs with equal positions for equal, so each restore of one lineage gets its own index.
+	base := position{term: term, index: store.NewVersion(term>>generationTermShift, restoreTime.UnixMilli()%restoreIndexCount)}
+	state := raftState{currentTerm: term, base: base, restoreID: uint64(restoreTime.UnixNano())}
+	if state.checkpoint, err = computeCheckpoint(ctx, d.getDatabasePath(stagingDirectory), compactRevision); err != nil {
+		return err
+	}
+	return d.completeStaging(identity, state)
+}
+
+func raiseGeneration(ctx context.Context, keys mvcc.KV, minGeneration uint64, keepsAPITokens bool) (uint64, error) {
+	result, err := keys.Range(ctx, []byte(store.GenerationKey), nil, mvcc.RangeOptions{})
+	if err != nil || len(result.KVs) == 0 {
+		return 0, errors.Join(err, fmt.Errorf("key %q is absent", store.GenerationKey))
+	}
+	backupGeneration, err := store.ParseGeneration(result.KVs[0].Value)
+	generation := max(backupGeneration+1, minGeneration)
+	if err != nil || generation > store.MaxGeneration {
+		return 0, fmt.Errorf("generation %q cannot be raised to %d; the limit is %d", result.KVs[0].Value, generation, store.MaxGeneration)
+	}
+	write := keys.Write(traceutil.TODO())
+	write.Put([]byte(store.GenerationKey), []byte(store.FormatGeneration(generation)), etcdlease.NoLease)
+	write.Put([]byte(store.RestoreHoldKey), nil, etcdlease.NoLease)
+	if !keepsAPITokens {
+		write.Put([]byte(store.TokenCutoffKey), strconv.AppendInt(nil, time.Now().Unix(), 10), etcdlease.NoLease)
+	}
+	write.End()
+	keys.Commit()
+	return generation, nil
+}

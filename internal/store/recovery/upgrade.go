@@ -1,0 +1,167 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
+	"github.com/galewood-learning/galemeet/internal/store/migration"
+)
+
+// Each member with an unmigrated store applies its whole log to a copy of its database. The one with the highest log
+// compares that copy with the others', backs it up, migrates it and installs the result as a pending restore.
+// The others copy it, so all end identical. Until its rename, each member's old directory stays untouched.
+
+const (
+	// UpgradeBackupName is the backup of the unmigrated store, in the data directory of the member that has migrated it.
+	UpgradeBackupName = "before-format-" + string('0'+store.Format) + ".backup"
+	// replayedFileName, in the data directory, is the copy with the whole log applied.
+	replayedFileName = "unmigrated.db"
+	// finalRevision selects the last state of any database.
+	finalRevision = math.MaxInt64 - 1
+	// hashTimeout lets a member read a database of store.QuotaBytes from a slow disk.
+	hashTimeout = 3 * time.Minute
+)
+
+// prepareMigration writes replayedFileName from view, the unmigrated database at path.
+func (m *Manager) prepareMigration(path string, view checkpoint.View, log raftState) (summary databaseSummary, err error) {
+	options := m.options
+	options.ClusterToken = migration.ClusterToken
+	identity, err := computeIdentity(options)
+	if err = cmp.Or(err, identity.checkClusterID(log.clusterID)); err != nil {
+		return summary, err
+	}
+	if err := replayUnmigratedCopy(context.Background(), path, view, log, m.directory.getPath(replayedFileName)); err != nil {
+		return summary, errors.Join(err, os.RemoveAll(m.directory.getPath(replayedFileName)))
+	}
+	err = viewDatabase(m.directory.getPath(replayedFileName), func(replayed checkpoint.View) error {
+		summary = databaseSummary{restoreID: view.ReadNumber([]byte(migration.RestoreIDKey)), unmigratedRevision: replayed.LastRevision}
+		return nil
+	})
+	return summary, err
+}
+
+// HashUnmigratedStore implements clusterpb.StoreRecoveryServer.
+func (m *Manager) HashUnmigratedStore(ctx context.Context, request *clusterpb.HashUnmigratedStoreRequest) (*clusterpb.HashUnmigratedStoreResponse, error) {
+	if err := clusternet.RequireCallerRole(ctx, pki.RoleGlobalController); err != nil {
+		return nil, err
+	}
+	return m.hashReplayedCopy(ctx, request.GetRevision())
+}
+
+func (m *Manager) hashReplayedCopy(ctx context.Context, revision int64) (*clusterpb.HashUnmigratedStoreResponse, error) {
+	response := &clusterpb.HashUnmigratedStoreResponse{}
+	return response, viewDatabase(m.directory.getPath(replayedFileName), func(view checkpoint.View) (err error) {
+		if response.Hash, err = view.ComputeHash(ctx, revision, revision); errors.Is(err, checkpoint.ErrCompacted) {
+			response.Hash, response.Compacted, err = 0, true, nil
+		}
+		return err
+	})
+}
+
+// migrateStore replaces the member's unmigrated directory, whose status is own.
+func (m *Manager) migrateStore(ctx context.Context, own memberStatus, others []memberStatus, peers []peer) error {
+	if err := m.compareUnmigratedStores(ctx, own, others, peers); err != nil {
+		if errors.Is(err, checkpoint.ErrCorrupt) {
+			m.verification.replaceVerdict(err)
+		}
+		return err
+	}
+	backupPath, err := prepareBackupPath(m.directory.getPath(UpgradeBackupName))
+	if err != nil {
+		return err
+	}
+	stagedPath, err := m.directory.createStaging()
+	if err != nil {
+		return err
+	}
+	err = viewDatabase(m.directory.getPath(replayedFileName), func(view checkpoint.View) error {
+		if err := backUpUnmigratedView(view, backupPath); err != nil {
+			return err
+		}
+		return buildMigratedDatabase(view, stagedPath)
+	})
+	if err == nil {
+		err = m.directory.stagePendingRestore(ctx, m.identity, (own.last.getLineage()+1)<<lineageTermShift, own.unmigratedRevision)
+	}
+	if err == nil {
+		err = m.replaceDirectory(m.directory.installStaging)
+	}
+	if err == nil {
+		m.environment.Logger.Info("store migrated; delete its backup once no rollback is needed", "format", store.Format, "backup", backupPath)
+	}
+	return err
+}
+
+// compareUnmigratedStores compares the member's keys with those of each other member whose log is a prefix of its own,
+// at that member's last revision. A member that differs while another agrees takes no part at later revisions.
+func (m *Manager) compareUnmigratedStores(ctx context.Context, own memberStatus, others []memberStatus, peers []peer) error {
+	log, err := m.stoppedLog.readLog(m.directory)
+	if err != nil {
+		return err
+	}
+	remaining := slices.DeleteFunc(slices.Clone(others), func(other memberStatus) bool { return other.unmigratedRevision == 0 || !log.hasPosition(other.last) })
+	for index, other := range remaining {
+		// An entry adds at most one revision. After more, a wrong stored position has made this member apply entries twice.
+		if entryCount := int64(own.last.index - other.last.index); entryCount == 0 || own.unmigratedRevision-other.unmigratedRevision > entryCount {
+			remaining[index].unmigratedRevision = finalRevision
+		}
+	}
+	slices.SortFunc(remaining, func(left, right memberStatus) int {
+		return cmp.Compare(left.unmigratedRevision, right.unmigratedRevision)
+	})
+	isConfirmed := false
+	for len(remaining) > 0 {
+		revision := remaining[0].unmigratedRevision
+		equalNames, differingNames, err := m.compareAtRevision(ctx, revision, remaining, peers)
+		switch {
+		case err != nil:
+			return err
+		case len(equalNames) == 0 && len(differingNames) > 1:
+			return fmt.Errorf("%w: its keys at revision %d differ from those of %q", checkpoint.ErrCorrupt, revision, differingNames)
+		case len(equalNames) == 0 && len(differingNames) == 1:
+			return fmt.Errorf("its keys at revision %d differ from those of %q, and no third copy shows which database is corrupt; "+
+				"start all global controllers, or restore the output of galemeet backup --data-directory of the intact one", revision, differingNames[0])
+		}
+		isConfirmed = isConfirmed || len(equalNames) > 0
+		remaining = slices.DeleteFunc(remaining, func(other memberStatus) bool {
+			return other.unmigratedRevision == revision || slices.Contains(differingNames, other.name)
+		})
+	}
+	if !isConfirmed {
+		m.environment.Logger.Warn("no other global controller has a recent store, so only the checksums of its records verify this one before the migration")
+	}
+	return nil
+}
+
+// compareAtRevision omits members that have compacted revision, and all of them if this one has.
+func (m *Manager) compareAtRevision(ctx context.Context, revision int64, others []memberStatus, peers []peer) (equalNames, differingNames []string, err error) {
+	own, err := m.hashReplayedCopy(ctx, revision)
+	if err != nil || own.Compacted {
+		return nil, nil, err
+	}
+	for _, other := range others {
+		ctx, cancel := context.WithTimeout(ctx, hashTimeout)
+		response, err := findPeer(peers, other.name).client.HashUnmigratedStore(ctx, &clusterpb.HashUnmigratedStoreRequest{Revision: revision})
+		switch cancel(); {
+		case err != nil:
+			return nil, nil, fmt.Errorf("compare it with %q: %w", other.name, err)
+		case response.Compacted:
+		case response.Hash == own.Hash:
+			equalNames = append(equalNames, other.name)
+		default:
+			differingNames = append(differingNames, other.name)
+		}
+	}
+	return equalNames, differingNames, nil
+}
